@@ -1,0 +1,60 @@
+// Package keyspace maps keys to Redis Cluster slots, shards and hashes, and
+// states how large keys and values may be.
+package keyspace
+
+import (
+	"bytes"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Limits on what a client may store or ask for at once.
+const (
+	MaxKeyBytes   = 4096
+	MaxValueBytes = 4 << 20
+	MaxKeysPerGet = 4096
+)
+
+// Slots is the number of Redis Cluster slots.
+const Slots = 16384
+
+// Shard is a contiguous range of slots, and the unit of replication.
+type Shard uint16
+
+// Hash is the hash that tokens and stores use for a key.
+func Hash(key []byte) uint64 { return xxhash.Sum64(key) }
+
+// Slot returns the Redis Cluster slot of key, honouring {hash tags}.
+func Slot(key []byte) int {
+	if open := bytes.IndexByte(key, '{'); open >= 0 {
+		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
+			key = key[open+1 : open+1+n]
+		}
+	}
+	var crc uint16
+	for _, b := range key {
+		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+	}
+	return int(crc % Slots)
+}
+
+// ShardOf returns the shard that holds key in a cluster of so many shards.
+func ShardOf(key []byte, shards int) Shard { return Shard(Slot(key) * shards / Slots) }
+
+// SlotRange returns the first and last slot of s.
+func (s Shard) SlotRange(shards int) (first, last int) {
+	start := func(s int) int { return (s*Slots + shards - 1) / shards }
+	return start(int(s)), start(int(s)+1) - 1
+}
+
+// crcTable is for CRC-16/XMODEM, which Redis Cluster specifies.
+var crcTable = func() (table [256]uint16) {
+	for i := range table {
+		crc := uint16(i) << 8
+		for range 8 {
+			crc = crc<<1 ^ crc>>15*0x1021
+		}
+		table[i] = crc
+	}
+	return table
+}()

@@ -1,0 +1,165 @@
+package token
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A token's text is URL-safe base64 of:
+//
+//	format (1 byte), cluster (4), now (7), now-began (varint),
+//	region mask (1), now-cut (varint) for each region in the mask,
+//	for each recent write: region and tag (2), now-safe (varint),
+//	CRC-32C of all that (4).
+const (
+	format      = 1
+	headerBytes = 12
+	crcBytes    = 4
+	// maxBytes is the size with every region present and every varint full.
+	maxBytes = headerBytes + 8 + 1 + 8*stamp.MaxRegions + 10*MaxRecent + crcBytes
+)
+
+// New is the text of a session that has done nothing yet.
+const New = "new"
+
+// MaxJoined is the most tokens that one text may join with dots.
+const MaxJoined = 1024
+
+// Errors from Parse. None is cured by a retry.
+var (
+	ErrEmpty   = errors.New(`the token is empty; pass the one from the last reply, or "new" to start a session`)
+	ErrDamaged = errors.New("the token is damaged or cut short")
+	ErrForeign = errors.New("the token is from another cluster")
+	ErrTooMany = fmt.Errorf("more than %d tokens are joined", MaxJoined)
+	ErrFormat  = errors.New("the token's format is of a later release than this one")
+)
+
+var (
+	encoding   = base64.RawURLEncoding.Strict()
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Parse reads one token, the word New, or several of those joined with dots.
+func Parse(text []byte) (Token, error) {
+	var t Token
+	first, rest, joined := bytes.Cut(text, []byte{'.'})
+	err := t.parseOne(first)
+	for n := 2; joined && err == nil; n++ {
+		if n > MaxJoined {
+			return Token{}, ErrTooMany
+		}
+		var part Token
+		first, rest, joined = bytes.Cut(rest, []byte{'.'})
+		err = part.parseOne(first)
+		if err == nil && t.Cluster != 0 && part.Cluster != 0 && t.Cluster != part.Cluster {
+			err = ErrForeign
+		}
+		t.Merge(&part)
+	}
+	if err != nil {
+		return Token{}, err
+	}
+	return t, nil
+}
+
+func (t *Token) parseOne(text []byte) error {
+	switch {
+	case len(text) == 0:
+		return ErrEmpty
+	case string(text) == New:
+		return nil
+	case len(text) > encoding.EncodedLen(maxBytes):
+		return ErrDamaged
+	}
+	var buf [maxBytes + 8]byte
+	n, err := encoding.Decode(buf[:], text)
+	if err != nil || n < headerBytes+crcBytes || encoding.EncodedLen(n) != len(text) {
+		return ErrDamaged
+	}
+	body := buf[:n-crcBytes]
+	if checksum(body) != binary.LittleEndian.Uint32(buf[len(body):]) {
+		return ErrDamaged
+	}
+	if body[0] != format {
+		return ErrFormat
+	}
+	t.Cluster = binary.LittleEndian.Uint32(body[1:])
+	t.Now = stamp.Time(binary.LittleEndian.Uint64(body[4:]) >> 8)
+	if t.Cluster == 0 || !t.parseTimes(body[headerBytes:]) {
+		return ErrDamaged
+	}
+	return nil
+}
+
+func (t *Token) parseTimes(b []byte) bool {
+	var ok bool
+	if t.Began, b, ok = t.parseAge(b); !ok || len(b) == 0 {
+		return false
+	}
+	mask, b := b[0], b[1:]
+	for r := 0; mask != 0; r, mask = r+1, mask>>1 {
+		if mask&1 != 0 {
+			if t.Cut[r], b, ok = t.parseAge(b); !ok {
+				return false
+			}
+		}
+	}
+	for last := stamp.Time(0); len(b) > 0; t.nRecent++ {
+		if len(b) < 3 || t.nRecent == MaxRecent {
+			return false
+		}
+		id := binary.LittleEndian.Uint16(b)
+		w := Write{Tag: id & (1<<tagBits - 1), Region: stamp.Region(id >> tagBits)}
+		if w.Safe, b, ok = t.parseAge(b[2:]); !ok || w.Safe < last {
+			return false
+		}
+		t.recent[t.nRecent], last = w, w.Safe
+	}
+	return true
+}
+
+// parseAge reads a time that is written as its distance from t.Now.
+func (t *Token) parseAge(b []byte) (stamp.Time, []byte, bool) {
+	age, n := binary.Uvarint(b)
+	if n <= 0 || age > uint64(t.Now) {
+		return 0, nil, false
+	}
+	return t.Now - stamp.Time(age), b[n:], true
+}
+
+// Append appends the token's text to dst.
+func (t *Token) Append(dst []byte) []byte {
+	if t.Cluster == 0 {
+		return append(dst, New...)
+	}
+	var buf [maxBytes]byte
+	now := max(t.Now, t.Began)
+	binary.LittleEndian.PutUint64(buf[4:], uint64(now)<<8)
+	binary.LittleEndian.PutUint32(buf[1:], t.Cluster)
+	buf[0] = format
+	b := binary.AppendUvarint(buf[:headerBytes], uint64(now-t.Began))
+	mask := len(b)
+	b = append(b, 0)
+	for r, at := range t.Cut {
+		if at != 0 {
+			b[mask] |= 1 << r
+			b = binary.AppendUvarint(b, uint64(now-at))
+		}
+	}
+	for _, w := range t.Recent() {
+		b = binary.LittleEndian.AppendUint16(b, w.Tag|uint16(w.Region)<<tagBits)
+		b = binary.AppendUvarint(b, uint64(now-w.Safe))
+	}
+	return encoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, checksum(b)))
+}
+
+// String returns the token's text.
+func (t *Token) String() string { return string(t.Append(nil)) }
+
+func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }

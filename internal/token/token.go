@@ -1,0 +1,136 @@
+// Package token is the causal token that a task carries between servers.
+//
+// Invariant: every write in a token's causal past is either listed among its
+// recent writes, or has safe <= Cut[origin] and deps <= Cut.
+package token
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// MaxRecent bounds the list of recent writes, so that a token of six regions
+// fits in 128 bytes whatever its times are.
+const MaxRecent = 5
+
+// Token summarises a causal past. The zero Token is a new session.
+type Token struct {
+	// Cluster identifies the cluster that issued the token; zero in a new one.
+	Cluster uint32
+	// Began is when the session, or the oldest one merged into it, started.
+	Began stamp.Time
+	// Now is at least every version and stamp that the token has met.
+	Now stamp.Time
+	// Cut is the time up to which each region's writes must be reflected.
+	Cut stamp.Vector
+
+	// recent lists the session's latest writes that Cut does not cover yet,
+	// oldest first. It lets a session read other keys right after a write
+	// without waiting for that write's time to close.
+	recent  [MaxRecent]Write
+	nRecent int
+}
+
+// Write is one of a session's latest writes.
+type Write struct {
+	Safe   stamp.Time
+	Tag    uint16 // see TagOf
+	Region stamp.Region
+}
+
+const tagBits = 13
+
+// TagOf shortens a key's hash for the list of recent writes. Keys that collide
+// cost a needless wait, never a wrong answer.
+func TagOf(hash uint64) uint16 { return uint16(hash >> (64 - tagBits)) }
+
+// Recent returns the writes that Cut does not cover yet, oldest first.
+func (t *Token) Recent() []Write { return t.recent[:t.nRecent] }
+
+// Wrote adds an acknowledged write to the causal past.
+func (t *Token) Wrote(w Write) {
+	t.Now = max(t.Now, w.Safe)
+	t.adopt([]Write{w})
+}
+
+// Saw raises the token by what a read depended on.
+func (t *Token) Saw(past *stamp.Vector, now stamp.Time) {
+	t.Cut.Merge(past)
+	t.Now = max(t.Now, now, past.Max())
+}
+
+// Merge makes t the join of t and o. They must be of one cluster, or new.
+func (t *Token) Merge(o *Token) {
+	t.Cluster = cmp.Or(t.Cluster, o.Cluster)
+	if t.Began == 0 || o.Began != 0 && o.Began < t.Began {
+		t.Began = o.Began
+	}
+	t.Saw(&o.Cut, o.Now)
+	if o.nRecent > 0 {
+		t.adopt(o.Recent())
+	}
+}
+
+// Past returns a vector that covers the whole causal past, recent writes
+// included. It is what a new write depends on.
+func (t *Token) Past() stamp.Vector {
+	past := t.Cut
+	for _, w := range t.Recent() {
+		past.Raise(w.Region, w.Safe)
+	}
+	return past
+}
+
+// FoldKey moves any recent write of the key with this hash into Cut, so that a
+// read of the key reflects it.
+func (t *Token) FoldKey(hash uint64) {
+	tag := TagOf(hash)
+	for i := t.nRecent - 1; i >= 0; i-- {
+		if t.recent[i].Tag == tag {
+			t.fold(i + 1)
+			return
+		}
+	}
+}
+
+// FoldPassed moves into Cut the oldest recent writes that floor or Cut has
+// passed: every shard covers those, so nobody will wait for them.
+func (t *Token) FoldPassed(floor *stamp.Vector) {
+	n := 0
+	for _, w := range t.Recent() {
+		if w.Safe > max(floor[w.Region], t.Cut[w.Region]) {
+			break
+		}
+		n++
+	}
+	t.fold(n)
+}
+
+// fold moves the n oldest recent writes into Cut. Folding goes oldest first
+// across regions because a write depends on the ones listed before it.
+func (t *Token) fold(n int) {
+	if n == 0 {
+		return
+	}
+	for _, w := range t.recent[:n] {
+		t.Cut.Raise(w.Region, w.Safe)
+	}
+	t.nRecent = copy(t.recent[:], t.recent[n:t.nRecent])
+	clear(t.recent[t.nRecent:])
+}
+
+// adopt unites the recent writes with more, and folds what does not fit.
+func (t *Token) adopt(more []Write) {
+	var buf [2 * MaxRecent]Write
+	all := append(append(buf[:0], t.Recent()...), more...)
+	slices.SortFunc(all, func(a, b Write) int {
+		return cmp.Or(cmp.Compare(a.Safe, b.Safe), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Tag, b.Tag))
+	})
+	all = slices.Compact(all)
+	for ; len(all) > MaxRecent; all = all[1:] {
+		t.Cut.Raise(all[0].Region, all[0].Safe)
+	}
+	t.nRecent = copy(t.recent[:], all)
+}
