@@ -1,5 +1,8 @@
 module github.com/waypoint-cache/waypoint
 
-go 1.26
+go 1.26.0
 
-require github.com/cespare/xxhash/v2 v2.3.0 // indirect
+require (
+	github.com/cespare/xxhash/v2 v2.3.0
+	golang.org/x/sys v0.51.0
+)
