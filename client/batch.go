@@ -1,0 +1,147 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// reply is an answer, split so that its token needs no allocation.
+type reply struct {
+	head []byte       // a lone string, or the string that starts an array
+	rest []resp.Value // the array's other elements
+	err  error
+	from *server
+}
+
+func (r *reply) copyFrom(o *reply) {
+	r.head, r.rest = append(r.head[:0], o.head...), append(r.rest[:0], o.rest...)
+	r.err, r.from = o.err, o.from
+}
+
+// call is one command. Once sent, it may sit in the queues of several
+// connections; the first outcome settles it.
+type call struct {
+	batch  *batch
+	text   []byte // the encoded command; constant once sent
+	idAt   int    // where in text the write ID starts; 0 if there is none
+	values int    // how many values follow the token in a good reply
+	lane   lane
+	route  *route
+	avoid  *server // the server that failed the last attempt
+	conn   *conn   // where the caller is about to queue it
+
+	hedgedTo *conn        // where the watcher, which owns this field, last sent it
+	copies   atomic.Int32 // hedges sent
+	settled  atomic.Bool
+	reply    // written by whoever settles it
+}
+
+// start begins the text of a command with so many arguments.
+func (c *call) start(name string, args int) {
+	c.text = resp.AppendBulk(resp.AppendArray(c.text[:0], 1+args), name)
+}
+
+// addID ends the command with a new write ID, in place of any it has.
+func (c *call) addID(clock *clock) {
+	if c.idAt == 0 {
+		c.text = resp.AppendBulk(c.text, "ID")
+		c.idAt = len(c.text)
+	}
+	var buf [40]byte
+	c.text = resp.AppendBulk(c.text[:c.idAt], clock.appendID(buf[:0]))
+}
+
+// settle gives the call its outcome, unless it has one. The caller must not
+// touch the call afterwards, since its batch may be reused at once.
+func (c *call) settle(r *reply) {
+	if !c.settled.CompareAndSwap(false, true) {
+		return
+	}
+	c.copyFrom(r)
+	if b := c.batch; b.pending.Add(-1) == 0 {
+		b.done <- struct{}{}
+	}
+}
+
+// batch is the commands that one caller waits for together.
+type batch struct {
+	client   *Client
+	routes   *routes
+	session  *Session
+	token    string // the session's token as sent
+	calls    []call
+	deadline instant
+	// failFast gives up once every known server has failed once.
+	failFast bool
+
+	pending atomic.Int32
+	done    chan struct{}
+	// shared marks a batch that a queue may still point to after its caller has
+	// left. It goes to the garbage collector instead of the pool.
+	shared atomic.Bool
+}
+
+// A batch that has grown past these is not worth keeping in the pool.
+const (
+	maxPooledCalls = 256
+	maxPooledBytes = 64 << 10
+)
+
+var batches = sync.Pool{New: func() any { return &batch{done: make(chan struct{}, 1)} }}
+
+func (c *Client) newBatch() *batch {
+	b := batches.Get().(*batch)
+	b.client, b.routes = c, c.routes.Load()
+	return b
+}
+
+// add appends a call. The pointer is good until the next add.
+func (b *batch) add(lane lane, route *route, values int) *call {
+	b.calls = slices.Grow(b.calls, 1)[:len(b.calls)+1]
+	c := &b.calls[len(b.calls)-1]
+	c.batch, c.lane, c.route, c.values = b, lane, route, values
+	return c
+}
+
+func (b *batch) release() {
+	if b.shared.Load() || len(b.calls) > maxPooledCalls {
+		return
+	}
+	for i := range b.calls {
+		c := &b.calls[i]
+		if cap(c.text) > maxPooledBytes {
+			c.text = nil
+		}
+		clear(c.rest)
+		*c = call{text: c.text[:0], reply: reply{head: c.head[:0], rest: c.rest[:0]}}
+	}
+	*b = batch{calls: b.calls[:0], done: b.done}
+	batches.Put(b)
+}
+
+// attempt sends every call once and waits until all are settled. It needs no
+// timer: the watcher settles calls that pass their deadline.
+func (b *batch) attempt(ctx context.Context, now instant) error {
+	b.pending.Store(int32(len(b.calls)))
+	for i := range b.calls {
+		c := &b.calls[i]
+		c.conn = c.route.pick(c.avoid).conn(c.lane)
+	}
+	for i := range b.calls {
+		if conn := b.calls[i].conn; conn != nil {
+			conn.sendAll(b.calls[i:], now)
+		}
+	}
+	b.client.watcher.rouse()
+	select {
+	case <-b.done:
+		return nil
+	case <-ctx.Done():
+		b.shared.Store(true)
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,159 @@
+// Package client is Waypoint's Go client.
+//
+// Dial once and share the Client. Give each task a Session, put it in the
+// task's context with WithSession, and pass that context to every call. To
+// carry the task to another service, Export the session's token and Import it
+// there; packages wphttp and wpgrpc do that for you.
+//
+// Concurrent calls are pipelined on shared connections. A call whose server
+// falls silent, fails or refuses for the moment is sent again to another
+// server of the region, until its context ends or Options.Timeout passes.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Routing says which server a command goes to while all is well.
+type Routing uint8
+
+const (
+	// Nearest sends everything to Addrs[0], which forwards what it does not hold.
+	Nearest Routing = iota
+	// Direct sends a command to a server that holds its key. That saves a hop,
+	// and costs connections to most servers of the region.
+	Direct
+)
+
+// DefaultTimeout is the default for Options.Timeout.
+const DefaultTimeout = 5 * time.Second
+
+// Options configures a Client. Only Addrs is required.
+type Options struct {
+	// Addrs lists servers of one region as host:port, the nearest first. The
+	// rest are fallbacks; more are learned from the cluster.
+	Addrs []string
+	// Password, if set, is sent with AUTH on every connection.
+	Password string
+	// TLS, if set, secures every connection.
+	TLS *tls.Config
+	// Routing is Nearest or Direct.
+	Routing Routing
+	// Timeout bounds a call, retries included, even if its context allows more.
+	Timeout time.Duration
+	// DialContext replaces the TCP dialer. TLS is layered over its connections.
+	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+}
+
+// Client talks to the servers of one region. It is safe for concurrent use.
+type Client struct {
+	opts     Options
+	clock    clock
+	routes   atomic.Pointer[routes]
+	watcher  watcher
+	counters counters
+	seed     maphash.Seed // see shuffle
+	ranges   []slotRange  // the map that routes was built from
+	// stale asks for the region's map to be read again.
+	stale chan struct{}
+
+	// life ends at Close, and with it every goroutine in workers.
+	life    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	// spawning orders the start of a worker against Close.
+	spawning sync.Mutex
+}
+
+// Dial connects to the region, and returns once one server has answered. The
+// context bounds only that wait.
+func Dial(ctx context.Context, opts Options) (*Client, error) {
+	if err := opts.check(); err != nil {
+		return nil, err
+	}
+	opts.Addrs = slices.Clone(opts.Addrs)
+	opts.Timeout = cmp.Or(opts.Timeout, DefaultTimeout)
+	if opts.DialContext == nil {
+		opts.DialContext = new(net.Dialer).DialContext
+	}
+	c := &Client{opts: opts, seed: maphash.MakeSeed(), stale: make(chan struct{}, 1)}
+	c.clock.start = time.Now()
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.watcher.init(c)
+	c.setRoutes(nil)
+	c.spawn(c.watcher.run)
+	if err := c.refresh(ctx); err != nil {
+		_ = c.Close()
+		return nil, fmt.Errorf("dial %v: %w", opts.Addrs, err)
+	}
+	c.spawn(c.keepFresh)
+	return c, nil
+}
+
+func (o *Options) check() error {
+	switch {
+	case len(o.Addrs) == 0:
+		return errors.New("waypoint: Options.Addrs is empty; give at least one server as host:port")
+	case o.Timeout < 0:
+		return fmt.Errorf("waypoint: Options.Timeout is negative (%v)", o.Timeout)
+	case o.Routing > Direct:
+		return fmt.Errorf("waypoint: Options.Routing is %d, neither Nearest nor Direct", o.Routing)
+	}
+	for _, addr := range o.Addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("waypoint: Options.Addrs: %w", err)
+		}
+	}
+	return nil
+}
+
+// Close closes every connection. Calls in progress return ErrClosed.
+func (c *Client) Close() error {
+	c.spawning.Lock()
+	c.stop()
+	c.spawning.Unlock()
+	c.workers.Wait()
+	return nil
+}
+
+// spawn starts a worker, unless the Client is closed.
+func (c *Client) spawn(work func()) bool {
+	c.spawning.Lock()
+	defer c.spawning.Unlock()
+	if c.life.Err() != nil {
+		return false
+	}
+	c.workers.Go(work)
+	return true
+}
+
+// signal wakes whoever waits on a channel of capacity one.
+func signal(ch chan<- struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for d, and reports false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d <= 0 {
+		return true
+	}
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

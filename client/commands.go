@@ -1,0 +1,224 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// Get returns the value of key, and whether it has one.
+func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {
+	b, err := c.begin(ctx, key)
+	if err != nil {
+		return nil, false, err
+	}
+	defer b.release()
+	b.addRead("WP.GET", key, 1)
+	if err := b.exchange(ctx); err != nil {
+		return nil, false, err
+	}
+	value = b.calls[0].rest[0].Text
+	return value, value != nil, nil
+}
+
+// GetEach reads several keys at once, as parallel Gets would: each value
+// reflects the session's past, but they need not be of one snapshot. A missing
+// key's value is nil. It costs servers less than MGet.
+func (c *Client) GetEach(ctx context.Context, keys ...string) ([][]byte, error) {
+	b, err := c.begin(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	defer b.release()
+	for _, key := range keys {
+		b.addRead("WP.GET", key, 1)
+	}
+	return b.values(ctx, len(keys))
+}
+
+// MGet reads several keys from one causal snapshot. A missing key's value is nil.
+func (c *Client) MGet(ctx context.Context, keys ...string) ([][]byte, error) {
+	if len(keys) > keyspace.MaxKeysPerGet {
+		return nil, fmt.Errorf("%w: %d keys are over the limit of %d in one snapshot", ErrInvalid, len(keys), keyspace.MaxKeysPerGet)
+	}
+	b, err := c.begin(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	defer b.release()
+	if len(keys) > 0 {
+		cmd := b.add(readLane, b.routes.ofMost(keys), len(keys))
+		cmd.start("WP.MGET", len(keys)+1)
+		for _, key := range keys {
+			cmd.text = resp.AppendBulk(cmd.text, key)
+		}
+		cmd.text = resp.AppendBulk(cmd.text, b.token)
+	}
+	return b.values(ctx, len(keys))
+}
+
+// Set stores value under key, and returns once two replicas hold it. The key
+// expires after ttl, rounded up to a millisecond, or never if ttl is zero.
+func (c *Client) Set(ctx context.Context, key string, value []byte, ttl time.Duration) error {
+	if err := errors.Join(checkValue(value), checkTTL(ttl)); err != nil {
+		return err
+	}
+	b, err := c.begin(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	b.addStore("WP.SET", key, value, ttl, 2).addID(&c.clock)
+	return b.exchange(ctx)
+}
+
+// Del deletes key, and returns once two replicas hold the deletion.
+func (c *Client) Del(ctx context.Context, key string) error {
+	b, err := c.begin(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	cmd := b.add(writeLane, b.routes.of(key), 0)
+	cmd.start("WP.DEL", 4)
+	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
+	cmd.addID(&c.clock)
+	return b.exchange(ctx)
+}
+
+// GetOrLoad returns the value of key. On a miss it calls load, caches the
+// result for ttl and returns it. That fill loses to every write or delete that
+// the miss did not see, so a slow load cannot bring back a replaced value.
+//
+// An error from load is returned as it is, and nothing is cached. If load takes
+// over a minute, or the cache is full, its value is returned without being cached.
+func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
+	if err := checkTTL(ttl); err != nil {
+		return nil, err
+	}
+	value, ticket, err := c.lookUp(ctx, key)
+	if err != nil || value != nil {
+		return value, err
+	}
+	if value, err = load(ctx); err != nil {
+		return nil, err
+	}
+	err = c.fill(ctx, key, value, ttl, ticket)
+	if err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrOOM) {
+		return nil, err
+	}
+	return value, nil
+}
+
+// lookUp returns the value of key, or else the ticket that allows a fill.
+func (c *Client) lookUp(ctx context.Context, key string) (value, ticket []byte, err error) {
+	b, err := c.begin(ctx, key)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer b.release()
+	b.addRead("WP.LOAD", key, 2)
+	if err := b.exchange(ctx); err != nil {
+		return nil, nil, err
+	}
+	return b.calls[0].rest[0].Text, b.calls[0].rest[1].Text, nil
+}
+
+func (c *Client) fill(ctx context.Context, key string, value []byte, ttl time.Duration, ticket []byte) error {
+	if err := checkValue(value); err != nil {
+		return err
+	}
+	b, err := c.begin(ctx, key)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	b.addStore("WP.FILL", key, value, ttl, 0, ticket)
+	return b.exchange(ctx)
+}
+
+// begin starts a batch of commands on keys for the session in ctx.
+func (c *Client) begin(ctx context.Context, keys ...string) (*batch, error) {
+	session, err := SessionFrom(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		if len(key) > keyspace.MaxKeyBytes {
+			return nil, fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(key), keyspace.MaxKeyBytes)
+		}
+	}
+	b := c.newBatch()
+	b.session, b.token = session, session.Export()
+	return b, nil
+}
+
+func (b *batch) addRead(name, key string, values int) {
+	cmd := b.add(readLane, b.routes.of(key), values)
+	cmd.start(name, 2)
+	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
+}
+
+// addStore adds "name key value token extra... [PX ms]", with room for so many
+// later arguments.
+func (b *batch) addStore(name, key string, value []byte, ttl time.Duration, later int, extra ...[]byte) *call {
+	args := 3 + len(extra) + later
+	if ttl > 0 {
+		args += 2
+	}
+	cmd := b.add(writeLane, b.routes.of(key), 0)
+	cmd.start(name, args)
+	cmd.text = resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(cmd.text, key), value), b.token)
+	for _, arg := range extra {
+		cmd.text = resp.AppendBulk(cmd.text, arg)
+	}
+	if ttl > 0 {
+		cmd.text = resp.AppendBulkInt(resp.AppendBulk(cmd.text, "PX"), int64((ttl-1)/time.Millisecond)+1)
+	}
+	return cmd
+}
+
+// exchange runs the batch and moves its session past the replies.
+func (b *batch) exchange(ctx context.Context) error {
+	if err := b.run(ctx); err != nil || len(b.calls) == 0 {
+		return err
+	}
+	for i := range b.calls {
+		if cmd := &b.calls[i]; len(cmd.head) == 0 || len(cmd.rest) != cmd.values {
+			return fmt.Errorf("waypoint: %s sent a reply of the wrong shape; is it a Waypoint server?", cmd.from.addr)
+		}
+	}
+	return b.session.advance(b.token, b.calls)
+}
+
+// values exchanges a batch of reads and returns their n values in order.
+func (b *batch) values(ctx context.Context, n int) ([][]byte, error) {
+	if err := b.exchange(ctx); err != nil {
+		return nil, err
+	}
+	values := make([][]byte, 0, n)
+	for i := range b.calls {
+		for j := range b.calls[i].rest {
+			values = append(values, b.calls[i].rest[j].Text)
+		}
+	}
+	return values, nil
+}
+
+func checkValue(value []byte) error {
+	if len(value) > keyspace.MaxValueBytes {
+		return fmt.Errorf("%w: a value of %d bytes is over the limit of %d", ErrInvalid, len(value), keyspace.MaxValueBytes)
+	}
+	return nil
+}
+
+func checkTTL(ttl time.Duration) error {
+	if ttl < 0 {
+		return fmt.Errorf("%w: the TTL is negative (%v); use zero for none", ErrInvalid, ttl)
+	}
+	return nil
+}

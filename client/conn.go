@@ -1,0 +1,294 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// maxUnsentBytes and maxQueuedCalls bound what piles up for a slow server.
+	maxUnsentBytes = 64 << 20
+	maxQueuedCalls = 1 << 18
+	// maxKeptBytes is the largest write buffer that is used again.
+	maxKeptBytes = 1 << 20
+)
+
+var (
+	errTimeout = fmt.Errorf("%w in time", ErrUnavailable)
+	errBacklog = fmt.Errorf("%w: too many commands are waiting for one server", ErrBusy)
+)
+
+// conn is one pipelined connection. It takes calls from the moment it is made,
+// while it still dials, and is never used again once it has failed.
+//
+// Callers append to out and queue. One goroutine writes out whenever it has
+// anything, and another matches replies with the head of queue.
+type conn struct {
+	server *server
+	life   context.Context // ends, with the cause, when the connection fails
+	cancel context.CancelCauseFunc
+	wake   chan struct{}
+	// waiting is when the queue last filled or bytes last came; 0 if it is empty.
+	waiting atomicDuration
+
+	mu    sync.Mutex
+	out   []byte
+	queue []*call // queue[next:] await replies
+	next  int
+	err   error
+}
+
+// newConn starts to connect after a delay.
+func newConn(s *server, delay time.Duration) *conn {
+	c := &conn{server: s, wake: make(chan struct{}, 1)}
+	c.life, c.cancel = context.WithCancelCause(s.life)
+	if !s.client.spawn(func() { c.fail(c.serve(delay)) }) {
+		c.err = ErrClosed
+	}
+	return c
+}
+
+// sendAll queues those of the calls that are bound for c.
+func (c *conn) sendAll(calls []call, now instant) {
+	c.mu.Lock()
+	idle := len(c.out) == 0
+	for i := range calls {
+		if cmd := &calls[i]; cmd.conn == c {
+			cmd.conn = nil
+			if err := c.push(cmd, now); err != nil {
+				cmd.settle(&reply{err: err, from: c.server})
+			}
+		}
+	}
+	c.mu.Unlock()
+	if idle {
+		signal(c.wake)
+	}
+}
+
+// send queues one call of a shared batch, and reports whether it could.
+func (c *conn) send(cmd *call, now instant) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	signal(c.wake)
+	return c.push(cmd, now) == nil
+}
+
+func (c *conn) push(cmd *call, now instant) error {
+	switch {
+	case c.err != nil:
+		return c.err
+	case len(c.out) > maxUnsentBytes || len(c.queue)-c.next > maxQueuedCalls:
+		return errBacklog
+	case len(c.queue) == 0:
+		c.waiting.Store(max(now, 1))
+	}
+	c.out = append(c.out, cmd.text...)
+	c.queue = append(c.queue, cmd)
+	return nil
+}
+
+// pop removes the oldest call, or returns nil if there is none.
+func (c *conn) pop() *call {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) == 0 {
+		return nil
+	}
+	cmd := c.queue[c.next]
+	c.queue[c.next] = nil
+	if c.next++; 2*c.next >= len(c.queue) {
+		n := copy(c.queue, c.queue[c.next:])
+		clear(c.queue[n:])
+		c.queue, c.next = c.queue[:n], 0
+		if n == 0 {
+			c.waiting.Store(0)
+		}
+	}
+	return cmd
+}
+
+// outstanding returns the unsettled calls that match, given their place in the
+// queue. It marks their batches shared, so that the pointers stay good.
+func (c *conn) outstanding(match func(place int, cmd *call) bool) (calls []*call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for place, cmd := range c.queue[c.next:] {
+		if !cmd.settled.Load() && match(place, cmd) {
+			cmd.batch.shared.Store(true)
+			calls = append(calls, cmd)
+		}
+	}
+	return calls
+}
+
+// fail settles every queued call with the reason why the connection ended.
+func (c *conn) fail(err error) {
+	c.cancel(err)
+	switch err = context.Cause(c.life); {
+	case c.server.client.life.Err() != nil:
+		err = ErrClosed
+	case !errors.Is(err, ErrAuth):
+		// A server's reason is kept as text: this is no answer to any one call.
+		err = fmt.Errorf("%w: %s: %s", ErrUnavailable, c.server.addr, err.Error())
+	}
+	c.server.broke()
+	c.mu.Lock()
+	calls := c.queue[c.next:]
+	c.err, c.queue, c.next, c.out = err, nil, 0, nil
+	c.waiting.Store(0)
+	c.mu.Unlock()
+	for _, cmd := range calls {
+		cmd.settle(&reply{err: err, from: c.server})
+	}
+}
+
+// serve connects, and then reads replies until the connection fails.
+func (c *conn) serve(delay time.Duration) error {
+	sleep(c.life, delay)
+	opts := &c.server.client.opts
+	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
+	socket, err := opts.DialContext(ctx, "tcp", c.server.addr)
+	cancel()
+	if err != nil {
+		return err
+	}
+	raw := socket
+	context.AfterFunc(c.life, func() { _ = raw.Close() })
+	if tcp, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+		c.server.resolved.Store(tcp.String())
+	}
+	if opts.TLS != nil {
+		config := opts.TLS.Clone()
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(c.server.addr)
+		}
+		socket = tls.Client(socket, config)
+	}
+	in := resp.NewReader(listener{socket, c})
+	if opts.Password != "" {
+		if err := c.authenticate(socket, in, opts.Password); err != nil {
+			return err
+		}
+	}
+	c.server.client.spawn(func() { c.cancel(c.writeLoop(socket)) })
+	return c.readLoop(in)
+}
+
+func (c *conn) authenticate(socket net.Conn, in *resp.Reader, password string) error {
+	if _, err := socket.Write(resp.AppendCommand(nil, "AUTH", password)); err != nil {
+		return err
+	}
+	var r reply
+	if err := c.readReply(in, &r); err != nil {
+		return err
+	}
+	return r.err
+}
+
+func (c *conn) writeLoop(socket net.Conn) error {
+	var buf []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-c.life.Done():
+			return nil
+		}
+		// Let callers that are ready to run join this write. A busy process
+		// then makes few large writes, and an idle one loses nothing.
+		runtime.Gosched()
+		c.mu.Lock()
+		buf, c.out = c.out, buf[:0]
+		c.mu.Unlock()
+		if len(buf) == 0 {
+			continue
+		}
+		c.server.client.counters.flushes.Add(1)
+		if _, err := socket.Write(buf); err != nil {
+			return err
+		}
+		if cap(buf) > maxKeptBytes {
+			buf = nil
+		}
+	}
+}
+
+func (c *conn) readLoop(in *resp.Reader) error {
+	var r reply
+	for {
+		// The call stays queued until its whole reply is here, so that it is
+		// resent if the server stops halfway.
+		if err := c.readReply(in, &r); err != nil {
+			return err
+		}
+		cmd := c.pop()
+		if cmd == nil {
+			return errors.Join(errors.New("a reply came that nothing asked for"), r.err)
+		}
+		cmd.settle(&r)
+		clear(r.rest)
+	}
+}
+
+// readReply reads one reply into r, reusing its slices.
+func (c *conn) readReply(in *resp.Reader, r *reply) error {
+	*r = reply{head: r.head[:0], rest: r.rest[:0], from: c.server}
+	top, err := in.Next()
+	if err != nil {
+		return err
+	}
+	switch top.Kind {
+	case resp.Error:
+		refusal := newServerError(c.server.addr, top.Text)
+		c.server.client.counters.refused(refusal.Prefix)
+		r.err = refusal
+	case resp.Array:
+		for i := range top.Int {
+			elem, err := in.Next()
+			if err == nil && i == 0 && elem.Kind == resp.Bulk {
+				r.head = append(r.head, elem.Text...)
+				continue
+			}
+			if err == nil {
+				elem, err = in.Finish(elem)
+			}
+			if err != nil {
+				return err
+			}
+			r.rest = append(r.rest, elem)
+		}
+	case resp.Bulk, resp.Simple:
+		r.head = append(r.head, top.Text...)
+	default:
+		_, err = in.Finish(top)
+	}
+	return err
+}
+
+// listener notes the time whenever bytes arrive.
+type listener struct {
+	net.Conn
+	conn *conn
+}
+
+func (l listener) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if c := l.conn; n > 0 {
+		now := max(c.server.client.clock.now(), 1)
+		if since := c.waiting.Load(); since != 0 {
+			c.server.measured(now - since)
+			c.waiting.Store(now)
+		}
+		c.server.heard.Store(now)
+	}
+	return n, err
+}

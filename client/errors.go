@@ -1,0 +1,81 @@
+package client
+
+import (
+	"errors"
+	"strings"
+)
+
+// Errors that a server answers with. Test for them with errors.Is.
+var (
+	// ErrTryAgain means that a partition allowed no right answer for as long as
+	// the call retried. A write may or may not have taken effect.
+	ErrTryAgain = errors.New("waypoint: TRYAGAIN")
+	// ErrBusy means that the load stayed beyond capacity for as long as the
+	// call retried. A write may or may not have taken effect.
+	ErrBusy = errors.New("waypoint: BUSY")
+	// ErrBadID means that servers kept refusing a write's ID, although the
+	// client follows their time. The write may or may not have taken effect.
+	ErrBadID = errors.New("waypoint: BADID")
+	// ErrBadToken means that a token is empty, damaged, from another cluster or
+	// from the far future. Import and Merge return it too. Retrying cannot help.
+	ErrBadToken = errors.New("waypoint: BADTOKEN")
+	// ErrLost means that the session may depend on writes destroyed by failures
+	// beyond the promise. Only the application can decide to start a new one.
+	ErrLost = errors.New("waypoint: LOST")
+	// ErrOOM means that the memory limit is reached. Deletes still work.
+	ErrOOM = errors.New("waypoint: OOM")
+	// ErrAuth means that the password is missing or wrong.
+	ErrAuth = errors.New("waypoint: authentication failed")
+)
+
+// Errors that arise in the client.
+var (
+	// ErrNoSession means that the call's context carries no Session. It was not
+	// sent, because a read without the task's token could be stale.
+	ErrNoSession = errors.New("waypoint: no session in the context; add the task's with client.WithSession")
+	// ErrUnavailable means that no server answered within Options.Timeout. A
+	// write may or may not have taken effect.
+	ErrUnavailable = errors.New("waypoint: no server answered")
+	// ErrInvalid means that a key, value or TTL is out of range. Nothing was sent.
+	ErrInvalid = errors.New("waypoint: invalid argument")
+	// ErrClosed means that the Client is closed. A write in progress may or may
+	// not have taken effect.
+	ErrClosed = errors.New("waypoint: the client is closed")
+)
+
+var sentinels = map[string]error{
+	"TRYAGAIN":  ErrTryAgain,
+	"LOADING":   ErrTryAgain,
+	"BUSY":      ErrBusy,
+	"BADID":     ErrBadID,
+	"BADTOKEN":  ErrBadToken,
+	"LOST":      ErrLost,
+	"OOM":       ErrOOM,
+	"NOAUTH":    ErrAuth,
+	"WRONGPASS": ErrAuth,
+}
+
+// ServerError is an error reply.
+type ServerError struct {
+	Addr    string // the server that answered
+	Prefix  string // the first word, such as TRYAGAIN
+	Message string // the rest
+}
+
+func newServerError(addr string, text []byte) *ServerError {
+	prefix, message, _ := strings.Cut(string(text), " ")
+	return &ServerError{Addr: addr, Prefix: prefix, Message: message}
+}
+
+func (e *ServerError) Error() string {
+	return "waypoint: " + e.Prefix + " " + e.Message + " (from " + e.Addr + ")"
+}
+
+// Unwrap returns the sentinel error for the prefix, if it has one.
+func (e *ServerError) Unwrap() error { return sentinels[e.Prefix] }
+
+// Retryable reports whether the same call may succeed later: err is
+// ErrTryAgain, ErrBusy or ErrUnavailable.
+func Retryable(err error) bool {
+	return errors.Is(err, ErrTryAgain) || errors.Is(err, ErrBusy) || errors.Is(err, ErrUnavailable)
+}

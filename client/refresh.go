@@ -1,0 +1,106 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"reflect"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The region's map and time are read about every refreshEvery, and after a
+// failure, but never twice within refreshPause.
+const (
+	refreshEvery = 10 * time.Second
+	refreshPause = time.Second
+)
+
+func (c *Client) keepFresh() {
+	for sleep(c.life, refreshPause) {
+		select {
+		case <-c.stale:
+		case <-time.After(refreshEvery/2 + rand.N(refreshEvery)):
+		case <-c.life.Done():
+			return
+		}
+		// On failure the old map stands; calls report an outage themselves.
+		_ = c.refresh(c.life)
+	}
+}
+
+// refresh learns the cluster's time and the region's map.
+func (c *Client) refresh(ctx context.Context) error {
+	sent := c.clock.now()
+	r, err := c.ask(ctx, "TIME")
+	if err != nil {
+		return err
+	}
+	seconds, ok := resp.ParseInt(r.head)
+	if !ok || len(r.rest) != 1 {
+		return fmt.Errorf("waypoint: %s sent a malformed reply to TIME", r.from.addr)
+	}
+	micros, _ := resp.ParseInt(r.rest[0].Text)
+	c.clock.follow(stamp.Time(seconds)*stamp.Second+stamp.Time(micros), sent)
+
+	r, err = c.ask(ctx, "CLUSTER", "SLOTS")
+	if _, refused := errors.AsType[*ServerError](err); refused {
+		return nil // a server with no map yet still takes any key
+	} else if err != nil {
+		return err
+	}
+	ranges, err := parseSlots(r.rest, r.from.addr)
+	if err == nil && len(ranges) > 0 && !reflect.DeepEqual(ranges, c.ranges) {
+		c.ranges = ranges
+		c.setRoutes(ranges)
+	}
+	return err
+}
+
+// ask sends a command that any server can answer, trying each at most once.
+func (c *Client) ask(ctx context.Context, words ...string) (r reply, err error) {
+	b := c.newBatch()
+	defer b.release()
+	b.failFast = true
+	cmd := b.add(writeLane, b.routes.any, 0)
+	cmd.text = resp.AppendCommand(cmd.text, words...)
+	if err = b.run(ctx); err == nil {
+		r.copyFrom(&cmd.reply)
+	}
+	return r, err
+}
+
+// parseSlots reads the reply to CLUSTER SLOTS from the server at addr.
+func parseSlots(entries []resp.Value, addr string) ([]slotRange, error) {
+	malformed := fmt.Errorf("waypoint: %s sent a malformed reply to CLUSTER SLOTS", addr)
+	ownHost, _, _ := net.SplitHostPort(addr)
+	var ranges []slotRange
+	for _, entry := range entries {
+		if len(entry.Elems) < 2 {
+			return nil, malformed
+		}
+		first, last := entry.Elems[0].Int, entry.Elems[1].Int
+		if first < 0 || first > last || last >= keyspace.Slots {
+			return nil, malformed
+		}
+		r := slotRange{first: int(first), last: int(last)}
+		for _, seat := range entry.Elems[2:] {
+			if len(seat.Elems) < 2 {
+				return nil, malformed
+			}
+			host := cmp.Or(string(seat.Elems[0].Text), ownHost)
+			r.seats = append(r.seats, net.JoinHostPort(host, strconv.FormatInt(seat.Elems[1].Int, 10)))
+		}
+		slices.Sort(r.seats) // each server lists them in an order of its own
+		ranges = append(ranges, r)
+	}
+	return ranges, nil
+}

@@ -1,0 +1,178 @@
+package client
+
+import (
+	"cmp"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+)
+
+// fallbacks is how many servers besides Addrs[0] are kept ready to take any key.
+const fallbacks = 2
+
+// route lists the servers that may take a command, the best first.
+type route struct{ servers []*server }
+
+// healthy returns the best server other than except that is not away, or nil.
+func (r *route) healthy(except *server) *server {
+	for _, s := range r.servers {
+		if s != except && !s.away.Load() {
+			return s
+		}
+	}
+	return nil
+}
+
+// pick returns a server for an attempt, given the one that failed the last.
+// With no healthy one to go to, attempts take the servers in turn.
+func (r *route) pick(failed *server) *server {
+	if s := r.healthy(failed); s != nil {
+		return s
+	}
+	if failed != nil && !failed.away.Load() {
+		return failed
+	}
+	return r.servers[(slices.Index(r.servers, failed)+1)%len(r.servers)]
+}
+
+// routes is the Client's view of its region. It never changes once published.
+type routes struct {
+	servers []*server // all that are known
+	any     *route    // for commands with no key, and slots with no seat
+	bySlot  []*route  // nil until the region's map is known
+}
+
+func (r *routes) of(key string) *route {
+	if r.bySlot == nil {
+		return r.any
+	}
+	return r.bySlot[keyspace.Slot(unsafe.Slice(unsafe.StringData(key), len(key)))] // only read
+}
+
+// ofMost returns the route that the most keys share.
+func (r *routes) ofMost(keys []string) *route {
+	best, most := r.any, 0
+	counts := make(map[*route]int, 8)
+	for _, key := range keys {
+		route := r.of(key)
+		if counts[route]++; counts[route] > most {
+			best, most = route, counts[route]
+		}
+	}
+	return best
+}
+
+// slotRange is one entry of CLUSTER SLOTS.
+type slotRange struct {
+	first, last int
+	seats       []string
+}
+
+// setRoutes publishes the routes for a map of the region. Calls to it must not
+// overlap.
+func (c *Client) setRoutes(ranges []slotRange) {
+	var old []*server
+	if r := c.routes.Load(); r != nil {
+		old = r.servers
+	}
+	known := map[string]*server{}
+	for _, s := range old {
+		known[s.addr] = s
+	}
+	r := &routes{}
+	lookUp := func(addr string) *server {
+		s := known[addr]
+		if s == nil {
+			s = c.newServer(addr)
+			known[addr] = s
+		}
+		if !slices.Contains(r.servers, s) {
+			r.servers = append(r.servers, s)
+		}
+		return s
+	}
+	for _, addr := range c.opts.Addrs {
+		s := lookUp(addr)
+		if resolved, ok := s.resolved.Load().(string); ok && !slices.Contains(c.opts.Addrs, resolved) {
+			known[resolved] = s // the map names it by address, not by host name
+		}
+	}
+	given := len(r.servers)
+	groups := map[string][]*server{}
+	for _, entry := range ranges {
+		var seats []*server
+		for _, addr := range entry.seats {
+			seats = append(seats, lookUp(addr))
+		}
+		groups[strings.Join(entry.seats, " ")] = seats
+	}
+	c.shuffle(r.servers[given:])
+	r.any = &route{r.servers}
+	c.routeSlots(r, ranges, groups)
+	c.routes.Store(r)
+
+	for _, s := range r.servers[:min(len(r.servers), 1+fallbacks)] {
+		s.warm()
+	}
+	for _, s := range old {
+		if !slices.Contains(r.servers, s) {
+			s.retire()
+		}
+	}
+}
+
+// routeSlots gives each group of seats its route.
+func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*server) {
+	if len(ranges) == 0 {
+		return
+	}
+	nearest := r.servers[0]
+	byGroup := map[string]*route{}
+	for i, name := range slices.Sorted(maps.Keys(groups)) {
+		var first []*server
+		if c.opts.Routing == Direct {
+			first = groups[name]
+			c.shuffle(first)
+			if at := slices.Index(first, nearest); at > 0 {
+				first[0], first[at] = first[at], first[0]
+			}
+			for _, s := range first[:min(len(first), 2)] {
+				s.warm()
+			}
+		} else {
+			// When the nearest server fails, a fallback that holds the key is
+			// best. Otherwise the groups share out the load.
+			first = []*server{nearest}
+			ready := r.servers[1:min(len(r.servers), 1+fallbacks)]
+			for _, s := range ready {
+				if slices.Contains(groups[name], s) {
+					first = append(first, s)
+				}
+			}
+			if len(first) == 1 && len(ready) > 0 {
+				first = append(first, ready[i%len(ready)])
+			}
+		}
+		rest := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(first, s) })
+		byGroup[name] = &route{append(first, rest...)}
+	}
+	r.bySlot = slices.Repeat([]*route{r.any}, keyspace.Slots)
+	for _, entry := range ranges {
+		route := byGroup[strings.Join(entry.seats, " ")]
+		for slot := entry.first; slot <= entry.last; slot++ {
+			r.bySlot[slot] = route
+		}
+	}
+}
+
+// shuffle puts servers in an order that differs between Clients, to spread
+// them, but is the same each time for this one, to keep its batches together.
+func (c *Client) shuffle(servers []*server) {
+	slices.SortFunc(servers, func(a, b *server) int {
+		return cmp.Compare(maphash.String(c.seed, a.addr), maphash.String(c.seed, b.addr))
+	})
+}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// lane is one of the connections to a server. Replies come in order on each,
+// so commands that take different times keep apart.
+type lane uint8
+
+const (
+	readLane  lane = iota
+	writeLane      // a write waits for a replica, and would hold up reads
+	probeLane      // PING only, to tell a silent server from a waiting read
+	spareLane      // changes places with readLane when a waiting read blocks that
+	lanes
+)
+
+// redialPause spaces out attempts to connect to a server that has just failed.
+const redialPause = 20 * time.Millisecond
+
+// server is the connections to one address, and what is known of its health.
+type server struct {
+	client   *Client
+	addr     string
+	resolved atomic.Value    // string: addr as ip:port, once connected
+	life     context.Context // ends when the server leaves the map, or at Close
+	retire   context.CancelFunc
+
+	conns   [lanes]atomic.Pointer[conn]
+	dialing sync.Mutex // guards stores to conns
+
+	heard    atomicDuration // when bytes last came on any lane
+	rtt      atomicDuration // the smoothed wait for bytes
+	distance atomicDuration // the quickest round trip yet, for a server that is far off
+	brokeAt  atomicDuration // when a connection last failed
+	// away keeps new calls off the server. Anyone may set it; the watcher clears
+	// it once the server answers and backAt has passed.
+	away   atomic.Bool
+	backAt atomicDuration
+
+	watch serverWatch // belongs to the watcher
+}
+
+func (c *Client) newServer(addr string) *server {
+	s := &server{client: c, addr: addr}
+	s.life, s.retire = context.WithCancel(c.life)
+	return s
+}
+
+// conn returns the lane's connection, making a new one if it has none that works.
+func (s *server) conn(l lane) *conn {
+	if c := s.conns[l].Load(); c != nil && c.life.Err() == nil {
+		return c
+	}
+	s.dialing.Lock()
+	defer s.dialing.Unlock()
+	c := s.conns[l].Load()
+	if c == nil || c.life.Err() != nil {
+		var delay time.Duration
+		if at := s.brokeAt.Load(); at != 0 {
+			delay = at + redialPause - s.client.clock.now()
+		}
+		c = newConn(s, delay)
+		s.conns[l].Store(c)
+	}
+	return c
+}
+
+// warm connects ahead of need.
+func (s *server) warm() {
+	for l := range spareLane {
+		s.conn(l)
+	}
+}
+
+// swapReadLane makes the spare connection the one for reads.
+func (s *server) swapReadLane() {
+	s.dialing.Lock()
+	defer s.dialing.Unlock()
+	s.conns[spareLane].Store(s.conns[readLane].Swap(s.conns[spareLane].Load()))
+}
+
+// measured takes one wait for bytes into the smoothed figure. Updates from two
+// lanes may race; losing one does no harm.
+func (s *server) measured(wait time.Duration) {
+	if least := s.distance.Load(); wait > 0 && (least == 0 || wait < least) {
+		s.distance.Store(wait)
+	}
+	rtt := s.rtt.Load()
+	s.rtt.Store(rtt + (min(wait, 2*rtt+time.Millisecond)-rtt)/16)
+}
+
+// setAside keeps new calls off the server until it is seen to answer.
+func (s *server) setAside() {
+	if !s.away.Swap(true) && s.life.Err() == nil {
+		s.client.counters.failovers.Add(1)
+	}
+}
+
+func (s *server) avoidFor(d time.Duration) {
+	s.backAt.Store(s.client.clock.now() + d)
+	s.setAside()
+}
+
+// broke records that a connection has failed.
+func (s *server) broke() {
+	s.brokeAt.Store(s.client.clock.now())
+	s.setAside()
+	signal(s.client.stale)
+}

@@ -1,0 +1,156 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// Session is the causal past of one task, such as a booking. A read made with
+// it reflects everything that the task has written or seen, on any server. It
+// is safe for concurrent use and belongs to no Client. The zero Session is new.
+type Session struct {
+	mu   sync.Mutex
+	text string // empty in a new session
+}
+
+// NewSession starts a task that has seen nothing yet.
+func NewSession() *Session { return &Session{} }
+
+// Import continues the task that exported the token. An empty token is
+// ErrBadToken, because that is what a dropped header looks like.
+func Import(token string) (*Session, error) {
+	s := NewSession()
+	if err := s.Merge(token); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Export returns the session's token: short, URL-safe text that never expires.
+func (s *Session) Export() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.text, token.New)
+}
+
+// Fork returns an independent copy. Parallel branches may simply share one
+// Session; fork it for a branch whose past the others should not wait for.
+func (s *Session) Fork() *Session { return &Session{text: s.Export()} }
+
+// Merge adds the causal past of a token, such as one that came back from
+// another service. On ErrBadToken the session is unchanged.
+func (s *Session) Merge(token string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j := joiner{}
+	j.add([]byte(token))
+	if s.text != "" {
+		j.add([]byte(s.text))
+	}
+	return s.become(&j)
+}
+
+// advance adds the tokens of replies to commands that were sent with sent.
+func (s *Session) advance(sent string, calls []call) error {
+	first := calls[0].head
+	var j joiner
+	for i := 1; i < len(calls); i++ {
+		if head := calls[i].head; string(head) != string(first) && string(head) != string(calls[i-1].head) {
+			j.add(head)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A reply's token covers the one sent, so it replaces an unchanged session.
+	if cmp.Or(s.text, token.New) == sent {
+		if j.count == 0 {
+			if string(first) != sent {
+				s.text = string(first)
+			}
+			return nil
+		}
+	} else {
+		j.add([]byte(cmp.Or(s.text, token.New)))
+	}
+	j.add(first)
+	return s.become(&j)
+}
+
+func (s *Session) become(j *joiner) error {
+	if j.err != nil {
+		return fmt.Errorf("%w: %w", ErrBadToken, j.err)
+	}
+	var buf [256]byte
+	text := j.sum.Append(buf[:0])
+	for _, later := range j.opaque {
+		text = append(append(text, '.'), later...)
+	}
+	s.text = string(text)
+	return nil
+}
+
+// joiner merges token texts.
+type joiner struct {
+	sum token.Token
+	// opaque holds tokens in the format of a later release. They stay joined
+	// with dots, for a server to merge, so that servers can be upgraded first.
+	opaque []string
+	count  int
+	err    error
+}
+
+var tokenText = regexp.MustCompile(`^[\w-]{1,1000}$`)
+
+func (j *joiner) add(text []byte) {
+	j.count++
+	t, err := token.Parse(text)
+	switch {
+	case errors.Is(err, token.ErrFormat):
+		j.addOpaque(string(text))
+	case err != nil:
+		j.err = err
+	case t.Cluster != 0 && j.sum.Cluster != 0 && t.Cluster != j.sum.Cluster:
+		j.err = token.ErrForeign
+	default:
+		j.sum.Merge(&t)
+	}
+}
+
+func (j *joiner) addOpaque(text string) {
+	parts := strings.SplitN(text, ".", token.MaxJoined+1)
+	for _, part := range parts {
+		switch {
+		case len(j.opaque) == token.MaxJoined-1:
+			j.err = token.ErrTooMany
+		case !tokenText.MatchString(part):
+			j.err = token.ErrDamaged
+		case len(parts) > 1:
+			j.add([]byte(part))
+		case !slices.Contains(j.opaque, part):
+			j.opaque = append(j.opaque, part)
+		}
+	}
+}
+
+type sessionKey struct{}
+
+// WithSession returns a context that carries s.
+func WithSession(ctx context.Context, s *Session) context.Context {
+	return context.WithValue(ctx, sessionKey{}, s)
+}
+
+// SessionFrom returns the session that ctx carries, or ErrNoSession.
+func SessionFrom(ctx context.Context) (*Session, error) {
+	if s, _ := ctx.Value(sessionKey{}).(*Session); s != nil {
+		return s, nil
+	}
+	return nil, ErrNoSession
+}

@@ -1,0 +1,304 @@
+package client
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+const (
+	// The watcher looks this often while calls are outstanding, and while none are.
+	busyTick = time.Millisecond
+	idleTick = 50 * time.Millisecond
+
+	// Patience is how long a server may be quiet before it gets a PING, and then
+	// again before it counts as silent: two round trips, within these bounds.
+	minPatience = 1500 * time.Microsecond
+	maxPatience = 10 * time.Millisecond
+	// longPatience applies to a server never heard from, whose distance is
+	// unknown, and to all once the budget for hedges is spent.
+	longPatience = 100 * time.Millisecond
+
+	// Each command earns hedgeShare of a hedge, up to maxHedgeBudget. That keeps
+	// an overloaded region, where every server seems silent, from more load.
+	hedgeShare     = 0.05
+	maxHedgeBudget = 2000
+	// maxCopies is the most hedges of one attempt: enough to try three servers.
+	maxCopies = 2
+
+	// probeTimeout is how long a PING may go unanswered before all connections
+	// are made anew, since TCP backs off for seconds after a partition.
+	probeTimeout = time.Second
+	// A server that answers again rests for half as long as it was away, up to
+	// maxRest: one that was paused has to catch up before it answers quickly.
+	maxRest = 500 * time.Millisecond
+)
+
+var errSilent = errors.New("the server stopped answering")
+
+// watcher is the one goroutine that keeps time for a Client, so that calls
+// need no timers. It notices silent servers and blocked connections, hedges
+// their calls, ends calls past their deadline, and takes servers back.
+type watcher struct {
+	client *Client
+	idle   atomic.Bool
+	wake   chan struct{}
+
+	budget   float64
+	commands uint64 // the count that budget has been credited for
+	sweptAt  instant
+}
+
+// serverWatch is the watcher's notes on one server.
+type serverWatch struct {
+	probe    *call   // the PING in flight
+	probedAt instant // when the last PING was sent
+	looks    int     // ticks since then
+	awayAt   instant // when it was first seen away; 0 if it is not
+	silent   bool
+	resting  bool // it answers again, and backAt is set
+}
+
+func (w *watcher) init(c *Client) {
+	w.client, w.wake, w.budget = c, make(chan struct{}, 1), maxHedgeBudget
+}
+
+// rouse tells the watcher that calls have been queued.
+func (w *watcher) rouse() {
+	if w.idle.Load() && w.idle.Swap(false) {
+		signal(w.wake)
+	}
+}
+
+func (w *watcher) run() {
+	timer := time.NewTimer(busyTick)
+	defer timer.Stop()
+	for {
+		select {
+		case <-w.client.life.Done():
+			return
+		case <-w.wake:
+			timer.Reset(busyTick)
+		case <-timer.C:
+			// Idle is set before the look, so a call that the look misses rouses.
+			w.idle.Store(true)
+			if w.look() {
+				w.idle.Store(false)
+				timer.Reset(busyTick)
+			} else {
+				timer.Reset(idleTick)
+			}
+		}
+	}
+}
+
+// look checks every server, and reports whether to look again soon.
+func (w *watcher) look() (busy bool) {
+	now, commands := w.client.clock.now(), w.client.counters.commands.Load()
+	busy = commands != w.commands
+	w.budget = min(w.budget+hedgeShare*float64(commands-w.commands), maxHedgeBudget)
+	w.commands = commands
+	sweep := now-w.sweptAt >= min(idleTick, w.client.opts.Timeout/8)
+	if sweep {
+		w.sweptAt = now
+	}
+	for _, s := range w.client.routes.Load().servers {
+		if sweep {
+			w.expire(s, now)
+		}
+		busy = w.check(s, now) || busy
+	}
+	return busy
+}
+
+// check looks at one server, and reports whether calls are waiting for it.
+func (w *watcher) check(s *server, now instant) bool {
+	watch := &s.watch
+	w.collectProbe(s, now)
+	since := oldestWait(s)
+	if s.away.Load() {
+		w.takeBack(s, now)
+	}
+	if since == 0 {
+		return false
+	}
+	patience := w.patience(s)
+	heard := s.heard.Load()
+	if now-max(since, heard) >= patience {
+		w.probe(s, now)
+		// Two looks let this process's own reader run, had it been held up.
+		if watch.probe != nil && watch.looks >= 2 && now-max(watch.probedAt, heard) >= patience {
+			watch.silent = true
+			s.setAside()
+			w.hedge(s, now)
+		}
+	} else if !watch.silent {
+		w.unblock(s, now, patience)
+	}
+	return true
+}
+
+// oldestWait returns since when a call has waited for s with no progress on
+// its connection, or 0.
+func oldestWait(s *server) (oldest instant) {
+	for l := range lanes {
+		if c := s.conns[l].Load(); c != nil && l != probeLane {
+			if since := c.waiting.Load(); since != 0 && (oldest == 0 || since < oldest) {
+				oldest = since
+			}
+		}
+	}
+	return oldest
+}
+
+func (w *watcher) patience(s *server) time.Duration {
+	if w.budget <= 0 || s.heard.Load() == 0 {
+		return longPatience
+	}
+	return max(min(2*s.rtt.Load(), maxPatience), minPatience, min(2*s.distance.Load(), longPatience))
+}
+
+var ping = resp.AppendCommand(nil, "PING")
+
+// probe sends a PING, unless one is in flight.
+func (w *watcher) probe(s *server, now instant) {
+	if s.watch.probe != nil {
+		return
+	}
+	b := &batch{done: make(chan struct{}, 1)}
+	b.pending.Store(1)
+	cmd := &call{batch: b, text: ping}
+	if s.conn(probeLane).send(cmd, now) {
+		s.watch.probe, s.watch.probedAt, s.watch.looks = cmd, now, 0
+	}
+}
+
+// collectProbe takes the outcome of the PING in flight, if it has one.
+func (w *watcher) collectProbe(s *server, now instant) {
+	watch := &s.watch
+	if watch.probe == nil {
+		return
+	}
+	watch.looks++
+	select {
+	case <-watch.probe.batch.done:
+	default:
+		if now-watch.probedAt > probeTimeout && now-s.heard.Load() > probeTimeout {
+			for l := range lanes {
+				if c := s.conns[l].Load(); c != nil {
+					c.cancel(errSilent)
+				}
+			}
+		}
+		return
+	}
+	answered := watch.probe.err == nil
+	watch.probe = nil
+	if !answered {
+		watch.resting = false
+		return
+	}
+	watch.silent = false
+	if watch.awayAt != 0 && !watch.resting {
+		watch.resting = true
+		s.warm()
+		s.backAt.Store(max(s.backAt.Load(), now+min((now-watch.awayAt)/2, maxRest)))
+	}
+}
+
+// takeBack probes a server that is away, and ends that once it has rested.
+func (w *watcher) takeBack(s *server, now instant) {
+	watch := &s.watch
+	if watch.awayAt == 0 {
+		watch.awayAt = now
+	}
+	switch {
+	case !watch.resting || watch.silent:
+		// The longer it has been gone, the less often it is asked.
+		if now-watch.probedAt >= min((now-watch.awayAt)/4, probeTimeout) {
+			w.probe(s, now)
+		}
+	case now >= s.backAt.Load():
+		watch.awayAt, watch.resting = 0, false
+		s.away.Store(false)
+	}
+}
+
+// hedge sends what waits for a silent server to others as well.
+func (w *watcher) hedge(s *server, now instant) {
+	for l := range lanes {
+		c := s.conns[l].Load()
+		if c == nil || l == probeLane {
+			continue
+		}
+		for _, cmd := range c.outstanding(func(_ int, cmd *call) bool {
+			return cmd.latest(c) && cmd.route.healthy(s) != nil
+		}) {
+			if other := cmd.route.healthy(s); other != nil {
+				w.copyTo(other.conn(cmd.lane), cmd, now)
+			}
+		}
+	}
+}
+
+// unblock frees the reads queued behind one that waits for its token. They and
+// all new reads move to the spare connection, if that is free.
+func (w *watcher) unblock(s *server, now instant, patience time.Duration) {
+	blocked := s.conns[readLane].Load()
+	if blocked == nil || w.budget <= 0 {
+		return
+	}
+	// Only a server heard well after the wait began is known to be running.
+	if since := blocked.waiting.Load(); since == 0 || s.heard.Load()-since < patience {
+		return
+	}
+	spare := s.conn(spareLane)
+	if spare.waiting.Load() != 0 {
+		return
+	}
+	s.swapReadLane()
+	var waiter *batch
+	for _, cmd := range blocked.outstanding(func(place int, cmd *call) bool {
+		if place == 0 {
+			waiter = cmd.batch
+		}
+		return cmd.batch != waiter && cmd.latest(blocked)
+	}) {
+		w.copyTo(spare, cmd, now)
+	}
+}
+
+// latest reports whether c holds the call's newest copy, and it may have another.
+func (c *call) latest(on *conn) bool {
+	return (c.hedgedTo == nil || c.hedgedTo == on) && c.copies.Load() < maxCopies
+}
+
+func (w *watcher) copyTo(c *conn, cmd *call, now instant) {
+	cmd.copies.Add(1)
+	// A call settled by now may have had its ID judged the only copy.
+	if !cmd.settled.Load() && c.send(cmd, now) {
+		cmd.hedgedTo = c
+		w.budget--
+		w.client.counters.hedges.Add(1)
+	}
+}
+
+// expire ends calls past their deadline, and connections that are stuck.
+func (w *watcher) expire(s *server, now instant) {
+	for l := range lanes {
+		c := s.conns[l].Load()
+		if c == nil || c.waiting.Load() == 0 {
+			continue
+		}
+		if l != probeLane {
+			for _, cmd := range c.outstanding(func(_ int, cmd *call) bool { return now >= cmd.batch.deadline }) {
+				cmd.settle(&reply{err: errTimeout, from: s})
+			}
+		}
+		if since := c.waiting.Load(); since != 0 && now-since > max(w.client.opts.Timeout, DefaultTimeout) {
+			c.cancel(errSilent)
+		}
+	}
+}
