@@ -4,12 +4,7 @@ import "golang.org/x/sys/unix"
 
 const releaseAdvice = unix.MADV_DONTNEED
 
-// adviseHuge asks for huge pages or forbids them. A kernel without them
-// refuses both, which does no harm.
-func adviseHuge(mem []byte, huge bool) {
-	advice := unix.MADV_NOHUGEPAGE
-	if huge {
-		advice = unix.MADV_HUGEPAGE
-	}
-	_ = unix.Madvise(mem, advice)
-}
+// forbidHugePages keeps mem on small pages. The first touch of a huge page can
+// stall for milliseconds, and every class would hold a partly used one. A
+// kernel without huge pages refuses the advice, which does no harm.
+func forbidHugePages(mem []byte) { _ = unix.Madvise(mem, unix.MADV_NOHUGEPAGE) }

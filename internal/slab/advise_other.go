@@ -6,5 +6,5 @@ import "golang.org/x/sys/unix"
 
 const releaseAdvice = unix.MADV_FREE
 
-// adviseHuge does nothing: only Linux takes advice on huge pages.
-func adviseHuge([]byte, bool) {}
+// forbidHugePages does nothing: only Linux hands them out unasked.
+func forbidHugePages([]byte) {}

@@ -3,25 +3,17 @@ package slab
 import (
 	"fmt"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
-)
-
-const (
-	hugePageBytes = 2 << 20
-	// Above this block size, a miss in the TLB is small beside reading the
-	// block, and the unused end of a chunk is too large to keep resident.
-	maxHugeBlockBytes = 32 << 10
 )
 
 // chunk is a run of address space that belongs to one class.
 type chunk struct {
 	mem      []byte
-	mapping  []byte // contains mem; nil on the Go heap
-	page     int    // the unit in which mem becomes resident; a power of two
-	top      int    // bytes under the class's stack
-	resident int    // bytes touched and not yet returned, in whole pages
+	mapped   bool // mem is not on the Go heap
+	page     int  // the unit in which mem becomes resident; a power of two
+	top      int  // bytes under the class's stack
+	resident int  // bytes touched and not yet returned, in whole pages
 }
 
 func (ch *chunk) fits(size int) bool { return ch.top+size <= len(ch.mem) }
@@ -42,38 +34,31 @@ func (a *Arena) resize(ch *chunk, top, resident int) {
 	a.resident += int64(ch.resident)
 }
 
-// newChunk makes the next chunk for c. Only a class that has filled a chunk
-// gets huge pages, so that a partly used one is a small share of the class.
+// newChunk makes the next chunk for c.
 func (a *Arena) newChunk(c *class) chunk {
 	if a.onHeap {
 		blocks := min(2<<min(len(c.chunks), offsetBits), chunkBytes/c.size)
 		return chunk{mem: make([]byte, blocks*c.size), page: 1}
 	}
-	mapping, err := unix.Mmap(-1, 0, chunkBytes+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	mem, err := unix.Mmap(-1, 0, chunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		panic(fmt.Errorf("slab: out of memory with %d bytes resident: %w", a.resident, err))
 	}
-	toAlign := -uintptr(unsafe.Pointer(&mapping[0])) % hugePageBytes
-	ch := chunk{mem: mapping[toAlign:][:chunkBytes], mapping: mapping, page: os.Getpagesize()}
-	huge := len(c.chunks) > 0 && c.size <= maxHugeBlockBytes
-	if huge {
-		ch.page = hugePageBytes
-	}
-	adviseHuge(mapping, huge)
-	return ch
+	forbidHugePages(mem)
+	return chunk{mem: mem, mapped: true, page: os.Getpagesize()}
 }
 
 // release returns the pages of mem[from:to] to the system.
 func (ch *chunk) release(from, to int) {
-	if ch.mapping != nil {
+	if ch.mapped {
 		// It fails only on locked memory, where the pages are meant to stay.
 		_ = unix.Madvise(ch.mem[from:to], releaseAdvice)
 	}
 }
 
 func (ch *chunk) unmap() {
-	if ch.mapping != nil {
+	if ch.mapped {
 		// The chunk is forgotten either way; a failure costs address space.
-		_ = unix.Munmap(ch.mapping)
+		_ = unix.Munmap(ch.mem)
 	}
 }

@@ -5,9 +5,9 @@ import "encoding/binary"
 const (
 	// Tidy acts once reclaimable memory passes this share of the live bytes
 	// plus a floor. Below that, holes are left for new blocks to fill.
-	wasteShare      = 64
+	wasteShare      = 256
 	wasteFloorBytes = 512 << 10
-	// releaseBytes is how much one system call returns, if pages are no larger.
+	// releaseBytes is the most that one system call returns.
 	releaseBytes = 256 << 10
 	// Returning pages is charged to a budget at this fraction of their size.
 	releaseDiscount = 16
@@ -91,7 +91,7 @@ func (a *Arena) closeHole(c *class) {
 // trim returns some spare pages of the last chunk of c, and the chunk itself
 // once none is left. It reports how many bytes.
 func (a *Arena) trim(c *class, last *chunk) int {
-	n := min(last.spare(), max(releaseBytes, last.page))
+	n := min(last.spare(), releaseBytes)
 	if n == 0 {
 		return 0
 	}
