@@ -1,0 +1,162 @@
+// Package topology describes which nodes a cluster has, and which of them
+// holds each seat. A Map is immutable once it has been handed to anyone.
+package topology
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// NodeID names a node for as long as it is a member. Zero is no node.
+type NodeID uint32
+
+// MakeID returns the ID of a region's nth node, counted from 1.
+func MakeID(r stamp.Region, n int) NodeID { return NodeID(n)<<3 | NodeID(r) }
+
+// Region returns the region that the node is in.
+func (id NodeID) Region() stamp.Region { return stamp.Region(id % stamp.MaxRegions) }
+
+// Node is one server process.
+type Node struct {
+	ID   NodeID `json:"id"`
+	Name string `json:"name"`
+	// Zone is the node's failure domain.
+	Zone string `json:"zone"`
+	// Addr is where clients reach it, and PeerAddr where other nodes do.
+	Addr     string `json:"addr"`
+	PeerAddr string `json:"peer_addr"`
+}
+
+// Seats is the number of replicas of a shard in one region.
+const Seats = 3
+
+// Claim is a node's right to a seat. A claim of a higher Grant fences lower ones.
+type Claim struct {
+	Node  NodeID `json:"node"`
+	Grant uint16 `json:"grant"`
+}
+
+// Seat says who holds one replica of a shard.
+type Seat struct {
+	Holder Claim `json:"holder"`
+	// Next, if set, is copying the shard and will take the seat from Holder.
+	// It has the higher Grant, and becomes Holder once it reports being active.
+	Next Claim `json:"next,omitzero"`
+}
+
+// Group is a shard's seats in one region, each in its own failure domain.
+type Group [Seats]Seat
+
+// Region is one region's part of the map.
+type Region struct {
+	Name string `json:"name"`
+	// Version rises with every change to this Region.
+	Version uint64 `json:"version"`
+	Nodes   []Node `json:"nodes"`
+	// Groups has an element for each shard, or none before the first placement.
+	Groups []Group `json:"groups"`
+	// Founding lets a group whose three seats are all empty start afresh. It is
+	// set for a new region, and when an operator gives up a destroyed group.
+	Founding bool `json:"founding,omitempty"`
+	// Retired marks a region that is gone for good. Its index is never reused.
+	Retired bool `json:"retired,omitempty"`
+}
+
+// Map is the whole cluster as one node knows it.
+type Map struct {
+	// Cluster is a random, non-zero identity that tokens and links carry.
+	Cluster uint32 `json:"cluster"`
+	Shards  int    `json:"shards"`
+	// Regions is indexed by stamp.Region; unused elements are nil.
+	Regions [stamp.MaxRegions]*Region `json:"regions"`
+}
+
+// Live reports whether region r exists and is not retired.
+func (m *Map) Live(r stamp.Region) bool { return m.Regions[r] != nil && !m.Regions[r].Retired }
+
+// Group returns a shard's seats in region r. They are zero if r is not live or
+// has no placement yet.
+func (m *Map) Group(r stamp.Region, s keyspace.Shard) Group {
+	if !m.Live(r) || int(s) >= len(m.Regions[r].Groups) {
+		return Group{}
+	}
+	return m.Regions[r].Groups[s]
+}
+
+// Node looks a node up.
+func (m *Map) Node(id NodeID) (Node, bool) {
+	if region := m.Regions[id.Region()]; region != nil {
+		for _, n := range region.Nodes {
+			if n.ID == id {
+				return n, true
+			}
+		}
+	}
+	return Node{}, false
+}
+
+// Find returns the seat that id holds or is about to take, and its claim.
+func (g Group) Find(id NodeID) (seat int, claim Claim, ok bool) {
+	for i, s := range g {
+		switch id {
+		case s.Next.Node:
+			return i, s.Next, true
+		case s.Holder.Node:
+			return i, s.Holder, true
+		}
+	}
+	return 0, Claim{}, false
+}
+
+// Place makes the first placement of a region's nodes. They form trios across
+// three zones, and each trio owns a contiguous range of shards. Nodes that are
+// left over hold no seat.
+func Place(nodes []Node, shards int) ([]Group, error) {
+	trios := Trios(nodes)
+	if len(trios) == 0 {
+		return nil, fmt.Errorf("a region needs nodes in %d different zones, so that no one failure takes two replicas", Seats)
+	}
+	trios = trios[:min(len(trios), shards)]
+	groups := make([]Group, shards)
+	for s := range groups {
+		for i, id := range trios[s*len(trios)/shards] {
+			groups[s][i].Holder = Claim{Node: id, Grant: 1}
+		}
+	}
+	return groups, nil
+}
+
+// Trios forms as many trios as it can, each from three different zones.
+func Trios(nodes []Node) [][Seats]NodeID {
+	var zones [][]NodeID
+	index := map[string]int{}
+	for _, n := range nodes {
+		if _, ok := index[n.Zone]; !ok {
+			index[n.Zone] = len(zones)
+			zones = append(zones, nil)
+		}
+		zones[index[n.Zone]] = append(zones[index[n.Zone]], n.ID)
+	}
+	var trios [][Seats]NodeID
+	for {
+		// Drawing on the fullest zones first leaves the fewest nodes over.
+		var trio [Seats]NodeID
+		used := map[int]bool{}
+		for i := range trio {
+			best := -1
+			for z, ids := range zones {
+				if !used[z] && len(ids) > 0 && (best < 0 || len(ids) > len(zones[best])) {
+					best = z
+				}
+			}
+			if best < 0 {
+				return trios
+			}
+			used[best] = true
+			trio[i], zones[best] = zones[best][0], zones[best][1:]
+		}
+		trios = append(trios, trio)
+	}
+}
