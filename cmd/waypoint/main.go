@@ -1,0 +1,41 @@
+// Command waypoint is the server and every tool that goes with it. Each
+// subcommand has a file here, which parses flags and calls into internal/.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/waypoint-cache/waypoint/internal/version"
+)
+
+// cli lists the subcommands. A Run method may take a context.Context, which
+// ends on SIGINT or SIGTERM.
+type cli struct {
+	Version kong.VersionFlag `help:"Print the version and exit."`
+}
+
+const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.
+
+To see it work, run "waypoint demo". For a cluster to play with, run "waypoint dev".`
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second signal ends the process at once.
+	context.AfterFunc(ctx, stop)
+	if len(os.Args) == 1 {
+		os.Args = append(os.Args, "--help")
+	}
+	command := kong.Parse(&cli{},
+		kong.Name("waypoint"),
+		kong.Description(description),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Vars{"version": "waypoint " + version.String()},
+		kong.BindTo(ctx, (*context.Context)(nil)),
+	)
+	command.FatalIfErrorf(command.Run())
+}
