@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -91,10 +90,11 @@ const (
 	maxPooledBytes = 64 << 10
 )
 
-var batches = sync.Pool{New: func() any { return &batch{done: make(chan struct{}, 1)} }}
-
 func (c *Client) newBatch() *batch {
-	b := batches.Get().(*batch)
+	b, _ := c.batches.Get().(*batch)
+	if b == nil {
+		b = &batch{done: make(chan struct{}, 1)}
+	}
 	b.client, b.routes = c, c.routes.Load()
 	return b
 }
@@ -119,8 +119,9 @@ func (b *batch) release() {
 		clear(c.rest)
 		*c = call{text: c.text[:0], reply: reply{head: c.head[:0], rest: c.rest[:0]}}
 	}
+	pool := &b.client.batches
 	*b = batch{calls: b.calls[:0], done: b.done}
-	batches.Put(b)
+	pool.Put(b)
 }
 
 // attempt sends every call once and waits until all are settled. It needs no

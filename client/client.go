@@ -62,6 +62,7 @@ type Client struct {
 	routes   atomic.Pointer[routes]
 	watcher  watcher
 	counters counters
+	batches  sync.Pool
 	seed     maphash.Seed // see shuffle
 	ranges   []slotRange  // the map that routes was built from
 	// stale asks for the region's map to be read again.

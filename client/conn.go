@@ -39,6 +39,7 @@ type conn struct {
 	wake   chan struct{}
 	// waiting is when the queue last filled or bytes last came; 0 if it is empty.
 	waiting atomicDuration
+	readAt  instant // when bytes last came; belongs to the reader
 
 	mu    sync.Mutex
 	out   []byte
@@ -285,9 +286,10 @@ func (l listener) Read(p []byte) (int, error) {
 	if c := l.conn; n > 0 {
 		now := max(c.server.client.clock.now(), 1)
 		if since := c.waiting.Load(); since != 0 {
-			c.server.measured(now - since)
+			c.server.measured(now-since, since != c.readAt)
 			c.waiting.Store(now)
 		}
+		c.readAt = now
 		c.server.heard.Store(now)
 	}
 	return n, err

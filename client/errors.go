@@ -33,6 +33,9 @@ var (
 	// ErrNoSession means that the call's context carries no Session. It was not
 	// sent, because a read without the task's token could be stale.
 	ErrNoSession = errors.New("waypoint: no session in the context; add the task's with client.WithSession")
+	// ErrNoToken means that a request, response or message came without its
+	// token: something on the way has dropped it.
+	ErrNoToken = errors.New("waypoint: the " + Header + " header is missing")
 	// ErrUnavailable means that no server answered within Options.Timeout. A
 	// write may or may not have taken effect.
 	ErrUnavailable = errors.New("waypoint: no server answered")

@@ -59,7 +59,11 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.text, cmd.idAt, cmd.avoid = append(cmd.text, old.text...), old.idAt, old.from
-		if refusal, ok := errors.AsType[*ServerError](old.err); ok && badID {
+		refusal, refused := errors.AsType[*ServerError](old.err)
+		if refused && !badID && b.session != nil {
+			b.session.refusals.Add(1)
+		}
+		if refused && badID {
 			c.clock.correct(refusal.Message)
 			// Only an ID whose one copy was refused may be replaced. Any other
 			// copy may yet land, and the write would then happen twice.

@@ -84,10 +84,11 @@ func (s *server) swapReadLane() {
 	s.conns[spareLane].Store(s.conns[readLane].Swap(s.conns[spareLane].Load()))
 }
 
-// measured takes one wait for bytes into the smoothed figure. Updates from two
-// lanes may race; losing one does no harm.
-func (s *server) measured(wait time.Duration) {
-	if least := s.distance.Load(); wait > 0 && (least == 0 || wait < least) {
+// measured takes one wait for bytes into the smoothed figure. It is a round
+// trip if the connection was idle before. Updates from two lanes may race;
+// losing one does no harm.
+func (s *server) measured(wait time.Duration, roundTrip bool) {
+	if least := s.distance.Load(); roundTrip && wait > 0 && (least == 0 || wait < least) {
 		s.distance.Store(wait)
 	}
 	rtt := s.rtt.Load()

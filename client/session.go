@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
@@ -19,6 +20,8 @@ import (
 type Session struct {
 	mu   sync.Mutex
 	text string // empty in a new session
+
+	refusals atomic.Int64
 }
 
 // NewSession starts a task that has seen nothing yet.
@@ -40,6 +43,10 @@ func (s *Session) Export() string {
 	defer s.mu.Unlock()
 	return cmp.Or(s.text, token.New)
 }
+
+// Refusals returns how many TRYAGAIN and BUSY replies the calls made with s have
+// met, including those that a retry cured. The count is not part of the token.
+func (s *Session) Refusals() int { return int(s.refusals.Load()) }
 
 // Fork returns an independent copy. Parallel branches may simply share one
 // Session; fork it for a branch whose past the others should not wait for.
