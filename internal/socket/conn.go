@@ -1,0 +1,82 @@
+// Package socket moves bytes over a connection with as few system calls and
+// goroutine wake-ups as it can. Client connections and peer links share it.
+//
+// A Conn starts as an ordinary blocking connection, for handshakes. After
+// Start, one goroutine reads with Serve, and any goroutine writes with Queue
+// and Flush, neither of which blocks. TLS sits above the queue's socket, so
+// many records leave in one system call.
+package socket
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"syscall"
+)
+
+// Conn is one connection.
+type Conn struct {
+	// Conn is the blocking view, with TLS if that is on. After Start only its
+	// addresses may be used.
+	net.Conn
+
+	raw net.Conn
+	// sys is nil if raw is not a bare socket; all I/O then blocks a goroutine.
+	sys     syscall.RawConn
+	tls     *tls.Conn
+	started bool
+	closing sync.Once
+
+	reader
+	writer
+}
+
+// New wraps a connection.
+func New(raw net.Conn) *Conn {
+	c := &Conn{Conn: raw, raw: raw}
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		c.sys, _ = tcp.SyscallConn() // fails only for a nil connection
+	}
+	return c
+}
+
+// Secure makes a TLS handshake. Side is tls.Client or tls.Server.
+func (c *Conn) Secure(ctx context.Context, side func(net.Conn, *tls.Config) *tls.Conn, cfg *tls.Config) error {
+	c.tls = side(underTLS{c.raw, c}, cfg)
+	c.Conn = c.tls
+	return c.tls.HandshakeContext(ctx)
+}
+
+// Start ends the blocking phase. Drained, which must not block, is called when
+// a large or delayed write has gone out.
+func (c *Conn) Start(drained func()) {
+	c.started, c.drained, c.writeNow = true, drained, c.writeFD
+}
+
+// Abort closes the connection and drops what is queued. It does not wait for
+// Serve to return, so it may be called under a lock that Serve's handler takes.
+func (c *Conn) Abort() {
+	c.closing.Do(func() { go c.raw.Close() }) //nolint:errcheck // nothing is left to lose
+}
+
+// underTLS is the transport that TLS sees.
+type underTLS struct {
+	net.Conn
+	c *Conn
+}
+
+func (u underTLS) Read(p []byte) (int, error) {
+	if u.c.polling {
+		return u.c.readFD(p)
+	}
+	return u.Conn.Read(p)
+}
+
+func (u underTLS) Write(p []byte) (int, error) {
+	if !u.c.started {
+		return u.Conn.Write(p)
+	}
+	u.c.addSealed(p)
+	return len(p), nil
+}

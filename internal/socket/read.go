@@ -1,0 +1,140 @@
+package socket
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A Handler is given all the bytes that have arrived and were not used yet,
+// and returns how many it used. It must not keep them. An error ends Serve.
+type Handler func(data []byte) (used int, err error)
+
+// recheckAfter bounds how long the end of a stream can go unnoticed; see Serve.
+const recheckAfter = 250 * time.Millisecond
+
+// reader belongs to the goroutine in Serve.
+type reader struct {
+	in      *Buffer
+	polling bool    // inside RawConn.Read, where fd is good
+	fd      uintptr // the socket
+	emptied bool    // the last read took all that the socket had
+	stopped atomic.Bool
+}
+
+// ErrStopped is what Serve returns after StopReading.
+var ErrStopped = errors.New("reading was stopped")
+
+// errWouldBlock is temporary, so that TLS keeps its state and can be read again.
+var errWouldBlock error = syscall.EAGAIN
+
+// Serve passes input to handle until either fails.
+//
+// An ordinary Read makes one failing system call before each wait. Serve stays
+// inside one RawConn.Read, and waits straight after a short read, since more
+// data raises a new event. An end of stream that came together with the data
+// does not, so a deadline brings one more look after each burst.
+func (c *Conn) Serve(handle Handler) (err error) {
+	if c.sys == nil {
+		for err == nil {
+			err = c.readOnce(c.Conn.Read, handle)
+		}
+		return c.readError(err)
+	}
+	read := c.readFD
+	if c.tls != nil {
+		read = c.tls.Read
+	}
+	var recheck bool
+	poll := func(fd uintptr) (done bool) {
+		c.polling, c.fd, c.emptied = true, fd, false
+		for err = nil; err == nil; {
+			err = c.readOnce(read, handle)
+		}
+		if c.emptied && !recheck {
+			recheck = true
+			_ = c.raw.SetReadDeadline(time.Now().Add(recheckAfter)) // a closed socket fails the wait too
+		}
+		return !errors.Is(err, errWouldBlock) || c.stopped.Load()
+	}
+	for {
+		switch waitErr := c.sys.Read(poll); {
+		case waitErr == nil:
+			return c.readError(err)
+		case !errors.Is(waitErr, os.ErrDeadlineExceeded):
+			return waitErr
+		}
+		recheck = false
+		_ = c.raw.SetReadDeadline(time.Time{})
+	}
+}
+
+// StopReading makes Serve return soon. Writing goes on.
+func (c *Conn) StopReading() {
+	c.stopped.Store(true)
+	_ = c.raw.SetReadDeadline(time.Now()) // fails only if reading has ended anyway
+}
+
+func (c *Conn) readError(err error) error {
+	if c.stopped.Load() {
+		return ErrStopped
+	}
+	return err
+}
+
+func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
+	if c.stopped.Load() {
+		return ErrStopped
+	}
+	if c.in == nil {
+		c.in = NewBuffer()
+	}
+	b := c.in.B
+	if cap(b)-len(b) < bufferBytes/4 {
+		b = slices.Grow(b, max(len(b), bufferBytes))
+	}
+	had := len(b)
+	var err error
+	// TLS returns one record at a time. Gather them, so that handle sees them at once.
+	for more := true; more; more = c.polling && err == nil && len(b) < cap(b) && len(b)-had < 4*bufferBytes {
+		var n int
+		n, err = read(b[len(b):cap(b)])
+		b = b[:len(b)+n]
+	}
+	if len(b) > had {
+		used, handleErr := handle(b)
+		if handleErr != nil {
+			return handleErr
+		}
+		if used > 0 {
+			b = b[:copy(b, b[used:])]
+		}
+	}
+	if c.in.B = b; len(b) == 0 {
+		c.in.Free()
+		c.in = nil
+	}
+	return err
+}
+
+func (c *Conn) readFD(p []byte) (int, error) {
+	if c.emptied {
+		return 0, errWouldBlock
+	}
+	for {
+		switch n, err := sysRead(c.fd, p); {
+		case errors.Is(err, syscall.EINTR):
+		case err != nil:
+			return 0, err
+		case n == 0:
+			return 0, io.EOF
+		default:
+			c.emptied = n < len(p)
+			return n, nil
+		}
+	}
+}
