@@ -1,0 +1,67 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A witness outlives its journal by this much, because restoring an old
+	// copy begins with deleting the directory.
+	orphanGrace = time.Hour
+	// Sweeps are this far apart at least, so that starting many nodes is quick.
+	sweepGap  = time.Minute
+	sweptName = "swept"
+)
+
+// sweep deletes the witnesses of journals that are long gone. Errors are
+// dropped: the worst outcome is a page of memory kept until a later sweep.
+func (m machine) sweep(now time.Time) {
+	swept := filepath.Join(m.dir, sweptName)
+	if info, err := os.Stat(swept); err == nil && now.Sub(info.ModTime()).Abs() < sweepGap {
+		return
+	}
+	_ = os.WriteFile(swept, nil, fileMode)
+	entries, _ := os.ReadDir(m.dir)
+	for _, e := range entries {
+		if e.Name() != sweptName {
+			_ = sweepWitness(filepath.Join(m.dir, e.Name()), now)
+		}
+	}
+}
+
+func sweepWitness(path string, now time.Time) (err error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return err
+	}
+	b, err := io.ReadAll(f)
+	if err != nil || len(b) < witnessBytes {
+		return err
+	}
+	var m manifest
+	err = readEnvelope(filepath.Join(string(b[witnessBytes:]), manifestName), manifestMagic, &m)
+	gone := errors.Is(err, fs.ErrNotExist) || err == nil && m.ID != word(b, idWord)
+	since := int64(word(b, orphanedWord))
+	switch {
+	case !gone:
+		since = 0
+	case since == 0:
+		since = now.Unix()
+	case now.Sub(time.Unix(since, 0)) > orphanGrace:
+		return os.Remove(path)
+	}
+	_, err = f.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(since)), orphanedWord*wordBytes)
+	return err
+}
