@@ -1,0 +1,21 @@
+/** Any failure of a Waypoint call. */
+export class WaypointError extends Error {
+  override readonly name = "WaypointError";
+
+  /**
+   * @param code A server's error prefix (TRYAGAIN, BUSY, BADID, BADTOKEN, LOST,
+   * OOM, ERR), or the client's own: NOSESSION, NOTOKEN, UNAVAILABLE, INVALID, CLOSED.
+   */
+  constructor(readonly code: string, detail: string) {
+    super(`${code} ${detail}`);
+  }
+
+  /** Whether the same call may succeed later. If so, a write may or may not have taken effect. */
+  get retryable(): boolean {
+    return ["TRYAGAIN", "LOADING", "BUSY", "UNAVAILABLE"].includes(this.code);
+  }
+}
+
+export function hasCode(error: unknown, ...codes: string[]): error is WaypointError {
+  return error instanceof WaypointError && codes.includes(error.code);
+}

@@ -1,0 +1,67 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import { WaypointError } from "./errors.js";
+
+/** The name of the token in HTTP headers, baggage and queue messages. */
+export const HEADER = "waypoint-token";
+
+const NEW = "new";
+const current = new AsyncLocalStorage<Session>();
+
+/**
+ * The causal past of one task, such as a booking. Parallel calls may share it.
+ *
+ * Tokens are opaque here. The session keeps one for each branch that no later
+ * reply covers, and a server merges them at the next call.
+ */
+export class Session {
+  readonly #tokens = new Set<string>();
+
+  /** Continues the task that exported the token. A missing token is an error, never a new session. */
+  static import(token: string | null | undefined): Session {
+    return new Session().merge(token);
+  }
+
+  /** The session of the enclosing `run`. */
+  static current(): Session {
+    const session = current.getStore();
+    if (!session) throw new WaypointError("NOSESSION", "there is no session here; call this inside session.run()");
+    return session;
+  }
+
+  /** Calls `task`. Cache calls made by it, or by anything that it awaits, use this session. */
+  run<T>(task: () => T): T {
+    return current.run(this, task);
+  }
+
+  /** The token, as URL-safe text that never expires. */
+  export(): string {
+    return this.tokens().join(".") || NEW;
+  }
+
+  /** An independent copy. */
+  fork(): Session {
+    return Session.import(this.export());
+  }
+
+  /** Adds the causal past of a token. Only its characters are checked here; a server checks the rest. */
+  merge(token: string | null | undefined): this {
+    if (token == null) throw new WaypointError("NOTOKEN", `the ${HEADER} header is missing`);
+    const parts = token.split(/\.|, ?/); // a proxy joins repeated headers with commas
+    if (!parts.every((part) => /^[\w-]+$/.test(part))) {
+      throw new WaypointError("BADTOKEN", "the token is empty or damaged");
+    }
+    for (const part of parts) if (part !== NEW) this.#tokens.add(part);
+    return this;
+  }
+
+  /** @internal */
+  tokens(): string[] {
+    return [...this.#tokens];
+  }
+
+  /** Replaces the tokens that a command was sent with by that of its reply. @internal */
+  advance(sent: readonly string[], reply: string): void {
+    this.merge(reply);
+    for (const token of sent) if (token !== reply) this.#tokens.delete(token);
+  }
+}

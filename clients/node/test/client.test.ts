@@ -1,0 +1,106 @@
+// These tests run against a real cluster, which node_test.go starts and describes in WAYPOINT_TEST.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type RequestListener } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, test, type TestContext } from "node:test";
+import { Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+
+interface Setup {
+  /** Three servers of one region; `pid` is the first one's process. */
+  east: [string, string, string];
+  pid: number;
+  west: string;
+  /** A Go service in the west. /copy?from=A&to=B copies a key; with &via=URL it has that service do so. */
+  goService: string;
+}
+
+const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tests with npm test")) as Setup;
+const east = await Client.connect({ addrs: [setup.east[1]] });
+const west = await Client.connect({ addrs: [setup.west] });
+after(() => [east, west].forEach((client) => client.close()));
+
+function inSession(name: string, body: (t: TestContext) => Promise<void>): void {
+  test(name, (t) => new Session().run(() => body(t)));
+}
+
+async function serve(t: TestContext, listener: RequestListener): Promise<string> {
+  const server = createServer(listener).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  t.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+inSession("a session sees its writes and deletes in another region", async () => {
+  const bytes = Buffer.from([0, 255, 13, 10]);
+  await Promise.all([east.set("a", bytes), east.set("b", "", { ttlMs: 60_000 }), east.set("c", "gone")]);
+  await east.del("c");
+  const values = await Session.import(Session.current().export()).run(() => west.mget(["a", "b", "c"]));
+  assert.deepEqual(values, [bytes, Buffer.alloc(0), null]);
+});
+
+inSession("a wide fan-out keeps the token short and complete", async () => {
+  const keys = Array.from({ length: 1500 }, (_, i) => `wide:${i}`);
+  await Promise.all(keys.map((key) => east.set(key, key)));
+  assert.ok(Session.current().export().split(".").length <= 8);
+  assert.deepEqual((await west.mget(keys)).map(String), keys);
+});
+
+inSession("a fill is cached, but loses to a write that its miss did not see", async () => {
+  assert.equal(String(await east.getOrLoad("row", async () => "loaded")), "loaded");
+  assert.equal(String(await west.getOrLoad("row", async () => assert.fail("loaded twice"))), "loaded");
+  const updater = new Session();
+  await east.getOrLoad("raced", async () => {
+    await updater.run(() => west.set("raced", "new"));
+    return "old";
+  });
+  Session.current().merge(updater.export());
+  assert.equal(String(await east.get("raced")), "new");
+});
+
+inSession("the token goes to a Go service, on to a Node one, and all the way back", async (t) => {
+  const carry = middleware();
+  const nodeService = await serve(t, (request, response) =>
+    carry(request, response, () =>
+      request.resume().on("end", async () => {
+        const query = new URL(request.url ?? "", "http://service").searchParams;
+        await east.set(query.get("to") ?? "", (await east.get(query.get("from") ?? "")) ?? "stale");
+        response.end();
+      }),
+    ),
+  );
+  const call = sessionFetch(east);
+  await east.set("first", "fare");
+  assert.ok((await call(`${setup.goService}/copy?from=first&to=second`)).ok);
+  assert.ok((await call(`${setup.goService}/copy?from=second&to=third&via=${nodeService}`)).ok);
+  assert.equal(String(await west.get("third")), "fare");
+});
+
+inSession("a dropped token is noticed", async (t) => {
+  const carry = middleware({ isEntryPoint: (request) => request.url === "/search" });
+  const guarded = await serve(t, (request, response) => carry(request, response, () => response.end()));
+  assert.equal((await fetch(`${guarded}/search`)).headers.get(HEADER), "new");
+  assert.match(await (await fetch(`${guarded}/pay`)).text(), /NOTOKEN/);
+  assert.equal((await fetch(`${guarded}/search`, { headers: { [HEADER]: "" } })).status, 400);
+  await assert.rejects(sessionFetch(east)(await serve(t, (_, response) => response.end())), { code: "NOTOKEN" });
+});
+
+test("bad input gets an error that names it", async () => {
+  await assert.rejects(east.get("k"), { code: "NOSESSION" });
+  await assert.rejects(Session.import("junk").run(() => east.get("k")), { code: "BADTOKEN" });
+  await assert.rejects(new Session().run(() => east.set("k", Buffer.alloc(5 << 20))), { code: "INVALID" });
+  await assert.rejects(new Session().run(() => east.set("k", "v", { ttlMs: NaN })), { code: "INVALID" });
+  await assert.rejects(Client.connect({ addrs: ["no port"] }), { code: "INVALID" });
+});
+
+inSession("calls move off a paused server to one learned from the cluster", async (t) => {
+  const client = await Client.connect({ addrs: [setup.east[0]] });
+  t.after(() => client.close());
+  process.kill(setup.pid, "SIGSTOP");
+  t.after(() => process.kill(setup.pid, "SIGCONT"));
+  for (let i = 0; i < 50; i++) {
+    await client.set("paused", String(i));
+    assert.equal(String(await client.get("paused")), String(i));
+  }
+  assert.ok(client.stats.retries > 0);
+});

@@ -1,0 +1,104 @@
+// Larkspur books flights through five small services, each on a different
+// server of a two-region Waypoint cluster. It runs the bookings twice: with the
+// token dropped at the queue, and with it carried all the way.
+//
+// Run it from a checkout, with Go and Node.js installed:
+//
+//	go run ./examples/larkspur
+//
+// services.go and payment/payment.mjs are the parts to copy from.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+)
+
+const bookings = 5
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, os.Stdout)
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context, out io.Writer) error {
+	fmt.Fprintln(out, "Building, and starting two regions of three servers...")
+	var stage stage
+	defer stage.close()
+	if err := stage.open(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Each booking cuts a $%s fare to $%s in us-east, and is charged in us-west.\n", listFare, saleFare)
+	for _, carry := range []bool{false, true} {
+		mode := map[bool]string{false: "off", true: "on"}[carry]
+		fmt.Fprintf(out, "\nToken %s at the queue:\n", mode)
+		larkspur, wrong := stage.deploy(ctx, carry), 0
+		for n := 1; n <= bookings; n++ {
+			right, err := book(ctx, out, larkspur, fmt.Sprintf("%s-%d", mode, n))
+			if err != nil {
+				return err
+			}
+			if !right {
+				wrong++
+			}
+		}
+		fmt.Fprintf(out, "  %d of %d charges were wrong with the token %s.\n", wrong, bookings, mode)
+		if carry && wrong > 0 {
+			return errors.New("a booking that carried its token read a stale fare; that is a bug in Waypoint")
+		}
+	}
+	return nil
+}
+
+// book plays a customer, and reports whether the charge matched the quote.
+func book(ctx context.Context, out io.Writer, l *larkspur, id string) (right bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	if err := listFlight(ctx, l, id); err != nil {
+		return false, err
+	}
+	// A customer's browser knows nothing of tokens.
+	quote, err := call(ctx, http.DefaultClient, http.MethodPost, l.storefrontURL+"/book/"+id)
+	if err != nil {
+		return false, err
+	}
+	select {
+	case err = <-l.billed:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return false, err
+	}
+	charge, err := call(ctx, http.DefaultClient, http.MethodGet, l.receiptsURL+"/receipt/"+id)
+	if err != nil {
+		return false, err
+	}
+	fmt.Fprintf(out, "  booking %s: quoted $%s, charged $%s%s\n", id, quote, charge, map[bool]string{false: "  WRONG"}[charge == quote])
+	return charge == quote, nil
+}
+
+// listFlight caches the list fare, and waits until even a new session in the
+// west reads it, like a fare that has been on sale for a while.
+func listFlight(ctx context.Context, l *larkspur, id string) error {
+	err := l.pricingCache.Set(client.WithSession(ctx, client.NewSession()), "fare:"+id, []byte(listFare), time.Hour)
+	for found := false; err == nil && !found; {
+		time.Sleep(100 * time.Millisecond)
+		_, found, err = l.billingCache.Get(client.WithSession(ctx, client.NewSession()), "fare:"+id)
+	}
+	return err
+}

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+)
+
+const listFare, saleFare = "480", "399"
+
+// larkspur is the Go services. They share a process to keep the example short,
+// but a booking's past reaches each only as a token in a header, message or record.
+//
+//	us-east:  storefront --HTTP--> pricing            receipts
+//	               | queue                               ^ booking record
+//	us-west:  billing ----HTTP--> payment (Node.js)      |
+//	               +-------------------------------------+
+type larkspur struct {
+	storefrontCache, pricingCache, billingCache, receiptsCache *client.Client
+	storefrontURL, pricingURL, paymentURL, receiptsURL         string
+
+	// carry is whether billing continues the session of each message.
+	carry bool
+	// publish sends a message to billing.
+	publish func(message)
+	// records stands for the bookings table: booking ID -> record.
+	records sync.Map
+	// billed tells the customer that the receipt is ready.
+	billed chan error
+}
+
+type message struct {
+	Headers client.MapCarrier
+	Booking string
+}
+
+type record struct{ Token string }
+
+// services calls other services, with the token of the request's session.
+var services = &http.Client{Transport: wphttp.Transport{}}
+
+// storefront is where a booking, and so its session, begins.
+func (l *larkspur) storefront() http.Handler {
+	const book = "POST /book/{id}"
+	return wphttp.Handler(route(book, func(ctx context.Context, id string) ([]byte, error) {
+		if _, err := call(ctx, services, http.MethodPost, l.pricingURL+"/discount/"+id); err != nil {
+			return nil, err
+		}
+		// The token came back with the response, so this reads what pricing wrote.
+		quote, _, err := l.storefrontCache.Get(ctx, "fare:"+id)
+		if err != nil {
+			return nil, err
+		}
+		m := message{Headers: client.MapCarrier{}, Booking: id}
+		if err := client.Inject(ctx, m.Headers); err != nil {
+			return nil, err
+		}
+		l.publish(m)
+		return quote, nil
+	}), book)
+}
+
+// pricing applies a promotion. It is no entry point: a request needs a token.
+func (l *larkspur) pricing() http.Handler {
+	return wphttp.Handler(route("POST /discount/{id}", func(ctx context.Context, id string) ([]byte, error) {
+		return nil, l.pricingCache.Set(ctx, "fare:"+id, []byte(saleFare), time.Hour)
+	}))
+}
+
+// billing handles one message: it has the fare charged and saves the booking.
+func (l *larkspur) billing(ctx context.Context, m message) error {
+	ctx, err := client.Extract(ctx, m.Headers)
+	if err != nil {
+		return err
+	}
+	if !l.carry {
+		ctx = client.WithSession(ctx, client.NewSession()) // the bug that the example shows
+	}
+	if _, err := call(ctx, services, http.MethodPost, l.paymentURL+"/charge/"+m.Booking); err != nil {
+		return err
+	}
+	if err := l.billingCache.Set(ctx, "status:"+m.Booking, []byte("paid"), time.Hour); err != nil {
+		return err
+	}
+	session, err := client.SessionFrom(ctx)
+	if err != nil {
+		return err
+	}
+	l.records.Store(m.Booking, record{Token: session.Export()})
+	return nil
+}
+
+// receipts answers at any later time, from the token in the booking's record.
+func (l *larkspur) receipts() http.Handler {
+	const receipt = "GET /receipt/{id}"
+	return wphttp.Handler(route(receipt, func(ctx context.Context, id string) ([]byte, error) {
+		row, ok := l.records.Load(id)
+		if !ok {
+			return nil, fmt.Errorf("there is no booking %q", id)
+		}
+		session, err := client.Import(row.(record).Token)
+		if err != nil {
+			return nil, err
+		}
+		values, err := l.receiptsCache.MGet(client.WithSession(ctx, session), "status:"+id, "charge:"+id)
+		if err != nil {
+			return nil, err
+		}
+		if string(values[0]) != "paid" {
+			return nil, fmt.Errorf("booking %q is not paid", id)
+		}
+		return values[1], nil
+	}), receipt)
+}
+
+// route serves one pattern, whose {id} is a booking, with a text answer.
+func route(pattern string, answer func(ctx context.Context, id string) ([]byte, error)) http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		body, err := answer(r.Context(), r.PathValue("id"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "text/plain")
+		_, _ = w.Write(body)
+	})
+	return mux
+}
+
+// call makes a request and returns the text of the answer.
+func call(ctx context.Context, caller *http.Client, method, url string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
+	if err != nil {
+		return "", err
+	}
+	response, err := caller.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s %s: %s: %s", method, url, response.Status, body)
+	}
+	return string(body), err
+}

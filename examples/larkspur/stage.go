@@ -1,0 +1,146 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+// stage is what the services run on: the cluster, its clients and the Node.js
+// process. In a real system, deployment provides all this.
+type stage struct {
+	caches     []*client.Client // of the three servers in the east, and one in the west
+	paymentURL string
+	oneWay     time.Duration // from east to west
+	cleanups   []func()
+}
+
+func (s *stage) onClose(cleanup func()) { s.cleanups = append(s.cleanups, cleanup) }
+
+func (s *stage) close() {
+	for _, cleanup := range slices.Backward(s.cleanups) {
+		cleanup()
+	}
+}
+
+func (s *stage) open(ctx context.Context) error {
+	dir, err := os.MkdirTemp("", "larkspur")
+	if err != nil {
+		return err
+	}
+	s.onClose(func() { _ = os.RemoveAll(dir) })
+	root, err := output(ctx, "", "go", "list", "-f", "{{.Module.Dir}}", "github.com/waypoint-cache/waypoint/client")
+	if err != nil {
+		return fmt.Errorf("run the example from a checkout of Waypoint: %w", err)
+	}
+	nodePackage, binary := filepath.Join(root, "clients", "node"), filepath.Join(dir, "waypoint")
+	if _, err := os.Stat(filepath.Join(nodePackage, "dist")); err != nil {
+		if _, err := output(ctx, nodePackage, "npm", "ci"); err != nil {
+			return fmt.Errorf("the payment service needs Node.js 20 or later, with npm: %w", err)
+		}
+	}
+	if _, err := output(ctx, root, "go", "build", "-o", binary, "./cmd/waypoint"); err != nil {
+		return err
+	}
+	cluster, err := s.startCluster(ctx, binary, filepath.Join(dir, "cluster"))
+	if err != nil {
+		return err
+	}
+	s.oneWay = cluster.RTT("us-east", "us-west") / 2
+	west := cluster.Addrs("us-west")
+	for _, addr := range append(cluster.Addrs("us-east"), west[0]) {
+		cache, err := client.Dial(ctx, client.Options{Addrs: []string{addr}})
+		if err != nil {
+			return err
+		}
+		s.onClose(func() { _ = cache.Close() })
+		s.caches = append(s.caches, cache)
+	}
+	return s.startPayment(ctx, filepath.Join(root, "examples", "larkspur", "payment", "payment.mjs"), west[1])
+}
+
+func (s *stage) startCluster(ctx context.Context, binary, dir string) (*clusterfile.File, error) {
+	var log bytes.Buffer
+	dev := exec.Command(binary, "dev", "--regions", "2", "--nodes", "3", "--dir", dir)
+	dev.Stdout, dev.Stderr = &log, &log
+	if err := dev.Start(); err != nil {
+		return nil, err
+	}
+	exited := make(chan struct{})
+	go func() { _ = dev.Wait(); close(exited) }()
+	s.onClose(func() { _ = dev.Process.Signal(os.Interrupt); <-exited })
+	for {
+		if cluster, err := clusterfile.Read(filepath.Join(dir, clusterfile.Name)); !errors.Is(err, fs.ErrNotExist) {
+			return cluster, err
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-exited:
+			return nil, fmt.Errorf("waypoint dev stopped:\n%s", &log)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *stage) startPayment(ctx context.Context, script, cacheAddr string) error {
+	payment := exec.CommandContext(ctx, "node", script, cacheAddr)
+	payment.Stderr = os.Stderr
+	stdin, errIn := payment.StdinPipe()
+	stdout, errOut := payment.StdoutPipe()
+	if err := errors.Join(errIn, errOut, payment.Start()); err != nil {
+		return err
+	}
+	s.onClose(func() { _ = stdin.Close(); _ = payment.Wait() })
+	url, err := bufio.NewReader(stdout).ReadString('\n')
+	if err != nil {
+		return fmt.Errorf("the payment service did not start: %w", err)
+	}
+	s.paymentURL = strings.TrimSpace(url)
+	return nil
+}
+
+// deploy starts the Go services, and the queue between storefront and billing.
+func (s *stage) deploy(ctx context.Context, carry bool) *larkspur {
+	l := &larkspur{
+		storefrontCache: s.caches[0], pricingCache: s.caches[1], receiptsCache: s.caches[2], billingCache: s.caches[3],
+		paymentURL: s.paymentURL, carry: carry, billed: make(chan error, 1),
+	}
+	// A message crosses the same distance as the cache's own replication.
+	l.publish = func(m message) { time.AfterFunc(s.oneWay, func() { l.billed <- l.billing(ctx, m) }) }
+	serve := func(handler http.Handler) string {
+		server := httptest.NewServer(handler)
+		s.onClose(server.Close)
+		return server.URL
+	}
+	l.pricingURL = serve(l.pricing())
+	l.receiptsURL = serve(l.receipts())
+	l.storefrontURL = serve(l.storefront())
+	return l
+}
+
+// output runs a command in dir and returns what it printed.
+func output(ctx context.Context, dir string, command ...string) (string, error) {
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
+	cmd.Dir, cmd.Stderr = dir, &stderr
+	stdout, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w\n%s%s", strings.Join(command, " "), err, stdout, &stderr)
+	}
+	return strings.TrimSpace(string(stdout)), nil
+}
