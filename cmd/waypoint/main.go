@@ -17,6 +17,8 @@ import (
 // ends on SIGINT or SIGTERM.
 type cli struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
+
+	Bench benchCmd `cmd:"" help:"Run the booking workload, with every answer checked."`
 }
 
 const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.

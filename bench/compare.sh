@@ -1,0 +1,108 @@
+#!/usr/bin/env bash
+set -euo pipefail
+
+usage="usage: $0 [OPTION...] SCENARIO...
+
+Runs Waypoint and Valkey Cluster in turn on the same cores, and prints a table of
+every result in the output directory. Scenarios:
+
+  peak          nine nodes in one region, at the highest rate that each holds
+  unpipelined   the same with one request in flight on each connection
+  tail          at 70% of Valkey's peak: healthy, a node paused, a node killed
+  regions       six regions of three nodes, at 20,000 operations a second
+  causality     Waypoint with and without tokens, at its peak and at 70% of Valkey's
+  all           all of these
+  table         only print the table"
+
+# shellcheck source=bench/clusters.sh
+source "$(dirname "$0")/clusters.sh"
+
+# measure NAME SIDE SUBCOMMAND FLAG... saves one run's report. A run with wrong
+# answers is kept, and the table shows them.
+measure() {
+	local file=$out/$1.$2.$round.json
+	echo "== $1, $2, round $round" >&2
+	load "$2" "$3" --preload 0 --json "${@:4}" >"$file" || [[ -s $file ]] || {
+		rm "$file"
+		die "$1 failed on $2"
+	}
+}
+
+find_peak() { measure "$1" "$2" peak --rate "${rate:-$3}" --warmup 1s --duration 3s --timeout 2s "${@:4}"; }
+
+tail_rate() {
+	[[ -n $rate || -s $out/peak.valkey.1.json ]] || die "run the peak scenario first, or give --rate"
+	echo "${rate:-$(jq -s 'map(.ops_per_s) | sort | .[length / 2 | floor] * 0.7 | round' "$out"/peak.valkey.*.json)}"
+}
+
+# with_fault NAME SIDE RATE pauses or kills the first node 2 s into a 6 s run. It
+# is a Valkey primary, or the seat that Waypoint's direct client prefers.
+with_fault() {
+	local start=$(($(date +%s) + 3)) victim
+	victim=$(jq '.nodes[0].pid' "$data/cluster.json")
+	(
+		sleep "$(jq -n "$start + 2 - now")"
+		if [[ $1 == paused ]]; then
+			kill -STOP "$victim"
+			sleep 2
+			kill -CONT "$victim"
+		else
+			kill -KILL "$victim"
+		fi
+	) &
+	local injector=$!
+	measure "$1" "$2" run --quiet --rate "$3" --warmup 1s --duration 6s --start "$start" --fault-at 2s
+	wait "$injector"
+}
+
+scenario_peak() {
+	fresh "$1" 1 9
+	find_peak peak "$1" 200000
+}
+
+scenario_unpipelined() {
+	fresh "$1" 1 9
+	find_peak unpipelined "$1" 50000 --unpipelined
+}
+
+scenario_tail() {
+	local at
+	at=$(tail_rate)
+	fresh "$1" 1 9
+	measure healthy "$1" run --quiet --rate "$at" --duration 8s
+	with_fault paused "$1" "$at"
+	fresh "$1" 1 9 # the pause may have moved the primary
+	with_fault killed "$1" "$at"
+}
+
+scenario_regions() {
+	local keys=$((keys / 10)) # Waypoint keeps six times as many copies
+	fresh "$1" 6 3
+	measure regions "$1" run --quiet --rate "${rate:-20000}" --warmup 4s --duration 15s
+}
+
+scenario_causality() {
+	local at name=token-kept flags=()
+	[[ $1 == waypoint ]] || name=token-dropped flags=(--drop-token)
+	at=$(tail_rate)
+	fresh waypoint 1 9
+	measure "$name" waypoint run --quiet --rate "$at" --warmup 1s --duration 6s "${flags[@]}"
+	find_peak "$name-peak" waypoint "$((at * 10 / 7))" "${flags[@]}"
+}
+
+read_options "$@"
+[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined tail regions causality)
+((${#scenarios[@]})) || die "name a scenario; see --help"
+for scenario in "${scenarios[@]}"; do
+	[[ $scenario == table ]] || declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"
+done
+for scenario in "${scenarios[@]}"; do
+	[[ $scenario != table ]] || continue
+	for ((round = 1; round <= rounds; round++)); do
+		for side in $sides; do
+			"scenario_$scenario" "$side"
+		done
+	done
+done
+stop_cluster
+jq -rn -f "$here/table.jq" "$out"/*.json

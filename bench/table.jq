@@ -1,0 +1,35 @@
+# Prints compare.sh's results, files named MEASURE.SIDE.ROUND.json, as a Markdown
+# table: the median of the rounds, with the lowest and highest in brackets.
+
+def median: sort | .[length / 2 | floor];
+def show: if . >= 100 then round else (. * 100 | round) / 100 end;
+def cell: if length == 0 then "" else "\(median | show) (\(min | show) to \(max | show))" end;
+def p99: .latency.booking.p99_ms;
+
+[inputs | .name = (input_filename | split("/") | last | split(".") | .[:2] | join("."))] as $runs
+| def values($name; f): [$runs[] | select(.name == $name) | f];
+  def row($title; $a; $b):
+    select($a + $b != [])
+    | "| \($title) | \($a | cell) | \($b | cell) | \(if $a != [] and $b != [] and ($b | median) > 0 then ($a | median) / ($b | median) * 1000 | round / 1000 else "" end) |";
+  def sides($title; $name; f): row($title; values($name + ".waypoint"; f); values($name + ".valkey"; f));
+  def tokens($title; $suffix; f): row($title; values("token-kept\($suffix).waypoint"; f); values("token-dropped\($suffix).waypoint"; f));
+
+  "| measure | Waypoint | Valkey | ratio |", "| --- | --- | --- | --- |",
+  sides("operations per server CPU-second at peak"; "peak"; .ops_per_server_cpu_s),
+  sides("peak, operations a second"; "peak"; .ops_per_s),
+  sides("unpipelined: operations per server CPU-second at peak"; "unpipelined"; .ops_per_server_cpu_s),
+  sides("unpipelined: peak, operations a second"; "unpipelined"; .ops_per_s),
+  sides("rate for the next three rows"; "healthy"; .ops_per_s),
+  sides("booking p99, healthy, ms"; "healthy"; p99),
+  sides("booking p99, 5 s around a 2 s pause, ms"; "paused"; .around_faults | p99),
+  sides("booking p99, 5 s around a kill, ms"; "killed"; .around_faults | p99),
+  sides("booking p99, six regions, ms"; "regions"; p99),
+  "", "| cost of causality | token kept | token dropped | ratio |", "| --- | --- | --- | --- |",
+  tokens("peak, operations a second"; "-peak"; .ops_per_s),
+  tokens("operations per server CPU-second at peak"; "-peak"; .ops_per_server_cpu_s),
+  tokens("booking p99, ms"; ""; p99),
+  "",
+  ($runs | group_by(.name)[]
+    | {name: .[0].name, wrong: (map(.wrong_answers) | add), aborted: (map(.aborted_bookings) | add), shed: (map(.shed_bookings) | add)}
+    | select(.wrong + .aborted + .shed > 0)
+    | "\(.name): \(.wrong) wrong answers, \(.aborted) bookings aborted, \(.shed) shed by the generator")

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/bench"
+	"github.com/waypoint-cache/waypoint/internal/bench/driver"
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/bench/wide"
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+type benchCmd struct {
+	Run   benchRunCmd   `cmd:"" default:"withargs" help:"Run the booking workload and check every answer (the default)."`
+	Peak  benchPeakCmd  `cmd:"" help:"Find the highest rate at which the cluster keeps up."`
+	Merge benchMergeCmd `cmd:"" help:"Merge the records of several generators into one report."`
+	Wide  benchWideCmd  `cmd:"" help:"Time every command over a range of value sizes, key counts and connections."`
+}
+
+func (benchCmd) Help() string {
+	return `With a dev cluster running in D, try "waypoint bench --dir D --duration 10s". "waypoint bench run --help" lists the workload's flags.`
+}
+
+type benchCluster struct {
+	Dir     string `group:"Cluster" xor:"cluster" help:"The directory of a dev cluster."`
+	Cluster string `group:"Cluster" xor:"cluster" placeholder:"FILE" help:"A cluster.json that describes any cluster."`
+}
+
+func (c benchCluster) path() string { return cmp.Or(c.Cluster, filepath.Join(c.Dir, clusterfile.Name)) }
+
+type benchOutput struct {
+	JSON     bool   `group:"Output" name:"json" help:"Print the report as JSON."`
+	Timeline bool   `group:"Output" help:"Begin the text report with a line for every second."`
+	Record   string `group:"Output" placeholder:"FILE" help:"Also save the histograms, for 'bench merge'."`
+}
+
+func (o benchOutput) print(record *report.Record) error {
+	summary := record.Summary()
+	if o.JSON {
+		out := json.NewEncoder(os.Stdout)
+		out.SetIndent("", "  ")
+		if err := out.Encode(summary); err != nil {
+			return err
+		}
+	} else {
+		fmt.Print(summary.Text(o.Timeline))
+	}
+	if o.Record == "" {
+		return summary.Err()
+	}
+	return errors.Join(record.Save(o.Record), summary.Err())
+}
+
+type benchLoad struct {
+	benchCluster
+	Store       string `group:"Cluster" enum:"waypoint,valkey" default:"waypoint" help:"What the cluster runs (${enum})."`
+	Routing     string `group:"Cluster" enum:"nearest,direct" default:"nearest" help:"Enter through each hop's nearest server, or go straight to a seat (${enum})."`
+	Unpipelined bool   `group:"Cluster" help:"Use a stock client, with one request in flight on each connection."`
+	bench.Config
+	benchOutput
+}
+
+// ballast makes the generator's collections rare, since their pauses would count
+// as the cache's latency. It is never touched, so it takes no memory itself.
+var ballast []byte //nolint:unused // only the collector looks at it
+
+func (c *benchLoad) target() (bench.Target, error) {
+	ballast = make([]byte, 1<<30)
+	cluster, err := clusterfile.Read(c.path())
+	return bench.Target{Cluster: cluster, Path: c.path(), Dial: func() (driver.Driver, error) {
+		switch {
+		case c.Store == "valkey":
+			return driver.DialValkey(cluster, !c.Unpipelined)
+		case c.Unpipelined:
+			return &driver.Unpipelined{Direct: c.Routing == "direct"}, nil
+		}
+		return &driver.Waypoint{Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
+	}}, err
+}
+
+type benchRunCmd struct {
+	benchLoad
+	Quiet bool `group:"Output" help:"Show no progress."`
+}
+
+func (c *benchRunCmd) Run(ctx context.Context) error {
+	target, err := c.target()
+	if err != nil {
+		return err
+	}
+	progress := io.Writer(os.Stderr)
+	if c.Quiet {
+		progress = io.Discard
+	}
+	record, err := bench.Run(ctx, c.Config, target, progress)
+	if err != nil || record == nil {
+		return err
+	}
+	fmt.Fprintln(progress)
+	return c.print(record)
+}
+
+type benchPeakCmd struct {
+	benchLoad
+	Limit time.Duration `default:"100ms" help:"The highest p99 of booking cache time that counts as keeping up."`
+}
+
+func (c *benchPeakCmd) Run(ctx context.Context) error {
+	target, err := c.target()
+	if err != nil {
+		return err
+	}
+	record, err := bench.FindPeak(ctx, c.Config, target, c.Limit, os.Stderr)
+	if err != nil {
+		return err
+	}
+	return c.print(record)
+}
+
+type benchMergeCmd struct {
+	Files   []string        `arg:"" type:"existingfile" help:"Files written by --record."`
+	FaultAt []time.Duration `placeholder:"TIME" help:"When, after the start, a fault was caused from outside."`
+	benchOutput
+}
+
+func (c *benchMergeCmd) Run() error {
+	var records []*report.Record
+	for _, path := range c.Files {
+		record, err := report.Load(path)
+		if err != nil {
+			return err
+		}
+		records = append(records, record)
+	}
+	all, err := report.Merge(records...)
+	if err != nil {
+		return err
+	}
+	all.AddOutsideFaults(c.FaultAt)
+	return c.print(all)
+}
+
+type benchWideCmd struct {
+	benchCluster
+	wide.Config
+	JSON bool `name:"json" help:"Print a line of JSON for each case."`
+}
+
+func (c *benchWideCmd) Run(ctx context.Context) error {
+	cluster, err := clusterfile.Read(c.path())
+	if err != nil {
+		return err
+	}
+	emit := func(r wide.Result) { _ = json.NewEncoder(os.Stdout).Encode(r) }
+	if !c.JSON {
+		fmt.Println(wide.Header)
+		emit = func(r wide.Result) { fmt.Println(r) }
+	}
+	return wide.Run(ctx, c.Config, cluster.Nodes[0].Addr, emit)
+}

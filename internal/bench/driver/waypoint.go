@@ -1,0 +1,108 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+// Waypoint drives Waypoint through its Go client. Every call imports the token
+// and exports the new one, as a service does with a request's header.
+type Waypoint struct {
+	// Direct sends each command to a seat of its key. Otherwise every node gets
+	// a client of its own, as if a service ran beside it.
+	Direct  bool
+	Timeout time.Duration
+	clients []*client.Client
+}
+
+// Names implements Driver.
+func (w *Waypoint) Names() (store, client string) { return "waypoint", routingName(w.Direct) }
+
+func routingName(direct bool) string {
+	if direct {
+		return "direct"
+	}
+	return "nearest"
+}
+
+// Snapshots implements Driver.
+func (*Waypoint) Snapshots() bool { return true }
+
+// Connect implements Driver.
+func (w *Waypoint) Connect(near []clusterfile.Node) ([]Cache, error) {
+	var addrs []string
+	for _, n := range near {
+		addrs = append(addrs, n.Addr)
+	}
+	var caches []Cache
+	for i, n := range near {
+		options := client.Options{Addrs: slices.Concat(addrs[i:], addrs[:i]), Timeout: w.Timeout}
+		if w.Direct {
+			options.Routing, n.Name = client.Direct, n.Region
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), w.Timeout)
+		c, err := client.Dial(ctx, options)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		w.clients, caches = append(w.clients, c), append(caches, waypointCache{n.Name, c})
+		if w.Direct {
+			break
+		}
+	}
+	return caches, nil
+}
+
+// Close implements Driver.
+func (w *Waypoint) Close() {
+	for _, c := range w.clients {
+		c.Close()
+	}
+}
+
+type waypointCache struct {
+	name   string
+	client *client.Client
+}
+
+func (c waypointCache) Name() string { return c.name }
+
+func (c waypointCache) Get(ctx context.Context, s *Session, keys []string, snapshot bool) (values [][]byte, err error) {
+	err = inSession(ctx, s, func(ctx context.Context) error {
+		if snapshot {
+			values, err = c.client.MGet(ctx, keys...)
+		} else {
+			values, err = c.client.GetEach(ctx, keys...)
+		}
+		return err
+	})
+	return values, err
+}
+
+func (c waypointCache) Put(ctx context.Context, s *Session, key string, value []byte, ttl time.Duration) error {
+	return inSession(ctx, s, func(ctx context.Context) error {
+		if value == nil {
+			return c.client.Del(ctx, key)
+		}
+		return c.client.Set(ctx, key, value, ttl)
+	})
+}
+
+// inSession makes a call. The client has retried it already, so any error is final.
+func inSession(ctx context.Context, s *Session, call func(context.Context) error) error {
+	session, err := client.Import(s.Token)
+	if err == nil {
+		err = call(client.WithSession(ctx, session))
+		s.Token, s.Refusals = session.Export(), session.Refusals()
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrFinal, err)
+	}
+	return nil
+}

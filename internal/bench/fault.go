@@ -1,0 +1,86 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
+)
+
+// Fault is a fault to cause during a run, and perhaps to undo.
+type Fault struct {
+	At, For  time.Duration
+	Do, Undo []string
+}
+
+// UnmarshalText reads "at=TIME ACTION [ARGUMENT...] [for DURATION]".
+func (f *Fault) UnmarshalText(text []byte) (err error) {
+	bad := func(why string) error {
+		return fmt.Errorf("%q %s; write it like 'at=20s pause us-east-1 for 2s'", text, why)
+	}
+	words := strings.Fields(string(text))
+	if len(words) < 2 || !strings.HasPrefix(words[0], "at=") {
+		return bad("needs a time and an action")
+	}
+	if f.At, err = time.ParseDuration(words[0][len("at="):]); err != nil || f.At < 0 {
+		return bad("has a bad time")
+	}
+	f.Do = words[1:]
+	n := len(f.Do)
+	if n < 4 || f.Do[n-2] != "for" {
+		return nil
+	}
+	if f.For, err = time.ParseDuration(f.Do[n-1]); err != nil || f.For <= 0 {
+		return bad("has a bad duration")
+	}
+	f.Do = f.Do[:n-2]
+	node := f.Do[1]
+	f.Undo = map[string][]string{"pause": {"resume", node}, "kill": {"restart", node}, "cut": {"heal"}, "skew": {"skew", node, "0s"}}[f.Do[0]]
+	if f.Undo == nil {
+		return bad("cannot be undone: only pause, kill, cut and skew take 'for'")
+	}
+	return nil
+}
+
+// cause injects f. A fault with a duration is undone even if the run ends first.
+func (g *generator) cause(ctx context.Context, f Fault) {
+	inject := func(args []string) {
+		if err := g.target.Inject(args); err != nil {
+			g.fail(fmt.Errorf("fault %q: %w", strings.Join(args, " "), err))
+		}
+	}
+	if !sleep(ctx, time.Until(g.meter.start.Add(f.At))) {
+		return
+	}
+	inject(f.Do)
+	if f.Undo != nil {
+		sleep(ctx, f.For)
+		inject(f.Undo)
+	}
+}
+
+// noteOutsideFaults records --fault-at, and the log in which "waypoint fault"
+// notes all that it does, this run's own faults included.
+func (g *generator) noteOutsideFaults() {
+	var faults []report.Fault
+	log, _ := os.ReadFile(filepath.Join(filepath.Dir(g.target.Path), "faults.log")) // absent until the first fault
+	for line := range bytes.Lines(log) {
+		var entry struct {
+			Time           time.Time
+			Action, Target string
+		}
+		if json.Unmarshal(line, &entry) == nil {
+			faults = append(faults, report.Fault{At: entry.Time.Sub(g.setup.Start).Seconds(), What: strings.TrimSpace(entry.Action + " " + entry.Target)})
+		}
+	}
+	g.meter.edit(func(r *report.Record) {
+		r.Faults = faults
+		r.AddOutsideFaults(g.cfg.FaultAt)
+	})
+}

@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
+)
+
+const (
+	peakPrecision = 1.06 // the search stops when the rates that held and failed are this close
+	minGoodput    = 0.95
+)
+
+// FindPeak doubles cfg.Rate until the target fails to keep up, or halves it until
+// it does, and then narrows the gap. Each rate runs for cfg.Duration. It returns
+// the run at the highest rate that held with a booking p99 within limit.
+func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duration, progress io.Writer) (*report.Record, error) {
+	if cfg.Duration == 0 || len(cfg.Generators) > 0 || cfg.Start != 0 {
+		return nil, errors.New("a search for the peak takes a --duration, and no --generators or --start")
+	}
+	if cfg.Seed == 0 {
+		cfg.Seed = 1 + uint64(rand.Uint32())
+	}
+	var best *report.Record
+	held, failed := 0.0, math.Inf(1)
+	for failed > held*peakPrecision {
+		record, err := Run(ctx, cfg, target, io.Discard)
+		if err != nil {
+			return nil, err
+		}
+		s := record.Summary()
+		if s.Wrong > 0 && s.Err() != nil {
+			return record, nil
+		}
+		p99, verdict := s.Of(report.Booking).P99, "too much"
+		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
+			best, held, verdict = record, cfg.Rate, "held"
+		} else {
+			failed = cfg.Rate
+		}
+		fmt.Fprintf(progress, "offered %8.0f  done %8.0f  booking p99 %8.1f ms  %7.0f per server CPU-second  generator %.1f cores  %s\n",
+			cfg.Rate, s.OpsPerSecond, p99, s.OpsPerCPUSecond, s.GeneratorCPU/float64(s.Seconds), verdict)
+		const lowestRate = 500
+		switch {
+		case math.IsInf(failed, 1):
+			cfg.Rate *= 2
+		case best != nil:
+			cfg.Rate = math.Round(math.Sqrt(held * failed))
+		case cfg.Rate >= 2*lowestRate:
+			cfg.Rate /= 2
+		default:
+			return nil, fmt.Errorf("no rate down to %.0f kept up with a booking p99 within %v", cfg.Rate, limit)
+		}
+		cfg.Preload = 0
+	}
+	return best, nil
+}

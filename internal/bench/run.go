@@ -1,0 +1,217 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/bench/driver"
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/bench/truth"
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+// Target is the cluster under load.
+type Target struct {
+	Dial    func() (driver.Driver, error)
+	Cluster *clusterfile.File
+	// Path is the cluster file, which is read again as servers restart. A log
+	// of faults beside it is read too.
+	Path string
+	// Inject causes a fault, given the arguments of "waypoint fault".
+	Inject func(args []string) error
+}
+
+// generator is one process's part in a run.
+type generator struct {
+	cfg           Config
+	target        Target
+	driver        driver.Driver
+	progress      io.Writer
+	fail          context.CancelCauseFunc
+	setup         report.Setup
+	mix           mix
+	names         keyNames
+	fares, trends zipf
+	checker       truth.Checker
+	regions, own  []*region
+	meter         *meter
+	ledger        *ledger // nil unless verifying
+
+	sessions sync.WaitGroup
+	underWay atomic.Int64
+}
+
+// Run preloads, puts the load on the target and returns what it measured, or nil
+// for a run of no duration. It writes a line to progress every second.
+func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*report.Record, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	if len(cfg.Fault) > 0 && target.Inject == nil {
+		return nil, errors.New("--fault works only on a dev cluster, named by --dir")
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	g := newGenerator(cfg, target, progress, fail)
+	var err error
+	if g.driver, err = target.Dial(); err != nil {
+		return nil, err
+	}
+	defer g.driver.Close()
+	if err := g.findRegions(); err != nil {
+		return nil, err
+	}
+	feeds := g.ownFeeds()
+	if g.cfg.Preload > 0 {
+		fmt.Fprintf(progress, "preloading %d fares with seed %d\n", g.cfg.Preload, g.cfg.Seed)
+		if err := g.preload(ctx, feeds); err != nil {
+			return nil, err
+		}
+	}
+	if cfg.Duration == 0 {
+		return nil, nil
+	}
+	if err := g.schedule(); err != nil {
+		return nil, err
+	}
+	x, err := g.openExchange()
+	if err != nil {
+		return nil, err
+	}
+	g.load(ctx, feeds)
+	x.close(2 * cfg.Timeout)
+	if cfg.Verify && ctx.Err() == nil {
+		fmt.Fprintln(progress, "comparing every region")
+		if err := g.verify(ctx, feeds); err != nil {
+			return nil, err
+		}
+	}
+	g.meter.record.TokenBytes = g.meter.tokenBytes()
+	return &g.meter.record, context.Cause(ctx)
+}
+
+func newGenerator(cfg Config, target Target, progress io.Writer, fail context.CancelCauseFunc) *generator {
+	if cfg.Seed == 0 {
+		cfg.Seed = 1 + uint64(rand.Uint32())
+	}
+	if cfg.Preload < 0 {
+		cfg.Preload = cfg.Keys
+	}
+	run := uint32(cfg.Start)
+	if run == 0 {
+		run = rand.Uint32()
+	}
+	g := &generator{
+		cfg: cfg, target: target, progress: progress, fail: fail,
+		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.Seed, run),
+		fares: newZipf(cfg.Keys), trends: newZipf(cfg.Keys/faresPerTrend + 1),
+		meter: &meter{start: time.Now(), record: report.Record{Generators: []int{cfg.Index}, Notes: report.Notes{}}},
+	}
+	g.checker = truth.Checker{Schedule: truth.Schedule{Fares: cfg.Keys, Feeds: g.mix.feeds(cfg.Keys)}, Run: run, Preloaded: cfg.Preload}
+	if cfg.Verify {
+		g.ledger = &ledger{trends: map[int]bool{}}
+	}
+	return g
+}
+
+// schedule fixes when measuring starts.
+func (g *generator) schedule() error {
+	c, now := &g.cfg, time.Now()
+	wait := c.Warmup
+	if c.Start != 0 {
+		if wait = time.Unix(c.Start, 0).Sub(now); wait < c.Warmup {
+			return fmt.Errorf("ready %v too late to warm up before --start; give a later one", (c.Warmup - wait).Round(time.Millisecond))
+		}
+	}
+	g.meter.start = now.Add(wait)
+	store, client := g.driver.Names()
+	g.setup = report.Setup{
+		Store: store, Client: client, Start: g.meter.start.Round(time.Millisecond).UTC(), Seconds: int(c.Duration.Seconds()),
+		Rate: c.Rate, Keys: c.Keys, Preload: c.Preload, ValueBytes: c.ValueSize, Seed: c.Seed, DropToken: c.DropToken, Hot: c.Hot,
+		Regions: len(g.regions), Generators: max(1, len(c.Generators)),
+	}
+	g.meter.record.Setup = g.setup
+	g.meter.record.Seconds = make([]report.Tally, g.setup.Seconds)
+	return nil
+}
+
+// load runs the warm-up and the measured seconds, and waits for the sessions
+// that began in them.
+func (g *generator) load(ctx context.Context, feeds []*feed) {
+	from := g.meter.start.Add(-g.cfg.Warmup)
+	running, stop := context.WithDeadline(ctx, g.meter.start.Add(g.cfg.Duration))
+	defer stop()
+
+	var wg sync.WaitGroup
+	wg.Go(func() { g.watchServers(ctx) })
+	wg.Go(func() { g.showProgress(running) })
+	for _, f := range g.cfg.Fault {
+		wg.Go(func() { g.cause(running, f) })
+	}
+	interval := time.Duration(float64(g.checker.Feeds) / g.mix.feedSteps * float64(time.Second))
+	for _, f := range feeds {
+		wg.Go(func() { f.run(running, from, interval) })
+	}
+	g.arrive(running, from)
+	wg.Wait()
+	g.sessions.Wait()
+	g.noteOutsideFaults()
+}
+
+// arrive starts sessions as a Poisson process. A session is told when it was
+// due, so a generator that falls behind hides nothing.
+func (g *generator) arrive(ctx context.Context, due time.Time) {
+	share := float64(len(g.own)) / float64(len(g.regions)*len(g.own[0].generators))
+	bookings := g.mix.bookings * share
+	trips := bookings + g.mix.shoppers*share
+	sessions := trips + g.mix.hotCalls*share
+	all := sessions + probesPerSecond
+	rng := rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))
+	end, _ := ctx.Deadline()
+
+	const idBits = 40
+	for id := uint64(g.cfg.Index) << idBits; ; id++ {
+		due = due.Add(time.Duration(rng.ExpFloat64() / all * float64(time.Second)))
+		if wait := time.Until(due); wait > 0 && !sleep(ctx, wait) || due.After(end) {
+			return
+		}
+		r, kind, due := g.own[rng.IntN(len(g.own))], rng.Float64()*all, due
+		if g.underWay.Load() >= int64(g.cfg.MaxSessions) {
+			if kind < bookings {
+				g.meter.count(due, report.Counts{ShedBookings: 1})
+			} else {
+				g.meter.count(due, report.Counts{ShedOther: 1})
+			}
+			continue
+		}
+		g.underWay.Add(1)
+		g.sessions.Go(func() {
+			defer g.underWay.Add(-1)
+			switch {
+			case kind < trips:
+				g.beginTrip(r, id, kind < bookings, due)
+			case kind < sessions:
+				g.callHotKey(r, id, due)
+			default:
+				g.sendProbe(r, id)
+			}
+		})
+	}
+}
+
+// showProgress prints each second once most of its bookings have finished.
+func (g *generator) showProgress(ctx context.Context) {
+	const settle = 1600 * time.Millisecond
+	fmt.Fprintln(g.progress, report.TimelineHeader)
+	for second := 0; sleep(ctx, time.Until(g.meter.start.Add(time.Duration(second)*time.Second+settle))); second++ {
+		var m report.Moment
+		g.meter.edit(func(r *report.Record) { m = r.Seconds[second].Moment(second) })
+		fmt.Fprintln(g.progress, m)
+	}
+}

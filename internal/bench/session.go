@@ -1,0 +1,181 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/bench/driver"
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/bench/truth"
+)
+
+const (
+	// timerSlack is how late an idle Go runtime may fire a timer. Lateness beyond
+	// it is queueing in the generator, and counts as latency.
+	timerSlack = 1250 * time.Microsecond
+
+	firstRetryPause, longestRetryPause = time.Millisecond, 100 * time.Millisecond
+)
+
+// carried is what passes from hop to hop: the token, and what it stands for.
+type carried struct {
+	Token     string
+	Past      truth.Past
+	CacheTime time.Duration
+	Moved     bool
+}
+
+// session makes checked, timed and retried calls, one at a time.
+type session struct {
+	carried
+	g      *generator
+	rng    *rand.Rand
+	region *region
+	entry  int
+	queued time.Duration // charged to the next call
+	reads  []truth.Read
+	keys   []string
+	inCall driver.Session
+}
+
+func (g *generator) newSession(r *region, seed uint64) *session {
+	s := &session{carried: carried{Token: driver.NewToken}, g: g, rng: rand.New(rand.NewPCG(g.cfg.Seed, seed)), region: r}
+	s.entry = s.rng.IntN(len(r.entries))
+	return s
+}
+
+// nextServer moves the session to another of the region's servers.
+func (s *session) nextServer() {
+	if n := len(s.region.entries); n > 1 {
+		s.entry = (s.entry + 1 + s.rng.IntN(n-1)) % n
+	}
+}
+
+// waitUntil sleeps until the next call is due.
+func (s *session) waitUntil(due time.Time) {
+	time.Sleep(time.Until(due))
+	late := time.Since(due)
+	s.queued = max(0, late-timerSlack)
+	s.g.meter.time(due, report.GeneratorLag, late, report.Counts{})
+}
+
+func (s *session) addFare(n int) {
+	s.reads = append(s.reads, truth.Read{Key: key(s.g.names.fares, n), Fare: n})
+}
+
+// read reads the keys gathered in s.reads and checks the answers, which stay
+// there until the caller empties it.
+func (s *session) read(snapshot bool, timings ...report.Timing) error {
+	snapshot = snapshot && s.g.driver.Snapshots()
+	s.keys = slices.Grow(s.keys[:0], len(s.reads))
+	for _, r := range s.reads {
+		s.keys = append(s.keys, r.Key)
+	}
+	var values [][]byte
+	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) (err error) {
+		values, err = c.Get(ctx, call, s.keys, snapshot)
+		return err
+	})
+	var counts report.Counts
+	if err == nil {
+		counts.Reads = int64(len(values))
+		for i, v := range values {
+			if s.reads[i].Got = v; v == nil {
+				counts.Misses++
+			}
+		}
+		for _, w := range s.g.checker.Check(&s.Past, s.reads, snapshot) {
+			counts.Wrong++
+			s.g.meter.note(w.Kind, s.where()+w.Detail)
+		}
+	}
+	for _, t := range timings {
+		s.g.meter.time(end, t, took, counts)
+		counts = report.Counts{}
+	}
+	return err
+}
+
+// write sets key to v, or deletes it if v is nil.
+func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing report.Timing) error {
+	var value []byte
+	if v != nil {
+		v.Run = s.g.checker.Run
+		value = v.Encode(key, valueSize(s.rng, s.g.cfg.ValueSize), s.rng)
+	}
+	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) error {
+		return c.Put(ctx, call, key, value, ttl)
+	})
+	var counts report.Counts
+	if err == nil {
+		counts.Writes = 1
+	}
+	s.g.meter.time(end, timing, took, counts)
+	return err
+}
+
+// call tries op until it succeeds or the timeout passes.
+func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) error) (end time.Time, took time.Duration, err error) {
+	start := time.Now()
+	ctx := context.Background() // drivers bound each attempt, for less than a deadline costs
+	for pause := firstRetryPause; ; pause = min(2*pause, longestRetryPause) {
+		s.inCall = driver.Session{Token: s.Token}
+		err = op(ctx, s.region.entries[s.entry], &s.inCall)
+		if s.inCall.Refusals > 0 {
+			s.countRefusals(s.inCall.Refusals, "retried by the client")
+		}
+		if err == nil {
+			s.g.meter.sawToken(s.inCall.Token)
+			if !s.g.cfg.DropToken {
+				s.Token = s.inCall.Token
+			}
+			break
+		}
+		s.countFailure(err)
+		if errors.Is(err, driver.ErrFinal) || time.Since(start)+pause > s.g.cfg.Timeout {
+			break
+		}
+		time.Sleep(pause)
+		s.nextServer()
+	}
+	end = time.Now()
+	took, s.queued = end.Sub(start)+s.queued, 0
+	s.CacheTime += took
+	return end, took, err
+}
+
+func (s *session) countFailure(err error) {
+	if errors.Is(err, driver.ErrRefused) {
+		s.countRefusals(1, err.Error())
+		return
+	}
+	s.g.meter.count(time.Now(), report.Counts{Errors: 1})
+	s.g.meter.note("error", s.where()+err.Error())
+}
+
+func (s *session) countRefusals(n int, why string) {
+	counts := report.Counts{Refusals: int64(n)}
+	if s.Moved {
+		counts.RefusalsMoved = int64(n)
+	}
+	s.g.meter.count(time.Now(), counts)
+	s.g.meter.note("refused call", s.where()+why)
+}
+
+func (s *session) where() string {
+	return fmt.Sprintf("at %.3f s through %s: ", time.Since(s.g.meter.start).Seconds(), s.region.entries[s.entry].Name())
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return ctx.Err() == nil
+	}
+}

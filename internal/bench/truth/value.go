@@ -1,0 +1,59 @@
+package truth
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Value is what the benchmark stores. Its bytes carry a checksum over the key
+// too, so damage, truncation and another key's value all show.
+type Value struct {
+	Run  uint32 // tells this run's writes from those an earlier run left
+	Step uint32 // a feed's step, or a count of the writes to a booking's key
+	Past Past   // what the writer had seen; for a fare, this includes its own step
+}
+
+const (
+	sumBytes    = 8
+	headerBytes = sumBytes + 4 + 4 + 2
+	markBytes   = 8
+)
+
+var le = binary.LittleEndian
+
+// Encode returns v's bytes for key, padded to size with incompressible filler.
+func (v Value) Encode(key string, size int, rng *rand.Rand) []byte {
+	size = max(size, headerBytes+markBytes*len(v.Past))
+	b := make([]byte, sumBytes, size+8)
+	b = le.AppendUint32(le.AppendUint32(b, v.Run), v.Step)
+	b = le.AppendUint16(b, uint16(len(v.Past)))
+	for _, m := range v.Past {
+		b = le.AppendUint32(le.AppendUint32(b, m.Feed), m.Step)
+	}
+	for len(b) < size {
+		b = le.AppendUint64(b, rng.Uint64())
+	}
+	b = b[:size]
+	le.PutUint64(b, checksum(key, b))
+	return b
+}
+
+// Decode sets v from b, reusing v.Past, and reports whether b is a whole value
+// that was written to key.
+func (v *Value) Decode(key string, b []byte) bool {
+	if len(b) < headerBytes || le.Uint64(b) != checksum(key, b) {
+		return false
+	}
+	v.Run, v.Step, v.Past = le.Uint32(b[sumBytes:]), le.Uint32(b[sumBytes+4:]), v.Past[:0]
+	marks, rest := int(le.Uint16(b[sumBytes+8:])), b[headerBytes:]
+	for ; marks > 0 && len(rest) >= markBytes; marks, rest = marks-1, rest[markBytes:] {
+		v.Past = append(v.Past, Mark{le.Uint32(rest), le.Uint32(rest[4:])})
+	}
+	return marks == 0
+}
+
+func checksum(key string, b []byte) uint64 {
+	return xxhash.Sum64String(key) ^ xxhash.Sum64(b[sumBytes:])
+}
