@@ -1,0 +1,77 @@
+package sim
+
+import "slices"
+
+// disk is a machine's journal.
+type disk struct {
+	batches [][]byte
+	// whole says that batches is all that was written.
+	whole bool
+	// backup is the journal as it once was.
+	backup        [][]byte
+	checkpointing bool
+	// unfounded is how many batches were written before the node was first ready.
+	unfounded int
+}
+
+func (m *machine) writeJournal() {
+	for batch := m.node.TakeJournal(); len(batch) > 0; batch = m.node.TakeJournal() {
+		m.disk.batches = append(m.disk.batches, slices.Clone(batch))
+		if m.w.opts.OnJournal != nil {
+			m.w.opts.OnJournal(batch)
+		}
+	}
+}
+
+// checkpoint rewrites the journal step by step. A crash part of the way leaves
+// the old batches and some of the new.
+func (m *machine) checkpoint() {
+	w, d := m.w, &m.disk
+	if !m.running() || d.checkpointing {
+		return
+	}
+	w.logf("%v begins a checkpoint", m)
+	d.checkpointing = true
+	m.enter()
+	m.writeJournal()
+	boots, old := m.boots, len(d.batches)
+	m.node.BeginCheckpoint()
+	m.leave()
+	bytes, gap := pick(w.dice, 1, 300, 1<<20), w.spread(100, 20*ms)
+	var step func()
+	step = func() {
+		if m.boots != boots {
+			return
+		}
+		m.enter()
+		done := m.node.ContinueCheckpoint(bytes)
+		m.leave()
+		if !done {
+			w.after(gap, func() { m.whenRunning(step) })
+			return
+		}
+		w.logf("%v ends its checkpoint", m)
+		w.count("checkpoints completed")
+		d.batches, d.checkpointing = d.batches[old:], false
+	}
+	w.after(gap, func() { m.whenRunning(step) })
+}
+
+// damage kills the node and takes away some or all of its journal.
+func (m *machine) damage() {
+	w, d := m.w, &m.disk
+	m.stop(pick(w.dice, ms, 300*ms))
+	var how string
+	switch n := len(d.batches); w.IntN(4) {
+	case 0:
+		how, d.batches = "empty disk", nil
+	case 1:
+		how, d.batches = "old disk", d.backup
+	case 2:
+		how, d.batches = "journal cut anywhere", d.batches[:w.IntN(n+1)]
+	default:
+		how, d.batches = "power loss", d.batches[:n-w.IntN(min(n, 8)+1)]
+	}
+	d.batches, d.whole, m.damaged = slices.Clip(d.batches), false, true
+	w.strike(how, m)
+}

@@ -1,0 +1,176 @@
+package oracle
+
+import "fmt"
+
+// Miss is what a read got when it found nothing.
+const Miss = -1
+
+// Read is one answered read, of one or more keys from one snapshot.
+type Read struct {
+	// Name identifies the read in errors.
+	Name int
+	Keys []int
+	// Got has a write's number, or Miss, for each key.
+	Got []int
+	// Owed holds writes that it must reflect though they are not in its past.
+	Owed Set
+	// Excused holds writes that it need not reflect, as they may be destroyed.
+	Excused Set
+	// End is when it was answered.
+	End Moment
+}
+
+// miss is kept so that it can be judged again once more of the order is known.
+type miss struct {
+	read, key int
+	due       Set
+	end       Moment
+}
+
+// Check judges a read by a session with past p, and adds to p what it saw.
+func (h *History) Check(r *Read, p *Past) error {
+	// All that the snapshot shows is in the past of each of its keys.
+	for i, n := range r.Got {
+		if n == Miss {
+			continue
+		}
+		if n < 0 || n >= len(h.Writes) || h.Writes[n].Key != r.Keys[i] || h.Writes[n].Delete {
+			return fmt.Errorf("invented: w%d was never a value of k%d", n, r.Keys[i])
+		}
+		h.Follow(p, n)
+	}
+	due := func() Set { return p.Writes.Or(r.Owed).Without(r.Excused) }
+	for i, key := range r.Keys {
+		if r.Got[i] == Miss {
+			if err := h.learnFromMiss(miss{r.Name, key, due(), r.End}, p); err != nil {
+				return err
+			}
+		}
+	}
+	for i, key := range r.Keys {
+		var err error
+		switch n := r.Got[i]; {
+		case n == Miss:
+			m := miss{r.Name, key, due(), r.End}
+			h.misses = append(h.misses, m)
+			_, err = h.causes(m)
+			p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
+		case p.Gone.Without(r.Excused).Has(n):
+			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
+		case h.Writes[n].Fill != nil:
+			err = h.checkFill(n, due().And(h.ordered[key]))
+		default:
+			err = h.order(n, due().And(h.ordered[key]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Review judges every miss again, by all that is now known of the order.
+func (h *History) Review() error {
+	for _, m := range h.misses {
+		if _, err := h.causes(m); err != nil {
+			return fmt.Errorf("%w (op%d, in hindsight)", err, m.read)
+		}
+	}
+	return nil
+}
+
+// erasers returns the deletes and expired values of key that existed at a
+// moment, and that may beat all of due.
+func (h *History) erasers(key int, due Set, at Moment) (found Set) {
+candidates:
+	for n := range h.ordered[key].All() {
+		if w := h.Writes[n]; n >= at.Writes || !w.erases(at) {
+			continue
+		}
+		for other := range due.All() {
+			if h.beats(other, n) {
+				continue candidates
+			}
+		}
+		found.Add(n)
+	}
+	return found
+}
+
+func (w *Write) erases(at Moment) bool {
+	return w.Delete || w.TTL > 0 && w.Earliest+w.TTL <= at.Clock
+}
+
+// causes returns the writes of which a miss must have seen one. There are none
+// if it may have found the key as yet unwritten.
+func (h *History) causes(m miss) (Set, error) {
+	due := m.due.And(h.ordered[m.key])
+	if due == (Set{}) {
+		return Set{}, h.checkFillsMissed(m)
+	}
+	causes := h.erasers(m.key, due, m.end)
+	if causes == (Set{}) {
+		last := 0
+		for last = range due.All() {
+		}
+		return causes, fmt.Errorf("false miss: k%d had to reflect w%d, and nothing can have erased it", m.key, last)
+	}
+	return causes, nil
+}
+
+// learnFromMiss adds to p what is common to all that may have caused a miss.
+func (h *History) learnFromMiss(m miss, p *Past) error {
+	for n := range h.ordered[m.key].Or(h.fills[m.key]).All() {
+		if w := h.Writes[n]; w.erases(m.end) {
+			p.Regions |= w.Past.Regions
+		}
+	}
+	causes, err := h.causes(m)
+	if causes == (Set{}) {
+		return err
+	}
+	var common Past
+	first := true
+	for n := range causes.All() {
+		var via Past
+		h.Follow(&via, n)
+		via.Gone = via.Gone.Or(h.Writes[n].beats)
+		if first {
+			common, first = via, false
+		}
+		common.Writes, common.Gone = common.Writes.And(via.Writes), common.Gone.And(via.Gone)
+		if causes.Len() == 1 {
+			err = h.order(n, m.due.And(h.ordered[m.key]))
+		}
+	}
+	p.Merge(&common)
+	return err
+}
+
+// checkFill judges a read that got fill n and had to reflect due.
+func (h *History) checkFill(n int, due Set) error {
+	fill := h.Writes[n]
+	for other := range due.All() {
+		var only Set
+		only.Add(other)
+		// The miss cannot have seen a write that came later, nor a value that
+		// nothing had erased.
+		if other >= fill.Fill.Writes || h.erasers(fill.Key, only, *fill.Fill) == (Set{}) {
+			return fmt.Errorf("fill won: got w%d, but had to reflect w%d, which its miss did not see", n, other)
+		}
+	}
+	return nil
+}
+
+// checkFillsMissed judges a miss of a key of which only fills had been seen.
+func (h *History) checkFillsMissed(m miss) error {
+	for n := range h.ordered[m.key].Or(h.fills[m.key]).All() {
+		if w := h.Writes[n]; n < m.end.Writes && (w.Fill == nil || w.erases(m.end)) {
+			return nil
+		}
+	}
+	for n := range m.due.And(h.fills[m.key]).All() {
+		return fmt.Errorf("false miss: k%d had to reflect the fill w%d, and nothing can have cancelled it", m.key, n)
+	}
+	return nil
+}
