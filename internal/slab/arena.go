@@ -38,7 +38,7 @@ type Arena struct {
 	chunks  registry[chunk]
 	owners  registry[Owner]
 	classes []*class // by class number; nil until first used
-	untidy  []*class // those that may have something to reclaim, oldest first
+	untidy  []*class // those that may have something to reclaim, in turn
 	garbage []Garbage
 
 	live     int64 // bytes in allocated blocks
@@ -114,10 +114,7 @@ func (a *Arena) Free(r Ref, size int) {
 	a.addHole(c, r)
 	a.live -= int64(c.size)
 	a.churn += c.size
-	if !c.queued {
-		c.queued = true
-		a.untidy = append(a.untidy, c)
-	}
+	a.enqueue(c)
 }
 
 // registry hands out small numbers for items, starting at 1 and reusing them.

@@ -1,13 +1,22 @@
 package slab
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
 
 const (
 	// Tidy acts once reclaimable memory passes this share of the live bytes
 	// plus a floor. Below that, holes are left for new blocks to fill.
 	wasteShare      = 256
 	wasteFloorBytes = 512 << 10
-	// releaseBytes is the most that one system call returns.
+	// tidySteps caps the blocks that one Tidy frees, and those that it moves,
+	// so that one large change does not pay with thousands of small blocks.
+	tidySteps = 64
+	// A freed block larger than that many small ones is reclaimed first.
+	urgentBytes = tidySteps * minBlockBytes
+	// One system call returns at most this much, or one block's worth.
 	releaseBytes = 256 << 10
 	// Returning pages is charged to a budget at this fraction of their size.
 	releaseDiscount = 16
@@ -23,7 +32,7 @@ func (a *Arena) Discard(g Garbage) { a.garbage = append(a.garbage, g) }
 // Compact reclaims memory until it has moved or freed about budgetBytes, or
 // there is nothing left to reclaim.
 func (a *Arena) Compact(budgetBytes int) {
-	a.pack(a.collect(budgetBytes))
+	a.pack(a.collect(budgetBytes, math.MaxInt), math.MaxInt)
 	a.churn = 0
 }
 
@@ -33,16 +42,28 @@ func (a *Arena) Packed() bool { return len(a.garbage) == 0 && len(a.untidy) == 0
 // Tidy keeps waste bounded however seldom Compact runs. Call it after each
 // change, once blocks may move. Its work is in proportion to that change.
 func (a *Arena) Tidy() {
-	a.collect(a.churn)
+	a.collect(a.churn, tidySteps)
 	if a.holes+a.slack > a.live/wasteShare+wasteFloorBytes {
-		a.pack(2 * a.churn)
+		a.pack(2*a.churn, tidySteps)
 	}
 	a.churn = 0
 }
 
+// enqueue notes that c has a new hole.
+func (a *Arena) enqueue(c *class) {
+	if !c.queued {
+		c.queued = true
+		a.untidy = append(a.untidy, c)
+	}
+	if c.size > urgentBytes {
+		i := slices.Index(a.untidy, c)
+		a.untidy[0], a.untidy[i] = c, a.untidy[0]
+	}
+}
+
 // collect frees discarded blocks, and returns what is left of the budget.
-func (a *Arena) collect(budget int) int {
-	for budget > 0 && len(a.garbage) > 0 {
+func (a *Arena) collect(budget, steps int) int {
+	for ; budget > 0 && steps > 0 && len(a.garbage) > 0; steps-- {
 		freed, done := a.garbage[0]()
 		budget -= freed
 		if done {
@@ -55,8 +76,8 @@ func (a *Arena) collect(budget int) int {
 
 // pack works on the classes in turn, staying with one until it has returned
 // some pages.
-func (a *Arena) pack(budget int) {
-	for budget > 0 && len(a.untidy) > 0 {
+func (a *Arena) pack(budget, steps int) {
+	for ; budget > 0 && steps > 0 && len(a.untidy) > 0; steps-- {
 		c := a.untidy[0]
 		last := &a.chunks.items[c.chunks[len(c.chunks)-1]]
 		if c.firstHole != 0 && last.top > 0 && last.spare() < releaseBytes {
@@ -91,7 +112,7 @@ func (a *Arena) closeHole(c *class) {
 // trim returns some spare pages of the last chunk of c, and the chunk itself
 // once none is left. It reports how many bytes.
 func (a *Arena) trim(c *class, last *chunk) int {
-	n := min(last.spare(), releaseBytes)
+	n := min(last.spare(), max(releaseBytes, c.size)&^(last.page-1))
 	if n == 0 {
 		return 0
 	}

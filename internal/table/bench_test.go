@@ -132,6 +132,24 @@ func TestShiftingSizesStayPacked(t *testing.T) {
 	}
 }
 
+func TestLargeValuesAmongSmallStayPacked(t *testing.T) {
+	const keys, largeKeys = 50_000, 20
+	n, rng := newNode(t, 4).load(keys), rand.New(rand.NewPCG(1, 1))
+	var large [largeKeys]int
+	allowed := keys * (benchKeyBytes + benchValueBytes + allowedOverhead)
+	for range 500 {
+		for range 100 {
+			n.put(rng.IntN(keys), rng.IntN(2*benchValueBytes))
+		}
+		i, size := rng.IntN(largeKeys), rng.IntN(1<<20)
+		n.put(keys+i, size)
+		allowed, large[i] = allowed+size-large[i], size
+		if ratio := float64(n.arena.Bytes()) / float64(allowed); ratio > 1.2 {
+			t.Fatalf("resident memory reached %.2f times the target", ratio)
+		}
+	}
+}
+
 func BenchmarkShiftingSizes(b *testing.B) {
 	const keys = 1e6
 	before := processBytes(b)
@@ -156,10 +174,26 @@ func BenchmarkUniform(b *testing.B) {
 				}
 			})
 		}
-		run("hit", func(i int) bool {
+		hit := func(i int) bool {
 			r, found := n.get(i)
 			return found && r.Value[benchValueBytes-1] == noise[benchValueBytes-1]
-		})
+		}
+		run("hit", hit)
+		for _, size := range []int{4, 32} {
+			var batch []int
+			var lookups []Lookup
+			run(fmt.Sprint("hit-warmed-", size), func(i int) bool {
+				t, hash, _ := n.locate(i)
+				batch, lookups = append(batch, i), append(lookups, Lookup{t, hash})
+				if len(batch) < size {
+					return true
+				}
+				Warm(lookups)
+				wrong := slices.ContainsFunc(batch, func(i int) bool { return !hit(i) })
+				batch, lookups = batch[:0], lookups[:0]
+				return !wrong
+			})
+		}
 		run("miss", func(i int) bool { _, found := n.get(keys + i); return !found })
 		run("overwrite", func(i int) bool { n.put(i, benchValueBytes); return true })
 		run("resize", func(i int) bool { n.put(i, 10+rng.IntN(190)); return true })

@@ -66,6 +66,11 @@ func (s segment) seek(t tag) int {
 	return i
 }
 
+// holds reports whether there is a slot with tag t at index i.
+func (s segment) holds(i int, t tag) bool {
+	return i < len(s.slots) && s.slots[i] != 0 && s.slots[i].tag() == t
+}
+
 // insert puts v between indexes i-1 and i, shifting its neighbours toward the
 // nearest empty slot.
 func (s segment) insert(i int, v slot) {

@@ -50,7 +50,7 @@ func (t *Table) Get(hash uint64, key []byte) (r Record, found bool) {
 // find returns the slot and block of key, or where its slot would go and nil.
 func (t *Table) find(tag tag, key []byte) (s segment, i int, b block) {
 	s = t.index.segment(tag)
-	for i = s.seek(tag); i < len(s.slots) && s.slots[i] != 0 && s.slots[i].tag() == tag; i++ {
+	for i = s.seek(tag); s.holds(i, tag); i++ {
 		if b = t.arena.Block(s.slots[i].ref()); bytes.Equal(b.key(), key) {
 			return s, i, b
 		}

@@ -1,0 +1,83 @@
+# The journal on disk: write(2), chained checksums and two witnesses
+
+## The problem
+
+A node appends a batch for every batch of network messages, so the cost of an
+append is on the hot path. After a restart it must also know whether it still
+has everything that it acknowledged. A copy that wrongly counts as whole can
+found a group that has forgotten writes. Checksums cannot show that: a journal
+that lost its tail, or was restored from last week, is perfectly well formed.
+
+## How to append
+
+One thread appended at a steady pace (every 20 µs, or every 320 µs for 64 KB)
+while another called `fdatasync`, on ext4 in a shared AMD EPYC virtual machine.
+There was one run of 2 s for each cell. Cells are mean / p99.9 / worst, in µs.
+
+| | 300 B, sync every 100 ms | 300 B, syncing without pause | 4 KB, every 100 ms | 64 KB, every 100 ms |
+| --- | --- | --- | --- | --- |
+| **write** | 1.8 / 29 / 519 | 4.1 / 84 / 456 | 6.1 / 115 / 6,850 | 43 / 579 / 5,260 |
+| write, after `fallocate` | 1.5 / 30 / 634 | 3.0 / 82 / 405 | 5.4 / 101 / 475 | 38 / 430 / 1,472 |
+| write, over zeros | 1.6 / 19 / 136 | 2.4 / 78 / 214 | 3.4 / 79 / 4,549 | 22 / 116 / 171 |
+| mmap, after `fallocate` | 0.4 / 52 / 4,070 | 3.9 / 319 / 5,229 | 16 / 345 / 45,200 | 226 / 32,764 / 40,465 |
+| mmap, over zeros | 0.5 / 27 / 528 | 1.9 / 86 / 153 | 5.2 / 88 / 904 | 117 / 285 / 1,026 |
+
+A mapping has a median of 50 ns for small batches, and was expected to win. It
+saves 1.3 µs there and loses nearly everywhere else: each new page is a fault,
+each sync makes the pages fault again, and some faults took 40 ms. Over zeros
+its syncs took up to 350 ms. It would also report a disk error as `SIGBUS`.
+
+`fallocate` saves 11 to 27% of the mean, which is at most about a microsecond
+for a small batch, and is not portable. Writing over zeros is the best for the
+append itself (the table leaves out the writing of the zeros), and cuts a
+back-to-back sync from 350 to 150 µs, but it writes every byte twice. It is the
+next thing to try if syncing before every acknowledgement has to be cheaper; the
+reader already takes a tail of zeros for a torn one.
+
+So an append is one plain `write`. As built, with checksums, a sync every 100 ms
+and a compaction every 256 MB (`go test ./internal/disk -run '^$' -bench .`):
+
+| | |
+| --- | --- |
+| append of 300 B, 4 KB, 64 KB, median | 1.4, 5.3, 37 µs |
+| the same, p99.9 | 48, 103, 372 µs |
+| the same, worst, writing flat out | 4.6, 1.6, 22 ms |
+| append of 3 KB and sync | 0.54 ms |
+| rotate | 0.11 ms, with no sync |
+| replay from the page cache | 4.9 GB/s |
+
+## How to know that it is whole
+
+Each batch ends in a checksum of itself and of the checksum before it, seeded
+with a random journal ID. That *chain* names a whole history in 8 bytes. After
+each append it is stored in a mapped file in `/dev/shm`, a *witness*, which
+lasts exactly as long as unsynced data does: past the process, not past the boot.
+
+A journal is whole if it was closed, or always synced, or ends where its witness
+says, and if nothing speaks against it. Each simpler design fails a case that
+is now a test:
+
+| design | what goes wrong |
+| --- | --- |
+| the witness holds a length | An old copy is restored and written to; then the newer copy comes back. It is long enough, and lacks those writes. |
+| one witness, named for the ID | The directory is wiped and a new journal acknowledges writes; then the old one comes back, and its own witness agrees with it. So a second witness is named for the path. |
+| witnesses go as soon as the directory does | A restore begins by deleting the directory. So they stay for an hour, and while locked. |
+| the verdict is given once | Open cuts off the damage, the process dies, and the next Open finds a tidy journal. So a loss stands in the manifest until the next batch, in which the caller records it. |
+| any bad last batch is a torn tail | With syncing always on, a flipped bit in the last acknowledged batch passes. So a tail is torn only if the file ends early or in zeros, lengths have a check of their own, and the manifest notes how much was synced. |
+| no bad last batch is | A loss of power under load would often leave no whole copy. |
+
+The manifest is one sector, overwritten in place rather than renamed, so that a
+full disk can still record that the journal failed.
+
+Replay stops at the first gap, although later batches may be readable. A batch
+can vouch for those before it, so one past a gap could claim what is not there.
+
+## What it cannot know
+
+- After a reboot, or an hour after its directory vanished, an old copy that was
+  closed or always synced looks whole. Only other nodes can tell.
+- The same holds when a container gets a fresh `/dev/shm`. There, a killed node
+  that syncs in the background is not whole, though its batches are all replayed.
+- The count of synced batches reaches the disk with the kernel's next writeback,
+  to spare a second wait in every sync. A disk that drops synced data from the
+  end of a file during that time, in a loss of power, looks like a torn tail.
