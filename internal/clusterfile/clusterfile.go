@@ -25,10 +25,22 @@ type Node struct {
 	Addr string `json:"addr"`
 	Peer string `json:"peer,omitempty"`
 	HTTP string `json:"http,omitempty"`
-	// PID is zero while the node is down, and for a node on another machine.
+	// PID is that of the node's latest process, or zero if it is on another machine.
 	PID int    `json:"pid"`
 	Dir string `json:"dir"`
+	// State is kept for the nodes of a dev cluster.
+	State State `json:"state,omitempty"`
 }
+
+// State is what a node's process is doing.
+type State string
+
+// The states of a process.
+const (
+	Running State = "running"
+	Paused  State = "paused"
+	Down    State = "down"
+)
 
 // File is the content of cluster.json.
 type File struct {

@@ -27,6 +27,8 @@ type Node struct {
 	// Addr is where clients reach it, and PeerAddr where other nodes do.
 	Addr     string `json:"addr"`
 	PeerAddr string `json:"peer_addr"`
+	// HTTPAddr is where it serves metrics and status.
+	HTTPAddr string `json:"http_addr,omitempty"`
 }
 
 // Seats is the number of replicas of a shard in one region.

@@ -1,0 +1,187 @@
+package dev
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/shirou/gopsutil/v4/mem"
+
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+const (
+	pollEvery = 10 * time.Millisecond
+	// stopGrace is how long nodes get to shut down cleanly.
+	stopGrace = 10 * time.Second
+)
+
+// share is how much of the machine one node may use.
+type share struct {
+	procs       int
+	memoryBytes uint64
+}
+
+// shareOfMachine gives the nodes half of the memory between them, and twice
+// the cores, since load is uneven. With a single thread for Go code, a node
+// would stall for as long as the runtime takes to notice a slow system call.
+func shareOfMachine(nodes int) (share, error) {
+	memory, err := mem.VirtualMemory()
+	if err != nil {
+		return share{}, err
+	}
+	cores := runtime.GOMAXPROCS(0)
+	return share{max(2, min(cores, 2*cores/nodes)), max(64<<20, memory.Total/2/uint64(nodes))}, nil
+}
+
+// member is one node, and its process if it has one.
+type member struct {
+	cluster *Cluster
+	share   share
+	// busy is held by a fault in progress on this node.
+	busy sync.Mutex
+
+	// The rest is guarded by cluster.mu.
+	node    clusterfile.Node
+	process *os.Process // nil while the node is down
+	asked   bool        // the process was told to end
+	crash   error       // why the last process ended unasked
+}
+
+func (m *member) state() (node clusterfile.Node, crash error) {
+	m.cluster.mu.Lock()
+	defer m.cluster.mu.Unlock()
+	return m.node, m.crash
+}
+
+func (m *member) change(edit func()) {
+	c := m.cluster
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit()
+	if err := c.publish(); err != nil {
+		c.options.Log.Error("cannot update the cluster file", "err", err)
+	}
+}
+
+// start starts a process for a node that is down.
+func (m *member) start() error {
+	c := m.cluster
+	node, _ := m.state()
+	log, err := os.OpenFile(c.LogPath(node.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(c.options.Binary, slices.Concat(
+		[]string{"dev-node", "--cluster-dir", c.Dir(), "--memory-limit", strconv.FormatUint(m.share.memoryBytes, 10)},
+		c.plan.serveArgs(c.Dir(), node), c.options.ServeArgs)...)
+	// The caller's own GOMAXPROCS, if it has one, comes later and wins.
+	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(m.share.procs)}, os.Environ()...)
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = log, log, []*os.File{c.lock}, childAttributes()
+	// The node ends when this pipe does; see Attach.
+	lifeline, err := cmd.StdinPipe()
+	if err != nil {
+		return err
+	}
+	started := make(chan error)
+	go func() {
+		// Linux ties the child's life to the thread that made it.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		defer lifeline.Close()
+		if err := cmd.Start(); err != nil {
+			started <- fmt.Errorf("start %s: %w", node.Name, err)
+			return
+		}
+		m.change(func() {
+			m.process, m.asked, m.crash = cmd.Process, false, nil
+			m.node.PID, m.node.State = cmd.Process.Pid, clusterfile.Running
+		})
+		started <- nil
+		m.follow(node.Name, cmd.Process)
+	}()
+	return <-started
+}
+
+// follow keeps the node's state current until its process has ended. Unlike
+// Cmd.Wait, it also hears of pauses, whoever caused them.
+func (m *member) follow(name string, p *os.Process) {
+	for {
+		var status syscall.WaitStatus
+		_, err := syscall.Wait4(p.Pid, &status, syscall.WUNTRACED|syscall.WCONTINUED, nil)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case err == nil && status.Stopped():
+			m.change(func() { m.node.State = clusterfile.Paused })
+		case err == nil && status.Continued():
+			m.change(func() { m.node.State = clusterfile.Running })
+		default:
+			m.change(func() {
+				_ = p.Release() // never fails on Unix
+				m.process, m.node.State = nil, clusterfile.Down
+				if !m.asked {
+					m.crashed(name, status)
+				}
+			})
+			return
+		}
+	}
+}
+
+func (m *member) crashed(name string, status syscall.WaitStatus) {
+	c := m.cluster
+	how := fmt.Sprintf("exit status %d", status.ExitStatus())
+	if status.Signaled() {
+		how = "signal: " + status.Signal().String()
+	}
+	m.crash = fmt.Errorf("node %s ended (%s); the end of %s:\n%s", name, how, c.LogPath(name), tail(c.LogPath(name)))
+	c.crashes = append(c.crashes, m.crash)
+	if c.published {
+		c.options.Log.Warn("a node ended, and stays down until 'waypoint fault restart'", "node", name, "how", how, "log", c.LogPath(name))
+	}
+}
+
+// tail returns the end of a log, from the start of a panic if it holds one.
+func tail(path string) []byte {
+	const most = 3000
+	log, _ := os.ReadFile(path) // the caller has a worse error to report
+	from := max(0, len(log)-most)
+	if crash := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); crash >= 0 {
+		from = min(from, crash)
+	}
+	return bytes.TrimSpace(log[from:min(len(log), from+most)])
+}
+
+// signal reports whether the node had a process to send to.
+func (m *member) signal(s syscall.Signal) bool {
+	m.cluster.mu.Lock()
+	defer m.cluster.mu.Unlock()
+	m.asked = m.asked || s == syscall.SIGTERM || s == syscall.SIGKILL
+	return m.process != nil && m.process.Signal(s) == nil
+}
+
+// ask tells the node's process to end, even if it is paused.
+func (m *member) ask(s syscall.Signal) {
+	m.signal(s)
+	m.signal(syscall.SIGCONT)
+}
+
+// await returns once the node is in that state, or down.
+func (m *member) await(want clusterfile.State) {
+	for ; ; time.Sleep(time.Millisecond) {
+		node, _ := m.state()
+		if state := cmp.Or(node.State, clusterfile.Down); state == want || state == clusterfile.Down {
+			return
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package dev
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+// loopback talks to the cluster's own processes, so never through a proxy.
+var loopback = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
+
+// WaitReady returns once the named nodes serve, or without names, all that are
+// running. It gives up if one of them has crashed.
+func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
+	var pending []*member
+	for _, name := range names {
+		i, err := c.findNode(name)
+		if err != nil {
+			return err
+		}
+		pending = append(pending, c.members[i])
+	}
+	if len(names) == 0 {
+		pending = slices.Clone(c.members)
+	}
+	report := time.NewTicker(5 * time.Second)
+	defer report.Stop()
+	for len(pending) > 0 {
+		for _, m := range pending {
+			if _, crash := m.state(); crash != nil {
+				return crash
+			}
+		}
+		node, _ := pending[0].state()
+		if len(names) == 0 && node.State != clusterfile.Running || answers(ctx, node, "/readyz") {
+			pending = pending[1:]
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s does not serve yet (see %s): %w", node.Name, c.LogPath(node.Name), ctx.Err())
+		case <-report.C:
+			c.options.Log.Info("waiting for a node to serve", "node", node.Name, "log", c.LogPath(node.Name))
+		case <-time.After(2 * pollEvery):
+		}
+	}
+	return nil
+}
+
+// answers reports whether a node says yes to a probe.
+func answers(ctx context.Context, node clusterfile.Node, path string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.HTTP+path, nil)
+	if err != nil {
+		return false
+	}
+	reply, err := loopback.Do(request)
+	if err != nil {
+		return false
+	}
+	reply.Body.Close()
+	return reply.StatusCode == http.StatusOK
+}
