@@ -18,7 +18,12 @@ import (
 type cli struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Bench benchCmd `cmd:"" help:"Run the booking workload, with every answer checked."`
+	Demo   demoCmd   `cmd:"" help:"Start a cluster, carry a booking across regions, and stop."`
+	Dev    devCmd    `cmd:"" help:"Run a cluster of several regions on this machine."`
+	Fault  faultCmd  `cmd:"" help:"Cause a fault in a dev cluster."`
+	Status statusCmd `cmd:"" help:"Show a cluster's health, lag and memory."`
+	Token  tokenCmd  `cmd:"" help:"Explain a token, and what servers lack to cover it."`
+	Bench  benchCmd  `cmd:"" help:"Run the booking workload, with every answer checked."`
 }
 
 const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.
@@ -36,7 +41,7 @@ func main() {
 		kong.Name("waypoint"),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"version": "waypoint " + version.String()},
+		kong.Vars{"version": "waypoint " + version.String(), "dev_dir": devDir},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
 	command.FatalIfErrorf(command.Run())

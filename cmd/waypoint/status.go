@@ -1,0 +1,70 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+)
+
+// surveyFlags say which cluster to look at.
+type surveyFlags struct {
+	Dir     string `xor:"where" placeholder:"D" help:"The directory of a dev cluster (default ${dev_dir})."`
+	Cluster string `xor:"where" placeholder:"FILE" help:"A cluster.json that describes any cluster."`
+	Addr    string `xor:"where" placeholder:"HOST:PORT" help:"The HTTP address of any one node."`
+}
+
+func (f surveyFlags) path() string {
+	return cmp.Or(f.Cluster, filepath.Join(cmp.Or(f.Dir, devDir), clusterfile.Name))
+}
+
+func (f surveyFlags) survey(ctx context.Context) (*survey.Survey, error) {
+	var addrs []string
+	if f.Addr != "" {
+		addrs = append(addrs, strings.TrimSuffix(strings.TrimPrefix(f.Addr, "http://"), "/"))
+	} else {
+		file, err := clusterfile.Read(f.path())
+		if err != nil {
+			return nil, fmt.Errorf("%w; name a running cluster with --dir, --cluster or --addr", err)
+		}
+		for _, n := range file.Nodes {
+			addrs = append(addrs, n.HTTP)
+		}
+	}
+	asker := survey.Plain()
+	m, err := asker.FindMap(ctx, addrs)
+	if err != nil {
+		return nil, err
+	}
+	return asker.Collect(ctx, m), nil
+}
+
+type statusCmd struct {
+	surveyFlags
+	All   bool `help:"List every problem, even if that takes more than one screen."`
+	JSON  bool `name:"json" help:"Print JSON, with the lag between all regions and every group."`
+	Check bool `help:"Exit with status 1 unless the cluster is healthy."`
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	s, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	overview := s.Overview()
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(overview)
+	} else {
+		_, err = fmt.Print(overview.Text(c.All))
+	}
+	if c.Check && len(overview.Problems) > 0 {
+		return fmt.Errorf("the cluster is %s", overview.Health())
+	}
+	return err
+}

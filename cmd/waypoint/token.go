@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+type tokenCmd struct {
+	surveyFlags
+	Token string `arg:"" help:"A token, or several joined with dots."`
+}
+
+func (*tokenCmd) Help() string {
+	return "Given a cluster, it also names the regions, and says which servers still lack part of the token's past."
+}
+
+func (c *tokenCmd) Run(ctx context.Context) error {
+	t, err := token.Parse([]byte(strings.TrimSpace(c.Token)))
+	if err != nil {
+		return err
+	}
+	if c.Dir+c.Cluster+c.Addr == "" || t.Cluster == 0 {
+		fmt.Print(survey.ExplainToken(&t, nil))
+		return nil
+	}
+	s, err := c.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if t.Cluster != s.Map.Cluster {
+		return fmt.Errorf("%w: it is from %08x, and this is %08x", token.ErrForeign, t.Cluster, s.Map.Cluster)
+	}
+	fmt.Print(survey.ExplainToken(&t, s.Map), "\n", s.Coverage(&t))
+	return nil
+}

@@ -1,0 +1,152 @@
+package observe
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// collector turns one Report into metrics at each scrape, so that the node
+// does no work for them in between.
+type collector struct{ *Observer }
+
+// Describe lists nothing, which makes the collector an unchecked one.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (c collector) Collect(metrics chan<- prometheus.Metric) {
+	out, report := sink(metrics), c.report()
+	out.gauge("build_info", "The running version, as a label.", 1, "version", report.Version)
+	out.gauge("ready", "1 if the clock is agreed and every seat serves.", one(report.Ready))
+	out.gauge("clients", "Open client connections.", float64(report.Clients))
+	out.gauge("memory_bytes", "Memory that counts against the limit.", float64(report.MemoryBytes))
+	out.gauge("memory_limit_bytes", "The memory limit.", float64(report.MemoryLimit))
+	out.gauge("log_bytes", "Memory that holds writes for seats that are behind.", float64(report.LogBytes))
+	if report.Ready {
+		out.gauge("clock_offset_seconds", "The wall clock minus cluster time.", seconds(stamp.Of(report.Wall)-report.Now))
+	}
+	for _, k := range report.HotKeys {
+		out.gauge("hot_key_commands_per_second", "The most used keys, estimated from a sample.", k.PerSecond, "key", k.Key)
+	}
+	out.counters(report)
+	out.seats(report)
+	sizes, _ := c.readMeters()
+	out.tokens(sizes)
+	if m := c.source.Map(); m != nil {
+		out.regions(report, m)
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+// put takes labels as a name, then its value.
+func (s sink) put(kind prometheus.ValueType, name, help string, value float64, label ...string) {
+	split := len(label) / 2
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("waypoint_"+name, help, label[:split], nil), kind, value, label[split:]...)
+}
+
+func (s sink) gauge(name, help string, value float64, label ...string) {
+	s.put(prometheus.GaugeValue, name, help, value, label...)
+}
+
+func (s sink) counter(name, help string, value uint64) {
+	s.put(prometheus.CounterValue, name+"_total", help, float64(value))
+}
+
+// histogram takes the count in each bucket. The last bucket has no bound.
+func (s sink) histogram(name, help string, counts []uint64, sum float64, bound func(i int) float64) {
+	var total uint64
+	buckets := map[float64]uint64{}
+	for i, n := range counts {
+		if total += n; i < len(counts)-1 {
+			buckets[bound(i)] = total
+		}
+	}
+	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("waypoint_"+name, help, nil, nil), total, sum, buckets)
+}
+
+func (s sink) counters(report *survey.Report) {
+	c := &report.Counters
+	s.counter("reads", "Reads.", c.Reads)
+	s.counter("writes", "Writes.", c.Writes)
+	s.counter("forwarded", "Operations passed on to another node.", c.Forwarded)
+	s.counter("hedges", "Operations also sent to a second seat, because the first was slow.", c.Hedges)
+	s.counter("snapshot_retries", "Reads of several keys that took another round.", c.SnapshotRetries)
+	s.counter("refusals", "Operations that could not be answered rightly in time.", c.Refusals)
+	s.counter("repairs", "Requests for missing writes.", c.Repairs)
+	s.counter("copies", "Copies of a whole shard begun, to catch up.", c.Copies)
+	s.counter("copied_bytes", "Bytes of such copies.", c.CopiedBytes)
+	s.counter("recommits", "Writes committed again, so that a read could depend on them.", c.Recommits)
+	s.counter("evictions", "Values dropped near the memory limit.", c.Evictions)
+	s.counter("peer_messages_sent", "Messages to other nodes.", c.MessagesSent)
+	s.counter("peer_sent_bytes", "Bytes to other nodes.", c.BytesSent)
+	s.histogram("read_wait_seconds", "How long reads waited for their token's past. Those that did not wait are left out.",
+		c.Waits[:], float64(c.WaitMicros)/1e6, func(i int) float64 { return 0.00025 * float64(int(1)<<i) })
+}
+
+func (s sink) tokens(sizes *tokenSizes) {
+	var counts [tokenSteps]uint64
+	for i := range counts {
+		counts[i] = sizes.counts[i].Load()
+	}
+	s.histogram("token_bytes", "The size of tokens in replies, before text encoding.",
+		counts[:], float64(sizes.sum.Load()), func(i int) float64 { return float64((i + 1) * tokenStep) })
+	s.gauge("largest_token_bytes", "The largest token since the node started.", float64(sizes.largest.Load()))
+}
+
+func (s sink) seats(report *survey.Report) {
+	var serving, onePeer, noPeer, keys, unsettled float64
+	for _, seat := range report.Seats {
+		serving += one(seat.Serving)
+		onePeer += one(seat.Peers == 1)
+		noPeer += one(seat.Peers == 0)
+		keys += float64(seat.Keys)
+		unsettled += float64(seat.Unsettled)
+	}
+	s.gauge("seats", "Seats that the node holds or is taking.", float64(len(report.Seats)))
+	s.gauge("seats_serving", "Seats that answer reads.", serving)
+	s.gauge("seats_with_one_peer", "Seats that hear only one of the other two.", onePeer)
+	s.gauge("seats_alone", "Seats that hear neither of the other two, and so cannot acknowledge writes.", noPeer)
+	s.gauge("keys", "Keys in the node's seats.", keys)
+	s.gauge("unsettled_versions", "Versions that are held but not visible to every session yet.", unsettled)
+}
+
+func (s sink) regions(report *survey.Report, m *topology.Map) {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if !m.Live(r) {
+			continue
+		}
+		name := survey.Printable(m.Regions[r].Name)
+		if cut := report.Cut[r]; cut != 0 {
+			s.gauge("visibility_lag_seconds", "The age from which a region's writes are visible here to any session.", seconds(max(0, report.Now-cut)), "origin", name)
+		}
+		lowest := stamp.Never
+		for _, seat := range report.Seats {
+			if seat.Watermark[r] != 0 {
+				lowest = min(lowest, seat.Watermark[r])
+			}
+		}
+		if lowest != stamp.Never {
+			s.gauge("replication_lag_seconds", "How far the node's slowest seat is behind a region's writes.", seconds(max(0, report.Now-lowest)), "origin", name)
+		}
+		var up, down, queued float64
+		for _, link := range report.Links {
+			if link.Peer.Region() == r {
+				up, down, queued = up+one(link.Up), down+one(!link.Up), queued+float64(link.QueuedBytes)
+			}
+		}
+		s.gauge("links_up", "Connections to a region's nodes.", up, "peer_region", name)
+		s.gauge("links_down", "Connections to a region's nodes that are wanted but not made.", down, "peer_region", name)
+		s.gauge("link_queued_bytes", "Bytes that wait to be sent to a region's nodes.", queued, "peer_region", name)
+	}
+}
+
+func seconds(t stamp.Time) float64 { return t.Duration().Seconds() }
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

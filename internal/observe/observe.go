@@ -1,0 +1,126 @@
+// Package observe shows one node to the outside over HTTP: Prometheus metrics,
+// health and readiness, its status as JSON, and a page for the whole cluster.
+// All of it is read-only.
+//
+// The caller makes an Observer, mounts it, and gives each client connection a Meter.
+package observe
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/version"
+)
+
+// Link is a node's view of its connection to another.
+type Link = survey.Link
+
+// Source is the node that is observed. Its functions must be safe for
+// concurrent use.
+type Source struct {
+	Name        string
+	MemoryLimit int64
+	Status      func() node.Status
+	// Map returns nil until the node has joined a cluster.
+	Map   func() *topology.Map
+	Links func() []Link
+	// WallClock and Asker, which the page uses to reach other nodes, may be left
+	// zero for time.Now and survey.Plain.
+	WallClock func() time.Time
+	Asker     survey.Asker
+}
+
+// Observer serves what is known of a Source.
+type Observer struct {
+	source   Source
+	registry *prometheus.Registry
+	refusals *prometheus.CounterVec
+	hot      hotKeys
+	page     page
+
+	mu     sync.Mutex // guards the rest
+	meters map[*Meter]struct{}
+	closed tokenSizes // of the meters that are gone
+}
+
+// New returns an Observer.
+func New(source Source) *Observer {
+	if source.WallClock == nil {
+		source.WallClock = time.Now
+	}
+	if source.Asker.Transport == nil {
+		source.Asker = survey.Plain()
+	}
+	o := &Observer{
+		source: source, registry: prometheus.NewRegistry(), meters: map[*Meter]struct{}{}, page: page{source: source},
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "waypoint_errors_total", Help: "Error replies to clients, by prefix.",
+		}, []string{"prefix"}),
+	}
+	// A series that begins at its first error would hide that error from rate().
+	for _, prefix := range []string{"TRYAGAIN", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "ERR"} {
+		o.refusals.WithLabelValues(prefix)
+	}
+	o.registry.MustRegister(collector{o}, o.refusals, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return o
+}
+
+// Registry lets other parts of the node add metrics of their own.
+func (o *Observer) Registry() prometheus.Registerer { return o.registry }
+
+// Refused counts an error reply. The prefix is the server's own word, never a client's.
+func (o *Observer) Refused(prefix string) { o.refusals.WithLabelValues(prefix).Inc() }
+
+// Mount adds the Observer's paths to mux.
+func (o *Observer) Mount(mux *http.ServeMux) {
+	mux.Handle("GET /{$}", &o.page)
+	mux.Handle("GET /metrics", promhttp.HandlerFor(o.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		o.source.Status() // a node that is stuck does not get past this
+		fmt.Fprintln(w, "alive")
+	})
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !o.source.Status().Ready {
+			http.Error(w, "not ready: the clock is not agreed, or a seat does not serve yet", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ready")
+	})
+	mux.HandleFunc("GET "+survey.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, o.report()) })
+	mux.HandleFunc("GET "+survey.MapPath, func(w http.ResponseWriter, _ *http.Request) {
+		if m := o.source.Map(); m != nil {
+			writeJSON(w, m)
+		} else {
+			notJoined(w)
+		}
+	})
+}
+
+func notJoined(w http.ResponseWriter) {
+	http.Error(w, "this node has not joined a cluster yet", http.StatusServiceUnavailable)
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	_ = json.NewEncoder(w).Encode(v) // it fails only if the asker has gone
+}
+
+func (o *Observer) report() *survey.Report {
+	sizes, clients := o.readMeters()
+	return &survey.Report{
+		Name: o.source.Name, Version: version.String(), Status: o.source.Status(), Wall: o.source.WallClock(),
+		MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(),
+		Clients: clients, HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
+	}
+}

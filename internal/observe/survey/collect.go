@@ -1,0 +1,120 @@
+package survey
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+const (
+	// patience allows for a TLS handshake and a request over the longest link.
+	patience     = 1500 * time.Millisecond
+	maxBodyBytes = 16 << 20
+)
+
+// Asker makes requests to nodes' HTTP addresses.
+type Asker struct {
+	Transport http.RoundTripper
+	Scheme    string
+}
+
+// Plain asks without TLS or a credential.
+func Plain() Asker { return Asker{&http.Transport{DisableKeepAlives: true}, "http"} }
+
+// Survey is what the nodes of a cluster said at about one time.
+type Survey struct {
+	Map     *topology.Map
+	Reports map[topology.NodeID]*Report
+	// Silent says why each of the other nodes gave no report.
+	Silent map[topology.NodeID]error
+}
+
+func (a Asker) get(ctx context.Context, addr, path string, into any) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: a.Scheme, Host: addr, Path: path}).String(), nil)
+	if err != nil {
+		return err
+	}
+	reply, err := a.Transport.RoundTrip(request)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return errors.New("HTTP " + reply.Status)
+	}
+	return json.NewDecoder(io.LimitReader(reply.Body, maxBodyBytes)).Decode(into)
+}
+
+// FindMap returns the map of whichever node answers first. It begins with the
+// first address, and tries the next whenever there is no prompt answer.
+func (a Asker) FindMap(ctx context.Context, addrs []string) (*topology.Map, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		m   *topology.Map
+		err error
+	}
+	answers := make(chan answer, len(addrs))
+	err := errors.New("no HTTP address of a node is known")
+	for asked, failed := 0, 0; failed < len(addrs); {
+		if asked < len(addrs) {
+			go func(addr string) {
+				var m topology.Map
+				if err := a.get(ctx, addr, MapPath, &m); err != nil {
+					answers <- answer{err: fmt.Errorf("no node answers at the HTTP address %s: %w", addr, err)}
+				} else if m.Cluster == 0 || m.Shards < 1 {
+					answers <- answer{err: fmt.Errorf("%s is not part of a Waypoint cluster", addr)}
+				} else {
+					answers <- answer{m: &m}
+				}
+			}(addrs[asked])
+			asked++
+		}
+		select {
+		case got := <-answers:
+			if err = got.err; err == nil {
+				return got.m, nil
+			}
+			failed++
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+	return nil, err
+}
+
+// Collect asks every node of m at once.
+func (a Asker) Collect(ctx context.Context, m *topology.Map) *Survey {
+	s := &Survey{m, map[topology.NodeID]*Report{}, map[topology.NodeID]error{}}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, region := range s.regions() {
+		for _, n := range region.Nodes {
+			wg.Go(func() {
+				var report Report
+				err := a.get(ctx, n.HTTPAddr, ReportPath, &report)
+				if err == nil && report.Name != n.Name {
+					err = fmt.Errorf("%q answers at its address", report.Name)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
+					s.Silent[n.ID] = err
+				} else {
+					s.Reports[n.ID] = &report
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return s
+}

@@ -1,0 +1,184 @@
+package survey
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// Problem is something that an operator should look at.
+type Problem struct {
+	// Critical means that some clients are refused or kept waiting.
+	Critical bool   `json:"critical"`
+	Text     string `json:"text"`
+}
+
+// The thresholds lie well beyond what a healthy cluster shows, idle or loaded.
+const (
+	// HighLag is too much between two regions, however far apart.
+	HighLag = Lag(time.Second)
+	// seatLag is how far a node's seats may trail the region's median seat.
+	seatLag     = Lag(400 * time.Millisecond)
+	clockOffset = time.Second
+	fullPercent = 90
+)
+
+type diagnosis struct {
+	*Survey
+	problems []Problem
+}
+
+func (d *diagnosis) add(critical bool, format string, args ...any) {
+	d.problems = append(d.problems, Problem{critical, fmt.Sprintf(format, args...)})
+}
+
+// diagnose puts likely causes before their effects.
+func (s *Survey) diagnose(o *Overview) []Problem {
+	d := diagnosis{s, []Problem{}}
+	for _, check := range []func(*topology.Region){d.silentNodes, d.slowNodes} {
+		for _, region := range s.regions() {
+			check(region)
+		}
+	}
+	d.links()
+	for _, region := range s.regions() {
+		d.unwellNodes(region)
+	}
+	for _, region := range o.Regions {
+		d.groups(region)
+		d.lag(region, o.Regions)
+	}
+	return d.problems
+}
+
+func (d *diagnosis) silentNodes(region *topology.Region) {
+	var why []string
+	names := map[string][]string{}
+	for _, n := range region.Nodes {
+		if err := d.Silent[n.ID]; err != nil {
+			reason := Printable(err.Error())
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				reason = "down"
+			} else if errors.Is(err, context.DeadlineExceeded) {
+				reason = "paused, overloaded or out of reach"
+			}
+			if names[reason] = append(names[reason], Printable(n.Name)); len(names[reason]) == 1 {
+				why = append(why, reason)
+			}
+		}
+	}
+	for _, reason := range why {
+		d.add(false, "no answer from %s: %s", some(names[reason]), reason)
+	}
+}
+
+// slowNodes compares each node's seats with the others of its region, since
+// the regional cut hides one slow seat in three.
+func (d *diagnosis) slowNodes(region *topology.Region) {
+	excess := map[topology.NodeID]Lag{}
+	origin := map[topology.NodeID]string{}
+	for from, source := range d.regions() {
+		worst := map[topology.NodeID]Lag{}
+		var all []Lag
+		for id, report := range d.reports(region) {
+			for _, seat := range report.Seats {
+				if lag := lagOf(report.Now, seat.Watermark[from]); lag != Unknown && seat.State == "active" {
+					all, worst[id] = append(all, lag), max(worst[id], lag)
+				}
+			}
+		}
+		usual := median(all)
+		for id, lag := range worst {
+			if lag-usual > max(seatLag, excess[id]) {
+				excess[id], origin[id] = lag-usual, Printable(source.Name)
+			}
+		}
+	}
+	var slow []topology.NodeID
+	for id := range d.reports(region) {
+		if excess[id] > 0 {
+			slow = append(slow, id)
+		}
+	}
+	if len(slow) == 0 {
+		return
+	}
+	slices.SortStableFunc(slow, func(a, b topology.NodeID) int { return cmp.Compare(excess[b], excess[a]) })
+	d.add(false, "slow: %s, %v behind the rest of %s on writes from %s", some(d.names(slow)), excess[slow[0]], Printable(region.Name), origin[slow[0]])
+}
+
+func (d *diagnosis) unwellNodes(region *topology.Region) {
+	var unready, full, skewed []string
+	for id, report := range d.reports(region) {
+		name := d.name(id)
+		if !report.Ready {
+			unready = append(unready, name)
+		}
+		if limit := report.MemoryLimit; limit > 0 && report.MemoryBytes*100/limit >= fullPercent {
+			full = append(full, fmt.Sprintf("%s (%d%%)", name, report.MemoryBytes*100/limit))
+		}
+		if offset := (stamp.Of(report.Wall) - report.Now).Duration(); report.Ready && offset.Abs() > clockOffset {
+			skewed = append(skewed, fmt.Sprintf("%s (%v)", name, offset.Round(100*time.Millisecond)))
+		}
+	}
+	for _, found := range []struct {
+		what  string
+		nodes []string
+	}{{"not ready", unready}, {"near the memory limit", full}, {"wall clock differs from cluster time", skewed}} {
+		if len(found.nodes) > 0 {
+			d.add(false, "%s: %s", found.what, some(found.nodes))
+		}
+	}
+}
+
+func (d *diagnosis) groups(region Region) {
+	if len(region.Groups) == 0 {
+		d.add(true, "%s has no seats yet: it needs nodes in three zones", region.Name)
+	}
+	var out []string
+	for _, g := range region.Groups {
+		if g.Serving < 2 {
+			out = append(out, g.Shards())
+		}
+	}
+	if len(out) > 0 {
+		d.add(true, "%s has fewer than two seats serving in shards %s", region.Name, some(out))
+	}
+}
+
+func (d *diagnosis) lag(region Region, all []Region) {
+	var behind []string
+	var worst Lag
+	for i, lag := range region.Lag {
+		if lag > HighLag {
+			behind, worst = append(behind, all[i].Name), max(worst, lag)
+		}
+	}
+	if worst > 0 {
+		d.add(true, "%s is %v behind on writes from %s", region.Name, worst, some(behind))
+	}
+}
+
+func (s *Survey) names(ids []topology.NodeID) (names []string) {
+	for _, id := range ids {
+		names = append(names, s.name(id))
+	}
+	return names
+}
+
+// some lists the first few items, and counts the rest.
+func some(items []string) string {
+	const few = 3
+	if len(items) <= few {
+		return strings.Join(items, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(items[:few], ", "), len(items)-few)
+}

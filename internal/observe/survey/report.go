@@ -1,0 +1,59 @@
+// Package survey asks every node of a cluster how it is, and works out from the
+// answers what an operator should know. "waypoint status" and the status page
+// both show its Overview.
+package survey
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// The paths at which a node serves its Report and its topology.Map.
+const (
+	ReportPath = "/status.json"
+	MapPath    = "/topology.json"
+)
+
+// Report is one node's account of itself.
+type Report struct {
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	// Wall is the machine's clock, where Status.Now is cluster time.
+	Wall time.Time `json:"wall"`
+	node.Status
+	MemoryLimit int64    `json:"memory_limit_bytes"`
+	Links       []Link   `json:"links"`
+	Clients     int      `json:"clients"`
+	HotKeys     []HotKey `json:"hot_keys"`
+	// LargestToken is in bytes, before text encoding.
+	LargestToken int `json:"largest_token_bytes"`
+}
+
+// Link is a node's view of its connection to another.
+type Link struct {
+	Peer        topology.NodeID `json:"peer"`
+	Up          bool            `json:"up"`
+	QueuedBytes int             `json:"queued_bytes"`
+	// SilentFor is the time since anything arrived.
+	SilentFor time.Duration `json:"silent_ns"`
+}
+
+// HotKey is a key that takes a large share of the commands that enter at a node.
+type HotKey struct {
+	// Key is Printable.
+	Key       string  `json:"key"`
+	PerSecond float64 `json:"per_second"`
+}
+
+// Printable escapes whatever in s a terminal would not show as text.
+func Printable(s string) string {
+	for _, r := range s {
+		if r == '\uFFFD' || !strconv.IsPrint(r) {
+			return strconv.Quote(s)
+		}
+	}
+	return s
+}
