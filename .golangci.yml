@@ -38,3 +38,4 @@ issues:
 
 run:
   allow-parallel-runners: true
+  build-tags: [node]

@@ -16,14 +16,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/waypoint-cache/waypoint/internal/link"
 	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/version"
 )
-
-// Link is a node's view of its connection to another.
-type Link = survey.Link
 
 // Source is the node that is observed. Its functions must be safe for
 // concurrent use.
@@ -33,7 +31,7 @@ type Source struct {
 	Status      func() node.Status
 	// Map returns nil until the node has joined a cluster.
 	Map   func() *topology.Map
-	Links func() []Link
+	Links func() []link.Status
 	// WallClock and Asker, which the page uses to reach other nodes, may be left
 	// zero for time.Now and survey.Plain.
 	WallClock func() time.Time

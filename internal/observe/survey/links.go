@@ -4,15 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
-const (
-	linkSilence    = time.Second
-	linkQueueBytes = 4 << 20
-)
+// linkQueueBytes is a backlog that no healthy link builds up.
+const linkQueueBytes = 4 << 20
 
 type pair struct{ from, to topology.NodeID }
 
@@ -49,9 +46,7 @@ func (s *Survey) badLinks() (bad map[pair]string, degree map[topology.NodeID]int
 			if in := (pair{link.Peer, id}); replicating[in] {
 				degree[id]++
 				if !link.Up {
-					bad[in] = "down"
-				} else if link.SilentFor > linkSilence {
-					bad[in] = "silent for " + Lag(link.SilentFor).String()
+					bad[in] = "silent"
 				}
 			}
 			if out := (pair{id, link.Peer}); link.QueuedBytes > linkQueueBytes && bad[out] == "" {

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/link"
 	"github.com/waypoint-cache/waypoint/internal/node"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // The paths at which a node serves its Report and its topology.Map.
@@ -24,21 +24,12 @@ type Report struct {
 	// Wall is the machine's clock, where Status.Now is cluster time.
 	Wall time.Time `json:"wall"`
 	node.Status
-	MemoryLimit int64    `json:"memory_limit_bytes"`
-	Links       []Link   `json:"links"`
-	Clients     int      `json:"clients"`
-	HotKeys     []HotKey `json:"hot_keys"`
+	MemoryLimit int64         `json:"memory_limit_bytes"`
+	Links       []link.Status `json:"links"`
+	Clients     int           `json:"clients"`
+	HotKeys     []HotKey      `json:"hot_keys"`
 	// LargestToken is in bytes, before text encoding.
 	LargestToken int `json:"largest_token_bytes"`
-}
-
-// Link is a node's view of its connection to another.
-type Link struct {
-	Peer        topology.NodeID `json:"peer"`
-	Up          bool            `json:"up"`
-	QueuedBytes int             `json:"queued_bytes"`
-	// SilentFor is the time since anything arrived.
-	SilentFor time.Duration `json:"silent_ns"`
 }
 
 // HotKey is a key that takes a large share of the commands that enter at a node.

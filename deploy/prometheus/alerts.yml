@@ -1,0 +1,84 @@
+# Example alert rules for Prometheus. They expect a scrape job named "waypoint"
+# whose targets have a "region" label; docs/monitoring.md has one.
+groups:
+  - name: waypoint
+    rules:
+      - alert: WaypointNodeDown
+        expr: up{job="waypoint"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: WaypointNodeNotReady
+        expr: waypoint_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up."
+
+      - alert: WaypointReplicaMissing
+        expr: sum by (region) (waypoint_seats_with_one_peer) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shards in {{ $labels.region }} have only two replicas, and would not survive another failure."
+
+      - alert: WaypointGroupWithoutMajority
+        expr: sum by (region) (waypoint_seats_alone) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Seats in {{ $labels.region }} hear neither peer. With two seats out, a shard refuses writes and holds back other regions' writes."
+
+      - alert: WaypointVisibilityLag
+        expr: quantile by (region, origin) (0.5, waypoint_visibility_lag_seconds) > 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes from {{ $labels.origin }} take {{ $value | humanizeDuration }} to show in {{ $labels.region }}."
+
+      - alert: WaypointSlowNode
+        expr: >-
+          waypoint_replication_lag_seconds
+          - on (region, origin) group_left quantile by (region, origin) (0.5, waypoint_replication_lag_seconds) > 0.4
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} trails its region on writes from {{ $labels.origin }}."
+
+      - alert: WaypointRefusing
+        expr: >-
+          sum by (region) (rate(waypoint_errors_total{prefix=~"TRYAGAIN|BUSY"}[2m]))
+          > 0.001 * sum by (region) (rate(waypoint_reads_total[2m]) + rate(waypoint_writes_total[2m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.region }} refuses over 0.1% of operations."
+
+      - alert: WaypointSessionsLost
+        expr: sum by (region) (increase(waypoint_errors_total{prefix="LOST"}[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Sessions in {{ $labels.region }} depend on writes that were destroyed."
+
+      - alert: WaypointBadTokens
+        expr: sum by (region) (rate(waypoint_errors_total{prefix="BADTOKEN"}[5m])) > 0.1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A service in {{ $labels.region }} drops or damages tokens."
+
+      - alert: WaypointMemoryNearLimit
+        expr: waypoint_memory_bytes / (waypoint_memory_limit_bytes > 0) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit."
+
+      - alert: WaypointClockOffset
+        expr: abs(waypoint_clock_offset_seconds) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} differs from cluster time by {{ $value | humanizeDuration }}."
