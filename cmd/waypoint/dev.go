@@ -37,7 +37,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 		NoDelay: c.NoDelay, Port: c.Port, ServeArgs: c.Serve,
 	})
 	if ctx.Err() != nil && err != nil {
-		return nil //nolint:nilerr // it was asked to stop before it was up
+		return nil // it was asked to stop before it was up
 	} else if err != nil {
 		return err
 	}

@@ -38,8 +38,8 @@ func TestHotKeyStandsOutOfManyAndFades(t *testing.T) {
 		if len(hot) != 1 || hot[0].Key != `"hot\xff"` || hot[0].PerSecond < 16_000 || hot[0].PerSecond > 24_000 {
 			t.Errorf("got %v, want one key at about 20,000 a second", hot)
 		}
-		if n := testutil.CollectAndCount(o.registry, "waypoint_hot_key_commands_per_second"); n != 1 {
-			t.Errorf("%d keys are in the metrics", n)
+		if n, err := testutil.GatherAndCount(o.registry, "waypoint_hot_key_commands_per_second"); n != 1 {
+			t.Errorf("%d keys are in the metrics, error %v", n, err)
 		}
 		time.Sleep(hotWindow)
 		if hot := o.report().HotKeys; len(hot) != 0 {
