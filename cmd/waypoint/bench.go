@@ -68,12 +68,7 @@ type benchLoad struct {
 	benchOutput
 }
 
-// ballast makes the generator's collections rare, since their pauses would count
-// as the cache's latency. It is never touched, so it takes no memory itself.
-var ballast []byte //nolint:unused // only the collector looks at it
-
 func (c *benchLoad) target() (bench.Target, error) {
-	ballast = make([]byte, 1<<30)
 	cluster, err := clusterfile.Read(c.path())
 	return bench.Target{Cluster: cluster, Path: c.path(), Dial: func() (driver.Driver, error) {
 		switch {

@@ -48,7 +48,7 @@ func newMix(rate float64, hot string) mix {
 }
 
 func meanOps(plan func(*rand.Rand) []hop) (reads, writes float64) {
-	const samples = 5000
+	const samples = 50_000
 	rng := rand.New(rand.NewPCG(0, 0))
 	for range samples {
 		for _, h := range plan(rng) {

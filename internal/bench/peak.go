@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
@@ -19,7 +20,8 @@ const (
 
 // FindPeak doubles cfg.Rate until the target fails to keep up, or halves it until
 // it does, and then narrows the gap. Each rate runs for cfg.Duration. It returns
-// the run at the highest rate that held with a booking p99 within limit.
+// the run at the highest rate that held with a booking p99 within limit in
+// most seconds.
 func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duration, progress io.Writer) (*report.Record, error) {
 	if cfg.Duration == 0 || len(cfg.Generators) > 0 || cfg.Start != 0 {
 		return nil, errors.New("a search for the peak takes a --duration, and no --generators or --start")
@@ -38,7 +40,7 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 		if s.Wrong > 0 && s.Err() != nil {
 			return record, nil
 		}
-		p99, verdict := s.Of(report.Booking).P99, "too much"
+		p99, verdict := typicalP99(s), "too much"
 		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
 			best, held, verdict = record, cfg.Rate, "held"
 		} else {
@@ -60,4 +62,15 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 		cfg.Preload = 0
 	}
 	return best, nil
+}
+
+// typicalP99 is the booking p99 of the median second. A queue that grows fails
+// it, and one hiccup of the machine does not send the search astray.
+func typicalP99(s *report.Summary) float64 {
+	var p99s []float64
+	for _, m := range s.Timeline {
+		p99s = append(p99s, m.BookingP99)
+	}
+	slices.Sort(p99s)
+	return p99s[len(p99s)/2]
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,7 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	if cfg.Duration == 0 {
 		return nil, nil
 	}
+	defer runtime.KeepAlive(ballast(cfg.Rate * g.share()))
 	if err := g.schedule(); err != nil {
 		return nil, err
 	}
@@ -164,10 +166,15 @@ func (g *generator) load(ctx context.Context, feeds []*feed) {
 	g.noteOutsideFaults()
 }
 
+// share is this generator's part of the load.
+func (g *generator) share() float64 {
+	return float64(len(g.own)) / float64(len(g.regions)*len(g.own[0].generators))
+}
+
 // arrive starts sessions as a Poisson process. A session is told when it was
 // due, so a generator that falls behind hides nothing.
 func (g *generator) arrive(ctx context.Context, due time.Time) {
-	share := float64(len(g.own)) / float64(len(g.regions)*len(g.own[0].generators))
+	share := g.share()
 	bookings := g.mix.bookings * share
 	trips := bookings + g.mix.shoppers*share
 	sessions := trips + g.mix.hotCalls*share

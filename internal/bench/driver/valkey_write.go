@@ -1,8 +1,8 @@
 package driver
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -99,7 +99,7 @@ func (p *primary) send(batch []*write) {
 		err = fmt.Errorf("%w: no replica acknowledged", ErrRefused)
 	}
 	for i, w := range batch {
-		w.done <- classify(errors.Join(replies[i].Error(), err))
+		w.done <- classify(cmp.Or(replies[i].Error(), err))
 	}
 }
 
