@@ -57,12 +57,12 @@ with_fault() {
 
 scenario_peak() {
 	fresh "$1" 1 9
-	find_peak peak "$1" 200000
+	find_peak peak "$1" 300000
 }
 
 scenario_unpipelined() {
 	fresh "$1" 1 9
-	find_peak unpipelined "$1" 50000 --unpipelined
+	find_peak unpipelined "$1" 80000 --unpipelined
 }
 
 scenario_tail() {

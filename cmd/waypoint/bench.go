@@ -30,11 +30,11 @@ func (benchCmd) Help() string {
 }
 
 type benchCluster struct {
-	Dir     string `group:"Cluster" xor:"cluster" help:"The directory of a dev cluster."`
+	Dir     string `group:"Cluster" xor:"cluster" placeholder:"D" help:"The directory of a dev cluster (default ${dev_dir})."`
 	Cluster string `group:"Cluster" xor:"cluster" placeholder:"FILE" help:"A cluster.json that describes any cluster."`
 }
 
-func (c benchCluster) path() string { return cmp.Or(c.Cluster, filepath.Join(c.Dir, clusterfile.Name)) }
+func (c benchCluster) path() string { return cmp.Or(c.Cluster, filepath.Join(cmp.Or(c.Dir, devDir), clusterfile.Name)) }
 
 type benchOutput struct {
 	JSON     bool   `group:"Output" name:"json" help:"Print the report as JSON."`

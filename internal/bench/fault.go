@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/dev"
 )
 
 // Fault is a fault to cause during a run, and perhaps to undo.
 type Fault struct {
 	At, For  time.Duration
-	Do, Undo []string
+	Do, Undo dev.Fault
 }
 
 // UnmarshalText reads "at=TIME ACTION [ARGUMENT...] [for DURATION]".
@@ -31,35 +32,43 @@ func (f *Fault) UnmarshalText(text []byte) (err error) {
 	if f.At, err = time.ParseDuration(words[0][len("at="):]); err != nil || f.At < 0 {
 		return bad("has a bad time")
 	}
-	f.Do = words[1:]
-	n := len(f.Do)
-	if n < 4 || f.Do[n-2] != "for" {
-		return nil
+	words = words[1:]
+	if n := len(words); n >= 3 && words[n-2] == "for" {
+		if f.For, err = time.ParseDuration(words[n-1]); err != nil || f.For <= 0 {
+			return bad("has a bad duration")
+		}
+		words = words[:n-2]
 	}
-	if f.For, err = time.ParseDuration(f.Do[n-1]); err != nil || f.For <= 0 {
-		return bad("has a bad duration")
+	if f.Do, err = dev.ParseFault(words); err != nil || f.For == 0 {
+		return err
 	}
-	f.Do = f.Do[:n-2]
-	node := f.Do[1]
-	f.Undo = map[string][]string{"pause": {"resume", node}, "kill": {"restart", node}, "cut": {"heal"}, "skew": {"skew", node, "0s"}}[f.Do[0]]
-	if f.Undo == nil {
-		return bad("cannot be undone: only pause, kill, cut and skew take 'for'")
+	switch f.Do.Action {
+	case "pause":
+		f.Undo = dev.Fault{Action: "resume", Targets: f.Do.Targets}
+	case "kill":
+		f.Undo = dev.Fault{Action: "restart", Targets: f.Do.Targets}
+	case "cut", "cut-one-way":
+		f.Undo = dev.Fault{Action: "heal"}
+	case "skew":
+		f.Undo = dev.Fault{Action: "skew", Targets: []string{f.Do.Targets[0], "0"}}
+	default:
+		return bad("cannot be undone: only a pause, kill, cut or skew takes 'for'")
 	}
 	return nil
 }
 
 // cause injects f. A fault with a duration is undone even if the run ends first.
 func (g *generator) cause(ctx context.Context, f Fault) {
-	inject := func(args []string) {
-		if err := g.target.Inject(args); err != nil {
-			g.fail(fmt.Errorf("fault %q: %w", strings.Join(args, " "), err))
+	inject := func(f dev.Fault) {
+		if err := dev.Inject(context.WithoutCancel(ctx), filepath.Dir(g.target.Path), f); err != nil {
+			g.fail(fmt.Errorf("fault %q: %w", f, err))
 		}
 	}
 	if !sleep(ctx, time.Until(g.meter.start.Add(f.At))) {
 		return
 	}
 	inject(f.Do)
-	if f.Undo != nil {
+	if f.For > 0 {
 		sleep(ctx, f.For)
 		inject(f.Undo)
 	}

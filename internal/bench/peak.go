@@ -15,13 +15,16 @@ import (
 
 const (
 	peakPrecision = 1.06 // the search stops when the rates that held and failed are this close
+	peakStride    = 1.5
+	lowestRate    = 500
 	minGoodput    = 0.95
 )
 
-// FindPeak doubles cfg.Rate until the target fails to keep up, or halves it until
-// it does, and then narrows the gap. Each rate runs for cfg.Duration. It returns
-// the run at the highest rate that held with a booking p99 within limit in
-// most seconds.
+// FindPeak raises cfg.Rate until the target fails to keep up, or lowers it until
+// it does, and then narrows the gap. The rate just above the peak must fail
+// twice. Each rate runs for cfg.Duration. It returns the
+// run at the highest rate that held with a booking p99 within limit in
+// most seconds, or the first run with a wrong answer.
 func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duration, progress io.Writer) (*report.Record, error) {
 	if cfg.Duration == 0 || len(cfg.Generators) > 0 || cfg.Start != 0 {
 		return nil, errors.New("a search for the peak takes a --duration, and no --generators or --start")
@@ -31,37 +34,41 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 	}
 	var best *report.Record
 	held, failed := 0.0, math.Inf(1)
-	for failed > held*peakPrecision {
+	for secondTry := false; ; cfg.Preload = 0 {
 		record, err := Run(ctx, cfg, target, io.Discard)
 		if err != nil {
 			return nil, err
 		}
 		s := record.Summary()
-		if s.Wrong > 0 && s.Err() != nil {
+		if s.Wrong > 0 && !cfg.DropToken {
 			return record, nil
 		}
 		p99, verdict := typicalP99(s), "too much"
 		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
 			best, held, verdict = record, cfg.Rate, "held"
+			if secondTry {
+				failed, secondTry = math.Inf(1), false
+			}
 		} else {
 			failed = cfg.Rate
 		}
 		fmt.Fprintf(progress, "offered %8.0f  done %8.0f  booking p99 %8.1f ms  %7.0f per server CPU-second  generator %.1f cores  %s\n",
 			cfg.Rate, s.OpsPerSecond, p99, s.OpsPerCPUSecond, s.GeneratorCPU/float64(s.Seconds), verdict)
-		const lowestRate = 500
 		switch {
+		case secondTry:
+			return best, nil
+		case failed <= held*peakPrecision:
+			cfg.Rate, secondTry = failed, true
 		case math.IsInf(failed, 1):
-			cfg.Rate *= 2
+			cfg.Rate = math.Round(cfg.Rate * peakStride)
 		case best != nil:
 			cfg.Rate = math.Round(math.Sqrt(held * failed))
-		case cfg.Rate >= 2*lowestRate:
-			cfg.Rate /= 2
+		case cfg.Rate > lowestRate:
+			cfg.Rate = math.Round(cfg.Rate / peakStride)
 		default:
 			return nil, fmt.Errorf("no rate down to %.0f kept up with a booking p99 within %v", cfg.Rate, limit)
 		}
-		cfg.Preload = 0
 	}
-	return best, nil
 }
 
 // typicalP99 is the booking p99 of the median second. A queue that grows fails

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -21,11 +20,9 @@ import (
 type Target struct {
 	Dial    func() (driver.Driver, error)
 	Cluster *clusterfile.File
-	// Path is the cluster file, which is read again as servers restart. A log
-	// of faults beside it is read too.
+	// Path is the cluster file, which is read again as servers restart. Faults
+	// go to the dev cluster in its directory.
 	Path string
-	// Inject causes a fault, given the arguments of "waypoint fault".
-	Inject func(args []string) error
 }
 
 // generator is one process's part in a run.
@@ -53,9 +50,6 @@ type generator struct {
 func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*report.Record, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
-	}
-	if len(cfg.Fault) > 0 && target.Inject == nil {
-		return nil, errors.New("--fault works only on a dev cluster, named by --dir")
 	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

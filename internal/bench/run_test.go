@@ -6,8 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -152,10 +150,10 @@ func TestZipfFollowsTheLaw(t *testing.T) {
 func TestFaultSyntax(t *testing.T) {
 	var f Fault
 	if err := f.UnmarshalText([]byte("at=20s pause us-east-1 for 2s")); err != nil || f.At != 20*time.Second || f.For != 2*time.Second ||
-		!slices.Equal(slices.Concat(f.Do, f.Undo), strings.Fields("pause us-east-1 resume us-east-1")) {
+		f.Do.String() != "pause us-east-1" || f.Undo.String() != "resume us-east-1" {
 		t.Errorf("got %+v, %v", f, err)
 	}
-	for _, bad := range []string{"", "at=1s", "pause a", "at=x pause a", "at=1s pause a for ever", "at=1s wipe a for 1s"} {
+	for _, bad := range []string{"", "at=1s", "pause a", "at=x pause a", "at=1s pause a for ever", "at=1s melt a", "at=1s wipe a for 1s"} {
 		if new(Fault).UnmarshalText([]byte(bad)) == nil {
 			t.Errorf("accepted %q", bad)
 		}

@@ -16,7 +16,7 @@ const (
 	attemptTimeout = 500 * time.Millisecond
 	// poolSize bounds the connections to one server when requests are not pipelined.
 	poolSize = 64
-	// Pipelined, as the size of a pool, asks for one shared connection instead.
+	// Pipelined is the size of pool that asks for one shared connection instead.
 	Pipelined = 0
 )
 

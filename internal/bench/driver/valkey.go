@@ -17,6 +17,9 @@ const (
 	slotRefresh = 200 * time.Millisecond
 	// flushDelay gathers reads into fewer packets, as the client's manual advises.
 	flushDelay = 20 * time.Microsecond
+	// ringScale allows 2^14 calls in flight on a connection, so that a backlog
+	// waits in the server and not for a place in the client.
+	ringScale = 14
 )
 
 // Valkey drives Valkey Cluster: it reads from primaries and follows writes with
@@ -45,7 +48,7 @@ func DialValkey(cluster *clusterfile.File, pipelined bool) (*Valkey, error) {
 	options := stockOptions(poolSize, addrs...)
 	if pipelined {
 		options = stockOptions(Pipelined, addrs...)
-		options.MaxFlushDelay = flushDelay
+		options.MaxFlushDelay, options.RingScaleEachConn = flushDelay, ringScale
 	}
 	options.ClusterOption.ShardsRefreshInterval = slotRefresh
 	var err error
