@@ -41,3 +41,5 @@ A writer that waits for each write cannot give the hottest fare its Zipf share o
 - **Timers.** An idle Go runtime sleeps in whole milliseconds. Charging that to each of 12 hops would add more than the calls themselves take on loopback. So the first 1.25 ms of lateness is free, the rest is charged, and all of it is reported.
 - **Collections.** At 250,000 operations a second on Valkey, three runs each, booking p99 was 26.6 to 27.7 ms with the default collector and 17.7 to 18.4 ms with 1 GB of ballast. The p99 of generator lag fell from 3.5 to 0.35 ms. The guess that page faults in the larger heap mattered too was wrong: touching it beforehand gave 18.3, 18.3 and 37 ms.
 - **Deadlines.** A context with a deadline for each call was 9% of the generator's CPU. Both clients have timeouts of their own, so it went.
+
+`BenchmarkGenerator` runs the workload on a map in the same process. At 400,000 operations a second on 4 cores it took 4.5 µs of CPU for each, of which the map was a quarter and the checker a tenth. The client library comes on top.

@@ -34,7 +34,9 @@ type benchCluster struct {
 	Cluster string `group:"Cluster" xor:"cluster" placeholder:"FILE" help:"A cluster.json that describes any cluster."`
 }
 
-func (c benchCluster) path() string { return cmp.Or(c.Cluster, filepath.Join(cmp.Or(c.Dir, devDir), clusterfile.Name)) }
+func (c benchCluster) path() string {
+	return cmp.Or(c.Cluster, filepath.Join(cmp.Or(c.Dir, devDir), clusterfile.Name))
+}
 
 type benchOutput struct {
 	JSON     bool   `group:"Output" name:"json" help:"Print the report as JSON."`
