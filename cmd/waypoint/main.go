@@ -23,6 +23,8 @@ type cli struct {
 	Fault  faultCmd  `cmd:"" help:"Cause a fault in a dev cluster."`
 	Status statusCmd `cmd:"" help:"Show a cluster's health, lag and memory."`
 	Token  tokenCmd  `cmd:"" help:"Explain a token, and what servers lack to cover it."`
+	Serve  serveCmd  `cmd:"" help:"Run one node of a real cluster."`
+	Keys   keysCmd   `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
 	Bench  benchCmd  `cmd:"" help:"Run the booking workload, with every answer checked."`
 }
 

@@ -66,6 +66,9 @@ func (m *Mesh) drop(p *peer, cause error) {
 	if c == nil {
 		return
 	}
+	if c.answered {
+		p.lastHeard = sweeps(c.lastHeard.Load())
+	}
 	if cause != nil && c.answered {
 		n, _ := m.cluster.Node(p.id)
 		// The log may block, and the lock is held.

@@ -65,6 +65,7 @@ type peer struct {
 	// askedUntil is set while a hello of ours awaits its answer.
 	connectedUntil, askedUntil sweeps
 	connects                   uint64
+	lastHeard                  sweeps // on connections that have ended
 }
 
 // NewMesh returns the links of node id. It takes no connection before Run.
@@ -112,7 +113,7 @@ func (m *Mesh) SetMap(next *topology.Map) {
 func (m *Mesh) peer(id topology.NodeID) *peer {
 	p := m.peers[id]
 	if p == nil {
-		p = &peer{id: id}
+		p = &peer{id: id, lastHeard: m.sweeps()}
 		m.peers[id] = p
 	}
 	return p
@@ -169,23 +170,14 @@ func (m *Mesh) Release(conns []*socket.Conn) []*socket.Conn {
 	return conns
 }
 
-// Reachable reports whether a node answers. One that this node has no reason
-// to talk to is given the benefit of the doubt.
-func (m *Mesh) Reachable(id topology.NodeID) bool {
-	p := m.peers[id]
-	return p == nil || !p.wanted || m.answering(p)
-}
-
-func (m *Mesh) answering(p *peer) bool {
-	return p.conn != nil && p.conn.answered && p.conn.overdue(m.sweeps()) < suspectAfter
-}
-
 // Status describes one link.
 type Status struct {
 	Peer topology.NodeID `json:"peer"`
 	// Up is true if the link is connected and the peer answers.
 	Up          bool `json:"up"`
 	QueuedBytes int  `json:"queued_bytes"`
+	// SilentFor is the time since the peer was last heard. Idle links ping every 2 s.
+	SilentFor time.Duration `json:"silent_for"`
 	// Connects counts the connections that the link has had.
 	Connects uint64 `json:"connects"`
 }
@@ -195,7 +187,14 @@ func (m *Mesh) Status() []Status {
 	var all []Status
 	for id, p := range m.peers {
 		if p.wanted || p.conn != nil {
-			all = append(all, Status{Peer: id, Up: m.answering(p), QueuedBytes: m.Queued(id), Connects: p.connects})
+			c, heard := p.conn, p.lastHeard
+			if c != nil && c.answered {
+				heard = sweeps(c.lastHeard.Load())
+			}
+			all = append(all, Status{
+				Peer: id, Up: c != nil && c.answered && c.overdue(m.sweeps()) < suspectAfter,
+				QueuedBytes: m.Queued(id), SilentFor: time.Duration(m.sweeps()-heard) * sweepEvery, Connects: p.connects,
+			})
 		}
 	}
 	slices.SortFunc(all, func(a, b Status) int { return cmp.Compare(a.Peer, b.Peer) })

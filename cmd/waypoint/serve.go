@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/waypoint-cache/waypoint/internal/daemon"
+	"github.com/waypoint-cache/waypoint/internal/settings"
+)
+
+type serveCmd struct {
+	File string `name:"config" help:"A TOML file of settings, named as these flags are." placeholder:"FILE"`
+	daemon.Config
+	LogFormat string     `group:"Logs" help:"text or json." enum:"text,json" default:"text"`
+	LogLevel  slog.Level `group:"Logs" help:"debug, info, warn or error." default:"info"`
+}
+
+func (*serveCmd) Help() string {
+	return `Each flag can also be set in the environment, as WAYPOINT_MEMORY_LIMIT is for --memory-limit, or in the --config file. Flags beat the environment, which beats the file.`
+}
+
+// BeforeResolve is called by kong once it has read the command line.
+func (*serveCmd) BeforeResolve(ctx *kong.Context) error { return settings.Resolve(ctx, "config") }
+
+func (c *serveCmd) Run(ctx context.Context) error { return c.run(ctx, daemon.Hooks{}) }
+
+func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var logs slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		logs = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return daemon.Run(ctx, c.Config, hooks, slog.New(logs))
+}

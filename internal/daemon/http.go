@@ -1,0 +1,76 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/waypoint-cache/waypoint/internal/host"
+	"github.com/waypoint-cache/waypoint/internal/observe"
+)
+
+const maxHTTPConnections = 256
+
+// attach shows the node over HTTP, and opens it to clients.
+func (d *daemon) attach(h *host.Host) {
+	observer := observe.New(observe.Source{
+		Name: d.cfg.Name, Status: h.Status, Map: h.Map, Links: h.Links, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
+	})
+	observer.Mount(&d.mux)
+	d.server.Attach(h, observer)
+}
+
+func (d *daemon) serveHTTP() *http.Server {
+	l := netutil.LimitListener(d.web.Listener, maxHTTPConnections)
+	if d.keys != nil {
+		l = tls.NewListener(l, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return d.keys.ClientTLS(), nil }})
+	}
+	s := &http.Server{
+		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(d.guard)),
+		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
+		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
+	}
+	go s.Serve(l) //nolint:errcheck // it ends when the server is closed
+	return s
+}
+
+// guard lets anyone ask for health. With keys, reading anything else takes the
+// client's or the admin's password; all other methods, and all under /admin/,
+// take the admin's.
+func (d *daemon) guard(w http.ResponseWriter, r *http.Request) {
+	needed := "client"
+	if strings.HasPrefix(r.URL.Path, "/admin/") || r.Method != http.MethodGet && r.Method != http.MethodHead {
+		needed = "admin"
+	}
+	_, password, _ := r.BasicAuth()
+	switch {
+	case r.URL.Path == "/healthz" || r.URL.Path == "/readyz":
+	case d.keys == nil && !d.isOwnName(r.Host):
+		// Otherwise a web page could point its own DNS name at loopback.
+		http.Error(w, "without --keys, this node answers only to localhost, an IP address or its advertised name", http.StatusForbidden)
+		return
+	case d.keys != nil && !d.keys.IsAdmin([]byte(password)) && (needed == "admin" || !d.keys.IsClient([]byte(password))):
+		w.Header().Set("WWW-Authenticate", `Basic realm="Waypoint"`)
+		http.Error(w, fmt.Sprintf("this needs the %s password; Waypoint's commands take --keys DIR", needed), http.StatusUnauthorized)
+		return
+	}
+	switch _, pattern := d.mux.Handler(r); {
+	case pattern != "" || d.server.Attached():
+		d.mux.ServeHTTP(w, r)
+	case r.URL.Path == "/healthz":
+		fmt.Fprintln(w, "starting")
+	default:
+		http.Error(w, "this node is still starting", http.StatusServiceUnavailable)
+	}
+}
+
+func (d *daemon) isOwnName(hostPort string) bool {
+	name, _, err := net.SplitHostPort(hostPort)
+	return err == nil && (name == "localhost" || net.ParseIP(name) != nil) || hostPort == d.web.advertised
+}

@@ -1,0 +1,56 @@
+package host
+
+import (
+	"sync/atomic"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+)
+
+// Call is an Op on its way through a Host. The Host owns the Op's Done.
+type Call struct {
+	node.Op
+	Caller Caller
+
+	host  *Host
+	ready atomic.Bool
+}
+
+// Caller is told, without the Host's lock, when some of its Calls have become
+// Ready. It must not block.
+type Caller interface{ Deliver() }
+
+// Ready reports whether the outcome may be shown to a client.
+func (c *Call) Ready() bool { return c.ready.Load() }
+
+// Reset clears the Call for reuse.
+func (c *Call) Reset() {
+	c.Op.Reset()
+	c.Caller = nil
+	c.ready.Store(false)
+}
+
+func (c *Call) finish(*node.Op) {
+	c.host.finished = append(c.host.finished, c)
+	c.host.inFlight--
+}
+
+// Submit starts calls, in order and under one lock. It waits while the node
+// has too many in hand, which pushes back on the clients that send them.
+func (h *Host) Submit(calls []*Call) {
+	h.mu.Lock()
+	for h.inFlight >= maxInFlight && !h.stopped {
+		h.room.Wait()
+	}
+	h.advance()
+	defer h.unlock()
+	if h.stopped {
+		return
+	}
+	h.inFlight += len(calls)
+	for _, c := range calls {
+		if c.host = h; c.Done == nil {
+			c.Done = c.finish
+		}
+		h.node.Submit(&c.Op)
+	}
+}

@@ -1,0 +1,72 @@
+package host
+
+import (
+	"context"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The arena is compacted in steps that hold the lock for about 0.1 ms.
+const (
+	tidyBytes     = 256 << 10
+	tidyEvery     = 10 * stamp.Millisecond
+	tidyIdleEvery = 250 * stamp.Millisecond
+)
+
+func (h *Host) readClocks() (mono, wall stamp.Time) {
+	now := time.Now()
+	mono = stamp.Span(now.Sub(h.born))
+	if h.cfg.WallClock != nil {
+		now = h.cfg.WallClock()
+	}
+	return mono, stamp.Of(now)
+}
+
+// The next three need the lock.
+
+func (h *Host) advance() {
+	if !h.stopped {
+		mono, wall := h.readClocks()
+		h.mono = mono
+		h.node.Advance(mono, wall)
+	}
+}
+
+// tickIfDue runs in every flush, so that on a busy node the timer never fires.
+func (h *Host) tickIfDue() {
+	if h.mono >= h.node.NextTick() {
+		h.node.Tick()
+		h.timerAt = stamp.Never
+	}
+	if h.mono >= h.tidyAt {
+		h.arena.Compact(tidyBytes)
+		if h.tidyAt = h.mono + tidyEvery; h.arena.Packed() {
+			h.tidyAt = h.mono + tidyIdleEvery
+		}
+	}
+}
+
+func (h *Host) setTimer() {
+	if at := min(h.node.NextTick(), h.mono+tidyIdleEvery); at < h.timerAt {
+		h.timerAt = at
+		h.timer.Reset((at - h.mono).Duration())
+	}
+}
+
+func (h *Host) keepTime(ctx context.Context) {
+	defer h.timer.Stop()
+	for {
+		select {
+		case <-h.timer.C:
+			h.with(func() {
+				h.timerAt = stamp.Never
+				h.tickIfDue()
+			})
+		case <-h.drained:
+			h.with(func() { h.mustFlush = true })
+		case <-ctx.Done():
+			return
+		}
+	}
+}

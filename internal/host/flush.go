@@ -1,0 +1,124 @@
+package host
+
+import (
+	"context"
+	"runtime"
+	"sync"
+
+	"github.com/waypoint-cache/waypoint/internal/socket"
+)
+
+// output is what one flush sends once it has let go of the lock.
+type output struct {
+	links   []*socket.Conn
+	calls   []*Call
+	callers []Caller
+}
+
+var outputs = sync.Pool{New: func() any { return new(output) }}
+
+func (h *Host) lock() {
+	h.mu.Lock()
+	h.advance()
+}
+
+// unlock also sends the node's output, unless another goroutine is about to.
+//
+// Before sending frames it yields, so that every goroutine with input at hand
+// feeds that in first. One write to each link and to the journal then serves
+// them all. An idle node pays nothing for this, as there is nobody to yield to.
+func (h *Host) unlock() {
+	if h.stopped {
+		h.mu.Unlock()
+		return
+	}
+	dirty := h.mustFlush || h.node.Dirty()
+	if h.flushing || !dirty && len(h.finished) == 0 {
+		h.setTimer()
+		h.mu.Unlock()
+		return
+	}
+	h.flushing = true
+	if h.cfg.SyncAlways {
+		h.setTimer()
+		h.mu.Unlock()
+		signal(h.mustCommit)
+		return
+	}
+	if dirty {
+		h.mu.Unlock()
+		runtime.Gosched()
+		h.lock()
+	}
+	out := h.collect()
+	h.release(out)
+}
+
+// collect, with the lock held, gathers the node's output and journals it.
+func (h *Host) collect() *output {
+	out := outputs.Get().(*output)
+	h.flushing = false
+	if h.stopped {
+		return out
+	}
+	h.tickIfDue()
+	if h.mustFlush || h.node.Dirty() {
+		h.mustFlush = false
+		h.node.Flush()
+	}
+	h.writeJournal()
+	out.calls, h.finished = h.finished, out.calls
+	h.room.Broadcast()
+	h.setTimer()
+	return out
+}
+
+// release lets go of the lock and sends what collect gathered. Peers come
+// first, because other clients are waiting on their answers.
+func (h *Host) release(out *output) {
+	if h.stopped {
+		h.mu.Unlock()
+		return
+	}
+	out.links = h.mesh.Release(out.links)
+	h.mu.Unlock()
+	for _, c := range out.links {
+		c.Flush()
+	}
+	for _, c := range out.calls {
+		if n := len(out.callers); n == 0 || out.callers[n-1] != c.Caller {
+			out.callers = append(out.callers, c.Caller)
+		}
+		c.ready.Store(true) // from here on c may be reused
+	}
+	for _, caller := range out.callers {
+		caller.Deliver()
+	}
+	out.links, out.calls, out.callers = emptied(out.links), emptied(out.calls), emptied(out.callers)
+	outputs.Put(out)
+}
+
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
+}
+
+// keepCommitting is the only flusher under SyncAlways. What arrives during one
+// sync is committed together by the next.
+func (h *Host) keepCommitting(ctx context.Context) {
+	for {
+		select {
+		case <-h.mustCommit:
+		case <-ctx.Done():
+			return
+		}
+		runtime.Gosched()
+		h.lock()
+		out := h.collect()
+		h.mu.Unlock()
+		err := h.journal.Sync()
+		h.mu.Lock()
+		h.check(err)
+		h.release(out)
+	}
+}

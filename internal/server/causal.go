@@ -1,0 +1,127 @@
+package server
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// The WP.* commands, which carry their session as a token.
+
+func (c *conn) wpGet(args [][]byte) error {
+	last := len(args) - 1
+	return c.start(newRequest(tokenValues), node.Get, args[1:last], args[last])
+}
+
+func (c *conn) wpLoad(args [][]byte) error {
+	return c.start(newRequest(tokenTicket), node.Get, args[1:2], args[2])
+}
+
+func (c *conn) wpSet(args [][]byte) error {
+	r := newRequest(tokenOnly)
+	if err := c.parseOptions(r, args[0], args[4:], takesTTL|takesID); err != nil {
+		return err
+	}
+	r.Value = r.keep(args[2])
+	return c.start(r, node.Set, args[1:2], args[3])
+}
+
+func (c *conn) wpDel(args [][]byte) error {
+	r := newRequest(tokenOnly)
+	if err := c.parseOptions(r, args[0], args[3:], takesID); err != nil {
+		return err
+	}
+	return c.start(r, node.Del, args[1:2], args[2])
+}
+
+func (c *conn) wpFill(args [][]byte) (err error) {
+	r := newRequest(tokenOnly)
+	if err = c.parseOptions(r, args[0], args[5:], takesTTL); err != nil {
+		return err
+	}
+	if r.Ticket, err = parseTicket(args[4], c.host.Map().Cluster, args[1]); err != nil {
+		return err
+	}
+	r.Value = r.keep(args[2])
+	return c.start(r, node.Fill, args[1:2], args[3])
+}
+
+func (c *conn) wpMerge(args [][]byte) error {
+	t, err := token.Parse(args[1])
+	if err != nil {
+		return badToken(err)
+	}
+	if err = c.host.Admit(&t); err == nil {
+		c.out = resp.AppendBulk(c.out, t.Append(nil))
+	}
+	return err
+}
+
+func (c *conn) start(r *request, kind node.Kind, keys [][]byte, tokenText []byte) (err error) {
+	if err = checkKeys(keys); err != nil {
+		return err
+	}
+	if r.Token, err = token.Parse(tokenText); err != nil {
+		return badToken(err)
+	}
+	r.Kind = kind
+	for _, key := range keys {
+		r.Keys = append(r.Keys, r.keep(key))
+	}
+	c.add(r)
+	// Large commands take more of the window, so that it bounds their bytes too.
+	c.room -= len(r.buf)/(windowBytes/maxWindow) + len(keys)/8
+	return nil
+}
+
+func badToken(err error) error { return fmt.Errorf("%w %w", node.ErrBadToken, err) }
+
+type options uint8
+
+const (
+	takesTTL options = 1 << iota
+	takesID
+)
+
+var errNoID = errors.New("ERR a write needs ID <unix microseconds>-<16 random hex digits>, so that sending it twice is safe; at a prompt, use ID *")
+
+// parseOptions reads options in any order. An ID that is taken is required.
+func (c *conn) parseOptions(r *request, command []byte, args [][]byte, takes options) (err error) {
+	for ; len(args) > 0 && err == nil; args = args[2:] {
+		switch unit := ttlUnit(args[0]); {
+		case len(args) > 1 && unit != 0 && takes&takesTTL != 0:
+			takes &^= takesTTL
+			r.TTL, err = parseTTL(args[1], unit, command)
+		case len(args) > 1 && is(args[0], "ID") && takes&takesID != 0:
+			takes &^= takesID
+			r.ID, err = c.parseID(args[1])
+		default:
+			return fmt.Errorf("%w: option %s is unknown, is repeated or lacks its value", errSyntax, quote(args[0]))
+		}
+	}
+	if err == nil && takes&takesID != 0 {
+		return errNoID
+	}
+	return err
+}
+
+func (c *conn) parseID(text []byte) (stamp.Version, error) {
+	if string(text) == "*" {
+		return stamp.Version{}, nil
+	}
+	digits, random, _ := bytes.Cut(text, []byte{'-'})
+	var raw [8]byte
+	if micros, ok := resp.ParseInt(digits); ok && micros > 0 && stamp.Time(micros) < stamp.Never && len(random) == 2*len(raw) {
+		if _, err := hex.Decode(raw[:], random); err == nil {
+			return stamp.Version{Time: stamp.Time(micros), Rand: binary.BigEndian.Uint64(raw[:])}, nil
+		}
+	}
+	return stamp.Version{}, fmt.Errorf("%w the ID is not <unix microseconds>-<16 hex digits> or *; server time %d", node.ErrBadID, c.host.Now())
+}

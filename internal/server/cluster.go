@@ -1,0 +1,172 @@
+package server
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// The CLUSTER commands describe the node's own region in Redis Cluster's
+// terms, so that clients go straight to a seat. It is only advice: any node
+// takes any key.
+
+// slotRange is slots with their seats. Clients send to the first.
+type slotRange struct {
+	first, last int
+	seats       [topology.Seats]topology.NodeID
+}
+
+// slotRanges lists a region's slots. The seats of a trio are equals, so each
+// comes first for a third of the trio's slots, unless it is down.
+func slotRanges(m *topology.Map, self topology.NodeID, down map[topology.NodeID]bool) []slotRange {
+	var trios []slotRange
+	for s := range keyspace.Shard(m.Shards) {
+		var r slotRange
+		r.first, r.last = s.SlotRange(m.Shards)
+		for i, seat := range m.Group(self.Region(), s) {
+			if r.seats[i] = seat.Holder.Node; r.seats[i] == 0 {
+				return nil
+			}
+		}
+		if n := len(trios); n > 0 && trios[n-1].seats == r.seats {
+			trios[n-1].last = r.last
+		} else {
+			trios = append(trios, r)
+		}
+	}
+	var ranges []slotRange
+	for _, trio := range trios {
+		size := trio.last - trio.first + 1
+		for i := range topology.Seats {
+			r := slotRange{first: trio.first + size*i/topology.Seats, last: trio.first + size*(i+1)/topology.Seats - 1}
+			copy(r.seats[:], slices.Concat(trio.seats[i:], trio.seats[:i]))
+			slices.SortStableFunc(r.seats[:], func(a, b topology.NodeID) int { return cmp.Compare(bit(down[a]), bit(down[b])) })
+			if r.first <= r.last {
+				ranges = append(ranges, r)
+			}
+		}
+	}
+	return ranges
+}
+
+// region is what the CLUSTER commands report.
+type region struct {
+	*topology.Map
+	self   topology.NodeID
+	down   map[topology.NodeID]bool
+	ranges []slotRange
+}
+
+func (r *region) nodeID(id topology.NodeID) string { return fmt.Sprintf("%08x%032x", r.Cluster, id) }
+
+func (r *region) address(id topology.NodeID) (host string, port int) {
+	n, _ := r.Node(id)
+	host, portText, _ := net.SplitHostPort(n.Addr) // checked when the node joined
+	port, _ = strconv.Atoi(portText)
+	return host, port
+}
+
+// led returns the ranges in which a node comes first.
+func (r *region) led(id topology.NodeID) []slotRange {
+	return slices.DeleteFunc(slices.Clone(r.ranges), func(s slotRange) bool { return s.seats[0] != id })
+}
+
+func (c *conn) cluster(args [][]byte) error {
+	sub := args[1]
+	if is(sub, "KEYSLOT") && len(args) == 3 {
+		c.out = resp.AppendInt(c.out, int64(keyspace.Slot(args[2])))
+		return nil
+	}
+	r := &region{Map: c.host.Map(), self: c.host.ID(), down: map[topology.NodeID]bool{}}
+	for _, l := range c.host.Links() {
+		r.down[l.Peer] = !l.Up
+	}
+	r.ranges = slotRanges(r.Map, r.self, r.down)
+	var nodes []topology.Node
+	if own := r.Regions[r.self.Region()]; own != nil {
+		nodes = own.Nodes
+	}
+	switch {
+	case len(args) > 2:
+		return unknownSubcommand(args)
+	case is(sub, "SLOTS"):
+		c.clusterSlots(r)
+	case is(sub, "SHARDS"):
+		c.clusterShards(r, nodes)
+	case is(sub, "NODES"):
+		c.out = c.version.AppendVerbatim(c.out, r.nodesText(nodes))
+	case is(sub, "MYID"):
+		c.out = resp.AppendBulk(c.out, r.nodeID(r.self))
+	case is(sub, "INFO"):
+		state, slots := "ok", keyspace.Slots
+		if len(r.ranges) == 0 {
+			state, slots = "fail", 0
+		}
+		c.out = c.version.AppendVerbatim(c.out, fmt.Sprintf(
+			"cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%[2]d\r\ncluster_known_nodes:%d\r\n", state, slots, len(nodes)))
+	default:
+		return unknownSubcommand(args)
+	}
+	return nil
+}
+
+func (c *conn) clusterSlots(r *region) {
+	c.out = resp.AppendArray(c.out, len(r.ranges))
+	for _, s := range r.ranges {
+		c.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(c.out, 2+len(s.seats)), int64(s.first)), int64(s.last))
+		for _, id := range s.seats {
+			host, port := r.address(id)
+			c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 4), host), int64(port))
+			c.out = c.version.AppendMap(resp.AppendBulk(c.out, r.nodeID(id)), 0)
+		}
+	}
+}
+
+// clusterShards lists each node as the primary of the slots where it comes
+// first. A node may be in only one of Redis's shards, so none has replicas.
+func (c *conn) clusterShards(r *region, nodes []topology.Node) {
+	var shards []byte
+	count := 0
+	for _, n := range nodes {
+		led := r.led(n.ID)
+		if len(led) == 0 {
+			continue
+		}
+		slots := resp.AppendArray(nil, 2*len(led))
+		for _, s := range led {
+			slots = resp.AppendInt(resp.AppendInt(slots, int64(s.first)), int64(s.last))
+		}
+		host, port := r.address(n.ID)
+		member := c.appendFields(resp.AppendArray(nil, 1), "id", r.nodeID(n.ID), "port", port, "ip", host, "endpoint", host,
+			"role", "master", "replication-offset", 0, "health", "online")
+		shards = c.appendFields(shards, "slots", encoded(slots), "nodes", encoded(member))
+		count++
+	}
+	c.out = append(resp.AppendArray(c.out, count), shards...)
+}
+
+func (r *region) nodesText(nodes []topology.Node) string {
+	var text strings.Builder
+	for _, n := range nodes {
+		flags, state := "master", "connected"
+		if n.ID == r.self {
+			flags = "myself,master"
+		} else if r.down[n.ID] {
+			flags, state = "master,fail?", "disconnected"
+		}
+		host, port := r.address(n.ID)
+		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 %d %s", r.nodeID(n.ID), host, port, flags, n.ID, state)
+		for _, s := range r.led(n.ID) {
+			fmt.Fprintf(&text, " %d-%d", s.first, s.last)
+		}
+		text.WriteByte('\n')
+	}
+	return text.String()
+}

@@ -1,0 +1,208 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A handler either replies, now or by a request, or returns the error to reply
+// with. Its args start with the command's name, and point into the input.
+type handler func(c *conn, args [][]byte) error
+
+// command is a row of the table that dispatch and COMMAND share.
+type command struct {
+	run handler
+	// arity counts the name too. A negative one is a minimum.
+	arity int
+	flags flags
+	// lastKey is the position of the last key, from the end if negative. The
+	// first is at 1, unless this is zero.
+	lastKey int
+}
+
+type flags uint8
+
+const (
+	reads    flags = 1 << iota
+	writes         // changes keys
+	noAuth         // works before AUTH
+	noNode         // works while the node is starting
+	deferred       // joins the run of GETs
+)
+
+var (
+	errNoAuth   = errors.New("NOAUTH Authentication required.") //nolint:staticcheck,revive // clients match Redis's words
+	errStarting = errors.New("TRYAGAIN this node is still starting; use another")
+)
+
+var commands map[string]*command
+
+func init() {
+	commands = map[string]*command{
+		"wp.get":   {(*conn).wpGet, 3, reads, 1},
+		"wp.mget":  {(*conn).wpGet, -3, reads, -2},
+		"wp.load":  {(*conn).wpLoad, 3, reads, 1},
+		"wp.set":   {(*conn).wpSet, -4, writes, 1},
+		"wp.del":   {(*conn).wpDel, -3, writes, 1},
+		"wp.fill":  {(*conn).wpFill, -5, writes, 1},
+		"wp.merge": {(*conn).wpMerge, 2, 0, 0},
+
+		"get":         {(*conn).get, 2, reads | deferred, 1},
+		"mget":        {(*conn).mget, -2, reads, -1},
+		"exists":      {(*conn).exists, -2, reads, -1},
+		"touch":       {(*conn).exists, -2, reads, -1},
+		"strlen":      {(*conn).strlen, 2, reads, 1},
+		"type":        {(*conn).keyType, 2, reads, 1},
+		"getrange":    {(*conn).getRange, 4, reads, 1},
+		"substr":      {(*conn).getRange, 4, reads, 1},
+		"ttl":         {expiry(stamp.Second, true), 2, reads, 1},
+		"pttl":        {expiry(stamp.Millisecond, true), 2, reads, 1},
+		"expiretime":  {expiry(stamp.Second, false), 2, reads, 1},
+		"pexpiretime": {expiry(stamp.Millisecond, false), 2, reads, 1},
+		"set":         {(*conn).set, -3, writes, 1},
+		"setex":       {setWithTTL(stamp.Second), 4, writes, 1},
+		"psetex":      {setWithTTL(stamp.Millisecond), 4, writes, 1},
+		"del":         {(*conn).del, -2, writes, -1},
+		"unlink":      {(*conn).del, -2, writes, -1},
+		"scan":        {(*conn).scan, -2, reads, 0},
+		"keys":        {(*conn).keys, 2, reads, 0},
+		"dbsize":      {(*conn).dbSize, 1, reads, 0},
+
+		"ping":      {(*conn).ping, -1, 0, 0},
+		"echo":      {(*conn).echo, 2, noNode, 0},
+		"time":      {(*conn).time, 1, 0, 0},
+		"hello":     {(*conn).hello, -1, noAuth | noNode, 0},
+		"auth":      {(*conn).auth, -2, noAuth | noNode, 0},
+		"quit":      {(*conn).quit, -1, noAuth | noNode, 0},
+		"reset":     {(*conn).reset, 1, noAuth | noNode, 0},
+		"select":    {(*conn).selectDB, 2, noNode, 0},
+		"client":    {(*conn).client, -2, noNode, 0},
+		"readonly":  {(*conn).ok, 1, noNode, 0},
+		"readwrite": {(*conn).ok, 1, noNode, 0},
+		"command":   {(*conn).command, -1, noNode, 0},
+		"info":      {(*conn).info, -1, noNode, 0},
+		"config":    {(*conn).config, -2, 0, 0},
+		"cluster":   {(*conn).cluster, -2, 0, 0},
+	}
+	addRefusals(commands)
+}
+
+func lookUp(name []byte) *command {
+	var lower [24]byte
+	if len(name) > len(lower) {
+		return nil
+	}
+	for i, b := range name {
+		if lower[i] = b; b-'A' < 26 {
+			lower[i] += 'a' - 'A'
+		}
+	}
+	return commands[string(lower[:len(name)])]
+}
+
+func (cmd *command) takes(args int) bool {
+	return args == cmd.arity || cmd.arity < 0 && args >= -cmd.arity
+}
+
+func wrongArity(name ...[]byte) error {
+	return fmt.Errorf("ERR wrong number of arguments for '%s' command", strings.ToLower(string(slices.Concat(name...))))
+}
+
+func (c *conn) dispatch(args [][]byte) {
+	cmd := lookUp(args[0])
+	if cmd == nil || cmd.flags&deferred == 0 {
+		c.runGets()
+	}
+	var err error
+	switch {
+	case c.multi.opened != nil && c.multi.covers(args[0]):
+		err = c.multi.refuse(args[0])
+	case cmd == nil:
+		err = fmt.Errorf("ERR unknown command %s; Waypoint stores only strings, and docs/commands.md lists its commands", quote(args[0]))
+	case !cmd.takes(len(args)):
+		err = wrongArity(args[0])
+	case cmd.flags&noAuth == 0 && !c.authenticated.Load():
+		err = errNoAuth
+	case cmd.flags&noNode == 0 && c.host == nil:
+		err = errStarting
+	default:
+		err = cmd.run(c, args)
+	}
+	if err != nil {
+		c.runGets()
+		c.fail(err.Error())
+	}
+}
+
+func unknownSubcommand(args [][]byte) error {
+	return fmt.Errorf("ERR unknown subcommand or wrong number of arguments for %s; docs/commands.md lists what %s takes",
+		quote(args[1]), strings.ToUpper(string(args[0])))
+}
+
+// command answers COMMAND, from which cluster clients learn where keys are.
+func (c *conn) command(args [][]byte) error {
+	switch {
+	case len(args) == 1 || len(args) == 2 && is(args[1], "INFO"):
+		c.out = resp.AppendArray(c.out, len(commands))
+		for _, name := range slices.Sorted(maps.Keys(commands)) {
+			c.describe(name)
+		}
+	case is(args[1], "INFO"):
+		c.out = resp.AppendArray(c.out, len(args)-2)
+		for _, name := range args[2:] {
+			c.describe(strings.ToLower(string(name)))
+		}
+	case is(args[1], "COUNT"):
+		c.out = resp.AppendInt(c.out, int64(len(commands)))
+	case is(args[1], "LIST") && len(args) == 2:
+		c.out = resp.AppendCommand(c.out, slices.Sorted(maps.Keys(commands))...)
+	case is(args[1], "GETKEYS") && len(args) > 2:
+		return c.commandKeys(args[2:])
+	default:
+		return unknownSubcommand(args)
+	}
+	return nil
+}
+
+func (c *conn) describe(name string) {
+	cmd := commands[name]
+	if cmd == nil {
+		c.out = c.version.AppendNull(c.out)
+		return
+	}
+	c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 10), name), int64(cmd.arity))
+	switch {
+	case cmd.flags&reads != 0:
+		c.out = resp.AppendSimple(c.version.AppendSet(c.out, 1), "readonly")
+	case cmd.flags&writes != 0:
+		c.out = resp.AppendSimple(c.version.AppendSet(c.out, 1), "write")
+	default:
+		c.out = c.version.AppendSet(c.out, 0)
+	}
+	first := int64(min(1, cmd.lastKey*cmd.lastKey))
+	c.out = resp.AppendInt(resp.AppendInt(resp.AppendInt(c.out, first), int64(cmd.lastKey)), first)
+	for range 4 { // categories, tips, key specifications and subcommands
+		c.out = resp.AppendArray(c.out, 0)
+	}
+}
+
+func (c *conn) commandKeys(args [][]byte) error {
+	cmd := lookUp(args[0])
+	switch {
+	case cmd == nil:
+		return errors.New("ERR Invalid command specified")
+	case cmd.lastKey == 0:
+		return errors.New("ERR The command has no key arguments")
+	case !cmd.takes(len(args)) || len(args) < 2:
+		return errors.New("ERR Invalid number of arguments specified for command")
+	}
+	last := (cmd.lastKey + len(args)) % len(args)
+	c.out = resp.AppendCommand(c.out, args[1:last+1]...)
+	return nil
+}

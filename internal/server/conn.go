@@ -1,0 +1,270 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/host"
+	"github.com/waypoint-cache/waypoint/internal/observe"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/socket"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// conn is one client's connection.
+type conn struct {
+	server *Server
+	sock   *socket.Conn
+	id     int64
+	addr   string
+	// wake tells the connection's goroutine that what it awaits may have come.
+	wake             chan struct{}
+	authenticated    atomic.Bool
+	commands         atomic.Uint64
+	unread, unparsed share
+
+	// The Server's watch owns these.
+	age                  time.Duration
+	readStall, sendStall stall
+
+	// The connection's goroutine owns these.
+	host    *host.Host     // nil while the node is starting
+	meter   *observe.Meter // likewise; Deliver counts tokens with it
+	version resp.Version
+	name    string
+	session token.Token // of plain commands
+	args    [][]byte
+	// out holds replies that were ready at once, until the next request or submit.
+	out []byte
+	// fresh are the requests since the last submit, and calls their Ops. There
+	// is room for so many more before the window must be looked at again.
+	fresh requests
+	calls []*host.Call
+	room  int
+	// gets are consecutive plain GETs that have not run yet.
+	gets  [][]byte
+	multi multi
+	// ending is why no more commands are taken.
+	ending error
+
+	mu      sync.Mutex // guards the rest
+	pending requests
+	window  int
+	waiting bool
+}
+
+var (
+	errQuit      = errors.New("the client quit")
+	errAbandoned = errors.New("TRYAGAIN this node is stopping; use another")
+)
+
+func newConn(s *Server, raw net.Conn, id int64) *conn {
+	c := &conn{
+		server: s, sock: socket.New(raw), id: id, addr: raw.RemoteAddr().String(), wake: make(chan struct{}, 1),
+		version: resp.V2, window: firstWindow, room: firstWindow,
+	}
+	c.unread.total, c.unparsed.total = &s.unread, &s.unparsed
+	c.authenticated.Store(s.cfg.CheckPassword == nil)
+	return c
+}
+
+func (c *conn) serve(full bool) {
+	if config := c.server.cfg.TLS; config != nil && !c.secure(config()) {
+		return
+	}
+	c.sock.Start(func() {
+		c.backedUp()
+		c.nudge()
+	})
+	if full {
+		c.fail(fmt.Sprintf("ERR max number of clients reached: this node takes %d (--max-clients)", c.server.cfg.MaxClients))
+		c.submit()
+	} else {
+		_ = c.sock.Serve(c.handle) // however input ends, its replies are still owed
+	}
+	c.unparsed.set(0)
+	c.await(func() bool { return c.pending.n == 0 })
+	c.sock.Finish(stallAfter)
+	c.unread.set(0)
+	if c.meter != nil {
+		c.meter.Close()
+	}
+}
+
+func (c *conn) secure(config *tls.Config) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), authWithin)
+	defer cancel()
+	err := c.sock.Secure(ctx, tls.Server, config)
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = plain.Conn.Write(resp.AppendError(nil, "ERR this node takes only TLS connections"))
+	}
+	if err != nil {
+		c.sock.Finish(time.Second)
+	}
+	return err == nil
+}
+
+// handle runs every whole command in data.
+func (c *conn) handle(data []byte) (used int, err error) {
+	if c.host == nil {
+		if c.host = c.server.host.Load(); c.host != nil {
+			c.meter = c.server.observer.Meter()
+		}
+	}
+	var count uint64
+	for c.ending == nil {
+		var n int
+		if c.args, n, err = resp.ParseCommand(data[used:], c.args); err != nil {
+			err = fmt.Errorf("ERR %w", err)
+		}
+		if n == 0 {
+			break
+		}
+		if used += n; len(c.args) > 0 {
+			count++
+			c.dispatch(c.args)
+		}
+		if c.room <= 0 || len(c.out) > smallBytes {
+			c.makeRoom()
+		}
+	}
+	c.runGets()
+	clear(c.args[:cap(c.args)]) // they point into a buffer that is not ours
+	c.commands.Add(count)
+	if err == nil {
+		err = c.holdInput(len(data) - used)
+	}
+	if err != nil {
+		c.fail(err.Error())
+		c.ending = err
+	}
+	if c.submit(); c.backedUp() {
+		c.makeRoom()
+	}
+	return used, c.ending
+}
+
+// fail replies with an error.
+func (c *conn) fail(message string) { c.out = c.appendError(c.out, message) }
+
+func (c *conn) appendError(dst []byte, message string) []byte {
+	if prefix, _, _ := strings.Cut(message, " "); c.server.Attached() {
+		c.server.observer.Refused(strings.TrimSuffix(prefix, ":"))
+	}
+	return resp.AppendError(dst, message)
+}
+
+// add puts a request in line behind every earlier reply.
+func (c *conn) add(r *request) {
+	c.sealOut()
+	c.fresh.push(r)
+	if c.room--; r.shape != heldText {
+		r.Caller, r.version = c, c.version
+		c.calls = append(c.calls, &r.Call)
+	}
+	for _, key := range r.Keys {
+		c.meter.Key(key)
+	}
+}
+
+func (c *conn) sealOut() {
+	if len(c.out) > 0 {
+		r := newRequest(text)
+		r.buf, c.out = c.out, r.buf
+		c.fresh.push(r)
+	}
+}
+
+// submit starts the fresh requests, and sends what is ready.
+func (c *conn) submit() {
+	if c.sealOut(); c.fresh.n == 0 {
+		return
+	}
+	c.mu.Lock()
+	c.pending.take(&c.fresh)
+	c.room = c.window - c.pending.n
+	textFirst := c.pending.first.shape == text
+	c.mu.Unlock()
+	if len(c.calls) > 0 {
+		c.host.Submit(c.calls)
+		clear(c.calls)
+		c.calls = c.calls[:0]
+	}
+	if textFirst {
+		c.Deliver()
+	}
+}
+
+// makeRoom is the back-pressure: input is not read while it waits.
+func (c *conn) makeRoom() {
+	c.submit()
+	c.await(func() bool {
+		c.room = c.window - c.pending.n
+		return 4*c.room >= c.window && !c.backedUp()
+	})
+}
+
+// await waits until done, which runs under c.mu. It reports false if the
+// server gave up first.
+func (c *conn) await(done func() bool) bool {
+	for {
+		c.mu.Lock()
+		ok := done()
+		c.waiting = !ok
+		c.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-c.wake:
+		case <-c.server.abandon:
+			c.ending = errAbandoned
+			return false
+		}
+	}
+}
+
+func (c *conn) nudge() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Deliver implements host.Caller: it sends the replies that are next in line.
+func (c *conn) Deliver() {
+	c.mu.Lock()
+	if !c.pending.firstReady() {
+		c.mu.Unlock()
+		return
+	}
+	b, largest := socket.NewBuffer(), 1
+	for c.pending.firstReady() {
+		r, before := c.pending.pop(), len(b.B)
+		if r.shape == awaited {
+			largest = max(largest, r.largestValue())
+			continue
+		}
+		b.B = c.appendReply(b.B, r)
+		if r.shape != text {
+			largest = max(largest, len(b.B)-before)
+		}
+		r.free()
+	}
+	c.window = max(1, min(2*c.window, maxWindow, windowBytes/largest))
+	c.sock.Queue(b)
+	waiting := c.waiting
+	c.mu.Unlock()
+	c.sock.Flush()
+	c.backedUp()
+	if waiting {
+		c.nudge()
+	}
+}

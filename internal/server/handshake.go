@@ -1,0 +1,187 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// Commands about the connection itself.
+
+// redisVersion is the Redis release whose replies these follow. Clients choose
+// their features by it.
+const redisVersion = "7.2.4"
+
+const maxNameBytes = 1024
+
+var errWrongPassword = errors.New("WRONGPASS invalid username-password pair or user is disabled.") //nolint:staticcheck,revive // clients match Redis's words
+
+func (c *conn) ok([][]byte) error {
+	c.out = resp.AppendOK(c.out)
+	return nil
+}
+
+func (c *conn) ping(args [][]byte) error {
+	switch len(args) {
+	case 1:
+		c.out = resp.AppendSimple(c.out, "PONG")
+		return nil
+	case 2:
+		return c.echo(args)
+	}
+	return wrongArity(args[0])
+}
+
+func (c *conn) echo(args [][]byte) error {
+	c.out = resp.AppendBulk(c.out, args[1])
+	return nil
+}
+
+func (c *conn) time([][]byte) error {
+	now := c.host.Now()
+	c.out = resp.AppendBulkInt(resp.AppendBulkInt(resp.AppendArray(c.out, 2), int64(now/stamp.Second)), int64(now%stamp.Second))
+	return nil
+}
+
+func (c *conn) quit([][]byte) error {
+	c.ending = errQuit
+	return c.ok(nil)
+}
+
+func (c *conn) reset([][]byte) error {
+	c.version, c.name, c.session = resp.V2, "", token.Token{}
+	c.authenticated.Store(c.server.cfg.CheckPassword == nil)
+	c.out = resp.AppendSimple(c.out, "RESET")
+	return nil
+}
+
+func (c *conn) selectDB(args [][]byte) error {
+	switch n, ok := resp.ParseInt(args[1]); {
+	case !ok:
+		return errNotInteger
+	case n != 0:
+		return errors.New("ERR DB index is out of range: there is only database 0")
+	}
+	return c.ok(nil)
+}
+
+func (c *conn) auth(args [][]byte) error {
+	user := []byte("default")
+	switch {
+	case len(args) > 3:
+		return errSyntax
+	case len(args) == 3:
+		user = args[1]
+	case c.server.cfg.CheckPassword == nil:
+		return errors.New("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
+	}
+	if err := c.logIn(user, args[len(args)-1]); err != nil {
+		return err
+	}
+	return c.ok(nil)
+}
+
+func (c *conn) logIn(user, password []byte) error {
+	if check := c.server.cfg.CheckPassword; string(user) != "default" || check != nil && !check(password) {
+		return errWrongPassword
+	}
+	c.authenticated.Store(true)
+	return nil
+}
+
+func (c *conn) hello(args [][]byte) (err error) {
+	version, name := c.version, []byte(c.name)
+	if len(args) > 1 {
+		n, ok := resp.ParseInt(args[1])
+		if !ok {
+			return errors.New("ERR Protocol version is not an integer or out of range")
+		} else if n != 2 && n != 3 {
+			return errors.New("NOPROTO unsupported protocol version")
+		}
+		version = resp.Version(n)
+	}
+	for rest := args[min(2, len(args)):]; len(rest) > 0 && err == nil; {
+		switch {
+		case is(rest[0], "AUTH") && len(rest) >= 3:
+			err, rest = c.logIn(rest[1], rest[2]), rest[3:]
+		case is(rest[0], "SETNAME") && len(rest) >= 2:
+			name, rest = rest[1], rest[2:]
+		default:
+			err = fmt.Errorf("ERR Syntax error in HELLO option %s", quote(rest[0]))
+		}
+	}
+	if err != nil {
+		return err
+	} else if !c.authenticated.Load() {
+		return errNoAuth
+	} else if err := c.setName(name); err != nil {
+		return err
+	}
+	c.version = version
+	c.out = c.appendFields(c.out, "server", "waypoint", "version", redisVersion, "proto", int(version), "id", int(c.id),
+		"mode", "cluster", "role", "master", "modules", encoded(resp.AppendArray(nil, 0)))
+	return nil
+}
+
+// encoded is a value that is RESP already.
+type encoded []byte
+
+// appendFields appends a map of alternating names and values.
+func (c *conn) appendFields(dst []byte, fields ...any) []byte {
+	dst = c.version.AppendMap(dst, len(fields)/2)
+	for _, field := range fields {
+		switch v := field.(type) {
+		case string:
+			dst = resp.AppendBulk(dst, v)
+		case int:
+			dst = resp.AppendInt(dst, int64(v))
+		case encoded:
+			dst = append(dst, v...)
+		}
+	}
+	return dst
+}
+
+func (c *conn) setName(name []byte) error {
+	if len(name) > maxNameBytes {
+		return fmt.Errorf("ERR the client's name is over the limit of %d bytes", maxNameBytes)
+	}
+	if slices.ContainsFunc(name, func(b byte) bool { return b <= ' ' || b > '~' }) {
+		return errors.New("ERR Client names cannot contain spaces, newlines or special characters.") //nolint:staticcheck,revive // Redis's words
+	}
+	c.name = string(name)
+	return nil
+}
+
+func (c *conn) client(args [][]byte) error {
+	switch sub, n := args[1], len(args)-2; {
+	case is(sub, "ID") && n == 0:
+		c.out = resp.AppendInt(c.out, c.id)
+	case is(sub, "GETNAME") && n == 0 && c.name == "":
+		c.out = c.version.AppendNull(c.out)
+	case is(sub, "GETNAME") && n == 0:
+		c.out = resp.AppendBulk(c.out, c.name)
+	case is(sub, "INFO") && n == 0:
+		c.out = c.version.AppendVerbatim(c.out, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d\n",
+			c.id, c.addr, c.sock.LocalAddr(), c.name, c.version))
+	case is(sub, "SETNAME") && n == 1:
+		if err := c.setName(args[2]); err != nil {
+			return err
+		}
+		return c.ok(nil)
+	case is(sub, "SETINFO") && n == 2, is(sub, "NO-EVICT") && n == 1, is(sub, "NO-TOUCH") && n == 1, is(sub, "CAPA") && n > 0:
+		return c.ok(nil)
+	// Under OPTIN nothing is tracked until CLIENT CACHING, and that is refused.
+	case is(sub, "TRACKING") && (n == 1 && is(args[2], "OFF") || n == 2 && is(args[2], "ON") && is(args[3], "OPTIN")):
+		return c.ok(nil)
+	case is(sub, "TRACKING"), is(sub, "CACHING"):
+		return refusal("client-side caching", noTracking)
+	default:
+		return unknownSubcommand(args)
+	}
+	return nil
+}

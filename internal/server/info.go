@@ -1,0 +1,92 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/version"
+)
+
+// info answers INFO, with Redis's names for what Redis also has.
+func (c *conn) info(args [][]byte) error {
+	var text strings.Builder
+	section := func(title string, fields ...any) {
+		asked := func(arg []byte) bool {
+			return is(arg, title) || is(arg, "all") || is(arg, "default") || is(arg, "everything")
+		}
+		if len(args) > 1 && !slices.ContainsFunc(args[1:], asked) {
+			return
+		}
+		if text.Len() > 0 {
+			text.WriteString("\r\n")
+		}
+		fmt.Fprintf(&text, "# %s\r\n", title)
+		for pair := range slices.Chunk(fields, 2) {
+			fmt.Fprintf(&text, "%s:%v\r\n", pair[0], pair[1])
+		}
+	}
+	var status node.Status
+	var limit int64
+	if c.host != nil {
+		status, limit = c.host.Status(), c.host.MemoryLimit()
+	}
+	s := c.server
+	s.mu.Lock()
+	clients, accepted, rejected := len(s.conns), s.accepted, s.rejected
+	s.mu.Unlock()
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
+	seconds := func(t syscall.Timeval) string { return fmt.Sprintf("%.6f", time.Duration(t.Nano()).Seconds()) }
+
+	section("Server", "redis_version", redisVersion, "server_name", "waypoint", "waypoint_version", version.String(),
+		"redis_mode", "cluster", "process_id", os.Getpid(), "uptime_in_seconds", int(time.Since(s.born).Seconds()))
+	section("Clients", "connected_clients", clients, "maxclients", s.cfg.MaxClients)
+	section("Memory", "used_memory", status.MemoryBytes, "used_memory_logs", status.LogBytes, "maxmemory", limit)
+	section("Persistence", "loading", bit(c.host == nil))
+	section("Stats", "total_connections_received", accepted, "rejected_connections", rejected,
+		"reads", status.Counters.Reads, "writes", status.Counters.Writes, "forwarded", status.Counters.Forwarded,
+		"refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions)
+	section("Replication", "role", "master", "seats", len(status.Seats), "ready", bit(status.Ready))
+	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
+	section("Cluster", "cluster_enabled", 1)
+	c.out = c.version.AppendVerbatim(c.out, text.String())
+	return nil
+}
+
+func bit(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// config answers CONFIG GET for the settings that tools ask about.
+func (c *conn) config(args [][]byte) error {
+	if !is(args[1], "GET") || len(args) < 3 {
+		return refusal("CONFIG "+quote(args[1]), "settings come from flags, the environment and the configuration file")
+	}
+	var fields []any
+	for _, pattern := range args[2:] {
+		matches, err := compileGlob(bytes.ToLower(pattern))
+		if err != nil {
+			return err
+		}
+		for _, setting := range [][2]string{
+			{"appendonly", "yes"}, {"databases", "1"}, {"maxclients", strconv.Itoa(c.server.cfg.MaxClients)},
+			{"maxmemory", strconv.FormatInt(c.host.MemoryLimit(), 10)}, {"save", ""}, {"timeout", "0"},
+		} {
+			if matches([]byte(setting[0])) && !slices.Contains(fields, any(setting[0])) {
+				fields = append(fields, setting[0], setting[1])
+			}
+		}
+	}
+	c.out = c.appendFields(c.out, fields...)
+	return nil
+}

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// The limits that keep one client from harming others. docs/configuration.md
+// states them.
+const (
+	// maxTurningAway is how many connections beyond MaxClients are told why.
+	maxTurningAway = 64
+
+	// A connection's window is the commands that it may have unfinished. It
+	// doubles while replies are small, and shrinks so that a window of the
+	// largest recent reply fits in windowBytes.
+	firstWindow = 32
+	maxWindow   = 1024
+	windowBytes = 32 << 20
+
+	// A connection is not read while it has maxUnreadBytes of replies waiting.
+	// That is generous, since some clients read only once a whole pipeline is
+	// sent. When all together have totalBytes, it is smallBytes.
+	maxUnreadBytes = 64 << 20
+	totalBytes     = 256 << 20
+	smallBytes     = 64 << 10
+
+	// maxUnauthenticatedBytes bounds a command that comes before AUTH.
+	maxUnauthenticatedBytes = 16 << 10
+
+	// A connection is closed if it takes longer than these to authenticate, or
+	// to get on with sending a command or reading its replies.
+	authWithin = 10 * time.Second
+	stallAfter = 30 * time.Second
+	watchEvery = time.Second
+)
+
+// share is one connection's part of a total.
+type share struct {
+	total *atomic.Int64
+	own   atomic.Int64
+}
+
+// set records the connection's bytes, and reports whether it has over
+// smallBytes while the total is used up.
+func (s *share) set(bytes int) (tooMuch bool) {
+	if n := int64(bytes); n != s.own.Load() {
+		s.total.Add(n - s.own.Swap(n))
+	}
+	return bytes > smallBytes && s.total.Load() > totalBytes
+}
+
+// backedUp reports whether the client should read before it sends more.
+func (c *conn) backedUp() bool {
+	queued := c.sock.Queued()
+	return c.unread.set(queued) || queued > maxUnreadBytes
+}
+
+// holdInput accounts for the start of a command whose rest has not come.
+func (c *conn) holdInput(bytes int) error {
+	switch {
+	case c.unparsed.set(bytes):
+		return fmt.Errorf("BUSY unfinished commands hold over %d bytes on this node; connect and send this one again", totalBytes)
+	case bytes > maxUnauthenticatedBytes && !c.authenticated.Load():
+		return errNoAuth
+	}
+	return nil
+}
+
+// stall is how long a counter has stood still while it had reason to move.
+type stall struct {
+	count uint64
+	since time.Duration
+}
+
+func (s *stall) tooLong(pending bool, count uint64) bool {
+	if s.since += watchEvery; !pending || count != s.count {
+		s.count, s.since = count, 0
+	}
+	return s.since >= stallAfter
+}
+
+// watch closes connections that hold resources and do nothing. An idle client
+// holds none, and may stay.
+func (s *Server) watch() {
+	ticker := time.NewTicker(watchEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+		case <-s.abandon:
+			return
+		}
+		s.each(func(c *conn) {
+			c.age += watchEvery
+			notReading := c.readStall.tooLong(c.sock.Queued() > 0, c.sock.Written())
+			notSending := c.sendStall.tooLong(c.unparsed.own.Load() > 0 && c.sock.Queued() == 0, c.commands.Load())
+			if notReading || notSending || c.age > authWithin && !c.authenticated.Load() {
+				go s.cfg.Log.Info("closed a stalled client", "addr", c.addr, "unread_replies", notReading, "unfinished_command", notSending)
+				c.sock.Abort()
+			}
+		})
+	}
+}

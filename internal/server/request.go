@@ -1,0 +1,141 @@
+package server
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/waypoint-cache/waypoint/internal/host"
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// shape says what a request's reply is made of.
+type shape uint8
+
+const (
+	text        shape = iota // buf, which is complete
+	heldText                 // buf, once released
+	awaited                  // nothing: the connection's goroutine reads the outcome
+	tokenOnly                // the new token
+	tokenValues              // the new token, then each value
+	tokenTicket              // the new token, the value, and a ticket if that is missing
+)
+
+// maxKeptBytes is the most that a pooled request keeps in buffers.
+const maxKeptBytes = 64 << 10
+
+// request is one place in a connection's line of replies.
+type request struct {
+	host.Call
+	shape    shape
+	version  resp.Version
+	released atomic.Bool
+	// buf holds the text, or copies of the Op's keys and value.
+	buf  []byte
+	next *request
+}
+
+var requestPool = sync.Pool{New: func() any { return new(request) }}
+
+func newRequest(s shape) *request {
+	r := requestPool.Get().(*request)
+	r.shape = s
+	return r
+}
+
+func (r *request) free() {
+	size := cap(r.buf)
+	for i := range r.Results {
+		size += cap(r.Results[i].Value)
+	}
+	if size > maxKeptBytes || r.shape == heldText {
+		return
+	}
+	r.Reset()
+	r.buf, r.next = r.buf[:0], nil
+	requestPool.Put(r)
+}
+
+// keep copies b out of the connection's input. Earlier copies stay good if buf moves.
+func (r *request) keep(b []byte) []byte {
+	at := len(r.buf)
+	r.buf = append(r.buf, b...)
+	return r.buf[at:len(r.buf):len(r.buf)]
+}
+
+func (r *request) largestValue() (size int) {
+	for i := range r.Results {
+		size = max(size, len(r.Results[i].Value))
+	}
+	return size
+}
+
+func (c *conn) appendReply(dst []byte, r *request) []byte {
+	switch {
+	case r.shape == text || r.shape == heldText:
+		return append(dst, r.buf...)
+	case r.Err != nil:
+		return c.appendError(dst, r.Err.Error())
+	case r.shape == tokenValues:
+		dst = resp.AppendArray(dst, 1+len(r.Results))
+	case r.shape == tokenTicket:
+		dst = resp.AppendArray(dst, 3)
+	}
+	var scratch [256]byte
+	tokenText := r.Token.Append(scratch[:0])
+	c.meter.Token(len(tokenText))
+	dst = resp.AppendBulk(dst, tokenText)
+	if r.shape == tokenOnly {
+		return dst
+	}
+	for i := range r.Results {
+		dst = appendValue(dst, r.version, &r.Results[i])
+	}
+	switch {
+	case r.shape != tokenTicket:
+		return dst
+	case r.Results[0].Found:
+		return r.version.AppendNull(dst)
+	}
+	return resp.AppendBulk(dst, appendTicket(nil, &r.Results[0].Ticket, r.Token.Cluster, r.Keys[0]))
+}
+
+func appendValue(dst []byte, v resp.Version, r *node.Result) []byte {
+	if !r.Found {
+		return v.AppendNull(dst)
+	}
+	return resp.AppendBulk(dst, r.Value)
+}
+
+// requests is a queue.
+type requests struct {
+	first, last *request
+	n           int
+}
+
+func (q *requests) push(r *request) { q.take(&requests{r, r, 1}) }
+
+// take moves all of from, which is not empty, to the end of q.
+func (q *requests) take(from *requests) {
+	if q.n == 0 {
+		q.first = from.first
+	} else {
+		q.last.next = from.first
+	}
+	q.last = from.last
+	q.n += from.n
+	*from = requests{}
+}
+
+func (q *requests) firstReady() bool {
+	r := q.first
+	return r != nil && (r.shape == text || r.Ready() || r.released.Load())
+}
+
+func (q *requests) pop() *request {
+	r := q.first
+	if q.first, q.n = r.next, q.n-1; q.n == 0 {
+		q.last = nil
+	}
+	return r
+}

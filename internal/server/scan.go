@@ -1,0 +1,176 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// Commands over all the keys of the region.
+
+const (
+	maxPatternBytes = 1024
+	// maxListed is the most keys that KEYS returns, and that one SCAN looks at.
+	maxListed = 100_000
+	// maxScanSteps bounds one SCAN over shards that have few keys.
+	maxScanSteps = 64
+)
+
+func (c *conn) dbSize([][]byte) error {
+	return c.run(func(r *request) { c.out = resp.AppendInt(c.out, int64(r.Cursor)) }, plain(node.Count))
+}
+
+// listing is a walk over the keys.
+type listing struct {
+	cursor        uint64
+	matches       func(key []byte) bool
+	seen, matched int
+	text          []byte // the matches as RESP
+}
+
+func (c *conn) step(l *listing) error {
+	r := plain(node.Scan)
+	r.Cursor = l.cursor
+	return c.run(func(r *request) {
+		l.cursor = r.Cursor
+		l.seen += len(r.Results)
+		for i := range r.Results {
+			if key := r.Results[i].Value; l.matches == nil || l.matches(key) {
+				l.matched++
+				l.text = resp.AppendBulk(l.text, key)
+			}
+		}
+	}, r)
+}
+
+func (c *conn) scan(args [][]byte) (err error) {
+	var l listing
+	if l.cursor, err = strconv.ParseUint(string(args[1]), 10, 64); err != nil {
+		return errors.New("ERR invalid cursor")
+	}
+	count, wanted := int64(10), true
+	for rest := args[2:]; len(rest) > 0; rest = rest[2:] {
+		var ok bool
+		switch {
+		case len(rest) < 2:
+			return errSyntax
+		case is(rest[0], "MATCH"):
+			if l.matches, err = compileGlob(rest[1]); err != nil {
+				return err
+			}
+		case is(rest[0], "TYPE"):
+			wanted = is(rest[1], "string")
+		case !is(rest[0], "COUNT"):
+			return errSyntax
+		default:
+			if count, ok = resp.ParseInt(rest[1]); !ok {
+				return errNotInteger
+			} else if count < 1 {
+				return errSyntax
+			}
+		}
+	}
+	if !wanted {
+		l.cursor = 0 // every key is a string
+	}
+	for steps := 1; wanted; steps++ {
+		if err := c.step(&l); err != nil {
+			return err
+		}
+		wanted = l.cursor != 0 && int64(l.seen) < min(count, maxListed) && steps < maxScanSteps
+	}
+	c.out = resp.AppendBulk(resp.AppendArray(c.out, 2), strconv.FormatUint(l.cursor, 10))
+	c.out = append(resp.AppendArray(c.out, l.matched), l.text...)
+	return nil
+}
+
+func (c *conn) keys(args [][]byte) error {
+	glob, err := compileGlob(args[1])
+	if err != nil {
+		return err
+	}
+	// A scan may meet a key twice.
+	listed := map[string]bool{}
+	l := listing{matches: func(key []byte) bool {
+		first := !listed[string(key)] && glob(key)
+		if first {
+			listed[string(key)] = true
+		}
+		return first
+	}}
+	for more := true; more; more = l.cursor != 0 {
+		if err := c.step(&l); err != nil {
+			return err
+		}
+		if l.matched > maxListed {
+			return fmt.Errorf("ERR over %d keys match; use SCAN", maxListed)
+		}
+	}
+	c.out = append(resp.AppendArray(c.out, l.matched), l.text...)
+	return nil
+}
+
+// compileGlob turns a Redis pattern into a regular expression, which takes
+// linear time whatever the pattern. Globs match bytes and expressions match
+// runes, so each byte stands as the rune of its value.
+func compileGlob(glob []byte) (func(key []byte) bool, error) {
+	if len(glob) > maxPatternBytes {
+		return nil, fmt.Errorf("ERR the pattern is over the limit of %d bytes", maxPatternBytes)
+	}
+	var expr strings.Builder
+	for len(glob) > 0 {
+		b := glob[0]
+		switch glob = glob[1:]; {
+		case b == '*':
+			expr.WriteString(".*")
+		case b == '?':
+			expr.WriteByte('.')
+		case b == '[':
+			glob = writeClass(&expr, glob)
+		case b == '\\' && len(glob) > 0:
+			b, glob = glob[0], glob[1:]
+			fallthrough
+		default:
+			fmt.Fprintf(&expr, `\x%02x`, b)
+		}
+	}
+	re, err := regexp.Compile(`(?s)^` + expr.String() + `$`)
+	if err != nil {
+		return nil, fmt.Errorf("ERR the pattern is too complex: %w", err)
+	}
+	var runes []byte
+	return func(key []byte) bool {
+		runes = runes[:0]
+		for _, b := range key {
+			runes = append(runes, string(rune(b))...)
+		}
+		return re.Match(runes)
+	}, nil
+}
+
+// writeClass translates what follows a '[', and returns what follows its ']'.
+func writeClass(expr *strings.Builder, glob []byte) []byte {
+	expr.WriteByte('[')
+	if len(glob) > 0 && glob[0] == '^' {
+		expr.WriteByte('^')
+		glob = glob[1:]
+	}
+	expr.WriteString(`\x{100}`) // matches no byte, and keeps an empty class legal
+	for len(glob) > 0 && glob[0] != ']' {
+		low, high, width := glob[0], glob[0], 1
+		if low == '\\' && len(glob) > 1 {
+			low, high, width = glob[1], glob[1], 2
+		} else if len(glob) > 2 && glob[1] == '-' {
+			low, high, width = min(low, glob[2]), max(low, glob[2]), 3
+		}
+		fmt.Fprintf(expr, `\x%02x-\x%02x`, low, high)
+		glob = glob[width:]
+	}
+	expr.WriteByte(']')
+	return glob[min(1, len(glob)):]
+}
