@@ -15,12 +15,20 @@
 package node
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/clock"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/slab"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/token"
 	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/wire"
 )
+
+const ms = stamp.Millisecond
 
 // Config is what a Node is made from.
 type Config struct {
@@ -38,155 +46,208 @@ type Config struct {
 }
 
 // Tuning holds the protocol's intervals and caps. None affects safety.
-type Tuning struct {
-	// Heartbeat is the time between reports to local peers while there is
-	// work, and Stream the time between messages to other regions.
-	Heartbeat, Stream stamp.Time
-	// WriteWait is how long a write may wait for its second replica.
-	WriteWait stamp.Time
-	// Grace is how long a write's ID stays good, and so the least time that a
-	// tombstone is kept.
-	Grace stamp.Time
-	// LogBytes caps what the node's logs keep for seats that are behind.
-	LogBytes int64
-	// CompactAfter is the backlog, in entries, from which replaced ones are skipped.
-	CompactAfter int
-	// CopyBytes is the size of one step of a state copy, and CopyRate the most
-	// bytes a second that the node asks for.
-	CopyBytes, CopyRate int64
-}
+type Tuning = replica.Tuning
 
 // DefaultTuning returns the production values.
-func DefaultTuning() Tuning { return Tuning{} }
-
-// Links is the node's view of its connections to other nodes.
-//
-// Each link delivers whole batches of frames in order. When a connection
-// breaks, any of the last batches may be lost; the caller then reports
-// LinkDown, and LinkUp once there is a new one. Batches of the old connection
-// are not delivered after LinkUp.
-type Links interface {
-	// Open asks for a link to be made and kept. LinkUp follows when it is.
-	Open(to topology.NodeID)
-	// Send queues a batch. It copies frames, and never blocks.
-	Send(to topology.NodeID, frames []byte)
-	// Queued returns the bytes that were sent but not yet handed to the network.
-	Queued(to topology.NodeID) int
+func DefaultTuning() Tuning {
+	return Tuning{
+		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
+		LogBytes: 1 << 30, CompactAfter: 256, CopyBytes: 128 << 10, CopyRate: 128 << 20,
+	}
 }
 
 // Node is one server's state.
-type Node struct{}
+type Node struct {
+	env   replica.Env
+	home  stamp.Region
+	clock clock.Clock
+	// seatOf is indexed by shard; seats lists those that exist, in shard order.
+	seatOf []*replica.Seat
+	seats  []*replica.Seat
+	reader wire.Reader
+	// running says that Start has been called.
+	running bool
 
-type progress struct{}
+	tickAt, streamAt, pingAt, tickedAt stamp.Time
+	// busyAt is when the node last had a client's work in hand.
+	busyAt    stamp.Time
+	retiredAt [stamp.MaxRegions]stamp.Time
 
-func (p *progress) recycled() progress { return progress{} }
+	outbox
+	routing
+	entry
+	regionalCut
+	memory
+}
 
 // New returns a Node that holds nothing yet.
-func New(cfg Config, links Links) *Node { return &Node{} }
+func New(cfg Config, links Links) *Node {
+	if cfg.Tuning == (Tuning{}) {
+		cfg.Tuning = DefaultTuning()
+	}
+	n := &Node{home: cfg.ID.Region(), seatOf: make([]*replica.Seat, cfg.Map.Shards)}
+	n.env = replica.Env{
+		Self: cfg.ID, Map: cfg.Map, Tuning: cfg.Tuning, Arena: cfg.Arena,
+		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*seatOutbox)(n), //nolint:gosec // the simulator needs a seeded source
+	}
+	n.links, n.peers = links, map[topology.NodeID]*peer{}
+	n.round = n.env.Rand.Uint32()
+	n.setLimit(cfg.MemoryLimit, cfg.Evict)
+	return n
+}
 
 // Replay applies one batch of the journal.
-func (n *Node) Replay(batch []byte) error { return nil }
+func (n *Node) Replay(batch []byte) error {
+	for len(batch) > 0 {
+		shard, m, rest, err := n.reader.Next(batch)
+		if err != nil {
+			return err
+		}
+		if int(shard) >= len(n.seatOf) {
+			return fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.seatOf))
+		}
+		if n.seatOf[shard] == nil {
+			n.addSeat(shard)
+		}
+		if err := n.seatOf[shard].Replay(m); err != nil {
+			return err
+		}
+		batch = rest
+	}
+	return nil
+}
+
+func (n *Node) addSeat(shard keyspace.Shard) *replica.Seat {
+	s := replica.New(&n.env, shard)
+	n.seatOf[shard] = s
+	at, _ := slices.BinarySearchFunc(n.seats, shard, func(s *replica.Seat, shard keyspace.Shard) int { return int(s.Shard()) - int(shard) })
+	n.seats = slices.Insert(n.seats, at, s)
+	n.shareLogBytes()
+	return s
+}
 
 // Start begins to take seats. Whole says that the journal provably holds every
 // batch that was written to it.
-func (n *Node) Start(mono, wall stamp.Time, whole bool) {}
+func (n *Node) Start(mono, wall stamp.Time, whole bool) {
+	var ceiling stamp.Time
+	for _, s := range n.seats {
+		ceiling = max(ceiling, s.Ceiling())
+	}
+	n.clock.Start(mono+monoOrigin, wall, ceiling-replica.CeilingLead)
+	n.Advance(mono, wall)
+	n.running, n.tickAt, n.tickedAt = true, n.env.Mono, n.env.Mono
+	for _, s := range n.seats {
+		s.Start(whole)
+	}
+	n.SetMap(n.env.Map)
+}
+
+// monoOrigin is added to the caller's monotonic clock, so that a zero time in
+// the node's state means long ago.
+const monoOrigin = 1000 * stamp.Second
 
 // Advance tells the time: a monotonic reading from any origin, and the wall clock.
-func (n *Node) Advance(mono, wall stamp.Time) {}
+func (n *Node) Advance(mono, wall stamp.Time) {
+	n.env.Mono = max(n.env.Mono, mono+monoOrigin)
+	n.env.Now = n.clock.Advance(n.env.Mono, wall)
+}
 
 // Now returns cluster time, and whether it has been agreed with other nodes yet.
-func (n *Node) Now() (stamp.Time, bool) { return 0, false }
-
-// NextTick returns the monotonic time at which Tick is due. Submit and Receive
-// can bring it forward.
-func (n *Node) NextTick() stamp.Time { return 0 }
-
-// Tick does the work that time brings.
-func (n *Node) Tick() {}
+func (n *Node) Now() (stamp.Time, bool) { return n.env.Now, n.clock.Agreed() }
 
 // SetMap adopts a newer map.
-func (n *Node) SetMap(m *topology.Map) {}
-
-// Submit starts an operation.
-func (n *Node) Submit(op *Op) {}
-
-// Admit checks a token as Submit would, and begins its session if it is new.
-func (n *Node) Admit(t *token.Token) error { return nil }
+func (n *Node) SetMap(m *topology.Map) {
+	if n.env.Map = m; !n.running {
+		return
+	}
+	for i, s := range n.seatOf {
+		shard := keyspace.Shard(i)
+		switch _, _, mine := m.Group(n.home, shard).Find(n.env.Self); {
+		case mine && s == nil:
+			n.addSeat(shard).Start(false)
+		case mine:
+			s.Reclaim()
+		case s != nil:
+			s.Close()
+			n.seatOf[i] = nil
+			n.seats = slices.DeleteFunc(n.seats, func(other *replica.Seat) bool { return other == s })
+		}
+	}
+	for r, region := range m.Regions {
+		if region != nil && region.Retired && n.retiredAt[r] == 0 && stamp.Region(r) != n.home {
+			n.retiredAt[r] = n.env.Mono
+			n.env.Retired |= 1 << r
+		}
+	}
+	n.shareLogBytes()
+	n.reroute()
+	n.proceed()
+}
 
 // Receive handles a batch of frames, which it does not keep. After an error
 // the caller drops the connection.
-func (n *Node) Receive(from topology.NodeID, frames []byte) error { return nil }
+func (n *Node) Receive(from topology.NodeID, frames []byte) error {
+	p := n.peer(from)
+	n.hear(p)
+	defer n.proceed()
+	for len(frames) > 0 {
+		shard, m, rest, err := n.reader.Next(frames)
+		if err != nil {
+			return err
+		}
+		if frames = rest; int(shard) >= len(n.seatOf) {
+			return fmt.Errorf("%w: shard %d of %d", wire.ErrMalformed, shard, len(n.seatOf))
+		}
+		switch m := m.(type) {
+		case *wire.Request:
+			n.serve(from, shard, m)
+		case *wire.Reply:
+			n.onReply(p, m)
+		case *wire.Ping:
+			n.onPing(from, m)
+		case *wire.Reach:
+			n.onReach(p, m)
+		case *wire.Cut:
+			if from.Region() == n.home {
+				n.env.Cut.Merge(&m.Cut)
+			}
+		default:
+			if s := n.seatOf[shard]; s != nil && n.clock.Agreed() {
+				s.Receive(from, m)
+			}
+		}
+	}
+	return nil
+}
 
-// LinkUp reports a new connection, whichever side made it.
-func (n *Node) LinkUp(peer topology.NodeID) {}
-
-// LinkDown reports a broken connection.
-func (n *Node) LinkDown(peer topology.NodeID) {}
-
-// Dirty reports whether Flush has something to send.
-func (n *Node) Dirty() bool { return false }
-
-// Flush passes pending frames to Links.Send. It may add to the journal.
-func (n *Node) Flush() {}
+func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Request) {
+	n.busyAt = n.env.Mono
+	if s := n.seatOf[shard]; s != nil {
+		s.Serve(from, req)
+	} else {
+		n.env.Out.Reply(from, &wire.Reply{ID: req.ID, Outcome: wire.Elsewhere})
+	}
+}
 
 // TakeJournal returns the next batch for the journal, or nothing. The bytes are
 // good until the next call on the Node.
-func (n *Node) TakeJournal() []byte { return nil }
+func (n *Node) TakeJournal() []byte { return n.env.Journal.Take() }
 
 // BeginCheckpoint starts to write the node's whole state to the journal again.
 // Take the journal, start a new segment, and call this, with nothing between.
-func (n *Node) BeginCheckpoint() {}
+func (n *Node) BeginCheckpoint() {
+	for _, s := range n.seats {
+		s.BeginCheckpoint()
+	}
+}
 
 // ContinueCheckpoint adds about so many bytes of state to the journal. Once it
 // returns true and the journal is synced, the older segments may go.
-func (n *Node) ContinueCheckpoint(bytes int) (done bool) { return true }
-
-// Degraded reports whether one of the node's groups has a seat out, so that
-// the journal should be synced at once.
-func (n *Node) Degraded() bool { return false }
-
-// Status describes the node for operators and the control plane.
-func (n *Node) Status() Status { return Status{} }
-
-// Status is a Node's state at one moment.
-type Status struct {
-	Now stamp.Time `json:"now"`
-	// Ready is true once the clock is agreed and every seat held is serving.
-	Ready bool `json:"ready"`
-	// Cut is the regional cut: other regions' writes are visible up to it.
-	Cut   stamp.Vector `json:"cut"`
-	Seats []SeatStatus `json:"seats"`
-	// MemoryBytes is what counts against the limit, LogBytes among it.
-	MemoryBytes int64    `json:"memory_bytes"`
-	LogBytes    int64    `json:"log_bytes"`
-	Counters    Counters `json:"counters"`
-}
-
-// SeatStatus describes one seat.
-type SeatStatus struct {
-	Shard keyspace.Shard `json:"shard"`
-	Seat  int            `json:"seat"`
-	// Grant is that of the claim under which the seat is held.
-	Grant uint16 `json:"grant"`
-	// State is waiting, taking, active or superseded.
-	State string `json:"state"`
-	// Serving is true if the seat is active, has caught up and is current.
-	Serving bool `json:"serving"`
-	// Peers is how many of the other two seats have reported lately.
-	Peers     int          `json:"peers"`
-	Watermark stamp.Vector `json:"watermark"`
-	Keys      int          `json:"keys"`
-	Unsettled int          `json:"unsettled"`
-}
-
-// Counters only rise.
-type Counters struct {
-	Reads, Writes, Forwarded, Hedges, SnapshotRetries, Refusals uint64
-	// Waits counts reads that waited for their token: up to 0.25 ms, 0.5 ms,
-	// 1 ms and so on, doubling. WaitMicros is their sum.
-	Waits      [10]uint64
-	WaitMicros uint64
-	// Repairs counts requests for missing entries, and Copies state copies begun.
-	Repairs, Copies, CopiedBytes, Recommits, Evictions uint64
-	MessagesSent, BytesSent                            uint64
+func (n *Node) ContinueCheckpoint(bytes int) (done bool) {
+	for _, s := range n.seats {
+		if bytes, done = s.ContinueCheckpoint(bytes); !done {
+			return false
+		}
+	}
+	return true
 }

@@ -74,8 +74,8 @@ type Result struct {
 
 // Ticket records what a miss saw.
 type Ticket struct {
-	// Beat is the time of the version that a fill must beat.
-	Beat stamp.Time
+	// Beat is the version that a fill must beat.
+	Beat stamp.Version
 	// At is when the miss happened.
 	At stamp.Time
 	// Seen covers the writes that the miss reflected.

@@ -6,7 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -16,13 +17,13 @@ import (
 //	format (1 byte), cluster (4), now (7), now-began (varint),
 //	region mask (1), now-cut (varint) for each region in the mask,
 //	for each recent write: region and tag (2), now-safe (varint),
-//	CRC-32C of all that (4).
+//	the low half of the XXH64 of all that (4).
 const (
 	format      = 1
 	headerBytes = 12
-	crcBytes    = 4
+	sumBytes    = 4
 	// maxBytes is the size with every region present and every varint full.
-	maxBytes = headerBytes + 8 + 1 + 8*stamp.MaxRegions + 10*MaxRecent + crcBytes
+	maxBytes = headerBytes + 8 + 1 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes
 )
 
 // New is the text of a session that has done nothing yet.
@@ -40,10 +41,7 @@ var (
 	ErrFormat  = errors.New("the token's format is of a later release than this one")
 )
 
-var (
-	encoding   = base64.RawURLEncoding.Strict()
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var encoding = base64.RawURLEncoding.Strict()
 
 // Parse reads one token, the word New, or several of those joined with dots.
 func Parse(text []byte) (Token, error) {
@@ -79,10 +77,10 @@ func (t *Token) parseOne(text []byte) error {
 	}
 	var buf [maxBytes + 8]byte
 	n, err := encoding.Decode(buf[:], text)
-	if err != nil || n < headerBytes+crcBytes || encoding.EncodedLen(n) != len(text) {
+	if err != nil || n < headerBytes+sumBytes || encoding.EncodedLen(n) != len(text) {
 		return ErrDamaged
 	}
-	body := buf[:n-crcBytes]
+	body := buf[:n-sumBytes]
 	if checksum(body) != binary.LittleEndian.Uint32(buf[len(body):]) {
 		return ErrDamaged
 	}
@@ -162,4 +160,4 @@ func (t *Token) Append(dst []byte) []byte {
 // String returns the token's text.
 func (t *Token) String() string { return string(t.Append(nil)) }
 
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+func checksum(b []byte) uint32 { return uint32(xxhash.Sum64(b)) }

@@ -1,0 +1,254 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// entry holds the Ops in flight, and gets each part of them to a seat that answers.
+type entry struct {
+	// ops is indexed by an Op's slot; free lists the nil ones.
+	ops      []*Op
+	free     []int
+	inFlight int
+	round    uint32
+	// ready holds the IDs of parts to be sent, or whose round has ended. Seats
+	// answer from inside their own methods, so the next step has to wait.
+	ready []uint64
+	// hedges is the budget for asking a second seat when the first is merely slow.
+	hedges int
+	// suspects are the nodes that are silent.
+	suspects []*peer
+}
+
+// part is one shard's share of a round.
+type part struct {
+	shard keyspace.Shard
+	// first and end bound its keys in the Op's.
+	first, end int
+	done       bool
+	// tried has a bit for each place in the route that has been asked lately.
+	tried uint8
+	// out counts the copies that were sent and not refused.
+	out int
+	// to is the node last asked, at sentAt; nil if none could be.
+	to     *peer
+	sentAt stamp.Time
+}
+
+// A request's ID is its round (31 bits), its Op's slot (18) and its part (15).
+const (
+	partBits    = 15
+	slotBits    = 18
+	maxInFlight = 1 << 16
+
+	// One request in hedgeCost may be hedged, in bursts of maxHedges.
+	hedgeCost = 10
+	maxHedges = 256
+	// hedgeAfter is the least time that a seat which is heard from gets to answer.
+	hedgeAfter = 8 * ms
+	// rescueAfter is when a request is hedged whatever the budget, while there
+	// is still time for another seat to answer.
+	rescueAfter = 40 * ms
+)
+
+func (op *Op) partID(i int) uint64 {
+	return (uint64(op.round)<<slotBits|uint64(op.slot))<<partBits | uint64(i)
+}
+
+// lookUp returns the Op and part that a request's ID names, if its round is still on.
+func (n *Node) lookUp(id uint64) (*Op, int) {
+	i, slot := int(id%(1<<partBits)), int(id>>partBits%(1<<slotBits))
+	if slot < len(n.ops) {
+		if op := n.ops[slot]; op != nil && i < len(op.parts) && op.partID(i) == id {
+			return op, i
+		}
+	}
+	return nil, 0
+}
+
+func (n *Node) track(op *Op) {
+	if last := len(n.free) - 1; last >= 0 {
+		op.slot, n.free = n.free[last], n.free[:last]
+		n.ops[op.slot] = op
+	} else {
+		op.slot, n.ops = len(n.ops), append(n.ops, op)
+	}
+	n.inFlight++
+	n.hedges = min(n.hedges+1, maxHedges*hedgeCost)
+}
+
+func (n *Node) finish(op *Op, err error) {
+	n.ops[op.slot], n.free = nil, append(n.free, op.slot)
+	n.inFlight--
+	op.Err = err
+	op.Done(op)
+}
+
+func (n *Node) startRound(op *Op, verb wire.Verb) {
+	n.round++
+	op.round, op.request.Verb, op.open = n.round, verb, len(op.parts)
+	op.past, op.now, op.retake = stamp.Vector{}, 0, false
+	for i := range op.parts {
+		p := &op.parts[i]
+		p.done, p.tried, p.out, p.to = false, 0, 0, nil
+		n.ready = append(n.ready, op.partID(i))
+	}
+}
+
+// proceed takes the steps that were put off.
+func (n *Node) proceed() {
+	for next := 0; next < len(n.ready); next++ {
+		switch op, i := n.lookUp(n.ready[next]); {
+		case op == nil:
+		case op.open == 0:
+			n.endRound(op)
+		case !op.parts[i].done:
+			n.dispatch(op, i)
+		}
+	}
+	n.ready = n.ready[:0]
+}
+
+// dispatch asks the best seat that the part has not tried, if there is one.
+func (n *Node) dispatch(op *Op, i int) {
+	p := &op.parts[i]
+	to, place := n.choose(p.shard, p.tried)
+	if to == nil {
+		return
+	}
+	p.tried, p.to, p.sentAt = p.tried|1<<place, to, n.env.Mono
+	p.out++
+	req := &op.request
+	req.ID, req.Keys = op.partID(i), op.keys[p.first:p.end]
+	if to == n.self {
+		n.seatOf[p.shard].Serve(to.id, req)
+	} else {
+		n.env.Counters.Forwarded++
+		n.send(to, p.shard, req)
+	}
+}
+
+func (n *Node) onReply(from *peer, m *wire.Reply) {
+	op, i := n.lookUp(m.ID)
+	if op == nil || op.parts[i].done {
+		return
+	}
+	p := &op.parts[i]
+	switch m.Outcome {
+	case wire.OK, wire.Raise:
+		if from == p.to && from != n.self {
+			from.trip += (min(n.env.Mono-p.sentAt, 2*from.patience()) - from.trip) / 16
+		}
+		p.done = true
+		n.absorb(op, p, m)
+		if op.open--; op.open == 0 {
+			n.ready = append(n.ready, m.ID)
+		}
+	case wire.Lost:
+		n.finish(op, errLost)
+	case wire.TooOld:
+		n.finish(op, n.badID("ID or ticket is too old"))
+	case wire.Full:
+		// OOM promises that nothing was written, so no other copy may be out.
+		if p.out--; p.out == 0 {
+			n.finish(op, errFull)
+		}
+	default:
+		from.shunnedUntil = n.env.Mono + shunFor
+		if p.out--; from == p.to {
+			p.to = nil
+			n.ready = append(n.ready, m.ID)
+		}
+	}
+}
+
+// resend puts up again the parts that wait on a node, or with nil on none.
+func (n *Node) resend(waitingOn *peer) {
+	if n.inFlight == 0 {
+		return
+	}
+	for _, op := range n.ops {
+		for i := 0; op != nil && i < len(op.parts); i++ {
+			if p := &op.parts[i]; !p.done && p.to == waitingOn {
+				p.to = nil
+				n.ready = append(n.ready, op.partID(i))
+			}
+		}
+	}
+}
+
+func (n *Node) tickEntry() {
+	suspects := n.suspects[:0]
+	for _, p := range n.suspects {
+		if p.silent {
+			if suspects = append(suspects, p); n.env.Mono-p.pingedAt > shunFor {
+				n.ping(p)
+			}
+		}
+	}
+	n.suspects = suspects
+	if n.inFlight == 0 {
+		n.ops, n.free = n.ops[:0], n.free[:0]
+		return
+	}
+	// A node that was itself held up has not read its links yet, and blames nobody.
+	prompt := n.env.Mono-n.tickAt < 2*n.env.Tuning.Heartbeat
+	for _, op := range n.ops {
+		switch {
+		case op == nil:
+		case n.env.Mono >= op.deadline:
+			n.env.Counters.Refusals++
+			n.finish(op, op.timeout())
+		case !op.started:
+			n.begin(op)
+		default:
+			for i := range op.parts {
+				if p := &op.parts[i]; !p.done && (p.to == nil || prompt) && n.overdue(p) {
+					n.ready = append(n.ready, op.partID(i))
+				}
+			}
+		}
+	}
+}
+
+func (op *Op) timeout() error {
+	switch {
+	case !op.started:
+		return errStarting
+	case op.request.Verb == wire.Write:
+		return errUnacked
+	}
+	return errReadLate
+}
+
+// overdue reports whether a part should be sent to another seat.
+func (n *Node) overdue(p *part) bool {
+	age, to := n.env.Mono-p.sentAt, p.to
+	if to != nil && age < to.patience() {
+		return false
+	}
+	if next, _ := n.choose(p.shard, p.tried); next == nil {
+		// Every seat has been asked. One that refused may serve by now.
+		if to != nil || age < hedgeAfter {
+			return false
+		}
+		p.tried = 0
+	}
+	switch {
+	case to == nil:
+		return true
+	case to != n.self && to.heardAt <= p.sentAt:
+		if !to.silent {
+			to.silent, n.suspects = true, append(n.suspects, to)
+		}
+	case to.silent:
+	case age >= hedgeAfter && n.hedges >= hedgeCost:
+		n.hedges -= hedgeCost
+	case age < rescueAfter:
+		return false
+	}
+	n.env.Counters.Hedges++
+	return true
+}

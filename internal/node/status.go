@@ -1,0 +1,55 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// Status is a Node's state at one moment.
+type Status struct {
+	Now stamp.Time `json:"now"`
+	// Ready is true once the clock is agreed and every seat held is serving.
+	Ready bool `json:"ready"`
+	// Cut is the regional cut: other regions' writes are visible up to it.
+	Cut   stamp.Vector `json:"cut"`
+	Seats []SeatStatus `json:"seats"`
+	// MemoryBytes is what counts against the limit, LogBytes among it.
+	MemoryBytes int64    `json:"memory_bytes"`
+	LogBytes    int64    `json:"log_bytes"`
+	Counters    Counters `json:"counters"`
+}
+
+// SeatStatus describes one seat.
+type SeatStatus = replica.Status
+
+// Counters only rise.
+type Counters = replica.Counters
+
+// Status describes the node for operators and the control plane.
+func (n *Node) Status() Status {
+	status := Status{
+		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Counters: n.env.Counters,
+		Ready: n.clock.Agreed() && n.env.Map.Group(n.home, 0) != topology.Group{},
+	}
+	for _, s := range n.seats {
+		seat := s.Status()
+		status.Seats = append(status.Seats, seat)
+		holder := n.env.Map.Group(n.home, seat.Shard)[seat.Seat].Holder.Node
+		if holder == n.env.Self && !seat.Serving && seat.State != "superseded" {
+			status.Ready = false
+		}
+	}
+	return status
+}
+
+// Degraded reports whether one of the node's groups has a seat out, so that
+// the journal should be synced at once.
+func (n *Node) Degraded() bool {
+	for _, s := range n.seats {
+		if s.Current() && s.LivePeers() < topology.Seats-1 {
+			return true
+		}
+	}
+	return false
+}

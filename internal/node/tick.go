@@ -1,0 +1,104 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/clock"
+	"github.com/waypoint-cache/waypoint/internal/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+const (
+	// linger is how long a node keeps its quick heartbeat after its last work.
+	linger = 150 * ms
+	// sealAfter is how long a retired region's last writes get to be relayed.
+	sealAfter = 10 * stamp.Second
+)
+
+func (n *Node) busy() bool {
+	return n.inFlight > 0 || n.env.Mono-max(n.busyAt, n.env.WroteAt) < linger
+}
+
+// next returns the monotonic time of cluster time's next multiple of period.
+// Nodes that tick together close the same times, and their messages share packets.
+func (n *Node) next(period stamp.Time) stamp.Time {
+	wait := period - n.env.Now%period
+	if wait < period/4 {
+		wait += period
+	}
+	return n.env.Mono + wait
+}
+
+// NextTick returns the monotonic time at which Tick is due. Submit and Receive
+// can bring it forward.
+func (n *Node) NextTick() stamp.Time {
+	if beat := n.env.Tuning.Heartbeat; n.tickAt > n.env.Mono+2*beat && n.busy() {
+		n.tickAt, n.streamAt = n.next(beat), min(n.streamAt, n.next(n.env.Tuning.Stream))
+	}
+	return n.tickAt - monoOrigin
+}
+
+// Tick does the work that time brings.
+func (n *Node) Tick() {
+	env := &n.env
+	n.tickClock()
+	beat, stream := env.Tuning.Heartbeat, env.Tuning.Stream
+	if !n.busy() {
+		beat, stream = max(beat, replica.IdleBeat), max(stream, replica.IdleBeat)
+	}
+	streaming := env.Mono >= n.streamAt-env.Tuning.Heartbeat/2
+	if streaming {
+		n.streamAt = n.next(stream)
+		n.measureMemory()
+	}
+	elapsed := min(env.Mono-n.tickedAt, replica.IdleBeat)
+	env.CopyCredit = min(env.CopyCredit+env.Tuning.CopyRate*int64(elapsed)/int64(stamp.Second)+1, env.Tuning.CopyRate/32+1)
+	for r, at := range n.retiredAt {
+		if at != 0 && env.Mono-at > sealAfter {
+			env.Sealed |= 1 << r
+		}
+	}
+	if n.clock.Agreed() {
+		for _, s := range n.seats {
+			s.Tick(streaming)
+		}
+		if streaming {
+			n.reportReach()
+		}
+	}
+	n.tickEntry()
+	n.tickedAt, n.tickAt = env.Mono, n.next(beat)
+	n.proceed()
+}
+
+func (n *Node) tickClock() {
+	n.clock.Steer(n.home, n.near)
+	n.env.Now = n.clock.Now()
+	if n.env.Mono < n.pingAt {
+		return
+	}
+	if n.pingAt = n.env.Mono + clock.Interval; !n.clock.Agreed() {
+		n.pingAt = n.env.Mono + 2*replica.IdleBeat
+	}
+	for _, p := range n.neighbours {
+		n.ping(p)
+	}
+}
+
+func (n *Node) ping(p *peer) {
+	p.pingedAt = n.env.Mono
+	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono)})
+}
+
+func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
+	if m.Time == 0 {
+		m.Time, m.Agreed = n.env.Now, n.clock.Agreed()
+		n.send(n.peer(from), 0, m)
+		return
+	}
+	was := n.clock.Agreed()
+	n.clock.Observe(from, stamp.Time(m.Sent), m.Time, m.Agreed)
+	if n.env.Now = n.clock.Now(); n.clock.Agreed() && !was {
+		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
+	}
+}

@@ -1,0 +1,287 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// copying is repair when the logs are gone: the seat pulls another's state in
+// paced steps. Each step also brings what was logged since the last, so a copy
+// may take far longer than logs are kept. The seat's own positions move only at
+// the end, so a copy that is broken off leaves it as trustworthy as before.
+type copying struct {
+	source topology.NodeID
+	// scope is wholeCopy, or the one region that the copy is for.
+	scope   int
+	request wire.Copy
+	// askedAt is zero while the next step waits for credit.
+	askedAt stamp.Time
+	// copied is the last source that was copied to the end.
+	copied topology.NodeID
+	// servedAt is when this seat last gave another a step.
+	servedAt stamp.Time
+}
+
+const (
+	wholeCopy = -1
+	// stepTimeout ends a copy whose source has fallen silent.
+	stepTimeout = 2 * stamp.Second
+	// farSteps is how many steps are asked for at once from another region.
+	farSteps = 8
+)
+
+// copyFor starts a copy because node's logs of region r do not reach back far enough.
+func (s *Seat) copyFor(node topology.NodeID, r stamp.Region) {
+	if node.Region() == s.home {
+		s.beginCopy(node, wholeCopy)
+		return
+	}
+	for _, j := range s.others() {
+		if p := &s.peers[j]; p.progress.Watermark[r] > s.watermark[r]+stamp.Second && s.env.Mono-p.heard < silence {
+			return // a peer will do it more cheaply
+		}
+	}
+	if s.phase == wire.Active {
+		s.beginCopy(node, int(r))
+	}
+}
+
+func (s *Seat) beginCopy(source topology.NodeID, scope int) {
+	if s.source == 0 {
+		s.env.Counters.Copies++
+		s.source, s.scope, s.request, s.askedAt = source, scope, wire.Copy{}, 0
+		s.tickCopy()
+	}
+}
+
+func (s *Seat) tickCopy() {
+	switch {
+	case s.source == 0:
+	case s.askedAt != 0:
+		if s.env.Mono-s.askedAt > stepTimeout || s.env.Out.Room(s.source) < 0 {
+			s.source = 0
+		}
+	case s.env.CopyCredit > 0:
+		s.request.Step, s.request.Bytes = s.env.Rand.Uint64()|1, int(s.env.Tuning.CopyBytes)
+		if s.source.Region() != s.home {
+			s.request.Bytes *= farSteps
+		}
+		s.askedAt = s.env.Mono
+		s.send(s.source, &s.request)
+	}
+}
+
+func (s *Seat) marks() (marks wire.Marks) {
+	for r := range s.origins {
+		o := &s.origins[r]
+		marks[r] = wire.Mark{Epoch: o.epoch, Held: o.held(), Watermark: s.watermark[r], Loss: o.loss}
+	}
+	return marks
+}
+
+func (s *Seat) newState() *wire.State {
+	return &wire.State{Marks: s.marks(), Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged}
+}
+
+func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
+	state := s.newState()
+	state.Step, s.servedAt = m.Step, s.env.Mono
+	if m.Life == 0 {
+		for e := range s.store.Unsettled() {
+			state.Entries = append(state.Entries, e)
+		}
+	} else if m.Life != s.life || !s.loggedSince(&m.Marks, state) {
+		s.send(from, &wire.State{Step: m.Step})
+		return
+	}
+	state.Life = s.life
+	s.scanInto(state, m.Cursor, m.Bytes)
+	s.send(from, state)
+}
+
+// loggedSince adds the entries past marks to state, if they are all still there.
+func (s *Seat) loggedSince(marks *wire.Marks, state *wire.State) bool {
+	for r := range s.origins {
+		o := &s.origins[r]
+		for j := range o.logs {
+			if marks[r].Epoch != o.epoch || marks[r].Held[j] < o.logs[j].base {
+				return false
+			}
+			state.Entries = append(state.Entries, o.logs[j].committed(marks[r].Held[j])...)
+		}
+	}
+	return true
+}
+
+// scanInto adds about so many bytes of settled records to state. They alias the
+// store, so state must be encoded before anything changes.
+func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int) (left int) {
+	for {
+		cursor = s.store.Scan(cursor, func(key []byte, r versions.Record) {
+			state.Records = append(state.Records, wire.KeyRecord{Key: key, Record: r})
+			bytes -= wireOverhead + len(key) + len(r.Value)
+		})
+		if cursor == 0 || bytes <= 0 {
+			state.Cursor = cursor
+			return bytes
+		}
+	}
+}
+
+func (s *Seat) onState(from topology.NodeID, m *wire.State) {
+	if from != s.source || m.Step != s.request.Step || s.askedAt == 0 {
+		return
+	}
+	if m.Life == 0 {
+		s.source = 0
+		return
+	}
+	if s.request.Life == 0 && s.phase != wire.Active && s.stable < m.Purged && s.holdsData() {
+		// Its deleted keys would come back, now that their tombstones are gone.
+		s.Clear()
+		s.saveMeta()
+	}
+	bytes := 0
+	for _, e := range m.Entries {
+		bytes += wireOverhead + len(e.Key) + len(e.Value)
+	}
+	for i := range m.Records {
+		bytes += wireOverhead + len(m.Records[i].Key) + len(m.Records[i].Value)
+	}
+	s.env.CopyCredit -= int64(bytes)
+	s.env.Counters.CopiedBytes += uint64(bytes)
+
+	step := &wire.State{Horizon: m.Horizon, Stable: m.Stable, Purged: m.Purged, Entries: m.Entries, Records: m.Records}
+	if s.scope != wholeCopy {
+		step = s.unsettle(m)
+	}
+	s.journal(step)
+	s.merge(step)
+
+	if m.Cursor != 0 {
+		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks}, 0
+		s.tickCopy()
+		return
+	}
+	s.source, s.copied = 0, from
+	s.adopt(m)
+	s.saveMeta()
+	s.progressed()
+}
+
+func (s *Seat) holdsData() bool {
+	keys, unsettled, _ := s.store.Sizes()
+	return keys+unsettled > 0 || s.local().epoch != 0
+}
+
+// unsettle turns another region's settled records into entries that depend on
+// its horizon. Taking on that horizon here would lift sessions past the cut.
+func (s *Seat) unsettle(m *wire.State) *wire.State {
+	step, r := &wire.State{}, stamp.Region(s.scope)
+	for _, e := range m.Entries {
+		if !s.store.Holds(e.Key, e.Version) {
+			step.Entries = append(step.Entries, e)
+		}
+	}
+	for i := range m.Records {
+		if record := &m.Records[i]; !s.store.Holds(record.Key, record.Version) {
+			at := max(m.Horizon[r], 1)
+			e := &versions.Entry{From: at, Safe: at, Deps: m.Horizon, Record: record.Record, Origin: r}
+			if e.Flags&versions.Filled != 0 {
+				e.Seen = new(m.Horizon)
+			}
+			e.Own(record.Key, record.Value)
+			step.Entries = append(step.Entries, e)
+		}
+	}
+	return step
+}
+
+// merge adds one step of a copy or of a checkpoint to the store.
+func (s *Seat) merge(step *wire.State) {
+	s.store.Horizon.Merge(&step.Horizon)
+	s.stable, s.purged = max(s.stable, step.Purged), max(s.purged, step.Purged)
+	for _, e := range step.Entries {
+		s.admit(e)
+	}
+	for i := range step.Records {
+		s.store.Put(step.Records[i].Key, step.Records[i].Record)
+	}
+}
+
+// adopt takes on the positions and watermarks of a finished copy.
+func (s *Seat) adopt(m *wire.State) {
+	for r := range s.origins {
+		region, mark := stamp.Region(r), m.Marks[r]
+		o := &s.origins[r]
+		if s.scope != wholeCopy && s.scope != r || mark.Epoch < o.epoch {
+			continue
+		}
+		if s.scope != wholeCopy {
+			high := m.Horizon
+			high.Merge(&m.Gap.High)
+			s.openGap(region, &high)
+		} else if low := m.Gap.Low[r]; low != 0 {
+			gap := wire.Gap{High: m.Gap.High}
+			gap.Low[r] = low
+			s.gap.Merge(&gap)
+		}
+		if region == s.home && s.phase == wire.Active {
+			if mark.Epoch != o.epoch {
+				continue
+			}
+			// An active seat works out its own watermark, and commits its own log.
+			mark.Watermark, mark.Held[s.id.Seat] = 0, 0
+			for _, j := range s.others() {
+				s.peers[j].late = s.closed + 1
+			}
+		}
+		if mark.Epoch > o.epoch && s.phase == wire.Active && mark.Loss.Epoch == o.epoch {
+			s.salvage(o, mark.Loss.Held)
+		}
+		s.setMark(region, &mark)
+	}
+	s.life = s.env.Rand.Uint64() | 1
+}
+
+// salvage commits again the entries that their own region lost in refounding,
+// so that every replica comes to agree on them.
+func (s *Seat) salvage(o *origin, recovered wire.Positions) {
+	for j := range o.logs {
+		for _, e := range o.logs[j].committed(recovered[j]) {
+			again := *e
+			again.Safe = 0
+			s.coordinate(&again)
+		}
+	}
+}
+
+// setMark moves to a mark whose writes the store holds.
+func (s *Seat) setMark(r stamp.Region, mark *wire.Mark) {
+	o := &s.origins[r]
+	if mark.Epoch != o.epoch {
+		o.epoch, o.logs = mark.Epoch, [topology.Seats]log{}
+		s.subs = dropOrigin(s.subs, r)
+		if r == s.home {
+			s.id.Complete = false
+		}
+	}
+	for j := range o.logs {
+		o.logs[j].jump(mark.Held[j])
+	}
+	if mark.Loss.At > o.loss.At {
+		o.loss = mark.Loss
+	}
+	s.watermark.Raise(r, mark.Watermark)
+}
+
+func dropOrigin(subs []subscription, r stamp.Region) (kept []subscription) {
+	for _, sub := range subs {
+		if sub.origin != r {
+			kept = append(kept, sub)
+		}
+	}
+	return kept
+}

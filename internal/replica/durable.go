@@ -1,0 +1,166 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// durable is a seat's use of the journal. Everything that the seat vouches for
+// is journalled before anyone hears of it, so a seat whose journal is whole can
+// carry on as if it had only been paused.
+type durable struct {
+	// ceiling is journalled ahead of closed, which then needs no write of its own.
+	ceiling stamp.Time
+	// lastFrom is the stamp of the last entry of the seat's own log.
+	lastFrom stamp.Time
+	// started is false during replay, when nothing is journalled.
+	started bool
+	// replayed says that the journal has mentioned the seat. Hollow says that it
+	// began with a checkpoint whose end has not been read.
+	replayed, hollow bool
+
+	checkpointing bool
+	checkpointAt  uint64
+}
+
+// CeilingLead is how far ahead of closed the ceiling is set. A seat that
+// resumes waits for the clock to pass it.
+const CeilingLead = 400 * ms
+
+// checkpointEnd is the Step of a checkpoint's last State.
+const checkpointEnd = 2
+
+func (s *Seat) journal(m wire.Message) {
+	if s.started {
+		s.env.Journal.Put(s.shard, m)
+	}
+}
+
+func (s *Seat) journalRun(r stamp.Region, j int, run wire.Run) {
+	s.env.logged = wire.Logged{Origin: r, Log: j, Run: run}
+	s.journal(&s.env.logged)
+}
+
+func (s *Seat) coverClosed() {
+	if s.closed > s.ceiling {
+		s.ceiling = s.closed + CeilingLead
+		s.saveMeta()
+	}
+}
+
+func (s *Seat) saveMeta() {
+	s.journal(&wire.Meta{
+		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
+		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged,
+	})
+}
+
+// Ceiling returns a time above all that the seat has ever closed.
+func (s *Seat) Ceiling() stamp.Time { return s.ceiling }
+
+// Replay applies one message of the journal.
+func (s *Seat) Replay(m wire.Message) error {
+	first := !s.replayed
+	s.replayed = true
+	switch m := m.(type) {
+	case *wire.Meta:
+		s.hollow = s.hollow || first && m.Marks[s.home].Epoch != 0
+		s.replayMeta(m)
+	case *wire.Logged:
+		return s.replayRun(m)
+	case *wire.Acked:
+		s.commit(min(m.Through, s.own().last), m.Late)
+	case *wire.State:
+		s.merge(m)
+		s.hollow = s.hollow && m.Step != checkpointEnd
+	case *wire.Cleared:
+		s.forget()
+	default:
+		return fmt.Errorf("%w: a journal holds no %T", wire.ErrMalformed, m)
+	}
+	return nil
+}
+
+func (s *Seat) replayMeta(m *wire.Meta) {
+	if m.Seat != s.id.Seat {
+		s.own().dropUncommitted()
+	}
+	s.id.Seat = m.Seat
+	for r := range m.Marks {
+		s.setMark(stamp.Region(r), &m.Marks[r])
+	}
+	if own := s.own(); own.last > m.OwnLast {
+		own.dropUncommitted()
+	}
+	s.id = m.Identity
+	s.id.Earlier = slices.Clone(m.Earlier)
+	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
+	s.store.Horizon.Merge(&m.Horizon)
+	s.store.Settle(-1)
+	s.capLogs()
+}
+
+func (s *Seat) replayRun(m *wire.Logged) error {
+	if committed(&m.Run) {
+		if !s.take(m.Origin, m.Log, &m.Run) {
+			return fmt.Errorf("%w: shard %d has a gap in a log", wire.ErrMalformed, s.shard)
+		}
+		return nil
+	}
+	own := s.own()
+	for _, e := range m.Run.Entries {
+		if m.Origin != s.home || m.Log != s.id.Seat || e.Seq > own.last+1 {
+			return fmt.Errorf("%w: shard %d has a stray uncommitted entry", wire.ErrMalformed, s.shard)
+		}
+		if e.Seq > own.last {
+			own.put(e)
+			s.lastFrom = max(s.lastFrom, e.From)
+		}
+	}
+	return nil
+}
+
+// distrust drops the claims of a journal that was cut off inside its only
+// checkpoint. What data it gave is still valid.
+func (s *Seat) distrust() {
+	for r := range s.origins {
+		s.origins[r].logs = [len(s.peers)]log{}
+	}
+	s.watermark, s.id.Complete, s.hollow = stamp.Vector{}, false, false
+	s.journal(&wire.Cleared{})
+	s.BeginCheckpoint()
+	for s.checkpointing {
+		s.ContinueCheckpoint(int(s.env.Tuning.CopyBytes))
+	}
+}
+
+// BeginCheckpoint journals all of the seat's state but its settled versions.
+func (s *Seat) BeginCheckpoint() {
+	s.saveMeta()
+	state := &wire.State{}
+	for e := range s.store.Unsettled() {
+		state.Entries = append(state.Entries, e)
+	}
+	s.journal(state)
+	if own := s.own(); own.last > own.firm {
+		s.journalRun(s.home, s.id.Seat, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)})
+	}
+	s.checkpointing, s.checkpointAt = true, 0
+}
+
+// ContinueCheckpoint journals about so many bytes of settled versions. It
+// returns how many of them are unused, and whether the seat has finished.
+func (s *Seat) ContinueCheckpoint(bytes int) (left int, done bool) {
+	if s.checkpointing {
+		state := &wire.State{Horizon: s.store.Horizon}
+		bytes = s.scanInto(state, s.checkpointAt, bytes)
+		if s.checkpointAt = state.Cursor; state.Cursor == 0 {
+			state.Step, s.checkpointing = checkpointEnd, false
+		}
+		s.journal(state)
+	}
+	return bytes, !s.checkpointing
+}

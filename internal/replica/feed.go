@@ -1,0 +1,219 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// feed is the receiving side of one other region's writes. They come from the
+// counterpart there. A seat that falls behind takes them from any neighbour
+// that is ahead: a local peer first, then a counterpart in a third region.
+type feed struct {
+	// far is the counterpart's last Progress.
+	far     wire.Progress
+	farNode topology.NodeID
+	farAt   stamp.Time
+	// direct is the last watermark that the counterpart vouched for.
+	direct   stamp.Time
+	directAt stamp.Time
+	wantedAt stamp.Time
+	// helper is the neighbour last asked for repair.
+	helper   topology.NodeID
+	helpedAt stamp.Time
+	// peerFedAt is when a local peer last moved the watermark.
+	peerFedAt stamp.Time
+	// missed is the sender of a run that did not follow what is held.
+	missed topology.NodeID
+}
+
+const (
+	// renewEvery is how often a plane's subscription is renewed, which also
+	// tells the sender where to resume.
+	renewEvery = 100 * ms
+	// peerLead is how far ahead of the plane a peer must be to be asked.
+	peerLead = 30 * ms
+	// relayAfter is how long a plane is silent before a third region is asked.
+	relayAfter = 120 * ms
+)
+
+func (s *Seat) want(node topology.NodeID, r stamp.Region, logs uint8) {
+	o := &s.origins[r]
+	m := &wire.Want{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Rewind: o.missed == node}
+	if m.Rewind {
+		o.missed = 0
+	}
+	s.send(node, m)
+}
+
+// counterparts yields the nodes that may be sitting in this seat in region r.
+func (s *Seat) counterparts(r stamp.Region) func(yield func(topology.NodeID) bool) {
+	return claimants(s.env.Map.Group(r, s.shard)[s.id.Seat])
+}
+
+func claimants(seat topology.Seat) func(yield func(topology.NodeID) bool) {
+	return func(yield func(topology.NodeID) bool) {
+		if seat.Holder.Node != 0 && !yield(seat.Holder.Node) {
+			return
+		}
+		if seat.Next.Node != 0 && seat.Next.Node != seat.Holder.Node {
+			yield(seat.Next.Node)
+		}
+	}
+}
+
+func (s *Seat) tickFeeds(stream bool) {
+	for r := range s.remotes {
+		s.repair(r)
+	}
+	if !stream {
+		return
+	}
+	s.farDue = true
+	s.dropLapsed()
+	m := &s.env.progress
+	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.stable, Full: s.env.Full}
+	for _, j := range s.others() {
+		s.send(s.id.Members[j].Node, m)
+	}
+	m.Stable, m.Full = s.groupStable(), s.groupFull()
+	for r := range s.remotes {
+		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
+			f.wantedAt = s.env.Mono
+			for node := range s.counterparts(r) {
+				s.send(node, m)
+				s.want(node, r, wire.AllLogs)
+			}
+		}
+	}
+}
+
+// repair asks a neighbour for region r's writes if the plane is not keeping up.
+func (s *Seat) repair(r stamp.Region) {
+	f := &s.origins[r].feed
+	mine := s.watermark[r]
+	if s.env.Mono-f.helpedAt < IdleBeat {
+		return
+	}
+	var helper topology.NodeID
+	var best stamp.Time
+	for _, j := range s.others() {
+		if p := &s.peers[j]; p.progress.Watermark[r] > best && s.env.Mono-p.heard < 2*IdleBeat+peerLead {
+			helper, best = s.id.Members[j].Node, p.progress.Watermark[r]
+		}
+	}
+	silent := s.env.Mono-f.directAt > relayAfter
+	// A peer that is only level is still needed while it is the one feeding us.
+	urgent := best > mine && (s.needed[r] > mine || silent)
+	if best <= f.direct+peerLead && !urgent || best < mine-peerLead || silent && best <= mine && !s.peerFed(r) {
+		helper = 0
+	}
+	if helper == 0 && silent {
+		best = f.direct
+		for q := range s.remotes {
+			if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
+				helper, best = via.farNode, via.far.Watermark[r]
+			}
+		}
+	}
+	if helper != 0 && (helper != f.helper || f.missed == helper || s.env.Mono-f.helpedAt > lease/4) {
+		f.helper, f.helpedAt = helper, s.env.Mono
+		s.env.Counters.Repairs++
+		s.want(helper, r, wire.AllLogs)
+	}
+}
+
+// peerFed reports whether a local peer has lately moved region r's watermark.
+func (s *Seat) peerFed(r stamp.Region) bool { return s.env.Mono-s.origins[r].peerFedAt < relayAfter }
+
+func (s *Seat) onProgress(from topology.NodeID, m *wire.Progress) {
+	if r := from.Region(); r != s.home && m.Seat == s.id.Seat {
+		f := &s.origins[r].feed
+		f.far, f.farNode, f.farAt = *m, from, s.env.Mono
+	} else if m.Seat != s.id.Seat && s.id.Members[m.Seat].Node == from {
+		s.peers[m.Seat].progress = *m
+	}
+}
+
+func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
+	r, o := m.Origin, &s.origins[m.Origin]
+	near := from.Region() == s.home
+	if m.Epoch < o.epoch || r == s.home && !near {
+		return
+	}
+	if m.Gone || m.Epoch > o.epoch {
+		s.copyFor(from, r)
+		return
+	}
+	if m.Skipped != (stamp.Vector{}) {
+		s.openGap(r, &m.Skipped)
+	}
+	whole := true
+	for j := range m.Runs {
+		run := &m.Runs[j]
+		if r == s.home && j == s.id.Seat && s.phase == wire.Active || !committed(run) {
+			whole = false
+			continue
+		}
+		if r == s.home && run.Last > o.logs[j].firm {
+			// Holding these counts as acknowledging them, and it starts now.
+			s.peers[j].late = s.closed + 1
+		}
+		if !s.take(r, j, run) {
+			whole, o.missed = false, from
+		}
+	}
+	if from.Region() == r && !near {
+		o.direct, o.directAt = max(o.direct, m.Watermark), s.env.Mono
+	}
+	if whole && m.Watermark > s.watermark[r] {
+		if s.watermark[r] = m.Watermark; near {
+			o.peerFedAt = s.env.Mono
+		}
+	}
+	s.progressed()
+}
+
+func committed(run *wire.Run) bool {
+	for _, e := range run.Entries {
+		if e.Safe == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// progressed acts on whatever the seat has just come to hold.
+func (s *Seat) progressed() {
+	if s.phase == wire.Active {
+		s.advance()
+		s.wake()
+	} else {
+		s.finishTaking()
+	}
+}
+
+// openGap notes that some of region r's writes past the watermark are left out,
+// because versions within high replaced them.
+func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
+	before, gap := s.gap, wire.Gap{High: *high}
+	gap.Low[r] = max(s.watermark[r], 1)
+	if s.gap.Merge(&gap); s.gap != before {
+		s.saveMeta()
+	}
+}
+
+// Reach returns how far two seats of the group hold each region's writes, and
+// the gaps that any of the three has.
+func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
+	others := s.others()
+	a, b := &s.peers[others[0]], &s.peers[others[1]]
+	for r, mine := range s.watermark {
+		x, y := a.progress.Watermark[r], b.progress.Watermark[r]
+		reach[r] = max(min(mine, x), min(max(mine, x), y))
+	}
+	gap = s.gap
+	gap.Merge(&a.progress.Gap)
+	gap.Merge(&b.progress.Gap)
+	return reach, gap
+}

@@ -1,0 +1,311 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// group is a seat's dealings with the other two of its region.
+type group struct {
+	peers [topology.Seats]peer
+	// closed is the promise that all the seat stores from now on gets a later stamp.
+	closed stamp.Time
+	// trail is how far closed stays behind the clock, beyond its minimum. It
+	// follows the delay of entries, so that few are stamped later than From.
+	trail stamp.Time
+	// close is the latest time that a waiting read needs closed.
+	close stamp.Time
+	// asked counts requests for a fresh report, and echoed those answered.
+	asked, echoed uint64
+	askDue        bool
+}
+
+type peer struct {
+	// sent and acked are positions in this seat's own log.
+	sent, acked uint64
+	// late bounds the stamps that this seat gave the peer's entries.
+	late stamp.Time
+	// closed is from the peer's last report whose entries are all held. Of the
+	// reports after it, the first is kept so that a steady lag still makes
+	// progress, and the last so that catching up skips the rest.
+	closed      stamp.Time
+	first, last report
+	// told is the closed time last reported to the peer, and ask its last Ask.
+	told     stamp.Time
+	ask      uint64
+	owed     bool // a Sync is due
+	rewind   bool // a run from the peer was missed
+	heard    stamp.Time
+	rewound  stamp.Time
+	probed   stamp.Time
+	wanted   stamp.Time
+	confirms bool // the peer knows this seat's present incarnation
+	progress wire.Progress
+}
+
+type report struct {
+	closed stamp.Time
+	held   wire.Positions
+	echo   uint64
+	at     stamp.Time
+}
+
+const maxTrail = 10 * ms
+
+// raiseClosed promises that nothing more is stored with a stamp up to t.
+func (s *Seat) raiseClosed(t stamp.Time) {
+	if t > s.closed {
+		s.closed = t
+		s.coverClosed()
+	}
+}
+
+func (s *Seat) followClock() { s.raiseClosed(s.env.Now - s.env.Tuning.Heartbeat/4 - s.trail) }
+
+// logged returns how far the seat holds the group's logs, committed or not.
+func (s *Seat) logged() wire.Positions {
+	held := s.local().held()
+	held[s.id.Seat] = s.own().last
+	return held
+}
+
+// LivePeers returns how many of the other two seats have reported lately.
+func (s *Seat) LivePeers() (n int) {
+	for _, j := range s.others() {
+		if heard := s.peers[j].heard; s.phase == wire.Active && heard != 0 && s.env.Mono-heard < silence {
+			n++
+		}
+	}
+	return n
+}
+
+func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
+	j := m.Seat
+	member := s.id.Members[j]
+	if !s.seated() || j == s.id.Seat || member.Node != from || member.Inc != m.Inc || m.ToInc != s.inc() {
+		return
+	}
+	p := &s.peers[j]
+	s.storeRun(j, &m.Run)
+	if m.Gone {
+		s.beginCopy(from, wholeCopy)
+	}
+	if s.phase != wire.Active {
+		s.finishTaking()
+		return
+	}
+	p.heard, p.confirms = s.env.Mono, true
+	own := s.own()
+	p.acked = min(m.Held[s.id.Seat], own.last)
+	if p.sent < p.acked || m.Rewind {
+		p.owed = p.owed || p.acked < own.last
+		p.sent = p.acked
+	}
+	s.commit(p.acked, m.Late)
+
+	s.raiseClosed(min(max(m.Closed, m.Close), s.env.Now+MaxLead))
+	if m.Close > p.told || m.Ask != p.ask {
+		p.ask, p.owed = m.Ask, true
+	}
+	p.last = report{closed: m.Closed, held: m.Held, echo: m.Echo, at: s.env.Mono}
+	if p.first.at == 0 {
+		p.first = p.last
+	}
+	s.advance()
+	s.wake()
+}
+
+// storeRun stamps and stores entries that seat j sent from its own log.
+func (s *Seat) storeRun(j int, run *wire.Run) {
+	p, l := &s.peers[j], &s.local().logs[j]
+	if run.Prev > l.firm {
+		if s.env.Mono-p.rewound > 20*ms {
+			p.rewind, p.owed, p.rewound = true, true, s.env.Mono
+		}
+		return
+	}
+	if uint64(len(run.Entries)) != run.Last-run.Prev {
+		return
+	}
+	for _, e := range run.Entries {
+		if e.Safe != 0 || e.Seq <= l.firm {
+			continue
+		}
+		p.owed = true
+		if e.Safe = max(e.From, s.closed+1); e.Safe > e.From {
+			p.late = e.Safe
+			if delay := s.env.Now - e.From; delay < 2*maxTrail {
+				s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
+			}
+		}
+	}
+	s.take(s.home, j, run)
+}
+
+// take adds a run of committed entries to a log, unless it would leave a gap.
+func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
+	l := &s.origins[r].logs[j]
+	if run.Prev > l.firm {
+		return false
+	}
+	if run.Last <= l.firm {
+		return true
+	}
+	fresh := run.Entries
+	for len(fresh) > 0 && fresh[0].Seq <= l.firm {
+		fresh = fresh[1:]
+	}
+	if uint64(len(fresh)) != run.Last-l.firm {
+		l.dropUncommitted()
+		l.holes = run.Last
+	}
+	s.journalRun(r, j, wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh})
+	for _, e := range fresh {
+		e.Origin = r
+		l.put(e)
+	}
+	l.firm, l.last = run.Last, max(l.last, run.Last)
+	for _, e := range fresh {
+		s.admit(e)
+	}
+	s.env.WroteAt = s.env.Mono
+	return true
+}
+
+// admit makes a committed entry known to reads.
+func (s *Seat) admit(e *versions.Entry) {
+	s.store.Add(e)
+	if fill, spoiled := s.store.Spoiled(e); spoiled && s.phase == wire.Active {
+		s.withdraw(e.Key, fill)
+	}
+}
+
+// advance raises the local watermark to the latest time that this seat has
+// closed, that one peer has closed with everything it then held now here, and
+// before which this seat has no entry waiting for its acknowledgement.
+func (s *Seat) advance() {
+	held := s.logged()
+	var peerClosed stamp.Time
+	for _, j := range s.others() {
+		p := &s.peers[j]
+		var met report
+		switch {
+		case p.first.at == 0:
+		case held.Covers(p.last.held):
+			met, p.first = p.last, report{}
+		case held.Covers(p.first.held):
+			met, p.first = p.first, p.last
+		}
+		p.closed, s.echoed = max(p.closed, met.closed), max(s.echoed, min(met.echo, s.asked))
+		peerClosed = max(peerClosed, p.closed)
+	}
+	t := min(s.closed, peerClosed)
+	if own := s.own(); own.last > own.firm {
+		t = min(t, own.after(own.firm)[0].From-1)
+	}
+	if t > s.watermark[s.home] {
+		s.watermark[s.home], s.current = t, true
+	}
+	s.retryReads()
+}
+
+func (s *Seat) tickGroup() {
+	s.trail -= (s.trail + 255) / 256
+	others := s.others()
+	for i, j := range others {
+		p := &s.peers[j]
+		p.owed = true
+		// The peer's own entries come before its report, so what is missing
+		// is the third seat's.
+		third := others[1-i]
+		overdue := p.first.at != 0 && s.env.Mono-p.first.at >= s.env.Tuning.Heartbeat+s.trail
+		if overdue && p.first.held[third] > s.local().logs[third].firm && s.env.Mono-p.wanted > lease/4 {
+			p.wanted = s.env.Mono
+			s.env.Counters.Repairs++
+			s.want(s.id.Members[j].Node, s.home, 1<<third)
+		}
+		if s.env.Mono-max(p.heard, p.probed) > 2*IdleBeat {
+			p.probed = s.env.Mono
+			s.probe(j, wire.Resume, 0)
+		}
+	}
+	if s.id.Earlier != nil && s.peers[others[0]].confirms && s.peers[others[1]].confirms {
+		s.id.Earlier = nil
+	}
+}
+
+func (s *Seat) flushGroup() (backlog bool) {
+	own := s.own()
+	if s.askDue {
+		s.asked++
+	}
+	for _, j := range s.others() {
+		p, to := &s.peers[j], s.id.Members[j].Node
+		gone := p.sent < own.base
+		if !p.owed && !s.askDue && (gone || p.sent == own.last) {
+			continue
+		}
+		room := s.env.Out.Room(to)
+		if room < 0 {
+			continue
+		}
+		run := wire.Run{Prev: p.sent, Last: p.sent}
+		if !gone {
+			run.Entries = fitting(own.after(p.sent), &room)
+			run.Last += uint64(len(run.Entries))
+			backlog = backlog || run.Last < own.last
+		}
+		if len(run.Entries) == 0 && !p.owed && !s.askDue {
+			continue
+		}
+		s.followClock()
+		s.env.sync = wire.Sync{
+			Seat: s.id.Seat, Inc: s.inc(), ToInc: s.id.Members[j].Inc, Run: run,
+			Closed: s.closed, Held: s.logged(), Late: p.late, Ask: s.asked, Echo: p.ask,
+			Rewind: p.rewind, Gone: gone && p.heard != 0,
+		}
+		if s.close > s.watermark[s.home] {
+			s.env.sync.Close = s.close
+		}
+		s.send(to, &s.env.sync)
+		p.sent, p.told, p.owed, p.rewind = run.Last, s.closed, false, false
+	}
+	s.askDue = false
+	return backlog
+}
+
+// fitting returns the first entries, until room is used up.
+func fitting(entries []*versions.Entry, room *int) []*versions.Entry {
+	for i, e := range entries {
+		if *room <= 0 {
+			return entries[:i]
+		}
+		*room -= wireOverhead + len(e.Key) + len(e.Value)
+	}
+	return entries
+}
+
+// wireOverhead is about what an entry takes on a link besides its key and value.
+const wireOverhead = 48
+
+// closeNow asks both peers to close t and report. Waiting reads share the request.
+func (s *Seat) closeNow(t stamp.Time) {
+	if t <= s.close {
+		return
+	}
+	s.close = t
+	s.raiseClosed(t)
+	for _, j := range s.others() {
+		s.peers[j].owed = true
+	}
+	s.wake()
+}
+
+// askFresh returns what echoed will reach once a peer has reported from now on.
+func (s *Seat) askFresh() uint64 {
+	s.askDue = true
+	s.wake()
+	return s.asked + 1
+}

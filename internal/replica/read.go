@@ -1,0 +1,307 @@
+package replica
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// reads holds the requests that a seat has not answered yet.
+type reads struct {
+	waiters []*waiter
+	writers []writer
+	// needed is the most that a waiting read needs of each region.
+	needed   stamp.Vector
+	standIns map[string][]*versions.Entry
+}
+
+type waiter struct {
+	req   wire.Request
+	node  topology.NodeID
+	since stamp.Time
+	// fresh is what echoed must reach.
+	fresh uint64
+}
+
+const maxWaiters = 16384
+
+// Serve answers a request through the Outbox, now or later. It keeps nothing of req.
+func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
+	switch {
+	case req.Verb == wire.Write:
+		s.write(from, req)
+	case !s.Serving() || len(s.waiters) >= maxWaiters:
+		s.refuse(from, req.ID, wire.Elsewhere)
+	case req.Verb >= wire.Fresh:
+		s.wait(from, req, s.askFresh())
+		s.closeNow(min(req.Cut[s.home], s.env.Now+MaxLead))
+	case !s.answer(from, req):
+		s.wait(from, req, 0)
+	}
+}
+
+func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
+	w := &waiter{req: *req, node: from, since: s.env.Mono, fresh: fresh}
+	w.req.Keys = make([][]byte, len(req.Keys))
+	for i, key := range req.Keys {
+		w.req.Keys[i] = bytes.Clone(key)
+	}
+	s.waiters = append(s.waiters, w)
+}
+
+func (s *Seat) retryReads() {
+	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req) })
+}
+
+// expireReads drops reads that their entry servers have given up on.
+func (s *Seat) expireReads() {
+	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
+	if len(s.waiters) == 0 {
+		s.needed = stamp.Vector{}
+	}
+}
+
+func (s *Seat) keepWaiters(keep func(*waiter) bool) {
+	kept := s.waiters[:0]
+	for _, w := range s.waiters {
+		if keep(w) {
+			kept = append(kept, w)
+		} else if w.fresh == 0 {
+			waited, counters := uint64(s.env.Mono-w.since), &s.env.Counters
+			counters.Waits[min(bits.Len64(waited/250), len(counters.Waits)-1)]++
+			counters.WaitMicros += waited
+		}
+	}
+	clear(s.waiters[len(kept):])
+	s.waiters = kept
+}
+
+func (s *Seat) newReply(id uint64, outcome wire.Outcome) *wire.Reply {
+	s.env.reply = wire.Reply{ID: id, Outcome: outcome, Values: s.env.reply.Values[:0]}
+	return &s.env.reply
+}
+
+func (s *Seat) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
+	s.env.Out.Reply(to, s.newReply(id, outcome))
+}
+
+// LocalFloor returns a time that the region's other shards have probably
+// reached too. It is the local entry of the floor.
+func (s *Seat) LocalFloor() stamp.Time {
+	return max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0)
+}
+
+// floor returns how far a read looks when its token asks for less. It plays no
+// part in safety: it keeps a session from picking up a dependency that other
+// shards cannot cover yet.
+func (s *Seat) floor() stamp.Vector {
+	floor := s.env.Cut
+	floor[s.home] = s.LocalFloor()
+	for r := range regionsIn(s.env.Sealed) {
+		floor[r] = s.env.Now
+	}
+	floor.Merge(&s.store.Horizon)
+	return floor
+}
+
+func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
+	return func(yield func(stamp.Region) bool) {
+		for ; mask != 0 && yield(stamp.Region(bits.TrailingZeros8(mask))); mask &= mask - 1 {
+		}
+	}
+}
+
+// lost reports whether the token may depend on a write that no longer exists.
+func (s *Seat) lost(req *wire.Request) bool {
+	for r := range s.origins {
+		if loss := &s.origins[r].loss; req.Began <= loss.At && loss.At != 0 && req.Cut[r] > loss.Recovered {
+			return true
+		}
+	}
+	for r := range regionsIn(s.env.Sealed) {
+		if req.Cut[r] > s.watermark[r] {
+			return true
+		}
+	}
+	return false
+}
+
+// needs returns what the watermark must cover before a token's cut can be read at.
+func (s *Seat) needs(cut *stamp.Vector) stamp.Vector {
+	need := *cut
+	if s.gap.Entered(cut) {
+		need.Merge(&s.gap.High)
+		for r := range regionsIn(s.env.Retired) {
+			need[r] = cut[r]
+		}
+	}
+	return need
+}
+
+// answer replies to a read, or reports that it must wait.
+func (s *Seat) answer(to topology.NodeID, req *wire.Request) bool {
+	if s.lost(req) {
+		s.refuse(to, req.ID, wire.Lost)
+		return true
+	}
+	need, floor := s.needs(&req.Cut), s.floor()
+	view, now := versions.View{At: need}, req.Now
+	if req.Verb == wire.Snapshot {
+		view.At = req.Cut
+		for r := range regionsIn(s.env.Sealed) {
+			view.At[r] = floor[r]
+		}
+		if !view.At.Covers(&need) || !view.At.Covers(&s.store.Horizon) {
+			reply := s.newReply(req.ID, wire.Raise)
+			reply.Past = floor
+			reply.Past.Merge(&need)
+			s.reply(to, reply)
+			return true
+		}
+	} else {
+		view.At.Merge(&floor)
+		now = max(now, s.env.Now)
+	}
+	if !s.watermark.Covers(&need) {
+		s.needed.Merge(&need)
+		if need[s.home] > s.watermark[s.home] {
+			s.closeNow(min(need[s.home], s.env.Now+MaxLead))
+		}
+		return false
+	}
+	seen := view.At
+	seen.Limit(&s.watermark)
+	if req.Verb >= wire.Fresh {
+		view.At[s.home] = stamp.Never
+		near := view.At
+		near.Merge(&s.watermark)
+		view.Near, view.Region = &near, s.home
+	}
+	reply := s.newReply(req.ID, wire.OK)
+	switch req.Verb {
+	case wire.List:
+		s.list(req.Cursor, &view, now, reply)
+	case wire.Count:
+		reply.Cursor = uint64(s.store.Count(&view))
+	default:
+		if !s.showKeys(req, &view, now, &seen, reply) {
+			return false
+		}
+	}
+	s.reply(to, reply)
+	return true
+}
+
+func (s *Seat) reply(to topology.NodeID, reply *wire.Reply) {
+	// No more of a sealed region will come, so no token needs to wait for it.
+	for r := range regionsIn(s.env.Sealed) {
+		reply.Past[r] = min(reply.Past[r], s.env.Cut[r])
+	}
+	s.env.Out.Reply(to, reply)
+}
+
+// showKeys fills in the reply, unless a stand-in has yet to commit.
+func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, seen *stamp.Vector, reply *wire.Reply) bool {
+	ready, settled := true, false
+	for _, key := range req.Keys {
+		hash := keyspace.Hash(key)
+		record, e := s.find(hash, key, view)
+		if e == nil {
+			settled = true
+		} else {
+			ready = ready && e.Safe != 0
+			reply.Past.Merge(&e.Deps)
+			reply.Past.Raise(e.Origin, e.Safe)
+		}
+		reply.Now = max(reply.Now, record.Version.Time)
+		value := wire.Value{Found: versions.Live(&record, now)}
+		if value.Found {
+			value.Bytes, value.Expires = record.Value, record.Expires
+			if s.env.Touched != nil {
+				s.env.Touched(hash)
+			}
+		} else {
+			// A key that was seen to have expired never comes back.
+			reply.Now = max(reply.Now, min(record.Expires, now))
+			value.Version = record.Version
+			if record.Version == (stamp.Version{}) {
+				value.Version.Time = s.purgeLine()
+			}
+			if reply.Seen.Merge(seen); e != nil {
+				reply.Seen.Raise(e.Origin, e.Safe)
+			}
+		}
+		if req.Verb == wire.Peek {
+			top, _ := s.store.Find(hash, key, &versions.Everything)
+			value.Bytes, value.Version = nil, top.Version
+		}
+		reply.Values = append(reply.Values, value)
+	}
+	if settled {
+		reply.Past.Merge(&s.store.Horizon)
+	}
+	if req.Verb == wire.Snapshot && reply.Now > now {
+		// Its writer may have seen another key expire by then.
+		reply.Outcome, reply.Past, reply.Values = wire.Raise, stamp.Vector{}, reply.Values[:0]
+	}
+	return ready
+}
+
+// find returns the version that a read shows, which may be a stand-in.
+func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Record, *versions.Entry) {
+	record, e := s.store.Find(hash, key, view)
+	if record.Flags&versions.Filled != 0 {
+		if withdrawal := s.standInFor(key, record.Version.Next()); withdrawal != nil {
+			return withdrawal.Record, withdrawal
+		}
+	}
+	// An entry that was stored late can have From inside the view and Safe
+	// beyond it. Taking on that Safe would leave the session waiting at other
+	// shards for as long as its origin is cut off, so the same version is
+	// committed again here.
+	if e != nil && e.Origin != s.home && e.Safe > view.At[e.Origin] {
+		again := s.standInFor(key, e.Version)
+		if again == nil {
+			s.env.Counters.Recommits++
+			again = s.standIn(key, e.Record, e.Deps, e.Seen)
+		}
+		e = again
+	}
+	return record, e
+}
+
+// listBatch is about how many keys one step of a listing returns.
+const listBatch = 128
+
+func (s *Seat) list(cursor uint64, view *versions.View, now stamp.Time, reply *wire.Reply) {
+	add := func(key []byte) {
+		if record, _ := s.store.Find(keyspace.Hash(key), key, view); versions.Live(&record, now) {
+			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})
+		}
+	}
+	if cursor == 0 {
+		for e := range s.store.Unsettled() {
+			if _, top := s.store.Find(e.Hash, e.Key, view); top == e {
+				add(e.Key)
+			}
+		}
+	}
+	first := cursor == 0
+	for visits := 0; visits < listBatch; {
+		cursor = s.store.Scan(cursor, func(key []byte, _ versions.Record) {
+			visits++
+			if _, e := s.store.Find(keyspace.Hash(key), key, view); e == nil || !first {
+				add(key)
+			}
+		})
+		if cursor == 0 {
+			break
+		}
+	}
+	reply.Cursor = cursor
+}

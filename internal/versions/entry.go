@@ -1,0 +1,54 @@
+package versions
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/table"
+)
+
+// The bits of a record's Flags.
+const (
+	// Dead marks a version with no value: deleted, expired or evicted.
+	Dead uint8 = 1 << iota
+	// Filled marks a value that was loaded from a database after a miss.
+	Filled
+)
+
+// Record is a version of a key without its place in causal order. For a delete,
+// Expires is when it was made.
+type Record = table.Record
+
+// Entry is one write, as logs hold it and as a Store holds it until it settles.
+// It does not change once Safe is set.
+type Entry struct {
+	// From is the coordinator's stamp. Safe is a stamp at or below which two
+	// seats stored the entry, and is zero until that is known.
+	From, Safe stamp.Time
+	// Deps covers the writer's causal past.
+	Deps stamp.Vector
+	Record
+	Key  []byte
+	Hash uint64
+	// Seq is the position in the coordinator's log.
+	Seq    uint64
+	Origin stamp.Region
+	// Seen, in a fill, covers the writes that its miss reflected.
+	Seen *stamp.Vector
+}
+
+// entryBytes is what an Entry costs the heap, besides its key and value.
+const entryBytes = 208
+
+// Bytes is the memory that the entry holds.
+func (e *Entry) Bytes() int64 { return int64(entryBytes + len(e.Key) + len(e.Value)) }
+
+// Own gives the entry its own copy of a key and a value.
+func (e *Entry) Own(key, value []byte) {
+	data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	e.Key, e.Value, e.Hash = data[:len(key)], data[len(key):], keyspace.Hash(key)
+}
+
+// Live reports whether r has a value at time now.
+func Live(r *Record, now stamp.Time) bool {
+	return r.Flags&Dead == 0 && (r.Expires == 0 || r.Expires > now)
+}

@@ -1,0 +1,214 @@
+// Package versions holds one shard's data at one seat: a settled version for
+// each key, and the recent entries that some reader's view may not include yet.
+//
+// An entry settles once the horizon covers its Safe and Deps. It then keeps no
+// vector, so whoever reads a settled version, or a miss, takes on the horizon.
+package versions
+
+import (
+	"iter"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/slab"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/table"
+)
+
+// Store is not safe for concurrent use.
+type Store struct {
+	// Horizon only rises. Every view must cover it.
+	Horizon stamp.Vector
+
+	settled *table.Table
+	dead    int // settled records with no value
+	mortal  int // settled records that are dead or will expire
+	sweepAt uint64
+
+	chains         map[uint64]*chain
+	spare          []*chain
+	due            [stamp.MaxRegions]queue
+	unsettled      int
+	unsettledBytes int64
+
+	fills
+}
+
+const maxSpareChains = 1024
+
+// New returns an empty Store.
+func New(arena *slab.Arena) *Store {
+	return &Store{settled: table.New(arena), chains: map[uint64]*chain{}}
+}
+
+// Clear empties the store.
+func (s *Store) Clear() {
+	s.settled.Clear()
+	*s = Store{settled: s.settled, chains: map[uint64]*chain{}}
+}
+
+// View says which entries a read may show: those with From and Deps within At.
+type View struct {
+	At stamp.Vector
+	// Near, if set, replaces At as the bound on the Deps of Region's entries.
+	Near   *stamp.Vector
+	Region stamp.Region
+}
+
+// Everything is the view that hides nothing.
+var Everything = func() (v View) {
+	for r := range v.At {
+		v.At[r] = stamp.Never
+	}
+	return v
+}()
+
+// Find returns the highest version of key that view shows, and its entry unless
+// it has settled. A key with none gets a dead record of version zero. The value
+// is good until any store of the arena changes.
+func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
+	record, ok := s.settled.Get(hash, key)
+	if !ok {
+		record.Flags = Dead
+	}
+	if c := s.chains[hash]; c != nil {
+		if e := c.best(key, view, record.Version); e != nil {
+			return e.Record, e
+		}
+	}
+	return record, nil
+}
+
+// Replaced reports whether a settled version of e's key beats e.
+func (s *Store) Replaced(e *Entry) bool {
+	record, ok := s.settled.Get(e.Hash, e.Key)
+	return ok && e.Version.Less(record.Version)
+}
+
+// Holds reports whether key has settled at version or above.
+func (s *Store) Holds(key []byte, version stamp.Version) bool {
+	record, ok := s.settled.Get(keyspace.Hash(key), key)
+	return ok && !record.Version.Less(version)
+}
+
+// Add takes a committed entry.
+func (s *Store) Add(e *Entry) {
+	c := s.chains[e.Hash]
+	if c == nil {
+		if n := len(s.spare); n > 0 {
+			c, s.spare = s.spare[n-1], s.spare[:n-1]
+		} else {
+			c = new(chain)
+		}
+		s.chains[e.Hash] = c
+	}
+	c.add(e)
+	s.due[e.Origin].push(queued{e.Safe, e})
+	s.unsettled++
+	s.unsettledBytes += e.Bytes()
+	s.anyFill = s.anyFill || e.Flags&Filled != 0
+}
+
+// Settle collapses up to budget entries that the horizon covers, and reports
+// whether that was all of them.
+func (s *Store) Settle(budget int) bool {
+	for r := range s.due {
+		for q := &s.due[r]; len(*q) > 0 && (*q)[0].due <= s.Horizon[r]; budget-- {
+			if budget == 0 {
+				return false
+			}
+			s.settle(q.pop())
+		}
+	}
+	return true
+}
+
+func (s *Store) settle(e *Entry) {
+	for r, at := range &e.Deps {
+		if at > s.Horizon[r] {
+			s.due[r].push(queued{at, e})
+			return
+		}
+	}
+	c := s.chains[e.Hash]
+	if old, stored := s.put(e.Hash, e.Key, e.Record); !stored {
+		s.noteLoser(e, &old)
+	} else if e.Version.Less(c.top.Version) {
+		s.noteLoser(e, &c.top.Record)
+	}
+	if c.remove(e); c.origins == 0 {
+		delete(s.chains, e.Hash)
+		if c.top = nil; len(s.spare) < maxSpareChains {
+			s.spare = append(s.spare, c)
+		}
+	}
+	s.unsettled--
+	s.unsettledBytes -= e.Bytes()
+}
+
+// Put takes a version that has settled elsewhere. Horizon must cover it.
+func (s *Store) Put(key []byte, r Record) {
+	s.anyFill = s.anyFill || r.Flags&Filled != 0
+	s.put(keyspace.Hash(key), key, r)
+}
+
+func (s *Store) put(hash uint64, key []byte, r Record) (old Record, stored bool) {
+	old, had, stored := s.settled.Put(hash, key, r)
+	if stored {
+		if had {
+			s.tally(&old, -1)
+		}
+		s.tally(&r, 1)
+	}
+	return old, stored
+}
+
+func (s *Store) tally(r *Record, n int) {
+	if r.Flags&Dead != 0 {
+		s.dead += n
+	}
+	if r.Flags&Dead != 0 || r.Expires != 0 {
+		s.mortal += n
+	}
+}
+
+// Scan visits a few settled records, as table.Table's Scan does.
+func (s *Store) Scan(cursor uint64, visit func(key []byte, r Record)) uint64 {
+	return s.settled.Scan(cursor, visit)
+}
+
+// Unsettled yields every entry that has not settled.
+func (s *Store) Unsettled() iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, q := range &s.due {
+			for _, item := range q {
+				if !yield(item.entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Count returns how many keys have a value in view. Like Redis, it includes
+// expired ones that have not been swept yet.
+func (s *Store) Count(view *View) int {
+	n := s.settled.Len() - s.dead
+	for e := range s.Unsettled() {
+		if _, top := s.Find(e.Hash, e.Key, view); top != e {
+			continue
+		}
+		if old, ok := s.settled.Get(e.Hash, e.Key); ok && old.Flags&Dead == 0 {
+			n--
+		}
+		if e.Flags&Dead == 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// Sizes returns the number of settled values, and the number and bytes of
+// unsettled entries.
+func (s *Store) Sizes() (keys, unsettled int, unsettledBytes int64) {
+	return s.settled.Len() - s.dead, s.unsettled, s.unsettledBytes
+}

@@ -1,0 +1,211 @@
+package wire
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+)
+
+// Positions says how far each of a group's logs is held.
+type Positions [topology.Seats]uint64
+
+// Covers reports whether p is at least o in every log.
+func (p Positions) Covers(o Positions) bool { return p[0] >= o[0] && p[1] >= o[1] && p[2] >= o[2] }
+
+func (c *codec) positions(p *Positions) {
+	for i := range p {
+		c.uint(&p[i])
+	}
+}
+
+func (c *codec) record(key *[]byte, r *versions.Record) {
+	c.version(&r.Version)
+	c.time(&r.Expires)
+	small(c, &r.Flags, int(2*versions.Filled))
+	c.bytes(key, keyspace.MaxKeyBytes)
+	c.bytes(&r.Value, keyspace.MaxValueBytes)
+}
+
+// entry walks an entry that follows position prev of its log.
+func (c *codec) entry(at **versions.Entry, prev uint64) {
+	if c.reading {
+		*at = new(versions.Entry)
+	}
+	e := *at
+	step := e.Seq - prev
+	c.uint(&step)
+	small(c, &e.Origin, stamp.MaxRegions)
+	c.time(&e.From)
+	c.time(&e.Safe)
+	c.vector(&e.Deps)
+	c.record(&e.Key, &e.Record)
+	if e.Flags&versions.Filled != 0 {
+		if c.reading {
+			e.Seen = new(stamp.Vector)
+		}
+		c.vector(e.Seen)
+	}
+	if c.reading {
+		e.Seq = prev + step
+		e.Own(e.Key, e.Value)
+	}
+}
+
+// Run is the part of one log after position Prev, up to and including Last.
+// Entries that a later version replaced may be left out.
+type Run struct {
+	Prev, Last uint64
+	Entries    []*versions.Entry
+}
+
+func (c *codec) run(r *Run) {
+	c.uint(&r.Prev)
+	span := r.Last - r.Prev
+	c.uint(&span)
+	r.Last = r.Prev + span
+	c.require(r.Last >= r.Prev)
+	sized(c, &r.Entries)
+	prev := r.Prev
+	for i := 0; i < len(r.Entries) && !c.bad; i++ {
+		c.entry(&r.Entries[i], prev)
+		c.require(r.Entries[i].Seq > prev && r.Entries[i].Seq <= r.Last)
+		prev = r.Entries[i].Seq
+	}
+}
+
+// Sync is what an active seat sends the other two of its group: new entries of
+// its log, its report, and its acknowledgement of theirs.
+type Sync struct {
+	Seat int
+	// Inc and ToInc are the sender's and the receiver's incarnations.
+	Inc, ToInc uint64
+	Run        Run
+
+	// Closed and Held are the report.
+	Closed stamp.Time
+	Held   Positions
+	// Late acknowledges the receiver's log up to Held: each entry was stored
+	// with a stamp no later than this or than its own From.
+	Late stamp.Time
+
+	// Close asks for that time to be closed now. Ask, when it rises, asks for a
+	// fresh report, which repeats it as Echo.
+	Close     stamp.Time
+	Ask, Echo uint64
+	// Rewind says that a run was missed. Gone says that the sender's log no
+	// longer reaches back to what the receiver holds.
+	Rewind, Gone bool
+}
+
+func (m *Sync) walk(c *codec) {
+	small(c, &m.Seat, topology.Seats)
+	c.fixed(&m.Inc)
+	c.fixed(&m.ToInc)
+	c.time(&m.Closed)
+	c.positions(&m.Held)
+	c.time(&m.Late)
+	c.time(&m.Close)
+	c.uint(&m.Ask)
+	c.uint(&m.Echo)
+	c.flags(&m.Rewind, &m.Gone)
+	c.run(&m.Run)
+}
+
+// Want subscribes to one region's committed entries, or renews the subscription.
+type Want struct {
+	Origin stamp.Region
+	Epoch  uint64
+	Held   Positions
+	// Logs has a bit for each log that is wanted.
+	Logs uint8
+	// Rewind says that a run was missed.
+	Rewind bool
+}
+
+// AllLogs is Want.Logs for all three.
+const AllLogs = 1<<topology.Seats - 1
+
+func (m *Want) walk(c *codec) {
+	small(c, &m.Origin, stamp.MaxRegions)
+	c.uint(&m.Epoch)
+	c.positions(&m.Held)
+	small(c, &m.Logs, AllLogs+1)
+	c.flags(&m.Rewind)
+}
+
+// Ship answers a Want. It is valid whoever delivers it.
+type Ship struct {
+	Origin stamp.Region
+	Epoch  uint64
+	Runs   [topology.Seats]Run
+	// Watermark, if set, holds for whoever has every run up to its Last.
+	Watermark stamp.Time
+	// Skipped, if entries were left out, covers the versions that replaced them.
+	Skipped stamp.Vector
+	// Gone says that the logs do not reach back far enough: copy state instead.
+	Gone bool
+}
+
+func (m *Ship) walk(c *codec) {
+	small(c, &m.Origin, stamp.MaxRegions)
+	c.uint(&m.Epoch)
+	c.time(&m.Watermark)
+	c.vector(&m.Skipped)
+	c.flags(&m.Gone)
+	for i := range m.Runs {
+		c.run(&m.Runs[i])
+	}
+}
+
+// Gap is a stretch of history that a seat took in compacted form. A view that
+// passes a non-zero entry of Low must also cover High.
+type Gap struct{ Low, High stamp.Vector }
+
+// Open reports whether there is a gap.
+func (g *Gap) Open() bool { return g.Low != stamp.Vector{} }
+
+// Merge widens g to include o.
+func (g *Gap) Merge(o *Gap) {
+	for r, low := range o.Low {
+		if low != 0 && (g.Low[r] == 0 || low < g.Low[r]) {
+			g.Low[r] = low
+		}
+	}
+	g.High.Merge(&o.High)
+}
+
+// Entered reports whether v passes the start of the gap.
+func (g *Gap) Entered(v *stamp.Vector) bool {
+	for r, low := range &g.Low {
+		if low != 0 && v[r] > low {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *codec) gap(g *Gap) {
+	c.vector(&g.Low)
+	c.vector(&g.High)
+}
+
+// Progress tells a seat's peers, and its counterparts in other regions, how far
+// it has come.
+type Progress struct {
+	Seat      int
+	Watermark stamp.Vector
+	Gap       Gap
+	// Stable is a time up to which every region's writes have settled, and Full
+	// says that memory is short. To another region they speak for the group.
+	Stable stamp.Time
+	Full   bool
+}
+
+func (m *Progress) walk(c *codec) {
+	small(c, &m.Seat, topology.Seats)
+	c.vector(&m.Watermark)
+	c.gap(&m.Gap)
+	c.time(&m.Stable)
+	c.flags(&m.Full)
+}

@@ -1,0 +1,47 @@
+package wire
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The messages of this file are between nodes, and belong to no shard.
+
+// Ping asks for a node's cluster time, or with Time set gives it.
+type Ping struct {
+	// Sent is the asker's monotonic clock, and comes back in the answer.
+	Sent uint64
+	Time stamp.Time
+	// Agreed says that Time is no longer just the node's own wall clock.
+	Agreed bool
+}
+
+func (m *Ping) walk(c *codec) {
+	c.fixed(&m.Sent)
+	c.time(&m.Time)
+	c.flags(&m.Agreed)
+}
+
+// Reach tells an aggregator how far two seats of each of Shards have come.
+type Reach struct {
+	Shards    []keyspace.Shard
+	Watermark stamp.Vector
+	Gap       Gap
+	// Listen asks to be sent the cut as it rises.
+	Listen bool
+}
+
+func (m *Reach) walk(c *codec) {
+	sized(c, &m.Shards)
+	for i := range m.Shards {
+		small(c, &m.Shards[i], keyspace.Slots)
+	}
+	c.vector(&m.Watermark)
+	c.gap(&m.Gap)
+	c.flags(&m.Listen)
+}
+
+// Cut carries the regional cut.
+type Cut struct{ Cut stamp.Vector }
+
+func (m *Cut) walk(c *codec) { c.vector(&m.Cut) }
