@@ -3,8 +3,9 @@ package client_test
 import (
 	"encoding/base64"
 	"encoding/binary"
-	"hash/crc32"
 	"testing"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -40,7 +41,7 @@ func TestBadTokenLeavesTheSessionAsItWas(t *testing.T) {
 
 func laterFormat() string {
 	body := append([]byte{200}, make([]byte, 20)...)
-	sum := crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli))
+	sum := uint32(xxhash.Sum64(body))
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(body, sum))
 }
 

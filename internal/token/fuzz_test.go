@@ -14,7 +14,7 @@ func FuzzParse(f *testing.F) {
 		text := sample.String()
 		raw, _ := encoding.DecodeString(text)
 		f.Add([]byte(text + "." + New))
-		f.Add(raw[:len(raw)-crcBytes])
+		f.Add(raw[:len(raw)-sumBytes])
 		sample.Wrote(Write{Safe: now + i, Tag: uint16(i), Region: stamp.Region(i % 3)})
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
