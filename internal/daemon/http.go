@@ -13,15 +13,20 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/host"
 	"github.com/waypoint-cache/waypoint/internal/observe"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
 
 const maxHTTPConnections = 256
 
 // attach shows the node over HTTP, and opens it to clients.
 func (d *daemon) attach(h *host.Host) {
-	observer := observe.New(observe.Source{
+	source := observe.Source{
 		Name: d.cfg.Name, Status: h.Status, Map: h.Map, Links: h.Links, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
-	})
+	}
+	if d.keys != nil {
+		source.Asker = survey.Asker{Transport: d.keys, Scheme: "https"}
+	}
+	observer := observe.New(source)
 	observer.Mount(&d.mux)
 	d.server.Attach(h, observer)
 }

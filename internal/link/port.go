@@ -7,6 +7,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -96,6 +97,9 @@ func (p *Port) greet(c *socket.Conn) {
 	theirs, err := p.listenTo(c)
 	if err != nil {
 		p.warn("a peer connection failed its handshake", c.RemoteAddr().String(), err)
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			_, _ = plain.Conn.Write(hello{Refusal: errNotPeer.Error()}.append(nil))
+		}
 		c.Abort()
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -37,6 +38,7 @@ type Ring struct {
 
 type loaded struct {
 	peer, client                    *tls.Config
+	asker                           http.RoundTripper
 	clientPasswords, adminPasswords [][sha256.Size]byte
 }
 
@@ -103,6 +105,7 @@ func load(text []byte, hosts []string) (*loaded, error) {
 	}
 	l.peer = l.client.Clone()
 	l.peer.MinVersion, l.peer.ServerName, l.peer.RootCAs = tls.VersionTLS13, serverName, authorities
+	l.asker = withPassword{&http.Transport{TLSClientConfig: l.peer.Clone(), DisableKeepAlives: true}, k.Generations[current].ClientPassword}
 	l.peer.ClientAuth, l.peer.ClientCAs = tls.RequireAndVerifyClientCert, authorities
 	return &l, nil
 }
@@ -136,6 +139,11 @@ func (r *Ring) PeerTLS() *tls.Config { return r.current().peer }
 
 // ClientTLS returns the settings for serving a client.
 func (r *Ring) ClientTLS() *tls.Config { return r.current().client }
+
+// RoundTrip sends an HTTP request to another node, as a client.
+func (r *Ring) RoundTrip(request *http.Request) (*http.Response, error) {
+	return r.current().asker.RoundTrip(request)
+}
 
 // IsClient reports whether password is a client's.
 func (r *Ring) IsClient(password []byte) bool { return among(r.current().clientPasswords, password) }

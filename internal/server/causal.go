@@ -75,9 +75,8 @@ func (c *conn) start(r *request, kind node.Kind, keys [][]byte, tokenText []byte
 	for _, key := range keys {
 		r.Keys = append(r.Keys, r.keep(key))
 	}
+	r.weight += len(r.buf)/(windowBytes/maxWindow) + len(keys)/4
 	c.add(r)
-	// Large commands take more of the window, so that it bounds their bytes too.
-	c.room -= len(r.buf)/(windowBytes/maxWindow) + len(keys)/8
 	return nil
 }
 

@@ -56,8 +56,9 @@ type conn struct {
 
 	mu      sync.Mutex // guards the rest
 	pending requests
-	window  int
-	waiting bool
+	// window may grow to windowCap, which the latest replies' sizes set.
+	window, windowCap int
+	waiting           bool
 }
 
 var (
@@ -68,7 +69,7 @@ var (
 func newConn(s *Server, raw net.Conn, id int64) *conn {
 	c := &conn{
 		server: s, sock: socket.New(raw), id: id, addr: raw.RemoteAddr().String(), wake: make(chan struct{}, 1),
-		version: resp.V2, window: firstWindow, room: firstWindow,
+		version: resp.V2, window: firstWindow, windowCap: firstWindow, room: firstWindow,
 	}
 	c.unread.total, c.unparsed.total = &s.unread, &s.unparsed
 	c.authenticated.Store(s.cfg.CheckPassword == nil)
@@ -165,7 +166,7 @@ func (c *conn) appendError(dst []byte, message string) []byte {
 func (c *conn) add(r *request) {
 	c.sealOut()
 	c.fresh.push(r)
-	if c.room--; r.shape != heldText {
+	if c.room -= r.weight; r.shape != heldText {
 		r.Caller, r.version = c, c.version
 		c.calls = append(c.calls, &r.Call)
 	}
@@ -204,8 +205,12 @@ func (c *conn) submit() {
 
 // makeRoom is the back-pressure: input is not read while it waits.
 func (c *conn) makeRoom() {
+	filled := c.room <= 0
 	c.submit()
 	c.await(func() bool {
+		if filled {
+			c.window, filled = min(2*c.window, c.windowCap), false
+		}
 		c.room = c.window - c.pending.n
 		return 4*c.room >= c.window && !c.backedUp()
 	})
@@ -245,7 +250,7 @@ func (c *conn) Deliver() {
 		c.mu.Unlock()
 		return
 	}
-	b, largest := socket.NewBuffer(), 1
+	b, largest := socket.NewBuffer(), 0
 	for c.pending.firstReady() {
 		r, before := c.pending.pop(), len(b.B)
 		if r.shape == awaited {
@@ -258,7 +263,10 @@ func (c *conn) Deliver() {
 		}
 		r.free()
 	}
-	c.window = max(1, min(2*c.window, maxWindow, windowBytes/largest))
+	if largest > 0 {
+		c.windowCap = max(1, min(maxWindow, windowBytes/largest))
+		c.window = min(c.window, c.windowCap)
+	}
 	c.sock.Queue(b)
 	waiting := c.waiting
 	c.mu.Unlock()

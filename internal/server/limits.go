@@ -13,7 +13,7 @@ const (
 	maxTurningAway = 64
 
 	// A connection's window is the commands that it may have unfinished. It
-	// doubles while replies are small, and shrinks so that a window of the
+	// doubles each time it is filled, and shrinks so that a window of the
 	// largest recent reply fits in windowBytes.
 	firstWindow = 32
 	maxWindow   = 1024

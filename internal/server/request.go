@@ -30,6 +30,8 @@ type request struct {
 	shape    shape
 	version  resp.Version
 	released atomic.Bool
+	// weight is its share of the window: more than 1 for a large command.
+	weight int
 	// buf holds the text, or copies of the Op's keys and value.
 	buf  []byte
 	next *request
@@ -39,7 +41,7 @@ var requestPool = sync.Pool{New: func() any { return new(request) }}
 
 func newRequest(s shape) *request {
 	r := requestPool.Get().(*request)
-	r.shape = s
+	r.shape, r.weight = s, 1
 	return r
 }
 
@@ -110,10 +112,10 @@ func appendValue(dst []byte, v resp.Version, r *node.Result) []byte {
 // requests is a queue.
 type requests struct {
 	first, last *request
-	n           int
+	n           int // the sum of their weights
 }
 
-func (q *requests) push(r *request) { q.take(&requests{r, r, 1}) }
+func (q *requests) push(r *request) { q.take(&requests{r, r, r.weight}) }
 
 // take moves all of from, which is not empty, to the end of q.
 func (q *requests) take(from *requests) {
@@ -134,7 +136,7 @@ func (q *requests) firstReady() bool {
 
 func (q *requests) pop() *request {
 	r := q.first
-	if q.first, q.n = r.next, q.n-1; q.n == 0 {
+	if q.first, q.n = r.next, q.n-r.weight; q.n == 0 {
 		q.last = nil
 	}
 	return r
