@@ -24,6 +24,7 @@ type devCmd struct {
 	NoDelay bool     `help:"Leave out the delays between regions."`
 	Port    int      `default:"7001" help:"The first port to try. Those that are taken are skipped."`
 	Shards  int      `placeholder:"S" help:"Shards of the key space (default 12, or 4 for every three nodes of a region)."`
+	Keys    string   `env:"WAYPOINT_KEYS" placeholder:"DIR" help:"Run in secure mode, with keys made by 'waypoint keys'."`
 	Serve   []string `arg:"" optional:"" name:"serve-flags" help:"After --, more flags of 'waypoint serve' for every node."`
 }
 
@@ -34,7 +35,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 	began := time.Now()
 	cluster, err := startDev(ctx, dev.Options{
 		Dir: c.Dir, Regions: *cmp.Or(c.Regions, new(0)), Nodes: *cmp.Or(c.Nodes, new(0)), Shards: c.Shards,
-		NoDelay: c.NoDelay, Port: c.Port, ServeArgs: c.Serve,
+		NoDelay: c.NoDelay, Port: c.Port, Keys: c.Keys, ServeArgs: c.Serve,
 	})
 	if ctx.Err() != nil && err != nil {
 		return nil // it was asked to stop before it was up
@@ -48,7 +49,11 @@ func (c *devCmd) Run(ctx context.Context) error {
 		addrs := file.Addrs(region)
 		fmt.Printf("  %-13s %s ... %s\n", region, addrs[0], addrs[len(addrs)-1])
 	}
-	fmt.Printf("\n  status page   http://%s/\n  every node    %s\n\nPress Ctrl-C to stop.\n", file.Nodes[0].HTTP, filepath.Join(c.Dir, clusterfile.Name))
+	scheme := "http"
+	if c.Keys != "" {
+		scheme = "https"
+	}
+	fmt.Printf("\n  status page   %s://%s/\n  every node    %s\n\nPress Ctrl-C to stop.\n", scheme, file.Nodes[0].HTTP, filepath.Join(c.Dir, clusterfile.Name))
 	<-ctx.Done()
 	return nil
 }

@@ -18,14 +18,15 @@ import (
 type cli struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Demo   demoCmd   `cmd:"" help:"Start a cluster, carry a booking across regions, and stop."`
-	Dev    devCmd    `cmd:"" help:"Run a cluster of several regions on this machine."`
-	Fault  faultCmd  `cmd:"" help:"Cause a fault in a dev cluster."`
-	Status statusCmd `cmd:"" help:"Show a cluster's health, lag and memory."`
-	Token  tokenCmd  `cmd:"" help:"Explain a token, and what servers lack to cover it."`
-	Serve  serveCmd  `cmd:"" help:"Run one node of a real cluster."`
-	Keys   keysCmd   `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
-	Bench  benchCmd  `cmd:"" help:"Run the booking workload, with every answer checked."`
+	Demo    demoCmd    `cmd:"" help:"Start a cluster, carry a booking across regions, and stop."`
+	Dev     devCmd     `cmd:"" help:"Run a cluster of several regions on this machine."`
+	DevNode devNodeCmd `cmd:"" hidden:"" help:"Run one node of a dev cluster."`
+	Fault   faultCmd   `cmd:"" help:"Cause a fault in a dev cluster."`
+	Status  statusCmd  `cmd:"" help:"Show a cluster's health, lag and memory."`
+	Token   tokenCmd   `cmd:"" help:"Explain a token, and what servers lack to cover it."`
+	Serve   serveCmd   `cmd:"" help:"Run one node of a real cluster."`
+	Keys    keysCmd    `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
+	Bench   benchCmd   `cmd:"" help:"Run the booking workload, with every answer checked."`
 }
 
 const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.

@@ -18,6 +18,7 @@ type surveyFlags struct {
 	Dir     string `xor:"where" placeholder:"D" help:"The directory of a dev cluster (default ${dev_dir})."`
 	Cluster string `xor:"where" placeholder:"FILE" help:"A cluster.json that describes any cluster."`
 	Addr    string `xor:"where" placeholder:"HOST:PORT" help:"The HTTP address of any one node."`
+	Keys    string `env:"WAYPOINT_KEYS" placeholder:"DIR" help:"The cluster's keys, if it has any."`
 }
 
 func (f surveyFlags) path() string {
@@ -27,7 +28,7 @@ func (f surveyFlags) path() string {
 func (f surveyFlags) survey(ctx context.Context) (*survey.Survey, error) {
 	var addrs []string
 	if f.Addr != "" {
-		addrs = append(addrs, strings.TrimSuffix(strings.TrimPrefix(f.Addr, "http://"), "/"))
+		addrs = append(addrs, strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(f.Addr, "https://"), "http://"), "/"))
 	} else {
 		file, err := clusterfile.Read(f.path())
 		if err != nil {
@@ -37,7 +38,10 @@ func (f surveyFlags) survey(ctx context.Context) (*survey.Survey, error) {
 			addrs = append(addrs, n.HTTP)
 		}
 	}
-	asker := survey.Plain()
+	asker, err := survey.WithKeys(f.Keys)
+	if err != nil {
+		return nil, err
+	}
 	m, err := asker.FindMap(ctx, addrs)
 	if err != nil {
 		return nil, err

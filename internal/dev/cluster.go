@@ -15,12 +15,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/dev/wan"
+	"github.com/waypoint-cache/waypoint/internal/launch"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
 
 // Options describes a cluster.
@@ -37,6 +41,8 @@ type Options struct {
 	NoDelay bool
 	// Port is where the search for free ports begins; zero means DefaultPort.
 	Port int
+	// Keys, if set, is a directory made by "waypoint keys", for secure mode.
+	Keys string
 	// ServeArgs are more flags of "waypoint serve", for every node.
 	ServeArgs []string
 	// Log hears of progress, and of nodes that end unasked.
@@ -50,6 +56,7 @@ type Cluster struct {
 	lock       *os.File
 	ports      ports
 	conditions *wan.Conditions
+	asker      survey.Asker
 	endpoint   *http.Server
 	members    []*member
 	// faults is held for reading by each fault in progress, and for good by Stop.
@@ -78,6 +85,12 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(o.ServeArgs, func(arg string) bool { return arg == "--keys" || strings.HasPrefix(arg, "--keys=") }) {
+		return errors.New("--keys belongs before the --, since dev needs them too")
+	}
+	if c.asker, err = survey.WithKeys(o.Keys); err != nil {
+		return err
+	}
 	if err := os.MkdirAll(c.path(logDir), 0o755); err != nil {
 		return err
 	}
@@ -98,7 +111,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	c.conditions.Heal()
-	share, err := shareOfMachine(len(c.plan.Nodes))
+	share, err := launch.ShareOfMachine(len(c.plan.Nodes))
 	if err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func Inject(ctx context.Context, dir string, f Fault) error {
 		return err
 	}
 	request.Header.Set("Authorization", e.Secret)
-	reply, err := loopback.Do(request)
+	reply, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
 		return notRunning(err)
 	}

@@ -1,22 +1,18 @@
 package dev
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
 
-	"github.com/shirou/gopsutil/v4/mem"
-
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/launch"
 )
 
 const (
@@ -25,28 +21,10 @@ const (
 	stopGrace = 10 * time.Second
 )
 
-// share is how much of the machine one node may use.
-type share struct {
-	procs       int
-	memoryBytes uint64
-}
-
-// shareOfMachine gives the nodes half of the memory between them, and twice
-// the cores, since load is uneven. With a single thread for Go code, a node
-// would stall for as long as the runtime takes to notice a slow system call.
-func shareOfMachine(nodes int) (share, error) {
-	memory, err := mem.VirtualMemory()
-	if err != nil {
-		return share{}, err
-	}
-	cores := runtime.GOMAXPROCS(0)
-	return share{max(2, min(cores, 2*cores/nodes)), max(64<<20, memory.Total/2/uint64(nodes))}, nil
-}
-
 // member is one node, and its process if it has one.
 type member struct {
 	cluster *Cluster
-	share   share
+	share   launch.Share
 	// busy is held by a fault in progress on this node.
 	busy sync.Mutex
 
@@ -77,17 +55,13 @@ func (m *member) change(edit func()) {
 func (m *member) start() error {
 	c := m.cluster
 	node, _ := m.state()
-	log, err := os.OpenFile(c.LogPath(node.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	cmd, log, err := m.share.Command(c.options.Binary, c.LogPath(node.Name), "dev-node", node, slices.Concat(
+		[]string{"--cluster-dir", c.Dir(), "--keys=" + c.options.Keys}, c.plan.serveArgs(c.Dir(), node), c.options.ServeArgs))
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(c.options.Binary, slices.Concat(
-		[]string{"dev-node", "--cluster-dir", c.Dir(), "--memory-limit", strconv.FormatUint(m.share.memoryBytes, 10)},
-		c.plan.serveArgs(c.Dir(), node), c.options.ServeArgs)...)
-	// The caller's own GOMAXPROCS, if it has one, comes later and wins.
-	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(m.share.procs)}, os.Environ()...)
-	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles, cmd.SysProcAttr = log, log, []*os.File{c.lock}, childAttributes()
+	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{c.lock}, childAttributes()
 	// The node ends when this pipe does; see Attach.
 	lifeline, err := cmd.StdinPipe()
 	if err != nil {
@@ -144,22 +118,11 @@ func (m *member) crashed(name string, status syscall.WaitStatus) {
 	if status.Signaled() {
 		how = "signal: " + status.Signal().String()
 	}
-	m.crash = fmt.Errorf("node %s ended (%s); the end of %s:\n%s", name, how, c.LogPath(name), tail(c.LogPath(name)))
+	m.crash = fmt.Errorf("node %s ended (%s); %s", name, how, launch.LastWords(c.LogPath(name)))
 	c.crashes = append(c.crashes, m.crash)
 	if c.published {
 		c.options.Log.Warn("a node ended, and stays down until 'waypoint fault restart'", "node", name, "how", how, "log", c.LogPath(name))
 	}
-}
-
-// tail returns the end of a log, from the start of a panic if it holds one.
-func tail(path string) []byte {
-	const most = 3000
-	log, _ := os.ReadFile(path) // the caller has a worse error to report
-	from := max(0, len(log)-most)
-	if crash := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); crash >= 0 {
-		from = min(from, crash)
-	}
-	return bytes.TrimSpace(log[from:min(len(log), from+most)])
 }
 
 // signal reports whether the node had a process to send to.

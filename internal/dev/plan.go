@@ -15,7 +15,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
@@ -44,10 +43,6 @@ type plan struct {
 	Cluster uint32 `json:"cluster"`
 	Shards  int    `json:"shards"`
 }
-
-// DefaultShards suits regions of so many nodes: every trio gets at least four
-// shards, so that there is something to move when a node is added.
-func DefaultShards(nodes int) int { return max(12, 4*(nodes/topology.Seats)) }
 
 // CheckSize says why a cluster cannot have so many regions and nodes in each.
 func CheckSize(regions, nodes int) error {
@@ -96,7 +91,7 @@ func newPlan(o Options) (*plan, error) {
 	if err := CheckSize(regions, nodes); err != nil {
 		return nil, err
 	}
-	p := &plan{Cluster: 1 + rand.Uint32N(math.MaxUint32), Shards: cmp.Or(o.Shards, DefaultShards(nodes))}
+	p := &plan{Cluster: 1 + rand.Uint32N(math.MaxUint32), Shards: cmp.Or(o.Shards, clusterfile.DefaultShards(nodes))}
 	if p.Shards < 1 || p.Shards > keyspace.Slots {
 		return nil, fmt.Errorf("--shards is %d, but must be from 1 to %d", p.Shards, keyspace.Slots)
 	}
@@ -127,31 +122,12 @@ func readPlan(dir string) (*plan, error) {
 }
 
 func (p *plan) write(dir string) error {
-	m := topology.Map{Cluster: p.Cluster, Shards: p.Shards}
-	for r, name := range p.Regions() {
-		region := &topology.Region{Name: name, Version: 1, Founding: true}
-		for _, n := range p.Nodes {
-			if n.Region == name {
-				id := topology.MakeID(stamp.Region(r), len(region.Nodes)+1)
-				region.Nodes = append(region.Nodes, topology.Node{ID: id, Name: n.Name, Zone: n.Zone, Addr: n.Addr, PeerAddr: n.Peer, HTTPAddr: n.HTTP})
-			}
-		}
-		var err error
-		if region.Groups, err = topology.Place(region.Nodes, p.Shards); err != nil {
-			return err
-		}
-		m.Regions[r] = region
-	}
-	return errors.Join(writeJSON(filepath.Join(dir, topologyFile), m), writeJSON(filepath.Join(dir, planFile), p))
+	return errors.Join(p.WriteTopology(filepath.Join(dir, topologyFile), p.Cluster, p.Shards), writeJSON(filepath.Join(dir, planFile), p))
 }
 
-// serveArgs returns the flags of "waypoint serve" for a node.
-func (p *plan) serveArgs(dir string, n clusterfile.Node) []string {
-	return []string{
-		"--name", n.Name, "--region", n.Region, "--zone", n.Zone, "--dir", n.Dir,
-		"--listen", n.Addr, "--peer-listen", n.Peer, "--http-listen", n.HTTP,
-		"--topology", filepath.Join(dir, topologyFile),
-	}
+// serveArgs returns the flags by which a node finds its cluster.
+func (p *plan) serveArgs(dir string, _ clusterfile.Node) []string {
+	return []string{"--topology", filepath.Join(dir, topologyFile)}
 }
 
 func readJSON(path string, v any) error {

@@ -3,15 +3,11 @@ package dev
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
-
-// loopback talks to the cluster's own processes, so never through a proxy.
-var loopback = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}
 
 // WaitReady returns once the named nodes serve, or without names, all that are
 // running. It gives up if one of them has crashed.
@@ -36,7 +32,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 			}
 		}
 		node, _ := pending[0].state()
-		if len(names) == 0 && node.State != clusterfile.Running || answers(ctx, node, "/readyz") {
+		if len(names) == 0 && node.State != clusterfile.Running || c.asker.Ready(ctx, node.HTTP) {
 			pending = pending[1:]
 			continue
 		}
@@ -49,20 +45,4 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 		}
 	}
 	return nil
-}
-
-// answers reports whether a node says yes to a probe.
-func answers(ctx context.Context, node clusterfile.Node, path string) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node.HTTP+path, nil)
-	if err != nil {
-		return false
-	}
-	reply, err := loopback.Do(request)
-	if err != nil {
-		return false
-	}
-	reply.Body.Close()
-	return reply.StatusCode == http.StatusOK
 }

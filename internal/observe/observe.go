@@ -87,7 +87,7 @@ func (o *Observer) Mount(mux *http.ServeMux) {
 		o.source.Status() // a node that is stuck does not get past this
 		fmt.Fprintln(w, "alive")
 	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET "+survey.ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
 		if !o.source.Status().Ready {
 			http.Error(w, "not ready: the clock is not agreed, or a seat does not serve yet", http.StatusServiceUnavailable)
 			return

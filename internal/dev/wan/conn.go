@@ -51,9 +51,10 @@ func (n *Network) wrap(raw net.Conn, peer int) net.Conn {
 	c := &conn{Conn: raw, conditions: n.conditions, self: n.self, peer: peer, delay: n.rtt(peer) / 2}
 	c.reader.init()
 	c.writer.init()
-	if c.delay > 0 {
-		c.chunks = bufio.NewReaderSize(raw, 32<<10)
+	if c.delay == 0 {
+		return direct{c}
 	}
+	c.chunks = bufio.NewReaderSize(raw, 32<<10)
 	return c
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/secure"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
@@ -27,7 +28,13 @@ type Asker struct {
 }
 
 // Plain asks without TLS or a credential.
-func Plain() Asker { return Asker{&http.Transport{DisableKeepAlives: true}, "http"} }
+func Plain() Asker { return Asker{&http.Transport{}, "http"} }
+
+// WithKeys asks as a client of the cluster whose keys are in dir, if there is a dir.
+func WithKeys(dir string) (Asker, error) {
+	client, err := secure.HTTPClient(dir, secure.ClientPasswordFile)
+	return Asker{client.Transport, "http"}, err
+}
 
 // Survey is what the nodes of a cluster said at about one time.
 type Survey struct {
@@ -44,6 +51,7 @@ func (a Asker) get(ctx context.Context, addr, path string, into any) error {
 	if err != nil {
 		return err
 	}
+	request.Close = true
 	reply, err := a.Transport.RoundTrip(request)
 	if err != nil {
 		return err
@@ -52,7 +60,15 @@ func (a Asker) get(ctx context.Context, addr, path string, into any) error {
 	if reply.StatusCode != http.StatusOK {
 		return errors.New("HTTP " + reply.Status)
 	}
+	if into == nil {
+		return nil
+	}
 	return json.NewDecoder(io.LimitReader(reply.Body, maxBodyBytes)).Decode(into)
+}
+
+// Ready reports whether the node at this HTTP address serves.
+func (a Asker) Ready(ctx context.Context, addr string) bool {
+	return a.get(ctx, addr, ReadyPath, nil) == nil
 }
 
 // FindMap returns the map of whichever node answers first. It begins with the
