@@ -87,7 +87,7 @@ func (d *daemon) run(ctx context.Context) error {
 		"peer_addr", d.self.PeerAddr, "http_addr", d.self.HTTPAddr, "memory_limit", d.cfg.MemoryLimit.String(), "secure", d.keys != nil)
 	id, cluster, err := members.Join(ctx)
 	if ctx.Err() != nil {
-		return nil //nolint:nilerr // it was told to stop
+		return nil
 	} else if err != nil {
 		return err
 	}

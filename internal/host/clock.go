@@ -64,7 +64,7 @@ func (h *Host) keepTime(ctx context.Context) {
 				h.tickIfDue()
 			})
 		case <-h.drained:
-			h.with(func() { h.mustFlush = true })
+			h.with(func() {}) // unlocking flushes what now has room
 		case <-ctx.Done():
 			return
 		}

@@ -32,7 +32,7 @@ func (h *Host) unlock() {
 		h.mu.Unlock()
 		return
 	}
-	dirty := h.mustFlush || h.node.Dirty()
+	dirty := h.node.Dirty()
 	if h.flushing || !dirty && len(h.finished) == 0 {
 		h.setTimer()
 		h.mu.Unlock()
@@ -62,8 +62,7 @@ func (h *Host) collect() *output {
 		return out
 	}
 	h.tickIfDue()
-	if h.mustFlush || h.node.Dirty() {
-		h.mustFlush = false
+	if h.node.Dirty() {
 		h.node.Flush()
 	}
 	h.writeJournal()

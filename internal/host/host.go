@@ -62,7 +62,7 @@ type Host struct {
 	room     sync.Cond
 	finished []*Call
 	// flushing means that a goroutine will flush after it next takes the lock.
-	flushing, mustFlush bool
+	flushing bool
 	// stopped means that the node is not to be called again.
 	stopped bool
 }

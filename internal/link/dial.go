@@ -101,7 +101,7 @@ func (m *Mesh) introduce(dials context.Context, p *peer, sock *socket.Conn) (c *
 	ours := m.port.hello(kindLink)
 	ours.To, ours.Boot, ours.Attempt, ours.Standby = p.id, m.boot, p.attempts, p.conn != nil
 	if !ours.Standby {
-		c = m.adopt(p, sock, ours.append(nil), false)
+		c = m.adopt(p, sock, ours.encode(), false)
 	}
 	p.askedUntil = m.sweeps() + suspectAfter
 	m.owner.Unlock()
@@ -151,7 +151,7 @@ func (m *Mesh) accept(sock *socket.Conn, ours, theirs hello) {
 	}
 	p.boot, p.theirs = theirs.Boot, theirs.Attempt
 	ours.Boot, ours.Attempt = m.boot, p.attempts
-	c := m.adopt(p, sock, ours.append(nil), true)
+	c := m.adopt(p, sock, ours.encode(), true)
 	m.owner.Unlock()
 	sock.Flush()
 	m.serve(c)

@@ -58,9 +58,9 @@ type RefusedError string
 
 func (e RefusedError) Error() string { return "refused: " + string(e) }
 
-func (h hello) append(dst []byte) []byte {
+func (h hello) encode() []byte {
 	text, _ := json.Marshal(h) // numbers and strings always encode
-	return append(binary.LittleEndian.AppendUint16(append(dst, magic...), uint16(len(text))), text...)
+	return append(binary.LittleEndian.AppendUint16([]byte(magic), uint16(len(text))), text...)
 }
 
 // readHello reads no further than the hello's end.

@@ -341,7 +341,7 @@ func TestUnreadableProtocolIsRefusedInWords(t *testing.T) {
 	t.Parallel()
 	c := must(net.Dial("tcp", newPort(t, "old", 1, nil).listener.Addr().String()))
 	defer c.Close()
-	must(c.Write(hello{Version: Version + 2, Oldest: Version + 1, Kind: kindLink}.append(nil)))
+	must(c.Write(hello{Version: Version + 2, Oldest: Version + 1, Kind: kindLink}.encode()))
 	_, err := readHello(c)
 	if refusal, _ := errors.AsType[RefusedError](err); !strings.Contains(string(refusal), "speaks peer protocol") {
 		t.Errorf("got %v", err)

@@ -98,7 +98,7 @@ func (p *Port) greet(c *socket.Conn) {
 	if err != nil {
 		p.warn("a peer connection failed its handshake", c.RemoteAddr().String(), err)
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
-			_, _ = plain.Conn.Write(hello{Refusal: errNotPeer.Error()}.append(nil))
+			_, _ = plain.Conn.Write(hello{Refusal: errNotPeer.Error()}.encode())
 		}
 		c.Abort()
 		return
@@ -135,7 +135,7 @@ func (p *Port) listenTo(c *socket.Conn) (hello, error) {
 }
 
 func turnAway(c *socket.Conn, answer hello) {
-	_, _ = c.Write(answer.append(nil)) // the dialler tries again if this is lost
+	_, _ = c.Write(answer.encode()) // the dialler tries again if this is lost
 	c.Finish(time.Second)
 }
 

@@ -42,7 +42,7 @@ func (p *Port) Dial(ctx context.Context, addr string, kind Kind) (net.Conn, erro
 // exchange sends a hello and waits for the answer.
 func exchange(ctx context.Context, c *socket.Conn, ours hello) (theirs hello, err error) {
 	stop := context.AfterFunc(ctx, c.Abort)
-	if _, err = c.Write(ours.append(nil)); err == nil {
+	if _, err = c.Write(ours.encode()); err == nil {
 		theirs, err = readHello(c)
 	}
 	if !stop() {
@@ -71,7 +71,7 @@ type streamListener struct {
 }
 
 func (l *streamListener) offer(c *socket.Conn, ours, theirs hello) {
-	if _, err := c.Write(ours.append(nil)); err != nil {
+	if _, err := c.Write(ours.encode()); err != nil {
 		c.Abort()
 		return
 	}

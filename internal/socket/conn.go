@@ -57,7 +57,7 @@ func (c *Conn) Start(drained func()) {
 // Abort closes the connection and drops what is queued. It does not wait for
 // Serve to return, so it may be called under a lock that Serve's handler takes.
 func (c *Conn) Abort() {
-	c.closing.Do(func() { go c.raw.Close() }) //nolint:errcheck // nothing is left to lose
+	c.closing.Do(func() { go c.raw.Close() })
 }
 
 // underTLS is the transport that TLS sees.

@@ -41,7 +41,7 @@ var errWouldBlock error = syscall.EAGAIN
 func (c *Conn) Serve(handle Handler) (err error) {
 	if c.sys == nil {
 		for err == nil {
-			err = c.readOnce(c.Conn.Read, handle)
+			err = c.readOnce(c.Read, handle)
 		}
 		return c.readError(err)
 	}

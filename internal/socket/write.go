@@ -14,7 +14,7 @@ const (
 	// directSteps is how many steps Flush takes itself before it hands over.
 	directSteps = 4
 	// largeBytes is the size from which a write is reported as drained.
-	largeBytes = 32 << 10
+	largeBytes = 64 << 10
 )
 
 type writer struct {
