@@ -14,6 +14,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
+// maxTokenChars sizes buffers so that no single token outgrows them.
+const maxTokenChars = 256
+
 // Session is the causal past of one task, such as a booking. A read made with
 // it reflects everything that the task has written or seen, on any server. It
 // is safe for concurrent use and belongs to no Client. The zero Session is new.
@@ -57,10 +60,14 @@ func (s *Session) Fork() *Session { return &Session{text: s.Export()} }
 func (s *Session) Merge(token string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j := joiner{}
-	j.add([]byte(token))
+	var j joiner
+	var buf [maxTokenChars]byte
+	j.add(append(buf[:0], token...))
 	if s.text != "" {
-		j.add([]byte(s.text))
+		j.add(append(buf[:0], s.text...))
+	} else if j.err == nil && !strings.Contains(token, ".") {
+		s.text = token
+		return nil
 	}
 	return s.become(&j)
 }
@@ -95,7 +102,7 @@ func (s *Session) become(j *joiner) error {
 	if j.err != nil {
 		return fmt.Errorf("%w: %w", ErrBadToken, j.err)
 	}
-	var buf [256]byte
+	var buf [maxTokenChars]byte
 	text := j.sum.Append(buf[:0])
 	for _, later := range j.opaque {
 		text = append(append(text, '.'), later...)

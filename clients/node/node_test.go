@@ -1,0 +1,70 @@
+//go:build node
+
+// Package node runs the Node.js package's tests against a real cluster and a Go
+// service. Run "npm ci" here first.
+package node
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+)
+
+func TestNodePackage(t *testing.T) {
+	run(t, exec.Command("npm", "run", "prepare"))
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
+	cache := cluster.Client("us-west-2")
+	service := httptest.NewServer(wphttp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if err := copyKey(cache, r); err != nil {
+			t.Error(err)
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	})))
+	defer service.Close()
+
+	setup, err := json.Marshal(map[string]any{
+		"east": cluster.File().Addrs("us-east"), "pid": cluster.Node("us-east-1").PID,
+		"west": cluster.Node("us-west-1").Addr, "goService": service.URL,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec", "dist/test/client.test.js")
+	tests.Env = append(os.Environ(), "WAYPOINT_TEST="+string(setup))
+	run(t, tests)
+}
+
+// copyKey copies one key to another, or has the service at "via" do it.
+func copyKey(cache *client.Client, r *http.Request) error {
+	if via := r.FormValue("via"); via != "" {
+		request, err := http.NewRequestWithContext(r.Context(), http.MethodPost, via+r.URL.RequestURI(), nil)
+		if err != nil {
+			return err
+		}
+		response, err := wphttp.Transport{}.RoundTrip(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	value, _, err := cache.Get(r.Context(), r.FormValue("from"))
+	if err != nil {
+		return err
+	}
+	return cache.Set(r.Context(), r.FormValue("to"), value, 0)
+}
+
+func run(t *testing.T, cmd *exec.Cmd) {
+	t.Helper()
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	if err := cmd.Run(); err != nil {
+		t.Fatalf("%v: %v", cmd.Args, err)
+	}
+}
