@@ -16,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/bench/wide"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/secure"
 )
 
 type benchCmd struct {
@@ -32,10 +33,16 @@ func (benchCmd) Help() string {
 type benchCluster struct {
 	Dir     string `group:"Cluster" xor:"cluster" placeholder:"D" help:"The directory of a dev cluster (default ${dev_dir})."`
 	Cluster string `group:"Cluster" xor:"cluster" placeholder:"FILE" help:"A cluster.json that describes any cluster."`
+	KeyDir  string `group:"Cluster" env:"WAYPOINT_KEYS" placeholder:"DIR" help:"For a secured cluster, the directory that 'waypoint keys' made."`
 }
 
-func (c benchCluster) path() string {
-	return cmp.Or(c.Cluster, filepath.Join(cmp.Or(c.Dir, devDir), clusterfile.Name))
+func (c benchCluster) open() (t bench.Target, err error) {
+	t.Path = cmp.Or(c.Cluster, filepath.Join(cmp.Or(c.Dir, devDir), clusterfile.Name))
+	if t.Cluster, err = clusterfile.Read(t.Path); err != nil {
+		return t, fmt.Errorf("%w; name a running cluster with --dir or --cluster", err)
+	}
+	t.Access.TLS, t.Access.Password, err = secure.Credentials(c.KeyDir, secure.ClientPasswordFile)
+	return t, err
 }
 
 type benchOutput struct {
@@ -71,16 +78,17 @@ type benchLoad struct {
 }
 
 func (c *benchLoad) target() (bench.Target, error) {
-	cluster, err := clusterfile.Read(c.path())
-	return bench.Target{Cluster: cluster, Path: c.path(), Dial: func() (driver.Driver, error) {
+	t, err := c.open()
+	t.Dial = func() (driver.Driver, error) {
 		switch {
 		case c.Store == "valkey":
-			return driver.DialValkey(cluster, !c.Unpipelined)
+			return driver.DialValkey(t.Cluster, t.Access, !c.Unpipelined)
 		case c.Unpipelined:
-			return &driver.Unpipelined{Direct: c.Routing == "direct"}, nil
+			return &driver.Unpipelined{Access: t.Access, Direct: c.Routing == "direct"}, nil
 		}
-		return &driver.Waypoint{Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
-	}}, err
+		return &driver.Waypoint{Access: t.Access, Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
+	}
+	return t, err
 }
 
 type benchRunCmd struct {
@@ -152,7 +160,7 @@ type benchWideCmd struct {
 }
 
 func (c *benchWideCmd) Run(ctx context.Context) error {
-	cluster, err := clusterfile.Read(c.path())
+	t, err := c.open()
 	if err != nil {
 		return err
 	}
@@ -161,5 +169,5 @@ func (c *benchWideCmd) Run(ctx context.Context) error {
 		fmt.Println(wide.Header)
 		emit = func(r wide.Result) { fmt.Println(r) }
 	}
-	return wide.Run(ctx, c.Config, cluster.Nodes[0].Addr, emit)
+	return wide.Run(ctx, c.Config, t.Cluster.Nodes[0].Addr, t.Access, emit)
 }

@@ -19,6 +19,7 @@ import (
 // Target is the cluster under load.
 type Target struct {
 	Dial    func() (driver.Driver, error)
+	Access  driver.Access
 	Cluster *clusterfile.File
 	// Path is the cluster file, which is read again as servers restart. Faults
 	// go to the dev cluster in its directory.

@@ -28,7 +28,7 @@ func (g *generator) watchServers(ctx context.Context) {
 		wg.Go(func() {
 			sample := func(context.Context) (driver.Usage, error) { return processUsage(g.currentPID(n.Name)) }
 			if host, _, _ := net.SplitHostPort(n.Addr); n.PID == 0 || !net.ParseIP(host).IsLoopback() {
-				info := driver.Info{Addr: n.Addr}
+				info := driver.Info{Access: g.target.Access, Addr: n.Addr}
 				defer info.Close()
 				sample = info.Usage
 			}

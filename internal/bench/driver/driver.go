@@ -4,6 +4,7 @@ package driver
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"time"
 
@@ -19,6 +20,12 @@ var (
 	// ErrFinal marks an answer that trying again would not change.
 	ErrFinal = errors.New("failed for good")
 )
+
+// Access is what a secured cluster asks of clients. The zero value is nothing.
+type Access struct {
+	TLS      *tls.Config
+	Password string
+}
 
 // Session is what a call takes and updates.
 type Session struct {

@@ -18,6 +18,7 @@ type Usage struct {
 
 // Info asks one server, Waypoint or Valkey, about itself.
 type Info struct {
+	Access
 	Addr   string
 	client valkey.Client
 }
@@ -25,7 +26,7 @@ type Info struct {
 // Usage reads the server's INFO.
 func (i *Info) Usage(ctx context.Context) (Usage, error) {
 	if i.client == nil {
-		client, err := DialOne(i.Addr, Pipelined)
+		client, err := i.DialOne(i.Addr, Pipelined)
 		if err != nil {
 			return Usage{}, err
 		}

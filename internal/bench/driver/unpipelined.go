@@ -16,6 +16,7 @@ import (
 // Unpipelined drives Waypoint through the stock client, with one request in
 // flight on each connection of a pool.
 type Unpipelined struct {
+	Access
 	// Direct sends each command to the seat that CLUSTER SLOTS lists first.
 	Direct  bool
 	clients []valkey.Client
@@ -34,7 +35,7 @@ func (u *Unpipelined) Connect(near []clusterfile.Node) (caches []Cache, err erro
 	byAddr := map[string]valkey.Client{}
 	for _, n := range near {
 		c := stockCache{name: n.Name, byAddr: byAddr}
-		if c.entry, err = DialOne(n.Addr, poolSize); err != nil {
+		if c.entry, err = u.DialOne(n.Addr, poolSize); err != nil {
 			return nil, err
 		}
 		u.clients, byAddr[n.Addr] = append(u.clients, c.entry), c.entry

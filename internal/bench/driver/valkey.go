@@ -39,15 +39,15 @@ type Valkey struct {
 }
 
 // DialValkey connects to the cluster.
-func DialValkey(cluster *clusterfile.File, pipelined bool) (*Valkey, error) {
+func DialValkey(cluster *clusterfile.File, access Access, pipelined bool) (*Valkey, error) {
 	v := &Valkey{cluster: cluster, pipelined: pipelined, regionOf: map[string]string{}, primaries: map[string]*primary{}}
 	var addrs []string
 	for _, n := range cluster.Nodes {
 		addrs, v.regionOf[n.Addr] = append(addrs, n.Addr), n.Region
 	}
-	options := stockOptions(poolSize, addrs...)
+	options := access.stockOptions(poolSize, addrs...)
 	if pipelined {
-		options = stockOptions(Pipelined, addrs...)
+		options = access.stockOptions(Pipelined, addrs...)
 		options.MaxFlushDelay, options.RingScaleEachConn = flushDelay, ringScale
 	}
 	options.ClusterOption.ShardsRefreshInterval = slotRefresh

@@ -13,6 +13,7 @@ import (
 // Waypoint drives Waypoint through its Go client. Every call imports the token
 // and exports the new one, as a service does with a request's header.
 type Waypoint struct {
+	Access
 	// Direct sends each command to a seat of its key. Otherwise every node gets
 	// a client of its own, as if a service ran beside it.
 	Direct  bool
@@ -41,7 +42,7 @@ func (w *Waypoint) Connect(near []clusterfile.Node) ([]Cache, error) {
 	}
 	var caches []Cache
 	for i, n := range near {
-		options := client.Options{Addrs: slices.Concat(addrs[i:], addrs[:i]), Timeout: w.Timeout}
+		options := client.Options{Addrs: slices.Concat(addrs[i:], addrs[:i]), Timeout: w.Timeout, TLS: w.TLS, Password: w.Password}
 		if w.Direct {
 			options.Routing, n.Name = client.Direct, n.Region
 		}

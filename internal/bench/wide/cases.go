@@ -55,9 +55,9 @@ func cases() (all []testCase) {
 	return all
 }
 
-func (c testCase) dialStock(addr string) (valkey.Client, error) {
+func (c testCase) dialStock(to server) (valkey.Client, error) {
 	if c.ownConnections {
-		return driver.DialOne(addr, c.callers)
+		return to.DialOne(to.addr, c.callers)
 	}
-	return driver.DialOne(addr, driver.Pipelined)
+	return to.DialOne(to.addr, driver.Pipelined)
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
 )
 
@@ -50,11 +51,11 @@ func (r Result) String() string {
 var errWrong = errors.New("wrong answer")
 
 // Run times every case through the server at addr, and hands each result to emit.
-func Run(ctx context.Context, cfg Config, addr string, emit func(Result)) error {
+func Run(ctx context.Context, cfg Config, addr string, access driver.Access, emit func(Result)) error {
 	if cfg.Keys < 1 || cfg.Duration <= 0 {
 		return errors.New("--keys and --duration must be positive")
 	}
-	goClient, err := client.Dial(ctx, client.Options{Addrs: []string{addr}})
+	goClient, err := client.Dial(ctx, client.Options{Addrs: []string{addr}, TLS: access.TLS, Password: access.Password})
 	if err != nil {
 		return err
 	}
@@ -69,13 +70,18 @@ func Run(ctx context.Context, cfg Config, addr string, emit func(Result)) error 
 				return fmt.Errorf("loading %d B values: %w", c.bytes, err)
 			}
 		}
-		result, err := c.time(ctx, goClient, addr, sets[c.bytes], cfg.Duration)
+		result, err := c.time(ctx, goClient, server{access, addr}, sets[c.bytes], cfg.Duration)
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.name(), err)
 		}
 		emit(result)
 	}
 	return nil
+}
+
+type server struct {
+	driver.Access
+	addr string
 }
 
 // dataset is loaded keys with values of one size.
@@ -135,8 +141,8 @@ func load(ctx context.Context, c *client.Client, keys, size int) (*dataset, erro
 }
 
 // time runs the case's callers flat out, after one untimed call by each.
-func (c testCase) time(ctx context.Context, goClient *client.Client, addr string, data *dataset, duration time.Duration) (Result, error) {
-	stock, err := c.dialStock(addr)
+func (c testCase) time(ctx context.Context, goClient *client.Client, to server, data *dataset, duration time.Duration) (Result, error) {
+	stock, err := c.dialStock(to)
 	if err != nil {
 		return Result{}, err
 	}
