@@ -6,7 +6,7 @@ import "fmt"
 const (
 	Stale     = "stale read"
 	Torn      = "torn snapshot"
-	FalseMiss = "false miss"
+	FalseMiss = "stale read (false miss)"
 	Undeleted = "deleted value returned"
 	Corrupt   = "corrupt value"
 )
