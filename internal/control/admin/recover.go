@@ -1,0 +1,57 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/control/plan"
+)
+
+// ErrUnconfirmed is returned when Recover has only said what it would do.
+var ErrUnconfirmed = errors.New("nothing was changed; if those nodes or their disks are gone for good, run this again with --accept-loss")
+
+// Recover gives a region a council if it has none, and refounds its groups that
+// have lost two or three seats. It acts only if confirmed.
+func (a *Admin) Recover(ctx context.Context, name string, confirmed bool) error {
+	r, err := a.survey(ctx, name)
+	if err != nil {
+		return err
+	}
+	if len(r.present) == 0 {
+		return fmt.Errorf("no node of region %q answers: start nodes in three zones there, or retire it", name)
+	}
+	down := plan.Down(r.Groups, r.nodes)
+	if len(down) == 0 && r.leader() != "" {
+		a.say("%s: nothing to recover: it has a leader, and every group serves", name)
+		return nil
+	}
+	for _, n := range r.Nodes {
+		if r.present[n.Name] == nil {
+			a.say("%s: %q does not answer", name, n.Name)
+		}
+	}
+	if len(down) > 0 {
+		a.say("%s: %d of %d groups have lost two or three seats (shards %v)", name, len(down), r.Shards, down)
+		a.say("%s: they restart from what is left, here and in other regions; sessions that depend on more get LOST", name)
+	}
+	if !confirmed {
+		return ErrUnconfirmed
+	}
+	if r.leader() == "" {
+		a.say("%s: convening a council among the %d nodes that answer", name, len(r.present))
+		if _, err := a.do(ctx, control.Command{Do: control.DoConvene, Region: name, Nodes: slices.Collect(maps.Keys(r.present))}); err != nil {
+			return err
+		}
+	}
+	if len(down) == 0 {
+		return nil
+	}
+	if _, err := a.do(ctx, control.Command{Do: control.DoRecover, Region: name}); err != nil {
+		return err
+	}
+	return a.awaitServing(ctx, name)
+}

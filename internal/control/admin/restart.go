@@ -1,0 +1,154 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// SafeToStop returns nil if the named nodes can all be stopped now, and leave
+// each of their groups with two seats serving.
+func (a *Admin) SafeToStop(ctx context.Context, names []string) error {
+	batches, err := a.members(ctx, names)
+	if err != nil {
+		return err
+	}
+	for _, b := range batches {
+		r, err := a.survey(ctx, b.region)
+		if err != nil {
+			return err
+		}
+		if err := r.safeToStop(b.names); err != nil {
+			return fmt.Errorf("not safe to stop: %w", err)
+		}
+	}
+	a.say("safe to stop")
+	return nil
+}
+
+func (r region) safeToStop(names []string) error {
+	stopping := map[topology.NodeID]bool{}
+	for _, name := range names {
+		m, ok := r.Member(name)
+		stopping[m.ID] = ok
+	}
+	for shard, g := range r.Groups {
+		rest, touched, moving := g, false, false
+		for i, seat := range g {
+			if stopping[seat.Holder.Node] || stopping[seat.Next.Node] {
+				rest[i], touched = topology.Seat{}, true
+			} else if seat.Next.Node != 0 {
+				moving = true
+			}
+		}
+		if copies := r.nodes.Copies(shard, rest); touched && copies < topology.Seats-1 {
+			return fmt.Errorf("shard %d in %s would have only %d of its 3 seats serving", shard, r.Name, copies)
+		} else if touched && moving {
+			return fmt.Errorf("another seat of shard %d in %s is moving", shard, r.Name)
+		}
+	}
+	// Two voters out cost only a pause in repairs, but a short wait avoids it.
+	voters, staying := 0, 0
+	for _, v := range r.Voters {
+		if report := r.present[v.Name]; slices.Contains(names, v.Name) {
+			voters++
+		} else if report != nil && report.Voter == v.ID && report.CaughtUp {
+			staying++
+		}
+	}
+	if voters > 0 && staying < topology.Seats-1 {
+		return fmt.Errorf("the council of %s would have only %d of its 3 voters", r.Name, staying)
+	}
+	return nil
+}
+
+// Restart restarts nodes in turn, each when that is safe: the named ones, or
+// else all of one region, or else all. Those that have run longest go first, so
+// a second run begins where an interrupted one ended.
+func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone bool) error {
+	batches, err := a.members(ctx, names)
+	if err != nil {
+		return err
+	}
+	if len(names) == 0 {
+		regions, err := a.live(ctx)
+		if err != nil {
+			return err
+		}
+		for _, s := range regions {
+			batches = append(batches, batch{region: s.Name})
+		}
+	}
+	if batches = slices.DeleteFunc(batches, func(b batch) bool { return only != "" && b.region != only }); len(batches) == 0 {
+		return fmt.Errorf("there is nothing to restart in a region %q", only)
+	}
+	var due []*control.Report
+	for _, b := range batches {
+		r, err := a.survey(ctx, b.region)
+		if err != nil {
+			return err
+		}
+		for _, n := range r.Nodes {
+			if report := r.present[n.Name]; b.names != nil && !slices.Contains(b.names, n.Name) {
+				continue
+			} else if report == nil {
+				a.say("%s: skipping %q, which does not answer", r.Name, n.Name)
+			} else {
+				due = append(due, report)
+			}
+		}
+	}
+	slices.SortStableFunc(due, func(x, y *control.Report) int { return cmp.Compare(y.Vitals.Uptime, x.Vitals.Uptime) })
+	for total := len(due); len(due) > 0; {
+		first := due[0]
+		var turn []*control.Report
+		due = slices.DeleteFunc(due, func(r *control.Report) bool {
+			now := r == first || byZone && r.Region == first.Region && r.Zone == first.Zone
+			if now {
+				turn = append(turn, r)
+			}
+			return now
+		})
+		if err := a.restartTogether(ctx, turn, fmt.Sprintf("%d of %d", total-len(due), total)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Admin) restartTogether(ctx context.Context, turn []*control.Report, progress string) error {
+	var names []string
+	for _, old := range turn {
+		names = append(names, old.Name)
+	}
+	home := turn[0].Region
+	err := a.watch(ctx, home, func(r region) (bool, error) {
+		unsafe := r.safeToStop(names)
+		if unsafe != nil {
+			a.say("%s: waiting to restart %q: %v", progress, names, unsafe)
+		}
+		return unsafe == nil, nil
+	})
+	if err != nil {
+		return err
+	}
+	a.say("%s: restarting %q", progress, names)
+	for _, old := range turn {
+		if _, err := a.do(ctx, control.Command{Do: control.DoRestart, Region: home, Nodes: []string{old.Name}, Process: old.Process}); err != nil {
+			return err
+		}
+	}
+	return a.watch(ctx, home, func(r region) (bool, error) {
+		for _, old := range turn {
+			if now := r.present[old.Name]; now == nil || now.Process == old.Process || !now.Ready {
+				return false, nil
+			}
+		}
+		a.say("%s: %q ready", progress, names)
+		return true, nil
+	})
+}

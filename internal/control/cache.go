@@ -1,0 +1,81 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// cacheFormat numbers the layout of the cached files.
+const cacheFormat = 1
+
+// cache keeps each region's State in a file of its own, so that a change in one
+// region rewrites only that.
+type cache struct {
+	dir   string
+	saved versions
+}
+
+type cacheFile struct {
+	Format int             `json:"format"`
+	State  json.RawMessage `json:"state"`
+}
+
+func (c *cache) path(index int) string {
+	return filepath.Join(c.dir, fmt.Sprintf("region-%d.json", index))
+}
+
+// load skips a damaged file, since any other node has a copy.
+func (c *cache) load(log *slog.Logger) (all states, err error) {
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return all, err
+	}
+	for i := range all {
+		data, err := os.ReadFile(c.path(i))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return all, err
+		}
+		var file cacheFile
+		var s *State
+		if err = json.Unmarshal(data, &file); err == nil && file.Format > cacheFormat {
+			return all, fmt.Errorf("%s is in format %d, and this release reads only up to %d", c.path(i), file.Format, cacheFormat)
+		}
+		if err = errors.Join(err, json.Unmarshal(file.State, &s)); err == nil {
+			err = all.merge(s)
+		}
+		if err != nil {
+			log.Warn("skipped a damaged part of the cached map", "file", c.path(i), "error", err)
+			continue
+		}
+		c.saved[s.Index] = s.Version
+	}
+	return all, nil
+}
+
+func (c *cache) save(all states) error {
+	for _, s := range all.newerThan(c.saved) {
+		data := encode(cacheFile{cacheFormat, encode(s)})
+		if err := renameio.WriteFile(c.path(int(s.Index)), data, 0o600); err != nil {
+			return err
+		}
+		c.saved[s.Index] = s.Version
+	}
+	return nil
+}
+
+// encode is for this package's own types, which hold nothing that JSON refuses.
+func encode(v any) []byte {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

@@ -1,0 +1,60 @@
+package control
+
+import (
+	"log/slog"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// sameAs reports whether a draft has no change.
+func (s *State) sameAs(o *State) bool {
+	return s.Founding == o.Founding && slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
+		slices.Equal(s.Target, o.Target) && slices.Equal(s.Draining, o.Draining) && slices.Equal(s.Voters, o.Voters) &&
+		slices.Equal(s.Invited, o.Invited) && slices.Equal(s.Charters, o.Charters)
+}
+
+// Seats counts the seats that a node holds or is taking.
+func (s *State) Seats(id topology.NodeID) (count int) {
+	for _, g := range s.Groups {
+		if _, _, ok := g.Find(id); ok {
+			count++
+		}
+	}
+	return count
+}
+
+// logChanges tells the operator what a decision did.
+func logChanges(log *slog.Logger, old, next *State) {
+	for _, n := range next.Nodes {
+		if was, ok := old.Member(n.Name); !ok {
+			log.Info("admitted a node", "member", n.Name, "zone", n.Zone, "addr", n.PeerAddr)
+		} else if was != n {
+			log.Info("a node has new addresses", "member", n.Name, "addr", n.PeerAddr)
+		}
+	}
+	for _, n := range old.Nodes {
+		if next.find(n.Name) < 0 {
+			log.Info("removed a drained node", "member", n.Name)
+		}
+	}
+	if !slices.Equal(old.Voters, next.Voters) {
+		log.Info("the council changed", "voters", next.VoterNames())
+	}
+	if left := next.Target.Remaining(next.Groups); !slices.Equal(old.Target, next.Target) {
+		log.Info("planned a new placement", "seats_to_move", left)
+	} else if !slices.Equal(old.Groups, next.Groups) {
+		log.Info("moving seats", "seats_to_move", left)
+	}
+	if old.Founding && !next.Founding {
+		log.Info("every group serves")
+	}
+}
+
+// VoterNames lists the council.
+func (s *State) VoterNames() (names []string) {
+	for _, v := range s.Voters {
+		names = append(names, v.Name)
+	}
+	return names
+}

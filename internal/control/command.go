@@ -1,0 +1,211 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// Verb says what a Command does. Doing it twice does no more than once.
+type Verb string
+
+// The verbs that an operator can use.
+const (
+	// DoList changes nothing, and DoSurvey also calls each member of Region.
+	DoList   Verb = "list"
+	DoSurvey Verb = "survey"
+	// DoDrain moves all seats off Nodes, and DoUndrain lets them have seats again.
+	DoDrain   Verb = "drain"
+	DoUndrain Verb = "undrain"
+	// DoRestart restarts the first of Nodes, if it is still that Process.
+	DoRestart Verb = "restart"
+	// DoConvene starts a council among the nodes that answer, however few.
+	DoConvene Verb = "convene"
+	// DoRecover gives up the absent holders of the groups that are down.
+	DoRecover Verb = "recover"
+	// DoInvite lets the nodes of a new Region found it.
+	DoInvite Verb = "invite"
+	// DoRetire ends a Region for good.
+	DoRetire Verb = "retire"
+
+	doCharter Verb = "charter"
+)
+
+// Command is a request to the control plane.
+type Command struct {
+	Do      Verb     `json:"do"`
+	Region  string   `json:"region,omitempty"`
+	Nodes   []string `json:"nodes,omitempty"`
+	Process string   `json:"process,omitempty"`
+	Charter *State   `json:"charter,omitempty"`
+}
+
+// Outcome is the answer to a Command.
+type Outcome struct {
+	// Region is that of the node that answered.
+	Region  string   `json:"region"`
+	Regions []*State `json:"regions"`
+	Present Present  `json:"present,omitempty"`
+}
+
+// AdminPath is where a node's HTTP address takes Commands.
+const AdminPath = "/admin/control"
+
+// ServeHTTP carries out an operator's Command, whichever node it concerns. The
+// caller has checked the admin credential.
+func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	serveJSON(w, r, func(c *Command) (any, error) { return a.Do(r.Context(), *c) })
+}
+
+// Do carries out an operator's Command. Errors other than RefusedError may pass.
+func (a *Agent) Do(ctx context.Context, c Command) (Outcome, error) {
+	present, err := a.route(ctx, c)
+	all, _ := a.watch()
+	return Outcome{a.cfg.Region, all.newerThan(versions{}), present}, err
+}
+
+func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
+	all, _ := a.watch()
+	s := all.named(c.Region)
+	switch {
+	case all.named(a.cfg.Region) == nil:
+		return nil, errors.New("this node has not joined a cluster yet")
+	case c.Do == DoList || c.Do == DoRetire && s != nil && s.Retired:
+		return nil, nil
+	case s != nil && s.Retired:
+		return nil, RefusedError(retiredError(s.Name).Error())
+	case c.Do == DoInvite:
+		return nil, a.toLeader(ctx, all.registrar(), c)
+	case s == nil:
+		return nil, RefusedError(fmt.Sprintf("there is no region %q", c.Region))
+	}
+	switch c.Do {
+	case DoSurvey:
+		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
+	case DoDrain, DoUndrain, DoRecover:
+		return nil, a.toLeader(ctx, s, c)
+	case DoRetire:
+		return nil, a.retire(ctx, s)
+	case DoRestart, DoConvene:
+		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
+			if slices.Contains(c.Nodes, r.Name) {
+				_, err := a.exchange(ctx, r.address(), message{Command: &c})
+				return nil, err
+			}
+		}
+		return nil, fmt.Errorf("%q does not answer", c.Nodes)
+	}
+	return nil, RefusedError(fmt.Sprintf("this release has no command %q", c.Do))
+}
+
+// retire needs no council: the region may have none, and since nothing follows
+// a retirement there is nothing to disagree about.
+func (a *Agent) retire(ctx context.Context, s *State) error {
+	if s.Name == a.cfg.Region {
+		return RefusedError(fmt.Sprintf("this node is in region %q itself; ask a node of a region that stays", s.Name))
+	}
+	a.publish(&State{
+		Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true},
+		Cluster: s.Cluster, Shards: s.Shards, Index: s.Index,
+	})
+	a.cfg.Log.Warn("retired a region", "retired", s.Name)
+	a.exchangeAll(ctx, s.addresses(), message{})
+	return nil
+}
+
+// obey carries out a Command that another node has passed to this one.
+func (a *Agent) obey(ctx context.Context, c Command) error {
+	switch c.Do {
+	case DoRestart:
+		if c.Process == a.process {
+			select {
+			case a.restart <- struct{}{}:
+			default:
+			}
+		}
+		return nil
+	case DoConvene:
+		return a.convene(a.ctx, true)
+	}
+	a.mu.Lock()
+	t := a.tenure
+	a.mu.Unlock()
+	if t != nil {
+		o := order{c, make(chan error, 1)}
+		select {
+		case t.commands <- o:
+			return <-o.done
+		case <-t.over:
+		case <-ctx.Done():
+		}
+	}
+	return fmt.Errorf("%q is not the leader", a.cfg.Self.Name)
+}
+
+// execute carries out a Command that is the council's to decide.
+func (t *tenure) execute(c Command) (err error) {
+	all, _ := t.agent.watch()
+	home := all[t.index]
+	next := home.draft()
+	switch c.Do {
+	case DoDrain, DoUndrain:
+		err = next.setDraining(c.Nodes, c.Do == DoDrain, t.look(home).present)
+	case DoRecover:
+		if time.Since(t.started) < home.silentAfter() {
+			return errors.New("the leader is new, and has yet to hear from all nodes")
+		}
+		err = next.recoverGroups(t.look(home).present)
+	case DoInvite:
+		if all.named(c.Region) == nil && !slices.Contains(next.Invited, c.Region) {
+			next.Invited = append(next.Invited, c.Region)
+			_, err = all.freeIndex()
+		}
+	case doCharter:
+		err = next.register(all, c.Charter)
+	default:
+		err = RefusedError(fmt.Sprintf("the leader's release has no command %q", c.Do))
+	}
+	if err != nil || next.sameAs(home) {
+		return err
+	}
+	t.agent.cfg.Log.Info("carrying out a command", "do", c.Do, "nodes", c.Nodes)
+	return t.decide(home, next)
+}
+
+func (s *State) setDraining(names []string, drain bool, present Present) error {
+	for _, name := range names {
+		m, ok := s.Member(name)
+		if i := slices.Index(s.Draining, m.ID); ok && drain && i < 0 {
+			s.Draining = append(s.Draining, m.ID)
+		} else if !drain && i >= 0 {
+			s.Draining = slices.Delete(s.Draining, i, i+1)
+		}
+	}
+	list := s.Planned(present)
+	for i := range list {
+		// Whether the seats have somewhere to go does not hang on a passing silence.
+		list[i].Health = plan.Alive
+	}
+	load := plan.Retarget(s.Target, s.Groups, plan.Index(list), false).Load()
+	for _, name := range names {
+		if m, _ := s.Member(name); drain && load[m.ID] > 0 {
+			return RefusedError(fmt.Sprintf("the seats of %q have nowhere to go that keeps three zones; add a node in zone %q first", name, m.Zone))
+		}
+	}
+	return nil
+}
+
+func (s *State) recoverGroups(present Present) (err error) {
+	nodes := plan.Index(s.Planned(present))
+	if len(plan.Down(s.Groups, nodes)) > 0 {
+		s.Founding = true
+		s.Groups, s.Target, err = plan.Recover(s.Groups, s.Target, nodes, s.GrantFloor)
+	}
+	return err
+}

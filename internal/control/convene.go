@@ -1,0 +1,166 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// A council that has lost its quorum is never repaired. The members convene a
+// new one, of a higher term, from the newest State that any of them holds.
+//
+// That takes over half of the nodes with seats, and the old council must be
+// unable to move a seat again. Either too few of its voters still run, which
+// their successors prove, or that majority has heard no leader for a while. A
+// leader moves seats only while it hears from such a majority itself.
+//
+// The old council's last decisions may have reached only nodes that are absent.
+// So the new one skips some IDs and Grants, and the planner gives a seat back to
+// a holder that a forgotten claim has fenced.
+const (
+	skippedIDs    = 1024
+	skippedGrants = 4
+	// stragglerWait gives all members a chance to bring their State.
+	stragglerWait = time.Second
+)
+
+// Present holds the reports of the nodes that answered a survey, by name.
+type Present map[string]*Report
+
+func (p Present) list() []*Report { return slices.Collect(maps.Values(p)) }
+
+func (p Present) has(name string) bool { return p[name] != nil }
+
+// survey calls a region's members and contacts.
+func (a *Agent) survey(ctx context.Context, s *State, timeout time.Duration, ask message) Present {
+	list := s.addresses()
+	for _, c := range a.neighbours(s.Name) {
+		if !slices.Contains(list, c.address()) {
+			list = append(list, c.address())
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	present := Present{}
+	for _, r := range a.exchangeAll(ctx, list, ask) {
+		// Members come first, so a name stays with its old address if that answers.
+		if r != nil && r.Vetted && !present.has(r.Name) {
+			present[r.Name] = r
+		}
+	}
+	return present
+}
+
+// leaderlessLimit outlasts an election, and the old leader's last reports.
+func (s *State) leaderlessLimit() time.Duration { return s.silentAfter() + 4*electionTimeout }
+
+// consider convenes a council if that is safe.
+func (a *Agent) consider(present Present) {
+	home := a.home()
+	if !home.hasMajority(present.has) {
+		if self := present[a.cfg.Self.Name]; self == nil || self.Vitals.Leaderless < home.leaderlessLimit() {
+			return
+		}
+		a.explain("over half of the nodes with seats in region %q, to convene a council; if they are gone for good, run \"waypoint recover\"", home.Name)
+		return
+	}
+	leaderless := time.Duration(math.MaxInt64)
+	for _, r := range present {
+		leaderless = min(leaderless, r.Vitals.Leaderless)
+	}
+	standing := 0
+	for _, v := range home.Voters {
+		m, _ := home.Member(v.Name)
+		if r := present[v.Name]; r == nil || r.Voter == v.ID || r.PeerAddr != m.PeerAddr {
+			standing++
+		}
+	}
+	ended := standing == 0 || standing == 1 && len(home.Voters) > 1
+	complete := len(present) >= len(home.Nodes) || leaderless >= stragglerWait
+	if ended && complete || leaderless >= home.leaderlessLimit() {
+		if err := a.convene(a.ctx, false); err != nil {
+			a.cfg.Log.Info("could not convene a council yet", "error", err)
+		}
+	}
+}
+
+// convene starts a council. An operator may force it without a majority.
+func (a *Agent) convene(ctx context.Context, force bool) error {
+	before := a.home()
+	a.mu.Lock()
+	// The random part keeps rivals apart even if a restart has erased a promise.
+	term := (max(before.term(), a.promised)>>8+1)<<8 | rand.Uint32N(1<<8)
+	a.mu.Unlock()
+	present := a.survey(ctx, before, probeTimeout, message{Seal: term})
+	next := a.home().draft()
+	self := present[a.cfg.Self.Name]
+	if self == nil || self.Process != a.process || next.term() >= term || !force && !next.hasMajority(present.has) {
+		return errors.New("too few nodes agreed")
+	}
+	if next.term() > 0 {
+		next.Issued += skippedIDs
+		for _, g := range next.Groups {
+			for _, seat := range g {
+				last := int(max(seat.Holder.Grant, seat.Next.Grant))
+				next.GrantFloor = max(next.GrantFloor, uint16(min(last+skippedGrants, math.MaxUint16)))
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(present)) {
+		next.admit(present[name].Node)
+	}
+	next.Version, next.Voters = uint64(term)<<termShift, []Voter{{self.Voter, self.Name}}
+	for v, ok := next.nominee(present); ok; v, ok = next.nominee(present) {
+		next.Voters = append(next.Voters, v)
+	}
+	a.mu.Lock()
+	a.adopt(next)
+	c := a.council
+	a.mu.Unlock()
+	if c == nil || c.id != self.Voter {
+		return errors.New("another node is convening one")
+	}
+	a.cfg.Log.Info("convening a council", "term", term, "voters", next.VoterNames(), "present", len(present), "forced", force)
+	var voters []address
+	for _, v := range next.Voters[1:] {
+		voters = append(voters, present[v.Name].address())
+	}
+	a.exchangeAll(ctx, voters, message{})
+	return c.bootstrap(next.Voters)
+}
+
+// seal ends this node's part in any council, and in any convening of a lower
+// term. The caller holds mu.
+func (a *Agent) seal(term uint32) error {
+	if term <= a.promised {
+		return fmt.Errorf("term %d is promised already", a.promised)
+	}
+	a.promised = term
+	a.leaveCouncil()
+	return nil
+}
+
+// nominee picks one more voter, in a zone that has none, if the council has room.
+func (s *State) nominee(present Present) (Voter, bool) {
+	if len(s.Voters) >= topology.Seats {
+		return Voter{}, false
+	}
+	zones := map[string]bool{}
+	for _, v := range s.Voters {
+		m, _ := s.Member(v.Name)
+		zones[m.Zone] = true
+	}
+	for _, n := range s.Nodes {
+		if r := present[n.Name]; r != nil && !r.Sitting && !zones[n.Zone] && !slices.Contains(s.Draining, n.ID) {
+			return Voter{r.Voter, n.Name}, true
+		}
+	}
+	return Voter{}, false
+}

@@ -1,0 +1,153 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/go-hclog"
+	"github.com/hashicorp/raft"
+)
+
+// electionTimeout is slow, because nothing waits for a leader but repairs, and
+// because Raft's heartbeats, ten to a timeout, are most of what an idle voter does.
+const electionTimeout = time.Second
+
+// council is this node's part in its region's Raft group.
+//
+// Raft is unsafe if a voter forgets a vote or an entry, and a disk that was
+// emptied or restored from a snapshot makes it forget without knowing. So a
+// voter lives in memory, and its identity ends with it. A node that restarts is
+// a stranger to the group: it joins without a vote, catches up, and is promoted.
+// What must outlast all voters is the State, and every node caches that.
+type council struct {
+	id     string
+	raft   *raft.Raft
+	stream *voteStream
+	log    *decisions
+	ended  chan struct{}
+}
+
+// attend starts or ends this node's council to match its region's State. The
+// caller holds mu.
+func (a *Agent) attend() {
+	home := a.states.named(a.cfg.Region)
+	listed := home != nil && slices.Contains(home.Voters, Voter{a.voter, a.cfg.Self.Name})
+	switch {
+	case a.council != nil && !listed:
+		a.leaveCouncil()
+	case a.council == nil && listed && a.vetted && a.ctx.Err() == nil:
+		c, err := a.newCouncil()
+		if err != nil {
+			a.stop(err)
+			return
+		}
+		a.council = c
+		a.tasks.Go(func() { a.sit(c, home.term()) })
+	}
+}
+
+// leaveCouncil needs mu held. No later council uses the same identity.
+func (a *Agent) leaveCouncil() {
+	if c := a.council; c != nil {
+		shutdown := c.raft.Shutdown()
+		close(c.ended)
+		// Waiting is what closes the transport. The error is always nil.
+		a.tasks.Go(func() { _ = shutdown.Error() })
+	}
+	a.council, a.tenure, a.voter = nil, nil, randomID()
+}
+
+func (a *Agent) newCouncil() (*council, error) {
+	c := &council{id: a.voter, stream: a.newVoteStream(), log: &decisions{publish: a.publish}, ended: make(chan struct{})}
+	cfg := raft.DefaultConfig()
+	cfg.LocalID, cfg.Logger = raft.ServerID(c.id), hclog.NewNullLogger()
+	cfg.HeartbeatTimeout, cfg.ElectionTimeout, cfg.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
+	// Followers learn decisions from the leader's calls, as other members do.
+	cfg.CommitTimeout = electionTimeout
+	// Each entry is a whole State, so old ones are of no use.
+	cfg.SnapshotThreshold, cfg.TrailingLogs, cfg.SnapshotInterval = 16, 8, 5*time.Second
+	cfg.ShutdownOnRemove, cfg.NoLegacyTelemetry = false, true
+	transport := raft.NewNetworkTransportWithConfig(&raft.NetworkTransportConfig{
+		Stream: c.stream, MaxPool: 2, MaxRPCsInFlight: 1, Timeout: callTimeout, Logger: cfg.Logger,
+	})
+	store := raft.NewInmemStore()
+	var err error
+	c.raft, err = raft.NewRaft(cfg, c.log, store, store, raft.NewInmemSnapshotStore(), transport)
+	return c, err
+}
+
+// bootstrap gives a new group its voters, and stands for election at once.
+func (c *council) bootstrap(voters []Voter) error {
+	var group raft.Configuration
+	for _, v := range voters {
+		group.Servers = append(group.Servers, raft.Server{ID: raft.ServerID(v.ID), Address: raft.ServerAddress(v.ID)})
+	}
+	if err := c.raft.BootstrapCluster(group).Error(); err != nil {
+		return err
+	}
+	// Shortening the timeout makes Raft check it now.
+	usual := c.raft.ReloadableConfig()
+	longer := usual
+	longer.HeartbeatTimeout, longer.ElectionTimeout = 2*electionTimeout, 2*electionTimeout
+	return errors.Join(c.raft.ReloadConfig(longer), c.raft.ReloadConfig(usual))
+}
+
+// sit leads whenever Raft says so, until the council ends.
+func (a *Agent) sit(c *council, term uint32) {
+	for {
+		select {
+		case <-c.raft.LeaderCh():
+			a.lead(c, term)
+		case <-c.ended:
+			return
+		}
+	}
+}
+
+// decisions is the Raft state machine. Each entry replaces the State.
+type decisions struct {
+	last    atomic.Pointer[State]
+	publish func(*State)
+}
+
+var errOvertaken = errors.New("another decision came first")
+
+// Apply takes only the direct successor of the last entry, so that a plan made
+// from an outdated State has no effect.
+func (d *decisions) Apply(entry *raft.Log) any {
+	var s *State
+	if err := json.Unmarshal(entry.Data, &s); err != nil {
+		return err
+	}
+	if last := d.last.Load(); last != nil && s.Version != last.Version+1 {
+		return errOvertaken
+	}
+	d.last.Store(s)
+	d.publish(s)
+	return nil
+}
+
+func (d *decisions) Snapshot() (raft.FSMSnapshot, error) { return snapshot{d.last.Load()}, nil }
+
+func (d *decisions) Restore(from io.ReadCloser) error {
+	var s *State
+	if err := json.NewDecoder(from).Decode(&s); err != nil || s == nil {
+		return err
+	}
+	d.last.Store(s)
+	d.publish(s)
+	return nil
+}
+
+type snapshot struct{ state *State }
+
+func (s snapshot) Persist(sink raft.SnapshotSink) error {
+	_, err := sink.Write(encode(s.state))
+	return errors.Join(err, sink.Close())
+}
+
+func (snapshot) Release() {}

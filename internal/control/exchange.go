@@ -1,0 +1,276 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/link"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+const (
+	kindControl link.Kind = "control"
+	kindRaft    link.Kind = "raft"
+
+	maxMessageBytes = 64 << 20
+	idleTimeout     = 20 * time.Second
+)
+
+// message is both halves of the one call that agents make to each other. Every
+// call swaps reports and newer States; the other fields ask for more.
+type message struct {
+	Cluster uint32   `json:"cluster,omitempty"`
+	From    Report   `json:"from"`
+	States  []*State `json:"states,omitempty"`
+	// To guards against an address that has passed to another node.
+	To address `json:"to,omitzero"`
+
+	// Lost asks to be kept as a contact, and WantContacts for those kept.
+	Lost         bool      `json:"lost,omitempty"`
+	WantContacts bool      `json:"want_contacts,omitempty"`
+	Contacts     []contact `json:"contacts,omitempty"`
+	// WantVitals asks for Report.Vitals.
+	WantVitals bool `json:"want_vitals,omitempty"`
+	// Seal is the term of a council that the caller is about to convene.
+	Seal    uint32   `json:"seal,omitempty"`
+	Command *Command `json:"command,omitempty"`
+}
+
+// address says where to call, and whom to expect. A seed has only a PeerAddr.
+type address struct {
+	Region   string `json:"region,omitempty"`
+	Name     string `json:"name,omitempty"`
+	PeerAddr string `json:"peer_addr,omitempty"`
+}
+
+func addressOf(region string, n topology.Node) address { return address{region, n.Name, n.PeerAddr} }
+
+func (s *State) addresses() (list []address) {
+	for _, n := range s.Nodes {
+		list = append(list, addressOf(s.Name, n))
+	}
+	return list
+}
+
+func (a *Agent) seeds() (list []address) {
+	for _, seed := range a.cfg.Seeds {
+		list = append(list, address{PeerAddr: seed})
+	}
+	return list
+}
+
+// RefusedError is an answer that asking again will not change.
+type RefusedError string
+
+func (e RefusedError) Error() string { return string(e) }
+
+func (a *Agent) listen() {
+	a.client = &http.Client{Transport: &http.Transport{
+		DialContext: func(_ context.Context, _, addr string) (net.Conn, error) {
+			// The transport's own context outlives the call that it dials for.
+			ctx, cancel := context.WithTimeout(a.ctx, callTimeout)
+			defer cancel()
+			return a.cfg.Network.Dial(ctx, addr, kindControl)
+		},
+		IdleConnTimeout:    idleTimeout,
+		DisableCompression: true,
+	}}
+	a.server = &http.Server{
+		Handler:     http.HandlerFunc(a.answer),
+		ReadTimeout: 2 * idleTimeout,
+		ErrorLog:    slog.NewLogLogger(a.cfg.Log.Handler(), slog.LevelDebug),
+	}
+	calls := a.cfg.Network.Listen(kindControl)
+	a.votes = a.cfg.Network.Listen(kindRaft)
+	a.tasks.Go(func() { _ = a.server.Serve(calls) }) // ends with Close
+	a.tasks.Go(a.acceptVotes)
+}
+
+// exchange makes one call, and a second if the peer turns out to lack States.
+func (a *Agent) exchange(ctx context.Context, to address, ask message) (*Report, error) {
+	reply, err := a.call(ctx, to, ask)
+	if err != nil {
+		return nil, err
+	}
+	if all, _ := a.watch(); all.newerThan(reply.From.Versions) != nil {
+		_, _ = a.call(ctx, to, message{}) // the next exchange tries again
+	}
+	return &reply.From, nil
+}
+
+// exchangeAll calls at once, and has nil for each that did not answer.
+func (a *Agent) exchangeAll(ctx context.Context, list []address, ask message) []*Report {
+	reports := make([]*Report, len(list))
+	var calls sync.WaitGroup
+	for i, to := range list {
+		calls.Go(func() { reports[i], _ = a.exchange(ctx, to, ask) })
+	}
+	calls.Wait()
+	return reports
+}
+
+func (a *Agent) call(ctx context.Context, to address, ask message) (*message, error) {
+	ask.To, ask.From = to, a.report(false)
+	a.mu.Lock()
+	ask.Cluster = a.states.cluster()
+	if theirs, ok := a.versions[to]; ok {
+		ask.States = append(ask.States, a.states.newerThan(theirs)...)
+		delete(a.versions, to) // so that States are not sent to a dead node again and again
+	}
+	a.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var reply message
+	if err := Post(ctx, a.client, "http://"+to.PeerAddr+"/", ask, &reply); err != nil {
+		return nil, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.versions[to] = reply.From.Versions
+	a.hear(&reply)
+	return &reply, nil
+}
+
+// Post sends JSON and decodes the answer. An answer from 400 to 499 is a
+// RefusedError.
+func Post(ctx context.Context, client *http.Client, url string, body, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encode(body)))
+	if err != nil {
+		return RefusedError(err.Error())
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
+	switch {
+	case err != nil:
+		return err
+	case response.StatusCode >= http.StatusInternalServerError:
+		return errors.New(string(bytes.TrimSpace(data)))
+	case response.StatusCode != http.StatusOK:
+		return RefusedError(bytes.TrimSpace(data))
+	}
+	return json.Unmarshal(data, into)
+}
+
+// serveJSON is the other end of Post.
+func serveJSON[T any](w http.ResponseWriter, r *http.Request, handle func(*T) (any, error)) {
+	var body T
+	if r.Header.Get("Content-Type") != "application/json" {
+		// A web page cannot send this type to another origin unasked.
+		http.Error(w, "the request must be application/json", http.StatusUnsupportedMediaType)
+		return
+	}
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessageBytes)).Decode(&body); err != nil {
+		http.Error(w, "unreadable request: "+err.Error(), http.StatusBadRequest)
+		return
+	}
+	reply, err := handle(&body)
+	if _, refused := errors.AsType[RefusedError](err); refused {
+		http.Error(w, err.Error(), http.StatusConflict)
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	} else {
+		_, _ = w.Write(encode(reply)) // the caller asks again
+	}
+}
+
+func (a *Agent) answer(w http.ResponseWriter, r *http.Request) {
+	serveJSON(w, r, func(ask *message) (any, error) {
+		if err := a.receive(ask); err != nil {
+			return nil, err
+		}
+		if ask.Command != nil {
+			if err := a.obey(r.Context(), *ask.Command); err != nil {
+				return nil, err
+			}
+		}
+		reply := message{From: a.report(ask.WantVitals)}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		reply.States = a.states.newerThan(ask.From.Versions)
+		if ask.Lost {
+			reply.From.Crowd = len(a.contacts)
+		}
+		a.versions[ask.From.address()] = a.states.versions()
+		if ask.WantContacts {
+			reply.Contacts = a.contactsFor(ask.From.Region)
+		}
+		return reply, nil
+	})
+}
+
+func (a *Agent) receive(ask *message) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if to := ask.To; to.Name != "" && (to.Name != a.cfg.Self.Name || to.Region != a.cfg.Region) {
+		return fmt.Errorf("%s is now %q of region %q", to.PeerAddr, a.cfg.Self.Name, a.cfg.Region)
+	}
+	if ours := a.states.cluster(); ours != 0 && ask.Cluster != 0 && ours != ask.Cluster {
+		return fmt.Errorf("%q is in cluster %08x, not %08x", a.cfg.Self.Name, ours, ask.Cluster)
+	}
+	a.hear(ask)
+	if ask.Lost && ask.From.Process != a.process {
+		a.calledAt = time.Now()
+		a.remember(contact{Region: ask.From.Region, Node: ask.From.Node, Init: ask.From.Init})
+	}
+	if ask.Seal != 0 {
+		return a.seal(ask.Seal)
+	}
+	return nil
+}
+
+// hear takes in what a request or a reply tells. The caller holds mu.
+func (a *Agent) hear(m *message) {
+	a.adopt(m.States...)
+	for _, c := range m.Contacts {
+		a.remember(c)
+	}
+	from := m.From
+	s := a.states.named(from.Region)
+	if s == nil {
+		return
+	}
+	switch current := uint32(from.Versions[s.Index]>>termShift) == s.term(); {
+	case from.Leading && current:
+		a.leaders[from.Region] = from.Name
+		if from.Region == a.cfg.Region {
+			a.ledAt = time.Now()
+		}
+	case a.leaders[from.Region] == "" || a.leaders[from.Region] == from.Name:
+		a.leaders[from.Region] = from.Leader
+	}
+	if a.tenure != nil && from.Region == a.cfg.Region && from.Vetted {
+		a.tenure.record(s, from)
+	}
+}
+
+// leaderOf returns the address of a region's leader, if one is known.
+func (a *Agent) leaderOf(s *State) (address, bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	n, ok := s.Member(a.leaders[s.Name])
+	return addressOf(s.Name, n), ok
+}
+
+// doubt forgets a leader that did not answer.
+func (a *Agent) doubt(leader address) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leaders[leader.Region] == leader.Name {
+		delete(a.leaders, leader.Region)
+	}
+}

@@ -1,0 +1,158 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// probeTimeout is ample for a node in the same region that is running.
+const probeTimeout = 500 * time.Millisecond
+
+// seek returns once this node has its region's State: from the cache, from any
+// node that it calls or that calls it, or by founding the region.
+func (a *Agent) seek() error {
+	f := &founder{Agent: a, answers: map[address]*Report{}}
+	if a.home() == nil {
+		ctx, cancel := context.WithCancel(a.ctx)
+		defer cancel()
+		// A loop for each seed, so that a silent one delays no other.
+		for _, seed := range a.seeds() {
+			a.tasks.Go(func() { f.poll(ctx, seed) })
+		}
+	}
+	for {
+		all, changed := a.watch()
+		if home := all.named(a.cfg.Region); home != nil {
+			return nil
+		}
+		if err := f.try(all); err != nil {
+			return err
+		}
+		if !a.sleep(tick/2, changed) {
+			return context.Cause(a.ctx)
+		}
+	}
+}
+
+// founder is the state of a node that has no region yet.
+type founder struct {
+	*Agent
+	// count is the number of neighbours, which last grew at grewAt.
+	count  int
+	grewAt time.Time
+
+	answersMu sync.Mutex
+	answers   map[address]*Report
+	trouble   error
+}
+
+func (f *founder) poll(ctx context.Context, seed address) {
+	for ctx.Err() == nil {
+		all, _ := f.watch()
+		ask := f.lostMessage(f.mayFound(all))
+		answer, err := f.exchange(ctx, seed, ask)
+		f.answersMu.Lock()
+		if f.answers[seed] = answer; err != nil {
+			f.trouble = fmt.Errorf("%s: %w", seed.PeerAddr, err)
+		}
+		f.answersMu.Unlock()
+		// The more nodes there are, the less often each may call.
+		pause := tick
+		if answer != nil {
+			pause += time.Duration(answer.Crowd) * 2 * time.Millisecond
+		}
+		f.sleep(min(pause, contactLife/3), ctx.Done())
+	}
+}
+
+// checkName refuses to go on if the name belongs to a process that still runs,
+// or to a node of another zone or region.
+func (a *Agent) checkName() error {
+	all, _ := a.watch()
+	home, self := all.named(a.cfg.Region), a.cfg.Self
+	if home.Retired {
+		return retiredError(home.Name)
+	}
+	if m, ok := home.Member(self.Name); ok {
+		ctx, cancel := context.WithTimeout(a.ctx, probeTimeout)
+		defer cancel()
+		if other, err := a.call(ctx, addressOf(home.Name, m), message{}); err == nil && other.From.Process != a.process {
+			return fmt.Errorf("a node named %q is already running, at %s; give this one another --name", self.Name, m.PeerAddr)
+		}
+		if m.Zone != self.Zone {
+			return fmt.Errorf("%q is a member in zone %q, not %q; a node in another zone needs another --name", self.Name, m.Zone, self.Zone)
+		}
+	} else if other := all.first(func(s *State) bool { return s.find(self.Name) >= 0 }); other != nil {
+		return fmt.Errorf("%q is a member of region %q, not %q; a node in another region needs another --name", self.Name, other.Name, home.Name)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.vetted = true
+	a.attend()
+	return nil
+}
+
+// search is the state of a member that knows no leader.
+type search struct {
+	*Agent
+	// senior is the last node found that ranks above this one.
+	senior address
+	// next is when the next round is due.
+	next time.Time
+}
+
+// round asks a few nodes for the leader. If there is none, the first member
+// that runs convenes a council, and the others leave that to it.
+func (s *search) round(home *State) {
+	if time.Now().Before(s.next) {
+		return
+	}
+	defer func() { s.next = time.Now().Add(home.reportEvery() / 3) }()
+	all, _ := s.watch()
+	members := home.addresses()
+	list := slices.Clone(members[:min(len(members), 2)])
+	if s.senior.Name != "" && !slices.Contains(list, s.senior) {
+		list = append(list, s.senior)
+	}
+	// A seed knows where members have moved to, and another region knows if
+	// this one is retired. Both may be far away, so nothing waits for them.
+	far := s.seeds()
+	if other := all[rand.IntN(len(all))]; other != nil && other != home && !other.Retired {
+		far = append(far, addressOf(other.Name, other.Nodes[rand.IntN(len(other.Nodes))]))
+	}
+	if len(far) > 0 {
+		s.tasks.Go(func() { _, _ = s.exchange(s.ctx, far[rand.IntN(len(far))], s.lostMessage(true)) })
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
+	defer cancel()
+	if s.defers(home, s.exchangeAll(ctx, list, message{})) {
+		return
+	}
+	present := s.survey(s.ctx, home, probeTimeout, message{WantVitals: true})
+	if !s.defers(home, present.list()) {
+		s.consider(present)
+	}
+}
+
+// defers reports whether one of the answers comes from a leader or a senior.
+func (s *search) defers(home *State, answers []*Report) bool {
+	rank := home.find(s.cfg.Self.Name)
+	if rank < 0 {
+		rank = len(home.Nodes)
+		s.explain("the leader of region %q to admit this node", home.Name)
+	}
+	for _, r := range answers {
+		if r == nil || !r.Vetted {
+			continue
+		}
+		if i := home.find(r.Name); r.Leading || i >= 0 && i < rank {
+			s.senior = r.address()
+			return true
+		}
+	}
+	return false
+}

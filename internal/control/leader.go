@@ -1,0 +1,240 @@
+package control
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+const (
+	// arrivalWait lets nodes that are started together be planned for together.
+	arrivalWait = 2 * time.Second
+	// When over two nodes and over a fifth of a region are silent, the cause is
+	// more likely a zone or a network that will be back. Rebuilding then waits
+	// stampedePatience times longer.
+	stampedeNodes    = 2
+	stampedeShare    = 5
+	stampedePatience = 10
+	// planGap bounds how often reports can make the leader plan and publish.
+	planGap = 20 * time.Millisecond
+)
+
+// tenure is one spell as a region's leader.
+type tenure struct {
+	*council
+	agent    *Agent
+	index    stamp.Region
+	term     uint32
+	started  time.Time
+	wake     chan struct{}
+	commands chan order
+	over     chan struct{}
+	// since is when the leader last lacked a majority. Silence before then
+	// counts against nobody.
+	since time.Time
+
+	// The rest is guarded by agent.mu.
+	heard     map[string]heard
+	arrivedAt time.Time
+}
+
+type heard struct {
+	report *Report
+	at     time.Time
+}
+
+type order struct {
+	Command
+	done chan error
+}
+
+func (a *Agent) lead(c *council, term uint32) {
+	if c.raft.State() != raft.Leader {
+		return
+	}
+	t := &tenure{
+		council: c, agent: a, index: a.home().Index, term: term, started: time.Now(),
+		wake: make(chan struct{}, 1), commands: make(chan order),
+		over: make(chan struct{}), since: time.Now(), heard: map[string]heard{},
+	}
+	defer close(t.over)
+	a.mu.Lock()
+	if a.council == c {
+		a.tenure, a.leaders[a.cfg.Region] = t, a.cfg.Self.Name
+	}
+	a.mu.Unlock()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.tenure == t {
+			a.tenure = nil
+		}
+	}()
+	a.cfg.Log.Info("leading the region")
+	a.tasks.Go(t.spread)
+	for c.raft.State() == raft.Leader {
+		if err := t.govern(); err != nil {
+			a.cfg.Log.Info("a decision was not made", "error", err)
+		}
+		a.sleep(planGap, nil)
+		select {
+		case <-t.wake:
+		case <-time.After(2 * tick):
+		case o := <-t.commands:
+			o.done <- t.execute(o.Command)
+		case <-c.ended:
+		}
+	}
+}
+
+// record keeps a node's report. The caller holds agent.mu.
+func (t *tenure) record(home *State, r Report) {
+	last, known := t.heard[r.Name]
+	quiet := time.Since(t.started)
+	if known {
+		quiet = time.Since(last.at)
+	}
+	holder := r.PeerAddr
+	if m, ok := home.Member(r.Name); known {
+		holder = last.report.PeerAddr
+	} else if ok {
+		holder = m.PeerAddr
+	}
+	// A name passes to another address only once the old one has gone silent.
+	if r.PeerAddr != holder && quiet < home.silentAfter() {
+		return
+	}
+	if quiet >= home.silentAfter() || home.find(r.Name) < 0 {
+		t.arrivedAt = time.Now()
+	}
+	r.Vitals, r.Versions = Vitals{}, versions{}
+	t.heard[r.Name] = heard{&r, time.Now()}
+	if !known || !reflect.DeepEqual(last.report, &r) {
+		t.poke()
+	}
+}
+
+// poke makes the leader plan again soon.
+func (t *tenure) poke() {
+	select {
+	case t.wake <- struct{}{}:
+	default:
+	}
+}
+
+// view is what the leader knows at one moment.
+type view struct {
+	present Present
+	// silence has an entry for each member that is not present.
+	silence map[string]time.Duration
+	settled bool
+}
+
+func (t *tenure) look(home *State) view {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	v := view{present: Present{}, silence: map[string]time.Duration{}, settled: time.Since(t.arrivedAt) >= arrivalWait}
+	for name, h := range t.heard {
+		if time.Since(h.at) < home.silentAfter() {
+			v.present[name] = h.report
+		} else if home.find(name) < 0 {
+			delete(t.heard, name)
+		}
+	}
+	for _, n := range home.Nodes {
+		if !v.present.has(n.Name) {
+			v.silence[n.Name] = min(time.Since(t.since), time.Since(t.heard[n.Name].at))
+		}
+	}
+	return v
+}
+
+// Planned describes a region's members to the planner. None is Dead.
+func (s *State) Planned(present Present) []plan.Node {
+	list := make([]plan.Node, len(s.Nodes))
+	for i, n := range s.Nodes {
+		list[i] = plan.Node{Node: n, Draining: slices.Contains(s.Draining, n.ID)}
+		if r := present[n.Name]; r != nil {
+			list[i].Health, list[i].Seats, list[i].Full = plan.Alive, r.Seats, r.Full
+		}
+	}
+	return list
+}
+
+// govern makes the decisions that are due.
+func (t *tenure) govern() error {
+	all, _ := t.agent.watch()
+	home := all[t.index]
+	v := t.look(home)
+	next := home.draft()
+	for _, name := range slices.Sorted(maps.Keys(v.present)) {
+		next.admit(v.present[name].Node)
+	}
+	next.Charters = slices.DeleteFunc(next.Charters, func(first *State) bool { return all[first.Index].Version > first.Version })
+	next.Invited = slices.DeleteFunc(next.Invited, func(region string) bool { return all.named(region) != nil })
+	if home.hasMajority(v.present.has) {
+		t.place(next, v)
+	} else {
+		t.since = time.Now()
+	}
+	err := t.tendVoters(next, v)
+	if t.log.last.Load() == nil || !next.sameAs(home) {
+		return t.decide(home, next)
+	}
+	return err
+}
+
+// place plans the seats of a draft.
+func (t *tenure) place(next *State, v view) {
+	list := next.Planned(v.present)
+	load := plan.TargetOf(next.Groups).Load()
+	deadAfter, silent := t.agent.cfg.DeadAfter, 0
+	for _, n := range list {
+		if n.Health != plan.Alive && load[n.ID] > 0 {
+			silent++
+		}
+	}
+	if silent > stampedeNodes && silent*stampedeShare > len(list) {
+		deadAfter *= stampedePatience
+	}
+	for i, n := range list {
+		// Draining a silent node is the operator's word that it is dead.
+		if quiet, ok := v.silence[n.Name]; ok && (quiet >= deadAfter || n.Draining && quiet >= next.silentAfter()) {
+			list[i].Health = plan.Dead
+		}
+	}
+	nodes := plan.Index(list)
+	next.Target = plan.Retarget(next.Target, next.Groups, nodes, v.settled)
+	next.Groups = plan.Step(next.Groups, next.Target, nodes, next.GrantFloor)
+	next.Founding = next.Founding && len(plan.Down(next.Groups, nodes)) > 0
+	for _, n := range list {
+		if n.Health == plan.Dead && n.Draining && next.Seats(n.ID) == 0 && !next.Votes(n.Name) && next.Target.Load()[n.ID] == 0 {
+			next.Nodes = slices.DeleteFunc(next.Nodes, func(m topology.Node) bool { return m.ID == n.ID })
+			next.Draining = slices.DeleteFunc(next.Draining, func(id topology.NodeID) bool { return id == n.ID })
+		}
+	}
+}
+
+// decide commits next as the successor of home.
+func (t *tenure) decide(home, next *State) error {
+	if home.term() != t.term {
+		return errOvertaken
+	}
+	next.Version = home.Version + 1
+	applied := t.raft.Apply(encode(next), callTimeout)
+	if err := applied.Error(); err != nil {
+		return err
+	}
+	if err, _ := applied.Response().(error); err != nil {
+		return err
+	}
+	logChanges(t.agent.cfg.Log, home, next)
+	return nil
+}

@@ -1,0 +1,151 @@
+// Package plan decides where a region's seats should be, and which of them to
+// move next. Its functions are pure, and change none of their arguments.
+//
+// There are two levels. Retarget keeps the Target, the placement that the
+// region is heading for, and changes as little of it as it can. Step moves the
+// real seats toward it, one seat of a group at a time. Half-moved groups never
+// feed back into the Target, so the plan does not chase its own tail.
+package plan
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// Health is what is known of whether a node runs.
+type Health uint8
+
+const (
+	// Silent nodes keep their seats, and are given no more.
+	Silent Health = iota
+	// Alive nodes have reported lately.
+	Alive
+	// Dead nodes have been silent for so long that their seats are rebuilt.
+	Dead
+)
+
+// Seats is what a node says of its seats: the Grant under which it serves each
+// shard, or under which it has been fenced.
+type Seats struct {
+	Serving    map[keyspace.Shard]uint16 `json:"serving,omitempty"`
+	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
+}
+
+// Node is a member as the planner sees it.
+type Node struct {
+	topology.Node
+	Seats
+	Health   Health
+	Draining bool
+	// Full nodes are too near their memory limit to copy more seats.
+	Full bool
+}
+
+func (n Node) open() bool    { return n.Health == Alive && !n.Draining }
+func (n Node) leaving() bool { return n.Health == Dead || n.Draining }
+
+// Trio is the three nodes that should hold a shard, in rising order.
+type Trio [topology.Seats]topology.NodeID
+
+func (t Trio) has(id topology.NodeID) bool { return slices.Contains(t[:], id) }
+
+func (t Trio) sorted() Trio {
+	slices.Sort(t[:])
+	return t
+}
+
+// with returns t with the node at i replaced.
+func (t Trio) with(i int, id topology.NodeID) Trio {
+	t[i] = id
+	return t.sorted()
+}
+
+// pair is two nodes of a Trio, in rising order.
+type pair [2]topology.NodeID
+
+func (t Trio) without(i int) pair {
+	a, b := t[(i+1)%len(t)], t[(i+2)%len(t)]
+	return pair{min(a, b), max(a, b)}
+}
+
+func holders(g topology.Group) (t Trio) {
+	for i, seat := range g {
+		t[i] = seat.Holder.Node
+	}
+	return t
+}
+
+// Target has a Trio for each shard.
+type Target []Trio
+
+// TargetOf returns the Target that groups already meet.
+func TargetOf(groups []topology.Group) Target {
+	target := make(Target, len(groups))
+	for s, g := range groups {
+		target[s] = holders(g).sorted()
+	}
+	return target
+}
+
+// Load counts each node's seats.
+func (t Target) Load() map[topology.NodeID]int {
+	load := map[topology.NodeID]int{}
+	for _, trio := range t {
+		for _, id := range trio {
+			load[id]++
+		}
+	}
+	return load
+}
+
+// Remaining counts the seats that have yet to move for groups to meet t.
+func (t Target) Remaining(groups []topology.Group) (seats int) {
+	for s, g := range groups {
+		for _, seat := range g {
+			if seat.Next.Node != 0 || !t[s].has(seat.Holder.Node) {
+				seats++
+			}
+		}
+	}
+	return seats
+}
+
+// Nodes is a region's members.
+type Nodes struct {
+	list []Node
+	byID map[topology.NodeID]Node
+}
+
+// Index prepares a list of members for planning. Its order breaks ties.
+func Index(list []Node) Nodes {
+	byID := make(map[topology.NodeID]Node, len(list))
+	for _, n := range list {
+		byID[n.ID] = n
+	}
+	return Nodes{list, byID}
+}
+
+// fits reports whether id is in another zone than both of p.
+func (ns Nodes) fits(id topology.NodeID, p pair) bool {
+	zone := ns.byID[id].Zone
+	return zone != ns.byID[p[0]].Zone && zone != ns.byID[p[1]].Zone
+}
+
+// Serves reports whether a claim on a shard is being served.
+func (ns Nodes) Serves(shard int, c topology.Claim) bool {
+	n := ns.byID[c.Node]
+	grant, ok := n.Serving[keyspace.Shard(shard)]
+	return ok && n.Health == Alive && grant == c.Grant
+}
+
+// Copies counts the seats of a group that are being served.
+func (ns Nodes) Copies(shard int, g topology.Group) (copies int) {
+	for _, seat := range g {
+		if ns.Serves(shard, seat.Holder) || ns.Serves(shard, seat.Next) {
+			copies++
+		}
+	}
+	return copies
+}

@@ -1,0 +1,293 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// world is a region whose living nodes serve whatever they are given.
+type world struct {
+	*testing.T
+	nodes  []Node
+	groups []topology.Group
+	target Target
+	moves  int
+}
+
+func newWorld(t *testing.T, nodes, zones, shards int) *world {
+	w := &world{T: t}
+	w.add(nodes, zones)
+	var list []topology.Node
+	for _, n := range w.nodes {
+		list = append(list, n.Node)
+	}
+	var err error
+	if w.groups, err = topology.Place(list, shards); err != nil {
+		t.Fatal(err)
+	}
+	w.target = TargetOf(w.groups)
+	return w
+}
+
+func (w *world) add(count, zones int) {
+	for range count {
+		i := len(w.nodes)
+		w.nodes = append(w.nodes, Node{Health: Alive, Node: topology.Node{ID: topology.MakeID(1, i+1), Name: fmt.Sprint("n", i), Zone: fmt.Sprint(i % zones)}})
+	}
+}
+
+// view has every holder serve, and every Next whose other seats are active.
+func (w *world) view() Nodes {
+	for i := range w.nodes {
+		w.nodes[i].Serving = map[keyspace.Shard]uint16{}
+	}
+	ns := Index(w.nodes)
+	for shard, g := range w.groups {
+		for i, seat := range g {
+			ns.byID[seat.Holder.Node].Serving[keyspace.Shard(shard)] = seat.Holder.Grant
+			others := holders(g).without(i)
+			if seat.Next.Node != 0 && ns.byID[others[0]].Health == Alive && ns.byID[others[1]].Health == Alive {
+				ns.byID[seat.Next.Node].Serving[keyspace.Shard(shard)] = seat.Next.Grant
+			}
+		}
+	}
+	return ns
+}
+
+// step plans once, and checks what must hold after every step.
+func (w *world) step() (changed bool) {
+	w.Helper()
+	ns := w.view()
+	w.target = Retarget(w.target, w.groups, ns, true)
+	next := Step(w.groups, w.target, ns, 0)
+	for shard, g := range next {
+		for i, seat := range g {
+			if !ns.joins(seat.Holder.Node, g, i) {
+				w.Fatalf("shard %d has two seats in a zone: %v", shard, g)
+			}
+			was := w.groups[shard][i]
+			if seat.Holder != was.Holder && seat.Holder != was.Next || was.Next.Node != 0 && seat.Next.Node == 0 && seat.Holder != was.Next {
+				w.Fatalf("shard %d went from %v to %v", shard, was, seat)
+			}
+			if seat.Next.Node == 0 || seat.Next == was.Next {
+				continue
+			}
+			w.moves++
+			if seat.Next.Grant <= max(was.Holder.Grant, was.Next.Grant) {
+				w.Fatalf("shard %d: %v does not outrank %v", shard, seat, was)
+			}
+			for j, other := range g {
+				if j != i && (!ns.Serves(shard, other.Holder) || other.Next.Node != 0 && ns.Serves(shard, seat.Holder)) {
+					w.Fatalf("shard %d moves seat %d while another is out or moving: %v", shard, i, g)
+				}
+			}
+		}
+	}
+	changed = !slices.Equal(next, w.groups)
+	w.groups = next
+	return changed
+}
+
+// settle steps until nothing changes, and returns the number of moves.
+func (w *world) settle() int {
+	w.Helper()
+	w.moves = 0
+	for range 1000 {
+		if !w.step() {
+			return w.moves
+		}
+	}
+	w.Fatal("the plan does not settle")
+	return 0
+}
+
+func (w *world) load(node int) int { return TargetOf(w.groups).Load()[w.nodes[node].ID] }
+
+func (w *world) trios() int {
+	set := map[Trio]bool{}
+	for _, trio := range TargetOf(w.groups) {
+		set[trio] = true
+	}
+	return len(set)
+}
+
+func (w *world) busiest() (most int) {
+	for i := range w.nodes {
+		most = max(most, w.load(i))
+	}
+	return most
+}
+
+func (w *world) expect(what string, got, want int) {
+	w.Helper()
+	if got != want {
+		w.Errorf("%s: got %d, want %d", what, got, want)
+	}
+}
+
+func TestSilenceMovesNothing(t *testing.T) {
+	w := newWorld(t, 7, 3, 64)
+	w.nodes[0].Health = Silent
+	w.expect("moves", w.settle(), 0)
+}
+
+func TestSpareTakesAllSeats(t *testing.T) {
+	w := newWorld(t, 8, 3, 64)
+	w.nodes[0].Health = Dead
+	w.expect("moves", w.settle(), 32)
+	w.expect("the spare's seats", w.load(6), 32)
+	w.expect("trios", w.trios(), 2)
+	w.nodes[0].Health = Alive
+	w.expect("moves once the dead node is back", w.settle(), 0)
+}
+
+func TestBorrowAndReturn(t *testing.T) {
+	w := newWorld(t, 6, 3, 64)
+	w.nodes[0].Health = Dead
+	w.expect("moves", w.settle(), 32)
+	w.expect("its zone mate's seats", w.load(3), 64)
+	w.nodes[0].Health = Alive
+	w.expect("moves back", w.settle(), 32)
+	w.expect("busiest", w.busiest(), 32)
+}
+
+func TestEarlyReturnKeepsTheRest(t *testing.T) {
+	w := newWorld(t, 6, 3, 64)
+	w.nodes[3].Health = Dead
+	w.step()
+	w.expect("moves begun", w.moves, CopiesPerNode)
+	w.nodes[3].Health = Alive
+	w.expect("moves back", w.settle(), CopiesPerNode)
+}
+
+func TestLostZoneHasNowhereToGo(t *testing.T) {
+	w := newWorld(t, 12, 3, 64)
+	for i := 0; i < 12; i += 3 {
+		w.nodes[i].Health = Dead
+	}
+	w.expect("moves", w.settle(), 0)
+}
+
+func TestLostMachine(t *testing.T) {
+	w := newWorld(t, 100, 10, 256)
+	lost := 0
+	for i := 4; i < 100; i += 10 {
+		w.nodes[i].Health = Dead
+		lost += w.load(i)
+	}
+	w.expect("moves", w.settle(), lost)
+	t.Logf("%d seats rebuilt; %d trios; busiest node has %d seats", lost, w.trios(), w.busiest())
+	if w.busiest() > 10 {
+		t.Errorf("a node has %d seats where the mean is 8.5", w.busiest())
+	}
+	for i := range w.nodes {
+		w.nodes[i].Health = Alive
+	}
+	t.Logf("%d moves on return; %d trios; busiest node has %d seats", w.settle(), w.trios(), w.busiest())
+	w.expect("trios", w.trios(), 33)
+	w.expect("busiest", w.busiest(), 8)
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	for _, together := range []bool{true, false} {
+		w := newWorld(t, 6, 3, 64)
+		w.add(6, 3)
+		w.expect("moves to grow", w.settle(), 96)
+		w.expect("trios", w.trios(), 4)
+		w.expect("busiest", w.busiest(), 16)
+		moves := 0
+		for i := 6; i < 12; i++ {
+			w.nodes[i].Draining = true
+			if !together || i == 11 {
+				moves += w.settle()
+			}
+		}
+		t.Logf("together %v: %d moves to shrink, %d trios", together, moves, w.trios())
+		if together {
+			w.expect("moves to shrink", moves, 96)
+		}
+		if w.busiest() > 33 || w.trios() > 4 {
+			t.Errorf("together %v: %d trios, and a node with %d seats", together, w.trios(), w.busiest())
+		}
+	}
+}
+
+func TestDeathDuringMove(t *testing.T) {
+	for dead := range 9 {
+		w := newWorld(t, 6, 3, 16)
+		w.add(3, 3)
+		w.step()
+		w.nodes[dead].Health = Dead
+		w.settle()
+		w.expect("seats left to move", w.target.Remaining(w.groups), 0)
+		w.expect("the dead node's seats", w.load(dead), 0)
+	}
+}
+
+func TestFullNodeCopiesNothing(t *testing.T) {
+	w := newWorld(t, 6, 3, 16)
+	w.nodes[0].Health, w.nodes[3].Full = Dead, true
+	w.expect("moves", w.settle(), 0)
+}
+
+func TestFencedHolderClaimsAgain(t *testing.T) {
+	w := newWorld(t, 3, 3, 1)
+	w.nodes[0].Superseded = map[keyspace.Shard]uint16{0: 1}
+	got := Step(w.groups, w.target, w.view(), 9)[0][0].Next
+	if want := (topology.Claim{Node: w.nodes[0].ID, Grant: 10}); got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestRecover(t *testing.T) {
+	w := newWorld(t, 6, 3, 8)
+	w.nodes[0].Health, w.nodes[1].Health = Dead, Dead
+	w.expect("moves", w.settle(), 0)
+	groups, target, err := Recover(w.groups, w.target, w.view(), 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(groups[4:], w.groups[4:]) || groups[0][2] != w.groups[0][2] || groups[0][0].Holder.Grant != 2 {
+		t.Errorf("from %v to %v", w.groups, groups)
+	}
+	w.groups, w.target = groups, target
+	w.expect("groups down", len(Down(w.groups, w.view())), 0)
+	w.expect("moves", w.settle(), 0)
+
+	w.nodes[3].Health, w.nodes[4].Health = Dead, Dead
+	if _, _, err := Recover(w.groups, w.target, w.view(), 0); err == nil {
+		t.Error("recovered into one zone")
+	}
+}
+
+func TestRandomChurnSettles(t *testing.T) {
+	for seed := range uint64(200) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			zones := 3 + r.IntN(3)
+			w := newWorld(t, 3+r.IntN(12), zones, 1+r.IntN(40))
+			for range 30 {
+				n := &w.nodes[r.IntN(len(w.nodes))]
+				switch r.IntN(6) {
+				case 0:
+					w.add(1, zones)
+				case 1:
+					n.Draining = !n.Draining
+				default:
+					n.Health = Health(r.IntN(3))
+				}
+				w.step()
+			}
+			for i := range w.nodes {
+				w.nodes[i].Health, w.nodes[i].Draining = Alive, false
+			}
+			w.settle()
+			w.expect("seats left to move", w.target.Remaining(w.groups), 0)
+		})
+	}
+}

@@ -1,0 +1,126 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// CopiesPerNode is the most seats that one node is asked to copy at a time.
+const CopiesPerNode = 8
+
+// Step finishes the moves that have been made, redirects those whose node has
+// died, and starts as many more as the pace allows. New Grants are above floor.
+func Step(old []topology.Group, target Target, nodes Nodes, floor uint16) []topology.Group {
+	m := &mover{Nodes: nodes, groups: slices.Clone(old), target: target, floor: floor, copying: map[topology.NodeID]int{}}
+	for shard := range m.groups {
+		for i := range m.groups[shard] {
+			seat := &m.groups[shard][i]
+			if m.Serves(shard, seat.Next) {
+				*seat = topology.Seat{Holder: seat.Next}
+			}
+			m.copying[seat.Next.Node]++
+		}
+	}
+	// Groups that lack a copy get the first claim on each node's pace.
+	for shard := range m.groups {
+		m.repair(shard)
+	}
+	for shard := range m.groups {
+		m.rebalance(shard)
+	}
+	return m.groups
+}
+
+type mover struct {
+	Nodes
+	groups  []topology.Group
+	target  Target
+	floor   uint16
+	copying map[topology.NodeID]int
+}
+
+// repair finds a node for a seat that its claimant will never serve. It does
+// not wait for a move of another seat, because that move is waiting for this
+// seat to be active.
+func (m *mover) repair(shard int) {
+	for i, seat := range m.groups[shard] {
+		claim := seat.Holder
+		if seat.Next.Node != 0 {
+			claim = seat.Next
+		}
+		claimant := m.byID[claim.Node]
+		grant, fenced := claimant.Superseded[keyspace.Shard(shard)]
+		switch {
+		case !m.othersServe(shard, i):
+		case claimant.Health == Alive && fenced && grant == claim.Grant:
+			// The claim that fenced it was lost with an earlier council.
+			m.start(shard, i, claim.Node)
+		case claimant.Health != Dead:
+		case m.byID[seat.Holder.Node].Health == Alive:
+			m.start(shard, i, seat.Holder.Node)
+		default:
+			m.advance(shard, i)
+		}
+	}
+}
+
+func (m *mover) rebalance(shard int) {
+	for _, seat := range m.groups[shard] {
+		if seat.Next.Node != 0 {
+			return
+		}
+	}
+	for i, seat := range m.groups[shard] {
+		if !m.target[shard].has(seat.Holder.Node) && m.othersServe(shard, i) && m.advance(shard, i) {
+			return
+		}
+	}
+}
+
+func (m *mover) othersServe(shard, i int) bool {
+	g := m.groups[shard]
+	g[i] = topology.Seat{}
+	return m.Copies(shard, g) == topology.Seats-1
+}
+
+// advance starts to move a seat to a node of the target, if one can take it now.
+func (m *mover) advance(shard, i int) bool {
+	g := m.groups[shard]
+	for _, id := range m.target[shard] {
+		n := m.byID[id]
+		if n.open() && !n.Full && m.copying[id] < CopiesPerNode && m.joins(id, g, i) {
+			m.start(shard, i, id)
+			return true
+		}
+	}
+	return false
+}
+
+// joins reports whether id in seat i would leave g in three zones, whichever
+// way the moves of the other seats end.
+func (ns Nodes) joins(id topology.NodeID, g topology.Group, i int) bool {
+	for j, seat := range g {
+		if j != i && !ns.fits(id, pair{seat.Holder.Node, seat.Next.Node}) {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *mover) start(shard, i int, id topology.NodeID) {
+	seat := &m.groups[shard][i]
+	if claim, ok := outrank(*seat, id, m.floor); ok {
+		seat.Next = claim
+		m.copying[id]++
+	}
+}
+
+// outrank returns a claim for id that fences all earlier ones on the seat. It
+// fails when Grants have run out, since one that wrapped would fence nothing.
+func outrank(seat topology.Seat, id topology.NodeID, floor uint16) (topology.Claim, bool) {
+	last := max(seat.Holder.Grant, seat.Next.Grant, floor)
+	return topology.Claim{Node: id, Grant: last + 1}, last < math.MaxUint16
+}

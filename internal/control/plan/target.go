@@ -1,0 +1,159 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// Retarget takes dead and draining nodes out of a Target. If grow is set it
+// also puts idle nodes to work: first in place of nodes that sit in several
+// trios, then as new trios. A seat that fits nowhere else stays where it is.
+func Retarget(old Target, groups []topology.Group, nodes Nodes, grow bool) Target {
+	p := &planner{Nodes: nodes, target: slices.Clone(old), groups: groups, load: old.Load()}
+	p.evacuate()
+	if grow {
+		for _, spare := range p.spares() {
+			p.relieve(spare.ID)
+		}
+		p.level(topology.Trios(p.spares()))
+	}
+	return p.target
+}
+
+type planner struct {
+	Nodes
+	target Target
+	groups []topology.Group
+	load   map[topology.NodeID]int
+}
+
+func (p *planner) assign(shard int, to Trio) {
+	for i := range to {
+		p.load[p.target[shard][i]]--
+		p.load[to[i]]++
+	}
+	p.target[shard] = to
+}
+
+func (p *planner) spares() (spares []topology.Node) {
+	for _, n := range p.list {
+		if n.open() && p.load[n.ID] == 0 {
+			spares = append(spares, n.Node)
+		}
+	}
+	return spares
+}
+
+func (p *planner) evacuate() {
+	for _, n := range p.list {
+		if !n.leaving() {
+			continue
+		}
+		for shard, trio := range p.target {
+			if i := slices.Index(trio[:], n.ID); i >= 0 {
+				if heir := p.heir(trio.without(i)); heir != 0 {
+					p.assign(shard, trio.with(i, heir))
+				}
+			}
+		}
+	}
+}
+
+// heir picks a third node for two partners. Best is a spare, or a former spare
+// that sits with nobody else, because then the trio stays a trio. Otherwise the
+// seats are spread by load, leaning to nodes that have links to the partners.
+func (p *planner) heir(partners pair) topology.NodeID {
+	shared := map[topology.NodeID]int{}
+	linked := map[topology.NodeID][2]int{}
+	for _, trio := range p.target {
+		for _, id := range trio {
+			links := linked[id]
+			for i, partner := range partners {
+				if trio.has(partner) {
+					links[i] = 1
+				}
+			}
+			linked[id] = links
+			if trio.has(partners[0]) && trio.has(partners[1]) {
+				shared[id]++
+			}
+		}
+	}
+	var best topology.NodeID
+	var bestCost int
+	for _, n := range p.list {
+		if !n.open() || !p.fits(n.ID, partners) {
+			continue
+		}
+		cost := 4*p.load[n.ID] - 3*(linked[n.ID][0]+linked[n.ID][1])
+		if shared[n.ID] == p.load[n.ID] {
+			cost = -7 - shared[n.ID]
+		}
+		if best == 0 || cost < bestCost {
+			best, bestCost = n.ID, cost
+		}
+	}
+	return best
+}
+
+// relieve makes a spare the third node of the pair where that evens the load
+// most, measured by the sum of squares. Taking over all that one node has gains
+// nothing by that measure, so whole trios are left alone.
+func (p *planner) relieve(spare topology.NodeID) {
+	type place struct{ shard, index int }
+	places := map[pair][]place{}
+	var order []pair
+	for shard, trio := range p.target {
+		for i := range trio {
+			partners := trio.without(i)
+			if places[partners] == nil {
+				order = append(order, partners)
+			}
+			places[partners] = append(places[partners], place{shard, i})
+		}
+	}
+	var best []place
+	var bestGain, bestHeld int
+	for _, partners := range order {
+		if !p.fits(spare, partners) {
+			continue
+		}
+		taken := map[topology.NodeID]int{}
+		gain, held := 0, 0
+		for count, at := range places[partners] {
+			from := p.target[at.shard][at.index]
+			taken[from]++
+			gain += 2 * (p.load[from] - taken[from] - count)
+			if holders(p.groups[at.shard]).has(spare) {
+				held++
+			}
+		}
+		// A node that returns before its seats have all gone keeps the rest.
+		if gain > 0 && (held > bestHeld || held == bestHeld && gain > bestGain) {
+			best, bestGain, bestHeld = places[partners], gain, held
+		}
+	}
+	for _, at := range best {
+		p.assign(at.shard, p.target[at.shard].with(at.index, spare))
+	}
+}
+
+// level hands whole shards from the busiest nodes to fresh trios, until no
+// handover would even the load.
+func (p *planner) level(fresh [][topology.Seats]topology.NodeID) {
+	weight := func(t Trio) int { return p.load[t[0]] + p.load[t[1]] + p.load[t[2]] }
+	for len(fresh) > 0 {
+		to := Trio(slices.MinFunc(fresh, func(a, b [topology.Seats]topology.NodeID) int { return weight(a) - weight(b) }))
+		shard := 0
+		for s, trio := range p.target {
+			if weight(trio) >= weight(p.target[shard]) {
+				shard = s
+			}
+		}
+		if weight(p.target[shard])-weight(to) <= topology.Seats {
+			return
+		}
+		p.assign(shard, to.sorted())
+	}
+}

@@ -1,0 +1,124 @@
+package control
+
+import (
+	"reflect"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+)
+
+// Report is what a node says of itself.
+type Report struct {
+	topology.Node
+	Region   string   `json:"region"`
+	Process  string   `json:"process"`
+	Init     bool     `json:"init,omitempty"`
+	Versions versions `json:"versions"`
+	// Vetted is set once the node has found no other process with its name.
+	Vetted bool `json:"vetted,omitempty"`
+	// Crowd tells a lost node how many others are calling.
+	Crowd int `json:"crowd,omitempty"`
+
+	plan.Seats
+	Ready bool `json:"ready,omitempty"`
+	Full  bool `json:"full,omitempty"`
+
+	// Voter is the node's Raft identity. Sitting says that it is in use, and
+	// CaughtUp that it has applied the council's log.
+	Voter    string `json:"voter"`
+	Sitting  bool   `json:"sitting,omitempty"`
+	CaughtUp bool   `json:"caught_up,omitempty"`
+	Leading  bool   `json:"leading,omitempty"`
+	// Leader names a leader that the node has heard from lately.
+	Leader string `json:"leader,omitempty"`
+
+	Vitals Vitals `json:"vitals,omitzero"`
+}
+
+// Vitals change all the time, so they are sent only when asked for.
+type Vitals struct {
+	Uptime     time.Duration `json:"uptime"`
+	Leaderless time.Duration `json:"leaderless"`
+	Now        stamp.Time    `json:"now"`
+	Cut        stamp.Vector  `json:"cut"`
+	Writes     uint64        `json:"writes"`
+}
+
+func (r *Report) address() address { return addressOf(r.Region, r.Node) }
+
+// fullPercent leaves room under the memory limit for the copies under way.
+const fullPercent = 75
+
+func (a *Agent) report(vitals bool) Report {
+	a.mu.Lock()
+	r := Report{
+		Node: a.cfg.Self, Region: a.cfg.Region, Process: a.process, Init: a.cfg.Init, Versions: a.states.versions(),
+		Vetted: a.vetted, Voter: a.voter, Sitting: a.council != nil, Leading: a.tenure != nil,
+	}
+	r.ID, r.CaughtUp = a.id, r.Sitting && a.council.log.last.Load() != nil
+	v := Vitals{Uptime: time.Since(a.started), Leaderless: time.Since(a.ledAt)}
+	if home := a.states.named(a.cfg.Region); home != nil && v.Leaderless < 2*home.reportEvery() {
+		r.Leader = a.leaders[a.cfg.Region]
+	}
+	host := a.host
+	a.mu.Unlock()
+
+	if host != nil {
+		status := host.Status()
+		r.Ready = status.Ready
+		r.Full = a.cfg.MemoryLimit > 0 && status.MemoryBytes > a.cfg.MemoryLimit/100*fullPercent
+		r.Seats = plan.Seats{Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{}}
+		for _, seat := range status.Seats {
+			if seat.Serving {
+				r.Serving[seat.Shard] = seat.Grant
+			} else if seat.State == "superseded" {
+				r.Superseded[seat.Shard] = seat.Grant
+			}
+		}
+		v.Now, v.Cut, v.Writes = status.Now, status.Cut, status.Counters.Writes
+	}
+	if vitals {
+		r.Vitals = v
+	}
+	return r
+}
+
+// reportEvery keeps a leader's idle load to 50 reports a second.
+func (s *State) reportEvery() time.Duration {
+	return max(500*time.Millisecond, time.Duration(len(s.Nodes))*20*time.Millisecond)
+}
+
+// silentAfter is how long a report stays good.
+func (s *State) silentAfter() time.Duration { return s.reportEvery() + callTimeout }
+
+// follow reports to the leader, at once when something has changed, and looks
+// for a leader when there is none.
+func (a *Agent) follow() {
+	var sent Report
+	var sentAt time.Time
+	search := &search{Agent: a}
+	for {
+		all, changed := a.watch()
+		home := all.named(a.cfg.Region)
+		if home.Retired {
+			a.stop(retiredError(home.Name))
+			return
+		}
+		now := a.report(false)
+		if leader, ok := a.leaderOf(home); !ok {
+			search.round(home)
+		} else if time.Since(sentAt) >= home.reportEvery() || !reflect.DeepEqual(now, sent) {
+			if answer, err := a.exchange(a.ctx, leader, message{}); err == nil && answer.Leading {
+				sent, sentAt = now, time.Now()
+			} else if err != nil || answer.Leader == leader.Name {
+				a.doubt(leader)
+			}
+		}
+		if !a.sleep(tick, changed) {
+			return
+		}
+	}
+}

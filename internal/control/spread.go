@@ -1,0 +1,91 @@
+package control
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+const (
+	// gossipEvery is how often a leader compares versions with each other region.
+	gossipEvery = time.Second
+	// retryEvery is how often it calls a member or region that does not answer.
+	retryEvery = tick
+)
+
+// errand is the calling of one member or one other region.
+type errand struct {
+	busy sync.Mutex
+	// failed and doneAt are guarded by busy.
+	failed bool
+	doneAt time.Time
+}
+
+// spread brings new States to the region's members and to other regions, and
+// keeps calling silent members, which may be back with an empty disk.
+func (t *tenure) spread() {
+	a := t.agent
+	errands := map[address]*errand{}
+	run := func(key, to address, due func(*errand) bool) {
+		if errands[key] == nil {
+			errands[key] = &errand{}
+		}
+		e := errands[key]
+		if !e.busy.TryLock() {
+			return
+		}
+		if !due(e) || e.failed && time.Since(e.doneAt) < retryEvery {
+			e.busy.Unlock()
+			return
+		}
+		a.tasks.Go(func() {
+			defer e.busy.Unlock()
+			_, err := a.exchange(a.ctx, to, message{})
+			if e.failed, e.doneAt = err != nil, time.Now(); e.failed {
+				a.doubt(to)
+			}
+		})
+	}
+	for {
+		all, changed := a.watch()
+		home := all[t.index]
+		for _, to := range home.addresses() {
+			run(to, to, func(*errand) bool { return t.lacks(to, all) || t.overdue(to.Name, home) })
+		}
+		for _, s := range all {
+			if s == nil || s == home || s.Retired {
+				continue
+			}
+			to, known := a.leaderOf(s)
+			if !known {
+				// Seeds lead back to a region whose every address has changed.
+				choices := s.addresses()
+				if seeds := a.seeds(); len(seeds) > 0 && rand.IntN(4) == 0 {
+					choices = seeds
+				}
+				to = choices[rand.IntN(len(choices))]
+			}
+			run(address{Region: s.Name}, to, func(e *errand) bool {
+				return !known || t.lacks(to, all) || time.Since(e.doneAt) >= gossipEvery
+			})
+		}
+		select {
+		case <-changed:
+		case <-time.After(tick):
+		case <-t.over:
+			return
+		}
+	}
+}
+
+func (t *tenure) lacks(peer address, all states) bool {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	return all.newerThan(t.agent.versions[peer]) != nil
+}
+
+func (t *tenure) overdue(name string, home *State) bool {
+	t.agent.mu.Lock()
+	defer t.agent.mu.Unlock()
+	return time.Since(t.heard[name].at) > home.reportEvery()+2*tick
+}
