@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestSchedules(t *testing.T) {
+	const seeds = 400
+	counts := map[string]int64{}
+	for result := range Many(1, seeds, runtime.GOMAXPROCS(0), Options{}) {
+		if result.Err != nil {
+			t.Errorf("%v\nreplay: %s", result.Err, result.Replay())
+		}
+		for what, n := range result.Counts {
+			counts[what] += n
+		}
+	}
+	// A simulator that no longer reaches these paths would pass for no reason.
+	for _, what := range []string{
+		"reads checked", "writes acknowledged", "refused: TRYAGAIN", "refused: LOST", "late copies",
+		"moves completed", "checkpoints completed", "fault: empty disk", "fault: region added",
+		"schedules: outage", "schedules: partition", "node: repairs", "node: state copies", "node: snapshot retries",
+	} {
+		if counts[what] == 0 {
+			t.Errorf("%d schedules had no %q", seeds, what)
+		}
+	}
+}
+
+func TestASeedFixesItsRun(t *testing.T) {
+	for seed := range uint64(20) {
+		var trace strings.Builder
+		plain, traced := Run(seed, Options{}), Run(seed, Options{Trace: &trace})
+		if plain.Digest != traced.Digest || plain.Digest == 0 || trace.Len() == 0 {
+			t.Errorf("seed %d sent %08x, and %08x with a trace of %d bytes", seed, plain.Digest, traced.Digest, trace.Len())
+		}
+	}
+}
