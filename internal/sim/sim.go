@@ -34,7 +34,8 @@ type Options struct {
 
 // Result is the outcome of one schedule.
 type Result struct {
-	Seed uint64
+	Seed     uint64
+	Scenario Scenario
 	// Err is the first broken promise, or nil.
 	Err error
 	// Counts says how often each thing happened.
@@ -78,8 +79,8 @@ type violation struct{ error }
 // Run runs the schedule of one seed.
 func Run(seed uint64, opts Options) (result Result) {
 	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, opts: opts}
-	w.result = Result{Seed: seed, Counts: map[string]int64{}}
 	w.plan = newPlan(w.dice)
+	w.result = Result{Seed: seed, Scenario: w.scenario, Counts: map[string]int64{}}
 	if opts.Only != "" && opts.Only != w.scenario {
 		return w.result
 	}

@@ -49,7 +49,7 @@ func main() {
 			counts[what] += count
 		}
 		if result.Err != nil {
-			fmt.Printf("seed %d: %v\n    %s\n", result.Seed, result.Err, result.Replay())
+			fmt.Printf("seed %d (%s, %d events): %v\n    %s\n", result.Seed, result.Scenario, result.Counts["events"], result.Err, result.Replay())
 			if failed++; failed == *failures {
 				break
 			}
