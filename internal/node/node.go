@@ -214,6 +214,8 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 		default:
 			if s := n.seatOf[shard]; s != nil && n.clock.Agreed() {
 				s.Receive(from, m)
+			} else if asked, ok := m.(*wire.Copy); ok {
+				n.send(p, shard, &wire.State{Step: asked.Step}) // so that it turns elsewhere at once
 			}
 		}
 	}

@@ -162,6 +162,9 @@ func (s *Seat) LinkUp(node topology.NodeID) {
 			p.sent, p.owed = p.acked, true
 		}
 	}
+	if s.source == node {
+		s.source = 0 // the step that was asked for may be lost
+	}
 	s.resumeStreams(node)
 	s.wake()
 }
