@@ -22,7 +22,7 @@ const (
 	// slewDivisor makes a clock that is ahead run at 15/16 speed.
 	slewDivisor = 16
 	// A starting node waits this long for a neighbour that is already agreed,
-	// then for all its neighbours, then for a third opinion on a disagreement.
+	// then for all its neighbours and a reference, then for a third opinion on a disagreement.
 	waitForAgreed = 300 * stamp.Millisecond
 	waitForAll    = 1500 * stamp.Millisecond
 	waitForThird  = 5 * stamp.Second
@@ -33,10 +33,10 @@ type Clock struct {
 	mono, wall stamp.Time
 	started    stamp.Time
 	// offset turns monotonic time into cluster time; debt is yet to be slewed off it.
-	offset, debt stamp.Time
-	agreed       bool
-	steered      stamp.Time
-	readings     []reading
+	offset, debt  stamp.Time
+	agreed, leapt bool
+	steered       stamp.Time
+	readings      []reading
 }
 
 // reading is what is known of one neighbour's clock.
@@ -89,21 +89,31 @@ func (c *Clock) Observe(node topology.NodeID, sent, theirs stamp.Time, agreed bo
 	if trip <= r.best+r.best/8+stamp.Millisecond || agreed != r.agreed {
 		r.at, r.offset, r.agreed = c.mono, least+min(r.best, 2*farAhead+farAhead/2)/2, agreed
 	}
-	switch {
-	case !agreed:
-	case !c.agreed:
-		// Erring early is safe: a clock that is behind catches up at once.
-		c.offset, c.agreed = least, true
-	case least-c.offset > farAhead:
-		c.offset, c.debt = least, 0
+}
+
+// Adopt takes a time that another node's agreed clock has shown, if this clock
+// is not agreed or is far behind. Erring early is safe: a clock that is behind
+// catches up at once.
+func (c *Clock) Adopt(theirs stamp.Time) {
+	if !c.agreed || theirs-c.Now() > farAhead {
+		c.offset, c.debt, c.agreed, c.leapt = theirs-c.mono, 0, true, true
 	}
 }
 
+// Leapt reports whether the clock was agreed or jumped since the last call.
+// Other nodes must then be told, or they would refuse this one's tokens.
+func (c *Clock) Leapt() bool {
+	leapt := c.leapt
+	c.leapt = false
+	return leapt
+}
+
 // Steer corrects the clock. Near is how many neighbours the node has in region.
-func (c *Clock) Steer(region stamp.Region, near int) {
+// Reference says that it is one of the three that the others there follow.
+func (c *Clock) Steer(region stamp.Region, near int, reference bool) {
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return c.mono-r.at > 6*Interval })
 	if !c.agreed {
-		c.found(region, near)
+		c.found(region, near, reference)
 		return
 	}
 	if c.mono-c.steered < Interval/2 {
@@ -128,7 +138,7 @@ func (c *Clock) Steer(region stamp.Region, near int) {
 
 // found agrees on the median of the neighbours' wall clocks, when none of them
 // has a cluster time to adopt.
-func (c *Clock) found(region stamp.Region, near int) {
+func (c *Clock) found(region stamp.Region, near int, reference bool) {
 	offsets := []stamp.Time{c.offset}
 	heard := 0
 	for _, r := range c.readings {
@@ -145,10 +155,10 @@ func (c *Clock) found(region stamp.Region, near int) {
 		return
 	case len(offsets) == 2 && upper-lower > stamp.Second:
 		wait = waitForThird
-	case heard < near:
+	case heard < near || !reference:
 		wait = waitForAll
 	}
 	if c.mono-c.started >= wait {
-		c.offset, c.agreed = lower, true
+		c.offset, c.agreed, c.leapt = lower, true, true
 	}
 }

@@ -1,6 +1,9 @@
 package node
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/clock"
 	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -72,8 +75,9 @@ func (n *Node) Tick() {
 }
 
 func (n *Node) tickClock() {
-	n.clock.Steer(n.home, n.near)
-	n.env.Now = n.clock.Now()
+	_, _, reference := n.env.Map.Group(n.home, 0).Find(n.env.Self)
+	n.clock.Steer(n.home, n.near, reference)
+	n.followClock()
 	if n.env.Mono < n.pingAt {
 		return
 	}
@@ -96,9 +100,25 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		n.send(n.peer(from), 0, m)
 		return
 	}
-	was := n.clock.Agreed()
+	if m.Agreed {
+		n.clock.Adopt(m.Time)
+	}
 	n.clock.Observe(from, stamp.Time(m.Sent), m.Time, m.Agreed)
-	if n.env.Now = n.clock.Now(); n.clock.Agreed() && !was {
+	if n.followClock() {
 		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
 	}
+}
+
+// followClock takes up a correction of the clock, and reports whether it leapt.
+func (n *Node) followClock() (leapt bool) {
+	n.env.Now = n.clock.Now()
+	if !n.clock.Leapt() {
+		return false
+	}
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		if p := n.peers[id]; p.up {
+			n.send(p, 0, &wire.Ping{Time: n.env.Now, Agreed: true})
+		}
+	}
+	return true
 }

@@ -9,7 +9,8 @@ import (
 
 // Ping asks for a node's cluster time, or with Time set gives it.
 type Ping struct {
-	// Sent is the asker's monotonic clock, and comes back in the answer.
+	// Sent is the asker's monotonic clock, and comes back in the answer. It is
+	// zero if nobody asked.
 	Sent uint64
 	Time stamp.Time
 	// Agreed says that Time is no longer just the node's own wall clock.
