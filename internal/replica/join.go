@@ -59,6 +59,14 @@ func (s *Seat) Start(whole bool) {
 	s.started = true
 	if s.hollow {
 		s.distrust()
+		whole = false
+	}
+	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
+	if whole && !s.id.Complete && index == s.id.Seat && s.inc()>>grantShift == uint64(claim.Grant) {
+		// It has promised nothing, and a founder may have named it.
+		s.grant = claim.Grant
+		s.leaveOffice()
+		return
 	}
 	s.id.Complete = s.id.Complete && whole
 	s.grant = 0
@@ -225,7 +233,7 @@ func (s *Seat) pair(x, y *wire.Answer) bool {
 // canResume reports whether partner vouches for this seat's copy, and the third
 // seat, if it has answered, knows of no later one.
 func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
-	if partner == nil || !s.pair(me, &partner.Answer) {
+	if partner == nil || !s.pair(me, &partner.Answer) && !(me.Complete && named(&partner.Answer, me)) {
 		return false
 	}
 	if third == nil || !third.Complete {
@@ -238,11 +246,14 @@ func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
 
 // namedBy reports whether founder's epoch began with this incarnation in it.
 func namedBy(me *wire.Answer, founder *answer) bool {
-	if !active(founder) || me.Complete {
-		return false
-	}
-	named := founder.Members[me.Seat]
-	return named.Founder && named.Inc == me.Members[me.Seat].Inc
+	return active(founder) && named(me, &founder.Answer)
+}
+
+// named reports whether x is an incarnation that by's epoch began with, and
+// that has yet to take office.
+func named(x, by *wire.Answer) bool {
+	member := by.Members[x.Seat]
+	return !x.Complete && member.Founder && member.Inc == x.Members[x.Seat].Inc
 }
 
 // joinFounder starts an incarnation that has promised nothing yet, and so has
