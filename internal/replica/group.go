@@ -177,8 +177,10 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 // admit makes a committed entry known to reads.
 func (s *Seat) admit(e *versions.Entry) {
 	s.store.Add(e)
-	if fill, spoiled := s.store.Spoiled(e); spoiled && s.phase == wire.Active {
-		s.withdraw(e.Key, fill)
+	if s.phase == wire.Active {
+		for fill, entry := range s.store.Spoilt(e) {
+			s.withdraw(e.Key, fill.Version, entry)
+		}
 	}
 }
 

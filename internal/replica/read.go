@@ -255,10 +255,10 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 // find returns the version that a read shows, which may be a stand-in.
 func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Record, *versions.Entry) {
 	record, e := s.store.Find(hash, key, view)
-	if record.Flags&versions.Filled != 0 {
-		if withdrawal := s.standInFor(key, record.Version.Next()); withdrawal != nil {
-			return withdrawal.Record, withdrawal
-		}
+	// The seat may have been out of office when the write that spoils it came.
+	if record.Flags&versions.Filled != 0 && (s.standInFor(key, record.Version.Next()) != nil || s.store.Spoiled(hash, key, &record, e)) {
+		withdrawal := s.withdraw(key, record.Version, e)
+		return withdrawal.Record, withdrawal
 	}
 	// An entry that was stored late can have From inside the view and Safe
 	// beyond it. Taking on that Safe would leave the session waiting at other

@@ -16,6 +16,7 @@ type chain struct {
 	byOrigin [stamp.MaxRegions][]link
 	origins  uint8 // a bit for each list that is not empty
 	top      *Entry
+	fills    int
 }
 
 type link struct {
@@ -54,12 +55,18 @@ func (c *chain) add(e *Entry) {
 	}
 	c.byOrigin[e.Origin] = links
 	c.origins |= 1 << e.Origin
+	if e.Flags&Filled != 0 {
+		c.fills++
+	}
 	if c.top == nil || c.top.Version.Less(e.Version) {
 		c.top = e
 	}
 }
 
 func (c *chain) remove(e *Entry) {
+	if e.Flags&Filled != 0 {
+		c.fills--
+	}
 	links := c.byOrigin[e.Origin]
 	if len(links) == 1 {
 		links[0] = link{}

@@ -1,6 +1,8 @@
 package versions
 
 import (
+	"iter"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -30,34 +32,55 @@ func FillVersion(seen stamp.Version, value []byte, expires stamp.Time) stamp.Ver
 	return v
 }
 
-// Spoiled returns the version of a fill that e, just added, shows to be unsafe:
-// e itself, or one that beats e without having seen it.
-func (s *Store) Spoiled(e *Entry) (stamp.Version, bool) {
-	if !s.anyFill {
-		return stamp.Version{}, false
-	}
-	if e.Flags&Filled != 0 {
-		for _, generation := range s.losers {
-			if lost, ok := generation[e.Hash]; ok && !e.Seen.Covers(&lost) {
-				return e.Version, true
-			}
+// Spoiled reports whether a write that the store holds spoils a fill. Its entry
+// is nil if it has settled.
+func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
+	for _, generation := range s.losers {
+		if lost, ok := generation[hash]; ok && e != nil && !e.Seen.Covers(&lost) {
+			return true
 		}
-		for other := range s.chains[e.Hash].all(e.Key) {
-			if spoils(other, e) {
-				return e.Version, true
-			}
+	}
+	for other := range s.chains[hash].all(key) {
+		if spoils(other, fill, e) {
+			return true
 		}
-		return stamp.Version{}, false
 	}
-	top, fill := s.Find(e.Hash, e.Key, &Everything)
-	if top.Flags&Filled == 0 || !e.Version.Less(top.Version) {
-		return stamp.Version{}, false
-	}
-	return top.Version, fill == nil || spoils(e, fill)
+	return false
 }
 
-func spoils(write, fill *Entry) bool {
-	return write.Flags&Filled == 0 && write.Version.Less(fill.Version) && write.Safe > fill.Seen[write.Origin]
+// Spoilt yields the fills that e, just added, shows to be unsafe: e itself, or
+// those that beat e without having seen it. A view may show any of them.
+func (s *Store) Spoilt(e *Entry) iter.Seq2[Record, *Entry] {
+	return func(yield func(Record, *Entry) bool) {
+		switch {
+		case !s.anyFill:
+		case e.Flags&Filled != 0:
+			if s.Spoiled(e.Hash, e.Key, &e.Record, e) {
+				yield(e.Record, e)
+			}
+		default:
+			if r, ok := s.settled.Get(e.Hash, e.Key); ok && spoils(e, &r, nil) && !yield(r, nil) {
+				return
+			}
+			c := s.chains[e.Hash]
+			if c.fills == 0 {
+				return
+			}
+			for other := range c.all(e.Key) {
+				if spoils(e, &other.Record, other) && !yield(other.Record, other) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func spoils(write *Entry, fill *Record, e *Entry) bool {
+	if fill.Flags&Filled == 0 || write.Flags&Filled != 0 || !write.Version.Less(fill.Version) {
+		return false
+	}
+	// Copies of the very write that the miss saw may have later stamps.
+	return (e == nil || write.Safe > e.Seen[write.Origin]) && FillVersion(write.Version, fill.Value, fill.Expires) != fill.Version
 }
 
 func (s *Store) noteLoser(e *Entry, winner *Record) {
