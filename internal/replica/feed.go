@@ -18,13 +18,17 @@ type feed struct {
 	direct   stamp.Time
 	directAt stamp.Time
 	wantedAt stamp.Time
-	// helper is the neighbour last asked for repair.
-	helper   topology.NodeID
-	helpedAt stamp.Time
+	// near and relay are the peer and the third region last asked for repair.
+	near, relay help
 	// peerFedAt is when a local peer last moved the watermark.
 	peerFedAt stamp.Time
 	// missed is the sender of a run that did not follow what is held.
 	missed topology.NodeID
+}
+
+type help struct {
+	node    topology.NodeID
+	askedAt stamp.Time
 }
 
 const (
@@ -73,6 +77,11 @@ func (s *Seat) tickFeeds(stream bool) {
 	s.dropLapsed()
 	m := &s.env.progress
 	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.stable, Full: s.env.Full}
+	for r := range s.remotes {
+		if s.silent(r) {
+			m.Silent |= 1 << r
+		}
+	}
 	for _, j := range s.others() {
 		s.send(s.id.Members[j].Node, m)
 	}
@@ -88,38 +97,51 @@ func (s *Seat) tickFeeds(stream bool) {
 	}
 }
 
-// repair asks a neighbour for region r's writes if the plane is not keeping up.
+// repair asks neighbours for region r's writes if the plane is not keeping up.
 func (s *Seat) repair(r stamp.Region) {
 	f := &s.origins[r].feed
-	mine := s.watermark[r]
-	if s.env.Mono-f.helpedAt < IdleBeat {
-		return
-	}
+	mine, silent := s.watermark[r], s.silent(r)
 	var helper topology.NodeID
 	var best stamp.Time
+	relay := silent
 	for _, j := range s.others() {
-		if p := &s.peers[j]; p.progress.Watermark[r] > best && s.env.Mono-p.heard < 2*IdleBeat+peerLead {
+		p := &s.peers[j]
+		if s.env.Mono-p.heard >= 2*IdleBeat+peerLead {
+			continue
+		}
+		if p.progress.Watermark[r] > best {
 			helper, best = s.id.Members[j].Node, p.progress.Watermark[r]
 		}
+		// Peers that all hang on a relay would each wait for another to renew it.
+		relay = relay && p.progress.Silent&(1<<r) != 0
 	}
-	silent := s.env.Mono-f.directAt > relayAfter
 	// A peer that is only level is still needed while it is the one feeding us.
 	urgent := best > mine && (s.needed[r] > mine || silent)
-	if best <= f.direct+peerLead && !urgent || best < mine-peerLead || silent && best <= mine && !s.peerFed(r) {
-		helper = 0
+	if (best > f.direct+peerLead || urgent) && best >= mine-peerLead && (!silent || best > mine || s.peerFed(r)) {
+		s.askHelp(&f.near, helper, r)
 	}
-	if helper == 0 && silent {
-		best = f.direct
-		for q := range s.remotes {
-			if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
-				helper, best = via.farNode, via.far.Watermark[r]
-			}
+	if !relay {
+		return
+	}
+	helper, best = 0, f.direct
+	for q := range s.remotes {
+		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
+			helper, best = via.farNode, via.far.Watermark[r]
 		}
 	}
-	if helper != 0 && (helper != f.helper || f.missed == helper || s.env.Mono-f.helpedAt > lease/4) {
-		f.helper, f.helpedAt = helper, s.env.Mono
+	s.askHelp(&f.relay, helper, r)
+}
+
+// silent reports whether region r's plane has stopped delivering.
+func (s *Seat) silent(r stamp.Region) bool { return s.env.Mono-s.origins[r].directAt > relayAfter }
+
+// askHelp starts or renews a subscription for repair, if that is due.
+func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region) {
+	age := s.env.Mono - h.askedAt
+	if node != 0 && age >= IdleBeat && (node != h.node || s.origins[r].missed == node || age > lease/4) {
+		*h = help{node, s.env.Mono}
 		s.env.Counters.Repairs++
-		s.want(helper, r, wire.AllLogs)
+		s.want(node, r, wire.AllLogs)
 	}
 }
 

@@ -200,6 +200,8 @@ type Progress struct {
 	// says that memory is short. To another region they speak for the group.
 	Stable stamp.Time
 	Full   bool
+	// Silent has a bit for each region whose plane to this seat has stopped.
+	Silent uint8
 }
 
 func (m *Progress) walk(c *codec) {
@@ -208,4 +210,5 @@ func (m *Progress) walk(c *codec) {
 	c.gap(&m.Gap)
 	c.time(&m.Stable)
 	c.flags(&m.Full)
+	small(c, &m.Silent, 1<<stamp.MaxRegions)
 }
