@@ -33,10 +33,11 @@ type Clock struct {
 	mono, wall stamp.Time
 	started    stamp.Time
 	// offset turns monotonic time into cluster time; debt is yet to be slewed off it.
-	offset, debt  stamp.Time
-	agreed, leapt bool
-	steered       stamp.Time
-	readings      []reading
+	// It is not agreed below least, since seats cannot go back on what they closed.
+	offset, debt, least stamp.Time
+	agreed, leapt       bool
+	steered             stamp.Time
+	readings            []reading
 }
 
 // reading is what is known of one neighbour's clock.
@@ -51,7 +52,7 @@ type reading struct {
 
 // Start seeds the clock from the wall, but no earlier than notBefore.
 func (c *Clock) Start(mono, wall, notBefore stamp.Time) {
-	*c = Clock{mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono}
+	*c = Clock{mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono, least: notBefore - mono}
 }
 
 // Advance tells the time, and returns cluster time. Once agreed, that never
@@ -96,7 +97,7 @@ func (c *Clock) Observe(node topology.NodeID, sent, theirs stamp.Time, agreed bo
 // catches up at once.
 func (c *Clock) Adopt(theirs stamp.Time) {
 	if !c.agreed || theirs-c.Now() > farAhead {
-		c.offset, c.debt, c.agreed, c.leapt = theirs-c.mono, 0, true, true
+		c.offset, c.debt, c.agreed, c.leapt = max(theirs-c.mono, c.least), 0, true, true
 	}
 }
 
@@ -159,6 +160,6 @@ func (c *Clock) found(region stamp.Region, near int, reference bool) {
 		wait = waitForAll
 	}
 	if c.mono-c.started >= wait {
-		c.offset, c.agreed, c.leapt = lower, true, true
+		c.offset, c.agreed, c.leapt = max(lower, c.least), true, true
 	}
 }
