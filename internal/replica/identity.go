@@ -66,7 +66,7 @@ func (s *Seat) onProbe(from topology.NodeID, m *wire.Probe) {
 	peer := from.Region() == s.home && j != s.id.Seat
 	inOffice := peer && s.phase == wire.Active && m.Epoch == s.local().epoch
 	switch {
-	case inOffice && inc > known.Inc && (m.Purpose == wire.Fence || m.Purpose == wire.Resume && continues(&m.Identity, known.Inc)):
+	case inOffice && inc > known.Inc && admissible(m, known.Inc):
 		s.fence(j, wire.Member{Node: from, Inc: inc})
 		fallthrough
 	case inOffice && inc == known.Inc && m.Purpose == wire.Fence:
@@ -78,6 +78,16 @@ func (s *Seat) onProbe(from topology.NodeID, m *wire.Probe) {
 		s.stepDown()
 	}
 	s.send(from, s.describe(m.Round))
+}
+
+// admissible reports whether a probe may replace incarnation known. A copy that
+// calls itself complete could later resume on this seat's word alone, so it must
+// continue known or else give up that claim first.
+func admissible(m *wire.Probe, known uint64) bool {
+	if m.Complete {
+		return (m.Purpose == wire.Fence || m.Purpose == wire.Resume) && continues(&m.Identity, known)
+	}
+	return m.Purpose == wire.Fence
 }
 
 // fence replaces who sits in seat j. The old incarnation's unused reports are

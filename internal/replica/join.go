@@ -291,6 +291,8 @@ func (s *Seat) prepareTaking(a, b *answer) {
 	if !s.caughtUp && !s.holds(&a.Marks) && !s.holds(&b.Marks) || s.source != 0 {
 		return
 	}
+	s.doubt(a)
+	s.doubt(b)
 	// Peers may know the present incarnation from an attempt that was given up.
 	s.reincarnate(max(a.Members[s.id.Seat].Inc, b.Members[s.id.Seat].Inc))
 	s.phase, s.since, s.answers = wire.Taking, s.env.Mono, nil
@@ -305,6 +307,8 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 		s.leaveOffice()
 		return
 	}
+	s.doubt(a)
+	s.doubt(b)
 	if !s.fenced && both && s.agree(a, b) && s.agree(b, a) {
 		s.afterFence(a, b)
 	}
@@ -317,6 +321,14 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 	s.finishTaking()
 }
 
+// doubt gives up being complete if x knows of an incarnation that came between.
+func (s *Seat) doubt(x *answer) {
+	if s.id.Complete && x != nil && !continues(&s.id, x.Members[s.id.Seat].Inc) {
+		s.id.Complete, s.id.Earlier = false, nil
+		s.saveMeta()
+	}
+}
+
 // agree reports whether x has fenced for this incarnation, and knows y by the
 // incarnation that answered. If not, y may have been replaced since.
 func (s *Seat) agree(x, y *answer) bool {
@@ -327,8 +339,6 @@ func (s *Seat) agree(x, y *answer) bool {
 // afterFence closes first and copies second: an entry that is still waiting for
 // its acknowledgement must get a stamp above every watermark.
 func (s *Seat) afterFence(a, b *answer) {
-	s.id.Complete, s.id.Earlier = false, nil
-	s.own().dropUncommitted()
 	s.raiseClosed(max(a.Closed, b.Closed) + 1)
 	s.goal = a.Marks
 	for r := range s.goal {
@@ -347,6 +357,8 @@ func (s *Seat) afterFence(a, b *answer) {
 
 func (s *Seat) finishTaking() {
 	if s.fenced && s.holds(&s.goal) {
+		// Neither peer has these. Until now they kept a complete copy complete.
+		s.own().dropUncommitted()
 		s.activate(s.closed)
 	}
 }
