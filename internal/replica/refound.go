@@ -16,6 +16,8 @@ type refounding struct {
 	// stuckSince is since when no other way back has been open.
 	stuckSince stamp.Time
 	urgedAt    stamp.Time
+	// hadData says that some seat of the group had an epoch at that time.
+	hadData bool
 	// gathered lists the nodes whose state has been merged.
 	gathered []topology.NodeID
 }
@@ -33,9 +35,9 @@ func (s *Seat) considerRefounding(me *wire.Answer, a, b *answer) {
 		return
 	}
 	if s.stuckSince == 0 {
-		s.stuckSince, s.copied = s.env.Mono, 0
+		s.stuckSince, s.copied, s.hadData = s.env.Mono, 0, !s.blank(me, a, b)
 	}
-	if !s.blank(me, a, b) && s.env.Mono-s.stuckSince < patience {
+	if s.hadData && s.env.Mono-s.stuckSince < patience {
 		return
 	}
 	ready := true
