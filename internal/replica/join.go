@@ -59,6 +59,14 @@ func (s *Seat) Start(whole bool) {
 	s.started = true
 	if s.hollow {
 		s.distrust()
+		whole = false
+	}
+	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
+	if whole && !s.id.Complete && index == s.id.Seat && s.inc()>>grantShift == uint64(claim.Grant) {
+		// It has promised nothing, and a founder may have named it.
+		s.grant = claim.Grant
+		s.leaveOffice()
+		return
 	}
 	s.id.Complete = s.id.Complete && whole
 	s.grant = 0
@@ -225,7 +233,7 @@ func (s *Seat) pair(x, y *wire.Answer) bool {
 // canResume reports whether partner vouches for this seat's copy, and the third
 // seat, if it has answered, knows of no later one.
 func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
-	if partner == nil || !s.pair(me, &partner.Answer) {
+	if partner == nil || !s.pair(me, &partner.Answer) && !(me.Complete && named(&partner.Answer, me)) {
 		return false
 	}
 	if third == nil || !third.Complete {
@@ -238,11 +246,14 @@ func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
 
 // namedBy reports whether founder's epoch began with this incarnation in it.
 func namedBy(me *wire.Answer, founder *answer) bool {
-	if !active(founder) || me.Complete {
-		return false
-	}
-	named := founder.Members[me.Seat]
-	return named.Founder && named.Inc == me.Members[me.Seat].Inc
+	return active(founder) && named(me, &founder.Answer)
+}
+
+// named reports whether x is an incarnation that by's epoch began with, and
+// that has yet to take office.
+func named(x, by *wire.Answer) bool {
+	member := by.Members[x.Seat]
+	return !x.Complete && member.Founder && member.Inc == x.Members[x.Seat].Inc
 }
 
 // joinFounder starts an incarnation that has promised nothing yet, and so has
@@ -280,6 +291,8 @@ func (s *Seat) prepareTaking(a, b *answer) {
 	if !s.caughtUp && !s.holds(&a.Marks) && !s.holds(&b.Marks) || s.source != 0 {
 		return
 	}
+	s.doubt(a)
+	s.doubt(b)
 	// Peers may know the present incarnation from an attempt that was given up.
 	s.reincarnate(max(a.Members[s.id.Seat].Inc, b.Members[s.id.Seat].Inc))
 	s.phase, s.since, s.answers = wire.Taking, s.env.Mono, nil
@@ -294,6 +307,8 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 		s.leaveOffice()
 		return
 	}
+	s.doubt(a)
+	s.doubt(b)
 	if !s.fenced && both && s.agree(a, b) && s.agree(b, a) {
 		s.afterFence(a, b)
 	}
@@ -306,6 +321,14 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 	s.finishTaking()
 }
 
+// doubt gives up being complete if x knows of an incarnation that came between.
+func (s *Seat) doubt(x *answer) {
+	if s.id.Complete && x != nil && !continues(&s.id, x.Members[s.id.Seat].Inc) {
+		s.id.Complete, s.id.Earlier = false, nil
+		s.saveMeta()
+	}
+}
+
 // agree reports whether x has fenced for this incarnation, and knows y by the
 // incarnation that answered. If not, y may have been replaced since.
 func (s *Seat) agree(x, y *answer) bool {
@@ -316,8 +339,6 @@ func (s *Seat) agree(x, y *answer) bool {
 // afterFence closes first and copies second: an entry that is still waiting for
 // its acknowledgement must get a stamp above every watermark.
 func (s *Seat) afterFence(a, b *answer) {
-	s.id.Complete, s.id.Earlier = false, nil
-	s.own().dropUncommitted()
 	s.raiseClosed(max(a.Closed, b.Closed) + 1)
 	s.goal = a.Marks
 	for r := range s.goal {
@@ -336,6 +357,8 @@ func (s *Seat) afterFence(a, b *answer) {
 
 func (s *Seat) finishTaking() {
 	if s.fenced && s.holds(&s.goal) {
+		// Neither peer has these. Until now they kept a complete copy complete.
+		s.own().dropUncommitted()
 		s.activate(s.closed)
 	}
 }
