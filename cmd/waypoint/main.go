@@ -22,6 +22,7 @@ type cli struct {
 	Dev     devCmd     `cmd:"" help:"Run a cluster of several regions on this machine."`
 	DevNode devNodeCmd `cmd:"" hidden:"" help:"Run one node of a dev cluster."`
 	Fault   faultCmd   `cmd:"" help:"Cause a fault in a dev cluster."`
+	Fleet   fleetCmd   `cmd:"" help:"Run this host's part of a cluster on a list of hosts."`
 	Status  statusCmd  `cmd:"" help:"Show a cluster's health, lag and memory."`
 	Token   tokenCmd   `cmd:"" help:"Explain a token, and what servers lack to cover it."`
 	Serve   serveCmd   `cmd:"" help:"Run one node of a real cluster."`

@@ -6,6 +6,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
@@ -13,6 +14,14 @@ import (
 // DefaultShards suits regions of so many nodes: every trio gets at least four
 // shards, so that there is something to move when a node is added.
 func DefaultShards(nodes int) int { return max(12, 4*(nodes/topology.Seats)) }
+
+// CheckShards says why a cluster cannot have so many shards.
+func CheckShards(shards int) error {
+	if shards < 1 || shards > keyspace.Slots {
+		return fmt.Errorf("--shards is %d, but must be from 1 to %d", shards, keyspace.Slots)
+	}
+	return nil
+}
 
 // WriteTopology writes a file for "waypoint serve --topology" that founds a
 // cluster on f's nodes.

@@ -14,7 +14,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
@@ -92,8 +91,8 @@ func newPlan(o Options) (*plan, error) {
 		return nil, err
 	}
 	p := &plan{Cluster: 1 + rand.Uint32N(math.MaxUint32), Shards: cmp.Or(o.Shards, clusterfile.DefaultShards(nodes))}
-	if p.Shards < 1 || p.Shards > keyspace.Slots {
-		return nil, fmt.Errorf("--shards is %d, but must be from 1 to %d", p.Shards, keyspace.Slots)
+	if err := clusterfile.CheckShards(p.Shards); err != nil {
+		return nil, err
 	}
 	for _, region := range clusterfile.TestRegions[:regions] {
 		for i := range nodes {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
 
 // WaitReady returns once the named nodes serve, or without names, all that are
@@ -32,7 +33,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 			}
 		}
 		node, _ := pending[0].state()
-		if len(names) == 0 && node.State != clusterfile.Running || c.asker.Ready(ctx, node.HTTP) {
+		if len(names) == 0 && node.State != clusterfile.Running || c.asker.Probe(ctx, node.HTTP, survey.ReadyPath) == nil {
 			pending = pending[1:]
 			continue
 		}

@@ -83,7 +83,7 @@ func (o *Observer) Refused(prefix string) { o.refusals.WithLabelValues(prefix).I
 func (o *Observer) Mount(mux *http.ServeMux) {
 	mux.Handle("GET /{$}", &o.page)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(o.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET "+survey.AlivePath, func(w http.ResponseWriter, _ *http.Request) {
 		o.source.Status() // a node that is stuck does not get past this
 		fmt.Fprintln(w, "alive")
 	})

@@ -66,9 +66,9 @@ func (a Asker) get(ctx context.Context, addr, path string, into any) error {
 	return json.NewDecoder(io.LimitReader(reply.Body, maxBodyBytes)).Decode(into)
 }
 
-// Ready reports whether the node at this HTTP address serves.
-func (a Asker) Ready(ctx context.Context, addr string) bool {
-	return a.get(ctx, addr, ReadyPath, nil) == nil
+// Probe asks for AlivePath or ReadyPath, and returns nil if the node says yes.
+func (a Asker) Probe(ctx context.Context, addr, path string) error {
+	return a.get(ctx, addr, path, nil)
 }
 
 // FindMap returns the map of whichever node answers first. It begins with the

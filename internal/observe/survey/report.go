@@ -11,8 +11,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/node"
 )
 
-// The paths at which a node serves its readiness, its Report and its topology.Map.
+// The paths at which a node serves its health, its readiness, its Report and its topology.Map.
 const (
+	AlivePath  = "/healthz"
 	ReadyPath  = "/readyz"
 	ReportPath = "/status.json"
 	MapPath    = "/topology.json"

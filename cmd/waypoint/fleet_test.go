@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+)
+
+func writeHosts(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "hosts")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// TestFleet has three addresses on loopback stand for three hosts.
+func TestFleet(t *testing.T) {
+	subnet := fmt.Sprintf("127.%d.%d.", 1+os.Getpid()/256%250, os.Getpid()%256)
+	probe, err := net.Listen("tcp", subnet+"1:0")
+	if err != nil {
+		t.Skipf("this system has only one loopback address: %v", err)
+	}
+	probe.Close()
+	hosts := writeHosts(t, fmt.Sprintf("# comment\r\n%[1]s1 east\r\n%[1]s2 east\n%[1]s3 east 1\n", subnet))
+	keys, dirs, port := filepath.Join(t.TempDir(), "keys"), []string{t.TempDir(), t.TempDir(), t.TempDir()}, strconv.Itoa(devtest.Port())
+	wantOutput(t, "", "keys", keys)
+	everywhere := func(words string) {
+		t.Helper()
+		for _, dir := range dirs {
+			wantOutput(t, "", append([]string{"fleet"}, append(strings.Fields(words), "--dir", dir)...)...)
+		}
+	}
+	status := func(want string) {
+		t.Helper()
+		eventually(t, "status says "+want, func() bool {
+			out, _ := waypoint(t, "status", "--keys", keys, "--cluster", filepath.Join(dirs[0], "cluster.json"))
+			return strings.Contains(out, want)
+		})
+	}
+	defer everywhere("kill")
+	for i, dir := range dirs {
+		wantOutput(t, "start: east-", "fleet", "start", "--hosts", hosts, "--index", strconv.Itoa(i), "--nodes", "2", "--dir", dir, "--keys", keys, "--port", port)
+	}
+	everywhere("wait")
+	status("5 of 5 nodes ready")
+	wantFailure(t, "401", "status", "--keys", withWrongPassword(t, keys), "--addr", subnet+"1:"+plus(port, 2))
+
+	everywhere("pause east-3")
+	status("no answer from east-3: paused")
+	everywhere("resume")
+	everywhere("stop " + subnet + "2")
+	status("no answer from east-3, east-4: down")
+	wantFailure(t, "is down", "fleet", "wait", "--dir", dirs[1])
+	everywhere("restart east-3 east-4")
+	everywhere("wait")
+	marker := filepath.Join(dirs[2], "east-5", "marker")
+	if err := os.WriteFile(marker, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	everywhere("wipe east-5")
+	if _, err := os.Stat(marker); err == nil {
+		t.Error("a wipe left the disk as it was")
+	}
+	status("healthy")
+	wantFailure(t, "is no node", "fleet", "kill", "east-9", "--dir", dirs[0])
+	wantFailure(t, "another list", "fleet", "start", "--hosts", hosts, "--index", "1", "--dir", dirs[0])
+}
+
+func plus(port string, n int) string {
+	first, _ := strconv.Atoi(port)
+	return strconv.Itoa(first + n)
+}
+
+func withWrongPassword(t *testing.T, keys string) string {
+	dir := t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS(keys)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.WriteFile(filepath.Join(dir, "client-password"), []byte("wrong"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return dir
+}
+
+func TestFleetRefusesBadLists(t *testing.T) {
+	for text, want := range map[string]string{
+		"":                                     "the list has 0 hosts",
+		"127.0.0.1":                            "line 1",
+		"127.0.0.1 east many":                  "line 1",
+		"127.0.0.1 east\n127.0.0.1 east":       "line 2 lists 127.0.0.1 again",
+		"127.0.0.1 east 5\n127.0.0.2 east 5\n": "east has 2 hosts",
+	} {
+		wantFailure(t, want, "fleet", "start", "--hosts", writeHosts(t, text), "--index", "0", "--dir", t.TempDir())
+	}
+}
