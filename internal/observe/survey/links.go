@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
@@ -34,9 +35,9 @@ func (s *Survey) replicating() map[pair]bool {
 }
 
 // badLinks describes the faulty links between nodes that both answered, and
-// counts the links that each node has.
-func (s *Survey) badLinks() (bad map[pair]string, degree map[topology.NodeID]int) {
-	bad, degree = map[pair]string{}, map[topology.NodeID]int{}
+// lists the links whose silence would have counted.
+func (s *Survey) badLinks() (bad map[pair]string, watched []pair) {
+	bad = map[pair]string{}
 	replicating := s.replicating()
 	for id, report := range s.Reports {
 		for _, link := range report.Links {
@@ -44,7 +45,7 @@ func (s *Survey) badLinks() (bad map[pair]string, degree map[topology.NodeID]int
 				continue
 			}
 			if in := (pair{link.Peer, id}); replicating[in] {
-				degree[id]++
+				watched = append(watched, in)
 				if !link.Up {
 					bad[in] = "silent"
 				}
@@ -54,13 +55,43 @@ func (s *Survey) badLinks() (bad map[pair]string, degree map[topology.NodeID]int
 			}
 		}
 	}
-	return bad, degree
+	return bad, watched
 }
 
-// links names the fewest places that account for the faulty links: nodes that
-// are cut off, then pairs of regions, then single links.
+// links names the fewest places that account for the faulty links: regions and
+// nodes that are cut off, then pairs of regions, then single links.
 func (d *diagnosis) links() {
-	bad, degree := d.badLinks()
+	bad, watched := d.badLinks()
+	d.cutOffRegions(bad, watched)
+	d.cutOffNodes(bad, watched)
+	d.singleLinks(bad)
+}
+
+func (d *diagnosis) cutOffRegions(bad map[pair]string, watched []pair) {
+	var cutOff []stamp.Region
+	for r := range d.regions() {
+		others, all := map[stamp.Region]bool{}, true
+		for _, p := range watched {
+			if p.to.Region() == r && p.from.Region() != r {
+				others[p.from.Region()], all = true, all && bad[p] != ""
+			}
+		}
+		// Of two regions, neither is more cut off than the other.
+		if all && len(others) > 1 {
+			cutOff = append(cutOff, r)
+		}
+	}
+	for _, r := range cutOff {
+		d.add(false, "%s is cut off from every other region", regionName(d.Map, r))
+		maps.DeleteFunc(bad, func(p pair, _ string) bool { return (p.from.Region() == r) != (p.to.Region() == r) })
+	}
+}
+
+func (d *diagnosis) cutOffNodes(bad map[pair]string, watched []pair) {
+	degree := map[topology.NodeID]int{}
+	for _, p := range watched {
+		degree[p.to]++
+	}
 	in, out := map[topology.NodeID]int{}, map[topology.NodeID]int{}
 	for p := range bad {
 		in[p.to]++
@@ -78,6 +109,9 @@ func (d *diagnosis) links() {
 			d.add(false, "cut off from all peers: %s", some(d.names(cutOff)))
 		}
 	}
+}
+
+func (d *diagnosis) singleLinks(bad map[pair]string) {
 	pairs := slices.SortedFunc(maps.Keys(bad), func(a, b pair) int {
 		return slices.Compare([]topology.NodeID{a.from, a.to}, []topology.NodeID{b.from, b.to})
 	})

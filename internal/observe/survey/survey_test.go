@@ -85,6 +85,9 @@ func TestProblemsNameTheirCause(t *testing.T) {
 			[]string{"link us-east-41 <-> us-west-41: silent"}},
 		"a node cut off": {func(s *Survey) { s.sever(func(a, _ topology.NodeID) bool { return a == west }) },
 			[]string{"cut off from all peers: us-west-41"}},
+		"a region cut off": {func(s *Survey) {
+			s.sever(func(a, b topology.NodeID) bool { return a.Region() == 2 && b.Region() != 2 })
+		}, []string{"eu-west is cut off from every other region"}},
 		"two regions apart": {func(s *Survey) {
 			s.sever(func(a, b topology.NodeID) bool { return a.Region() == 0 && b.Region() == 1 })
 			for _, report := range s.reports(s.Map.Regions[1]) {
@@ -114,7 +117,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 
 func TestTextFitsOneScreenAndStaysText(t *testing.T) {
 	s := healthy(t)
-	s.sever(func(a, b topology.NodeID) bool { return a.Region() != b.Region() })
+	s.sever(func(a, b topology.NodeID) bool { return a.Region() != b.Region() && a/stamp.MaxRegions%2 == 0 })
 	s.Reports[topology.MakeID(0, 1)].HotKeys = []HotKey{{"\x1b[2J\nfare", 9}}
 	text := s.Overview().Text(false)
 	if strings.Count(text, "\n") > 24 || !strings.Contains(text, "more; see --all") || !strings.Contains(text, `"\x1b[2J\nfare"`) || !strings.Contains(text, "1,320") {
