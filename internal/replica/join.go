@@ -28,6 +28,8 @@ type joining struct {
 	superseded bool
 	wantedAt   stamp.Time
 
+	// fencers are the peers that were active when taking began.
+	fencers [2]topology.NodeID
 	// fenced says that both peers have fenced the last incarnation, and goal is
 	// what must be held before this one acts.
 	fenced bool
@@ -295,13 +297,19 @@ func (s *Seat) prepareTaking(a, b *answer) {
 	s.doubt(b)
 	// Peers may know the present incarnation from an attempt that was given up.
 	s.reincarnate(max(a.Members[s.id.Seat].Inc, b.Members[s.id.Seat].Inc))
-	s.phase, s.since, s.answers = wire.Taking, s.env.Mono, nil
+	s.phase, s.since, s.fencers, s.answers = wire.Taking, s.env.Mono, [2]topology.NodeID{a.node, b.node}, nil
 	s.ask()
 }
 
 func (s *Seat) continueTaking(a, b *answer, both bool) {
 	outbid := func(x *answer) bool {
-		return x != nil && x.askedAt >= s.since && (!active(x) || x.Members[s.id.Seat].Inc > s.inc())
+		if x == nil || x.askedAt < s.since {
+			return false
+		}
+		if !active(x) { // it may only be waiting to take over that seat
+			return slices.Contains(s.fencers[:], x.node)
+		}
+		return x.Members[s.id.Seat].Inc > s.inc()
 	}
 	if outbid(a) || outbid(b) || s.env.Mono-s.since > stamp.Second && s.source == 0 {
 		s.leaveOffice()
@@ -323,7 +331,11 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 
 // doubt gives up being complete if x knows of an incarnation that came between.
 func (s *Seat) doubt(x *answer) {
-	if s.id.Complete && x != nil && !continues(&s.id, x.Members[s.id.Seat].Inc) {
+	if !s.id.Complete || !active(x) {
+		return
+	}
+	// One that knows only of an older one has itself been replaced.
+	if known := x.Members[s.id.Seat].Inc; !continues(&s.id, known) && (len(s.id.Earlier) == 0 || known > s.id.Earlier[0]) {
 		s.id.Complete, s.id.Earlier = false, nil
 		s.saveMeta()
 	}
