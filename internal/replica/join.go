@@ -87,7 +87,7 @@ func (s *Seat) Reclaim() {
 		s.id = wire.Identity{Seat: index}
 	}
 	s.grant = claim.Grant
-	s.superseded = s.inc()>>grantShift > uint64(s.grant)
+	s.superseded = s.outgranted(s.inc())
 	if s.superseded {
 		s.saveMeta()
 	} else {
@@ -114,9 +114,6 @@ func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
 	age := s.round - m.Round
 	if age >= keptRounds || s.roundAt[m.Round%keptRounds] == 0 {
 		return
-	}
-	if near && m.Phase == wire.Active && mine>>grantShift > uint64(s.grant) {
-		s.superseded = true
 	}
 	i := slices.IndexFunc(s.answers, func(a answer) bool { return a.node == from })
 	if i < 0 {
@@ -173,7 +170,7 @@ func outranks(a, b *answer, holder topology.NodeID) bool {
 }
 
 func (s *Seat) tickJoin() {
-	if s.superseded {
+	if s.outgranted(s.inc()) {
 		return
 	}
 	if s.env.Mono-s.probedAt >= probeEvery {
@@ -198,12 +195,18 @@ func (s *Seat) ask() {
 
 func active(a *answer) bool { return a != nil && a.Phase == wire.Active }
 
+// outgranted reports whether an incarnation is of a later claim than this node's.
+func (s *Seat) outgranted(inc uint64) bool { return inc>>grantShift > uint64(s.grant) }
+
 func (s *Seat) decide() {
-	if s.superseded {
-		return
-	}
 	others := s.others()
 	a, b := s.heard(others[0]), s.heard(others[1])
+	// A holder is needed again if the group is refounded before the move ends.
+	replaced := func(x *answer) bool { return x != nil && x.Complete && s.outgranted(x.Members[s.id.Seat].Inc) }
+	if s.superseded = s.outgranted(s.inc()) || replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil); s.superseded {
+		s.phase, s.fenced = wire.Waiting, false
+		return
+	}
 	both := active(a) && active(b) && a.Marks[s.home].Epoch == b.Marks[s.home].Epoch
 	me := s.describe(0)
 	switch {
