@@ -147,6 +147,7 @@ func (n *Node) begin(op *Op) {
 		return
 	}
 	t := &op.Token
+	t.Visited |= 1 << n.home
 	if len(t.Recent()) > 0 {
 		floor := n.floor()
 		t.FoldPassed(&floor)
@@ -156,7 +157,7 @@ func (n *Node) begin(op *Op) {
 			t.FoldKey(keyspace.Hash(op.Keys[i]))
 		}
 	}
-	op.request = wire.Request{Cut: t.Cut, Now: t.Now, Began: t.Began}
+	op.request = wire.Request{Cut: t.Cut, Now: t.Now, Began: t.Began, Homebound: t.Visited == 1<<n.home}
 	n.split(op)
 	switch {
 	case op.Kind == Scan:

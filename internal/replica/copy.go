@@ -252,7 +252,7 @@ func (s *Seat) salvage(o *origin, recovered wire.Positions) {
 	for j := range o.logs {
 		for _, e := range o.logs[j].committed(recovered[j]) {
 			again := *e
-			again.Safe = 0
+			again.Safe, again.Homebound = 0, false
 			s.coordinate(&again)
 		}
 	}

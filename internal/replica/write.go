@@ -33,7 +33,7 @@ func (s *Seat) write(from topology.NodeID, req *wire.Request) {
 		s.refuse(from, req.ID, wire.Full)
 		return
 	}
-	e := &versions.Entry{Deps: req.Cut, Record: record}
+	e := &versions.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
 	if fill {
 		if top, _ := s.store.Find(keyspace.Hash(key), key, &versions.Everything); record.Version.Less(top.Version) && top.Flags&versions.Filled == 0 {
 			s.refuse(from, req.ID, wire.OK)

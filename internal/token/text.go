@@ -15,7 +15,7 @@ import (
 // A token's text is URL-safe base64 of:
 //
 //	format (1 byte), cluster (4), now (7), now-began (varint),
-//	region mask (1), now-cut (varint) for each region in the mask,
+//	visited (1), region mask (1), now-cut (varint) for each region in the mask,
 //	for each recent write: region and tag (2), now-safe (varint),
 //	the low half of the XXH64 of all that (4).
 const (
@@ -23,7 +23,7 @@ const (
 	headerBytes = 12
 	sumBytes    = 4
 	// maxBytes is the size with every region present and every varint full.
-	maxBytes = headerBytes + 8 + 1 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes
+	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes
 )
 
 // New is the text of a session that has done nothing yet.
@@ -97,10 +97,11 @@ func (t *Token) parseOne(text []byte) error {
 
 func (t *Token) parseTimes(b []byte) bool {
 	var ok bool
-	if t.Began, b, ok = t.parseAge(b); !ok || len(b) == 0 {
+	if t.Began, b, ok = t.parseAge(b); !ok || len(b) < 2 {
 		return false
 	}
-	mask, b := b[0], b[1:]
+	t.Visited = b[0]
+	mask, b := b[1], b[2:]
 	for r := 0; mask != 0; r, mask = r+1, mask>>1 {
 		if mask&1 != 0 {
 			if t.Cut[r], b, ok = t.parseAge(b); !ok {
@@ -142,6 +143,7 @@ func (t *Token) Append(dst []byte) []byte {
 	binary.LittleEndian.PutUint32(buf[1:], t.Cluster)
 	buf[0] = format
 	b := binary.AppendUvarint(buf[:headerBytes], uint64(now-t.Began))
+	b = append(b, t.Visited)
 	mask := len(b)
 	b = append(b, 0)
 	for r, at := range t.Cut {

@@ -25,6 +25,8 @@ type Token struct {
 	Now stamp.Time
 	// Cut is the time up to which each region's writes must be reflected.
 	Cut stamp.Vector
+	// Visited has a bit for each region that the session has used.
+	Visited uint8
 
 	// recent lists the session's latest writes that Cut does not cover yet,
 	// oldest first. It lets a session read other keys right after a write
@@ -67,6 +69,7 @@ func (t *Token) Merge(o *Token) {
 	if t.Began == 0 || o.Began != 0 && o.Began < t.Began {
 		t.Began = o.Began
 	}
+	t.Visited |= o.Visited
 	t.Saw(&o.Cut, o.Now)
 	if o.nRecent > 0 {
 		t.adopt(o.Recent())

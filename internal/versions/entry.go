@@ -32,6 +32,9 @@ type Entry struct {
 	// Seq is the position in the coordinator's log.
 	Seq    uint64
 	Origin stamp.Region
+	// Homebound says that the writer had used no other region. So all of Deps
+	// had arrived at Origin, even if one seat there does not know that.
+	Homebound bool
 	// Seen, in a fill, covers the writes that its miss reflected.
 	Seen *stamp.Vector
 }

@@ -50,6 +50,7 @@ func (s *Store) Clear() {
 type View struct {
 	At stamp.Vector
 	// Near, if set, replaces At as the bound on the Deps of Region's entries.
+	// Homebound ones then have no bound.
 	Near   *stamp.Vector
 	Region stamp.Region
 }

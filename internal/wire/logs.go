@@ -36,6 +36,7 @@ func (c *codec) entry(at **versions.Entry, prev uint64) {
 	step := e.Seq - prev
 	c.uint(&step)
 	small(c, &e.Origin, stamp.MaxRegions)
+	c.flags(&e.Homebound)
 	c.time(&e.From)
 	c.time(&e.Safe)
 	c.vector(&e.Deps)

@@ -41,6 +41,8 @@ type Request struct {
 	Record     versions.Record
 	// Seen is set for a fill, whose Now is the time of its miss.
 	Seen stamp.Vector
+	// Homebound is as in an entry.
+	Homebound bool
 }
 
 func (m *Request) walk(c *codec) {
@@ -55,6 +57,7 @@ func (m *Request) walk(c *codec) {
 		if c.require(len(m.Keys) == 1); !c.bad {
 			c.record(&m.Keys[0], &m.Record)
 			c.vector(&m.Seen)
+			c.flags(&m.Homebound)
 		}
 	case List:
 		c.uint(&m.Cursor)
