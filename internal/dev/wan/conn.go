@@ -3,11 +3,13 @@ package wan
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -24,6 +26,7 @@ const (
 // conn is one end of a connection between two nodes.
 type conn struct {
 	net.Conn
+	socket     syscall.RawConn
 	conditions *Conditions
 	self, peer int
 	delay      time.Duration // one way; zero means that there are no chunks
@@ -41,21 +44,23 @@ type conn struct {
 	held    []byte
 	heldErr error
 
-	writing sync.Mutex // guards the rest
-	writer  sleeper
-	header  []byte // what a deadline left unsent of the chunk's header
-	unsent  int    // and of its body
+	writing    sync.Mutex // guards the rest
+	writer     sleeper
+	header     []byte // what a full socket left unsent of the chunk's header
+	unsent     int    // and of its body
+	headerRoom [headerBytes]byte
 }
 
 func (n *Network) wrap(raw net.Conn, peer int) net.Conn {
 	c := &conn{Conn: raw, conditions: n.conditions, self: n.self, peer: peer, delay: n.rtt(peer) / 2}
+	c.socket, _ = raw.(syscall.Conn).SyscallConn() // it fails only for a nil connection
 	c.reader.init()
 	c.writer.init()
 	if c.delay == 0 {
 		return direct{c}
 	}
-	c.chunks = bufio.NewReaderSize(raw, 32<<10)
-	return c
+	c.chunks = bufio.NewReaderSize(newArrivals(c), 32<<10)
+	return delayed{c}
 }
 
 // local reports whether err arose at this end, and so did not cross the link.
@@ -144,20 +149,46 @@ func (c *conn) send(p []byte) (sent int, err error) {
 	if c.delay == 0 {
 		return c.Conn.Write(p)
 	}
+	waitErr := c.socket.Write(func(fd uintptr) (done bool) {
+		var n int
+		n, err = c.sendSome(fd, p[sent:])
+		sent += n
+		return !errors.Is(err, syscall.EAGAIN)
+	})
+	return sent, cmp.Or(waitErr, err)
+}
+
+// sendSome sends p in chunks, until the socket is full.
+func (c *conn) sendSome(fd uintptr, p []byte) (sent int, err error) {
 	for sent < len(p) && err == nil {
 		if c.unsent == 0 {
 			c.unsent = min(len(p)-sent, maxChunkBytes)
-			c.header = binary.BigEndian.AppendUint64(make([]byte, 0, headerBytes), uint64(time.Now().UnixNano()))
+			c.header = binary.BigEndian.AppendUint64(c.headerRoom[:0], uint64(time.Now().UnixNano()))
 			c.header = binary.BigEndian.AppendUint32(c.header, uint32(c.unsent))
 		}
-		var n int64
-		n, err = (&net.Buffers{c.header, p[sent:min(len(p), sent+c.unsent)]}).WriteTo(c.Conn)
-		body := max(0, int(n)-len(c.header))
-		c.header = c.header[int(n)-body:]
+		var n int
+		n, err = writeSome(fd, c.header, p[sent:min(len(p), sent+c.unsent)])
+		body := max(0, n-len(c.header))
+		c.header = c.header[n-body:]
 		c.unsent -= body
 		sent += body
 	}
 	return sent, err
+}
+
+// delayed is a connection between regions.
+type delayed struct{ *conn }
+
+// WriteNow writes as much of p as the socket takes at once. It leaves errors
+// for Write to meet.
+func (d delayed) WriteNow(p []byte) (sent int) {
+	d.writing.Lock()
+	defer d.writing.Unlock()
+	_ = d.socket.Write(func(fd uintptr) bool {
+		sent, _ = d.sendSome(fd, p)
+		return true
+	})
+	return sent
 }
 
 func (c *conn) Close() error {

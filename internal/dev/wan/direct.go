@@ -2,7 +2,6 @@ package wan
 
 import (
 	"errors"
-	"net"
 	"syscall"
 )
 
@@ -12,8 +11,7 @@ type direct struct{ *conn }
 
 // SyscallConn implements syscall.Conn.
 func (d direct) SyscallConn() (syscall.RawConn, error) {
-	raw, err := d.Conn.(*net.TCPConn).SyscallConn()
-	return gated{raw, d.conn}, err
+	return gated{d.socket, d.conn}, nil
 }
 
 // gated keeps the reader from the socket while the link is cut.
