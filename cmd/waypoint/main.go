@@ -18,16 +18,22 @@ import (
 type cli struct {
 	Version kong.VersionFlag `help:"Print the version and exit."`
 
-	Demo    demoCmd    `cmd:"" help:"Start a cluster, carry a booking across regions, and stop."`
-	Dev     devCmd     `cmd:"" help:"Run a cluster of several regions on this machine."`
-	DevNode devNodeCmd `cmd:"" hidden:"" help:"Run one node of a dev cluster."`
-	Fault   faultCmd   `cmd:"" help:"Cause a fault in a dev cluster."`
-	Fleet   fleetCmd   `cmd:"" help:"Run this host's part of a cluster on a list of hosts."`
-	Status  statusCmd  `cmd:"" help:"Show a cluster's health, lag and memory."`
-	Token   tokenCmd   `cmd:"" help:"Explain a token, and what servers lack to cover it."`
-	Serve   serveCmd   `cmd:"" help:"Run one node of a real cluster."`
-	Keys    keysCmd    `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
-	Bench   benchCmd   `cmd:"" help:"Run the booking workload, with every answer checked."`
+	Demo       demoCmd       `cmd:"" help:"Start a cluster, carry a booking across regions, and stop."`
+	Dev        devCmd        `cmd:"" help:"Run a cluster of several regions on this machine."`
+	DevNode    devNodeCmd    `cmd:"" hidden:"" help:"Run one node of a dev cluster."`
+	Fault      faultCmd      `cmd:"" help:"Cause a fault in a dev cluster."`
+	Fleet      fleetCmd      `cmd:"" help:"Run this host's part of a cluster on a list of hosts."`
+	Status     statusCmd     `cmd:"" help:"Show a cluster's health, lag and memory."`
+	Token      tokenCmd      `cmd:"" help:"Explain a token, and what servers lack to cover it."`
+	Serve      serveCmd      `cmd:"" help:"Run one node of a real cluster."`
+	Keys       keysCmd       `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
+	Bench      benchCmd      `cmd:"" help:"Run the booking workload, with every answer checked."`
+	Add        addCmd        `cmd:"" group:"Operating a cluster" help:"Wait until new nodes have their share of the seats."`
+	Drain      drainCmd      `cmd:"" group:"Operating a cluster" help:"Move all seats off nodes, so that they can leave."`
+	Restart    restartCmd    `cmd:"" group:"Operating a cluster" help:"Restart nodes in turn, each when that is safe."`
+	SafeToStop safeToStopCmd `cmd:"" group:"Operating a cluster" help:"Say, by the exit status, whether nodes can be stopped now."`
+	Region     regionCmd     `cmd:"" group:"Operating a cluster" help:"Add or retire a region."`
+	Recover    recoverCmd    `cmd:"" group:"Operating a cluster" help:"Refound groups whose seats are gone for good."`
 }
 
 const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.

@@ -2,11 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/daemon"
 	"github.com/waypoint-cache/waypoint/internal/settings"
 )
@@ -33,5 +37,14 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 	if c.LogFormat == "json" {
 		logs = slog.NewJSONHandler(os.Stderr, options)
 	}
-	return daemon.Run(ctx, c.Config, hooks, slog.New(logs))
+	err := daemon.Run(ctx, c.Config, hooks, slog.New(logs))
+	if !errors.Is(err, control.ErrRestart) || ctx.Err() != nil {
+		return err
+	}
+	// The process keeps its ID, so a restart needs nothing of a supervisor.
+	binary, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(binary, os.Args, os.Environ())
+	}
+	return fmt.Errorf("restart: %w", err)
 }

@@ -25,18 +25,30 @@ func (f surveyFlags) path() string {
 	return cmp.Or(f.Cluster, filepath.Join(cmp.Or(f.Dir, devDir), clusterfile.Name))
 }
 
-func (f surveyFlags) survey(ctx context.Context) (*survey.Survey, error) {
-	var addrs []string
+// addrs returns the HTTP addresses of nodes, those of one region last.
+func (f surveyFlags) addrs(last string) ([]string, error) {
 	if f.Addr != "" {
-		addrs = append(addrs, strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(f.Addr, "https://"), "http://"), "/"))
-	} else {
-		file, err := clusterfile.Read(f.path())
-		if err != nil {
-			return nil, fmt.Errorf("%w; name a running cluster with --dir, --cluster or --addr", err)
+		return []string{strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(f.Addr, "https://"), "http://"), "/")}, nil
+	}
+	file, err := clusterfile.Read(f.path())
+	if err != nil {
+		return nil, fmt.Errorf("%w; name a running cluster with --dir, --cluster or --addr", err)
+	}
+	var first, rest []string
+	for _, n := range file.Nodes {
+		if n.Region == last {
+			rest = append(rest, n.HTTP)
+		} else {
+			first = append(first, n.HTTP)
 		}
-		for _, n := range file.Nodes {
-			addrs = append(addrs, n.HTTP)
-		}
+	}
+	return append(first, rest...), nil
+}
+
+func (f surveyFlags) survey(ctx context.Context) (*survey.Survey, error) {
+	addrs, err := f.addrs("")
+	if err != nil {
+		return nil, err
 	}
 	asker, err := survey.WithKeys(f.Keys)
 	if err != nil {

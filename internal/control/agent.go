@@ -35,6 +35,8 @@ type Config struct {
 	Dir string
 	// Seeds are the peer addresses of some nodes, of any region.
 	Seeds []string
+	// Lookup returns the addresses that a seed's host stands for.
+	Lookup func(ctx context.Context, host string) ([]string, error)
 	// Init lets this node found its region, and the cluster if there is none.
 	Init bool
 	// Expect is the number of nodes that founding a region waits for, or zero.
@@ -111,7 +113,8 @@ type Agent struct {
 // Start reads the cached map and begins to answer other nodes.
 func Start(cfg Config) (*Agent, error) {
 	a := &Agent{
-		cfg: cfg, process: randomID(), started: time.Now(), cache: &cache{dir: cfg.Dir}, restart: make(chan struct{}, 1),
+		cfg: cfg, process: randomID(), started: time.Now(), cache: &cache{dir: cfg.Dir, owner: cfg.Region + "/" + cfg.Self.Name},
+		restart: make(chan struct{}, 1),
 		changed: make(chan struct{}), contacts: map[address]contact{}, versions: map[address]versions{},
 		leaders: map[string]string{}, ledAt: time.Now(), voter: randomID(),
 	}

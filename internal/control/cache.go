@@ -18,12 +18,15 @@ const cacheFormat = 1
 // cache keeps each region's State in a file of its own, so that a change in one
 // region rewrites only that.
 type cache struct {
-	dir   string
+	dir string
+	// owner is the node's region and name.
+	owner string
 	saved versions
 }
 
 type cacheFile struct {
 	Format int             `json:"format"`
+	Owner  string          `json:"owner"`
 	State  json.RawMessage `json:"state"`
 }
 
@@ -48,6 +51,9 @@ func (c *cache) load(log *slog.Logger) (all states, err error) {
 		if err = json.Unmarshal(data, &file); err == nil && file.Format > cacheFormat {
 			return all, fmt.Errorf("%s is in format %d, and this release reads only up to %d", c.path(i), file.Format, cacheFormat)
 		}
+		if err == nil && file.Owner != "" && file.Owner != c.owner {
+			return all, fmt.Errorf("%s belongs to the node %q, not %q; each node needs its own --dir", c.dir, file.Owner, c.owner)
+		}
 		if err = errors.Join(err, json.Unmarshal(file.State, &s)); err == nil {
 			err = all.merge(s)
 		}
@@ -62,7 +68,7 @@ func (c *cache) load(log *slog.Logger) (all states, err error) {
 
 func (c *cache) save(all states) error {
 	for _, s := range all.newerThan(c.saved) {
-		data := encode(cacheFile{cacheFormat, encode(s)})
+		data := encode(cacheFile{cacheFormat, c.owner, encode(s)})
 		if err := renameio.WriteFile(c.path(int(s.Index)), data, 0o600); err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -115,13 +116,21 @@ func start(list ...*member) {
 		ctx, m.crash = context.WithCancel(context.Background())
 		m.ended = make(chan struct{})
 		cfg := m.cfg
-		cfg.Seeds = m.seeds
+		cfg.Seeds, cfg.Lookup = m.seeds, m.lookup
 		go func() {
 			defer close(m.ended)
 			for errors.Is(m.run(ctx, cfg), control.ErrRestart) {
 			}
 		}()
 	}
+}
+
+// lookup takes "everyone" for a DNS name of all nodes.
+func (c *cluster) lookup(_ context.Context, host string) ([]string, error) {
+	if host == "everyone" {
+		return slices.Collect(maps.Keys(c.nodes)), nil
+	}
+	return []string{host}, nil
 }
 
 func (m *member) run(ctx context.Context, cfg control.Config) error {

@@ -115,7 +115,7 @@ func (a *Agent) retire(ctx context.Context, s *State) error {
 		Cluster: s.Cluster, Shards: s.Shards, Index: s.Index,
 	})
 	a.cfg.Log.Warn("retired a region", "retired", s.Name)
-	a.exchangeAll(ctx, s.addresses(), message{})
+	a.tell(ctx, s.addresses())
 	return nil
 }
 

@@ -49,7 +49,8 @@ func (a *Agent) survey(ctx context.Context, s *State, timeout time.Duration, ask
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	present := Present{}
-	for _, r := range a.exchangeAll(ctx, list, ask) {
+	reports, _ := a.exchangeAll(ctx, list, ask)
+	for _, r := range reports {
 		// Members come first, so a name stays with its old address if that answers.
 		if r != nil && r.Vetted && !present.has(r.Name) {
 			present[r.Name] = r
@@ -132,7 +133,7 @@ func (a *Agent) convene(ctx context.Context, force bool) error {
 	for _, v := range next.Voters[1:] {
 		voters = append(voters, present[v.Name].address())
 	}
-	a.exchangeAll(ctx, voters, message{})
+	a.tell(ctx, voters)
 	return c.bootstrap(next.Voters)
 }
 

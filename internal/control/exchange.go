@@ -2,14 +2,17 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -61,12 +64,29 @@ func (s *State) addresses() (list []address) {
 	return list
 }
 
-func (a *Agent) seeds() (list []address) {
-	for _, seed := range a.cfg.Seeds {
-		list = append(list, address{PeerAddr: seed})
+// resolve returns the addresses of a seed, in order.
+func (a *Agent) resolve(ctx context.Context, seed string) (list []address, err error) {
+	host, port, err := net.SplitHostPort(seed)
+	if err != nil {
+		return nil, err
 	}
-	return list
+	hosts, err := a.cfg.Lookup(ctx, host)
+	for _, host := range slices.Sorted(slices.Values(hosts)) {
+		list = append(list, address{PeerAddr: net.JoinHostPort(host, port)})
+	}
+	return list, err
 }
+
+// callSeed calls any one seed, for what it may know.
+func (a *Agent) callSeed(ask message) {
+	if seeds := a.cfg.Seeds; len(seeds) > 0 {
+		if list, err := a.resolve(a.ctx, pick(seeds)); err == nil {
+			_, _ = a.exchange(a.ctx, pick(list), ask)
+		}
+	}
+}
+
+func pick[T any](list []T) T { return list[rand.IntN(len(list))] }
 
 // RefusedError is an answer that asking again will not change.
 type RefusedError string
@@ -108,15 +128,18 @@ func (a *Agent) exchange(ctx context.Context, to address, ask message) (*Report,
 }
 
 // exchangeAll calls at once, and has nil for each that did not answer.
-func (a *Agent) exchangeAll(ctx context.Context, list []address, ask message) []*Report {
-	reports := make([]*Report, len(list))
+func (a *Agent) exchangeAll(ctx context.Context, list []address, ask message) ([]*Report, error) {
+	reports, errs := make([]*Report, len(list)), make([]error, len(list))
 	var calls sync.WaitGroup
 	for i, to := range list {
-		calls.Go(func() { reports[i], _ = a.exchange(ctx, to, ask) })
+		calls.Go(func() { reports[i], errs[i] = a.exchange(ctx, to, ask) })
 	}
 	calls.Wait()
-	return reports
+	return reports, cmp.Or(errs...)
 }
+
+// tell brings this node's States to those that answer. The rest get them later.
+func (a *Agent) tell(ctx context.Context, list []address) { _, _ = a.exchangeAll(ctx, list, message{}) }
 
 func (a *Agent) call(ctx context.Context, to address, ask message) (*message, error) {
 	ask.To, ask.From = to, a.report(false)

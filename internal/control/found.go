@@ -67,7 +67,7 @@ func (f *founder) try(all states) error {
 	}
 	if home := f.home(); home != nil {
 		f.cfg.Log.Info("founded the region", "nodes", len(home.Nodes), "shards", home.Shards, "cluster", fmt.Sprintf("%08x", home.Cluster))
-		f.tasks.Go(func() { f.exchangeAll(f.ctx, home.addresses(), message{}) })
+		f.tasks.Go(func() { f.tell(f.ctx, home.addresses()) })
 	}
 	return nil
 }
@@ -116,11 +116,14 @@ func (f *founder) isFirst(all states) bool {
 func (f *founder) seedAnswers() (list []address, trouble error) {
 	f.answersMu.Lock()
 	defer f.answersMu.Unlock()
-	for _, seed := range f.seeds() {
-		if r := f.answers[seed]; r != nil {
-			list = append(list, address{r.Region, r.Name, seed.PeerAddr})
-		} else if trouble = f.trouble; trouble == nil {
-			trouble = fmt.Errorf("%s has not answered", seed.PeerAddr)
+	for _, seed := range f.cfg.Seeds {
+		switch answer, asked := f.answers[seed]; {
+		case !asked:
+			trouble = fmt.Errorf("%s has not answered", seed)
+		case answer.err != nil:
+			trouble = fmt.Errorf("%s: %w", seed, answer.err)
+		default:
+			list = append(list, answer.from)
 		}
 	}
 	return list, trouble
@@ -145,7 +148,7 @@ func (f *founder) foundCluster(charter *State) error {
 	if _, err := f.call(f.ctx, slices.MinFunc(seeds, address.compare), message{States: []*State{charter}}); err != nil {
 		return err
 	}
-	f.tasks.Go(func() { f.exchangeAll(f.ctx, seeds, message{}) })
+	f.tasks.Go(func() { f.tell(f.ctx, seeds) })
 	return nil
 }
 
@@ -193,7 +196,7 @@ func (a *Agent) toLeader(ctx context.Context, s *State, c Command) error {
 	if !ok && !s.Retired {
 		some := s.addresses()
 		rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
-		a.exchangeAll(ctx, some[:min(len(some), topology.Seats)], message{})
+		a.tell(ctx, some[:min(len(some), topology.Seats)])
 		leader, ok = a.leaderOf(s)
 	}
 	if !ok {

@@ -3,10 +3,11 @@ package control
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // probeTimeout is ample for a node in the same region that is running.
@@ -15,12 +16,12 @@ const probeTimeout = 500 * time.Millisecond
 // seek returns once this node has its region's State: from the cache, from any
 // node that it calls or that calls it, or by founding the region.
 func (a *Agent) seek() error {
-	f := &founder{Agent: a, answers: map[address]*Report{}}
+	f := &founder{Agent: a, answers: map[string]seedAnswer{}}
 	if a.home() == nil {
 		ctx, cancel := context.WithCancel(a.ctx)
 		defer cancel()
 		// A loop for each seed, so that a silent one delays no other.
-		for _, seed := range a.seeds() {
+		for _, seed := range a.cfg.Seeds {
 			a.tasks.Go(func() { f.poll(ctx, seed) })
 		}
 	}
@@ -46,25 +47,36 @@ type founder struct {
 	grewAt time.Time
 
 	answersMu sync.Mutex
-	answers   map[address]*Report
-	trouble   error
+	answers   map[string]seedAnswer
 }
 
-func (f *founder) poll(ctx context.Context, seed address) {
+// seedAnswer is the first of a seed's nodes that answers, or why none does.
+type seedAnswer struct {
+	from address
+	err  error
+}
+
+func (f *founder) poll(ctx context.Context, seed string) {
 	for ctx.Err() == nil {
 		all, _ := f.watch()
-		ask := f.lostMessage(f.mayFound(all))
-		answer, err := f.exchange(ctx, seed, ask)
+		list, err := f.resolve(ctx, seed)
+		// Of a name's many nodes, all call the same few, so that they meet. One
+		// more at random finds a cluster that those few have forgotten.
+		if few := topology.Seats; len(list) > few {
+			list = append(list[:few:few], pick(list[few:]))
+		}
+		answer, pause := seedAnswer{err: err}, tick
+		reports, err := f.exchangeAll(ctx, list, f.lostMessage(f.mayFound(all)))
+		if i := slices.IndexFunc(reports, func(r *Report) bool { return r != nil }); i >= 0 {
+			answer.from = address{reports[i].Region, reports[i].Name, list[i].PeerAddr}
+			// The more nodes there are, the less often each may call.
+			pause += time.Duration(reports[i].Crowd) * 2 * time.Millisecond
+		} else if err != nil {
+			answer.err = err
+		}
 		f.answersMu.Lock()
-		if f.answers[seed] = answer; err != nil {
-			f.trouble = fmt.Errorf("%s: %w", seed.PeerAddr, err)
-		}
+		f.answers[seed] = answer
 		f.answersMu.Unlock()
-		// The more nodes there are, the less often each may call.
-		pause := tick
-		if answer != nil {
-			pause += time.Duration(answer.Crowd) * 2 * time.Millisecond
-		}
 		f.sleep(min(pause, contactLife/3), ctx.Done())
 	}
 }
@@ -120,16 +132,13 @@ func (s *search) round(home *State) {
 	}
 	// A seed knows where members have moved to, and another region knows if
 	// this one is retired. Both may be far away, so nothing waits for them.
-	far := s.seeds()
-	if other := all[rand.IntN(len(all))]; other != nil && other != home && !other.Retired {
-		far = append(far, addressOf(other.Name, other.Nodes[rand.IntN(len(other.Nodes))]))
-	}
-	if len(far) > 0 {
-		s.tasks.Go(func() { _, _ = s.exchange(s.ctx, far[rand.IntN(len(far))], s.lostMessage(true)) })
+	s.tasks.Go(func() { s.callSeed(s.lostMessage(true)) })
+	if other := pick(all[:]); other != nil && other != home && !other.Retired {
+		s.tasks.Go(func() { _, _ = s.exchange(s.ctx, pick(other.addresses()), message{}) })
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
 	defer cancel()
-	if s.defers(home, s.exchangeAll(ctx, list, message{})) {
+	if answers, _ := s.exchangeAll(ctx, list, message{}); s.defers(home, answers) {
 		return
 	}
 	present := s.survey(s.ctx, home, probeTimeout, message{WantVitals: true})

@@ -65,6 +65,7 @@ func TestNodesStartOneByOneThroughAChain(t *testing.T) {
 func TestFoundingWaitsForExpected(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.define("a", 1, 9, 3)
+		c.seeds = []string{"everyone:1"}
 		for _, m := range list {
 			m.cfg.Expect = len(list)
 			start(m)

@@ -44,6 +44,10 @@ func (t *tenure) spread() {
 			if e.failed, e.doneAt = err != nil, time.Now(); e.failed {
 				a.doubt(to)
 			}
+			// Seeds lead back to a region whose every address has changed.
+			if e.failed && key != to && rand.IntN(4) == 0 {
+				a.tasks.Go(func() { a.callSeed(message{}) })
+			}
 		})
 	}
 	for {
@@ -58,12 +62,7 @@ func (t *tenure) spread() {
 			}
 			to, known := a.leaderOf(s)
 			if !known {
-				// Seeds lead back to a region whose every address has changed.
-				choices := s.addresses()
-				if seeds := a.seeds(); len(seeds) > 0 && rand.IntN(4) == 0 {
-					choices = seeds
-				}
-				to = choices[rand.IntN(len(choices))]
+				to = pick(s.addresses())
 			}
 			run(address{Region: s.Name}, to, func(e *errand) bool {
 				return !known || t.lacks(to, all) || time.Since(e.doneAt) >= gossipEvery

@@ -20,15 +20,16 @@ import (
 // Config is a node's settings. The tags make them the flags of "waypoint serve",
 // which also gives them their defaults.
 type Config struct {
-	Name   string `help:"This node's name, unique in its region. The default is the host name." placeholder:"NAME"`
+	Name   string `help:"This node's name, unique in the cluster. The default is the host name." placeholder:"NAME"`
 	Region string `help:"The region that this node is in." placeholder:"NAME"`
 	Zone   string `help:"Its failure domain. A region needs three." placeholder:"NAME"`
 	Dir    string `help:"The directory for the journal and this node's identity." default:"waypoint-data"`
 
-	Join     []string `help:"Peer addresses of nodes in the cluster. A DNS name may stand for several." placeholder:"HOST:PORT"`
-	Init     bool     `help:"Let this node found the cluster, or its region. It is harmless once they exist."`
-	Shards   int      `help:"The number of shards, fixed when the cluster is founded." default:"256"`
-	Topology string   `help:"Take the cluster's map from this JSON file, and run no control plane." placeholder:"FILE"`
+	Join      []string      `help:"Peer addresses of nodes in the cluster. A DNS name may stand for several." placeholder:"HOST:PORT"`
+	Init      bool          `help:"Let this node found the cluster, or its region. It is harmless once they exist."`
+	Shards    int           `help:"The number of shards, fixed when the cluster is founded." default:"256"`
+	Expect    int           `help:"With --init, the number of nodes to wait for before the region's first placement. The default is to wait until none has come for 2s." placeholder:"N"`
+	DeadAfter time.Duration `help:"How long a node may be silent before its seats are rebuilt elsewhere." default:"3m"`
 
 	Listen          string `group:"Addresses" help:"Where to take clients." default:"127.0.0.1:7379"`
 	PeerListen      string `group:"Addresses" help:"Where to take other nodes." default:"127.0.0.1:7380"`
@@ -77,6 +78,7 @@ const (
 	// defaultMemoryShare leaves room for connections' buffers, the Go heap and
 	// the journal's pages on their way to disk.
 	defaultMemoryShare = 0.6
+	minDeadAfter       = 3 * time.Second
 	minMemoryLimit     = Size(16 << 20)
 )
 
@@ -89,7 +91,7 @@ func (c *Config) complete(hostname string) error {
 	}
 	for _, s := range [][2]string{{"name", c.Name}, {"region", c.Region}, {"zone", c.Zone}} {
 		switch flag, value := s[0], s[1]; {
-		case value == "" && c.Topology == "":
+		case value == "":
 			return fmt.Errorf("--%s is not set; a node needs its region and zone, so that replicas land in different failure domains", flag)
 		case value != "" && !namePattern.MatchString(value):
 			return fmt.Errorf("--%s: %q is not a name of up to 128 letters, digits, dots, dashes and underscores", flag, value)
@@ -106,8 +108,10 @@ func (c *Config) complete(hostname string) error {
 	switch {
 	case c.Dir == "":
 		return errors.New("--dir is empty")
-	case c.Topology != "" && (c.Init || len(c.Join) > 0):
-		return errors.New("--topology fixes the map, so it cannot go with --init or --join")
+	case c.Expect < 0:
+		return fmt.Errorf("--expect: %d is not a number of nodes", c.Expect)
+	case c.DeadAfter < minDeadAfter:
+		return fmt.Errorf("--dead-after: %v is under %v, so a pause would move data", c.DeadAfter, minDeadAfter)
 	case c.Shards < 1 || c.Shards > keyspace.Slots:
 		return fmt.Errorf("--shards: %d is not between 1 and %d", c.Shards, keyspace.Slots)
 	case c.MemoryLimit < minMemoryLimit || c.MemoryLimit > slab.MaxBytes:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/host"
 	"github.com/waypoint-cache/waypoint/internal/link"
 	"github.com/waypoint-cache/waypoint/internal/node"
@@ -43,7 +45,8 @@ type daemon struct {
 }
 
 // Run runs a node until ctx ends. It then finishes the commands in hand,
-// closes the journal cleanly and returns nil.
+// closes the journal cleanly and returns nil. It stops in the same way, and
+// returns control.ErrRestart, when an operator asks for a restart.
 func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err error) {
 	hostname, _ := os.Hostname() // if there is none, --name is asked for
 	if err := cfg.complete(hostname); err != nil {
@@ -79,10 +82,16 @@ func (d *daemon) run(ctx context.Context) error {
 	defer d.port.Close()
 	defer d.server.Close(0)
 	defer d.serveHTTP().Close()
-	members, err := d.membership()
+	members, err := control.Start(control.Config{
+		Self: d.self, Region: d.cfg.Region, Dir: filepath.Join(d.cfg.Dir, "control"),
+		Seeds: d.cfg.Join, Lookup: net.DefaultResolver.LookupHost, Init: d.cfg.Init, Expect: d.cfg.Expect, Shards: d.cfg.Shards,
+		DeadAfter: d.cfg.DeadAfter, MemoryLimit: int64(d.cfg.MemoryLimit), Network: d.port, Log: d.log,
+	})
 	if err != nil {
 		return err
 	}
+	defer members.Close()
+	d.mux.Handle("POST "+control.AdminPath, members)
 	d.log.Info("starting", "version", version.String(), "region", d.cfg.Region, "zone", d.cfg.Zone, "addr", d.self.Addr,
 		"peer_addr", d.self.PeerAddr, "http_addr", d.self.HTTPAddr, "memory_limit", d.cfg.MemoryLimit.String(), "secure", d.keys != nil)
 	id, cluster, err := members.Join(ctx)

@@ -56,7 +56,7 @@ func (m *member) start() error {
 	c := m.cluster
 	node, _ := m.state()
 	cmd, log, err := m.share.Command(c.options.Binary, c.LogPath(node.Name), "dev-node", node, slices.Concat(
-		[]string{"--cluster-dir", c.Dir(), "--keys=" + c.options.Keys}, c.plan.serveArgs(c.Dir(), node), c.options.ServeArgs))
+		[]string{"--cluster-dir", c.Dir(), "--keys=" + c.options.Keys}, c.plan.serveArgs(node), c.options.ServeArgs))
 	if err != nil {
 		return err
 	}

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -20,7 +18,6 @@ import (
 // The files in a cluster's directory, beside cluster.json and the nodes' own.
 const (
 	planFile       = "plan.json"
-	topologyFile   = "topology.json"
 	conditionsFile = "conditions"
 	lockFile       = "lock"
 	endpointFile   = "endpoint.json"
@@ -39,8 +36,7 @@ var zones = [topology.Seats]string{"a", "b", "c"}
 // plan is the shape of a cluster. It outlasts the processes.
 type plan struct {
 	clusterfile.File
-	Cluster uint32 `json:"cluster"`
-	Shards  int    `json:"shards"`
+	Shards int `json:"shards"`
 }
 
 // CheckSize says why a cluster cannot have so many regions and nodes in each.
@@ -90,7 +86,7 @@ func newPlan(o Options) (*plan, error) {
 	if err := CheckSize(regions, nodes); err != nil {
 		return nil, err
 	}
-	p := &plan{Cluster: 1 + rand.Uint32N(math.MaxUint32), Shards: cmp.Or(o.Shards, clusterfile.DefaultShards(nodes))}
+	p := &plan{Shards: cmp.Or(o.Shards, clusterfile.DefaultShards(nodes))}
 	if err := clusterfile.CheckShards(p.Shards); err != nil {
 		return nil, err
 	}
@@ -121,12 +117,12 @@ func readPlan(dir string) (*plan, error) {
 }
 
 func (p *plan) write(dir string) error {
-	return errors.Join(p.WriteTopology(filepath.Join(dir, topologyFile), p.Cluster, p.Shards), writeJSON(filepath.Join(dir, planFile), p))
+	return writeJSON(filepath.Join(dir, planFile), p)
 }
 
 // serveArgs returns the flags by which a node finds its cluster.
-func (p *plan) serveArgs(dir string, _ clusterfile.Node) []string {
-	return []string{"--topology", filepath.Join(dir, topologyFile)}
+func (p *plan) serveArgs(n clusterfile.Node) []string {
+	return append(p.JoinArgs(n, p.Shards), "--dead-after", "10s")
 }
 
 func readJSON(path string, v any) error {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // WaitReady returns once the named nodes serve, or without names, all that are
@@ -33,7 +34,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 			}
 		}
 		node, _ := pending[0].state()
-		if len(names) == 0 && node.State != clusterfile.Running || c.asker.Probe(ctx, node.HTTP, survey.ReadyPath) == nil {
+		if len(names) == 0 && node.State != clusterfile.Running || c.asker.Probe(ctx, node.HTTP, survey.ReadyPath) == nil && c.knowsAll(ctx, node) {
 			pending = pending[1:]
 			continue
 		}
@@ -46,4 +47,19 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 		}
 	}
 	return nil
+}
+
+// knowsAll reports whether a node of a cluster that is starting has heard that
+// every region is founded. Faults before then would meet a cluster half made.
+func (c *Cluster) knowsAll(ctx context.Context, node clusterfile.Node) bool {
+	c.mu.Lock()
+	started := c.published
+	c.mu.Unlock()
+	if started {
+		return true
+	}
+	m, err := c.asker.FindMap(ctx, []string{node.HTTP})
+	return err == nil && !slices.ContainsFunc(c.plan.Regions(), func(name string) bool {
+		return !slices.ContainsFunc(m.Regions[:], func(r *topology.Region) bool { return r != nil && r.Name == name && !r.Founding })
+	})
 }

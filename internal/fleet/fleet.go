@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,10 +21,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
-const (
-	planFile     = "fleet.json"
-	topologyFile = "topology.json"
-)
+const planFile = "fleet.json"
 
 // Plan is what a host was told to run. It is kept in Dir.
 type Plan struct {
@@ -84,10 +80,6 @@ func (p *Plan) Save() error {
 	p.Logs = cmp.Or(p.Logs, p.path("logs"))
 	data, err := json.MarshalIndent(p, "", "  ")
 	if err := errors.Join(err, os.MkdirAll(p.Dir, 0o755), os.MkdirAll(p.Logs, 0o755)); err != nil {
-		return err
-	}
-	identity := crc32.ChecksumIEEE(fmt.Append(nil, p.Hosts, p.Port, p.Shards)) | 1
-	if err := cluster.WriteTopology(p.path(topologyFile), identity, p.Shards); err != nil {
 		return err
 	}
 	return errors.Join(cluster.Write(p.path(clusterfile.Name)), renameio.WriteFile(p.path(planFile), data, 0o644))

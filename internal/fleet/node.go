@@ -111,7 +111,7 @@ func (n *Node) start(binary string) error {
 		}
 	}
 	cmd, log, err := share.Command(binary, n.logPath(), "serve", listening, slices.Concat(
-		[]string{"--advertise", n.Zone, "--keys=" + p.Keys, "--topology", p.path(topologyFile)}, p.ServeArgs))
+		[]string{"--advertise", n.Zone, "--keys=" + p.Keys}, p.cluster().JoinArgs(n.Node, p.Shards), p.ServeArgs))
 	if err != nil {
 		return err
 	}

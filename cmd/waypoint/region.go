@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
+)
+
+type regionCmd struct {
+	Add    regionAddCmd    `cmd:"" help:"Let a new region's nodes join, and wait until it serves."`
+	Retire regionRetireCmd `cmd:"" help:"End a region for good, so that nothing is kept for it."`
+}
+
+type regionAddCmd struct {
+	surveyFlags
+	Name string `arg:"" help:"The --region of the new nodes."`
+}
+
+func (c *regionAddCmd) Run(ctx context.Context) error {
+	return c.administer(c.Name, func(a *admin.Admin) error { return a.AddRegion(ctx, c.Name) })
+}
+
+type regionRetireCmd struct {
+	surveyFlags
+	Name string `arg:"" help:"The region."`
+	Gone bool   `help:"Do not wait for its last writes: it will not be back, and they may be lost."`
+}
+
+func (*regionRetireCmd) Help() string {
+	return `Move clients away first. This waits until the region takes no writes and the others hold its last ones; its nodes then exit. It cannot be undone.`
+}
+
+func (c *regionRetireCmd) Run(ctx context.Context) error {
+	return c.administer(c.Name, func(a *admin.Admin) error { return a.RetireRegion(ctx, c.Name, c.Gone) })
+}

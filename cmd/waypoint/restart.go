@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
+)
+
+type restartCmd struct {
+	surveyFlags
+	Nodes  []string `arg:"" optional:"" name:"node" help:"The nodes to restart. The default is all."`
+	Region string   `placeholder:"NAME" help:"Only nodes of this region."`
+	ByZone bool     `help:"Restart a zone's nodes together."`
+}
+
+func (*restartCmd) Help() string {
+	return `Each node stops cleanly and executes its binary again, so one that was replaced on disk is picked up. Those that have run longest go first, so after an interruption this begins with the rest.`
+}
+
+func (c *restartCmd) Run(ctx context.Context) error {
+	return c.administer("", func(a *admin.Admin) error { return a.Restart(ctx, c.Nodes, c.Region, c.ByZone) })
+}
