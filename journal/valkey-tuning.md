@@ -54,4 +54,4 @@ Neither 500 nor 200 ms caused a false failover at 550,000 operations a second. B
 
 - **The generator runs out first.** Through valkey-go it took 13 to 19 µs of CPU for an operation, against the servers' 5 to 10. With 4 cores for the servers and 8 for the generator, the first "peak" was the generator's. The scripts now default to 3 and 13.
 - **Efficiency depends on the rate.** Valkey did 77,000 operations per CPU-second at 200,000 a second, 143,000 at 400,000 and 190,000 at 550,000, as batches grew. A figure means nothing without its rate.
-- **One hiccup misleads a search.** One search stopped at 267,000 a second, half of what held minutes later, because two of its 3 s runs met a stall. We did not find the stalls' cause; the disk was shared. The search now judges by the median second, and the rate above the peak must fail twice.
+- **One hiccup misleads a search.** One search stopped at 267,000 a second, half of what held minutes later, because two of its 3 s runs met a stall. We did not find the stalls' cause; the disk was shared. The search now judges by the median second, and tries the rate above the peak a second time.

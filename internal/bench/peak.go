@@ -21,8 +21,8 @@ const (
 )
 
 // FindPeak raises cfg.Rate until the target fails to keep up, or lowers it until
-// it does, and then narrows the gap. The rate just above the peak must fail
-// twice. Each rate runs for cfg.Duration. It returns the
+// it does, and then narrows the gap. The first rate to close it gets a second
+// try. Each rate runs for cfg.Duration. It returns the
 // run at the highest rate that held with a booking p99 within limit in
 // most seconds, or the first run with a wrong answer.
 func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duration, progress io.Writer) (*report.Record, error) {
@@ -32,9 +32,13 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 	if cfg.Seed == 0 {
 		cfg.Seed = 1 + uint64(rand.Uint32())
 	}
-	var best *report.Record
-	held, failed := 0.0, math.Inf(1)
-	for secondTry := false; ; cfg.Preload = 0 {
+	var (
+		best     *report.Record
+		held     float64
+		failed   = []float64{math.Inf(1)} // falling
+		repeated bool
+	)
+	for ; ; cfg.Preload = 0 {
 		record, err := Run(ctx, cfg, target, io.Discard)
 		if err != nil {
 			return nil, err
@@ -46,23 +50,20 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 		p99, verdict := typicalP99(s), "too much"
 		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
 			best, held, verdict = record, cfg.Rate, "held"
-			if secondTry {
-				failed, secondTry = math.Inf(1), false
-			}
 		} else {
-			failed = cfg.Rate
+			failed = append(failed, cfg.Rate)
 		}
 		fmt.Fprintf(progress, "offered %8.0f  done %8.0f  booking p99 %8.1f ms  %7.0f per server CPU-second  generator %.1f cores  %s\n",
 			cfg.Rate, s.OpsPerSecond, p99, s.OpsPerCPUSecond, s.GeneratorCPU/float64(s.Seconds), verdict)
-		switch {
-		case secondTry:
+		switch above := failed[len(failed)-1]; {
+		case above <= held*peakPrecision && repeated:
 			return best, nil
-		case failed <= held*peakPrecision:
-			cfg.Rate, secondTry = failed, true
-		case math.IsInf(failed, 1):
+		case above <= held*peakPrecision:
+			cfg.Rate, failed, repeated = above, failed[:len(failed)-1], true
+		case math.IsInf(above, 1):
 			cfg.Rate = math.Round(cfg.Rate * peakStride)
 		case best != nil:
-			cfg.Rate = math.Round(math.Sqrt(held * failed))
+			cfg.Rate = math.Round(math.Sqrt(held * above))
 		case cfg.Rate > lowestRate:
 			cfg.Rate = math.Round(cfg.Rate / peakStride)
 		default:
