@@ -92,12 +92,14 @@ func TestWaitingReadIsNoSilenceAndBlocksNobody(t *testing.T) {
 			return ""
 		})
 		var wg sync.WaitGroup
-		wg.Go(func() { within(t, 90*time.Millisecond, get(ctx, c, "slow")) })
-		synctest.Wait()
-		within(t, 5*time.Millisecond, get(ctx, c, "behind"))
-		within(t, 0, get(ctx, c, "later"))
+		for range 3 {
+			wg.Go(func() { within(t, 90*time.Millisecond, get(ctx, c, "slow")) })
+			synctest.Wait()
+			within(t, 5*time.Millisecond, get(ctx, c, "behind"))
+			within(t, 0, get(ctx, c, "later"))
+		}
 		wg.Wait()
-		if stats := c.Stats(); stats.Failovers != 0 || stats.Hedges != 1 {
+		if stats := c.Stats(); stats.Failovers != 0 || stats.Hedges != 3 {
 			t.Errorf("%+v", stats)
 		}
 	})

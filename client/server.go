@@ -15,9 +15,13 @@ const (
 	readLane  lane = iota
 	writeLane      // a write waits for a replica, and would hold up reads
 	probeLane      // PING only, to tell a silent server from a waiting read
-	spareLane      // changes places with readLane when a waiting read blocks that
-	lanes
+	// The rest are dialled when first needed.
+	retryLane // reads that got TRYAGAIN, and will probably wait 100 ms again
+	spareLane // the first of those that replace readLane when a waiting read blocks it
+	lanes     = spareLane + spares
 )
+
+const spares = 3
 
 // redialPause spaces out attempts to connect to a server that has just failed.
 const redialPause = 20 * time.Millisecond
@@ -72,16 +76,23 @@ func (s *server) conn(l lane) *conn {
 
 // warm connects ahead of need.
 func (s *server) warm() {
-	for l := range spareLane {
+	for l := range retryLane {
 		s.conn(l)
 	}
 }
 
-// swapReadLane makes the spare connection the one for reads.
-func (s *server) swapReadLane() {
-	s.dialing.Lock()
-	defer s.dialing.Unlock()
-	s.conns[spareLane].Store(s.conns[readLane].Swap(s.conns[spareLane].Load()))
+// swapReadLane makes an idle spare the connection for reads, and returns it.
+// If none is idle it returns nil.
+func (s *server) swapReadLane() *conn {
+	for l := spareLane; l < lanes; l++ {
+		if spare := s.conn(l); spare.waiting.Load() == 0 {
+			s.dialing.Lock()
+			s.conns[l].Store(s.conns[readLane].Swap(spare))
+			s.dialing.Unlock()
+			return spare
+		}
+	}
+	return nil
 }
 
 // measured takes one wait for bytes into the smoothed figure. It is a round

@@ -15,7 +15,7 @@ const (
 
 	// Patience is how long a server may be quiet before it gets a PING, and then
 	// again before it counts as silent: two round trips, within these bounds.
-	minPatience = 1500 * time.Microsecond
+	minPatience = 2 * time.Millisecond
 	maxPatience = 10 * time.Millisecond
 	// longPatience applies to a server never heard from, whose distance is
 	// unknown, and to all once the budget for hedges is spent.
@@ -244,21 +244,21 @@ func (w *watcher) hedge(s *server, now instant) {
 }
 
 // unblock frees the reads queued behind one that waits for its token. They and
-// all new reads move to the spare connection, if that is free.
+// all new reads move to a spare connection, if one is free.
 func (w *watcher) unblock(s *server, now instant, patience time.Duration) {
 	blocked := s.conns[readLane].Load()
-	if blocked == nil || w.budget <= 0 {
+	if blocked == nil {
 		return
 	}
 	// Only a server heard well after the wait began is known to be running.
 	if since := blocked.waiting.Load(); since == 0 || s.heard.Load()-since < patience {
 		return
 	}
-	spare := s.conn(spareLane)
-	if spare.waiting.Load() != 0 {
+	spare := s.swapReadLane()
+	// Half the budget is kept for a silent server, which matters more.
+	if spare == nil || w.budget < maxHedgeBudget/2 {
 		return
 	}
-	s.swapReadLane()
 	var waiter *batch
 	for _, cmd := range blocked.outstanding(func(place int, cmd *call) bool {
 		if place == 0 {
