@@ -1,0 +1,32 @@
+"""Uses redis-py, in plain and in cluster mode, on the server at HOST:PORT."""
+
+import sys
+
+import redis
+import redis.cluster
+
+
+def check(client: "redis.Redis | redis.cluster.RedisCluster", prefix: str) -> None:
+    keys = [f"{prefix}:{i}" for i in range(30)]
+    for key in keys:
+        assert client.set(key, key, ex=3600)
+        assert client.get(key) == key.encode()
+    assert 3500 < client.ttl(keys[0]) <= 3600
+    assert set(client.scan_iter(match=f"{prefix}:*")) == {key.encode() for key in keys}
+    assert client.exists(keys[0], keys[1]) == 2
+    pipe = client.pipeline(transaction=False)
+    assert pipe.delete(keys[0]).get(keys[0]).execute() == [1, None]
+    token = client.execute_command("WP.SET", keys[1], "held", "new", "ID", "*")
+    assert client.execute_command("WP.GET", keys[1], token)[1] == b"held"
+    try:
+        client.incr(keys[2])
+    except redis.ResponseError as error:
+        assert "not supported" in str(error)
+    else:
+        raise AssertionError("INCR was accepted")
+
+
+host, port = sys.argv[1].rsplit(":", 1)
+check(redis.Redis(host, int(port)), "py-plain")
+check(redis.cluster.RedisCluster(host, int(port)), "py-cluster")
+print("ok")

@@ -1,0 +1,3 @@
+// Package compat checks Waypoint against a real Valkey, and with stock Redis
+// clients at their default settings.
+package compat

@@ -1,0 +1,94 @@
+package compat
+
+import (
+	"net"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+)
+
+// script is run on both servers, which must give the same replies. After "~"
+// the elements may come in any order. After "+" Waypoint may add to the end of
+// Valkey's words.
+const script = `
+PING; PING hello; PING a b; ECHO hi; ECHO; SELECT 0; +SELECT 99; SELECT x; HELLO 4; HELLO x; HELLO 3 WHAT
+AUTH x; AUTH default x; AUTH nobody x; AUTH a b c
+CLIENT GETNAME; CLIENT SETNAME shop; CLIENT GETNAME; CLIENT SETNAME "a b"; CLIENT SETINFO LIB-NAME x; CLIENT NO-EVICT ON; CLIENT TRACKING OFF
+DBSIZE; GET a; GET; GET a b; SET a; SET a 1; GET a; get a; SET a ""; GET a; STRLEN a; SET "" empty; GET ""
+SET "k\x00\xff\r\n" "v\x00\xff\r\n"; GET "k\x00\xff\r\n"; SET a hello; SET b world; MGET a none b a; MGET
+EXISTS a none b a; TOUCH a none; TYPE a; TYPE none; STRLEN a; STRLEN none
+GETRANGE a 0 -1; GETRANGE a 1 2; GETRANGE a -3 -2; GETRANGE a 3 1; GETRANGE a -1 -3; GETRANGE a -100 100; GETRANGE a 9 12
+GETRANGE a -100 -90; GETRANGE a -90 -100; GETRANGE none 0 -1; GETRANGE a x 1; SUBSTR a 0 0
+TTL a; PTTL a; TTL none; PTTL none; EXPIRETIME a; PEXPIRETIME none
+SET t 1 EX 0; SET t 1 EX -1; SET t 1 PX x; SET t 1 EX; SET t 1 EX 1 PX 1; SET t 1 WHAT; +SET t 1 EX 9223372036854775807
+SETEX t 0 v; SETEX t x v; PSETEX t -5 v; SETEX t 1; EXISTS t
+SETEX t 1000 v; GET t; PSETEX t 1000000 w; GET t; SET t x ex 1000; GET t; SET t y; TTL t
+SET t 1 EXAT 4000000000; EXPIRETIME t; SET t 1 PXAT 4000000000000; EXPIRETIME t; SET t 1 EXAT 1; GET t; EXISTS t
+SET hello 1; SET hallo 1; SET hxllo 1; SET h*llo 1; SET "h\xc3\xa9llo" 1; SET "h\nllo" 1; DBSIZE
+~KEYS *; ~KEYS h?llo; ~KEYS h??llo; ~KEYS h[ae]llo; ~KEYS h[^e]llo; ~KEYS h[e-a]llo; ~KEYS h\*llo; ~KEYS *l*o; ~KEYS h[]llo; ~KEYS [ab; ~KEYS "k\x00\xff*"; ~KEYS .
+~SCAN 0 COUNT 1000; ~SCAN 0 MATCH h?llo COUNT 1000; ~SCAN 0 COUNT 1000 TYPE string; ~SCAN 0 COUNT 1000 TYPE list
+SCAN x; SCAN 0 COUNT 0; SCAN 0 COUNT x; SCAN 0 MATCH; SCAN 0 WHAT 1
+COMMAND GETKEYS MGET a b; COMMAND GETKEYS SET a b; COMMAND GETKEYS PING; COMMAND GETKEYS what; COMMAND INFO what
+DEL none; DEL a a b none; UNLINK hello hallo hxllo h*llo "h\xc3\xa9llo" "h\nllo" "" "k\x00\xff\r\n"; DEL; GET a; DBSIZE; RESET; CLIENT GETNAME
+`
+
+func startValkey(t *testing.T) *resptest.Conn {
+	socket := filepath.Join(t.TempDir(), "socket")
+	server := exec.CommandContext(t.Context(), devtest.Program(t, "valkey-server"), "--port", "0", "--unixsocket", socket, "--save", "")
+	server.Dir = t.TempDir()
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Wait() })
+	var c net.Conn
+	hosttest.Eventually(t, "Valkey listens", func() bool {
+		var err error
+		c, err = net.Dial("unix", socket)
+		return err == nil
+	})
+	return resptest.Wrap(t, c)
+}
+
+func sortDeep(v resp.Value) {
+	for _, e := range v.Elems {
+		sortDeep(e)
+	}
+	slices.SortFunc(v.Elems, func(a, b resp.Value) int { return strings.Compare(resptest.Text(a), resptest.Text(b)) })
+}
+
+func TestRepliesMatchValkeys(t *testing.T) {
+	valkey := startValkey(t)
+	// The fourth node holds no seat, so everything is forwarded.
+	waypoint := resptest.Dial(t, devtest.Start(t, devtest.Options{Nodes: 4}).Node("us-east-4").Addr)
+	for _, protocol := range []string{"2", "3"} {
+		if ours, theirs := waypoint.Do("HELLO", protocol), valkey.Do("HELLO", protocol); ours.Kind != theirs.Kind || len(ours.Elems) > len(theirs.Elems) {
+			t.Errorf("HELLO %s gave %s; Valkey gave %s", protocol, resptest.Text(ours), resptest.Text(theirs))
+		}
+		for line := range strings.FieldsFuncSeq(script, func(r rune) bool { return r == ';' || r == '\n' }) {
+			line = strings.TrimSpace(line)
+			args, _, err := resp.ParseCommand([]byte(strings.TrimLeft(line, "~+")+"\n"), nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var words []string
+			for _, arg := range args {
+				words = append(words, string(arg))
+			}
+			ours, theirs := waypoint.Do(words...), valkey.Do(words...)
+			if line[0] == '~' {
+				sortDeep(ours)
+				sortDeep(theirs)
+			}
+			if got, want := resptest.Text(ours), resptest.Text(theirs); got != want && (line[0] != '+' || !strings.HasPrefix(got, want)) {
+				t.Errorf("RESP%s %s\n gave %q\n want %q", protocol, line, got, want)
+			}
+		}
+	}
+}
