@@ -10,8 +10,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// maxTTL is a century.
-const maxTTL = 100 * 366 * 24 * 3600 * stamp.Second
+// maxTTL is a thousand years.
+const maxTTL = 1000 * 366 * 24 * 3600 * stamp.Second
 
 // These read as Redis's do, because clients and their users look for the words.
 var (
@@ -61,7 +61,7 @@ func parseTTL(arg []byte, unit stamp.Time, command []byte) (stamp.Time, error) {
 	case n <= 0:
 		return 0, fmt.Errorf("ERR invalid expire time in '%s' command", bytes.ToLower(command))
 	case stamp.Time(n) > maxTTL/unit:
-		return 0, fmt.Errorf("ERR invalid expire time in '%s' command: it is over 100 years", bytes.ToLower(command))
+		return 0, fmt.Errorf("ERR invalid expire time in '%s' command: it is over 1000 years", bytes.ToLower(command))
 	}
 	return stamp.Time(n) * unit, nil
 }

@@ -155,15 +155,17 @@ func (c *conn) clusterShards(r *region, nodes []topology.Node) {
 func (r *region) nodesText(nodes []topology.Node) string {
 	var text strings.Builder
 	for _, n := range nodes {
-		flags, state := "master", "connected"
+		led, flags, state := r.led(n.ID), "master", "connected"
 		if n.ID == r.self {
 			flags = "myself,master"
 		} else if r.down[n.ID] {
 			flags, state = "master,fail?", "disconnected"
+		} else if len(led) == 0 {
+			continue // tools warn of a primary without slots
 		}
 		host, port := r.address(n.ID)
 		fmt.Fprintf(&text, "%s %s:%d@0 %s - 0 0 %d %s", r.nodeID(n.ID), host, port, flags, n.ID, state)
-		for _, s := range r.led(n.ID) {
+		for _, s := range led {
 			fmt.Fprintf(&text, " %d-%d", s.first, s.last)
 		}
 		text.WriteByte('\n')

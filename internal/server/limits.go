@@ -53,8 +53,14 @@ func (s *share) set(bytes int) (tooMuch bool) {
 
 // backedUp reports whether the client should read before it sends more.
 func (c *conn) backedUp() bool {
-	queued := c.sock.Queued()
-	return c.unread.set(queued) || queued > maxUnreadBytes
+	for {
+		// The socket tells of progress only above smallBytes, so less is not counted.
+		queued := c.sock.Queued()
+		tooMuch := c.unread.set(queued*bit(queued > smallBytes)) || queued > maxUnreadBytes
+		if queued == c.sock.Queued() { // or a newer figure may just have been overwritten
+			return tooMuch
+		}
+	}
 }
 
 // holdInput accounts for the start of a command whose rest has not come.

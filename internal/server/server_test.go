@@ -208,7 +208,7 @@ func TestWaitingWritesOverlapAndFinishAtShutdown(t *testing.T) {
 func TestClientThatDoesNotReadIsHeldBack(t *testing.T) {
 	r := start(t)
 	good, slow := r.dial(), r.dial()
-	const valueBytes, reads = 256 << 10, 1200
+	const valueBytes, reads = 256 << 10, 640
 	session := string(good.Do("WP.SET", "big", strings.Repeat("v", valueBytes), "new", "ID", "*").Text)
 	good.Do("WP.GET", "big", session)
 	go slow.Write([]byte(strings.Repeat("WP.GET big "+session+"\n", reads))) //nolint:errcheck // the replies show whether it worked

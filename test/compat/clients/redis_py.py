@@ -1,5 +1,6 @@
 """Uses redis-py, in plain and in cluster mode, on the server at HOST:PORT."""
 
+import logging
 import sys
 
 import redis
@@ -26,6 +27,7 @@ def check(client: "redis.Redis | redis.cluster.RedisCluster", prefix: str) -> No
         raise AssertionError("INCR was accepted")
 
 
+logging.disable()  # the cluster client logs every error reply
 host, port = sys.argv[1].rsplit(":", 1)
 check(redis.Redis(host, int(port)), "py-plain")
 check(redis.cluster.RedisCluster(host, int(port)), "py-cluster")
