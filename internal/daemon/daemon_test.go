@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/host/hosttest"
@@ -34,22 +35,12 @@ func baseConfig(t *testing.T) Config {
 	const anyPort = "127.0.0.1:0"
 	return Config{
 		Name: "n0", Region: "r", Zone: "a", Dir: t.TempDir(), Shards: 4, MaxClients: 100,
+		Init: true, Expect: 3, DeadAfter: time.Hour,
 		Listen: anyPort, PeerListen: anyPort, HTTPListen: anyPort,
 	}
 }
 
-// writeMap writes a topology with a node in each of the zones.
-func writeMap(path string, zones []string, peerAddrs []string) {
-	region := &topology.Region{Name: "r", Founding: true}
-	for i, zone := range zones {
-		region.Nodes = append(region.Nodes, topology.Node{ID: topology.MakeID(0, i+1), Name: fmt.Sprint("n", i), Zone: zone, PeerAddr: peerAddrs[i]})
-	}
-	must(0, os.WriteFile(path, must(json.Marshal(topology.Map{Cluster: 1, Shards: 4, Regions: [8]*topology.Region{region}})), 0o600))
-}
-
 func TestBadSettingsAreNamed(t *testing.T) {
-	twoZones := filepath.Join(t.TempDir(), "map.json")
-	writeMap(twoZones, []string{"a", "b", "b"}, make([]string, 3))
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer taken.Close()
 	for want, change := range map[string]func(*Config){
@@ -66,7 +57,6 @@ func TestBadSettingsAreNamed(t *testing.T) {
 		"--join: ":                                      func(c *Config) { c.Join = []string{"host"} },
 		"--shards: ":                                    func(c *Config) { c.Shards = 0 },
 		"--memory-limit: ":                              func(c *Config) { c.MemoryLimit = 8 },
-		"3 different zones":                             func(c *Config) { c.Topology = twoZones },
 	} {
 		cfg := baseConfig(t)
 		change(&cfg)
@@ -111,13 +101,17 @@ func startNode(t *testing.T, cfg Config) *testNode {
 		}
 	})
 	t.Cleanup(n.stop)
-	hosttest.Eventually(t, "the node has started", func() bool { return strings.Contains(n.log.String(), `"serving"`) })
+	hosttest.Eventually(t, "the node has started", func() bool { return strings.Contains(n.log.String(), `"starting"`) })
 	var starting struct {
 		Addr string
 		Peer string `json:"peer_addr"`
 		HTTP string `json:"http_addr"`
 	}
-	must(0, json.NewDecoder(strings.NewReader(n.log.String())).Decode(&starting))
+	for line := range strings.Lines(n.log.String()) {
+		if strings.Contains(line, `"starting"`) {
+			must(0, json.Unmarshal([]byte(line), &starting))
+		}
+	}
 	n.Addr, n.PeerAddr, n.HTTPAddr = starting.Addr, starting.Peer, starting.HTTP
 	return n
 }
@@ -138,17 +132,17 @@ func copyKeys(t *testing.T, from string) string {
 }
 
 func TestSecureClusterAndKeyRotation(t *testing.T) {
-	keys, mapPath := t.TempDir(), filepath.Join(t.TempDir(), "map.json")
+	keys := t.TempDir()
 	must(0, secure.Create(keys))
-	firstKeys, zones, peers := copyKeys(t, keys), []string{"a", "b", "c"}, make([]string, 3)
-	writeMap(mapPath, zones, peers)
+	firstKeys, dirs := copyKeys(t, keys), t.TempDir()
 	var nodes [3]*testNode
 	start := func(i int, keys string) {
 		cfg := baseConfig(t)
-		cfg.Name, cfg.Topology, cfg.Keys = fmt.Sprint("n", i), mapPath, keys
+		cfg.Name, cfg.Zone, cfg.Dir, cfg.Keys = fmt.Sprint("n", i), fmt.Sprint(i), filepath.Join(dirs, fmt.Sprint(i)), keys
+		if i > 0 {
+			cfg.Init, cfg.Join = false, []string{nodes[0].PeerAddr}
+		}
 		nodes[i] = startNode(t, cfg)
-		peers[i] = nodes[i].PeerAddr
-		writeMap(mapPath, zones, peers)
 	}
 	ready := func(i int) {
 		web := must(secure.HTTPClient(keys, secure.ClientPasswordFile))
@@ -237,10 +231,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 }
 
 func TestKeylessNodeRefusesWebPages(t *testing.T) {
-	cfg := baseConfig(t)
-	cfg.Topology = filepath.Join(t.TempDir(), "map.json")
-	writeMap(cfg.Topology, []string{"a", "b", "c"}, make([]string, 3))
-	url := "http://" + startNode(t, cfg).HTTPAddr
+	url := "http://" + startNode(t, baseConfig(t)).HTTPAddr
 	rebound, crossSite := must(http.NewRequest(http.MethodGet, url+"/status.json", nil)), must(http.NewRequest(http.MethodPost, url+"/admin/anything", nil))
 	rebound.Host = "page.example:80"
 	crossSite.Header.Set("Sec-Fetch-Site", "cross-site")

@@ -35,8 +35,8 @@ type Conn struct {
 // New wraps a connection.
 func New(raw net.Conn) *Conn {
 	c := &Conn{Conn: raw, raw: raw}
-	if tcp, ok := raw.(*net.TCPConn); ok {
-		c.sys, _ = tcp.SyscallConn() // fails only for a nil connection
+	if bare, ok := raw.(syscall.Conn); ok {
+		c.sys, _ = bare.SyscallConn() // fails only for a nil connection
 	}
 	return c
 }

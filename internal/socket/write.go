@@ -73,7 +73,10 @@ func (c *Conn) Flush() {
 	}
 	sent := 0
 	for steps := 0; c.nextStep(); steps++ {
-		if c.sys == nil || steps == directSteps || c.sys.Write(c.writeNow) != nil || len(c.rest) > 0 {
+		if steps < directSteps {
+			c.tryWrite()
+		}
+		if len(c.rest) > 0 {
 			go c.writeAll()
 			return
 		}
@@ -84,7 +87,16 @@ func (c *Conn) Flush() {
 	}
 }
 
-// writeFD leaves errors for writeAll to meet again.
+// tryWrite writes what can go without waiting, and leaves errors for writeAll
+// to meet again. A connection that wraps a socket may offer WriteNow for this.
+func (c *Conn) tryWrite() {
+	if c.sys != nil {
+		_ = c.sys.Write(c.writeNow)
+	} else if w, ok := c.raw.(interface{ WriteNow([]byte) int }); ok {
+		c.rest = c.rest[w.WriteNow(c.rest):]
+	}
+}
+
 func (c *Conn) writeFD(fd uintptr) bool {
 	if n, err := sysWrite(fd, c.rest); err == nil {
 		c.rest = c.rest[n:]
