@@ -26,7 +26,7 @@ type Info struct {
 // Usage reads the server's INFO.
 func (i *Info) Usage(ctx context.Context) (Usage, error) {
 	if i.client == nil {
-		client, err := i.DialOne(i.Addr, Pipelined)
+		client, err := i.DialOne(i.Addr, Pipelined, attemptTimeout)
 		if err != nil {
 			return Usage{}, err
 		}

@@ -22,13 +22,13 @@ const (
 
 // stockOptions sets up valkey-go, the stock client. Retries are left to the
 // benchmark, which counts them.
-func (a Access) stockOptions(pool int, addrs ...string) valkey.ClientOption {
+func (a Access) stockOptions(pool int, timeout time.Duration, addrs ...string) valkey.ClientOption {
 	pipelined, buffer := pool == Pipelined, 8<<10
 	if pipelined {
 		buffer = valkey.DefaultReadBuffer
 	}
 	return valkey.ClientOption{
-		InitAddress: addrs, Dialer: net.Dialer{Timeout: attemptTimeout, KeepAlive: attemptTimeout / 2}, ConnWriteTimeout: attemptTimeout,
+		InitAddress: addrs, Dialer: net.Dialer{Timeout: timeout, KeepAlive: timeout / 2}, ConnWriteTimeout: timeout,
 		TLSConfig: a.TLS, Password: a.Password,
 		DisableCache: true, DisableRetry: true, ClientSetInfo: valkey.DisableClientSetInfo,
 		AlwaysPipelining: pipelined, DisableAutoPipelining: !pipelined, PipelineMultiplex: -1,
@@ -37,8 +37,8 @@ func (a Access) stockOptions(pool int, addrs ...string) valkey.ClientOption {
 }
 
 // DialOne connects the stock client to one server, whatever its cluster.
-func (a Access) DialOne(addr string, pool int) (valkey.Client, error) {
-	options := a.stockOptions(pool, addr)
+func (a Access) DialOne(addr string, pool int, timeout time.Duration) (valkey.Client, error) {
+	options := a.stockOptions(pool, timeout, addr)
 	options.ForceSingleClient = true
 	client, err := valkey.NewClient(options)
 	if err != nil {

@@ -35,7 +35,7 @@ func (u *Unpipelined) Connect(near []clusterfile.Node) (caches []Cache, err erro
 	byAddr := map[string]valkey.Client{}
 	for _, n := range near {
 		c := stockCache{name: n.Name, byAddr: byAddr}
-		if c.entry, err = u.DialOne(n.Addr, poolSize); err != nil {
+		if c.entry, err = u.DialOne(n.Addr, poolSize, attemptTimeout); err != nil {
 			return nil, err
 		}
 		u.clients, byAddr[n.Addr] = append(u.clients, c.entry), c.entry

@@ -45,9 +45,9 @@ func DialValkey(cluster *clusterfile.File, access Access, pipelined bool) (*Valk
 	for _, n := range cluster.Nodes {
 		addrs, v.regionOf[n.Addr] = append(addrs, n.Addr), n.Region
 	}
-	options := access.stockOptions(poolSize, addrs...)
+	options := access.stockOptions(poolSize, attemptTimeout, addrs...)
 	if pipelined {
-		options = access.stockOptions(Pipelined, addrs...)
+		options = access.stockOptions(Pipelined, attemptTimeout, addrs...)
 		options.MaxFlushDelay, options.RingScaleEachConn = flushDelay, ringScale
 	}
 	options.ClusterOption.ShardsRefreshInterval = slotRefresh

@@ -5,6 +5,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/bench/driver"
 )
 
@@ -57,7 +58,7 @@ func cases() (all []testCase) {
 
 func (c testCase) dialStock(to server) (valkey.Client, error) {
 	if c.ownConnections {
-		return to.DialOne(to.addr, c.callers)
+		return to.DialOne(to.addr, c.callers, client.DefaultTimeout)
 	}
-	return to.DialOne(to.addr, driver.Pipelined)
+	return to.DialOne(to.addr, driver.Pipelined, client.DefaultTimeout)
 }

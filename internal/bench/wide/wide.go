@@ -9,8 +9,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -60,15 +62,18 @@ func Run(ctx context.Context, cfg Config, addr string, access driver.Access, emi
 		return err
 	}
 	defer goClient.Close()
-	sets := map[int]*dataset{}
+	sets, unloaded := map[int]*dataset{}, map[int]error{} // by size of value
 	for _, c := range cases() {
 		if cfg.Only != nil && !cfg.Only.MatchString(c.name()) {
 			continue
 		}
-		if sets[c.bytes] == nil {
+		if sets[c.bytes] == nil && unloaded[c.bytes] == nil {
 			if sets[c.bytes], err = load(ctx, goClient, cfg.Keys, c.bytes); err != nil {
-				return fmt.Errorf("loading %d B values: %w", c.bytes, err)
+				unloaded[c.bytes] = fmt.Errorf("loading %d B values: %w", c.bytes, err)
 			}
+		}
+		if unloaded[c.bytes] != nil {
+			continue
 		}
 		result, err := c.time(ctx, goClient, server{access, addr}, sets[c.bytes], cfg.Duration)
 		if err != nil {
@@ -76,7 +81,7 @@ func Run(ctx context.Context, cfg Config, addr string, access driver.Access, emi
 		}
 		emit(result)
 	}
-	return nil
+	return errors.Join(slices.Collect(maps.Values(unloaded))...)
 }
 
 type server struct {
