@@ -16,6 +16,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/slab"
 )
 
+// crowded is a number of nodes for each core.
+const crowded = 8
+
 // Share is how much of the machine one node may use.
 type Share struct {
 	procs       int
@@ -24,14 +27,19 @@ type Share struct {
 
 // ShareOfMachine gives the nodes half of the memory between them, and twice
 // the cores, since load is uneven. With a single thread for Go code, a node
-// would stall for as long as the runtime takes to notice a slow system call.
+// stalls for as long as the runtime takes to notice a slow system call, so it gets
+// only one on a crowded machine, where waking a second costs more than that.
 func ShareOfMachine(nodes int) (Share, error) {
 	memory, err := mem.VirtualMemory()
 	if err != nil {
 		return Share{}, err
 	}
 	cores := runtime.GOMAXPROCS(0)
-	return Share{max(2, min(cores, 2*cores/nodes)), min(max(64<<20, memory.Total/2/uint64(nodes)), slab.MaxBytes)}, nil
+	procs := max(2, min(cores, 2*cores/nodes))
+	if nodes > crowded*cores {
+		procs = 1
+	}
+	return Share{procs, min(max(64<<20, memory.Total/2/uint64(nodes)), slab.MaxBytes)}, nil
 }
 
 // Command prepares "binary serve", or a subcommand with the same flags, to run
