@@ -100,8 +100,9 @@ type Agent struct {
 	versions map[address]versions
 	// leaders names each region's leader, as far as is known.
 	leaders map[string]string
-	// ledAt is when this node last heard from its own leader.
+	// ledAt is when this node last heard from a leader of its own, and ledBy who that was.
 	ledAt time.Time
+	ledBy string
 	// voter is the Raft identity of council, or else of the next one.
 	voter    string
 	council  *council

@@ -271,7 +271,7 @@ func (a *Agent) hear(m *message) {
 	case from.Leading && current:
 		a.leaders[from.Region] = from.Name
 		if from.Region == a.cfg.Region {
-			a.ledAt = time.Now()
+			a.ledAt, a.ledBy = time.Now(), from.Name
 		}
 	case a.leaders[from.Region] == "" || a.leaders[from.Region] == from.Name:
 		a.leaders[from.Region] = from.Leader

@@ -39,6 +39,9 @@ type tenure struct {
 	// since is when the leader last lacked a majority. Silence before then
 	// counts against nobody.
 	since time.Time
+	// fallen is the last leader, whose silence is known to have begun at fellAt.
+	fallen string
+	fellAt time.Time
 
 	// The rest is guarded by agent.mu.
 	heard     map[string]heard
@@ -68,6 +71,7 @@ func (a *Agent) lead(c *council, term uint32) {
 	a.mu.Lock()
 	if a.council == c {
 		a.tenure, a.leaders[a.cfg.Region] = t, a.cfg.Self.Name
+		t.fallen, t.fellAt = a.ledBy, a.ledAt
 	}
 	a.mu.Unlock()
 	defer func() {
@@ -149,9 +153,14 @@ func (t *tenure) look(home *State) view {
 		}
 	}
 	for _, n := range home.Nodes {
-		if !v.present.has(n.Name) {
-			v.silence[n.Name] = min(time.Since(t.since), time.Since(t.heard[n.Name].at))
+		if v.present.has(n.Name) {
+			continue
 		}
+		silence := min(time.Since(t.since), time.Since(t.heard[n.Name].at))
+		if election := t.since.Sub(t.fellAt); n.Name == t.fallen && t.heard[n.Name].report == nil && silence > callTimeout && election < home.leaderlessLimit() {
+			silence += election
+		}
+		v.silence[n.Name] = silence
 	}
 	return v
 }

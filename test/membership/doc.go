@@ -1,0 +1,8 @@
+// Package membership tests repair, growth and the operator's commands on real
+// processes, while "waypoint bench" checks every answer.
+//
+// The tests assert correctness, and log booking times. To measure those, give
+// the load more room:
+//
+//	go test ./test/membership -v -p 1 -args -rate 20000 -keys 200000
+package membership
