@@ -156,11 +156,12 @@ func (r *region) nodesText(nodes []topology.Node) string {
 	var text strings.Builder
 	for _, n := range nodes {
 		led, flags, state := r.led(n.ID), "master", "connected"
-		if n.ID == r.self {
+		switch {
+		case n.ID == r.self:
 			flags = "myself,master"
-		} else if r.down[n.ID] {
+		case r.down[n.ID]:
 			flags, state = "master,fail?", "disconnected"
-		} else if len(led) == 0 {
+		case len(led) == 0:
 			continue // tools warn of a primary without slots
 		}
 		host, port := r.address(n.ID)

@@ -234,11 +234,12 @@ func TestStallsAreCountedOnlyWithoutProgress(t *testing.T) {
 			t.Fatal("a connection that moves, or has nothing to move, counts as stalled")
 		}
 	}
-	ticks := time.Duration(0)
-	for ; !s.tooLong(true, 0); ticks++ {
+	var waited time.Duration
+	for !s.tooLong(true, 0) {
+		waited += watchEvery
 	}
-	if ticks*watchEvery != stallAfter {
-		t.Errorf("a stall was noticed after %v", ticks*watchEvery)
+	if waited != stallAfter {
+		t.Errorf("a stall was noticed after %v", waited)
 	}
 }
 

@@ -65,8 +65,11 @@ func goRedis(t *testing.T, addr string) {
 		}
 		ttl, err := c.TTL(ctx, keys[0]).Result()
 		want(time.Hour)(ttl.Round(time.Minute), err)
-		for it := c.Scan(ctx, 0, fmt.Sprint("go-redis", mode, ":*"), 0).Iterator(); it.Next(ctx); {
-			scanned = append(scanned, it.Val())
+		for cursor, more := uint64(0), true; more; more = cursor != 0 {
+			var page []string
+			page, cursor, err = c.Scan(ctx, cursor, fmt.Sprint("go-redis", mode, ":*"), 0).Result()
+			scanned = append(scanned, page...)
+			want(nil)(nil, err)
 		}
 		want(slices.Sorted(slices.Values(keys)))(slices.Compact(slices.Sorted(slices.Values(scanned))), nil)
 		pipe := c.Pipeline()
@@ -129,16 +132,16 @@ func hostAndPort(addr string) []string {
 func redisCLI(t *testing.T, addr string) {
 	want := expecter(t)
 	for _, mode := range []string{"-2", "-3", "-c"} {
-		cli := func(args ...string) (string, error) {
-			return run(t, "redis-cli", slices.Concat(hostAndPort(addr), []string{mode}, args)...), nil
+		cli := func(args ...string) string {
+			return run(t, "redis-cli", slices.Concat(hostAndPort(addr), []string{mode}, args)...)
 		}
-		want("OK")(cli("SET", "cli"+mode, "fare"))
-		want("fare")(cli("GET", "cli"+mode))
-		want("cli" + mode)(cli("--scan", "--pattern", "cli"+mode))
-		token, _ := cli("WP.DEL", "cli"+mode, "new", "ID", "*")
-		reply, _ := cli("WP.GET", "cli"+mode, token)
+		want("OK")(cli("SET", "cli"+mode, "fare"), nil)
+		want("fare")(cli("GET", "cli"+mode), nil)
+		want("cli" + mode)(cli("--scan", "--pattern", "cli"+mode), nil)
+		token := cli("WP.DEL", "cli"+mode, "new", "ID", "*")
+		reply := cli("WP.GET", "cli"+mode, token)
 		want(1)(len(strings.Fields(reply)), nil)
-		want(0)(cli("EXISTS", "cli"+mode))
+		want(0)(cli("EXISTS", "cli"+mode), nil)
 	}
 }
 
