@@ -37,7 +37,7 @@ func (s *Seat) considerRefounding(me *wire.Answer, a, b *answer) {
 	if s.stuckSince == 0 {
 		s.stuckSince, s.copied, s.hadData = s.env.Mono, 0, !s.blank(me, a, b)
 	}
-	if s.hadData && s.env.Mono-s.stuckSince < patience {
+	if s.hadData = s.hadData || a.Complete || b.Complete; s.hadData && s.env.Mono-s.stuckSince < patience {
 		return
 	}
 	ready := true
@@ -70,7 +70,7 @@ func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
 	for _, p := range [][2]*answer{{a, b}, {b, a}} {
 		x, y := p[0], p[1]
 		inOffice := x.node == group[x.Seat].Holder.Node || x.Complete
-		if !inOffice || x.Phase == wire.Taking || namedBy(&x.Answer, y) {
+		if !inOffice || x.Phase == wire.Taking || y.Complete && (named(&x.Answer, &y.Answer) || named(me, &y.Answer)) {
 			return false
 		}
 	}
