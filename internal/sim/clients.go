@@ -24,11 +24,14 @@ type client struct {
 }
 
 func (w *world) startClients() {
-	w.clientsFrom = w.now
+	w.clientsFrom, w.firstOffset = w.now, w.offset
 	for range w.clients {
 		c := &client{w: w, session: newSession(), at: pick(w.dice, w.machines...)}
 		w.users = append(w.users, c)
 		c.rest()
+	}
+	for range w.scouts {
+		w.after(w.between(0, w.length), func() { w.scout(pick(w.dice, w.machines...)) })
 	}
 }
 
@@ -126,11 +129,7 @@ func (c *client) unlessAnswered(d stamp.Time, do func()) {
 
 func (c *client) read() {
 	w := c.w
-	keys := []int{c.someKey()}
-	if w.percent(30) {
-		keys = w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)]
-	}
-	call := &call{m: c.at, keys: keys, session: c.session, op: node.Op{Plain: w.percent(w.plain)}}
+	call := &call{m: c.at, keys: w.someKeys(c.someKey()), session: c.session, op: node.Op{Plain: w.percent(w.plain)}}
 	call.then = c.await(c.afterRead)
 	w.send(call, w.between(0, 100))
 	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)

@@ -117,6 +117,7 @@ func (w *world) watch() {
 			for i, seat := range g {
 				if seat.Next.Node != 0 && w.serves(seat.Next, shard) {
 					w.count("moves completed")
+					w.scoutAround(w.machine(seat.Next.Node))
 					w.edit(r, func(region *topology.Region) { region.Groups[shard][i] = topology.Seat{Holder: seat.Next} })
 				}
 			}
@@ -127,7 +128,10 @@ func (w *world) watch() {
 		}
 	}
 	for _, m := range w.machines {
-		m.damaged = m.damaged && !m.ready()
+		if m.damaged && m.ready() {
+			m.damaged = false
+			w.scoutAround(m)
+		}
 	}
 	w.noteRecovery()
 	w.after(w.between(ms, 15*ms), w.watch)

@@ -25,6 +25,9 @@ func (w *world) finish() {
 	// its state or its seat is changing hands, from when all are ready again.
 	from := w.now
 	rebuilding := slices.ContainsFunc(w.machines, (*machine).rebuilding)
+	if w.reckless && w.doomed != 0 && !w.runUntil(w.now+recoverWithin/2, w.settled) {
+		w.giveUpEmptied()
+	}
 	w.awaitReady()
 	if rebuilding {
 		from = w.now

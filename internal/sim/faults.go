@@ -13,7 +13,7 @@ type fault func(w *world, m *machine)
 // harmless faults lose no data, and so may strike in any number.
 var harmless = []fault{
 	(*world).breakLink, (*world).cutLink, (*world).lagLink, (*world).jamLink, (*world).flapLink,
-	(*world).isolate, (*world).cutRegions, (*world).pauseNode, (*world).crash, (*world).crashMany,
+	(*world).isolate, (*world).storm, (*world).storm, (*world).cutRegions, (*world).pauseNode, (*world).crash, (*world).crashMany,
 	(*world).stepClock, func(_ *world, m *machine) { m.checkpoint() },
 }
 
@@ -32,18 +32,25 @@ func (w *world) startFaults() {
 		for _, m := range w.machines {
 			m.disk.unfounded = len(m.disk.batches)
 		}
-		w.after(w.between(0, w.length/2), w.disaster)
-		w.faults = w.some(harmless, 20)
+		w.mild = w.some(harmless, 20)
+		if w.faults = w.mild; w.reckless {
+			w.faults = slices.Concat(w.mild, budgeted)
+		} else {
+			w.after(w.between(0, w.length/2), w.disaster)
+		}
 	case Chaos:
-		w.faults = append(w.some(harmless, 35), w.some(budgeted, 50)...)
+		w.mild = w.some(harmless, 30)
+		w.faults = slices.Concat(w.mild, w.some(budgeted, 60))
 	}
 	for _, m := range w.machines {
 		w.after(w.between(0, w.length/2), func() { m.disk.backup = slices.Clip(m.disk.batches) })
 	}
+	// Most faults strike one region, where they can meet.
+	focus := pick(w.dice, w.regions...)
 	var next func()
 	next = func() {
 		if !w.healed {
-			w.hit(pick(w.dice, w.machines...))
+			w.hit(pick(w.dice, pick(w.dice, w.machines, focus, focus)...))
 			// Faults come in bursts, so that one meets the recovery from another.
 			w.after(pick(w.dice, w.spread(100, 20*ms), w.between(0, 3*w.faultGap)), next)
 		}
@@ -56,9 +63,11 @@ func (w *world) some(faults []fault, percent int) []fault {
 }
 
 // hit strikes m with one of the run's faults.
-func (w *world) hit(m *machine) {
-	if len(w.faults) > 0 && !w.healed && m.view != nil {
-		pick(w.dice, w.faults...)(w, m)
+func (w *world) hit(m *machine) { w.strikeWith(w.faults, m) }
+
+func (w *world) strikeWith(faults []fault, m *machine) {
+	if len(faults) > 0 && !w.healed && m.view != nil {
+		pick(w.dice, faults...)(w, m)
 	}
 }
 
@@ -124,8 +133,26 @@ func (w *world) flapLink(m *machine) {
 	}
 }
 
-func (w *world) lagLink(m *machine) {
-	p, lag, d := w.somePipe(m), w.spread(2*ms, 150*ms), w.faultSpan()
+// storm cuts or slows many of a region's pipes, each for a time of its own.
+func (w *world) storm(m *machine) {
+	region := w.regions[m.region]
+	share := pick(w.dice, 20, 40)
+	for _, p := range pipesBetween(region, region) {
+		switch d := w.between(ms, 300*ms); {
+		case !w.percent(share) && (p.from != m || w.percent(30)):
+		case w.percent(70):
+			w.strike("one-way cut", p.from, p.to, d.Duration())
+			w.cutPipes(d, p)
+		default:
+			w.lagPipe(p, d)
+		}
+	}
+}
+
+func (w *world) lagLink(m *machine) { w.lagPipe(w.somePipe(m), w.faultSpan()) }
+
+func (w *world) lagPipe(p *pipe, d stamp.Time) {
+	lag := w.spread(2*ms, 150*ms)
 	w.strike("slow link", p.from, p.to, lag.Duration(), d.Duration())
 	p.lag += lag
 	w.undoAfter(d, func() { p.lag -= lag })
@@ -219,10 +246,20 @@ func (w *world) stepClock(m *machine) {
 }
 
 func (w *world) loseData(m *machine) {
-	if w.expendable(m) {
-		m.damage()
-		w.restartAfter(m, w.spread(200, w.length/2))
+	if !w.expendable(m) {
+		if !w.reckless {
+			return
+		}
+		w.strike("loss beyond the budget", m)
+		w.rebuiltFrom = min(w.rebuiltFrom, w.now)
+		for _, g := range w.groups(m.region) {
+			if _, _, ok := g.Find(m.id); ok {
+				w.destroyed(m.region, g)
+			}
+		}
 	}
+	m.damage()
+	w.restartAfter(m, w.spread(200, w.length/2))
 }
 
 // move may keep the news from the old holder, which then lives on as a zombie.
@@ -234,6 +271,10 @@ func (w *world) move(m *machine) {
 		other.mapsFrom = w.now + w.faultSpan()
 	}
 	w.moveSeats(m)
+	// A takeover is over in a moment, so other faults must be aimed at it.
+	for range w.IntN(3) {
+		w.after(w.spread(100, 50*ms), func() { w.strikeWith(w.mild, pick(w.dice, w.regions[m.region]...)) })
+	}
 }
 
 // replace moves the seats of a node that has gone silent.

@@ -53,7 +53,12 @@ type plan struct {
 	// The shares of operations, in percent.
 	updates, plain, hops, merges, oddIDs int
 
+	// scouts is how many scouts set out during the run.
+	scouts int
+
 	faultGap stamp.Time
+	// reckless lets any number of seats lose their data, at any time.
+	reckless bool
 }
 
 // key is a key and what clients do to it. Keys that are never erased let the
@@ -70,9 +75,9 @@ func (p *plan) gentle() bool { return p.scenario == Outage || p.scenario == Part
 func newPlan(d dice) plan {
 	p := plan{
 		scenario: Chaos,
-		shards:   pick(d, 1, 2, 2, 2, 3, 4),
+		shards:   pick(d, 1, 1, 2, 2, 2, 2, 3, 4),
 		tuning:   node.DefaultTuning(),
-		length:   d.spread(100*ms, 1200*ms),
+		length:   d.spread(150*ms, 900*ms),
 		lan:      pick(d, 100, 300, ms),
 		clients:  2 + d.IntN(6),
 		updates:  pick(d, 15, 30, 50),
@@ -81,17 +86,17 @@ func newPlan(d dice) plan {
 		merges:   pick(d, 0, 5, 20),
 		skew:     pick(d, 0, 0, 2*ms, 40*ms, 5*second),
 	}
-	regions := pick(d, 1, 1, 1, 2, 2, 2, 3)
+	regions := pick(d, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 2, 3)
 	switch n := d.IntN(100); {
-	case n < 8:
-		p.scenario = Disaster
-	case n < 12:
+	case n < 10:
+		p.scenario, p.reckless = Disaster, d.percent(40)
+	case n < 13:
 		p.scenario = Outage
 	case n < 14:
 		p.scenario, regions = Partition, pick(d, 2, 3, 3)
 	}
 	for r := range regions {
-		p.nodes = append(p.nodes, pick(d, 3, 3, 3, 4, 4, 5, 6, 7))
+		p.nodes = append(p.nodes, pick(d, 3, 3, 3, 4, 4, 4, 4, 5, 6, 7))
 		for o := range r {
 			p.wan[r][o] = d.spread(2*ms, pick(d, 20*ms, 20*ms, 112*ms))
 			p.wan[o][r] = p.wan[r][o]
@@ -103,6 +108,7 @@ func newPlan(d dice) plan {
 		p.roughen(d)
 	}
 	p.think = p.length * stamp.Time(p.clients) / pick[stamp.Time](d, 100, 300, 800)
+	p.scouts = pick(d, 0, 30, 120)
 	p.chooseKeys(d)
 	return p
 }
@@ -114,7 +120,7 @@ func (p *plan) roughen(d dice) {
 	p.oddIDs = pick(d, 0, 0, 5, 30)
 	p.faultGap = p.length / pick[stamp.Time](d, 2, 5, 12, 30)
 	t := &p.tuning
-	t.Heartbeat = pick(d, t.Heartbeat, t.Heartbeat, 2*ms, 10*ms)
+	t.Heartbeat = pick(d, t.Heartbeat, t.Heartbeat, t.Heartbeat, 2*ms, 10*ms, 10*ms, 10*ms)
 	t.Stream = pick(d, t.Stream, t.Stream, 5*ms, 25*ms)
 	t.WriteWait = pick(d, t.WriteWait, 50*ms, 200*ms)
 	t.Grace = pick(d, t.Grace, 100*ms, 400*ms)

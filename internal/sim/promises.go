@@ -31,8 +31,9 @@ const (
 type promises struct {
 	// highest is at least every agreed clock reading and every ID so far.
 	highest stamp.Time
-	// offset is how far cluster time was from the run's time when last read.
-	offset stamp.Time
+	// offset is how far cluster time was from the run's time when last read,
+	// and firstOffset when the clients began.
+	offset, firstOffset stamp.Time
 
 	// acked holds the acknowledged writes, fills aside, by region.
 	acked [maxRegions]oracle.Set
@@ -57,6 +58,9 @@ func newPromises() promises {
 func (w *world) observeClock(m *machine) {
 	if now, agreed := m.node.Now(); agreed {
 		w.highest, w.offset = max(w.highest, now), now-w.now
+		if shift := w.offset - w.firstOffset; w.gentle() && w.users != nil && max(shift, -shift) > maxTTLShift {
+			w.failf("TTLs moved: the clock of %v is off by %v", m, shift.Duration())
+		}
 	}
 }
 
@@ -83,7 +87,7 @@ func (w *world) noteRisk(wr *write) {
 }
 
 func (w *world) noteRecovery() {
-	if w.now > w.rebuiltFrom && w.rebuiltBy == stamp.Never && w.settled() {
+	if w.now > w.rebuiltFrom && w.rebuiltBy == stamp.Never && (w.healed || !w.reckless) && w.settled() {
 		w.logf("recovered from the disaster")
 		w.rebuiltBy = w.now
 	}
@@ -134,7 +138,8 @@ func (w *world) undisturbed(c *call) bool {
 // mustSucceed reports whether a call had all that it needed.
 func (w *world) mustSucceed(c *call) bool {
 	if c.final {
-		return true
+		// If a disaster took every record of the time, old tokens can be ahead of it.
+		return w.doomed == 0 || c.session.began > w.rebuiltBy || c.clock > w.highest-second/4
 	}
 	if !w.gentle() || c.repeat || !w.undisturbed(c) {
 		return false

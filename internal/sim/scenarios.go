@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
@@ -98,9 +99,27 @@ func (w *world) giveUp(r int, group topology.Group, victims []*machine) {
 		for shard, g := range region.Groups {
 			for i, seat := range g {
 				if g == group && slices.Contains(victims, w.machine(seat.Holder.Node)) {
-					region.Groups[shard][i].Holder.Grant++
+					seat.Holder.Grant = max(seat.Holder.Grant, seat.Next.Grant) + 1
+					region.Groups[shard][i] = topology.Seat{Holder: seat.Holder}
 				}
 			}
 		}
+	})
+}
+
+// giveUpEmptied gives up the groups whose holders have no data left to start from.
+func (w *world) giveUpEmptied() {
+	for r := range w.regions {
+		for shard, g := range w.groups(r) {
+			if !slices.ContainsFunc(g[:], func(s topology.Seat) bool { return w.machine(s.Holder.Node).holds(shard) }) {
+				w.giveUp(r, g, w.regions[r])
+			}
+		}
+	}
+}
+
+func (m *machine) holds(shard int) bool {
+	return slices.ContainsFunc(m.node.Status().Seats, func(s node.SeatStatus) bool {
+		return int(s.Shard) == shard && s.Watermark[m.region] != 0
 	})
 }

@@ -67,8 +67,9 @@ type world struct {
 	pending     int // operations that nodes have yet to answer
 	promises
 
-	faults []fault
-	undo   []func()
+	// faults are those that this run draws from, and mild the harmless ones among them.
+	faults, mild []fault
+	undo         []func()
 	// healed is set once faults and clients have stopped.
 	healed bool
 }
