@@ -18,7 +18,7 @@ import (
 type progress struct {
 	slot     int
 	deadline stamp.Time
-	// started is false while the Op waits for the node's clock to be agreed.
+	// started is false while the Op waits for the node's clock.
 	started bool
 	// request is what the round asks, but for each part's ID and keys.
 	request wire.Request
@@ -147,6 +147,10 @@ func (n *Node) begin(op *Op) {
 		return
 	}
 	t := &op.Token
+	if op.Kind == Fill && t.Now > n.env.Now+n.env.Tuning.Heartbeat {
+		op.started = false // or its stamp would lead the clock
+		return
+	}
 	t.Visited |= 1 << n.home
 	if len(t.Recent()) > 0 {
 		floor := n.floor()
@@ -268,6 +272,9 @@ func (n *Node) startFill(op *Op) {
 	}
 	record.Version = versions.FillVersion(ticket.Beat, op.Value, record.Expires)
 	op.request.Record, op.request.Cut, op.request.Now, op.request.Seen = record, op.Token.Past(), ticket.At, ticket.Seen
+	// A fill's version is low, so it is its stamp that must lift readers above
+	// every version in its past.
+	op.request.Cut.Raise(n.home, op.Token.Now)
 	n.startRound(op, wire.Write)
 }
 
