@@ -103,7 +103,8 @@ func (n *Node) Submit(op *Op) {
 		op.Done(op)
 		return
 	}
-	op.deadline, op.started, op.parts = n.env.Mono+replica.ReadWait, false, op.parts[:0]
+	// The deadline is noticed at a tick, which must still be within 100 ms.
+	op.deadline, op.started, op.parts = n.env.Mono+min(replica.ReadWait, 100*ms-3*n.env.Tuning.Heartbeat/2), false, op.parts[:0]
 	if op.writes() {
 		op.deadline = n.env.Mono + n.env.Tuning.WriteWait
 		n.env.Counters.Writes++
