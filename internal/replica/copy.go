@@ -181,12 +181,12 @@ func (s *Seat) holdsData() bool {
 func (s *Seat) unsettle(m *wire.State) *wire.State {
 	step, r := &wire.State{}, stamp.Region(s.scope)
 	for _, e := range m.Entries {
-		if !s.store.Holds(e.Key, e.Version) {
+		if s.store.Needs(e.Key, e.Version) {
 			step.Entries = append(step.Entries, e)
 		}
 	}
 	for i := range m.Records {
-		if record := &m.Records[i]; !s.store.Holds(record.Key, record.Version) {
+		if record := &m.Records[i]; s.store.Needs(record.Key, record.Version) {
 			at := max(m.Horizon[r], 1)
 			e := &versions.Entry{From: at, Safe: at, Deps: m.Horizon, Record: record.Record, Origin: r}
 			if e.Flags&versions.Filled != 0 {

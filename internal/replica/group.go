@@ -177,11 +177,7 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 // admit makes a committed entry known to reads.
 func (s *Seat) admit(e *versions.Entry) {
 	s.store.Add(e)
-	if s.phase == wire.Active {
-		for fill, entry := range s.store.Spoilt(e) {
-			s.withdraw(e.Key, fill.Version, entry)
-		}
-	}
+	s.withdrawSpoilt(e)
 }
 
 // advance raises the local watermark to the latest time that this seat has

@@ -144,5 +144,6 @@ func (s *Seat) activate(closed stamp.Time) {
 		s.origins[r].feed = feed{directAt: s.env.Mono}
 	}
 	s.saveMeta()
+	s.catchUpWithdrawals()
 	s.Tick(true)
 }

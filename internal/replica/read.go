@@ -255,7 +255,7 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 // find returns the version that a read shows, which may be a stand-in.
 func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Record, *versions.Entry) {
 	record, e := s.store.Find(hash, key, view)
-	// The seat may have been out of office when the write that spoils it came.
+	// A copy may have brought the fill after the write that spoils it.
 	if record.Flags&versions.Filled != 0 && (s.standInFor(key, record.Version.Next()) != nil || s.store.Spoiled(hash, key, &record, e)) {
 		withdrawal := s.withdraw(key, record.Version, e)
 		return withdrawal.Record, withdrawal

@@ -40,6 +40,7 @@ type Seat struct {
 	// current says that the local watermark has moved since the seat became active.
 	current bool
 	dirty   bool
+	spoilt  []spoilt
 
 	group
 	streams
@@ -79,6 +80,7 @@ func New(env *Env, shard keyspace.Shard) *Seat {
 // forget drops all data, and the standing that came with it.
 func (s *Seat) forget() {
 	s.store.Clear()
+	s.spoilt = nil
 	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
 	for r := range s.origins {
 		if stamp.Region(r) != s.home {

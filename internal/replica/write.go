@@ -108,20 +108,6 @@ func (s *Seat) standInFor(key []byte, version stamp.Version) *versions.Entry {
 	return nil
 }
 
-// withdraw deletes a fill that missed a write, by the next version. That hides
-// what the fill's miss saw erased, and so has the same dependencies. The fill's
-// entry is nil if it has settled.
-func (s *Seat) withdraw(key []byte, fill stamp.Version, e *versions.Entry) *versions.Entry {
-	if withdrawal := s.standInFor(key, fill.Next()); withdrawal != nil {
-		return withdrawal
-	}
-	deps := s.store.Horizon
-	if e != nil {
-		deps = e.Deps
-	}
-	return s.standIn(key, versions.Record{Version: fill.Next(), Flags: versions.Dead}, deps, nil)
-}
-
 // retireStandIns forgets those that every read now finds by itself.
 func (s *Seat) retireStandIns() {
 	for key, entries := range s.standIns {

@@ -91,6 +91,16 @@ func (s *Store) Holds(key []byte, version stamp.Version) bool {
 	return ok && !record.Version.Less(version)
 }
 
+// Needs reports whether a version can still matter: it is above the settled one,
+// or it may spoil a fill.
+func (s *Store) Needs(key []byte, version stamp.Version) bool {
+	if !s.Holds(key, version) {
+		return true
+	}
+	top, _ := s.Find(keyspace.Hash(key), key, &Everything)
+	return top.Flags&Filled != 0 && version.Less(top.Version)
+}
+
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
 	c := s.chains[e.Hash]

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// spoilt is a fill that the seat found to be unsafe while out of office.
+type spoilt struct {
+	key     []byte
+	version stamp.Version
+	entry   *versions.Entry
+}
+
+// withdrawSpoilt withdraws the fills that e spoils, now or on taking office.
+func (s *Seat) withdrawSpoilt(e *versions.Entry) {
+	for fill, entry := range s.store.Spoilt(e) {
+		if s.phase == wire.Active {
+			s.withdraw(e.Key, fill.Version, entry)
+		} else {
+			s.spoilt = append(s.spoilt, spoilt{e.Key, fill.Version, entry})
+		}
+	}
+}
+
+// catchUpWithdrawals makes the withdrawals that the seat could not make before.
+func (s *Seat) catchUpWithdrawals() {
+	for _, fill := range s.spoilt {
+		if !s.store.Holds(fill.key, fill.version.Next()) {
+			s.withdraw(fill.key, fill.version, fill.entry)
+		}
+	}
+	s.spoilt = nil
+	// A copy or a checkpoint brings settled fills after the writes that spoil them.
+	for _, e := range slices.Collect(s.store.Unsettled()) {
+		s.withdrawSpoilt(e)
+	}
+}
+
+// withdraw deletes a fill that missed a write, by the next version. That hides
+// what the fill's miss saw erased, and so has the same dependencies. The fill's
+// entry is nil if it has settled.
+func (s *Seat) withdraw(key []byte, fill stamp.Version, e *versions.Entry) *versions.Entry {
+	if withdrawal := s.standInFor(key, fill.Next()); withdrawal != nil {
+		return withdrawal
+	}
+	deps := s.store.Horizon
+	if e != nil {
+		deps = e.Deps
+	}
+	return s.standIn(key, versions.Record{Version: fill.Next(), Flags: versions.Dead}, deps, nil)
+}
