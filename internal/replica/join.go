@@ -78,8 +78,12 @@ func (s *Seat) Start(whole bool) {
 // Reclaim starts over if the map has changed this node's claim to the seat.
 func (s *Seat) Reclaim() {
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
-	if claim.Grant == s.grant && index == s.id.Seat {
-		return
+	if index == s.id.Seat {
+		// The map may be old, or may have dropped a later claim that this node
+		// had made as the holder. The seat is its own until it is fenced.
+		if claim.Grant = max(claim.Grant, uint16(s.inc()>>grantShift)); claim.Grant == s.grant {
+			return
+		}
 	}
 	s.leaveOffice()
 	if index != s.id.Seat {
@@ -87,12 +91,7 @@ func (s *Seat) Reclaim() {
 		s.id = wire.Identity{Seat: index}
 	}
 	s.grant = claim.Grant
-	s.superseded = s.outgranted(s.inc())
-	if s.superseded {
-		s.saveMeta()
-	} else {
-		s.reincarnate(0)
-	}
+	s.reincarnate(0)
 }
 
 // seated reports whether the seat stores what its peers send.
@@ -170,9 +169,6 @@ func outranks(a, b *answer, holder topology.NodeID) bool {
 }
 
 func (s *Seat) tickJoin() {
-	if s.outgranted(s.inc()) {
-		return
-	}
 	if s.env.Mono-s.probedAt >= probeEvery {
 		s.ask()
 	}
@@ -195,15 +191,14 @@ func (s *Seat) ask() {
 
 func active(a *answer) bool { return a != nil && a.Phase == wire.Active }
 
-// outgranted reports whether an incarnation is of a later claim than this node's.
-func (s *Seat) outgranted(inc uint64) bool { return inc>>grantShift > uint64(s.grant) }
-
 func (s *Seat) decide() {
 	others := s.others()
 	a, b := s.heard(others[0]), s.heard(others[1])
 	// A holder is needed again if the group is refounded before the move ends.
-	replaced := func(x *answer) bool { return x != nil && x.Complete && s.outgranted(x.Members[s.id.Seat].Inc) }
-	if s.superseded = s.outgranted(s.inc()) || replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil); s.superseded {
+	replaced := func(x *answer) bool {
+		return x != nil && x.Complete && x.Members[s.id.Seat].Inc>>grantShift > uint64(s.grant)
+	}
+	if s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil); s.superseded {
 		s.phase, s.fenced = wire.Waiting, false
 		return
 	}
