@@ -149,7 +149,8 @@ func (n *Node) begin(op *Op) {
 	}
 	t := &op.Token
 	if op.Kind == Fill && t.Now > n.env.Now+n.env.Tuning.Heartbeat {
-		op.started = false // or its stamp would lead the clock
+		// It waits, or its stamp would lead the clock. Admit bounds how long.
+		op.started, op.deadline = false, n.env.Mono+n.env.Tuning.WriteWait
 		return
 	}
 	t.Visited |= 1 << n.home

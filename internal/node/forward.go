@@ -215,8 +215,6 @@ func (n *Node) tickEntry() {
 
 func (op *Op) timeout() error {
 	switch {
-	case !op.started && op.Token.Cluster != 0 && op.Kind == Fill:
-		return errAhead
 	case !op.started:
 		return errStarting
 	case op.request.Verb == wire.Write:
