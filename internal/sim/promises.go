@@ -138,8 +138,7 @@ func (w *world) undisturbed(c *call) bool {
 // mustSucceed reports whether a call had all that it needed.
 func (w *world) mustSucceed(c *call) bool {
 	if c.final {
-		// If a disaster took every record of the time, old tokens can be ahead of it.
-		return w.doomed == 0 || c.session.began > w.rebuiltBy || c.clock > w.highest-second/4
+		return !w.outlivedTime(c)
 	}
 	if !w.gentle() || c.repeat || !w.undisturbed(c) {
 		return false
@@ -147,6 +146,12 @@ func (w *world) mustSucceed(c *call) bool {
 	here := uint8(1) << c.m.region
 	regions := c.session.visited | here
 	return regions == here || w.now < w.cutAt || c.start > w.cutAt+rerouteWithin && w.connected(regions)
+}
+
+// outlivedTime reports whether a disaster took every record of cluster time, and
+// slow wall clocks have restarted it before the call's session.
+func (w *world) outlivedTime(c *call) bool {
+	return w.doomed != 0 && c.session.began < w.rebuiltBy && w.now+w.offset < w.highest-maxTTLShift
 }
 
 // judgeRefusal fails the run unless the call may be refused in this way.
@@ -163,6 +168,8 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: TRYAGAIN")
 	case errors.Is(err, node.ErrBadID) && c.write != nil:
 		w.count("refused: BADID")
+	case errors.Is(err, node.ErrBadToken) && w.outlivedTime(c):
+		w.count("refused: BADTOKEN")
 	default:
 		w.failf("wrong error: %v: %v", c, err)
 	}
