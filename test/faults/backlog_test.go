@@ -1,0 +1,140 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/waypoint-cache/waypoint/test/faults/history"
+)
+
+// pile makes so many writes in a region, and returns a token that covers them
+// all, and the keys.
+func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, written map[string]bool) {
+	const connections, batch = 12, 250
+	value, nodes := strings.Repeat("x", 300), r.nodesIn(region)
+	var mu sync.Mutex
+	token, written = "new", map[string]bool{}
+	var group errgroup.Group
+	for i := range connections {
+		group.Go(func() error {
+			c, err := r.pool.dial(nodes[i%len(nodes)].Addr, patience)
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			own := "new"
+			var commands [][]string
+			for left := writes / connections; left > 0 || len(commands) > 0; {
+				mu.Lock()
+				for ; left > 0 && len(commands) < batch; left-- {
+					rank := rand.IntN(keys)
+					if skewed { // about Zipf's law with an exponent of 1
+						rank = int(math.Pow(float64(keys), rand.Float64()))
+					}
+					key := fmt.Sprint("backlog:", rank)
+					written[key] = true
+					commands = append(commands, []string{"WP.SET", key, r.unique("v") + value, "new", "ID", newID(0)})
+				}
+				mu.Unlock()
+				replies, err := c.pipeline(commands)
+				if err != nil {
+					return err
+				}
+				sent := commands
+				commands = nil
+				for j, reply := range replies {
+					if got := outcome(reply, nil); got == "" {
+						own += "." + string(reply.Text)
+					} else if commands = append(commands, sent[j]); !retryable(got) {
+						return reply.Err()
+					}
+				}
+				merged, err := c.do(patience, "WP.MERGE", own)
+				if err = errors.Join(err, merged.Err()); err != nil {
+					return err
+				}
+				own = string(merged.Text)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			token += "." + own
+			return nil
+		})
+	}
+	r.must(group.Wait())
+	return token, written
+}
+
+// BenchmarkBacklog cuts off the region that is farthest from us-east, makes
+// writes of 300 B to a million keys on each side, and times convergence.
+func BenchmarkBacklog(b *testing.B) {
+	for _, keys := range []string{"skewed", "uniform"} {
+		for _, writes := range []int{1_200, 12_000, 24_000, 48_000, 96_000, 192_000, 384_000} {
+			b.Run(fmt.Sprintf("%s/%d", keys, writes), func(b *testing.B) {
+				r := start(b, 6, 3)
+				var worst time.Duration
+				var distinct int
+				for b.Loop() {
+					took, n := r.backlog([]string{"us-east", "ap-southeast"}, writes, keys == "skewed")
+					worst, distinct = max(worst, took), n
+				}
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
+				b.ReportMetric(float64(distinct), "keys/side")
+				b.ReportMetric(float64(writes)*300/1e6, "MB/side")
+			})
+		}
+	}
+}
+
+func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Duration, distinct int) {
+	r.fault("cut", sides[1])
+	var markers, sample []string
+	for _, region := range sides {
+		s := r.session(r.nodesIn(region)...)
+		var written map[string]bool
+		s.token, written = r.pile(region, writes, 1_000_000, skewed)
+		distinct = len(written)
+		sample = append(sample, slices.Collect(maps.Keys(written))[:500]...)
+		// No write shows without its dependencies, so a node that shows a marker
+		// in every shard has the whole backlog.
+		own := names(r.unique("marker"), 60)
+		s.mustWrite(history.Set, own...)
+		markers = append(markers, own...)
+	}
+	// Links have time to be given up, and writes to settle.
+	time.Sleep(2*time.Second + rand.N(time.Second))
+	healed := r.fault("heal")
+	var wg sync.WaitGroup
+	for _, n := range r.file.Nodes {
+		wg.Go(func() {
+			for r.now() < healed+patience {
+				if got := r.session(n).read(markers...); got != nil && !slices.Contains(got, history.Miss) {
+					return
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+	}
+	wg.Wait()
+	took = r.now() - healed
+	if apart := r.agree(sample, r.file.Nodes); apart.length() > 0 {
+		r.t.Errorf("the markers came %v before the writes that they depend on", apart.length())
+	}
+	var copies uint64
+	for _, n := range r.file.Nodes {
+		copies += r.status(n).Counters.Copies
+	}
+	r.t.Logf("converged in %v, with the machine stalled for %v; %d state copies so far", took, r.stalled(span{healed, healed + took}), copies)
+	return took, distinct
+}

@@ -1,0 +1,79 @@
+package faults
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+func (s *session) mustCall(words ...string) resp.Value {
+	s.r.t.Helper()
+	reply, ok := s.call(words...)
+	if !ok {
+		s.r.t.Fatal(s.last)
+	}
+	return reply
+}
+
+// A filler misses a fare and loads it from the database. Meanwhile the fare is
+// replaced or deleted, and the fill must not bring the old one back.
+func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
+	t.Parallel()
+	r := start(t, 2, 3)
+	l := r.startBookings(2*time.Second, movedMayAbort)
+	want := map[string]string{}
+	race := func(rivalRegion, verb string, clock time.Duration, deletedBefore, fillFirst bool) {
+		key := fmt.Sprint("fare ", verb, " in ", rivalRegion, ", clock ", clock, " ", deletedBefore, fillFirst, r.unique(" "))
+		filler, rival := r.session(r.nodesIn("us-east")...), r.session(r.nodesIn(rivalRegion)...)
+		if deletedBefore {
+			filler.token = string(filler.mustCall("WP.DEL", key, "new", "ID", newID(0)).Text)
+		}
+		miss := filler.mustCall("WP.LOAD", key, filler.token).Elems
+		fill := func() { filler.mustCall("WP.FILL", key, "old fare", string(miss[0].Text), string(miss[2].Text)) }
+		if fillFirst {
+			fill()
+		}
+		switch verb {
+		case "set":
+			rival.mustCall("WP.SET", key, "new fare", "new", "ID", newID(clock))
+			// The earlier delete beats a write whose clock is behind it.
+			if !deletedBefore || clock == 0 {
+				want[key] = "new fare"
+				break
+			}
+			want[key] = ""
+		case "deleted":
+			rival.mustCall("WP.DEL", key, "new", "ID", newID(clock))
+			want[key] = ""
+		default:
+			want[key] = "old fare"
+		}
+		if !fillFirst {
+			fill()
+		}
+	}
+	for _, cut := range []bool{false, true} {
+		if cut {
+			r.fault("cut", "us-west")
+		}
+		for i := range 16 {
+			for _, verb := range []string{"set", "deleted", "left alone"} {
+				race(r.file.Regions()[i&1], verb, time.Duration(i>>1&1)*-30*time.Second, i&4 != 0, i&8 != 0)
+			}
+		}
+	}
+	r.fault("heal")
+	l.finish()
+	keys := slices.Collect(maps.Keys(want))
+	for _, n := range r.file.Nodes {
+		for i, got := range r.session(n).mustRead(keys...) {
+			if got != want[keys[i]] {
+				t.Errorf("%q is %q on %s, want %q", keys[i], got, n.Name, want[keys[i]])
+			}
+		}
+	}
+}
