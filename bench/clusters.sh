@@ -90,7 +90,14 @@ valkey_says() { valkey-cli -p "$1" "${@:3}" | grep -q "$2"; }
 # start_valkey REGIONS NODES lays out groups of a primary and two replicas, each
 # group within one region. The generator supplies the delay between regions.
 start_valkey() {
-	local count=$(($1 * $2)) groups=$(($1 * $2 / 3)) i p
+	local count=$(($1 * $2)) groups=$(($1 * $2 / 3)) i p layout
+	if (($1 > 1)); then # borrow the regions and their round trips
+		start_waypoint "$1" "$2"
+		layout=$(<"$data/cluster.json")
+		stop_cluster
+	else
+		layout=$(jq -n "{nodes: [range($count) | {region: \"local\"}]}")
+	fi
 	for ((i = 0; i < count; i++)); do
 		p=$((port + i))
 		mkdir "$data/$p"
@@ -112,11 +119,9 @@ start_valkey() {
 		await "the cluster on port $p" valkey_says "$p" cluster_state:ok cluster info
 		((i % 3 == 0)) || await "replication on port $p" valkey_says "$p" master_link_status:up info replication
 	done
-	jq --argjson port "$port" --argjson per "$2" --argjson many "$(($1 > 1))" '. as $all | {
-		nodes: [$ARGS.positional | to_entries[] | {
-			name: "valkey-\(.key + 1)", region: $all.regions[.key / $per | floor], zone: ["a", "b", "c"][.key % 3],
-			addr: "127.0.0.1:\($port + .key)", pid: (.value | tonumber)}],
-		rtt_ms: (if $many == 1 then .rtt_ms else {} end)}' "$here/regions.json" --args "${pids[@]}" >"$data/cluster.json"
+	jq --argjson port "$port" '{rtt_ms, nodes: [.nodes | to_entries[] | {
+		name: "valkey-\(.key + 1)", region: .value.region,
+		addr: "127.0.0.1:\($port + .key)", pid: ($ARGS.positional[.key] | tonumber)}]}' --args "${pids[@]}" <<<"$layout" >"$data/cluster.json"
 }
 
 # load SIDE SUBCOMMAND FLAG... runs the generator against the running cluster.

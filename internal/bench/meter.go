@@ -30,11 +30,23 @@ func (m *meter) count(at time.Time, c report.Counts) {
 	m.edit(func(*report.Record) { m.tally(at).Add(c) })
 }
 
+// time records something that began at, and took d.
 func (m *meter) time(at time.Time, timing report.Timing, d time.Duration, c report.Counts) {
 	m.mu.Lock()
 	t := m.tally(at)
 	t.Add(c)
 	t.Timings[timing].Record(d)
+	m.mu.Unlock()
+}
+
+// call records a call that ended at end. Its operations count there, since they
+// measure goodput, and its time counts where it began.
+func (m *meter) call(end time.Time, took time.Duration, c report.Counts, timings ...report.Timing) {
+	m.mu.Lock()
+	m.tally(end).Add(c)
+	for _, timing := range timings {
+		m.tally(end.Add(-took)).Timings[timing].Record(took)
+	}
 	m.mu.Unlock()
 }
 

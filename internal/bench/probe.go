@@ -24,7 +24,7 @@ func (g *generator) sendProbe(r *region, id uint64) {
 	defer cancel()
 	name := key(g.names.probes, id)
 	if err := r.entries[s.entry].Put(ctx, driver.NewSession(), name, []byte("probe"), time.Minute); err != nil {
-		s.countFailure(err)
+		s.countFailure(time.Now(), err)
 		return
 	}
 	if id%2 == 0 || len(g.regions) == 1 {

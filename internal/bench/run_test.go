@@ -55,7 +55,7 @@ func TestSoundStorePasses(t *testing.T) {
 		if ratio := float64(s.Reads) / float64(s.Writes); math.Abs(ratio-10) > 1 || math.Abs(s.OpsPerSecond/cfg.Rate-1) > 0.1 {
 			t.Errorf("hot %s: %.1f reads a write at %.0f a second", hot, ratio, s.OpsPerSecond)
 		}
-		if s.AroundFaults.Seconds != 5 || s.Healthy.Seconds != 3 || s.Of(report.VisibleNear).Count == 0 || s.Of(report.VisibleFar).Count == 0 {
+		if s.AroundFaults.Seconds != 5 || s.BeforeFaults.Seconds != 2 || s.Of(report.VisibleNear).Count == 0 || s.Of(report.VisibleFar).Count == 0 {
 			t.Errorf("want a fault window and probes:\n%s", s.Text(false))
 		}
 	}

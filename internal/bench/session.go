@@ -93,10 +93,7 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 			s.g.meter.note(w.Kind, s.where()+w.Detail)
 		}
 	}
-	for _, t := range timings {
-		s.g.meter.time(end, t, took, counts)
-		counts = report.Counts{}
-	}
+	s.g.meter.call(end, took, counts, timings...)
 	return err
 }
 
@@ -114,7 +111,7 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 	if err == nil {
 		counts.Writes = 1
 	}
-	s.g.meter.time(end, timing, took, counts)
+	s.g.meter.call(end, took, counts, timing)
 	return err
 }
 
@@ -126,7 +123,7 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 		s.inCall = driver.Session{Token: s.Token}
 		err = op(ctx, s.region.entries[s.entry], &s.inCall)
 		if s.inCall.Refusals > 0 {
-			s.countRefusals(s.inCall.Refusals, "retried by the client")
+			s.countRefusals(start, s.inCall.Refusals, "retried by the client")
 		}
 		if err == nil {
 			s.g.meter.sawToken(s.inCall.Token)
@@ -135,7 +132,7 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 			}
 			break
 		}
-		s.countFailure(err)
+		s.countFailure(start, err)
 		if errors.Is(err, driver.ErrFinal) || time.Since(start)+pause > s.g.cfg.Timeout {
 			break
 		}
@@ -148,21 +145,21 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 	return end, took, err
 }
 
-func (s *session) countFailure(err error) {
+func (s *session) countFailure(began time.Time, err error) {
 	if errors.Is(err, driver.ErrRefused) {
-		s.countRefusals(1, err.Error())
+		s.countRefusals(began, 1, err.Error())
 		return
 	}
-	s.g.meter.count(time.Now(), report.Counts{Errors: 1})
+	s.g.meter.count(began, report.Counts{Errors: 1})
 	s.g.meter.note("error", s.where()+err.Error())
 }
 
-func (s *session) countRefusals(n int, why string) {
+func (s *session) countRefusals(began time.Time, n int, why string) {
 	counts := report.Counts{Refusals: int64(n)}
 	if s.Moved {
 		counts.RefusalsMoved = int64(n)
 	}
-	s.g.meter.count(time.Now(), counts)
+	s.g.meter.count(began, counts)
 	s.g.meter.note("refused call", s.where()+why)
 }
 

@@ -48,7 +48,7 @@ func (c *Counts) Add(o Counts) {
 // Timing names a kind of duration that is measured.
 type Timing int
 
-// The timings. A booking counts in the second in which it began.
+// The timings. Each counts in the second in which it began.
 const (
 	Booking Timing = iota
 	BookingMoved

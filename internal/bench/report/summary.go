@@ -11,8 +11,8 @@ type Summary struct {
 	Setup           Setup `json:"setup"`
 	GeneratorsHeard int   `json:"generators_heard"`
 	Span
-	// Healthy and AroundFaults split the run when there were faults.
-	Healthy      *Span         `json:"healthy,omitempty"`
+	// BeforeFaults and AroundFaults are given when there were faults.
+	BeforeFaults *Span         `json:"before_faults,omitempty"`
 	AroundFaults *Span         `json:"around_faults,omitempty"`
 	Windows      []FaultWindow `json:"faults,omitempty"`
 
@@ -104,7 +104,7 @@ func (r *Record) Summary() *Summary {
 			return slices.ContainsFunc(s.Windows, func(w FaultWindow) bool { return w.covers(second) })
 		}
 		s.AroundFaults = r.span(faulty)
-		s.Healthy = r.span(func(second int) bool { return !faulty(second) })
+		s.BeforeFaults = r.span(func(second int) bool { return second < s.Windows[0].From })
 	}
 	return s
 }

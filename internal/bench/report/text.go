@@ -61,8 +61,8 @@ func (s *Summary) Text(timeline bool) string {
 	line("milliseconds", "%9s %9s %9s %9s %10s", "p50", "p99", "p99.9", "max", "count")
 	for t, name := range timingNames {
 		latency(name.label, s.Of(Timing(t)))
-		if Timing(t) == Booking && s.Healthy != nil {
-			latency("  away from faults", s.Healthy.Of(Booking))
+		if Timing(t) == Booking && s.BeforeFaults != nil {
+			latency("  before the first fault", s.BeforeFaults.Of(Booking))
 			latency("  in the 5 s around faults", s.AroundFaults.Of(Booking))
 		}
 	}
