@@ -71,11 +71,21 @@ func (c *client) travel() {
 	if w.gentle() || w.percent(50) {
 		for r := range w.regions {
 			if slices.Contains(from, r) || c.visited>>r&1 != 0 && w.gentle() {
-				delay = max(delay, w.wan[r][c.at.region])
+				delay = max(delay, w.journey(r, c.at.region))
 			}
 		}
 	}
 	w.after(delay, c.act)
+}
+
+// journey returns how long a token takes between two regions. While a Partition
+// run's cut lasts, it may have to go round by the third.
+func (w *world) journey(from, to int) stamp.Time {
+	if w.now < w.cutAt || from == to || w.regions[from][0].pipes[w.regions[to][0].index].cuts == 0 {
+		return w.wan[from][to]
+	}
+	via := maxRegions - from - to // the indexes add up to their number
+	return max(w.wan[from][to], w.wan[from][via]+w.wan[via][to])
 }
 
 func (c *client) act() {

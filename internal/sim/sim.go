@@ -79,9 +79,7 @@ type violation struct{ error }
 
 // Run runs the schedule of one seed.
 func Run(seed uint64, opts Options) (result Result) {
-	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, opts: opts}
-	w.plan = newPlan(w.dice)
-	w.result = Result{Seed: seed, Scenario: w.scenario, Counts: map[string]int64{}}
+	w := newWorld(seed, opts)
 	if opts.Only != "" && opts.Only != w.scenario {
 		return w.result
 	}
@@ -108,6 +106,13 @@ func Run(seed uint64, opts Options) (result Result) {
 	w.runFor(w.length)
 	w.finish()
 	return w.result
+}
+
+func newWorld(seed uint64, opts Options) *world {
+	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, opts: opts}
+	w.plan = newPlan(w.dice)
+	w.result = Result{Seed: seed, Scenario: w.scenario, Counts: map[string]int64{}}
+	return w
 }
 
 func (w *world) boot() {

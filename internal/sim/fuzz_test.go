@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// addSamples seeds a fuzz test with real batches: a few that begin with each
+// kind of message.
+func addSamples(f *testing.F, watch func(opts *Options, see func([]byte))) {
+	var opts Options
+	var reader wire.Reader
+	seen := map[string]int{}
+	watch(&opts, func(batch []byte) {
+		_, m, _, err := reader.Next(batch)
+		if err != nil {
+			f.Fatal(err)
+		}
+		kind := fmt.Sprintf("%T", m)
+		if seen[kind]++; seen[kind] < 1000 && seen[kind]&(seen[kind]-1) == 0 {
+			f.Add(uint8(seen[kind]), slices.Clone(batch))
+		}
+	})
+	smallWorld(opts).play()
+}
+
+// smallWorld always has the same two regions, so that samples name its seats.
+func smallWorld(opts Options) *world {
+	w := newWorld(1, opts)
+	w.scenario, w.nodes, w.lateRegion, w.length, w.skew = Chaos, []int{3, 3}, false, 60*ms, 0
+	w.wan, w.lan, w.stallOdds, w.think = [maxRegions][maxRegions]stamp.Time{{0, ms}, {ms, 0}}, 100, 0, 5*ms
+	w.boot()
+	w.startClients()
+	w.runFor(20 * ms)
+	return w
+}
+
+func (w *world) play() {
+	w.machines[0].checkpoint()
+	w.machines[1].damage()
+	w.machines[1].start()
+	w.runFor(200 * ms)
+}
+
+// tolerate lets wrong answers pass, since a forged message can cause any. What
+// it must not cause is a panic.
+func tolerate() {
+	if cause := recover(); cause != nil {
+		if _, ok := cause.(violation); !ok {
+			panic(cause)
+		}
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	addSamples(f, func(opts *Options, see func([]byte)) { opts.OnFrames = see })
+	f.Fuzz(func(_ *testing.T, ends uint8, frames []byte) {
+		w := smallWorld(Options{})
+		defer tolerate()
+		m := w.machines[int(ends)%len(w.machines)]
+		for _, p := range m.links() {
+			m.enter()
+			_ = m.node.Receive(p.to.id, frames)
+			m.leave()
+		}
+		w.play()
+	})
+}
+
+func FuzzReplay(f *testing.F) {
+	addSamples(f, func(opts *Options, see func([]byte)) { opts.OnJournal = see })
+	f.Fuzz(func(_ *testing.T, at uint8, batch []byte) {
+		w := smallWorld(Options{})
+		defer tolerate()
+		m := w.machines[2]
+		m.stop(ms)
+		m.disk.batches = append(m.disk.batches[:int(at)%(len(m.disk.batches)+1)], batch)
+		m.start()
+		w.runFor(100 * ms)
+		w.play()
+	})
+}
