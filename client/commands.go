@@ -45,18 +45,18 @@ func (c *Client) MGet(ctx context.Context, keys ...string) ([][]byte, error) {
 	if len(keys) > keyspace.MaxKeysPerGet {
 		return nil, fmt.Errorf("%w: %d keys are over the limit of %d in one snapshot", ErrInvalid, len(keys), keyspace.MaxKeysPerGet)
 	}
+	if c.opts.Routing == Direct {
+		if values, err := c.joinViews(ctx, keys); values != nil || err != nil {
+			return values, err
+		}
+	}
 	b, err := c.begin(ctx, keys...)
 	if err != nil {
 		return nil, err
 	}
 	defer b.release()
 	if len(keys) > 0 {
-		cmd := b.add(readLane, b.routes.ofMost(keys), len(keys))
-		cmd.start("WP.MGET", len(keys)+1)
-		for _, key := range keys {
-			cmd.text = resp.AppendBulk(cmd.text, key)
-		}
-		cmd.text = resp.AppendBulk(cmd.text, b.token)
+		b.addReads("WP.MGET", b.routes.ofMost(keys), keys, len(keys))
 	}
 	return b.values(ctx, len(keys))
 }
@@ -161,6 +161,16 @@ func (b *batch) addRead(name, key string, values int) {
 	cmd := b.add(readLane, b.routes.of(key), values)
 	cmd.start(name, 2)
 	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
+}
+
+// addReads adds "name key... token", whose reply has so many values.
+func (b *batch) addReads(name string, route *route, keys []string, values int) {
+	cmd := b.add(readLane, route, values)
+	cmd.start(name, len(keys)+1)
+	for _, key := range keys {
+		cmd.text = resp.AppendBulk(cmd.text, key)
+	}
+	cmd.text = resp.AppendBulk(cmd.text, b.token)
 }
 
 // addStore adds "name key value token extra... [PX ms]", with room for so many

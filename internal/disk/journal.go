@@ -143,7 +143,7 @@ func (j *Journal) Rotate() (mark uint64, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("start a journal segment: %w", err)
 	}
-	if err := j.switchTo(f, mark); err != nil {
+	if err := j.switchTo(newAppender(f), mark); err != nil {
 		return 0, errors.Join(j.fail(err), f.Close())
 	}
 	return mark, nil

@@ -86,7 +86,7 @@ func openToAppend(path string) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f, nil
+	return newAppender(f), nil
 }
 
 // repair makes the directory hold exactly what was replayed. The verdict is

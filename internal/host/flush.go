@@ -65,7 +65,9 @@ func (h *Host) collect() *output {
 	if h.node.Dirty() {
 		h.node.Flush()
 	}
-	h.writeJournal()
+	if h.node.JournalDue() {
+		h.writeJournal()
+	}
 	out.calls, h.finished = h.finished, out.calls
 	h.room.Broadcast()
 	h.setTimer()

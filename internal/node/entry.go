@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/token"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -31,6 +32,7 @@ type progress struct {
 
 	// What the round's replies add up to. Retake says that a seat refused the view.
 	past   stamp.Vector
+	until  stamp.Vector
 	now    stamp.Time
 	safe   stamp.Time
 	top    stamp.Version
@@ -95,16 +97,39 @@ func (n *Node) Admit(t *token.Token) error {
 	return nil
 }
 
+// Foresee says that op will be submitted shortly, with others. The waits for
+// memory of all their keys can then overlap.
+func (n *Node) Foresee(op *Op) {
+	if !op.reads() || len(op.Keys) > keyspace.MaxKeysPerGet {
+		return
+	}
+	n.split(op)
+	for i := range op.parts {
+		if p := &op.parts[i]; n.seatOf[p.shard] != nil && len(n.foreseen) < maxForeseen {
+			for _, key := range op.keys[p.first:p.end] {
+				n.foreseen = append(n.foreseen, n.seatOf[p.shard].Lookup(key))
+			}
+		}
+	}
+}
+
+// Fewer lookups than this do not repay warming, and more do not stay warm.
+const minForeseen, maxForeseen = 3, 128
+
 // Submit starts an operation.
 func (n *Node) Submit(op *Op) {
 	n.busyAt = n.env.Mono
-	op.Err, op.Results = n.validate(op), op.Results[:0]
+	if len(n.foreseen) >= minForeseen {
+		table.Warm(n.foreseen)
+	}
+	n.foreseen = n.foreseen[:0]
+	op.Err = n.validate(op)
 	if op.Err != nil {
 		op.Done(op)
 		return
 	}
 	// The deadline is noticed at a tick, which must still be within 100 ms.
-	op.deadline, op.started, op.parts = n.env.Mono+min(replica.ReadWait, 100*ms-3*n.env.Tuning.Heartbeat/2), false, op.parts[:0]
+	op.deadline, op.started = n.env.Mono+min(replica.ReadWait, 100*ms-3*n.env.Tuning.Heartbeat/2), false
 	if op.writes() {
 		op.deadline = n.env.Mono + n.env.Tuning.WriteWait
 		n.env.Counters.Writes++
@@ -116,11 +141,13 @@ func (n *Node) Submit(op *Op) {
 	n.proceed()
 }
 
+func (op *Op) reads() bool { return op.Kind == Get || op.Kind == View }
+
 func (op *Op) writes() bool { return op.Kind == Set || op.Kind == Del || op.Kind == Fill }
 
 func (n *Node) validate(op *Op) error {
 	switch {
-	case op.Kind == Get && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
+	case op.reads() && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
 		return errKeys
 	case slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) > keyspace.MaxKeyBytes }):
 		return errKeySize
@@ -158,7 +185,7 @@ func (n *Node) begin(op *Op) {
 		floor := n.floor()
 		t.FoldPassed(&floor)
 	}
-	if op.Kind == Get || op.Plain && op.Kind == Del {
+	if op.reads() || op.Plain && op.Kind == Del {
 		for i := 0; i < len(op.Keys) && len(t.Recent()) > 0; i++ {
 			t.FoldKey(keyspace.Hash(op.Keys[i]))
 		}
@@ -181,9 +208,9 @@ func (n *Node) begin(op *Op) {
 		n.startRound(op, wire.Peek)
 	case op.Plain:
 		n.startRound(op, wire.Fresh)
-	case op.Kind != Get:
+	case op.writes():
 		n.startWrite(op, 0)
-	case len(op.Keys) > 1:
+	case len(op.Keys) > 1 || op.Kind == View:
 		n.startSnapshot(op)
 	default:
 		n.startRound(op, wire.Read)
@@ -192,8 +219,10 @@ func (n *Node) begin(op *Op) {
 
 // split makes a part for each shard that the Op needs.
 func (n *Node) split(op *Op) {
+	if len(op.parts) > 0 {
+		return
+	}
 	shards := len(n.seatOf)
-	op.keys, op.order = op.keys[:0], op.order[:0]
 	switch op.Kind {
 	case Scan:
 		op.parts = append(op.parts, part{shard: keyspace.Shard(op.Cursor >> scanShardShift)})
@@ -236,6 +265,9 @@ func (n *Node) startSnapshot(op *Op) {
 	req.Cut.Merge(&floor)
 	req.Cut.Merge(&op.Token.Cut)
 	req.Now = max(req.Now, op.Token.Now, n.env.Now, req.Cut.Max())
+	for r := range op.until {
+		op.until[r] = req.Now
+	}
 	n.startRound(op, wire.Snapshot)
 }
 
@@ -297,6 +329,7 @@ func (n *Node) badID(reason string) error {
 // absorb adds one part's reply to its Op.
 func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 	op.past.Merge(&m.Past)
+	op.until.Limit(&m.Until)
 	op.now, op.safe = max(op.now, m.Now), m.Safe
 	switch verb := op.request.Verb; {
 	case m.Outcome == wire.Raise:

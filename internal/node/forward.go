@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
@@ -20,6 +21,7 @@ type entry struct {
 	hedges int
 	// suspects are the nodes that are silent.
 	suspects []*peer
+	foreseen []table.Lookup
 }
 
 // part is one shard's share of a round.

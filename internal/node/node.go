@@ -8,8 +8,8 @@
 //  1. New, then Replay for each batch in the journal, then Start.
 //  2. Advance to the present before each run of Submit, Receive, LinkUp,
 //     LinkDown, SetMap and Tick. Call Tick once NextTick has come.
-//  3. Write what TakeJournal returns before a client sees the outcome of any
-//     Op, and before the frames of a Flush leave.
+//  3. If JournalDue, write what TakeJournal returns before a client sees the
+//     outcome of any Op, and before the frames of a Flush leave.
 //  4. Call Flush when Dirty, and when a link that had no room has drained.
 //     Waiting until all input at hand has been fed in makes larger batches.
 package node
@@ -233,7 +233,16 @@ func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Reque
 
 // TakeJournal returns the next batch for the journal, or nothing. The bytes are
 // good until the next call on the Node.
-func (n *Node) TakeJournal() []byte { return n.env.Journal.Take() }
+func (n *Node) TakeJournal() []byte {
+	n.env.Promised = false
+	return n.env.Journal.Take()
+}
+
+// idleJournalBytes is the most that is held back for a later write.
+const idleJournalBytes = 64 << 10
+
+// JournalDue reports whether TakeJournal must be called before output leaves.
+func (n *Node) JournalDue() bool { return n.env.Promised || n.env.Journal.Len() > idleJournalBytes }
 
 // BeginCheckpoint starts to write the node's whole state to the journal again.
 // Take the journal, start a new segment, and call this, with nothing between.

@@ -25,6 +25,9 @@ const (
 	Scan
 	// Count adds up the region's live keys in Cursor.
 	Count
+	// View is a Get that also says, by Until, how far its results hold. A client
+	// can join Views from several nodes into one snapshot.
+	View
 )
 
 // Op is one client operation. The caller fills in the request, hands it to
@@ -80,6 +83,12 @@ type Ticket struct {
 	At stamp.Time
 	// Seen covers the writes that the miss reflected.
 	Seen stamp.Vector
+}
+
+// Until returns, after a View, the greatest token that its results would also
+// have been right for.
+func (op *Op) Until() token.Token {
+	return token.Token{Cluster: op.Token.Cluster, Began: op.request.Now, Now: op.request.Now, Cut: op.until}
 }
 
 // Reset clears the Op for reuse, but for Done.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -33,15 +34,23 @@ const CeilingLead = 400 * ms
 // checkpointEnd is the Step of a checkpoint's last State.
 const checkpointEnd = 2
 
+// journal records something that the seat is about to vouch for.
 func (s *Seat) journal(m wire.Message) {
+	s.note(m)
+	s.env.Promised = true
+}
+
+// note records something that other seats could tell this one again, and that
+// can therefore wait for a later write.
+func (s *Seat) note(m wire.Message) {
 	if s.started {
 		s.env.Journal.Put(s.shard, m)
 	}
 }
 
-func (s *Seat) journalRun(r stamp.Region, j int, run wire.Run) {
+func (s *Seat) logRecord(r stamp.Region, j int, run wire.Run) *wire.Logged {
 	s.env.logged = wire.Logged{Origin: r, Log: j, Run: run}
-	s.journal(&s.env.logged)
+	return &s.env.logged
 }
 
 func (s *Seat) coverClosed() {
@@ -99,7 +108,7 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.id.Earlier = slices.Clone(m.Earlier)
 	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
 	s.store.Horizon.Merge(&m.Horizon)
-	s.store.Settle(-1)
+	s.store.Settle(math.MaxInt)
 	s.capLogs()
 }
 
@@ -146,7 +155,7 @@ func (s *Seat) BeginCheckpoint() {
 	}
 	s.journal(state)
 	if own := s.own(); own.last > own.firm {
-		s.journalRun(s.home, s.id.Seat, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)})
+		s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)}))
 	}
 	s.checkpointing, s.checkpointAt = true, 0
 }

@@ -38,8 +38,13 @@ type Env struct {
 	Touched    func(hash uint64)
 
 	// WroteAt is when a seat last logged an entry.
-	WroteAt  stamp.Time
+	WroteAt stamp.Time
+	// Lagging is the last peer that was slow to acknowledge.
+	Lagging topology.NodeID
+	// Journal holds what is yet to be written. Promised says that some of it
+	// must be written before the node's next output leaves.
 	Journal  wire.Writer
+	Promised bool
 	Counters Counters
 
 	// Messages of the hot path are built here, so that they are not allocated.

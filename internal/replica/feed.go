@@ -179,7 +179,7 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 		}
 		if r == s.home && run.Last > o.logs[j].firm {
 			// Holding these counts as acknowledging them, and it starts now.
-			s.peers[j].late = s.closed + 1
+			s.peers[j].late, s.env.Promised = s.closed+1, true
 		}
 		if !s.take(r, j, run) {
 			whole, o.missed = false, from
@@ -209,7 +209,7 @@ func committed(run *wire.Run) bool {
 func (s *Seat) progressed() {
 	if s.phase == wire.Active {
 		s.advance()
-		s.wake()
+		s.wakeIfOwing()
 	} else {
 		s.finishTaking()
 	}

@@ -36,6 +36,7 @@ type peer struct {
 	told     stamp.Time
 	ask      uint64
 	owed     bool // a Sync is due
+	behind   bool // its link had no room for all entries
 	rewind   bool // a run from the peer was missed
 	heard    stamp.Time
 	rewound  stamp.Time
@@ -103,6 +104,10 @@ func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
 		p.owed = p.owed || p.acked < own.last
 		p.sent = p.acked
 	}
+	if first := s.firstAsked(); p.acked > own.firm && j != first && s.peers[first].sent > own.firm &&
+		s.env.Now-own.after(own.firm)[0].From > s.env.Tuning.Heartbeat/2 {
+		s.env.Lagging = s.id.Members[first].Node
+	}
 	s.commit(p.acked, m.Late)
 
 	s.raiseClosed(min(max(m.Closed, m.Close), s.env.Now+MaxLead))
@@ -114,7 +119,34 @@ func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
 		p.first = p.last
 	}
 	s.advance()
-	s.wake()
+	s.wakeIfOwing()
+}
+
+// wakeIfOwing asks for a Flush only if that could send something.
+func (s *Seat) wakeIfOwing() {
+	owing := false
+	for _, j := range s.others() {
+		owing = owing || s.peers[j].owed
+	}
+	for i := range s.subs {
+		owing = owing || s.subs[i].node.Region() == s.home
+	}
+	if owing {
+		s.wake()
+	}
+}
+
+// firstAsked returns the peer that gets new entries at once. The other gets them
+// with the next report, which halves the messages that a write costs, and still
+// commits the write within a heartbeat if the first has stopped.
+func (s *Seat) firstAsked() int {
+	others := s.others()
+	a, b := others[0], others[1]
+	lag := s.peers[b].heard - s.peers[a].heard
+	if lag > 2*IdleBeat || lag > -2*IdleBeat && s.id.Members[a].Node == s.env.Lagging {
+		return b
+	}
+	return a
 }
 
 // storeRun stamps and stores entries that seat j sent from its own log.
@@ -130,12 +162,17 @@ func (s *Seat) storeRun(j int, run *wire.Run) {
 		return
 	}
 	for _, e := range run.Entries {
-		if e.Safe != 0 || e.Seq <= l.firm {
+		if e.Seq <= l.firm {
 			continue
 		}
-		p.owed = true
+		if e.From <= s.closed {
+			p.late = s.closed + 1
+		}
+		if e.Safe != 0 {
+			continue
+		}
+		p.owed, s.env.Promised = true, true
 		if e.Safe = max(e.From, s.closed+1); e.Safe > e.From {
-			p.late = e.Safe
 			if delay := s.env.Now - e.From; delay < 2*maxTrail {
 				s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
 			}
@@ -161,7 +198,7 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 		l.dropUncommitted()
 		l.holes = run.Last
 	}
-	s.journalRun(r, j, wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh})
+	s.note(s.logRecord(r, j, wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh}))
 	for _, e := range fresh {
 		e.Origin = r
 		l.put(e)
@@ -239,21 +276,25 @@ func (s *Seat) flushGroup() (backlog bool) {
 	if s.askDue {
 		s.asked++
 	}
-	for _, j := range s.others() {
+	first := s.firstAsked()
+	eager := true
+	for _, j := range [2]int{first, topology.Seats - first - s.id.Seat} {
 		p, to := &s.peers[j], s.id.Members[j].Node
 		gone := p.sent < own.base
-		if !p.owed && !s.askDue && (gone || p.sent == own.last) {
+		if !p.owed && !s.askDue && (gone || p.sent == own.last || !eager && !p.behind) {
+			eager = eager && gone
 			continue
 		}
 		room := s.env.Out.Room(to)
-		if room < 0 {
+		if eager = eager && (room <= 0 || gone); room < 0 {
 			continue
 		}
 		run := wire.Run{Prev: p.sent, Last: p.sent}
 		if !gone {
 			run.Entries = fitting(own.after(p.sent), &room)
 			run.Last += uint64(len(run.Entries))
-			backlog = backlog || run.Last < own.last
+			p.behind = run.Last < own.last
+			backlog = backlog || p.behind
 		}
 		if len(run.Entries) == 0 && !p.owed && !s.askDue {
 			continue

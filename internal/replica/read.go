@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -207,7 +208,7 @@ func (s *Seat) reply(to topology.NodeID, reply *wire.Reply) {
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.
 func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, seen *stamp.Vector, reply *wire.Reply) bool {
-	ready, settled := true, false
+	ready, settled, newest := true, false, !s.gap.Open()
 	for _, key := range req.Keys {
 		hash := keyspace.Hash(key)
 		record, e := s.find(hash, key, view)
@@ -219,6 +220,7 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 			reply.Past.Raise(e.Origin, e.Safe)
 		}
 		reply.Now = max(reply.Now, record.Version.Time)
+		newest = newest && (req.Verb != wire.Snapshot || !s.store.Above(hash, record.Version))
 		value := wire.Value{Found: versions.Live(&record, now)}
 		if value.Found {
 			value.Bytes, value.Expires = record.Value, record.Expires
@@ -244,6 +246,11 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 	}
 	if settled {
 		reply.Past.Merge(&s.store.Horizon)
+	}
+	if req.Verb == wire.Snapshot {
+		if reply.Until = req.Cut; newest {
+			reply.Until = s.watermark
+		}
 	}
 	if req.Verb == wire.Snapshot && reply.Now > now {
 		// Its writer may have seen another key expire by then.
@@ -274,6 +281,9 @@ func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Reco
 	}
 	return record, e
 }
+
+// Lookup names key for table.Warm.
+func (s *Seat) Lookup(key []byte) table.Lookup { return s.store.Lookup(keyspace.Hash(key)) }
 
 // listBatch is about how many keys one step of a listing returns.
 const listBatch = 128

@@ -55,7 +55,7 @@ func (s *Seat) coordinate(e *versions.Entry) {
 		e.Expires = max(e.Expires, s.env.Now)
 	}
 	own.put(e)
-	s.journalRun(s.home, s.id.Seat, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)})
+	s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
 	s.env.WroteAt = s.env.Mono
 	s.wake()
 }
@@ -67,7 +67,7 @@ func (s *Seat) commit(through uint64, late stamp.Time) {
 		return
 	}
 	s.env.acked = wire.Acked{Through: through, Late: late}
-	s.journal(&s.env.acked)
+	s.note(&s.env.acked)
 	entries := own.after(own.firm)[:through-own.firm]
 	own.firm = through
 	answered := 0

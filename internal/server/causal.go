@@ -20,6 +20,11 @@ func (c *conn) wpGet(args [][]byte) error {
 	return c.start(newRequest(tokenValues), node.Get, args[1:last], args[last])
 }
 
+func (c *conn) wpView(args [][]byte) error {
+	last := len(args) - 1
+	return c.start(newRequest(tokenView), node.View, args[1:last], args[last])
+}
+
 func (c *conn) wpLoad(args [][]byte) error {
 	return c.start(newRequest(tokenTicket), node.Get, args[1:2], args[2])
 }

@@ -48,6 +48,8 @@ type conn struct {
 	fresh requests
 	calls []*host.Call
 	room  int
+	// unsent says that the last feed left its output for the next.
+	unsent bool
 	// gets are consecutive plain GETs that have not run yet.
 	gets  [][]byte
 	multi multi
@@ -134,6 +136,8 @@ func (c *conn) handle(data []byte) (used int, err error) {
 		}
 		if c.room <= 0 || len(c.out) > smallBytes {
 			c.makeRoom()
+		} else if len(c.calls) >= chunkCalls {
+			c.feed(true)
 		}
 	}
 	c.runGets()
@@ -183,23 +187,37 @@ func (c *conn) sealOut() {
 	}
 }
 
+// chunkCalls is how many calls of a long pipeline run at a time. Few enough stay
+// in the processor's cache from parsing to reply, and are then used again.
+const chunkCalls = 16
+
 // submit starts the fresh requests, and sends what is ready.
-func (c *conn) submit() {
-	if c.sealOut(); c.fresh.n == 0 {
+func (c *conn) submit() { c.feed(false) }
+
+// feed starts the fresh requests. If more will follow, nothing is sent yet.
+func (c *conn) feed(more bool) {
+	if c.sealOut(); c.fresh.n == 0 && !c.unsent {
 		return
 	}
-	c.mu.Lock()
-	c.pending.take(&c.fresh)
-	c.room = c.window - c.pending.n
-	textFirst := c.pending.first.shape == text
-	c.mu.Unlock()
-	if len(c.calls) > 0 {
-		c.host.Submit(c.calls)
+	if c.fresh.n > 0 {
+		c.mu.Lock()
+		c.pending.take(&c.fresh)
+		c.mu.Unlock()
+	}
+	if len(c.calls) > 0 || c.unsent {
+		c.host.Submit(c.calls, more)
 		clear(c.calls)
 		c.calls = c.calls[:0]
 	}
-	if textFirst {
-		c.Deliver()
+	c.mu.Lock()
+	c.queueReplies()
+	c.room, c.unsent = c.window-c.pending.n, more
+	c.mu.Unlock()
+	if !more || c.sock.Queued() >= smallBytes {
+		c.sock.Flush()
+	}
+	if c.backedUp() {
+		c.room = 0
 	}
 }
 
@@ -250,6 +268,21 @@ func (c *conn) Deliver() {
 		c.mu.Unlock()
 		return
 	}
+	c.queueReplies()
+	waiting := c.waiting
+	c.mu.Unlock()
+	c.sock.Flush()
+	c.backedUp()
+	if waiting {
+		c.nudge()
+	}
+}
+
+// queueReplies encodes the replies that are next in line. It needs c.mu.
+func (c *conn) queueReplies() {
+	if !c.pending.firstReady() {
+		return
+	}
 	b, largest := socket.NewBuffer(), 0
 	for c.pending.firstReady() {
 		r, before := c.pending.pop(), len(b.B)
@@ -268,11 +301,4 @@ func (c *conn) Deliver() {
 		c.window = min(c.window, c.windowCap)
 	}
 	c.sock.Queue(b)
-	waiting := c.waiting
-	c.mu.Unlock()
-	c.sock.Flush()
-	c.backedUp()
-	if waiting {
-		c.nudge()
-	}
 }

@@ -18,6 +18,7 @@ const (
 	awaited                  // nothing: the connection's goroutine reads the outcome
 	tokenOnly                // the new token
 	tokenValues              // the new token, then each value
+	tokenView                // the new token, a token for how far the values hold, then each value
 	tokenTicket              // the new token, the value, and a ticket if that is missing
 )
 
@@ -80,6 +81,8 @@ func (c *conn) appendReply(dst []byte, r *request) []byte {
 		return c.appendError(dst, r.Err.Error())
 	case r.shape == tokenValues:
 		dst = resp.AppendArray(dst, 1+len(r.Results))
+	case r.shape == tokenView:
+		dst = resp.AppendArray(dst, 2+len(r.Results))
 	case r.shape == tokenTicket:
 		dst = resp.AppendArray(dst, 3)
 	}
@@ -89,6 +92,10 @@ func (c *conn) appendReply(dst []byte, r *request) []byte {
 	dst = resp.AppendBulk(dst, tokenText)
 	if r.shape == tokenOnly {
 		return dst
+	}
+	if r.shape == tokenView {
+		until := r.Until()
+		dst = resp.AppendBulk(dst, until.Append(scratch[:0]))
 	}
 	for i := range r.Results {
 		dst = appendValue(dst, r.version, &r.Results[i])

@@ -173,7 +173,9 @@ func (m *machine) leave() {
 			m.node.Flush()
 		}
 	}
-	m.writeJournal()
+	if m.node.JournalDue() {
+		m.writeJournal()
+	}
 	w.observeClock(m)
 	if at := w.now + max(m.node.NextTick()-m.mono(), 0); at < m.tickAt-timerSlack {
 		m.tickAt = at + w.between(1, timerSlack)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
 // A Handler is given all the bytes that have arrived and were not used yet,
@@ -126,7 +128,7 @@ func (c *Conn) readFD(p []byte) (int, error) {
 		return 0, errWouldBlock
 	}
 	for {
-		switch n, err := sysRead(c.fd, p); {
+		switch n, err := sysio.Read(c.fd, p); {
 		case errors.Is(err, syscall.EINTR):
 		case err != nil:
 			return 0, err

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
 const (
@@ -98,7 +100,7 @@ func (c *Conn) tryWrite() {
 }
 
 func (c *Conn) writeFD(fd uintptr) bool {
-	if n, err := sysWrite(fd, c.rest); err == nil {
+	if n, err := sysio.Write(fd, c.rest); err == nil {
 		c.rest = c.rest[n:]
 	}
 	return true

@@ -79,6 +79,15 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	return record, nil
 }
 
+// Above reports whether an unsettled entry with this hash may beat version.
+func (s *Store) Above(hash uint64, version stamp.Version) bool {
+	c := s.chains[hash]
+	return c != nil && version.Less(c.top.Version)
+}
+
+// Lookup names a key, by its hash, for table.Warm.
+func (s *Store) Lookup(hash uint64) table.Lookup { return table.Lookup{Table: s.settled, Hash: hash} }
+
 // Replaced reports whether a settled version of e's key beats e.
 func (s *Store) Replaced(e *Entry) bool {
 	record, ok := s.settled.Get(e.Hash, e.Key)
@@ -122,12 +131,27 @@ func (s *Store) Add(e *Entry) {
 // Settle collapses up to budget entries that the horizon covers, and reports
 // whether that was all of them.
 func (s *Store) Settle(budget int) bool {
+	const together = 16 // entries whose waits for memory overlap
 	for r := range s.due {
-		for q := &s.due[r]; len(*q) > 0 && (*q)[0].due <= s.Horizon[r]; budget-- {
-			if budget == 0 {
+		q := &s.due[r]
+		for len(*q) > 0 && (*q)[0].due <= s.Horizon[r] {
+			if budget <= 0 {
 				return false
 			}
-			s.settle(q.pop())
+			var entries [together]*Entry
+			var lookups [together]table.Lookup
+			n := 0
+			for ; n < together && len(*q) > 0 && (*q)[0].due <= s.Horizon[r]; n++ {
+				entries[n] = q.pop()
+			}
+			for i, e := range entries[:n] {
+				lookups[i] = s.Lookup(e.Hash)
+			}
+			table.Warm(lookups[:n])
+			for _, e := range entries[:n] {
+				s.settle(e)
+			}
+			budget -= n
 		}
 	}
 	return true

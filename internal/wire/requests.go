@@ -107,7 +107,9 @@ type Reply struct {
 	Safe   stamp.Time
 	Values []Value
 	// Seen, if a key was missing, covers writes that the read reflected.
-	Seen   stamp.Vector
+	Seen stamp.Vector
+	// Until, from a Snapshot, is the greatest view that would show the same.
+	Until  stamp.Vector
 	Cursor uint64
 }
 
@@ -118,6 +120,7 @@ func (m *Reply) walk(c *codec) {
 	c.time(&m.Safe)
 	c.vector(&m.Past)
 	c.vector(&m.Seen)
+	c.vector(&m.Until)
 	c.uint(&m.Cursor)
 	sized(c, &m.Values)
 	for i := range m.Values {

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// joinViews reads a snapshot across groups in one round trip, with no server
+// forwarding. Each group shows its keys at a view of its own, and says how far
+// they would have stayed the same. If that covers the past of every value, the
+// values are one snapshot. Otherwise it returns nil, and a server must find one.
+func (c *Client) joinViews(ctx context.Context, keys []string) ([][]byte, error) {
+	b, err := c.begin(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	defer b.release()
+	routeOf, groups := make([]*route, 0, 16), make([]*route, 0, 16)
+	for _, key := range keys {
+		route := b.routes.of(key)
+		if routeOf = append(routeOf, route); !slices.Contains(groups, route) {
+			groups = append(groups, route)
+		}
+	}
+	if len(groups) < 2 {
+		return nil, nil
+	}
+	own := make([]string, 0, 16)
+	for _, route := range groups {
+		own = own[:0]
+		for i, key := range keys {
+			if routeOf[i] == route {
+				own = append(own, key)
+			}
+		}
+		b.addReads("WP.VIEW", route, own, 1+len(own))
+	}
+	if err := b.exchange(ctx); err != nil || !agree(b.calls) {
+		return nil, err
+	}
+	values := make([][]byte, len(keys))
+	for g, route := range groups {
+		found := b.calls[g].rest[1:]
+		for i := range keys {
+			if routeOf[i] == route {
+				values[i], found = found[0].Text, found[1:]
+			}
+		}
+	}
+	return values, nil
+}
+
+// agree reports whether every view holds as far as all their tokens reach.
+func agree(views []call) bool {
+	var past token.Token
+	for i := range views {
+		t, err := token.Parse(views[i].head)
+		if err != nil {
+			return false
+		}
+		past.Saw(&t.Cut, t.Now)
+	}
+	for i := range views {
+		until, err := token.Parse(views[i].rest[0].Text)
+		if err != nil || !until.Cut.Covers(&past.Cut) || until.Now < past.Now {
+			return false
+		}
+	}
+	return true
+}
