@@ -14,6 +14,8 @@ type reply struct {
 	rest []resp.Value // the array's other elements
 	err  error
 	from *server
+	// status says that head is a simple string.
+	status bool
 }
 
 func (r *reply) copyFrom(o *reply) {

@@ -83,7 +83,7 @@ func (c *Client) Del(ctx context.Context, key string) error {
 		return err
 	}
 	defer b.release()
-	cmd := b.add(writeLane, b.routes.of(key), 0)
+	cmd := b.add(mainLane, b.routes.of(key), 0)
 	cmd.start("WP.DEL", 4)
 	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
 	cmd.addID(&c.clock)
@@ -158,14 +158,14 @@ func (c *Client) begin(ctx context.Context, keys ...string) (*batch, error) {
 }
 
 func (b *batch) addRead(name, key string, values int) {
-	cmd := b.add(readLane, b.routes.of(key), values)
+	cmd := b.add(mainLane, b.routes.of(key), values)
 	cmd.start(name, 2)
 	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
 }
 
 // addReads adds "name key... token", whose reply has so many values.
 func (b *batch) addReads(name string, route *route, keys []string, values int) {
-	cmd := b.add(readLane, route, values)
+	cmd := b.add(mainLane, route, values)
 	cmd.start(name, len(keys)+1)
 	for _, key := range keys {
 		cmd.text = resp.AppendBulk(cmd.text, key)
@@ -180,7 +180,11 @@ func (b *batch) addStore(name, key string, value []byte, ttl time.Duration, late
 	if ttl > 0 {
 		args += 2
 	}
-	cmd := b.add(writeLane, b.routes.of(key), 0)
+	lane := mainLane
+	if len(value) >= bulkBytes {
+		lane = bulkLane
+	}
+	cmd := b.add(lane, b.routes.of(key), 0)
 	cmd.start(name, args)
 	cmd.text = resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(cmd.text, key), value), b.token)
 	for _, arg := range extra {

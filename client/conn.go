@@ -1,12 +1,15 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,6 +30,8 @@ var (
 	errBacklog = fmt.Errorf("%w: too many commands are waiting for one server", ErrBusy)
 )
 
+var unordered = resp.AppendCommand(nil, "WP.UNORDERED")
+
 // conn is one pipelined connection. It takes calls from the moment it is made,
 // while it still dials, and is never used again once it has failed.
 //
@@ -45,12 +50,16 @@ type conn struct {
 	out   []byte
 	queue []*call // queue[next:] await replies
 	next  int
-	err   error
+	// later holds the calls that were overtaken, by the number that the server
+	// gives them; laters counts them.
+	later  map[int64]*call
+	laters int64
+	err    error
 }
 
 // newConn starts to connect after a delay.
 func newConn(s *server, delay time.Duration) *conn {
-	c := &conn{server: s, wake: make(chan struct{}, 1)}
+	c := &conn{server: s, wake: make(chan struct{}, 1), later: map[int64]*call{}}
 	c.life, c.cancel = context.WithCancelCause(s.life)
 	if !s.client.spawn(func() { c.fail(c.serve(delay)) }) {
 		c.err = ErrClosed
@@ -90,7 +99,7 @@ func (c *conn) push(cmd *call, now instant) error {
 		return c.err
 	case len(c.out) > maxUnsentBytes || len(c.queue)-c.next > maxQueuedCalls:
 		return errBacklog
-	case len(c.queue) == 0:
+	case len(c.queue)+len(c.later) == 0:
 		c.waiting.Store(max(now, 1))
 	}
 	c.out = append(c.out, cmd.text...)
@@ -98,10 +107,36 @@ func (c *conn) push(cmd *call, now instant) error {
 	return nil
 }
 
-// pop removes the oldest call, or returns nil if there is none.
-func (c *conn) pop() *call {
+// inLine stands for the oldest call that has not been overtaken.
+const inLine = -1
+
+// take removes an overtaken call, or the one inLine. It returns nil if there is none.
+func (c *conn) take(number int64) (cmd *call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if number == inLine {
+		cmd = c.pop()
+	} else {
+		cmd = c.later[number]
+		delete(c.later, number)
+	}
+	if len(c.queue)+len(c.later) == 0 {
+		c.waiting.Store(0)
+	}
+	return cmd
+}
+
+// putOff records that the oldest call has been overtaken.
+func (c *conn) putOff() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cmd := c.pop(); cmd != nil {
+		c.later[c.laters] = cmd
+		c.laters++
+	}
+}
+
+func (c *conn) pop() *call {
 	if len(c.queue) == 0 {
 		return nil
 	}
@@ -111,25 +146,26 @@ func (c *conn) pop() *call {
 		n := copy(c.queue, c.queue[c.next:])
 		clear(c.queue[n:])
 		c.queue, c.next = c.queue[:n], 0
-		if n == 0 {
-			c.waiting.Store(0)
-		}
 	}
 	return cmd
 }
 
-// outstanding returns the unsettled calls that match, given their place in the
-// queue. It marks their batches shared, so that the pointers stay good.
-func (c *conn) outstanding(match func(place int, cmd *call) bool) (calls []*call) {
+// outstanding returns the unsettled calls that match. It marks their batches
+// shared, so that the pointers stay good.
+func (c *conn) outstanding(match func(cmd *call) bool) (calls []*call) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for place, cmd := range c.queue[c.next:] {
-		if !cmd.settled.Load() && match(place, cmd) {
+	for _, cmd := range c.unanswered() {
+		if !cmd.settled.Load() && match(cmd) {
 			cmd.batch.shared.Store(true)
 			calls = append(calls, cmd)
 		}
 	}
 	return calls
+}
+
+func (c *conn) unanswered() []*call {
+	return append(slices.Collect(maps.Values(c.later)), c.queue[c.next:]...)
 }
 
 // fail settles every queued call with the reason why the connection ended.
@@ -144,8 +180,8 @@ func (c *conn) fail(err error) {
 	}
 	c.server.broke()
 	c.mu.Lock()
-	calls := c.queue[c.next:]
-	c.err, c.queue, c.next, c.out = err, nil, 0, nil
+	calls := c.unanswered()
+	c.err, c.queue, c.next, c.later, c.out = err, nil, 0, nil, nil
 	c.waiting.Store(0)
 	c.mu.Unlock()
 	for _, cmd := range calls {
@@ -181,7 +217,13 @@ func (c *conn) serve(delay time.Duration) error {
 			return err
 		}
 	}
+	if _, err := socket.Write(unordered); err != nil {
+		return err
+	}
 	c.server.client.spawn(func() { c.cancel(c.writeLoop(socket)) })
+	if err := c.readReply(in, new(reply)); err != nil {
+		return err
+	}
 	return c.readLoop(in)
 }
 
@@ -225,14 +267,22 @@ func (c *conn) writeLoop(socket net.Conn) error {
 
 func (c *conn) readLoop(in *resp.Reader) error {
 	var r reply
-	for {
+	for number := int64(inLine); ; {
 		// The call stays queued until its whole reply is here, so that it is
 		// resent if the server stops halfway.
 		if err := c.readReply(in, &r); err != nil {
 			return err
 		}
-		cmd := c.pop()
-		if cmd == nil {
+		if r.status && string(r.head) == "LATER" {
+			c.putOff()
+			continue
+		}
+		if digits, now := bytes.CutPrefix(r.head, []byte("NOW ")); r.status && now {
+			number, _ = resp.ParseInt(digits)
+			continue
+		}
+		cmd := c.take(number)
+		if number = inLine; cmd == nil {
 			return errors.Join(errors.New("a reply came that nothing asked for"), r.err)
 		}
 		cmd.settle(&r)
@@ -268,7 +318,7 @@ func (c *conn) readReply(in *resp.Reader, r *reply) error {
 			r.rest = append(r.rest, elem)
 		}
 	case resp.Bulk, resp.Simple:
-		r.head = append(r.head, top.Text...)
+		r.head, r.status = append(r.head, top.Text...), top.Kind == resp.Simple
 	default:
 		_, err = in.Finish(top)
 	}

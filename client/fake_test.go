@@ -31,6 +31,8 @@ type fakeRegion struct {
 	skew    time.Duration
 	delay   time.Duration // before every reply
 	ended   chan struct{}
+	// viewSlack is how far beyond its own token a view holds.
+	viewSlack stamp.Time
 }
 
 type request struct {
@@ -108,7 +110,14 @@ func (f *fakeRegion) connect(_ context.Context, _, addr string) (net.Conn, error
 }
 
 func (f *fakeRegion) serve(addr string, socket net.Conn) {
-	for in := resp.NewReader(socket); ; {
+	var writing sync.Mutex
+	write := func(out []byte) error {
+		writing.Lock()
+		defer writing.Unlock()
+		_, err := socket.Write(out)
+		return err
+	}
+	for in, laters := resp.NewReader(socket), 0; ; {
 		command, err := in.Read()
 		if err != nil {
 			return
@@ -135,7 +144,12 @@ func (f *fakeRegion) serve(addr string, socket net.Conn) {
 		if len(out) == 0 {
 			f.with(func() { out = f.answer(r.words) })
 		}
-		if _, err := socket.Write(out); err != nil {
+		if slices.Contains(r.words, "slow") { // it waits 90 ms for its token, and is overtaken
+			late := append(fmt.Appendf(nil, "+NOW %d\r\n", laters), out...)
+			time.AfterFunc(90*time.Millisecond, func() { _ = write(late) })
+			out, laters = []byte("+LATER\r\n"), laters+1
+		}
+		if err := write(out); err != nil {
 			return
 		}
 	}
@@ -159,6 +173,8 @@ func (f *fakeRegion) answer(words []string) []byte {
 		return out
 	case "WP.GET", "WP.MGET":
 		return resp.AppendCommand(nil, append([]string{text}, words[1:len(words)-1]...)...)
+	case "WP.VIEW":
+		return resp.AppendCommand(nil, append([]string{text, tokenAt(0, f.time+f.viewSlack)}, words[1:len(words)-1]...)...)
 	case "WP.LOAD":
 		return resp.AppendBulk(resp.V2.AppendNull(resp.AppendBulk(resp.AppendArray(nil, 3), text)), "ticket")
 	case "WP.SET", "WP.DEL", "WP.FILL":

@@ -70,7 +70,7 @@ func (c *Client) ask(ctx context.Context, words ...string) (r reply, err error) 
 	b := c.newBatch()
 	defer b.release()
 	b.failFast = true
-	cmd := b.add(writeLane, b.routes.any, 0)
+	cmd := b.add(mainLane, b.routes.any, 0)
 	cmd.text = resp.AppendCommand(cmd.text, words...)
 	if err = b.run(ctx); err == nil {
 		r.copyFrom(&cmd.reply)

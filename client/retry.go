@@ -59,9 +59,6 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.text, cmd.idAt, cmd.avoid = append(cmd.text, old.text...), old.idAt, old.from
-		if cmd.lane == readLane && errors.Is(old.err, ErrTryAgain) {
-			cmd.lane = retryLane
-		}
 		refusal, refused := errors.AsType[*ServerError](old.err)
 		if refused && !badID && b.session != nil {
 			b.session.refusals.Add(1)

@@ -7,21 +7,20 @@ import (
 	"time"
 )
 
-// lane is one of the connections to a server. Replies come in order on each,
-// so commands that take different times keep apart.
+// lane is one of the connections to a server.
 type lane uint8
 
 const (
-	readLane  lane = iota
-	writeLane      // a write waits for a replica, and would hold up reads
+	// mainLane takes reads and writes together, for the largest batches. A
+	// command that waits is overtaken, and holds nobody up.
+	mainLane  lane = iota
 	probeLane      // PING only, to tell a silent server from a waiting read
-	// The rest are dialled when first needed.
-	retryLane // reads that got TRYAGAIN, and will probably wait 100 ms again
-	spareLane // the first of those that replace readLane when a waiting read blocks it
-	lanes     = spareLane + spares
+	bulkLane       // large values, which would hold others up; dialled when needed
+	lanes
 )
 
-const spares = 3
+// bulkBytes is the size from which a value is written on bulkLane.
+const bulkBytes = 32 << 10
 
 // redialPause spaces out attempts to connect to a server that has just failed.
 const redialPause = 20 * time.Millisecond
@@ -76,23 +75,9 @@ func (s *server) conn(l lane) *conn {
 
 // warm connects ahead of need.
 func (s *server) warm() {
-	for l := range retryLane {
+	for l := range bulkLane {
 		s.conn(l)
 	}
-}
-
-// swapReadLane makes an idle spare the connection for reads, and returns it.
-// If none is idle it returns nil.
-func (s *server) swapReadLane() *conn {
-	for l := spareLane; l < lanes; l++ {
-		if spare := s.conn(l); spare.waiting.Load() == 0 {
-			s.dialing.Lock()
-			s.conns[l].Store(s.conns[readLane].Swap(spare))
-			s.dialing.Unlock()
-			return spare
-		}
-	}
-	return nil
 }
 
 // measured takes one wait for bytes into the smoothed figure. It is a round

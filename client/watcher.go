@@ -39,7 +39,7 @@ const (
 var errSilent = errors.New("the server stopped answering")
 
 // watcher is the one goroutine that keeps time for a Client, so that calls
-// need no timers. It notices silent servers and blocked connections, hedges
+// need no timers. It notices silent servers, hedges
 // their calls, ends calls past their deadline, and takes servers back.
 type watcher struct {
 	client *Client
@@ -134,8 +134,6 @@ func (w *watcher) check(s *server, now instant) bool {
 			s.setAside()
 			w.hedge(s, now)
 		}
-	} else if !watch.silent {
-		w.unblock(s, now, patience)
 	}
 	return true
 }
@@ -233,40 +231,13 @@ func (w *watcher) hedge(s *server, now instant) {
 		if c == nil || l == probeLane {
 			continue
 		}
-		for _, cmd := range c.outstanding(func(_ int, cmd *call) bool {
+		for _, cmd := range c.outstanding(func(cmd *call) bool {
 			return cmd.latest(c) && cmd.route.healthy(s) != nil
 		}) {
 			if other := cmd.route.healthy(s); other != nil {
 				w.copyTo(other.conn(cmd.lane), cmd, now)
 			}
 		}
-	}
-}
-
-// unblock frees the reads queued behind one that waits for its token. They and
-// all new reads move to a spare connection, if one is free.
-func (w *watcher) unblock(s *server, now instant, patience time.Duration) {
-	blocked := s.conns[readLane].Load()
-	if blocked == nil {
-		return
-	}
-	// Only a server heard well after the wait began is known to be running.
-	if since := blocked.waiting.Load(); since == 0 || s.heard.Load()-since < patience {
-		return
-	}
-	spare := s.swapReadLane()
-	// Half the budget is kept for a silent server, which matters more.
-	if spare == nil || w.budget < maxHedgeBudget/2 {
-		return
-	}
-	var waiter *batch
-	for _, cmd := range blocked.outstanding(func(place int, cmd *call) bool {
-		if place == 0 {
-			waiter = cmd.batch
-		}
-		return cmd.batch != waiter && cmd.latest(blocked)
-	}) {
-		w.copyTo(spare, cmd, now)
 	}
 }
 
@@ -293,7 +264,7 @@ func (w *watcher) expire(s *server, now instant) {
 			continue
 		}
 		if l != probeLane {
-			for _, cmd := range c.outstanding(func(_ int, cmd *call) bool { return now >= cmd.batch.deadline }) {
+			for _, cmd := range c.outstanding(func(cmd *call) bool { return now >= cmd.batch.deadline }) {
 				cmd.settle(&reply{err: errTimeout, from: s})
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/host"
@@ -11,21 +12,25 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/node"
 )
 
-type caller chan struct{}
+type caller func()
 
-func (c caller) Deliver() { close(c) }
+func (c *caller) Deliver() { (*c)() }
 
-func submit(h *host.Host, kind node.Kind, key, value string) (*host.Call, caller) {
-	done := make(caller)
-	call := &host.Call{Op: node.Op{Kind: kind, Plain: true, Keys: [][]byte{[]byte(key)}, Value: []byte(value)}, Caller: done}
-	h.Submit([]*host.Call{call})
+func submit(h *host.Host, kind node.Kind, key, value string) (*host.Call, chan struct{}) {
+	done := make(chan struct{})
+	once := caller(sync.OnceFunc(func() { close(done) }))
+	call := &host.Call{Op: node.Op{Kind: kind, Plain: true, Keys: [][]byte{[]byte(key)}, Value: []byte(value)}, Caller: &once}
+	h.Submit([]*host.Call{call}, false)
+	if call.Ready() {
+		once()
+	}
 	return call, done
 }
 
 func do(t *testing.T, h *host.Host, kind node.Kind, key, value string) (call *host.Call) {
 	t.Helper()
 	hosttest.Eventually(t, "the call succeeds", func() bool {
-		var done caller
+		var done chan struct{}
 		call, done = submit(h, kind, key, value)
 		<-done
 		return !errors.Is(call.Err, node.ErrTryAgain)

@@ -34,7 +34,7 @@ type progress struct {
 	past   stamp.Vector
 	until  stamp.Vector
 	now    stamp.Time
-	safe   stamp.Time
+	wrote  token.Write
 	top    stamp.Version
 	retake bool
 	values []byte
@@ -185,12 +185,16 @@ func (n *Node) begin(op *Op) {
 		floor := n.floor()
 		t.FoldPassed(&floor)
 	}
+	var own wire.Own
 	if op.reads() || op.Plain && op.Kind == Del {
 		for i := 0; i < len(op.Keys) && len(t.Recent()) > 0; i++ {
-			t.FoldKey(keyspace.Hash(op.Keys[i]))
+			before := t.Cut[n.home]
+			if w, only := t.FoldKey(keyspace.Hash(op.Keys[i])); only && w.Region == n.home {
+				own = wire.Own{Before: before, Log: w.Seat + 1}
+			}
 		}
 	}
-	op.request = wire.Request{Cut: t.Cut, Now: t.Now, Began: t.Began, Homebound: t.Visited == 1<<n.home}
+	op.request = wire.Request{Cut: t.Cut, Now: t.Now, Began: t.Began, Own: own, Homebound: t.Visited == 1<<n.home}
 	n.split(op)
 	switch {
 	case op.Kind == Scan:
@@ -330,7 +334,7 @@ func (n *Node) badID(reason string) error {
 func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 	op.past.Merge(&m.Past)
 	op.until.Limit(&m.Until)
-	op.now, op.safe = max(op.now, m.Now), m.Safe
+	op.now, op.wrote = max(op.now, m.Now), token.Write{Safe: m.Safe, Seat: m.Seat, Region: n.home}
 	switch verb := op.request.Verb; {
 	case m.Outcome == wire.Raise:
 		op.retake = true
@@ -375,8 +379,9 @@ func (n *Node) endRound(op *Op) {
 		req.Now = max(req.Now, op.now)
 		n.startSnapshot(op)
 	case req.Verb == wire.Write:
-		if t.Now = max(t.Now, req.Record.Version.Time); op.safe != 0 {
-			t.Wrote(token.Write{Safe: op.safe, Tag: token.TagOf(keyspace.Hash(op.Keys[0])), Region: n.home})
+		if t.Now = max(t.Now, req.Record.Version.Time); op.wrote.Safe != 0 {
+			op.wrote.Tag = token.TagOf(keyspace.Hash(op.Keys[0]))
+			t.Wrote(op.wrote)
 		}
 		n.finish(op, nil)
 	case req.Verb != wire.Peek:

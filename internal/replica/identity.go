@@ -138,6 +138,11 @@ func (s *Seat) activate(closed stamp.Time) {
 		// All that is held counts as stored just now.
 		s.peers[j] = peer{late: s.closed + 1, sent: s.own().firm, acked: s.own().firm}
 	}
+	for e := range s.store.Unsettled() {
+		if e.Origin == s.home {
+			s.lastFrom = max(s.lastFrom, e.From)
+		}
+	}
 	s.phase, s.id.Complete, s.source = wire.Active, true, 0
 	s.joining = joining{round: s.env.Rand.Uint64()}
 	for r := range s.origins {

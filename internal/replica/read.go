@@ -144,6 +144,18 @@ func (s *Seat) needs(cut *stamp.Vector) stamp.Vector {
 	return need
 }
 
+// holdsOwn reports whether the seat has the session's own latest write of the
+// key, so that reading it back need not wait for its time to close. A log's
+// stamps only rise, so any entry stamped at or after the write proves it.
+func (s *Seat) holdsOwn(req *wire.Request) bool {
+	if req.Own.Log == 0 || req.Own.Log > topology.Seats || s.gap.Open() {
+		return false
+	}
+	l := &s.local().logs[req.Own.Log-1]
+	last := l.committed(max(l.firm, 1) - 1)
+	return len(last) > 0 && last[0].From >= req.Cut[s.home]
+}
+
 // answer replies to a read, or reports that it must wait.
 func (s *Seat) answer(to topology.NodeID, req *wire.Request) bool {
 	if s.lost(req) {
@@ -167,6 +179,9 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request) bool {
 	} else {
 		view.At.Merge(&floor)
 		now = max(now, s.env.Now)
+	}
+	if req.Verb == wire.Read && s.holdsOwn(req) {
+		need[s.home] = req.Own.Before
 	}
 	if !s.watermark.Covers(&need) {
 		s.needed.Merge(&need)

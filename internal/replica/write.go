@@ -78,7 +78,7 @@ func (s *Seat) commit(through uint64, late stamp.Time) {
 			w := s.writers[answered]
 			answered++
 			reply := s.newReply(w.id, wire.OK)
-			reply.Safe = e.Safe
+			reply.Safe, reply.Seat = e.Safe, uint8(s.id.Seat)
 			s.env.Out.Reply(w.node, reply)
 		}
 	}

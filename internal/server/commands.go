@@ -45,14 +45,15 @@ var commands map[string]*command
 
 func init() {
 	commands = map[string]*command{
-		"wp.get":   {(*conn).wpGet, 3, reads, 1},
-		"wp.mget":  {(*conn).wpGet, -3, reads, -2},
-		"wp.view":  {(*conn).wpView, -3, reads, -2},
-		"wp.load":  {(*conn).wpLoad, 3, reads, 1},
-		"wp.set":   {(*conn).wpSet, -4, writes, 1},
-		"wp.del":   {(*conn).wpDel, -3, writes, 1},
-		"wp.fill":  {(*conn).wpFill, -5, writes, 1},
-		"wp.merge": {(*conn).wpMerge, 2, 0, 0},
+		"wp.get":       {(*conn).wpGet, 3, reads, 1},
+		"wp.mget":      {(*conn).wpGet, -3, reads, -2},
+		"wp.view":      {(*conn).wpView, -3, reads, -2},
+		"wp.load":      {(*conn).wpLoad, 3, reads, 1},
+		"wp.set":       {(*conn).wpSet, -4, writes, 1},
+		"wp.del":       {(*conn).wpDel, -3, writes, 1},
+		"wp.fill":      {(*conn).wpFill, -5, writes, 1},
+		"wp.unordered": {(*conn).wpUnordered, 1, noNode, 0},
+		"wp.merge":     {(*conn).wpMerge, 2, 0, 0},
 
 		"get":         {(*conn).get, 2, reads | deferred, 1},
 		"mget":        {(*conn).mget, -2, reads, -1},

@@ -58,6 +58,7 @@ type conn struct {
 
 	mu      sync.Mutex // guards the rest
 	pending requests
+	overtaken
 	// window may grow to windowCap, which the latest replies' sizes set.
 	window, windowCap int
 	waiting           bool
@@ -93,7 +94,7 @@ func (c *conn) serve(full bool) {
 		_ = c.sock.Serve(c.handle) // however input ends, its replies are still owed
 	}
 	c.unparsed.set(0)
-	c.await(func() bool { return c.pending.n == 0 })
+	c.await(func() bool { return c.unfinished() == 0 })
 	c.sock.Finish(stallAfter)
 	c.unread.set(0)
 	if c.meter != nil {
@@ -211,7 +212,7 @@ func (c *conn) feed(more bool) {
 	}
 	c.mu.Lock()
 	c.queueReplies()
-	c.room, c.unsent = c.window-c.pending.n, more
+	c.room, c.unsent = c.window-c.unfinished(), more
 	c.mu.Unlock()
 	if !more || c.sock.Queued() >= smallBytes {
 		c.sock.Flush()
@@ -229,7 +230,7 @@ func (c *conn) makeRoom() {
 		if filled {
 			c.window, filled = min(2*c.window, c.windowCap), false
 		}
-		c.room = c.window - c.pending.n
+		c.room = c.window - c.unfinished()
 		return 4*c.room >= c.window && !c.backedUp()
 	})
 }
@@ -259,46 +260,4 @@ func (c *conn) nudge() {
 	case c.wake <- struct{}{}:
 	default:
 	}
-}
-
-// Deliver implements host.Caller: it sends the replies that are next in line.
-func (c *conn) Deliver() {
-	c.mu.Lock()
-	if !c.pending.firstReady() {
-		c.mu.Unlock()
-		return
-	}
-	c.queueReplies()
-	waiting := c.waiting
-	c.mu.Unlock()
-	c.sock.Flush()
-	c.backedUp()
-	if waiting {
-		c.nudge()
-	}
-}
-
-// queueReplies encodes the replies that are next in line. It needs c.mu.
-func (c *conn) queueReplies() {
-	if !c.pending.firstReady() {
-		return
-	}
-	b, largest := socket.NewBuffer(), 0
-	for c.pending.firstReady() {
-		r, before := c.pending.pop(), len(b.B)
-		if r.shape == awaited {
-			largest = max(largest, r.largestValue())
-			continue
-		}
-		b.B = c.appendReply(b.B, r)
-		if r.shape != text {
-			largest = max(largest, len(b.B)-before)
-		}
-		r.free()
-	}
-	if largest > 0 {
-		c.windowCap = max(1, min(maxWindow, windowBytes/largest))
-		c.window = min(c.window, c.windowCap)
-	}
-	c.sock.Queue(b)
 }

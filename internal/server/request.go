@@ -36,6 +36,8 @@ type request struct {
 	// buf holds the text, or copies of the Op's keys and value.
 	buf  []byte
 	next *request
+	// laterAs is its number, if it was overtaken.
+	laterAs int64
 }
 
 var requestPool = sync.Pool{New: func() any { return new(request) }}
@@ -136,10 +138,9 @@ func (q *requests) take(from *requests) {
 	*from = requests{}
 }
 
-func (q *requests) firstReady() bool {
-	r := q.first
-	return r != nil && (r.shape == text || r.Ready() || r.released.Load())
-}
+func (q *requests) firstReady() bool { return q.first != nil && q.first.ready() }
+
+func (r *request) ready() bool { return r.shape == text || r.Ready() || r.released.Load() }
 
 func (q *requests) pop() *request {
 	r := q.first

@@ -40,9 +40,11 @@ type Write struct {
 	Safe   stamp.Time
 	Tag    uint16 // see TagOf
 	Region stamp.Region
+	// Seat is the one whose log has the write.
+	Seat uint8
 }
 
-const tagBits = 13
+const tagBits = 11
 
 // TagOf shortens a key's hash for the list of recent writes. Keys that collide
 // cost a needless wait, never a wrong answer.
@@ -87,15 +89,16 @@ func (t *Token) Past() stamp.Vector {
 }
 
 // FoldKey moves any recent write of the key with this hash into Cut, so that a
-// read of the key reflects it.
-func (t *Token) FoldKey(hash uint64) {
-	tag := TagOf(hash)
-	for i := t.nRecent - 1; i >= 0; i-- {
-		if t.recent[i].Tag == tag {
-			t.fold(i + 1)
-			return
+// read of the key reflects it. It returns that write if there was just one.
+func (t *Token) FoldKey(hash uint64) (only Write, ok bool) {
+	tag, matches, end := TagOf(hash), 0, 0
+	for i, w := range t.Recent() {
+		if w.Tag == tag {
+			only, matches, end = w, matches+1, i+1
 		}
 	}
+	t.fold(end)
+	return only, matches == 1
 }
 
 // FoldPassed moves into Cut the oldest recent writes that floor or Cut has
@@ -129,7 +132,7 @@ func (t *Token) adopt(more []Write) {
 	var buf [2 * MaxRecent]Write
 	all := append(append(buf[:0], t.Recent()...), more...)
 	slices.SortFunc(all, func(a, b Write) int {
-		return cmp.Or(cmp.Compare(a.Safe, b.Safe), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Tag, b.Tag))
+		return cmp.Or(cmp.Compare(a.Safe, b.Safe), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.Seat, b.Seat))
 	})
 	all = slices.Compact(all)
 	for ; len(all) > MaxRecent; all = all[1:] {

@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 )
 
@@ -38,11 +39,22 @@ type Request struct {
 	Now, Began stamp.Time
 	Keys       [][]byte
 	Cursor     uint64
-	Record     versions.Record
+	// Own is set for a Read whose Cut was raised only to cover the session's
+	// own write of the key.
+	Own    Own
+	Record versions.Record
 	// Seen is set for a fill, whose Now is the time of its miss.
 	Seen stamp.Vector
 	// Homebound is as in an entry.
 	Homebound bool
+}
+
+// Own names a session's latest write by the log that has it. Without that write,
+// the session's cut for the region would be Before.
+type Own struct {
+	Before stamp.Time
+	// Log is the seat's index plus one, or zero.
+	Log uint8
 }
 
 func (m *Request) walk(c *codec) {
@@ -62,6 +74,9 @@ func (m *Request) walk(c *codec) {
 	case List:
 		c.uint(&m.Cursor)
 	default:
+		if small(c, &m.Own.Log, topology.Seats+2); m.Own.Log != 0 {
+			c.time(&m.Own.Before)
+		}
 		for i := range m.Keys {
 			c.bytes(&m.Keys[i], keyspace.MaxKeyBytes)
 		}
@@ -104,7 +119,9 @@ type Reply struct {
 	Past stamp.Vector
 	Now  stamp.Time
 	// Safe is the stamp of a write, or zero for a fill that had already lost.
-	Safe   stamp.Time
+	Safe stamp.Time
+	// Seat is the one that logged the write.
+	Seat   uint8
 	Values []Value
 	// Seen, if a key was missing, covers writes that the read reflected.
 	Seen stamp.Vector
@@ -118,6 +135,7 @@ func (m *Reply) walk(c *codec) {
 	small(c, &m.Outcome, int(outcomes))
 	c.time(&m.Now)
 	c.time(&m.Safe)
+	small(c, &m.Seat, topology.Seats)
 	c.vector(&m.Past)
 	c.vector(&m.Seen)
 	c.vector(&m.Until)

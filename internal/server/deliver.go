@@ -1,0 +1,102 @@
+package server
+
+import (
+	"strconv"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/socket"
+)
+
+// overtaken lets replies pass a WP.* command that is still waiting, once the
+// client has asked for that with WP.UNORDERED. Many sessions share a connection,
+// and one that waits for its token should not hold up the others.
+//
+// The command's place in line gets "+LATER". Its reply follows "+NOW n", where
+// n counts the connection's LATERs from zero.
+type overtaken struct {
+	unordered bool
+	later     []*request
+	// laterWeight is the weight of later, and laters counts all there have been.
+	laterWeight int
+	laters      int64
+}
+
+func (c *conn) wpUnordered([][]byte) error {
+	c.submit() // earlier commands keep their order
+	c.await(func() bool {
+		c.unordered = c.unordered || c.pending.n == 0
+		return c.unordered
+	})
+	c.out = resp.AppendOK(c.out)
+	return nil
+}
+
+// unfinished returns the weight of the requests with no reply yet. It needs c.mu.
+func (c *conn) unfinished() int { return c.pending.n + c.laterWeight }
+
+// Deliver implements host.Caller: it sends the replies that can go.
+func (c *conn) Deliver() {
+	c.mu.Lock()
+	c.queueReplies()
+	waiting := c.waiting
+	c.mu.Unlock()
+	c.sock.Flush()
+	c.backedUp()
+	if waiting {
+		c.nudge()
+	}
+}
+
+// queueReplies encodes the replies that can go. It needs c.mu.
+func (c *conn) queueReplies() {
+	b, largest := socket.NewBuffer(), 0
+	send := func(r *request) {
+		before := len(b.B)
+		if b.B = c.appendReply(b.B, r); r.shape != text {
+			largest = max(largest, len(b.B)-before)
+		}
+		r.free()
+	}
+	still := c.later[:0]
+	for _, r := range c.later {
+		if !r.Ready() {
+			still = append(still, r)
+			continue
+		}
+		b.B = append(strconv.AppendInt(append(b.B, "+NOW "...), r.laterAs, 10), "\r\n"...)
+		c.laterWeight -= r.weight
+		send(r)
+	}
+	clear(c.later[len(still):])
+	c.later = still
+	for c.pending.firstReady() || c.unordered && c.stepAside(b) {
+		if r := c.pending.pop(); r.shape == awaited {
+			largest = max(largest, r.largestValue())
+		} else {
+			send(r)
+		}
+	}
+	if largest > 0 {
+		c.windowCap = max(1, min(maxWindow, windowBytes/largest))
+		c.window = min(c.window, c.windowCap)
+	}
+	c.sock.Queue(b)
+}
+
+// stepAside takes waiting commands out of line, if that lets a reply go.
+func (c *conn) stepAside(b *socket.Buffer) bool {
+	next := c.pending.first
+	for ; next != nil && !next.ready(); next = next.next {
+		if next.shape < tokenOnly {
+			return false
+		}
+	}
+	for next != nil && c.pending.first != next {
+		r := c.pending.pop()
+		r.laterAs = c.laters
+		c.laters++
+		c.later, c.laterWeight = append(c.later, r), c.laterWeight+r.weight
+		b.B = append(b.B, "+LATER\r\n"...)
+	}
+	return next != nil
+}
