@@ -20,6 +20,10 @@ type group struct {
 	// asked counts requests for a fresh report, and echoed those answered.
 	asked, echoed uint64
 	askDue        bool
+	// inherited is where the own log ended when the seat took office. Writers
+	// may have been told of commits that the journal had yet to note, so the
+	// seat serves nothing until it has had those acknowledgements again.
+	inherited uint64
 }
 
 type peer struct {
@@ -241,7 +245,7 @@ func (s *Seat) advance() {
 		t = min(t, own.after(own.firm)[0].From-1)
 	}
 	if t > s.watermark[s.home] {
-		s.watermark[s.home], s.current = t, true
+		s.watermark[s.home], s.current = t, s.own().firm >= s.inherited
 	}
 	s.retryReads()
 }

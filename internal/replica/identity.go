@@ -133,7 +133,7 @@ func (s *Seat) leaveOffice() {
 // activate takes office, having closed at least closed.
 func (s *Seat) activate(closed stamp.Time) {
 	s.raiseClosed(closed)
-	s.group = group{closed: s.closed}
+	s.group = group{closed: s.closed, inherited: s.own().last}
 	for _, j := range s.others() {
 		// All that is held counts as stored just now.
 		s.peers[j] = peer{late: s.closed + 1, sent: s.own().firm, acked: s.own().firm}
