@@ -13,7 +13,7 @@ type faultCmd struct {
 }
 
 func (*faultCmd) Help() string {
-	return dev.FaultHelp() + "\nA and B are each a node (us-east-1), a region (us-east), a zone of one region (us-east/a) or of all (a). " +
+	return "The faults are:\n\n" + dev.FaultHelp() + "\nA and B are each a node (us-east-1), a region (us-east), a zone of one region (us-east/a) or of all (a). " +
 		"Clients still reach every node. The command returns once the fault is in force, and notes it in D/faults.log."
 }
 
