@@ -8,7 +8,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // WaitReady returns once the named nodes serve, or without names, all that are
@@ -34,7 +33,7 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 			}
 		}
 		node, _ := pending[0].state()
-		if len(names) == 0 && node.State != clusterfile.Running || c.asker.Probe(ctx, node.HTTP, survey.ReadyPath) == nil && c.knowsAll(ctx, node) {
+		if len(names) == 0 && node.State != clusterfile.Running || c.serves(ctx, node) {
 			pending = pending[1:]
 			continue
 		}
@@ -49,17 +48,14 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	return nil
 }
 
-// knowsAll reports whether a node of a cluster that is starting has heard that
-// every region is founded. Faults before then would meet a cluster half made.
-func (c *Cluster) knowsAll(ctx context.Context, node clusterfile.Node) bool {
+// serves asks more of a cluster that is starting, since faults would otherwise
+// meet one that is half made.
+func (c *Cluster) serves(ctx context.Context, node clusterfile.Node) bool {
 	c.mu.Lock()
 	started := c.published
 	c.mu.Unlock()
 	if started {
-		return true
+		return c.asker.Probe(ctx, node.HTTP, survey.ReadyPath) == nil
 	}
-	m, err := c.asker.FindMap(ctx, []string{node.HTTP})
-	return err == nil && !slices.ContainsFunc(c.plan.Regions(), func(name string) bool {
-		return !slices.ContainsFunc(m.Regions[:], func(r *topology.Region) bool { return r != nil && r.Name == name && !r.Founding })
-	})
+	return c.asker.Joined(ctx, node.HTTP, node.Region, c.plan.Regions()) == nil
 }

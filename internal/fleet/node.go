@@ -34,7 +34,8 @@ type Node struct {
 func (n *Node) Do(ctx context.Context, action, binary string) error {
 	switch action {
 	case "wait":
-		return n.wait(ctx, survey.ReadyPath)
+		regions := n.plan.cluster().Regions()
+		return n.wait(ctx, func(a survey.Asker) error { return a.Joined(ctx, n.HTTP, n.Region, regions) })
 	case "stop":
 		return n.end(ctx, syscall.SIGTERM)
 	case "pause":
@@ -54,7 +55,7 @@ func (n *Node) Do(ctx context.Context, action, binary string) error {
 	if err := n.start(binary); err != nil {
 		return err
 	}
-	return n.wait(ctx, survey.AlivePath)
+	return n.wait(ctx, func(a survey.Asker) error { return a.Probe(ctx, n.HTTP, survey.AlivePath) })
 }
 
 func (n *Node) logPath() string { return filepath.Join(n.plan.Logs, n.Name+".log") }
@@ -149,13 +150,13 @@ func (n *Node) end(ctx context.Context, signal syscall.Signal) error {
 	return fmt.Errorf("%s has not ended: %w", n.Name, ctx.Err())
 }
 
-func (n *Node) wait(ctx context.Context, path string) error {
+func (n *Node) wait(ctx context.Context, check func(survey.Asker) error) error {
 	asker, err := survey.WithKeys(n.plan.Keys)
 	if err != nil {
 		return err
 	}
 	for ; ; time.Sleep(5 * pollEvery) {
-		err := asker.Probe(ctx, n.HTTP, path)
+		err := check(asker)
 		if pid, _ := n.pid(); pid == 0 {
 			return fmt.Errorf("%s is down; %s", n.Name, launch.LastWords(n.logPath()))
 		} else if err == nil {

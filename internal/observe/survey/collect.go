@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,6 +70,28 @@ func (a Asker) get(ctx context.Context, addr, path string, into any) error {
 // Probe asks for AlivePath or ReadyPath, and returns nil if the node says yes.
 func (a Asker) Probe(ctx context.Context, addr, path string) error {
 	return a.get(ctx, addr, path, nil)
+}
+
+// Joined returns nil once a node of the home region is ready, and hears from
+// each of the regions, all of them founded.
+func (a Asker) Joined(ctx context.Context, addr, home string, regions []string) error {
+	var report Report
+	if err := a.get(ctx, addr, ReportPath, &report); err != nil {
+		return err
+	} else if !report.Ready {
+		return errors.New("it is not ready")
+	}
+	var m topology.Map
+	if err := a.get(ctx, addr, MapPath, &m); err != nil {
+		return err
+	}
+	for _, name := range regions {
+		r := slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool { return r != nil && r.Name == name })
+		if r < 0 || !m.Regions[r].Retired && (m.Regions[r].Founding || name != home && report.Cut[r] == 0) {
+			return fmt.Errorf("it has not heard that %s serves", name)
+		}
+	}
+	return nil
 }
 
 // FindMap returns the map of whichever node answers first. It begins with the

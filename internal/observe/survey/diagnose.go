@@ -155,12 +155,17 @@ func (d *diagnosis) groups(region Region) {
 }
 
 func (d *diagnosis) lag(region Region, all []Region) {
-	var behind []string
+	var behind, unheard []string
 	var worst Lag
 	for i, lag := range region.Lag {
 		if lag > HighLag {
 			behind, worst = append(behind, all[i].Name), max(worst, lag)
+		} else if lag == Unknown && all[i].Name != region.Name && region.Ready > 0 {
+			unheard = append(unheard, all[i].Name)
 		}
+	}
+	if len(unheard) > 0 {
+		d.add(true, "%s shows no writes yet from %s", region.Name, some(unheard))
 	}
 	if worst > 0 {
 		d.add(true, "%s is %v behind on writes from %s", region.Name, worst, some(behind))

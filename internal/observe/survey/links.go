@@ -117,7 +117,7 @@ func (d *diagnosis) singleLinks(bad map[pair]string) {
 	})
 	for a, here := range d.regions() {
 		for b, there := range d.regions() {
-			if b < a {
+			if there.Name < here.Name {
 				continue
 			}
 			var lines []string
@@ -126,7 +126,7 @@ func (d *diagnosis) singleLinks(bad map[pair]string) {
 				between := p.from.Region() == a && p.to.Region() == b || p.from.Region() == b && p.to.Region() == a
 				if between && !both {
 					lines = append(lines, fmt.Sprintf("%s -> %s: %s", d.name(p.from), d.name(p.to), bad[p]))
-				} else if between && p.from < p.to {
+				} else if between && d.name(p.from) < d.name(p.to) {
 					lines = append(lines, fmt.Sprintf("%s <-> %s: %s", d.name(p.from), d.name(p.to), bad[p]))
 				}
 			}

@@ -79,10 +79,19 @@ func median(lags []Lag) Lag {
 	return lags[(len(lags)-1)/2]
 }
 
+// regions goes through the live regions by name, since their indexes follow the
+// chance order in which they joined.
 func (s *Survey) regions() iter.Seq2[stamp.Region, *topology.Region] {
+	var live []stamp.Region
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if s.Map.Live(r) {
+			live = append(live, r)
+		}
+	}
+	slices.SortFunc(live, func(a, b stamp.Region) int { return cmp.Compare(s.Map.Regions[a].Name, s.Map.Regions[b].Name) })
 	return func(yield func(stamp.Region, *topology.Region) bool) {
-		for r := range stamp.Region(stamp.MaxRegions) {
-			if s.Map.Live(r) && !yield(r, s.Map.Regions[r]) {
+		for _, r := range live {
+			if !yield(r, s.Map.Regions[r]) {
 				return
 			}
 		}
