@@ -9,7 +9,6 @@ linters:
     - errname
     - errorlint
     - gocritic
-    - intrange
     - misspell
     - modernize
     - nilerr
