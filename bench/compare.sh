@@ -30,9 +30,10 @@ measure() {
 
 find_peak() { measure "$1" "$2" peak --rate "${rate:-$3}" --warmup 1s --duration 3s --timeout 2s "${@:4}"; }
 
-tail_rate() {
-	[[ -n $rate || -s $out/peak.valkey.1.json ]] || die "run the peak scenario first, or give --rate"
-	echo "${rate:-$(jq -s 'map(.ops_per_s) | sort | .[length / 2 | floor] * 0.7 | round' "$out"/peak.valkey.*.json)}"
+# of_peak SIDE FRACTION prints --rate, or that much of the side's median peak.
+of_peak() {
+	[[ -n $rate || -s $out/peak.$1.1.json ]] || die "run the peak scenario first, or give --rate"
+	echo "${rate:-$(jq -s "map(.ops_per_s) | sort | .[length / 2 | floor] * $2 | round" "$out/peak.$1".*.json)}"
 }
 
 # with_fault NAME SIDE RATE pauses or kills the first node 2 s into a 6 s run. It
@@ -67,7 +68,7 @@ scenario_unpipelined() {
 
 scenario_tail() {
 	local at
-	at=$(tail_rate)
+	at=$(of_peak valkey 0.7)
 	fresh "$1" 1 9
 	measure healthy "$1" run --quiet --rate "$at" --duration 8s
 	with_fault paused "$1" "$at"
@@ -82,12 +83,14 @@ scenario_regions() {
 }
 
 scenario_causality() {
-	local at name=token-kept flags=()
+	local at from name=token-kept flags=()
+	# Valkey's turn goes to Waypoint without tokens.
 	[[ $1 == waypoint ]] || name=token-dropped flags=(--drop-token)
-	at=$(tail_rate)
+	at=$(of_peak valkey 0.7)
+	from=$(of_peak waypoint 0.85)
 	fresh waypoint 1 9
 	measure "$name" waypoint run --quiet --rate "$at" --warmup 1s --duration 6s "${flags[@]}"
-	find_peak "$name-peak" waypoint "$((at * 10 / 7))" "${flags[@]}"
+	find_peak "$name-peak" waypoint "$from" "${flags[@]}"
 }
 
 read_options "$@"
