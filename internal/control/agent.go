@@ -55,6 +55,8 @@ type Config struct {
 type Network interface {
 	Listen(kind link.Kind) net.Listener
 	Dial(ctx context.Context, addr string, kind link.Kind) (net.Conn, error)
+	// Sought reports whether some cluster's data path is calling this node.
+	Sought() bool
 }
 
 // Host is the data path.
@@ -67,8 +69,10 @@ type Host interface {
 var ErrRestart = errors.New("an operator asked this node to restart")
 
 const (
-	// tick is the pace of every loop that has nothing to wake it.
-	tick = 200 * time.Millisecond
+	// tick is the pace of a loop that is waiting for something, and idleTick
+	// that of one with nothing to wait for. Waking is most of an idle node's cost.
+	tick     = 200 * time.Millisecond
+	idleTick = time.Second
 	// callTimeout allows for a TLS handshake with the farthest region.
 	callTimeout = 2 * time.Second
 )
@@ -159,17 +163,34 @@ func (a *Agent) Run(ctx context.Context, host Host) error {
 	a.mu.Lock()
 	a.host = host
 	a.mu.Unlock()
-	for {
-		all, changed := a.watch()
+	save := func(all states) {
 		if err := a.cache.save(all); err != nil {
 			a.cfg.Log.Error("cannot cache the map, so a restart will need another node", "error", err)
 		}
-		if err := a.checkStanding(all.named(a.cfg.Region)); err != nil {
-			return err
+	}
+	var all, given states
+	defer func() { save(all) }()
+	// The node's own region is on disk before it acts on it. The others can
+	// wait, so that a run of changes far away costs one write.
+	var saveDue <-chan time.Time
+	for {
+		var changed <-chan struct{}
+		if all, changed = a.watch(); all != given {
+			home := all.named(a.cfg.Region)
+			save(states{home})
+			if err := a.checkStanding(home); err != nil {
+				return err
+			}
+			host.SetMap(all.toMap())
+			if given = all; saveDue == nil {
+				saveDue = time.After(idleTick)
+			}
 		}
-		host.SetMap(all.toMap())
 		select {
 		case <-changed:
+		case <-saveDue:
+			save(all)
+			saveDue = nil
 		case <-a.restart:
 			return ErrRestart
 		case <-ctx.Done():

@@ -67,7 +67,10 @@ func (c *cache) load(log *slog.Logger) (all states, err error) {
 }
 
 func (c *cache) save(all states) error {
-	for _, s := range all.newerThan(c.saved) {
+	for _, s := range all {
+		if s == nil || s.Version <= c.saved[s.Index] {
+			continue
+		}
 		data := encode(cacheFile{cacheFormat, c.owner, encode(s)})
 		if err := renameio.WriteFile(c.path(int(s.Index)), data, 0o600); err != nil {
 			return err

@@ -124,10 +124,7 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 	switch c.Do {
 	case DoRestart:
 		if c.Process == a.process {
-			select {
-			case a.restart <- struct{}{}:
-			default:
-			}
+			notify(a.restart)
 		}
 		return nil
 	case DoConvene:

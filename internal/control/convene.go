@@ -60,7 +60,7 @@ func (a *Agent) survey(ctx context.Context, s *State, timeout time.Duration, ask
 }
 
 // leaderlessLimit outlasts an election, and the old leader's last reports.
-func (s *State) leaderlessLimit() time.Duration { return s.silentAfter() + 4*electionTimeout }
+func (s *State) leaderlessLimit() time.Duration { return s.silentAfter() + 3*electionTimeout }
 
 // consider convenes a council if that is safe.
 func (a *Agent) consider(present Present) {

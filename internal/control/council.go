@@ -14,7 +14,7 @@ import (
 
 // electionTimeout is slow, because nothing waits for a leader but repairs, and
 // because Raft's heartbeats, ten to a timeout, are most of what an idle voter does.
-const electionTimeout = time.Second
+const electionTimeout = 2 * time.Second
 
 // council is this node's part in its region's Raft group.
 //

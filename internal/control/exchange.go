@@ -226,7 +226,7 @@ func (a *Agent) answer(w http.ResponseWriter, r *http.Request) {
 		defer a.mu.Unlock()
 		reply.States = a.states.newerThan(ask.From.Versions)
 		if ask.Lost {
-			reply.From.Crowd = len(a.contacts)
+			reply.From.Crowd, reply.From.Sought = len(a.contacts), a.cfg.Network.Sought()
 		}
 		a.versions[ask.From.address()] = a.states.versions()
 		if ask.WantContacts {

@@ -21,16 +21,18 @@ import (
 // with one index, are ruled out because every charter but the first is a
 // decision of one council, the registrar's. A second cluster takes all of:
 // --init, empty nodes in three zones, every seed answering that it knows no
-// cluster, and no call from a cluster during foundingGrace.
+// cluster, and no call from a cluster to the founder or a seed during
+// foundingGrace.
 const (
-	// foundingGrace is several times the pace at which a cluster calls its
-	// silent members.
+	// foundingGrace is several times the pace at which nodes redial a link.
 	foundingGrace = time.Second
 	// Founding waits until no new node has come for so long: briefly if the
 	// number of nodes is unknown, and at length if some are known to be missing.
-	quietPeriod   = 2 * time.Second
+	quietPeriod   = 3 * time.Second
 	expectTimeout = 30 * time.Second
 )
+
+var errSought = errors.New("an existing cluster is calling that address")
 
 func (a *Agent) mayFound(all states) bool {
 	return a.cfg.Init || all.first(func(s *State) bool { return slices.Contains(s.Invited, a.cfg.Region) }) != nil
@@ -62,7 +64,7 @@ func (f *founder) try(all states) error {
 			return nil
 		}
 	} else if err := f.foundCluster(charter); err != nil {
-		f.explain("every --join address to answer, before founding a cluster (%v)", err)
+		f.explain("every --join address to answer that there is no cluster yet (%v)", err)
 		return nil
 	}
 	if home := f.home(); home != nil {
@@ -136,6 +138,9 @@ func (f *founder) foundCluster(charter *State) error {
 	seeds, err := f.seedAnswers()
 	if err != nil {
 		return err
+	}
+	if f.cfg.Network.Sought() {
+		return errSought
 	}
 	charter.Cluster = 1 + rand.Uint32N(math.MaxUint32)
 	if err := charter.place(0, f.cfg.Shards); err != nil {

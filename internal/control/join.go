@@ -69,6 +69,9 @@ func (f *founder) poll(ctx context.Context, seed string) {
 		reports, err := f.exchangeAll(ctx, list, f.lostMessage(f.mayFound(all)))
 		if i := slices.IndexFunc(reports, func(r *Report) bool { return r != nil }); i >= 0 {
 			answer.from = address{reports[i].Region, reports[i].Name, list[i].PeerAddr}
+			if reports[i].Sought {
+				answer.err = errSought
+			}
 			// The more nodes there are, the less often each may call.
 			pause += time.Duration(reports[i].Crowd) * 2 * time.Millisecond
 		} else if err != nil {
@@ -123,7 +126,7 @@ func (s *search) round(home *State) {
 	if time.Now().Before(s.next) {
 		return
 	}
-	defer func() { s.next = time.Now().Add(home.reportEvery() / 3) }()
+	defer func() { s.next = time.Now().Add(home.reportEvery() / 6) }()
 	all, _ := s.watch()
 	members := home.addresses()
 	list := slices.Clone(members[:min(len(members), 2)])

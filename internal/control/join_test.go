@@ -101,6 +101,7 @@ func TestWipedRegionIsNotFoundedAgain(t *testing.T) {
 			m.wipe()
 			m.cfg.Expect, m.empty = 3, true
 		}
+		c.net.sought.Store(list[1].cfg.Self.PeerAddr, true)
 		start(list[:3]...)
 		time.Sleep(time.Minute)
 		c.expect("cluster", list[0].snapshot().view.Cluster, before.Cluster)

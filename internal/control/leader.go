@@ -22,8 +22,8 @@ const (
 	stampedeNodes    = 2
 	stampedeShare    = 5
 	stampedePatience = 10
-	// planGap bounds how often reports can make the leader plan and publish.
-	planGap = 20 * time.Millisecond
+	// Every node hears of every decision, so larger regions make fewer, larger ones.
+	planGapPerNode = 3 * time.Millisecond
 )
 
 // tenure is one spell as a region's leader.
@@ -84,13 +84,18 @@ func (a *Agent) lead(c *council, term uint32) {
 	a.cfg.Log.Info("leading the region")
 	a.tasks.Go(t.spread)
 	for c.raft.State() == raft.Leader {
-		if err := t.govern(); err != nil {
+		calm, err := t.govern()
+		if err != nil {
 			a.cfg.Log.Info("a decision was not made", "error", err)
 		}
-		a.sleep(planGap, nil)
+		pause := idleTick
+		if !calm {
+			pause = tick
+			a.sleep(time.Duration(len(a.home().Nodes))*planGapPerNode, nil)
+		}
 		select {
 		case <-t.wake:
-		case <-time.After(2 * tick):
+		case <-time.After(pause):
 		case o := <-t.commands:
 			o.done <- t.execute(o.Command)
 		case <-c.ended:
@@ -126,9 +131,12 @@ func (t *tenure) record(home *State, r Report) {
 }
 
 // poke makes the leader plan again soon.
-func (t *tenure) poke() {
+func (t *tenure) poke() { notify(t.wake) }
+
+// notify leaves a signal in a channel that has room for one.
+func notify(c chan<- struct{}) {
 	select {
-	case t.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -177,8 +185,8 @@ func (s *State) Planned(present Present) []plan.Node {
 	return list
 }
 
-// govern makes the decisions that are due.
-func (t *tenure) govern() error {
+// govern makes the decisions that are due, and reports whether all is calm.
+func (t *tenure) govern() (calm bool, err error) {
 	all, _ := t.agent.watch()
 	home := all[t.index]
 	v := t.look(home)
@@ -193,11 +201,11 @@ func (t *tenure) govern() error {
 	} else {
 		t.since = time.Now()
 	}
-	err := t.tendVoters(next, v)
+	err = t.tendVoters(next, v)
 	if t.log.last.Load() == nil || !next.sameAs(home) {
-		return t.decide(home, next)
+		return false, t.decide(home, next)
 	}
-	return err
+	return err == nil && v.settled && len(v.silence) == 0, err
 }
 
 // place plans the seats of a draft.
@@ -215,7 +223,7 @@ func (t *tenure) place(next *State, v view) {
 	}
 	for i, n := range list {
 		// Draining a silent node is the operator's word that it is dead.
-		if quiet, ok := v.silence[n.Name]; ok && (quiet >= deadAfter || n.Draining && quiet >= next.silentAfter()) {
+		if quiet, ok := v.silence[n.Name]; ok && (quiet >= deadAfter+next.reportEvery() || n.Draining && quiet >= next.silentAfter()) {
 			list[i].Health = plan.Dead
 		}
 	}

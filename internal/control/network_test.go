@@ -16,6 +16,8 @@ type network struct {
 	listeners map[string]*listener // by address and kind
 	// sides parts addresses: traffic between different sides is silently held.
 	sides map[string]int
+	// sought marks addresses that a data path is redialling.
+	sought sync.Map
 }
 
 func (n *network) part(side int, addrs ...string) {
@@ -101,6 +103,11 @@ func (p port) Dial(ctx context.Context, addr string, kind link.Kind) (net.Conn, 
 	go carry(near, far)
 	go carry(far, near)
 	return ours, nil
+}
+
+func (p port) Sought() bool {
+	_, ok := p.sought.Load(p.addr)
+	return ok
 }
 
 func (l *listener) Accept() (net.Conn, error) {

@@ -19,8 +19,10 @@ type Report struct {
 	Versions versions `json:"versions"`
 	// Vetted is set once the node has found no other process with its name.
 	Vetted bool `json:"vetted,omitempty"`
-	// Crowd tells a lost node how many others are calling.
-	Crowd int `json:"crowd,omitempty"`
+	// Crowd tells a lost node how many others are calling, and Sought whether a
+	// cluster's data path is.
+	Sought bool `json:"sought,omitempty"`
+	Crowd  int  `json:"crowd,omitempty"`
 
 	plan.Seats
 	Ready bool `json:"ready,omitempty"`
@@ -86,19 +88,20 @@ func (a *Agent) report(vitals bool) Report {
 	return r
 }
 
-// reportEvery keeps a leader's idle load to 50 reports a second.
+// reportEvery keeps a leader's idle load to 25 reports a second.
 func (s *State) reportEvery() time.Duration {
-	return max(500*time.Millisecond, time.Duration(len(s.Nodes))*20*time.Millisecond)
+	return max(idleTick, time.Duration(len(s.Nodes))*40*time.Millisecond)
 }
 
 // silentAfter is how long a report stays good.
 func (s *State) silentAfter() time.Duration { return s.reportEvery() + callTimeout }
 
-// follow reports to the leader, at once when something has changed, and looks
-// for a leader when there is none.
+// follow reports to the leader, early when something has changed, and looks for
+// a leader when there is none.
 func (a *Agent) follow() {
 	var sent Report
-	var sentAt time.Time
+	var sentTo address
+	var due time.Time
 	search := &search{Agent: a}
 	for {
 		all, changed := a.watch()
@@ -110,15 +113,35 @@ func (a *Agent) follow() {
 		now := a.report(false)
 		if leader, ok := a.leaderOf(home); !ok {
 			search.round(home)
-		} else if time.Since(sentAt) >= home.reportEvery() || !reflect.DeepEqual(now, sent) {
-			if answer, err := a.exchange(a.ctx, leader, message{}); err == nil && answer.Leading {
-				sent, sentAt = now, time.Now()
-			} else if err != nil || answer.Leader == leader.Name {
-				a.doubt(leader)
+			due = time.Time{}
+		} else if leader != sentTo || !time.Now().Before(due) || !reflect.DeepEqual(now, sent) {
+			if due = (time.Time{}); a.reportTo(leader, now) {
+				sent, sentTo, due = now, leader, time.Now().Add(home.reportEvery())
 			}
 		}
-		if !a.sleep(tick, changed) {
+		pause := min(idleTick, time.Until(due))
+		if due.IsZero() {
+			pause = tick
+		} else if !now.Ready || len(now.Serving) != home.Seats(now.ID) || now.Sitting != now.CaughtUp {
+			pause = tick / 2
+		}
+		if !a.sleep(pause, changed) {
 			return
 		}
 	}
+}
+
+// reportTo returns whether a leader has taken the report.
+func (a *Agent) reportTo(leader address, r Report) bool {
+	if r.Leading {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.hear(&message{From: r})
+		return true
+	}
+	answer, err := a.exchange(a.ctx, leader, message{})
+	if err != nil || !answer.Leading && answer.Leader == leader.Name {
+		a.doubt(leader)
+	}
+	return err == nil && answer.Leading
 }

@@ -8,7 +8,7 @@ import (
 
 const (
 	// gossipEvery is how often a leader compares versions with each other region.
-	gossipEvery = time.Second
+	gossipEvery = 2 * time.Second
 	// retryEvery is how often it calls a member or region that does not answer.
 	retryEvery = tick
 )
@@ -16,9 +16,9 @@ const (
 // errand is the calling of one member or one other region.
 type errand struct {
 	busy sync.Mutex
-	// failed and doneAt are guarded by busy.
-	failed bool
-	doneAt time.Time
+	// The rest is guarded by busy. A futile call left as much to do as before.
+	failed, futile bool
+	doneAt         time.Time
 }
 
 // spread brings new States to the region's members and to other regions, and
@@ -26,6 +26,9 @@ type errand struct {
 func (t *tenure) spread() {
 	a := t.agent
 	errands := map[address]*errand{}
+	// A call that ends may leave more to do.
+	ended := make(chan struct{}, 1)
+	var pause time.Duration
 	run := func(key, to address, due func(*errand) bool) {
 		if errands[key] == nil {
 			errands[key] = &errand{}
@@ -34,13 +37,20 @@ func (t *tenure) spread() {
 		if !e.busy.TryLock() {
 			return
 		}
-		if !due(e) || e.failed && time.Since(e.doneAt) < retryEvery {
+		if e.failed || e.futile {
+			pause = retryEvery
+		}
+		if !due(e) || time.Since(e.doneAt) < retryEvery && (e.failed || e.futile) {
 			e.busy.Unlock()
 			return
 		}
 		a.tasks.Go(func() {
+			defer notify(ended)
 			defer e.busy.Unlock()
+			before, _ := a.watch()
 			_, err := a.exchange(a.ctx, to, message{})
+			after, _ := a.watch()
+			e.futile = before == after && due(&errand{doneAt: time.Now()})
 			if e.failed, e.doneAt = err != nil, time.Now(); e.failed {
 				a.doubt(to)
 			}
@@ -53,6 +63,7 @@ func (t *tenure) spread() {
 	for {
 		all, changed := a.watch()
 		home := all[t.index]
+		pause = idleTick
 		for _, to := range home.addresses() {
 			run(to, to, func(*errand) bool { return t.lacks(to, all) || t.overdue(to.Name, home) })
 		}
@@ -70,7 +81,8 @@ func (t *tenure) spread() {
 		}
 		select {
 		case <-changed:
-		case <-time.After(tick):
+		case <-ended:
+		case <-time.After(pause):
 		case <-t.over:
 			return
 		}

@@ -26,7 +26,7 @@ func (t *tenure) tendVoters(next *State, v view) error {
 		id, r := raft.ServerID(voter.ID), v.present[voter.Name]
 		vote, inGroup := suffrage[voter.ID]
 		hasVote := inGroup && vote == raft.Voter
-		gone := r != nil && r.Voter != voter.ID || v.silence[voter.Name] >= next.silentAfter()+electionTimeout
+		gone := r != nil && r.Voter != voter.ID || v.silence[voter.Name] >= next.silentAfter()+idleTick
 		switch {
 		case gone || voting == topology.Seats && next.canRelease(i, v.present):
 			// The leader goes last, or two that drain would pass the lead back and forth.
@@ -48,8 +48,10 @@ func (t *tenure) tendVoters(next *State, v view) error {
 			return nil
 		case r == nil || hasVote:
 		case !inGroup && r.Sitting:
+			t.poke()
 			return t.raft.AddNonvoter(id, raft.ServerAddress(id), 0, callTimeout).Error()
 		case inGroup && r.CaughtUp:
+			t.poke()
 			return t.raft.AddVoter(id, raft.ServerAddress(id), 0, callTimeout).Error()
 		}
 	}

@@ -28,7 +28,7 @@ type Config struct {
 	Join      []string      `help:"Peer addresses of nodes in the cluster. A DNS name may stand for several." placeholder:"HOST:PORT"`
 	Init      bool          `help:"Let this node found the cluster, or its region. It is harmless once they exist."`
 	Shards    int           `help:"The number of shards, fixed when the cluster is founded." default:"256"`
-	Expect    int           `help:"With --init, the number of nodes to wait for before the region's first placement. The default is to wait until none has come for 2s." placeholder:"N"`
+	Expect    int           `help:"With --init, the number of nodes to wait for before the region's first placement. The default is to wait until none has come for 3s." placeholder:"N"`
 	DeadAfter time.Duration `help:"How long a node may be silent before its seats are rebuilt elsewhere." default:"3m"`
 
 	Listen          string `group:"Addresses" help:"Where to take clients." default:"127.0.0.1:7379"`

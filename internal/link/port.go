@@ -50,6 +50,7 @@ type Port struct {
 	streams    sync.Map // Kind to *streamListener
 	handshakes atomic.Int32
 	lastWarned atomic.Int64
+	soughtAt   atomic.Pointer[time.Time]
 }
 
 // NewPort serves l until Close.
@@ -71,6 +72,13 @@ func (p *Port) Identify(cluster uint32, id topology.NodeID) {
 	self := p.cfg.Self
 	self.Cluster, self.ID = cluster, id
 	p.self.Store(&self)
+}
+
+// Sought reports whether a cluster has lately asked for a link that this node
+// could not take yet. It then had a member at this address.
+func (p *Port) Sought() bool {
+	at := p.soughtAt.Load()
+	return at != nil && time.Since(*at) < handshakeTimeout
 }
 
 // Close stops accepting. Connections that were handed out stay open.
@@ -114,6 +122,7 @@ func (p *Port) greet(c *socket.Conn) {
 		return
 	} else if theirs.Kind == kindLink {
 		ours.Declined = true // still starting
+		p.soughtAt.Store(new(time.Now()))
 	} else {
 		ours.Refusal = fmt.Sprintf("%q takes no %q streams now", ours.Name, theirs.Kind)
 	}
