@@ -34,9 +34,9 @@ func (m *member) failsWith(text string) {
 
 func TestRegionsJoinAtOnce(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		list := c.launch(6, "a", "b", "c", "d", "e", "f", "g", "h")
+		list := c.launch(3, "a", "b", "c", "d", "e", "f", "g", "h")
 		for _, m := range list {
-			c.expect("seats", m.seats(), shards/2)
+			c.expect("seats", m.seats(), shards)
 			c.expect("the first placement's grant", m.state().Groups[0][0].Holder.Grant, uint16(1))
 		}
 		ninth := c.define("i", 1, 3, 3)

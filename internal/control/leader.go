@@ -244,6 +244,7 @@ func (t *tenure) decide(home, next *State) error {
 	if home.term() != t.term {
 		return errOvertaken
 	}
+	first := t.log.last.Load() == nil
 	next.Version = home.Version + 1
 	applied := t.raft.Apply(encode(next), callTimeout)
 	if err := applied.Error(); err != nil {
@@ -253,5 +254,9 @@ func (t *tenure) decide(home, next *State) error {
 		return err
 	}
 	logChanges(t.agent.cfg.Log, home, next)
+	if first {
+		// Followers apply an entry when the next arrives, and count as caught up only then.
+		return t.raft.Barrier(callTimeout).Error()
+	}
 	return nil
 }

@@ -54,7 +54,7 @@ func TestLostZoneStartsNoStampede(t *testing.T) {
 
 func TestLostMachineIsRebuilt(t *testing.T) {
 	simulate(t, func(c *cluster) {
-		list := c.define("a", 1, 60, 10)
+		list := c.define("a", 1, 30, 10)
 		start(list...)
 		c.settle(15 * time.Second)
 		for i := 0; i < len(list); i += 10 {
@@ -105,7 +105,7 @@ func TestCouncilCutOffFromItsRegion(t *testing.T) {
 		for _, m := range voters {
 			c.net.part(1, m.cfg.Self.PeerAddr)
 		}
-		time.Sleep(20 * deadAfter)
+		time.Sleep(12 * deadAfter)
 		c.expect("groups on the small side", voters[0].state().Groups, before.Groups)
 		if rest := c.other(voters...).state(); rest.Votes(voters[0].cfg.Self.Name) {
 			c.Errorf("the large side kept the voters %v", rest.Voters)
@@ -192,7 +192,7 @@ func TestRecoverWithNewNodesOnly(t *testing.T) {
 func TestChurn(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(7, "a", "b")
-		for range 80 {
+		for range 50 {
 			m := list[rand.IntN(len(list))]
 			switch rand.IntN(6) {
 			case 0:

@@ -63,7 +63,7 @@ func (a *Agent) report(vitals bool) Report {
 	r.ID, r.CaughtUp = a.id, r.Sitting && a.council.log.last.Load() != nil
 	v := Vitals{Uptime: time.Since(a.started), Leaderless: time.Since(a.ledAt)}
 	if home := a.states.named(a.cfg.Region); home != nil && v.Leaderless < 2*home.reportEvery() {
-		r.Leader = a.leaders[a.cfg.Region]
+		r.Leader = a.ledBy
 	}
 	host := a.host
 	a.mu.Unlock()
@@ -111,13 +111,13 @@ func (a *Agent) follow() {
 			return
 		}
 		now := a.report(false)
-		if leader, ok := a.leaderOf(home); !ok {
-			search.round(home)
+		switch leader, known := a.leaderOf(home); {
+		case leader == sentTo && time.Now().Before(due) && reflect.DeepEqual(now, sent):
+		case known && a.reportTo(leader, now):
+			sent, sentTo, due = now, leader, time.Now().Add(home.reportEvery())
+		default:
 			due = time.Time{}
-		} else if leader != sentTo || !time.Now().Before(due) || !reflect.DeepEqual(now, sent) {
-			if due = (time.Time{}); a.reportTo(leader, now) {
-				sent, sentTo, due = now, leader, time.Now().Add(home.reportEvery())
-			}
+			search.round(home)
 		}
 		pause := min(idleTick, time.Until(due))
 		if due.IsZero() {
