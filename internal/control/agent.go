@@ -45,7 +45,8 @@ type Config struct {
 	Shards int
 	// DeadAfter is the silence after which a node's seats are rebuilt elsewhere.
 	DeadAfter time.Duration
-	// MemoryLimit is that of the node. Near it, the node is given no more seats.
+	// MemoryLimit is that of the node, which is given only seats that fit. Zero
+	// is for a node that evicts, and so makes room for any.
 	MemoryLimit int64
 	Network     Network
 	Log         *slog.Logger

@@ -179,7 +179,7 @@ func (s *State) Planned(present Present) []plan.Node {
 	for i, n := range s.Nodes {
 		list[i] = plan.Node{Node: n, Draining: slices.Contains(s.Draining, n.ID)}
 		if r := present[n.Name]; r != nil {
-			list[i].Health, list[i].Seats, list[i].Full = plan.Alive, r.Seats, r.Full
+			list[i].Health, list[i].Seats = plan.Alive, r.Seats
 		}
 	}
 	return list

@@ -26,7 +26,6 @@ type Report struct {
 
 	plan.Seats
 	Ready bool `json:"ready,omitempty"`
-	Full  bool `json:"full,omitempty"`
 
 	// Voter is the node's Raft identity. Sitting says that it is in use, and
 	// CaughtUp that it has applied the council's log.
@@ -51,8 +50,12 @@ type Vitals struct {
 
 func (r *Report) address() address { return addressOf(r.Region, r.Node) }
 
-// fullPercent leaves room under the memory limit for the copies under way.
-const fullPercent = 75
+const (
+	// fullPercent of the memory limit is a little short of where writes are refused.
+	fullPercent = 75
+	// Memory is reported in coarse steps, so that not every write is news.
+	memorySteps = 128
+)
 
 func (a *Agent) report(vitals bool) Report {
 	a.mu.Lock()
@@ -71,8 +74,10 @@ func (a *Agent) report(vitals bool) Report {
 	if host != nil {
 		status := host.Status()
 		r.Ready = status.Ready
-		r.Full = a.cfg.MemoryLimit > 0 && status.MemoryBytes > a.cfg.MemoryLimit/100*fullPercent
 		r.Seats = plan.Seats{Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{}}
+		if step := a.cfg.MemoryLimit / memorySteps; step > 0 {
+			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, a.cfg.MemoryLimit/100*fullPercent
+		}
 		for _, seat := range status.Seats {
 			if seat.Serving {
 				r.Serving[seat.Shard] = seat.Grant

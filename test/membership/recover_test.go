@@ -21,7 +21,7 @@ func (c canaries) afterRecovery() {
 }
 
 func TestRecoverTwoSeatsGone(t *testing.T) {
-	r := start(t, 2, 6)
+	r := start(t, 6)
 	canaries := r.plant()
 	r.run("recover", home)
 	r.destroy("us-east-1", "us-east-2")
@@ -31,7 +31,7 @@ func TestRecoverTwoSeatsGone(t *testing.T) {
 }
 
 func TestRecoverAllSeatsWiped(t *testing.T) {
-	r := start(t, 2, 3)
+	r := start(t, 3)
 	canaries := r.plant()
 	r.must(canaries.read(r.Node("us-west-1").Addr, canaries.token))
 	before, _ := r.survey(home)

@@ -44,9 +44,10 @@ type rig struct {
 	extra map[string]*exec.Cmd
 }
 
-func start(t *testing.T, regions, nodes int, serveArgs ...string) *rig {
+// start makes two regions of so many nodes.
+func start(t *testing.T, nodes int) *rig {
 	t.Helper()
-	c := devtest.Start(t, devtest.Options{Regions: regions, Nodes: nodes, Shards: 24, ServeArgs: serveArgs, NoRace: true})
+	c := devtest.Start(t, devtest.Options{Regions: 2, Nodes: nodes, Shards: 24, NoRace: true})
 	return &rig{t, c, devtest.PlainBinary(t), fmt.Sprint(home, "-", nodes), map[string]*exec.Cmd{}}
 }
 

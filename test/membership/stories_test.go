@@ -10,7 +10,7 @@ import (
 )
 
 func TestGrowAndShrink(t *testing.T) {
-	r := start(t, 2, 6)
+	r := start(t, 6)
 	canaries := r.plant()
 	r.underLoad(10*time.Second, func() {
 		added := r.serve(home, 7, 12)
@@ -30,7 +30,7 @@ func TestGrowAndShrink(t *testing.T) {
 }
 
 func TestDestroyedNodeIsRebuilt(t *testing.T) {
-	r := start(t, 2, 6)
+	r := start(t, 6)
 	canaries := r.plant()
 	r.underLoad(16*time.Second, func() {
 		r.destroy("us-east-1")
@@ -42,7 +42,7 @@ func TestDestroyedNodeIsRebuilt(t *testing.T) {
 }
 
 func TestRestartInTurn(t *testing.T) {
-	r := start(t, 2, 6)
+	r := start(t, 6)
 	canaries := r.plant()
 	before, old := r.survey(home)
 	r.underLoad(12*time.Second, func() { r.run("restart") })
@@ -59,7 +59,7 @@ func TestRestartInTurn(t *testing.T) {
 }
 
 func TestLeaderKilledDuringAMove(t *testing.T) {
-	r := start(t, 2, 6)
+	r := start(t, 6)
 	canaries := r.plant()
 	r.underLoad(20*time.Second, func() {
 		added := r.serve(home, 7, 9)
@@ -85,7 +85,7 @@ func TestLeaderKilledDuringAMove(t *testing.T) {
 }
 
 func TestThirdRegionJoinsAndRetires(t *testing.T) {
-	r := start(t, 2, 3)
+	r := start(t, 3)
 	canaries := r.plant()
 	var added []string
 	r.underLoad(6*time.Second, func() {

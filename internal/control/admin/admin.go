@@ -174,10 +174,13 @@ func (r region) obstacle() string {
 		return "; the region has no leader"
 	}
 	for _, n := range r.Nodes {
-		if report := r.present[n.Name]; report == nil && r.Seats(n.ID) > 0 {
+		if r.present[n.Name] == nil && r.Seats(n.ID) > 0 {
 			return fmt.Sprintf("; %q does not answer", n.Name)
-		} else if report != nil && report.Full {
-			return fmt.Sprintf("; %q is too near its memory limit to take seats", n.Name)
+		}
+		for shard, g := range r.Groups {
+			if _, _, has := g.Find(n.ID); !has && slices.Contains(r.Target[shard][:], n.ID) && !r.nodes.HasRoom(n.ID, g, 1) {
+				return fmt.Sprintf("; %q has no memory for more seats", n.Name)
+			}
 		}
 	}
 	return ""

@@ -31,6 +31,10 @@ const (
 type Seats struct {
 	Serving    map[keyspace.Shard]uint16 `json:"serving,omitempty"`
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
+	// UsedBytes is the memory that they take, and MaxBytes the most that more
+	// seats may bring it to, or zero for no limit.
+	UsedBytes int64 `json:"used_bytes,omitempty"`
+	MaxBytes  int64 `json:"max_bytes,omitempty"`
 }
 
 // Node is a member as the planner sees it.
@@ -39,8 +43,6 @@ type Node struct {
 	Seats
 	Health   Health
 	Draining bool
-	// Full nodes are too near their memory limit to copy more seats.
-	Full bool
 }
 
 func (n Node) open() bool    { return n.Health == Alive && !n.Draining }
@@ -138,6 +140,19 @@ func (ns Nodes) Serves(shard int, c topology.Claim) bool {
 	n := ns.byID[c.Node]
 	grant, ok := n.Serving[keyspace.Shard(shard)]
 	return ok && n.Health == Alive && grant == c.Grant
+}
+
+// HasRoom reports whether a node can take so many seats like those of g. A
+// rebuild that filled it would turn a lost copy into OOM for every writer.
+func (ns Nodes) HasRoom(id topology.NodeID, g topology.Group, seats int) bool {
+	var seatBytes int64
+	for _, seat := range g {
+		if holder := ns.byID[seat.Holder.Node]; len(holder.Serving) > 0 {
+			seatBytes = max(seatBytes, holder.UsedBytes/int64(len(holder.Serving)))
+		}
+	}
+	n := ns.byID[id]
+	return n.MaxBytes == 0 || n.UsedBytes+int64(seats)*seatBytes <= n.MaxBytes
 }
 
 // Copies counts the seats of a group that are being served.

@@ -10,6 +10,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
+const seatBytes = 1 << 20
+
 // world is a region whose living nodes serve whatever they are given.
 type world struct {
 	*testing.T
@@ -43,8 +45,15 @@ func (w *world) add(count, zones int) {
 
 // view has every holder serve, and every Next whose other seats are active.
 func (w *world) view() Nodes {
+	seats := map[int]int64{}
 	for i := range w.nodes {
 		w.nodes[i].Serving = map[keyspace.Shard]uint16{}
+		for _, g := range w.groups {
+			if _, _, ok := g.Find(w.nodes[i].ID); ok {
+				seats[i]++
+			}
+		}
+		w.nodes[i].UsedBytes = seats[i] * seatBytes
 	}
 	ns := Index(w.nodes)
 	for shard, g := range w.groups {
@@ -229,10 +238,10 @@ func TestDeathDuringMove(t *testing.T) {
 	}
 }
 
-func TestFullNodeCopiesNothing(t *testing.T) {
+func TestNodeTakesOnlyWhatFits(t *testing.T) {
 	w := newWorld(t, 6, 3, 16)
-	w.nodes[0].Health, w.nodes[3].Full = Dead, true
-	w.expect("moves", w.settle(), 0)
+	w.nodes[0].Health, w.nodes[3].MaxBytes = Dead, 11*seatBytes
+	w.expect("moves", w.settle(), 3)
 }
 
 func TestFencedHolderClaimsAgain(t *testing.T) {

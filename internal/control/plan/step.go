@@ -90,8 +90,7 @@ func (m *mover) othersServe(shard, i int) bool {
 func (m *mover) advance(shard, i int) bool {
 	g := m.groups[shard]
 	for _, id := range m.target[shard] {
-		n := m.byID[id]
-		if n.open() && !n.Full && m.copying[id] < CopiesPerNode && m.joins(id, g, i) {
+		if m.byID[id].open() && m.copying[id] < CopiesPerNode && m.joins(id, g, i) && m.HasRoom(id, g, m.copying[id]+1) {
 			m.start(shard, i, id)
 			return true
 		}
