@@ -18,7 +18,7 @@ const (
 	minPatience = 2 * time.Millisecond
 	maxPatience = 10 * time.Millisecond
 	// longPatience applies to a server never heard from, whose distance is
-	// unknown, and to all once the budget for hedges is spent.
+	// unknown, and is the most that a drained budget for hedges stretches it to.
 	longPatience = 100 * time.Millisecond
 
 	// Each command earns hedgeShare of a hedge, up to maxHedgeBudget. That keeps
@@ -155,7 +155,10 @@ func (w *watcher) patience(s *server) time.Duration {
 	if w.budget <= 0 || s.heard.Load() == 0 {
 		return longPatience
 	}
-	return max(min(2*s.rtt.Load(), maxPatience), minPatience, min(2*s.distance.Load(), longPatience))
+	base := max(min(2*s.rtt.Load(), maxPatience), minPatience, 2*s.distance.Load())
+	// Patience grows as the budget drains, so that false alarms on a busy machine
+	// level off before they use up what a real failure needs.
+	return time.Duration(min(float64(base)*maxHedgeBudget/w.budget, float64(longPatience)))
 }
 
 var ping = resp.AppendCommand(nil, "PING")
