@@ -221,3 +221,33 @@ func TestIDIsKeptWhileACopyMayLand(t *testing.T) {
 		}
 	})
 }
+
+func TestRestingSeatComesBeforeAServerThatForwards(t *testing.T) {
+	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		for n := range 3 {
+			time.AfterFunc(900*time.Millisecond, f.pause(fmt.Sprintf("n%d:1", n)))
+		}
+		for range 5 {
+			must(t, get(ctx, c, "b")())
+		}
+		if lastRead(f).addr < "n3" {
+			t.Fatalf("with every seat silent, a read went to %s", lastRead(f).addr)
+		}
+		time.Sleep(time.Second)
+		if must(t, get(ctx, c, "b")()); lastRead(f).addr >= "n3" {
+			t.Errorf("with every seat answering, a read went to %s", lastRead(f).addr)
+		}
+	})
+}
+
+func TestLargeValueIsResentOnlyAfterALongSilence(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		set := func() error { return c.Set(ctx, "b", make([]byte, 1<<20), 0) }
+		time.AfterFunc(50*time.Millisecond, f.pause("n0:1"))
+		if must(t, set()); c.Stats().Hedges != 0 || c.Stats().Failovers != 0 {
+			t.Errorf("after a short stall: %+v", c.Stats())
+		}
+		f.pause("n0:1")
+		within(t, 210*time.Millisecond, set)
+	})
+}

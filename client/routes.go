@@ -15,11 +15,22 @@ import (
 const fallbacks = 2
 
 // route lists the servers that may take a command, the best first.
-type route struct{ servers []*server }
+type route struct {
+	servers []*server
+	seats   int // how many of the first are chosen for holding the key
+}
 
-// healthy returns the best server other than except that is not away, or nil.
+// healthy returns the best server other than except that can take a command,
+// or nil. A resting seat comes before a server that would only forward to one.
 func (r *route) healthy(except *server) *server {
-	for _, s := range r.servers {
+	for i, s := range r.servers {
+		if i == r.seats {
+			for _, seat := range r.servers[:i] {
+				if seat != except && seat.answers.Load() {
+					return seat
+				}
+			}
+		}
 		if s != except && !s.away.Load() {
 			return s
 		}
@@ -111,7 +122,7 @@ func (c *Client) setRoutes(ranges []slotRange) {
 		groups[strings.Join(entry.seats, " ")] = seats
 	}
 	c.shuffle(r.servers[given:])
-	r.any = &route{r.servers}
+	r.any = &route{servers: r.servers}
 	c.routeSlots(r, ranges, groups)
 	c.routes.Store(r)
 
@@ -134,8 +145,9 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 	byGroup := map[string]*route{}
 	for i, name := range slices.Sorted(maps.Keys(groups)) {
 		var first []*server
+		seats := 0
 		if c.opts.Routing == Direct {
-			first = groups[name]
+			first, seats = groups[name], len(groups[name])
 			c.shuffle(first)
 			if at := slices.Index(first, nearest); at > 0 {
 				first[0], first[at] = first[at], first[0]
@@ -158,7 +170,7 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 			}
 		}
 		rest := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(first, s) })
-		byGroup[name] = &route{append(first, rest...)}
+		byGroup[name] = &route{append(first, rest...), seats}
 	}
 	r.bySlot = slices.Repeat([]*route{r.any}, keyspace.Slots)
 	for _, entry := range ranges {

@@ -41,9 +41,11 @@ type server struct {
 	distance atomicDuration // the quickest round trip yet, for a server that is far off
 	brokeAt  atomicDuration // when a connection last failed
 	// away keeps new calls off the server. Anyone may set it; the watcher clears
-	// it once the server answers and backAt has passed.
-	away   atomic.Bool
-	backAt atomicDuration
+	// it once the server answers, has rested, and refusedUntil has passed.
+	away         atomic.Bool
+	refusedUntil atomicDuration
+	// answers says that a server that is away only rests.
+	answers atomic.Bool
 
 	watch serverWatch // belongs to the watcher
 }
@@ -93,13 +95,14 @@ func (s *server) measured(wait time.Duration, roundTrip bool) {
 
 // setAside keeps new calls off the server until it is seen to answer.
 func (s *server) setAside() {
+	s.answers.Store(false)
 	if !s.away.Swap(true) && s.life.Err() == nil {
 		s.client.counters.failovers.Add(1)
 	}
 }
 
 func (s *server) avoidFor(d time.Duration) {
-	s.backAt.Store(s.client.clock.now() + d)
+	s.refusedUntil.Store(s.client.clock.now() + d)
 	s.setAside()
 }
 

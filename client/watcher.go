@@ -17,8 +17,10 @@ const (
 	// again before it counts as silent: two round trips, within these bounds.
 	minPatience = 2 * time.Millisecond
 	maxPatience = 10 * time.Millisecond
+	// drainedPatience is the most that a drained budget for hedges stretches it to.
+	drainedPatience = 20 * time.Millisecond
 	// longPatience applies to a server never heard from, whose distance is
-	// unknown, and is the most that a drained budget for hedges stretches it to.
+	// unknown, and to large values, which take long to store and much to resend.
 	longPatience = 100 * time.Millisecond
 
 	// Each command earns hedgeShare of a hedge, up to maxHedgeBudget. That keeps
@@ -39,8 +41,8 @@ const (
 var errSilent = errors.New("the server stopped answering")
 
 // watcher is the one goroutine that keeps time for a Client, so that calls
-// need no timers. It notices silent servers, hedges
-// their calls, ends calls past their deadline, and takes servers back.
+// need no timers. It notices silent servers, hedges their calls, ends calls
+// past their deadline, and takes servers back.
 type watcher struct {
 	client *Client
 	idle   atomic.Bool
@@ -57,6 +59,7 @@ type serverWatch struct {
 	probedAt instant // when the last PING was sent
 	looks    int     // ticks since then
 	awayAt   instant // when it was first seen away; 0 if it is not
+	backAt   instant // when its rest ends
 	silent   bool
 	resting  bool // it answers again, and backAt is set
 }
@@ -114,51 +117,44 @@ func (w *watcher) look() (busy bool) {
 }
 
 // check looks at one server, and reports whether calls are waiting for it.
-func (w *watcher) check(s *server, now instant) bool {
-	watch := &s.watch
+func (w *watcher) check(s *server, now instant) (waiting bool) {
 	w.collectProbe(s, now)
-	since := oldestWait(s)
 	if s.away.Load() {
 		w.takeBack(s, now)
 	}
-	if since == 0 {
-		return false
-	}
-	patience := w.patience(s)
-	heard := s.heard.Load()
-	if now-max(since, heard) >= patience {
-		w.probe(s, now)
-		// Two looks let this process's own reader run, had it been held up.
-		if watch.probe != nil && watch.looks >= 2 && now-max(watch.probedAt, heard) >= patience {
-			watch.silent = true
-			s.setAside()
-			w.hedge(s, now)
-		}
-	}
-	return true
+	waiting = w.checkLane(s, mainLane, now, w.patience(s))
+	return w.checkLane(s, bulkLane, now, longPatience) || waiting
 }
 
-// oldestWait returns since when a call has waited for s with no progress on
-// its connection, or 0.
-func oldestWait(s *server) (oldest instant) {
-	for l := range lanes {
-		if c := s.conns[l].Load(); c != nil && l != probeLane {
-			if since := c.waiting.Load(); since != 0 && (oldest == 0 || since < oldest) {
-				oldest = since
-			}
+// checkLane hedges the calls on one connection if the server is silent, and
+// reports whether there are any.
+func (w *watcher) checkLane(s *server, l lane, now instant, patience time.Duration) bool {
+	c := s.conns[l].Load()
+	if c == nil {
+		return false
+	}
+	since, heard := c.waiting.Load(), s.heard.Load()
+	if since != 0 && now-max(since, heard) >= patience {
+		w.probe(s, now)
+		// Two looks let this process's own reader run, had it been held up.
+		if watch := &s.watch; watch.probe != nil && watch.looks >= 2 && now-max(watch.probedAt, heard) >= patience {
+			watch.silent = true
+			s.setAside()
+			w.hedge(c, now)
 		}
 	}
-	return oldest
+	return since != 0
 }
 
 func (w *watcher) patience(s *server) time.Duration {
-	if w.budget <= 0 || s.heard.Load() == 0 {
+	if s.heard.Load() == 0 {
 		return longPatience
 	}
-	base := max(min(2*s.rtt.Load(), maxPatience), minPatience, 2*s.distance.Load())
+	base := max(min(2*s.rtt.Load(), maxPatience), minPatience)
 	// Patience grows as the budget drains, so that false alarms on a busy machine
 	// level off before they use up what a real failure needs.
-	return time.Duration(min(float64(base)*maxHedgeBudget/w.budget, float64(longPatience)))
+	stretched := time.Duration(float64(base) * maxHedgeBudget / max(w.budget, 1))
+	return max(min(stretched, drainedPatience), min(2*s.distance.Load(), longPatience))
 }
 
 var ping = resp.AppendCommand(nil, "PING")
@@ -202,10 +198,11 @@ func (w *watcher) collectProbe(s *server, now instant) {
 		return
 	}
 	watch.silent = false
+	s.answers.Store(now >= s.refusedUntil.Load())
 	if watch.awayAt != 0 && !watch.resting {
 		watch.resting = true
 		s.warm()
-		s.backAt.Store(max(s.backAt.Load(), now+min((now-watch.awayAt)/2, maxRest)))
+		watch.backAt = now + min((now-watch.awayAt)/2, maxRest)
 	}
 }
 
@@ -221,25 +218,19 @@ func (w *watcher) takeBack(s *server, now instant) {
 		if now-watch.probedAt >= min((now-watch.awayAt)/4, probeTimeout) {
 			w.probe(s, now)
 		}
-	case now >= s.backAt.Load():
+	case now >= max(watch.backAt, s.refusedUntil.Load()):
 		watch.awayAt, watch.resting = 0, false
 		s.away.Store(false)
 	}
 }
 
-// hedge sends what waits for a silent server to others as well.
-func (w *watcher) hedge(s *server, now instant) {
-	for l := range lanes {
-		c := s.conns[l].Load()
-		if c == nil || l == probeLane {
-			continue
-		}
-		for _, cmd := range c.outstanding(func(cmd *call) bool {
-			return cmd.latest(c) && cmd.route.healthy(s) != nil
-		}) {
-			if other := cmd.route.healthy(s); other != nil {
-				w.copyTo(other.conn(cmd.lane), cmd, now)
-			}
+// hedge sends what waits on a silent server's connection to others as well.
+func (w *watcher) hedge(c *conn, now instant) {
+	for _, cmd := range c.outstanding(func(cmd *call) bool {
+		return cmd.latest(c) && cmd.route.healthy(c.server) != nil
+	}) {
+		if other := cmd.route.healthy(c.server); other != nil {
+			w.copyTo(other.conn(cmd.lane), cmd, now)
 		}
 	}
 }
@@ -254,7 +245,7 @@ func (w *watcher) copyTo(c *conn, cmd *call, now instant) {
 	// A call settled by now may have had its ID judged the only copy.
 	if !cmd.settled.Load() && c.send(cmd, now) {
 		cmd.hedgedTo = c
-		w.budget--
+		w.budget = max(w.budget-1, 0)
 		w.client.counters.hedges.Add(1)
 	}
 }
