@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"math/bits"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -41,7 +42,7 @@ func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
 	case req.Verb >= wire.Fresh:
 		s.wait(from, req, s.askFresh())
 		s.closeNow(min(req.Cut[s.home], s.env.Now+MaxLead))
-	case !s.answer(from, req):
+	case !s.answer(from, req, 0):
 		s.wait(from, req, 0)
 	}
 }
@@ -56,7 +57,7 @@ func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
 }
 
 func (s *Seat) retryReads() {
-	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req) })
+	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
 }
 
 // expireReads drops reads that their entry servers have given up on.
@@ -157,7 +158,7 @@ func (s *Seat) holdsOwn(req *wire.Request) bool {
 }
 
 // answer replies to a read, or reports that it must wait.
-func (s *Seat) answer(to topology.NodeID, req *wire.Request) bool {
+func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
 	if s.lost(req) {
 		s.refuse(to, req.ID, wire.Lost)
 		return true
@@ -194,9 +195,10 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request) bool {
 	seen.Limit(&s.watermark)
 	if req.Verb >= wire.Fresh {
 		view.At[s.home] = stamp.Never
-		near := view.At
-		near.Merge(&s.watermark)
-		view.Near, view.Region = &near, s.home
+		view.Fresh, view.Region = true, s.home
+		if waited < cutWait && s.cutHides(req.Keys, &view) {
+			return false
+		}
 	}
 	reply := s.newReply(req.ID, wire.OK)
 	switch req.Verb {
@@ -211,6 +213,21 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request) bool {
 	}
 	s.reply(to, reply)
 	return true
+}
+
+// cutWait is how long a fresh read waits for the cut to pass what a local write
+// depends on. Showing the write sooner could give the session a dependency that
+// another shard never covers while a partition lasts.
+const cutWait = 50 * ms
+
+// cutHides reports whether view hides a local write of one of the keys, though
+// its dependencies have reached this seat.
+func (s *Seat) cutHides(keys [][]byte, view *versions.View) bool {
+	arrived := view.At
+	if arrived.Merge(&s.watermark); arrived == view.At {
+		return false
+	}
+	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
 }
 
 func (s *Seat) reply(to topology.NodeID, reply *wire.Reply) {

@@ -94,13 +94,10 @@ func (c *chain) best(key []byte, view *View, floor stamp.Version) *Entry {
 		if mask&1 == 0 {
 			continue
 		}
-		deps, near := &view.At, view.Near != nil && stamp.Region(r) == view.Region
-		if near {
-			deps = view.Near
-		}
+		fresh := view.Fresh && stamp.Region(r) == view.Region
 		links := c.byOrigin[r]
 		for i := upTo(links, view.At[r]) - 1; i >= 0 && floor.Less(links[i].peak); i-- {
-			if e := links[i].entry; floor.Less(e.Version) && (deps.Covers(&e.Deps) || near && e.Homebound) && bytes.Equal(e.Key, key) {
+			if e := links[i].entry; floor.Less(e.Version) && (view.At.Covers(&e.Deps) || fresh && e.Homebound) && bytes.Equal(e.Key, key) {
 				best, floor = e, e.Version
 			}
 		}

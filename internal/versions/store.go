@@ -6,6 +6,7 @@
 package versions
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -49,9 +50,8 @@ func (s *Store) Clear() {
 // View says which entries a read may show: those with From and Deps within At.
 type View struct {
 	At stamp.Vector
-	// Near, if set, replaces At as the bound on the Deps of Region's entries.
-	// Homebound ones then have no bound.
-	Near   *stamp.Vector
+	// Fresh also shows Region's Homebound entries, whatever their Deps.
+	Fresh  bool
 	Region stamp.Region
 }
 
@@ -87,6 +87,23 @@ func (s *Store) Above(hash uint64, version stamp.Version) bool {
 
 // Lookup names a key, by its hash, for table.Warm.
 func (s *Store) Lookup(hash uint64) table.Lookup { return table.Lookup{Table: s.settled, Hash: hash} }
+
+// Hides reports whether an entry of the view's Region beats what the view shows
+// of key, and depends on no more than deps.
+func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) bool {
+	c := s.chains[hash]
+	if c == nil || c.origins&(1<<view.Region) == 0 {
+		return false
+	}
+	shown, _ := s.Find(hash, key, view)
+	links := c.byOrigin[view.Region]
+	for i := len(links) - 1; i >= 0 && shown.Version.Less(links[i].peak); i-- {
+		if e := links[i].entry; shown.Version.Less(e.Version) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
+			return true
+		}
+	}
+	return false
+}
 
 // Replaced reports whether a settled version of e's key beats e.
 func (s *Store) Replaced(e *Entry) bool {
