@@ -104,7 +104,7 @@ func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
 	}
 	mine, epoch := m.Members[s.id.Seat].Inc, m.Marks[s.home].Epoch
 	if s.phase == wire.Active {
-		replaced := epoch == s.local().epoch && mine > s.inc() || epoch > s.local().epoch
+		replaced := epoch == s.local().epoch && s.interrupted(mine) || epoch > s.local().epoch
 		if near && m.Round == s.round && m.Phase == wire.Active && replaced {
 			s.stepDown()
 		}
@@ -329,14 +329,20 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 
 // doubt gives up being complete if x knows of an incarnation that came between.
 func (s *Seat) doubt(x *answer) {
-	if !s.id.Complete || !active(x) {
-		return
-	}
-	// One that knows only of an older one has itself been replaced.
-	if known := x.Members[s.id.Seat].Inc; !continues(&s.id, known) && (len(s.id.Earlier) == 0 || known > s.id.Earlier[0]) {
+	if s.id.Complete && active(x) && s.interrupted(x.Members[s.id.Seat].Inc) {
 		s.id.Complete, s.id.Earlier = false, nil
 		s.saveMeta()
 	}
+}
+
+// interrupted reports whether incarnation known came since this copy began, and
+// is not of it. A peer that knows only of an older one has itself been replaced.
+func (s *Seat) interrupted(known uint64) bool {
+	began := s.inc()
+	if len(s.id.Earlier) > 0 {
+		began = s.id.Earlier[0]
+	}
+	return known > began && !continues(&s.id, known)
 }
 
 // agree reports whether x has fenced for this incarnation, and knows y by the
