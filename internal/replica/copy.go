@@ -187,16 +187,22 @@ func (s *Seat) unsettle(m *wire.State) *wire.State {
 	}
 	for i := range m.Records {
 		if record := &m.Records[i]; s.store.Needs(record.Key, record.Version) {
-			at := max(m.Horizon[r], 1)
-			e := &versions.Entry{From: at, Safe: at, Deps: m.Horizon, Record: record.Record, Origin: r}
-			if e.Flags&versions.Filled != 0 {
-				e.Seen = new(m.Horizon)
-			}
-			e.Own(record.Key, record.Value)
+			e, at := unsettled(record, &m.Horizon), max(m.Horizon[r], 1)
+			e.From, e.Safe, e.Origin = at, at, r
 			step.Entries = append(step.Entries, e)
 		}
 	}
 	return step
+}
+
+// unsettled returns an entry, yet to be stamped, for a record that horizon covers.
+func unsettled(r *wire.KeyRecord, horizon *stamp.Vector) *versions.Entry {
+	e := &versions.Entry{Deps: *horizon, Record: r.Record}
+	if e.Flags&versions.Filled != 0 {
+		e.Seen = new(*horizon)
+	}
+	e.Own(r.Key, r.Value)
+	return e
 }
 
 // merge adds one step of a copy or of a checkpoint to the store.
@@ -238,24 +244,12 @@ func (s *Seat) adopt(m *wire.State) {
 				s.peers[j].late = s.closed + 1
 			}
 		}
-		if mark.Epoch > o.epoch && s.phase == wire.Active && mark.Loss.Epoch == o.epoch {
-			s.salvage(o, mark.Loss.Held)
+		if mark.Epoch > o.epoch {
+			s.salvage(o, &mark.Loss)
 		}
 		s.setMark(region, &mark)
 	}
 	s.life = s.env.Rand.Uint64() | 1
-}
-
-// salvage commits again the entries that their own region lost in refounding,
-// so that every replica comes to agree on them.
-func (s *Seat) salvage(o *origin, recovered wire.Positions) {
-	for j := range o.logs {
-		for _, e := range o.logs[j].committed(recovered[j]) {
-			again := *e
-			again.Safe, again.Homebound = 0, false
-			s.coordinate(&again)
-		}
-	}
 }
 
 // setMark moves to a mark whose writes the store holds.

@@ -47,6 +47,7 @@ type Seat struct {
 	reads
 	joining
 	copying
+	salvaging
 	upkeep
 	durable
 }
@@ -80,7 +81,7 @@ func New(env *Env, shard keyspace.Shard) *Seat {
 // forget drops all data, and the standing that came with it.
 func (s *Seat) forget() {
 	s.store.Clear()
-	s.spoilt = nil
+	s.spoilt, s.salvaging = nil, salvaging{}
 	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
 	for r := range s.origins {
 		if stamp.Region(r) != s.home {
@@ -178,6 +179,7 @@ func (s *Seat) Tick(stream bool) {
 		s.tickGroup()
 		s.tickFeeds(stream)
 		s.expireReads()
+		s.tickSalvage()
 	} else {
 		s.tickJoin()
 	}

@@ -42,6 +42,8 @@ type Meta struct {
 	Horizon        stamp.Vector
 	Gap            Gap
 	Stable, Purged stamp.Time
+	// Orphans is the time from which versions are yet to be salvaged, or zero.
+	Orphans stamp.Time
 }
 
 func (m *Meta) walk(c *codec) {
@@ -53,6 +55,7 @@ func (m *Meta) walk(c *codec) {
 	c.gap(&m.Gap)
 	c.time(&m.Stable)
 	c.time(&m.Purged)
+	c.time(&m.Orphans)
 }
 
 // Cleared records that the seat dropped everything.
