@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/node"
@@ -36,14 +37,17 @@ func (w *world) finish() {
 		w.failf("never answered: %d operations", w.pending)
 	}
 	w.awaitSpread(from + convergeWithin)
-	w.compareReplicas()
+	if w.disagreement() != nil { // recovery may have made writes of its own
+		w.runFor(max(from+convergeWithin-w.now, 0))
+		w.mustAgree()
+	}
 	for _, c := range w.users {
 		w.finalCall(&call{m: pick(w.dice, w.machines...), keys: w.Perm(len(w.keys)), session: c.session})
 	}
 	if w.percent(10) {
 		// Long enough for settling and purging to do any harm that they can.
 		w.runFor(1500 * ms)
-		w.compareReplicas()
+		w.mustAgree()
 	}
 	w.useEveryShard()
 	if err := w.history.Review(); err != nil {
@@ -101,9 +105,15 @@ func (w *world) finalCall(calls ...*call) {
 	}
 }
 
-// compareReplicas has a new session read each key at each node. All must reflect
-// every acknowledged write, and agree.
-func (w *world) compareReplicas() {
+func (w *world) mustAgree() {
+	if err := w.disagreement(); err != nil {
+		w.failf("%v", err)
+	}
+}
+
+// disagreement has a new session read each key at each node, and returns the
+// first difference. Each read must reflect every acknowledged write.
+func (w *world) disagreement() error {
 	var calls []*call
 	for key := range w.keys {
 		for _, m := range w.machines {
@@ -121,10 +131,11 @@ func (w *world) compareReplicas() {
 	for same := range slices.Chunk(calls, len(w.machines)) {
 		for _, c := range same {
 			if lasting(c) != lasting(same[0]) {
-				w.failf("diverged: %v got w%v, but %v got w%v", c, c.got, same[0], same[0].got)
+				return fmt.Errorf("diverged: %v got w%v, but %v got w%v", c, c.got, same[0], same[0].got)
 			}
 		}
 	}
+	return nil
 }
 
 // useEveryShard checks that writes work again, and that a fill with no rival lands.

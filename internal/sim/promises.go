@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/node"
@@ -148,6 +149,12 @@ func (w *world) mustSucceed(c *call) bool {
 	return regions == here || w.now < w.cutAt || c.start > w.cutAt+rerouteWithin && w.connected(regions)
 }
 
+// lapsed reports whether some clock is more than Grace past a write's ticket, or
+// past the clock of the node that took it.
+func (w *world) lapsed(c *call) bool {
+	return c.write != nil && w.highest-cmp.Or(c.op.Ticket.At, c.clock) > w.tuning.Grace
+}
+
 // outlivedTime reports whether a disaster took every record of cluster time, and
 // slow wall clocks have restarted it before the call's session.
 func (w *world) outlivedTime(c *call) bool {
@@ -162,6 +169,8 @@ func (w *world) judgeRefusal(c *call) {
 		if w.doomed == 0 || min(c.session.began, c.start) > w.rebuiltBy+convergeWithin {
 			w.failf("needless LOST: %v", c)
 		}
+	case errors.Is(err, node.ErrBadID) && w.lapsed(c):
+		w.count("refused: BADID")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
 	case errors.Is(err, node.ErrTryAgain):
