@@ -65,7 +65,7 @@ func (c *call) String() string {
 	if c.op.Plain {
 		text += "plain "
 	}
-	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill"}[c.op.Kind], c.keys)
+	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.View: "view"}[c.op.Kind], c.keys)
 	if c.write != nil {
 		text += fmt.Sprintf(" w%d", c.write.number)
 	}
@@ -196,9 +196,14 @@ func (w *world) judgeRead(c *call) {
 	if w.tracing() {
 		w.logf("op%d got w%v, token %s", c.number, c.got, w.describeToken(&c.op.Token))
 	}
+	w.check(c, c.owed)
+}
+
+// check asks the oracle about a read, and adds what it got to its session's past.
+func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
-		Owed: c.owed.Without(w.atRisk), Excused: w.excused(&c.session),
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session),
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)

@@ -141,7 +141,7 @@ func (c *client) read() {
 	w := c.w
 	call := &call{m: c.at, keys: w.someKeys(c.someKey()), session: c.session, op: node.Op{Plain: w.percent(w.plain)}}
 	call.then = c.await(c.afterRead)
-	w.send(call, w.between(0, 100))
+	w.sendRead(call, w.between(0, 100))
 	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)
 }
 

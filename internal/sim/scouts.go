@@ -21,7 +21,7 @@ func (w *world) scout(m *machine) {
 			}
 		}
 	}
-	w.send(first, 0)
+	w.sendRead(first, 0)
 }
 
 // scoutAround sends scouts to a node that has just begun to serve a seat.

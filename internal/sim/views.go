@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// joinViews reads a snapshot as the Go client does: in parts, from different
+// nodes. If the parts say that they fit, they are judged as one read. Otherwise
+// whole is sent as it is.
+func (w *world) joinViews(whole *call) {
+	half := len(whole.keys) / 2
+	var parts []*call
+	answered := 0
+	for _, keys := range [][]int{whole.keys[:half], whole.keys[half:]} {
+		part := &call{m: pick(w.dice, w.regions[whole.m.region]...), keys: keys, session: whole.session, op: node.Op{Kind: node.View}}
+		part.then = func(*call) {
+			if answered++; answered < len(parts) {
+				return
+			}
+			if fit(parts[0], parts[1]) {
+				w.judgeJoined(whole, parts[0], parts[1])
+			} else {
+				w.send(whole, 0)
+			}
+		}
+		parts = append(parts, part)
+		w.send(part, w.spread(10, pick(w.dice, 200, 20*ms)))
+	}
+}
+
+// fit is the client's rule: each view must hold as far as both tokens reach.
+func fit(a, b *call) bool {
+	if a.op.Err != nil || b.op.Err != nil {
+		return false
+	}
+	past := a.op.Token
+	past.Saw(&b.op.Token.Cut, b.op.Token.Now)
+	return !slices.ContainsFunc([]*call{a, b}, func(part *call) bool {
+		until := part.op.Until()
+		return !until.Cut.Covers(&past.Cut) || until.Now < past.Now
+	})
+}
+
+func (w *world) judgeJoined(whole, a, b *call) {
+	w.count("views joined")
+	w.logf("op%d and op%d are joined", a.number, b.number)
+	s := &whole.session
+	*s = a.session
+	s.merge(&b.session)
+	whole.number, whole.got = b.number, slices.Concat(a.got, b.got)
+	whole.op.Results = slices.Concat(a.op.Results, b.op.Results)
+	w.check(whole, oracle.Set{})
+	if whole.then != nil {
+		whole.then(whole)
+	}
+}
+
+// sendRead sends a read, sometimes in parts if it has several keys.
+func (w *world) sendRead(c *call, delay stamp.Time) {
+	if len(c.keys) > 1 && !c.op.Plain && w.percent(40) {
+		w.joinViews(c)
+	} else {
+		w.send(c, delay)
+	}
+}
