@@ -63,8 +63,8 @@ func (h *Host) keepTime(ctx context.Context) {
 				h.timerAt = stamp.Never
 				h.tickIfDue()
 			})
-		case <-h.drained:
-			h.with(func() {}) // unlocking flushes what now has room
+		case <-h.nudged:
+			h.with(func() {}) // unlocking flushes or admits what now has room
 		case <-ctx.Done():
 			return
 		}

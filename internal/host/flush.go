@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/socket"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 // output is what one flush sends once it has let go of the lock.
@@ -14,6 +15,8 @@ type output struct {
 	calls   []*Call
 	callers []Caller
 }
+
+const maxYield = stamp.Millisecond
 
 var outputs = sync.Pool{New: func() any { return new(output) }}
 
@@ -32,20 +35,22 @@ func (h *Host) unlock() {
 		h.mu.Unlock()
 		return
 	}
-	dirty := h.node.Dirty()
-	if h.flushing || !dirty && len(h.finished) == 0 {
+	dirty := h.node.Dirty() || h.canAdmit()
+	// Behind thousands of ready clients, the one that yielded may be long in coming back.
+	late := h.flushing && !h.cfg.SyncAlways && h.mono-h.flushingSince > maxYield
+	if h.flushing && !late || !dirty && len(h.finished) == 0 {
 		h.setTimer()
 		h.mu.Unlock()
 		return
 	}
-	h.flushing = true
+	h.flushing, h.flushingSince = true, h.mono
 	if h.cfg.SyncAlways {
 		h.setTimer()
 		h.mu.Unlock()
 		signal(h.mustCommit)
 		return
 	}
-	if dirty {
+	if dirty && !late {
 		h.mu.Unlock()
 		runtime.Gosched()
 		h.lock()
@@ -62,6 +67,9 @@ func (h *Host) collect() *output {
 		return out
 	}
 	h.tickIfDue()
+	if h.canAdmit() {
+		h.admit(h.room())
+	}
 	if h.node.Dirty() {
 		h.node.Flush()
 	}
@@ -69,7 +77,9 @@ func (h *Host) collect() *output {
 		h.writeJournal()
 	}
 	out.calls, h.finished = h.finished, out.calls
-	h.room.Broadcast()
+	if h.canAdmit() {
+		signal(h.nudged)
+	}
 	h.setTimer()
 	return out
 }
@@ -92,6 +102,18 @@ func (h *Host) release(out *output) {
 		}
 		c.ready.Store(true) // from here on c may be reused
 	}
+	if len(out.callers) > maxInlineCallers {
+		go out.deliver()
+	} else {
+		out.deliver()
+	}
+}
+
+// maxInlineCallers keeps a link's reader from writing to clients for so long
+// that its peer seems silent.
+const maxInlineCallers = 64
+
+func (out *output) deliver() {
 	for _, caller := range out.callers {
 		caller.Deliver()
 	}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,9 +23,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/token"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
-
-// maxInFlight is the number of unfinished calls at which Submit waits.
-const maxInFlight = 16384
 
 // Config is what a Host is made from.
 type Config struct {
@@ -47,22 +45,22 @@ type Host struct {
 	journal *disk.Journal
 	cluster atomic.Pointer[topology.Map]
 	// Each of these wakes one goroutine of Run.
-	drained, mustSync, mustCommit chan struct{}
-	failure                       chan error
+	nudged, mustSync, mustCommit chan struct{}
+	failure                      chan error
 
-	mu       sync.Mutex // guards the rest
-	node     *node.Node
-	mesh     *link.Mesh
-	arena    *slab.Arena
-	mono     stamp.Time // when the node was last told the time
-	timer    *time.Timer
-	timerAt  stamp.Time
-	tidyAt   stamp.Time
-	inFlight int
-	room     sync.Cond
+	mu      sync.Mutex // guards the rest
+	node    *node.Node
+	mesh    *link.Mesh
+	arena   *slab.Arena
+	mono    stamp.Time // when the node was last told the time
+	timer   *time.Timer
+	timerAt stamp.Time
+	tidyAt  stamp.Time
+	admission
 	finished []*Call
 	// flushing means that a goroutine will flush after it next takes the lock.
-	flushing bool
+	flushing      bool
+	flushingSince stamp.Time
 	// stopped means that the node is not to be called again.
 	stopped bool
 }
@@ -71,10 +69,9 @@ type Host struct {
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
-		drained: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), mustCommit: make(chan struct{}, 1),
+		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), mustCommit: make(chan struct{}, 1),
 		failure: make(chan error, 1),
 	}
-	h.room.L = &h.mu
 	h.cluster.Store(cfg.Node.Map)
 	if cfg.Node.Arena = h.arena; cfg.SyncAlways {
 		cfg.Node.Tuning = node.DefaultTuning()
@@ -124,7 +121,7 @@ func (h *Host) Run(ctx context.Context) (err error) {
 // stop needs the lock.
 func (h *Host) stop() {
 	h.stopped = true
-	h.room.Broadcast()
+	h.admit(math.MaxInt)
 }
 
 // with runs f under the lock, unless the node has stopped.
@@ -187,7 +184,7 @@ type meshOwner Host
 
 func (o *meshOwner) Lock()    { (*Host)(o).lock() }
 func (o *meshOwner) Unlock()  { (*Host)(o).unlock() }
-func (o *meshOwner) Drained() { signal(o.drained) }
+func (o *meshOwner) Drained() { signal(o.nudged) }
 
 func (o *meshOwner) Receive(from topology.NodeID, frames []byte) error {
 	if o.stopped {

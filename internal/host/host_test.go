@@ -105,3 +105,26 @@ func TestFailedJournalStopsTheNodeBeforeItAnswers(t *testing.T) {
 		t.Errorf("the other two read %q", got)
 	}
 }
+
+func TestFloodWaitsItsTurnAndAllFinishes(t *testing.T) {
+	t.Parallel()
+	trio := hosttest.Start(t, false)
+	h := trio.Hosts[0]
+	// Without peers every write takes its whole deadline, so they pile up.
+	if err := errors.Join(trio.Stop[1](), trio.Stop[2]()); err != nil {
+		t.Fatal(err)
+	}
+	var clients sync.WaitGroup
+	for i := range 3 * host.MinInFlight {
+		clients.Go(func() {
+			call, done := submit(h, node.Set, fmt.Sprint(i), "value")
+			if inFlight := h.InFlight(); inFlight > 2*host.MinInFlight {
+				t.Errorf("%d calls are in hand", inFlight)
+			}
+			if <-done; !errors.Is(call.Err, node.ErrTryAgain) {
+				t.Errorf("a write without replicas gave %v", call.Err)
+			}
+		})
+	}
+	clients.Wait()
+}

@@ -3,6 +3,7 @@ package socket
 import "sync"
 
 const (
+	smallBytes     = 4 << 10
 	bufferBytes    = 64 << 10
 	maxPooledBytes = 8 << 20
 )
@@ -11,15 +12,21 @@ const (
 // contents, so an idle connection costs almost no memory.
 type Buffer struct{ B []byte }
 
-var buffers = sync.Pool{New: func() any { return &Buffer{B: make([]byte, 0, bufferBytes)} }}
+var (
+	buffers = sync.Pool{New: func() any { return &Buffer{B: make([]byte, 0, bufferBytes)} }}
+	// smallBuffers take the input of connections that send little, of which
+	// thousands may be in the middle of a command at once.
+	smallBuffers = sync.Pool{New: func() any { return &Buffer{B: make([]byte, 0, smallBytes)} }}
+)
 
 // NewBuffer returns an empty Buffer.
 func NewBuffer() *Buffer { return buffers.Get().(*Buffer) }
 
 // Free gives the Buffer back.
 func (b *Buffer) Free() {
-	if cap(b.B) <= maxPooledBytes {
-		b.B = b.B[:0]
+	if b.B = b.B[:0]; cap(b.B) < bufferBytes {
+		smallBuffers.Put(b)
+	} else if cap(b.B) <= maxPooledBytes {
 		buffers.Put(b)
 	}
 }

@@ -22,6 +22,7 @@ const recheckAfter = 250 * time.Millisecond
 // reader belongs to the goroutine in Serve.
 type reader struct {
 	in      *Buffer
+	large   bool    // the connection has outgrown a small buffer
 	polling bool    // inside RawConn.Read, where fd is good
 	fd      uintptr // the socket
 	emptied bool    // the last read took all that the socket had
@@ -92,11 +93,13 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 	if c.stopped.Load() {
 		return ErrStopped
 	}
-	if c.in == nil {
+	if c.in == nil && c.large {
 		c.in = NewBuffer()
+	} else if c.in == nil {
+		c.in = smallBuffers.Get().(*Buffer)
 	}
 	b := c.in.B
-	if cap(b)-len(b) < bufferBytes/4 {
+	if len(b) > cap(b)/4*3 {
 		b = slices.Grow(b, max(len(b), bufferBytes))
 	}
 	had := len(b)
@@ -108,6 +111,7 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 		b = b[:len(b)+n]
 	}
 	if len(b) > had {
+		c.large = c.large || len(b) >= smallBytes
 		used, handleErr := handle(b)
 		if handleErr != nil {
 			return handleErr

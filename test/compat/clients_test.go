@@ -137,7 +137,7 @@ func redisCLI(t *testing.T, addr string) {
 		}
 		want("OK")(cli("SET", "cli"+mode, "fare"), nil)
 		want("fare")(cli("GET", "cli"+mode), nil)
-		want("cli" + mode)(cli("--scan", "--pattern", "cli"+mode), nil)
+		want("cli"+mode)(cli("--scan", "--pattern", "cli"+mode), nil)
 		token := cli("WP.DEL", "cli"+mode, "new", "ID", "*")
 		reply := cli("WP.GET", "cli"+mode, token)
 		want(1)(len(strings.Fields(reply)), nil)

@@ -1,0 +1,102 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A node takes on only as many calls as it finished in the last admitSpan, so
+// that is about how long one takes however many are offered. The rest wait
+// their turn before their deadline starts, and their clients are not read.
+const (
+	admitSpan   = 20 * stamp.Millisecond
+	minInFlight = 1024
+	maxInFlight = 16384
+)
+
+// admission is guarded by the Host's lock.
+type admission struct {
+	inFlight int
+	// spanDone counts the calls finished since spanBegan, and lastSpanDone those before.
+	spanDone, lastSpanDone int
+	spanBegan              stamp.Time
+	queue                  []waiter
+}
+
+type waiter struct {
+	calls   []*Call
+	started chan struct{}
+}
+
+// Submit starts calls, in order and under one lock. It waits while the node
+// has too many in hand, which pushes back on the clients that send them.
+//
+// The calls must have one Caller, which is not told of those that are Ready on
+// return. If more is set it must call again soon, and nothing is sent till then.
+func (h *Host) Submit(calls []*Call, more bool) {
+	h.lock()
+	if h.stopped || len(calls) == 0 || len(h.queue) == 0 && h.room() > 0 {
+		if h.start(calls); more {
+			h.mu.Unlock()
+		} else {
+			h.unlock()
+		}
+		return
+	}
+	w := waiter{calls, make(chan struct{})}
+	h.queue = append(h.queue, w)
+	h.unlock()
+	<-w.started
+}
+
+func (h *Host) room() int {
+	if age := h.mono - h.spanBegan; age >= admitSpan {
+		h.lastSpanDone, h.spanDone, h.spanBegan = int(stamp.Time(h.spanDone)*admitSpan/age), 0, h.mono
+	}
+	return min(max(h.lastSpanDone, minInFlight), maxInFlight) - h.inFlight
+}
+
+func (h *Host) canAdmit() bool { return len(h.queue) > 0 && h.room() > 0 }
+
+// admit starts waiting calls, oldest first, up to about so many.
+func (h *Host) admit(room int) {
+	for room > 0 && len(h.queue) > 0 {
+		w := h.queue[0]
+		h.queue[0], h.queue = waiter{}, h.queue[1:]
+		h.start(w.calls)
+		room -= len(w.calls)
+		close(w.started)
+	}
+}
+
+func (h *Host) start(calls []*Call) {
+	if h.stopped {
+		return
+	}
+	h.inFlight += len(calls)
+	for _, c := range calls {
+		h.node.Foresee(&c.Op)
+	}
+	earlier := len(h.finished)
+	for _, c := range calls {
+		if c.host = h; c.Done == nil {
+			c.Done = c.finish
+		}
+		h.node.Submit(&c.Op)
+	}
+	if len(h.finished) == earlier || h.cfg.SyncAlways {
+		return
+	}
+	if h.node.JournalDue() {
+		h.writeJournal()
+	}
+	if caller := calls[0].Caller; !h.stopped {
+		left := slices.DeleteFunc(h.finished[earlier:], func(c *Call) bool {
+			mine := c.Caller == caller
+			c.ready.Store(mine)
+			return mine
+		})
+		h.finished = h.finished[:earlier+len(left)]
+	}
+}
