@@ -233,7 +233,7 @@ func (s *Seat) pair(x, y *wire.Answer) bool {
 // canResume reports whether partner vouches for this seat's copy, and the third
 // seat, if it has answered, knows of no later one.
 func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
-	if partner == nil || !s.pair(me, &partner.Answer) && !(me.Complete && named(&partner.Answer, me)) {
+	if partner == nil || !s.pair(me, &partner.Answer) && (!me.Complete || !named(&partner.Answer, me)) {
 		return false
 	}
 	if third == nil || !third.Complete {

@@ -215,9 +215,9 @@ func (w *world) describeToken(t *token.Token) string {
 	if t.Cluster == 0 {
 		return token.New
 	}
-	text := fmt.Sprintf("{now %d cut %v", t.Now-epoch, w.relative(t.Cut))
+	text := fmt.Appendf(nil, "{now %d cut %v", t.Now-epoch, w.relative(t.Cut))
 	for _, recent := range t.Recent() {
-		text += fmt.Sprintf(" %c@%d", 'A'+recent.Region, recent.Safe-epoch)
+		text = fmt.Appendf(text, " %c@%d", 'A'+recent.Region, recent.Safe-epoch)
 	}
-	return text + "}"
+	return string(text) + "}"
 }

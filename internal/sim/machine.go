@@ -228,15 +228,15 @@ func (m *machine) onFlush() {
 
 func (m *machine) logState() {
 	status := m.node.Status()
-	state := fmt.Sprintf("ready %t", status.Ready)
+	state := fmt.Appendf(nil, "ready %t", status.Ready)
 	for _, s := range status.Seats {
-		state += fmt.Sprintf("; shard %d seat %d grant %d %s", s.Shard, s.Seat, s.Grant, s.State)
+		state = fmt.Appendf(state, "; shard %d seat %d grant %d %s", s.Shard, s.Seat, s.Grant, s.State)
 		if s.Serving {
-			state += " serving"
+			state = append(state, " serving"...)
 		}
 	}
-	if state != m.state {
-		m.state = state
+	if string(state) != m.state {
+		m.state = string(state)
 		m.w.logf("%v is %s", m, state)
 	}
 }

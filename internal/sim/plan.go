@@ -141,10 +141,10 @@ func (p *plan) chooseKeys(d dice) {
 }
 
 func (p *plan) String() string {
-	text := fmt.Sprintf("%s for %v: nodes %v, %d shards, %d clients, lan %v, wan %v, skew %v, tuning %+v",
+	text := fmt.Appendf(nil, "%s for %v: nodes %v, %d shards, %d clients, lan %v, wan %v, skew %v, tuning %+v",
 		p.scenario, p.length.Duration(), p.nodes, p.shards, p.clients, p.lan.Duration(), p.wan, p.skew.Duration(), p.tuning)
 	for _, k := range p.keys {
-		text += fmt.Sprintf("\n           %s: shard %d, deletes %t, TTLs %t, fills %t", k.name, k.shard, k.deletes, k.ttls, k.fills)
+		text = fmt.Appendf(text, "\n           %s: shard %d, deletes %t, TTLs %t, fills %t", k.name, k.shard, k.deletes, k.ttls, k.fills)
 	}
-	return text
+	return string(text)
 }

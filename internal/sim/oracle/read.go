@@ -1,6 +1,9 @@
 package oracle
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Miss is what a read got when it found nothing.
 const Miss = -1
@@ -110,9 +113,7 @@ func (h *History) causes(m miss) (Set, error) {
 	}
 	causes := h.erasers(m.key, due, m.end)
 	if causes == (Set{}) {
-		last := 0
-		for last = range due.All() {
-		}
+		last := slices.Max(slices.Collect(due.All()))
 		return causes, fmt.Errorf("false miss: k%d had to reflect w%d, and nothing can have erased it", m.key, last)
 	}
 	return causes, nil
