@@ -35,7 +35,7 @@ type progress struct {
 	until  stamp.Vector
 	now    stamp.Time
 	wrote  token.Write
-	top    stamp.Version
+	top    stamp.Time
 	retake bool
 	values []byte
 }
@@ -147,7 +147,7 @@ func (op *Op) writes() bool { return op.Kind == Set || op.Kind == Del || op.Kind
 
 func (n *Node) validate(op *Op) error {
 	switch {
-	case op.reads() && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
+	case (op.reads() || op.Kind == Outbid) && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
 		return errKeys
 	case slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) > keyspace.MaxKeyBytes }):
 		return errKeySize
@@ -205,7 +205,7 @@ func (n *Node) begin(op *Op) {
 		n.startRound(op, wire.Count)
 	case op.Kind == Fill:
 		n.startFill(op)
-	case op.Plain && op.Kind == Set:
+	case op.Kind == Outbid || op.Plain && op.Kind == Set:
 		op.request.Cut = stamp.Vector{}
 		n.startRound(op, wire.Peek)
 	case op.Plain && (op.Kind == Del || len(op.Keys) > 1):
@@ -350,7 +350,7 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 	default:
 		for i := range min(len(m.Values), part.end-part.first) {
 			v, result := &m.Values[i], &op.Results[uint16(op.order[part.first+i])]
-			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, v.Version
+			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, max(op.top, v.Version.Time)
 			if !v.Found {
 				result.Ticket = Ticket{Beat: v.Version, At: n.env.Now, Seen: m.Seen}
 			}
@@ -387,6 +387,9 @@ func (n *Node) endRound(op *Op) {
 	case req.Verb != wire.Peek:
 		t.Saw(&op.past, op.now)
 		n.finish(op, nil)
+	case op.Kind == Outbid:
+		t.Now = max(t.Now, op.top)
+		n.finish(op, nil)
 	case op.Kind == Get:
 		t.Saw(&op.past, op.now)
 		n.startSnapshot(op)
@@ -394,6 +397,6 @@ func (n *Node) endRound(op *Op) {
 		if op.Kind == Del {
 			t.Saw(&op.past, op.now)
 		}
-		n.startWrite(op, op.top.Time)
+		n.startWrite(op, op.top)
 	}
 }

@@ -28,6 +28,10 @@ const (
 	// View is a Get that also says, by Until, how far its results hold. A client
 	// can join Views from several nodes into one snapshot.
 	View
+	// Outbid raises Token.Now to the highest version that Keys have in the
+	// region. Writes with that token then beat every write acknowledged before
+	// it began, as Plain ones do, without each asking first.
+	Outbid
 )
 
 // Op is one client operation. The caller fills in the request, hands it to

@@ -33,7 +33,7 @@ const (
 	writes         // changes keys
 	noAuth         // works before AUTH
 	noNode         // works while the node is starting
-	deferred       // joins the run of GETs
+	deferred       // may be held; see held
 )
 
 var (
@@ -67,9 +67,9 @@ func init() {
 		"pttl":        {expiry(stamp.Millisecond, true), 2, reads, 1},
 		"expiretime":  {expiry(stamp.Second, false), 2, reads, 1},
 		"pexpiretime": {expiry(stamp.Millisecond, false), 2, reads, 1},
-		"set":         {(*conn).set, -3, writes, 1},
-		"setex":       {setWithTTL(stamp.Second), 4, writes, 1},
-		"psetex":      {setWithTTL(stamp.Millisecond), 4, writes, 1},
+		"set":         {(*conn).set, -3, writes | deferred, 1},
+		"setex":       {setWithTTL(stamp.Second), 4, writes | deferred, 1},
+		"psetex":      {setWithTTL(stamp.Millisecond), 4, writes | deferred, 1},
 		"del":         {(*conn).del, -2, writes, -1},
 		"unlink":      {(*conn).del, -2, writes, -1},
 		"scan":        {(*conn).scan, -2, reads, 0},
@@ -119,7 +119,7 @@ func wrongArity(name ...[]byte) error {
 func (c *conn) dispatch(args [][]byte) {
 	cmd := lookUp(args[0])
 	if cmd == nil || cmd.flags&deferred == 0 {
-		c.runGets()
+		c.runHeld()
 	}
 	var err error
 	switch {
@@ -137,7 +137,7 @@ func (c *conn) dispatch(args [][]byte) {
 		err = cmd.run(c, args)
 	}
 	if err != nil {
-		c.runGets()
+		c.runHeld()
 		c.fail(err.Error())
 	}
 }

@@ -50,9 +50,8 @@ type conn struct {
 	room  int
 	// unsent says that the last feed left its output for the next.
 	unsent bool
-	// gets are consecutive plain GETs that have not run yet.
-	gets  [][]byte
-	multi multi
+	held   held
+	multi  multi
 	// ending is why no more commands are taken.
 	ending error
 
@@ -141,7 +140,7 @@ func (c *conn) handle(data []byte) (used int, err error) {
 			c.feed(true)
 		}
 	}
-	c.runGets()
+	c.runHeld()
 	clear(c.args[:cap(c.args)]) // they point into a buffer that is not ours
 	c.commands.Add(count)
 	if err == nil {

@@ -13,9 +13,6 @@ import (
 
 // The plain commands on keys, which use the connection's session.
 
-// maxGets is the most pipelined GETs that are read as one.
-const maxGets = 128
-
 // plain returns a request for run. It points into the input, which stays put
 // while run waits.
 func plain(kind node.Kind, keys ...[]byte) *request {
@@ -77,30 +74,12 @@ func (c *conn) appendValues(results []node.Result) {
 	}
 }
 
-// get only notes the key; see runGets.
 func (c *conn) get(args [][]byte) error {
-	if err := checkKeys(args[1:]); err != nil {
-		return err
+	err := checkKeys(args[1:])
+	if err == nil {
+		c.hold(args[1], nil)
 	}
-	if c.gets = append(c.gets, args[1]); len(c.gets) >= min(maxGets, c.room) {
-		c.runGets()
-	}
-	return nil
-}
-
-// runGets reads a run of pipelined GETs as one snapshot, which is one of the
-// outcomes that reading them in turn could have had.
-func (c *conn) runGets() {
-	if len(c.gets) == 0 {
-		return
-	}
-	if err := c.read(c.gets, c.appendValues); err != nil {
-		for range c.gets {
-			c.fail(err.Error())
-		}
-	}
-	clear(c.gets)
-	c.gets = c.gets[:0]
+	return err
 }
 
 func (c *conn) mget(args [][]byte) error {
@@ -196,6 +175,9 @@ func (c *conn) set(args [][]byte) (err error) {
 			return err
 		}
 		if absolute {
+			// What is left of it is good only now.
+			c.runHeld()
+			defer c.runHeld()
 			if ttl -= c.host.Now(); ttl <= 0 {
 				ttl = -1
 			}
@@ -224,7 +206,8 @@ func (c *conn) write(key, value []byte, ttl stamp.Time) error {
 	if ttl >= 0 {
 		r.Kind, r.Value, r.TTL = node.Set, value, ttl
 	}
-	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
+	c.hold(key, r)
+	return nil
 }
 
 func (c *conn) del(args [][]byte) error {

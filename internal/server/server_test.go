@@ -183,6 +183,49 @@ func TestMixedPipelineIsAnsweredInOrder(t *testing.T) {
 	expectEnd(t, c)
 }
 
+func TestPipelinedSetsBeatEarlierWritesAndEachOther(t *testing.T) {
+	c := start(t).dial()
+	for done := false; !done; {
+		// A client whose clock is fast has just written the last key.
+		c.Expect(fmt.Sprintf("WP.SET c early new ID %d-ffffffffffffffff", time.Now().Add(200*time.Millisecond).UnixMicro()), "$")
+		c.Send("SET a 1\nSETEX b 100 1\nSET b 2 EX 0\nSET a 2\nSET a 3\nSET c late\nGET a\nSET b 3\nMGET b c\n")
+		var got []string
+		for range 9 {
+			got = append(got, resptest.Text(c.Reply()))
+		}
+		text := strings.Join(got, " ")
+		const want = "+OK +OK -ERR invalid expire time in 'set' command +OK +OK +OK $3 +OK *[$3 $late]"
+		if done = !strings.Contains(text, "-TRYAGAIN"); done && text != want {
+			t.Errorf("got %s\nwant %s", text, want)
+		}
+	}
+}
+
+func TestViewsAndUnorderedReplies(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	view := c.Do("WP.VIEW", "a", "none", string(c.Do("WP.SET", "a", "1", "new", "ID", "*").Text))
+	if len(view.Elems) != 4 || string(view.Elems[2].Text) != "1" || view.Elems[3].Kind != resp.Null {
+		t.Fatalf("WP.VIEW gave %s", resptest.Text(view))
+	}
+	seen, err := token.Parse(view.Elems[0].Text)
+	until, untilErr := token.Parse(view.Elems[1].Text)
+	if err := errors.Join(err, untilErr); err != nil || !until.Cut.Covers(&seen.Cut) {
+		t.Errorf("the view holds until %v, short of its own %v (%v)", until.Cut, seen.Cut, err)
+	}
+
+	c.Expect("WP.UNORDERED", "+OK")
+	if err := errors.Join(r.trio.Stop[1](), r.trio.Stop[2]()); err != nil {
+		t.Fatal(err)
+	}
+	c.Send("WP.SET a 2 new ID *\nECHO past\n")
+	for _, want := range []string{"+LATER", "$past", "+NOW 0", "-TRYAGAIN"} {
+		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, want) {
+			t.Fatalf("got %q; want %q", got, want)
+		}
+	}
+}
+
 func TestWaitingWritesOverlapAndFinishAtShutdown(t *testing.T) {
 	r := start(t)
 	c, h := r.dial(), r.trio.Hosts[0]
