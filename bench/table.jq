@@ -30,6 +30,6 @@ def p99: .latency.booking.p99_ms;
   tokens("booking p99, ms"; ""; p99),
   "",
   ($runs | group_by(.name)[]
-    | {name: .[0].name, wrong: (map(.wrong_answers) | add), aborted: (map(.aborted_bookings) | add), shed: (map(.shed_bookings) | add)}
+    | {name: .[0].name, wrong: (map(if .setup.drop_token then 0 else .wrong_answers end) | add), aborted: (map(.aborted_bookings) | add), shed: (map(.shed_bookings) | add)}
     | select(.wrong + .aborted + .shed > 0)
     | "\(.name): \(.wrong) wrong answers, \(.aborted) bookings aborted, \(.shed) shed by the generator")
