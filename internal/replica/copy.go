@@ -210,7 +210,10 @@ func (s *Seat) merge(step *wire.State) {
 	s.store.Horizon.Merge(&step.Horizon)
 	s.stable, s.purged = max(s.stable, step.Purged), max(s.purged, step.Purged)
 	for _, e := range step.Entries {
-		s.admit(e)
+		// Seats that copy from each other would otherwise double these each time.
+		if !s.store.Has(e) {
+			s.admit(e)
+		}
 	}
 	for i := range step.Records {
 		s.store.Put(step.Records[i].Key, step.Records[i].Record)

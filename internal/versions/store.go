@@ -127,6 +127,22 @@ func (s *Store) Needs(key []byte, version stamp.Version) bool {
 	return top.Flags&Filled != 0 && version.Less(top.Version)
 }
 
+// Has reports whether the store holds a copy of e that every view would show as soon.
+func (s *Store) Has(e *Entry) bool {
+	c := s.chains[e.Hash]
+	if c == nil {
+		return false
+	}
+	links := c.byOrigin[e.Origin]
+	for i := upTo(links, e.From) - 1; i >= 0 && !links[i].peak.Less(e.Version); i-- {
+		if held := links[i].entry; held.Version == e.Version && e.Deps.Covers(&held.Deps) &&
+			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) {
+			return true
+		}
+	}
+	return false
+}
+
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
 	c := s.chains[e.Hash]
