@@ -115,9 +115,7 @@ func (w *world) submit(c *call) {
 		w.pending--
 	}
 	m.enter()
-	if now, agreed := m.node.Now(); agreed {
-		c.clock = now
-	}
+	c.clock = m.clock()
 	if w.tracing() {
 		w.logf("%v, token %s", c, w.describeToken(&c.op.Token))
 	}
