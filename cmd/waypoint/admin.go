@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
@@ -30,6 +31,9 @@ func (f surveyFlags) administer(avoid string, procedure func(*admin.Admin) error
 	do := func(ctx context.Context, c control.Command) (out control.Outcome, err error) {
 		for range addrs {
 			err = control.Post(ctx, client, "http://"+addrs[0]+control.AdminPath, c, &out)
+			if err != nil && f.Keys == "" && strings.Contains(err.Error(), "HTTPS server") {
+				return out, control.RefusedError("this cluster is in secure mode; pass --keys DIR")
+			}
 			if _, refused := errors.AsType[control.RefusedError](err); err == nil || refused {
 				break
 			}

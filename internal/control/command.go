@@ -81,6 +81,9 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	case s != nil && s.Retired:
 		return nil, RefusedError(retiredError(s.Name).Error())
 	case c.Do == DoInvite:
+		if err := topology.CheckName(c.Region); err != nil {
+			return nil, RefusedError(err.Error())
+		}
 		return nil, a.toLeader(ctx, all.registrar(), c)
 	case s == nil:
 		return nil, RefusedError(fmt.Sprintf("there is no region %q", c.Region))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"regexp"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/slab"
+	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // Config is a node's settings. The tags make them the flags of "waypoint serve",
@@ -82,8 +82,6 @@ const (
 	minMemoryLimit     = Size(16 << 20)
 )
 
-var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
-
 // complete checks the settings, and fills in those that depend on the machine.
 func (c *Config) complete(hostname string) error {
 	if c.Name == "" {
@@ -93,8 +91,8 @@ func (c *Config) complete(hostname string) error {
 		switch flag, value := s[0], s[1]; {
 		case value == "":
 			return fmt.Errorf("--%s is not set; a node needs its region and zone, so that replicas land in different failure domains", flag)
-		case value != "" && !namePattern.MatchString(value):
-			return fmt.Errorf("--%s: %q is not a name of up to 128 letters, digits, dots, dashes and underscores", flag, value)
+		case topology.CheckName(value) != nil:
+			return fmt.Errorf("--%s: %w", flag, topology.CheckName(value))
 		}
 	}
 	for _, addr := range c.Join {

@@ -4,6 +4,7 @@ package topology
 
 import (
 	"fmt"
+	"regexp"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -29,6 +30,16 @@ type Node struct {
 	PeerAddr string `json:"peer_addr"`
 	// HTTPAddr is where it serves metrics and status.
 	HTTPAddr string `json:"http_addr,omitempty"`
+}
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// CheckName says why a node, zone or region cannot have a name.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%q is not a name of up to 128 letters, digits, dots, dashes and underscores", name)
+	}
+	return nil
 }
 
 // Seats is the number of replicas of a shard in one region.
