@@ -171,6 +171,8 @@ func TestFaultsShowInTheFilesAndInStatus(t *testing.T) {
 		t.Error("a wipe left the disk as it was")
 	}
 	wantFailure(t, `no node "us-west-9"`, "fault", "--dir", c.Dir(), "kill", "us-west-9")
+	wantFailure(t, `no node "mars"`, "fault", "skew", "mars", "-5s", "--dir", c.Dir())
+	wantFailure(t, "--http-listen address", "status", before.Addr)
 	wantFailure(t, "like -5s", "fault", "--dir", c.Dir(), "skew", "us-west-1", "soon")
 
 	log, _ := os.ReadFile(filepath.Join(c.Dir(), "faults.log"))
@@ -208,6 +210,17 @@ func TestTokenSaysWhatACutOffRegionLacks(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	wantOutput(t, "would have charged $455", "demo", "--port", strconv.Itoa(devtest.Port()))
+}
+
+func TestDevLeavesAnotherClusterFileAlone(t *testing.T) {
+	path := filepath.Join(t.TempDir(), clusterfile.Name)
+	if err := os.WriteFile(path, []byte("mine"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wantFailure(t, "not a dev cluster's", "dev", "--dir", filepath.Dir(path))
+	if got, err := os.ReadFile(path); string(got) != "mine" {
+		t.Errorf("the file now holds %q, error %v", got, err)
+	}
 }
 
 func TestBadInputNamesItsCause(t *testing.T) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/dev"
 )
@@ -18,6 +19,11 @@ func (*faultCmd) Help() string {
 }
 
 func (c *faultCmd) Run(ctx context.Context) error {
+	// Kong passes flags through too, once the action has been named.
+	if i := slices.Index(c.Words, "--dir"); i >= 0 && i+1 < len(c.Words) {
+		c.Dir = c.Words[i+1]
+		c.Words = slices.Delete(c.Words, i, i+2)
+	}
 	fault, err := dev.ParseFault(c.Words)
 	if err != nil {
 		return err

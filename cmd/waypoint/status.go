@@ -63,12 +63,14 @@ func (f surveyFlags) survey(ctx context.Context) (*survey.Survey, error) {
 
 type statusCmd struct {
 	surveyFlags
-	All   bool `help:"List every problem, even if that takes more than one screen."`
-	JSON  bool `name:"json" help:"Print JSON, with the lag between all regions and every group."`
-	Check bool `help:"Exit with status 1 unless the cluster is healthy."`
+	Node  string `arg:"" optional:"" name:"addr" help:"The same as --addr."`
+	All   bool   `help:"List every problem, even if that takes more than one screen."`
+	JSON  bool   `name:"json" help:"Print JSON, with the lag between all regions and every group."`
+	Check bool   `help:"Exit with status 1 unless the cluster is healthy."`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
+	c.Addr = cmp.Or(c.Addr, c.Node)
 	s, err := c.survey(ctx)
 	if err != nil {
 		return err

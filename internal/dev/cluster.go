@@ -97,10 +97,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if c.lock, err = lockDir(o.Dir); err != nil {
 		return err
 	}
-	c.unpublish()
 	if c.plan, err = makePlan(*o); err != nil {
 		return err
 	}
+	c.unpublish()
 	if err := c.ports.assign(c.plan.Nodes, cmp.Or(o.Port, DefaultPort)); err != nil {
 		return err
 	}
@@ -217,7 +217,9 @@ func (c *Cluster) end(signal syscall.Signal) {
 		c.faults.Lock()
 		c.stopped = true
 		c.faults.Unlock()
-		c.unpublish()
+		if c.plan != nil {
+			c.unpublish()
+		}
 		for _, m := range c.members {
 			m.ask(signal)
 		}

@@ -56,6 +56,9 @@ func CheckSize(regions, nodes int) error {
 func makePlan(o Options) (*plan, error) {
 	p, err := readPlan(o.Dir)
 	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(o.Dir, clusterfile.Name)); err == nil {
+			return nil, fmt.Errorf("%s has a %s that is not a dev cluster's; use another --dir", o.Dir, clusterfile.Name)
+		}
 		p, err = newPlan(o)
 	}
 	if err != nil {

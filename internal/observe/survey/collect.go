@@ -110,7 +110,7 @@ func (a Asker) FindMap(ctx context.Context, addrs []string) (*topology.Map, erro
 			go func(addr string) {
 				var m topology.Map
 				if err := a.get(ctx, addr, MapPath, &m); err != nil {
-					answers <- answer{err: fmt.Errorf("no node answers at the HTTP address %s: %w", addr, err)}
+					answers <- answer{err: fmt.Errorf("no node answers at %s (%w); it must be an --http-listen address, and a secure cluster needs --keys", addr, err)}
 				} else if m.Cluster == 0 || m.Shards < 1 {
 					answers <- answer{err: fmt.Errorf("%s is not part of a Waypoint cluster", addr)}
 				} else {

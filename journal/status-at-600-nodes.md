@@ -1,0 +1,12 @@
+# Naming the slow node among 600
+
+A table of nodes does not fit a screen, and a list of symptoms does not either: one region cut off from five is 495 silent links. `waypoint status` reports causes instead, widest first. A region whose every outside link is silent is one line, then a node whose every link is, then what is left for each pair of regions.
+
+- **Lag is taken inside one report**, as the node's cluster time minus its watermark. Comparing two nodes' answers would measure how far apart they were asked.
+- **A slow node is judged against its region's median seat.** The regional cut takes the second of three seats, so it hides exactly the node that one wants named.
+- **Only links that replicate can be silent.** One that merely forwards is quiet whenever its clients are.
+- **The page has no script.** The server renders the same overview and the browser reloads it, so there is no second copy of the diagnosis, and a key can only be text.
+
+The first version called a cluster healthy while one region had never heard from another, since an unknown lag was not a high one. A start on eight loopback hosts showed it. That is now a problem of its own, and `dev` and `fleet wait` wait until it has passed.
+
+Hot keys come from one key in 64, chosen at random gaps so that short connections count too, in 255 Misra-Gries counters. With token sizes, that costs 20 ns a command when no key repeats, which is its worst case (`go test -bench Meter ./internal/observe`).
