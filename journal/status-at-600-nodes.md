@@ -9,4 +9,4 @@ A table of nodes does not fit a screen, and a list of symptoms does not either: 
 
 The first version called a cluster healthy while one region had never heard from another, since an unknown lag was not a high one. A start on eight loopback hosts showed it. That is now a problem of its own, and `dev` and `fleet wait` wait until it has passed.
 
-Hot keys come from one key in 64, chosen at random gaps so that short connections count too, in 255 Misra-Gries counters. With token sizes, that costs 20 ns a command when no key repeats, which is its worst case (`go test -bench Meter ./internal/observe`).
+Hot keys come from one key in 64, chosen at random gaps so that short connections count too, in 255 Misra-Gries counters. With token sizes, that costs 20 ns a command when keys hardly repeat (`go test -bench Meter ./internal/observe`).
