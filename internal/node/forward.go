@@ -53,6 +53,8 @@ const (
 	// rescueAfter is when a request is hedged whatever the budget, while there
 	// is still time for another seat to answer.
 	rescueAfter = 40 * ms
+	// slowBytesPerMicro is the least speed expected of a value's way to two seats.
+	slowBytesPerMicro = 10
 )
 
 func (op *Op) partID(i int) uint64 {
@@ -207,7 +209,7 @@ func (n *Node) tickEntry() {
 			n.begin(op)
 		default:
 			for i := range op.parts {
-				if p := &op.parts[i]; !p.done && (p.to == nil || prompt) && n.overdue(p) {
+				if p := &op.parts[i]; !p.done && (p.to == nil || prompt) && n.overdue(p, len(op.Value)) {
 					n.ready = append(n.ready, op.partID(i))
 				}
 			}
@@ -226,8 +228,11 @@ func (op *Op) timeout() error {
 }
 
 // overdue reports whether a part should be sent to another seat.
-func (n *Node) overdue(p *part) bool {
+func (n *Node) overdue(p *part, valueBytes int) bool {
 	age, to := n.env.Mono-p.sentAt, p.to
+	if to != nil {
+		age -= stamp.Time(valueBytes / slowBytesPerMicro)
+	}
 	if to != nil && age < to.patience() {
 		return false
 	}
@@ -246,6 +251,9 @@ func (n *Node) overdue(p *part) bool {
 			to.silent, n.suspects = true, append(n.suspects, to)
 		}
 	case to.silent:
+	case n.strain > n.env.Tuning.Heartbeat/2:
+		// More copies would only deepen an overload.
+		return false
 	case age >= hedgeAfter && n.hedges >= hedgeCost:
 		n.hedges -= hedgeCost
 	case age < rescueAfter:

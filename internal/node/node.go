@@ -69,6 +69,8 @@ type Node struct {
 	running bool
 
 	tickAt, streamAt, pingAt, tickedAt stamp.Time
+	// strain is how late ticks have come lately.
+	strain stamp.Time
 	// busyAt is when the node last had a client's work in hand.
 	busyAt    stamp.Time
 	retiredAt [stamp.MaxRegions]stamp.Time

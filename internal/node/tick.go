@@ -44,6 +44,7 @@ func (n *Node) NextTick() stamp.Time {
 // Tick does the work that time brings.
 func (n *Node) Tick() {
 	env := &n.env
+	n.strain += (min(env.Mono-n.tickAt, 4*env.Tuning.Heartbeat) - n.strain) / 16
 	n.tickClock()
 	beat, stream := env.Tuning.Heartbeat, env.Tuning.Stream
 	if !n.busy() {

@@ -24,6 +24,8 @@ type group struct {
 	// may have been told of commits that the journal had yet to note, so the
 	// seat serves nothing until it has had those acknowledgements again.
 	inherited uint64
+	// unconfirmedBytes is the size of the own entries that no peer has yet.
+	unconfirmedBytes int64
 }
 
 type peer struct {
@@ -260,6 +262,10 @@ func (s *Seat) tickGroup() {
 		// is the third seat's.
 		third := others[1-i]
 		overdue := p.first.at != 0 && s.env.Mono-p.first.at >= s.env.Tuning.Heartbeat+s.trail
+		// While the third is heard from, its entries are on their way.
+		if s.env.Mono-s.peers[third].heard < s.env.Tuning.Heartbeat+s.trail {
+			overdue = false
+		}
 		if overdue && p.first.held[third] > s.local().logs[third].firm && s.env.Mono-p.wanted > lease/4 {
 			p.wanted = s.env.Mono
 			s.env.Counters.Repairs++

@@ -15,6 +15,10 @@ type writer struct {
 	id   uint64
 }
 
+// maxUnconfirmedBytes bounds the own entries that no peer has yet. Beyond it a
+// write would only time out, be sent again, and lengthen the queue.
+const maxUnconfirmedBytes = 8 << 20
+
 func (s *Seat) write(from topology.NodeID, req *wire.Request) {
 	record, key := req.Record, req.Keys[0]
 	fill := record.Flags&versions.Filled != 0
@@ -24,6 +28,9 @@ func (s *Seat) write(from topology.NodeID, req *wire.Request) {
 	}
 	switch {
 	case !s.current || s.LivePeers() == 0:
+		s.refuse(from, req.ID, wire.Elsewhere)
+		return
+	case s.unconfirmedBytes > maxUnconfirmedBytes:
 		s.refuse(from, req.ID, wire.Elsewhere)
 		return
 	case born < s.closed-s.env.Tuning.Grace:
@@ -55,6 +62,7 @@ func (s *Seat) coordinate(e *versions.Entry) {
 		e.Expires = max(e.Expires, s.env.Now)
 	}
 	own.put(e)
+	s.unconfirmedBytes += e.Bytes()
 	s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
 	s.env.WroteAt = s.env.Mono
 	s.wake()
@@ -73,6 +81,7 @@ func (s *Seat) commit(through uint64, late stamp.Time) {
 	answered := 0
 	for _, e := range entries {
 		e.Safe = max(e.From, late)
+		s.unconfirmedBytes = max(s.unconfirmedBytes-e.Bytes(), 0)
 		s.admit(e)
 		if answered < len(s.writers) && s.writers[answered].seq == e.Seq {
 			w := s.writers[answered]
