@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"io"
 	"os"
 
 	"github.com/waypoint-cache/waypoint/internal/sysio"
@@ -23,3 +24,19 @@ func (a appender) Write(p []byte) (int, error) {
 	more, err := a.File.Write(p[n:])
 	return n + more, err
 }
+
+// Sync also lets the system drop its copy of what is now on disk. The journal is
+// read only at a start, and would otherwise fill the page cache.
+func (a appender) Sync() error {
+	size, err := a.Seek(0, io.SeekCurrent)
+	if err == nil {
+		err = a.File.Sync()
+	}
+	if size -= size % uncacheStep; err == nil && size > 0 {
+		uncache(a.fd, size)
+	}
+	return err
+}
+
+// uncacheStep keeps the pages that are still being filled.
+const uncacheStep = 1 << 20

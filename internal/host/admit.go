@@ -75,9 +75,6 @@ func (h *Host) start(calls []*Call) {
 		return
 	}
 	h.inFlight += len(calls)
-	for _, c := range calls {
-		h.node.Foresee(&c.Op)
-	}
 	earlier := len(h.finished)
 	for _, c := range calls {
 		if c.host = h; c.Done == nil {

@@ -44,6 +44,8 @@ type Host struct {
 	born    time.Time
 	journal *disk.Journal
 	cluster atomic.Pointer[topology.Map]
+	// held says which shards the node has seats of.
+	held atomic.Pointer[[]bool]
 	// Each of these wakes one goroutine of Run.
 	nudged, mustSync, mustCommit chan struct{}
 	failure                      chan error
@@ -73,6 +75,7 @@ func Open(cfg Config) (*Host, error) {
 		failure: make(chan error, 1),
 	}
 	h.cluster.Store(cfg.Node.Map)
+	h.noteSeats()
 	if cfg.Node.Arena = h.arena; cfg.SyncAlways {
 		cfg.Node.Tuning = node.DefaultTuning()
 		cfg.Node.Tuning.WriteWait = max(cfg.Node.Tuning.WriteWait, syncedWriteWait)
@@ -174,6 +177,7 @@ func (h *Host) Map() *topology.Map { return h.cluster.Load() }
 func (h *Host) SetMap(m *topology.Map) {
 	h.with(func() {
 		h.cluster.Store(m)
+		h.noteSeats()
 		h.mesh.SetMap(m)
 		h.node.SetMap(m)
 	})

@@ -32,8 +32,11 @@ func Slot(key []byte) int {
 		}
 	}
 	var crc uint16
+	for t := &crcTables; len(key) >= 4; key = key[4:] {
+		crc = t[3][byte(crc>>8)^key[0]] ^ t[2][byte(crc)^key[1]] ^ t[1][key[2]] ^ t[0][key[3]]
+	}
 	for _, b := range key {
-		crc = crc<<8 ^ crcTable[byte(crc>>8)^b]
+		crc = crc<<8 ^ crcTables[0][byte(crc>>8)^b]
 	}
 	return int(crc % Slots)
 }
@@ -47,14 +50,17 @@ func (s Shard) SlotRange(shards int) (first, last int) {
 	return start(int(s)), start(int(s)+1) - 1
 }
 
-// crcTable is for CRC-16/XMODEM, which Redis Cluster specifies.
-var crcTable = func() (table [256]uint16) {
-	for i := range table {
+// crcTables are for CRC-16/XMODEM, which Redis Cluster specifies. Table n gives
+// the effect of a byte that n more follow.
+var crcTables = func() (tables [4][256]uint16) {
+	for i := range 256 {
 		crc := uint16(i) << 8
-		for range 8 {
-			crc = crc<<1 ^ crc>>15*0x1021
+		for n := range tables {
+			for range 8 {
+				crc = crc<<1 ^ crc>>15*0x1021
+			}
+			tables[n][i] = crc
 		}
-		table[i] = crc
 	}
-	return table
+	return tables
 }()

@@ -8,7 +8,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/token"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -97,32 +96,9 @@ func (n *Node) Admit(t *token.Token) error {
 	return nil
 }
 
-// Foresee says that op will be submitted shortly, with others. The waits for
-// memory of all their keys can then overlap.
-func (n *Node) Foresee(op *Op) {
-	if !op.reads() || len(op.Keys) > keyspace.MaxKeysPerGet {
-		return
-	}
-	n.split(op)
-	for i := range op.parts {
-		if p := &op.parts[i]; n.seatOf[p.shard] != nil && len(n.foreseen) < maxForeseen {
-			for _, key := range op.keys[p.first:p.end] {
-				n.foreseen = append(n.foreseen, n.seatOf[p.shard].Lookup(key))
-			}
-		}
-	}
-}
-
-// Fewer lookups than this do not repay warming, and more do not stay warm.
-const minForeseen, maxForeseen = 3, 128
-
 // Submit starts an operation.
 func (n *Node) Submit(op *Op) {
 	n.busyAt = n.env.Mono
-	if len(n.foreseen) >= minForeseen {
-		table.Warm(n.foreseen)
-	}
-	n.foreseen = n.foreseen[:0]
 	op.Err = n.validate(op)
 	if op.Err != nil {
 		op.Done(op)
@@ -180,21 +156,11 @@ func (n *Node) begin(op *Op) {
 		op.started, op.deadline = false, n.env.Mono+n.env.Tuning.WriteWait
 		return
 	}
-	t.Visited |= 1 << n.home
-	if len(t.Recent()) > 0 {
-		floor := n.floor()
-		t.FoldPassed(&floor)
-	}
-	var own wire.Own
 	if op.reads() || op.Plain && op.Kind == Del {
-		for i := 0; i < len(op.Keys) && len(t.Recent()) > 0; i++ {
-			before := t.Cut[n.home]
-			if w, only := t.FoldKey(keyspace.Hash(op.Keys[i])); only && w.Region == n.home {
-				own = wire.Own{Before: before, Log: w.Seat + 1}
-			}
-		}
+		n.requestFor(t, op.Keys, &op.request)
+	} else {
+		n.requestFor(t, nil, &op.request)
 	}
-	op.request = wire.Request{Cut: t.Cut, Now: t.Now, Began: t.Began, Own: own, Homebound: t.Visited == 1<<n.home}
 	n.split(op)
 	switch {
 	case op.Kind == Scan:
@@ -221,11 +187,26 @@ func (n *Node) begin(op *Op) {
 	}
 }
 
+// requestFor folds what the token need no longer list, and its writes of keys
+// that are about to be read, and starts req from it.
+func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
+	t.Visited |= 1 << n.home
+	if len(t.Recent()) > 0 {
+		floor := n.floor()
+		t.FoldPassed(&floor)
+	}
+	req.Own = wire.Own{}
+	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
+		before := t.Cut[n.home]
+		if w, only := t.FoldKey(keyspace.Hash(keys[i])); only && w.Region == n.home {
+			req.Own = wire.Own{Before: before, Log: w.Seat + 1}
+		}
+	}
+	req.Cut, req.Now, req.Began, req.Homebound = t.Cut, t.Now, t.Began, t.Visited == 1<<n.home
+}
+
 // split makes a part for each shard that the Op needs.
 func (n *Node) split(op *Op) {
-	if len(op.parts) > 0 {
-		return
-	}
 	shards := len(n.seatOf)
 	switch op.Kind {
 	case Scan:
@@ -263,15 +244,21 @@ func (n *Node) floor() stamp.Vector {
 	return floor
 }
 
-// startSnapshot reads every shard at one view and one time.
-func (n *Node) startSnapshot(op *Op) {
-	req, floor := &op.request, n.floor()
+// pickView sets req to one view and one time for every shard of a snapshot, and
+// returns the furthest that such a snapshot can hold.
+func (n *Node) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) {
+	floor := n.floor()
 	req.Cut.Merge(&floor)
-	req.Cut.Merge(&op.Token.Cut)
-	req.Now = max(req.Now, op.Token.Now, n.env.Now, req.Cut.Max())
-	for r := range op.until {
-		op.until[r] = req.Now
+	req.Cut.Merge(&t.Cut)
+	req.Now = max(req.Now, t.Now, n.env.Now, req.Cut.Max())
+	for r := range until {
+		until[r] = req.Now
 	}
+	return until
+}
+
+func (n *Node) startSnapshot(op *Op) {
+	op.until = n.pickView(&op.Token, &op.request)
 	n.startRound(op, wire.Snapshot)
 }
 

@@ -3,7 +3,6 @@ package node
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
@@ -21,7 +20,7 @@ type entry struct {
 	hedges int
 	// suspects are the nodes that are silent.
 	suspects []*peer
-	foreseen []table.Lookup
+	glancing
 }
 
 // part is one shard's share of a round.

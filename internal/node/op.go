@@ -91,8 +91,10 @@ type Ticket struct {
 
 // Until returns, after a View, the greatest token that its results would also
 // have been right for.
-func (op *Op) Until() token.Token {
-	return token.Token{Cluster: op.Token.Cluster, Began: op.request.Now, Now: op.request.Now, Cut: op.until}
+func (op *Op) Until() token.Token { return untilToken(&op.Token, &op.until, op.request.Now) }
+
+func untilToken(t *token.Token, cut *stamp.Vector, now stamp.Time) token.Token {
+	return token.Token{Cluster: t.Cluster, Began: now, Now: now, Cut: *cut}
 }
 
 // Reset clears the Op for reuse, but for Done.

@@ -269,7 +269,7 @@ func (s *Seat) setMark(r stamp.Region, mark *wire.Mark) {
 		o.logs[j].jump(mark.Held[j])
 	}
 	if mark.Loss.At > o.loss.At {
-		o.loss = mark.Loss
+		o.loss, s.lossy = mark.Loss, s.lossy|1<<r
 	}
 	s.watermark.Raise(r, mark.Watermark)
 }

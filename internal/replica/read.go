@@ -120,7 +120,7 @@ func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
 
 // lost reports whether the token may depend on a write that no longer exists.
 func (s *Seat) lost(req *wire.Request) bool {
-	for r := range s.origins {
+	for r := range regionsIn(s.lossy) {
 		if loss := &s.origins[r].loss; req.Began <= loss.At && loss.At != 0 && req.Cut[r] > loss.Recovered {
 			return true
 		}
@@ -159,9 +159,26 @@ func (s *Seat) holdsOwn(req *wire.Request) bool {
 
 // answer replies to a read, or reports that it must wait.
 func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
+	reply := s.look(req, waited)
+	if reply != nil {
+		s.env.Out.Reply(to, reply)
+	}
+	return reply != nil
+}
+
+// Glance returns the reply to a Read or a Snapshot, if it needs no wait. That is
+// good until the next call on any seat, and its values until a store changes.
+func (s *Seat) Glance(req *wire.Request) *wire.Reply {
+	if !s.Serving() {
+		return nil
+	}
+	return s.look(req, 0)
+}
+
+// look returns the reply to a read, or nil if it must wait.
+func (s *Seat) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if s.lost(req) {
-		s.refuse(to, req.ID, wire.Lost)
-		return true
+		return s.newReply(req.ID, wire.Lost)
 	}
 	need, floor := s.needs(&req.Cut), s.floor()
 	view, now := versions.View{At: need}, req.Now
@@ -174,8 +191,7 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) 
 			reply := s.newReply(req.ID, wire.Raise)
 			reply.Past = floor
 			reply.Past.Merge(&need)
-			s.reply(to, reply)
-			return true
+			return s.unseal(reply)
 		}
 	} else {
 		view.At.Merge(&floor)
@@ -189,15 +205,13 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) 
 		if need[s.home] > s.watermark[s.home] {
 			s.closeNow(min(need[s.home], s.env.Now+MaxLead))
 		}
-		return false
+		return nil
 	}
-	seen := view.At
-	seen.Limit(&s.watermark)
 	if req.Verb >= wire.Fresh {
 		view.At[s.home] = stamp.Never
 		view.Fresh, view.Region = true, s.home
 		if waited < cutWait && s.cutHides(req.Keys, &view) {
-			return false
+			return nil
 		}
 	}
 	reply := s.newReply(req.ID, wire.OK)
@@ -207,12 +221,11 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) 
 	case wire.Count:
 		reply.Cursor = uint64(s.store.Count(&view))
 	default:
-		if !s.showKeys(req, &view, now, &seen, reply) {
-			return false
+		if !s.showKeys(req, &view, now, reply) {
+			return nil
 		}
 	}
-	s.reply(to, reply)
-	return true
+	return s.unseal(reply)
 }
 
 // cutWait is how long a fresh read waits for the cut to pass what a local write
@@ -230,19 +243,22 @@ func (s *Seat) cutHides(keys [][]byte, view *versions.View) bool {
 	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
 }
 
-func (s *Seat) reply(to topology.NodeID, reply *wire.Reply) {
-	// No more of a sealed region will come, so no token needs to wait for it.
+// unseal spares the token a wait for a sealed region, of which no more will come.
+func (s *Seat) unseal(reply *wire.Reply) *wire.Reply {
 	for r := range regionsIn(s.env.Sealed) {
 		reply.Past[r] = min(reply.Past[r], s.env.Cut[r])
 	}
-	s.env.Out.Reply(to, reply)
+	return reply
 }
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.
-func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, seen *stamp.Vector, reply *wire.Reply) bool {
+func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, reply *wire.Reply) bool {
 	ready, settled, newest := true, false, !s.gap.Open()
 	for _, key := range req.Keys {
-		hash := keyspace.Hash(key)
+		hash := req.Hash
+		if hash == 0 {
+			hash = keyspace.Hash(key)
+		}
 		record, e := s.find(hash, key, view)
 		if e == nil {
 			settled = true
@@ -266,7 +282,9 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 			if record.Version == (stamp.Version{}) {
 				value.Version.Time = s.purgeLine()
 			}
-			if reply.Seen.Merge(seen); e != nil {
+			seen := view.At
+			seen.Limit(&s.watermark)
+			if reply.Seen.Merge(&seen); e != nil {
 				reply.Seen.Raise(e.Origin, e.Safe)
 			}
 		}
@@ -314,8 +332,8 @@ func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Reco
 	return record, e
 }
 
-// Lookup names key for table.Warm.
-func (s *Seat) Lookup(key []byte) table.Lookup { return s.store.Lookup(keyspace.Hash(key)) }
+// Lookup names a key, by its hash, for table.Warm.
+func (s *Seat) Lookup(hash uint64) table.Lookup { return s.store.Lookup(hash) }
 
 // listBatch is about how many keys one step of a listing returns.
 const listBatch = 128

@@ -163,6 +163,7 @@ func (s *Seat) found(a, b *answer) {
 		if o.loss.At != 0 {
 			recovered = min(recovered, o.loss.Recovered)
 		}
+		s.lossy |= 1 << s.home
 		o.loss = wire.Loss{At: s.env.Now + MaxLead/10, Recovered: recovered, Epoch: o.epoch, Held: o.held()}
 	}
 	o.epoch, o.logs = epoch, [topology.Seats]log{}

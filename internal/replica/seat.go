@@ -36,7 +36,8 @@ type Seat struct {
 	store     *versions.Store
 	watermark stamp.Vector
 	gap       wire.Gap
-	origins   [stamp.MaxRegions]origin
+	// lossy has a bit for each origin that may have a loss on record.
+	lossy uint8
 	// current says that the local watermark has moved since the seat became active.
 	current bool
 	dirty   bool
@@ -50,6 +51,8 @@ type Seat struct {
 	salvaging
 	upkeep
 	durable
+
+	origins [stamp.MaxRegions]origin
 }
 
 // origin is what a seat holds of one region's logs.

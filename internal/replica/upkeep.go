@@ -24,7 +24,7 @@ type upkeep struct {
 const (
 	// step is how often the horizon moves. It trails the floor by two or three
 	// steps, which is the time a snapshot has to reach its seats.
-	step = 40 * ms
+	step = 24 * ms
 	// settleBudget bounds the entries that one tick settles.
 	settleBudget = 2048
 	// sweepEvery is how long the sweep takes to visit every key.

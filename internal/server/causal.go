@@ -17,12 +17,12 @@ import (
 
 func (c *conn) wpGet(args [][]byte) error {
 	last := len(args) - 1
-	return c.start(newRequest(tokenValues), node.Get, args[1:last], args[last])
+	return c.wpRead(tokenValues, args[1:last], args[last])
 }
 
 func (c *conn) wpView(args [][]byte) error {
 	last := len(args) - 1
-	return c.start(newRequest(tokenView), node.View, args[1:last], args[last])
+	return c.wpRead(tokenView, args[1:last], args[last])
 }
 
 func (c *conn) wpLoad(args [][]byte) error {

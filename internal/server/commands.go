@@ -34,6 +34,7 @@ const (
 	noAuth         // works before AUTH
 	noNode         // works while the node is starting
 	deferred       // may be held; see held
+	glanced        // joins the run of glances
 )
 
 var (
@@ -41,13 +42,17 @@ var (
 	errStarting = errors.New("TRYAGAIN this node is still starting; use another")
 )
 
-var commands map[string]*command
+var (
+	commands map[string]*command
+	// commonest is WP.GET, which is spared the lookup.
+	commonest *command
+)
 
 func init() {
 	commands = map[string]*command{
-		"wp.get":       {(*conn).wpGet, 3, reads, 1},
-		"wp.mget":      {(*conn).wpGet, -3, reads, -2},
-		"wp.view":      {(*conn).wpView, -3, reads, -2},
+		"wp.get":       {(*conn).wpGet, 3, reads | glanced, 1},
+		"wp.mget":      {(*conn).wpGet, -3, reads | glanced, -2},
+		"wp.view":      {(*conn).wpView, -3, reads | glanced, -2},
 		"wp.load":      {(*conn).wpLoad, 3, reads, 1},
 		"wp.set":       {(*conn).wpSet, -4, writes, 1},
 		"wp.del":       {(*conn).wpDel, -3, writes, 1},
@@ -93,9 +98,13 @@ func init() {
 		"cluster":   {(*conn).cluster, -2, 0, 0},
 	}
 	addRefusals(commands)
+	commonest = commands["wp.get"]
 }
 
 func lookUp(name []byte) *command {
+	if string(name) == "WP.GET" {
+		return commonest
+	}
 	var lower [24]byte
 	if len(name) > len(lower) {
 		return nil
@@ -118,6 +127,9 @@ func wrongArity(name ...[]byte) error {
 
 func (c *conn) dispatch(args [][]byte) {
 	cmd := lookUp(args[0])
+	if cmd == nil || cmd.flags&glanced == 0 {
+		c.runGlances()
+	}
 	if cmd == nil || cmd.flags&deferred == 0 {
 		c.runHeld()
 	}
@@ -137,6 +149,7 @@ func (c *conn) dispatch(args [][]byte) {
 		err = cmd.run(c, args)
 	}
 	if err != nil {
+		c.runGlances()
 		c.runHeld()
 		c.fail(err.Error())
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/host"
 	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // shape says what a request's reply is made of.
@@ -81,23 +82,13 @@ func (c *conn) appendReply(dst []byte, r *request) []byte {
 		return append(dst, r.buf...)
 	case r.Err != nil:
 		return c.appendError(dst, r.Err.Error())
-	case r.shape == tokenValues:
-		dst = resp.AppendArray(dst, 1+len(r.Results))
-	case r.shape == tokenView:
-		dst = resp.AppendArray(dst, 2+len(r.Results))
-	case r.shape == tokenTicket:
-		dst = resp.AppendArray(dst, 3)
 	}
-	var scratch [256]byte
-	tokenText := r.Token.Append(scratch[:0])
-	c.meter.Token(len(tokenText))
-	dst = resp.AppendBulk(dst, tokenText)
+	dst = c.appendHead(dst, r.shape, len(r.Results), &r.Token)
 	if r.shape == tokenOnly {
 		return dst
 	}
 	if r.shape == tokenView {
-		until := r.Until()
-		dst = resp.AppendBulk(dst, until.Append(scratch[:0]))
+		dst = appendToken(dst, new(r.Until()))
 	}
 	for i := range r.Results {
 		dst = appendValue(dst, r.version, &r.Results[i])
@@ -109,6 +100,26 @@ func (c *conn) appendReply(dst []byte, r *request) []byte {
 		return r.version.AppendNull(dst)
 	}
 	return resp.AppendBulk(dst, appendTicket(nil, &r.Results[0].Ticket, r.Token.Cluster, r.Keys[0]))
+}
+
+// appendHead starts the reply of a WP.* command, up to and including its token.
+func (c *conn) appendHead(dst []byte, s shape, values int, t *token.Token) []byte {
+	switch s {
+	case tokenValues:
+		dst = resp.AppendArray(dst, 1+values)
+	case tokenView, tokenTicket:
+		dst = resp.AppendArray(dst, 2+values)
+	default:
+	}
+	var scratch [256]byte
+	text := t.Append(scratch[:0])
+	c.meter.Token(len(text))
+	return resp.AppendBulk(dst, text)
+}
+
+func appendToken(dst []byte, t *token.Token) []byte {
+	var scratch [256]byte
+	return resp.AppendBulk(dst, t.Append(scratch[:0]))
 }
 
 func appendValue(dst []byte, v resp.Version, r *node.Result) []byte {

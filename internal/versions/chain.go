@@ -7,15 +7,23 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// chain holds the unsettled entries whose keys have one hash.
+// chain holds the unsettled entries whose keys have one hash. Most have one,
+// which is then top and needs no lists.
+type chain struct {
+	hash uint64
+	// top has the highest version that the chain has held.
+	top  *Entry
+	many *lists
+}
+
+// lists holds the entries of a key that is written often.
 //
 // A hot key has thousands. Each origin's are ordered by From, so a read finds
 // by bisection the last that its view admits, and walks back only while a
 // higher version can still lie behind.
-type chain struct {
+type lists struct {
 	byOrigin [stamp.MaxRegions][]link
 	origins  uint8 // a bit for each list that is not empty
-	top      *Entry
 	fills    int
 }
 
@@ -42,7 +50,7 @@ func upTo(links []link, t stamp.Time) int {
 	return lo
 }
 
-func (c *chain) add(e *Entry) {
+func (c *lists) add(e *Entry) {
 	links := c.byOrigin[e.Origin]
 	at := upTo(links, e.From)
 	l := link{from: e.From, peak: e.Version, entry: e}
@@ -58,12 +66,9 @@ func (c *chain) add(e *Entry) {
 	if e.Flags&Filled != 0 {
 		c.fills++
 	}
-	if c.top == nil || c.top.Version.Less(e.Version) {
-		c.top = e
-	}
 }
 
-func (c *chain) remove(e *Entry) {
+func (c *lists) remove(e *Entry) {
 	if e.Flags&Filled != 0 {
 		c.fills--
 	}
@@ -87,17 +92,26 @@ func (c *chain) remove(e *Entry) {
 	c.byOrigin[e.Origin] = links[1:]
 }
 
+// shows reports whether the view admits e's dependencies.
+func (v *View) shows(e *Entry) bool {
+	return v.At.Covers(&e.Deps) || v.Fresh && e.Homebound && e.Origin == v.Region
+}
+
 // best returns the highest entry of key that the view shows, if it beats floor.
 func (c *chain) best(key []byte, view *View, floor stamp.Version) *Entry {
+	switch e := c.top; {
+	case !floor.Less(e.Version):
+		return nil
+	case e.From <= view.At[e.Origin] && view.shows(e) && bytes.Equal(e.Key, key):
+		return e
+	case c.many == nil:
+		return nil
+	}
 	var best *Entry
-	for r, mask := 0, c.origins; mask != 0; r, mask = r+1, mask>>1 {
-		if mask&1 == 0 {
-			continue
-		}
-		fresh := view.Fresh && stamp.Region(r) == view.Region
-		links := c.byOrigin[r]
+	for r, mask := 0, c.many.origins; mask != 0; r, mask = r+1, mask>>1 {
+		links := c.many.byOrigin[r]
 		for i := upTo(links, view.At[r]) - 1; i >= 0 && floor.Less(links[i].peak); i-- {
-			if e := links[i].entry; floor.Less(e.Version) && (view.At.Covers(&e.Deps) || fresh && e.Homebound) && bytes.Equal(e.Key, key) {
+			if e := links[i].entry; floor.Less(e.Version) && view.shows(e) && bytes.Equal(e.Key, key) {
 				best, floor = e, e.Version
 			}
 		}
@@ -108,10 +122,11 @@ func (c *chain) best(key []byte, view *View, floor stamp.Version) *Entry {
 // all yields the entries of key.
 func (c *chain) all(key []byte) func(yield func(*Entry) bool) {
 	return func(yield func(*Entry) bool) {
-		if c == nil {
+		if c == nil || c.many == nil {
+			_ = c != nil && bytes.Equal(c.top.Key, key) && yield(c.top)
 			return
 		}
-		for _, links := range &c.byOrigin {
+		for _, links := range &c.many.byOrigin {
 			for _, l := range links {
 				if bytes.Equal(l.entry.Key, key) && !yield(l.entry) {
 					return

@@ -40,7 +40,7 @@ func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
 			return true
 		}
 	}
-	for other := range s.chains[hash].all(key) {
+	for other := range s.chains.get(hash).all(key) {
 		if spoils(other, fill, e) {
 			return true
 		}
@@ -62,8 +62,8 @@ func (s *Store) Spoilt(e *Entry) iter.Seq2[Record, *Entry] {
 			if r, ok := s.settled.Get(e.Hash, e.Key); ok && spoils(e, &r, nil) && !yield(r, nil) {
 				return
 			}
-			c := s.chains[e.Hash]
-			if c.fills == 0 {
+			c := s.chains.get(e.Hash)
+			if c.many == nil || c.many.fills == 0 {
 				return
 			}
 			for other := range c.all(e.Key) {

@@ -25,8 +25,7 @@ type Store struct {
 	mortal  int // settled records that are dead or will expire
 	sweepAt uint64
 
-	chains         map[uint64]*chain
-	spare          []*chain
+	chains         chains
 	due            [stamp.MaxRegions]queue
 	unsettled      int
 	unsettledBytes int64
@@ -34,17 +33,15 @@ type Store struct {
 	fills
 }
 
-const maxSpareChains = 1024
-
 // New returns an empty Store.
 func New(arena *slab.Arena) *Store {
-	return &Store{settled: table.New(arena), chains: map[uint64]*chain{}}
+	return &Store{settled: table.New(arena)}
 }
 
 // Clear empties the store.
 func (s *Store) Clear() {
 	s.settled.Clear()
-	*s = Store{settled: s.settled, chains: map[uint64]*chain{}}
+	*s = Store{settled: s.settled}
 }
 
 // View says which entries a read may show: those with From and Deps within At.
@@ -71,7 +68,7 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	if !ok {
 		record.Flags = Dead
 	}
-	if c := s.chains[hash]; c != nil {
+	if c := s.chains.get(hash); c != nil {
 		if e := c.best(key, view, record.Version); e != nil {
 			return e.Record, e
 		}
@@ -81,7 +78,7 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 
 // Above reports whether an unsettled entry with this hash may beat version.
 func (s *Store) Above(hash uint64, version stamp.Version) bool {
-	c := s.chains[hash]
+	c := s.chains.get(hash)
 	return c != nil && version.Less(c.top.Version)
 }
 
@@ -91,12 +88,17 @@ func (s *Store) Lookup(hash uint64) table.Lookup { return table.Lookup{Table: s.
 // Hides reports whether an entry of the view's Region beats what the view shows
 // of key, and depends on no more than deps.
 func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) bool {
-	c := s.chains[hash]
-	if c == nil || c.origins&(1<<view.Region) == 0 {
+	c := s.chains.get(hash)
+	if c == nil {
 		return false
 	}
 	shown, _ := s.Find(hash, key, view)
-	links := c.byOrigin[view.Region]
+	var links []link
+	if c.many != nil {
+		links = c.many.byOrigin[view.Region]
+	} else if c.top.Origin == view.Region {
+		links = []link{{peak: c.top.Version, entry: c.top}}
+	}
 	for i := len(links) - 1; i >= 0 && shown.Version.Less(links[i].peak); i-- {
 		if e := links[i].entry; shown.Version.Less(e.Version) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
 			return true
@@ -145,16 +147,7 @@ func (s *Store) Has(e *Entry) bool {
 
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
-	c := s.chains[e.Hash]
-	if c == nil {
-		if n := len(s.spare); n > 0 {
-			c, s.spare = s.spare[n-1], s.spare[:n-1]
-		} else {
-			c = new(chain)
-		}
-		s.chains[e.Hash] = c
-	}
-	c.add(e)
+	s.chains.add(e)
 	s.due[e.Origin].push(queued{e.Safe, e})
 	s.unsettled++
 	s.unsettledBytes += e.Bytes()
@@ -197,18 +190,13 @@ func (s *Store) settle(e *Entry) {
 			return
 		}
 	}
-	c := s.chains[e.Hash]
+	c := s.chains.get(e.Hash)
 	if old, stored := s.put(e.Hash, e.Key, e.Record); !stored {
 		s.noteLoser(e, &old)
 	} else if e.Version.Less(c.top.Version) {
 		s.noteLoser(e, &c.top.Record)
 	}
-	if c.remove(e); c.origins == 0 {
-		delete(s.chains, e.Hash)
-		if c.top = nil; len(s.spare) < maxSpareChains {
-			s.spare = append(s.spare, c)
-		}
-	}
+	s.chains.remove(e)
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
 }

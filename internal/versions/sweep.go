@@ -62,7 +62,7 @@ func (s *Store) Sweep(step Sweep) (evicted int) {
 		hash := keyspace.Hash(v.key)
 		if v.record.Flags&Dead == 0 {
 			s.put(hash, v.key, Record{Version: v.record.Version, Expires: v.record.Expires, Flags: Dead})
-		} else if s.chains[hash] == nil { // or a lower entry could settle in its place
+		} else if s.chains.get(hash) == nil { // or a lower entry could settle in its place
 			s.settled.Delete(hash, v.key)
 			s.tally(&v.record, -1)
 		}

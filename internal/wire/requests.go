@@ -38,7 +38,9 @@ type Request struct {
 	Cut        stamp.Vector
 	Now, Began stamp.Time
 	Keys       [][]byte
-	Cursor     uint64
+	// Hash, which is not sent, may be that of the only key.
+	Hash   uint64
+	Cursor uint64
 	// Own is set for a Read whose Cut was raised only to cover the session's
 	// own write of the key.
 	Own    Own

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// glances is a run of consecutive WP.* reads of this node's own shards. They
+// run under one lock, and their replies are written straight from the store.
+// Keys and tokens point into the connection's input.
+type glances struct {
+	reads []glance
+	keys  [][]byte
+	spots []node.Spot
+	one   node.Glance
+}
+
+type glance struct {
+	shape shape
+	token []byte
+	// end is where its keys end in the run's.
+	end int
+}
+
+const (
+	// maxGlanceKeys is how many keys a run takes.
+	maxGlanceKeys = 32
+	// maxGlanceBytes is the largest value for which back-pressure can wait.
+	maxGlanceBytes = 16 << 10
+)
+
+// wpRead adds a read to the run if it can, and otherwise starts it.
+func (c *conn) wpRead(s shape, keys [][]byte, tokenText []byte) error {
+	g := &c.glances
+	if len(g.keys)+len(keys) > maxGlanceKeys {
+		c.runGlances()
+	}
+	before := len(g.keys)
+	for _, key := range keys {
+		spot, held := c.host.Spot(key)
+		if !held || len(key) > keyspace.MaxKeyBytes || len(keys) > maxGlanceKeys {
+			g.keys, g.spots = g.keys[:before], g.spots[:before]
+			c.runGlances()
+			return c.startRead(s, keys, tokenText)
+		}
+		g.keys, g.spots = append(g.keys, key), append(g.spots, spot)
+	}
+	g.reads = append(g.reads, glance{shape: s, token: tokenText, end: len(g.keys)})
+	return nil
+}
+
+func (c *conn) startRead(s shape, keys [][]byte, tokenText []byte) error {
+	if s == tokenView {
+		return c.start(newRequest(s), node.View, keys, tokenText)
+	}
+	return c.start(newRequest(s), node.Get, keys, tokenText)
+}
+
+func (c *conn) runGlances() {
+	g := &c.glances
+	for next, first := 0, 0; next < len(g.reads); {
+		c.host.Glance(func(n *node.Node) {
+			if first == 0 {
+				n.Warm(g.spots)
+			}
+			for ; next < len(g.reads) && c.glance(n, &g.reads[next], first); next++ {
+				first = g.reads[next].end
+			}
+		})
+		if next < len(g.reads) {
+			r := &g.reads[next]
+			if err := c.startRead(r.shape, g.keys[first:r.end], r.token); err != nil {
+				c.fail(err.Error())
+			}
+			next, first = next+1, r.end
+		}
+	}
+	clear(g.reads)
+	clear(g.keys)
+	g.reads, g.keys, g.spots = g.reads[:0], g.keys[:0], g.spots[:0]
+}
+
+// glance answers one read of the run, or reports that it must be started.
+func (c *conn) glance(n *node.Node, r *glance, first int) bool {
+	one := &c.glances.one
+	one.Keys, one.Spots = c.glances.keys[first:r.end], c.glances.spots[first:r.end]
+	one.View = r.shape == tokenView || len(one.Keys) > 1
+	var err error
+	if one.Token, err = token.Parse(r.token); err != nil || !n.Glance(one) {
+		return false
+	}
+	for i := range one.Values {
+		if len(one.Values[i].Bytes) > maxGlanceBytes {
+			return false
+		}
+	}
+	c.out = c.appendHead(c.out, r.shape, len(one.Values), &one.Token)
+	if r.shape == tokenView {
+		c.out = appendToken(c.out, &one.Until)
+	}
+	for i := range one.Values {
+		if c.meter.Key(one.Keys[i]); one.Values[i].Found {
+			c.out = resp.AppendBulk(c.out, one.Values[i].Bytes)
+		} else {
+			c.out = c.version.AppendNull(c.out)
+		}
+	}
+	return true
+}
