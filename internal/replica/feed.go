@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -17,7 +19,9 @@ type feed struct {
 	// direct is the last watermark that the counterpart vouched for.
 	direct   stamp.Time
 	directAt stamp.Time
-	wantedAt stamp.Time
+	// drainingSince is when it began to deliver a backlog, if it still does.
+	drainingSince stamp.Time
+	wantedAt      stamp.Time
 	// near and relay are the peer and the third region last asked for repair.
 	near, relay help
 	// peerFedAt is when a local peer last moved the watermark.
@@ -117,7 +121,10 @@ func (s *Seat) repair(r stamp.Region) {
 	}
 	// A peer that is only level is still needed while it is the one feeding us.
 	urgent := best > mine && (s.needed[r] > mine || silent)
-	if (best > f.direct+peerLead || urgent) && best >= mine-peerLead && (!silent || best > mine || s.peerFed(r)) {
+	// A backlog vouches for nothing until its end. Asking meanwhile would only
+	// bring the same entries twice.
+	lagging := best > f.direct+peerLead && (silent || s.env.Mono-f.drainingSince > stamp.Second)
+	if (lagging || urgent) && best >= mine-peerLead && (!silent || best > mine || s.peerFed(r)) {
 		s.askHelp(&f.near, helper, r)
 	}
 	if !relay {
@@ -187,6 +194,9 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 	}
 	if from.Region() == r && !near {
 		o.direct, o.directAt = max(o.direct, m.Watermark), s.env.Mono
+		if o.drainingSince = cmp.Or(o.drainingSince, s.env.Mono); m.Watermark != 0 {
+			o.drainingSince = 0
+		}
 	}
 	if whole && m.Watermark > s.watermark[r] {
 		if s.watermark[r] = m.Watermark; near {
