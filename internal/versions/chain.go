@@ -92,6 +92,17 @@ func (c *lists) remove(e *Entry) {
 	c.byOrigin[e.Origin] = links[1:]
 }
 
+// from returns the links of one origin.
+func (c *chain) from(r stamp.Region) []link {
+	if c.many != nil {
+		return c.many.byOrigin[r]
+	}
+	if c.top.Origin != r {
+		return nil
+	}
+	return []link{{from: c.top.From, peak: c.top.Version, entry: c.top}}
+}
+
 // shows reports whether the view admits e's dependencies.
 func (v *View) shows(e *Entry) bool {
 	return v.At.Covers(&e.Deps) || v.Fresh && e.Homebound && e.Origin == v.Region

@@ -93,12 +93,7 @@ func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) b
 		return false
 	}
 	shown, _ := s.Find(hash, key, view)
-	var links []link
-	if c.many != nil {
-		links = c.many.byOrigin[view.Region]
-	} else if c.top.Origin == view.Region {
-		links = []link{{peak: c.top.Version, entry: c.top}}
-	}
+	links := c.from(view.Region)
 	for i := len(links) - 1; i >= 0 && shown.Version.Less(links[i].peak); i-- {
 		if e := links[i].entry; shown.Version.Less(e.Version) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
 			return true
@@ -131,11 +126,11 @@ func (s *Store) Needs(key []byte, version stamp.Version) bool {
 
 // Has reports whether the store holds a copy of e that every view would show as soon.
 func (s *Store) Has(e *Entry) bool {
-	c := s.chains[e.Hash]
+	c := s.chains.get(e.Hash)
 	if c == nil {
 		return false
 	}
-	links := c.byOrigin[e.Origin]
+	links := c.from(e.Origin)
 	for i := upTo(links, e.From) - 1; i >= 0 && !links[i].peak.Less(e.Version); i-- {
 		if held := links[i].entry; held.Version == e.Version && e.Deps.Covers(&held.Deps) &&
 			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) {
