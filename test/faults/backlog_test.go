@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/process"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/test/faults/history"
@@ -114,6 +115,7 @@ func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Durati
 	}
 	// Links have time to be given up, and writes to settle.
 	time.Sleep(2*time.Second + rand.N(time.Second))
+	before := r.effort()
 	healed := r.fault("heal")
 	var wg sync.WaitGroup
 	for _, n := range r.file.Nodes {
@@ -128,13 +130,28 @@ func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Durati
 	}
 	wg.Wait()
 	took = r.now() - healed
+	after := r.effort()
 	if apart := r.agree(sample, r.file.Nodes); apart.length() > 0 {
 		r.t.Errorf("the markers came %v before the writes that they depend on", apart.length())
 	}
-	var copies uint64
-	for _, n := range r.file.Nodes {
-		copies += r.status(n).Counters.Copies
-	}
-	r.t.Logf("converged in %v, with the machine stalled for %v; %d state copies so far", took, r.stalled(span{healed, healed + took}), copies)
+	r.t.Logf("converged in %v, with the machine stalled for %v: %.1f CPU-seconds, %d MB sent, %d repairs, %d state copies",
+		took.Round(time.Millisecond), r.stalled(span{healed, healed + took}).Round(time.Millisecond), after.cpu-before.cpu,
+		(after.sent-before.sent)/1e6, after.repairs-before.repairs, after.copies-before.copies)
 	return took, distinct
+}
+
+// effort is what all the nodes have done so far.
+type effort struct {
+	cpu                   float64
+	sent, repairs, copies uint64
+}
+
+func (r *rig) effort() (e effort) {
+	for _, n := range r.dev.File().Nodes {
+		times, err := (&process.Process{Pid: int32(n.PID)}).Times()
+		r.must(err)
+		c := r.status(n).Counters
+		e = effort{e.cpu + times.User + times.System, e.sent + c.BytesSent, e.repairs + c.Repairs, e.copies + c.Copies}
+	}
+	return e
 }

@@ -165,8 +165,9 @@ func (r *rig) fault(words ...string) time.Duration {
 // poll that failed: for that long, it is known not to have been so.
 func (r *rig) eventually(what string, done func() bool) span {
 	r.t.Helper()
-	s := span{r.now(), r.now()}
-	for began := s.from; !done(); began = r.now() {
+	began := r.now()
+	s := span{began, began}
+	for ; !done(); began = r.now() {
 		if s.to = began; s.length() > patience {
 			r.t.Fatalf("%s: not after %v", what, patience)
 		}
