@@ -131,7 +131,7 @@ func (d *daemon) run(ctx context.Context) error {
 // openPorts starts to take peers and clients.
 func (d *daemon) openPorts() {
 	peers := link.Config{Self: link.Identity{Name: d.cfg.Name, Region: d.cfg.Region, Zone: d.cfg.Zone}, Dial: d.hooks.Dial, Log: d.log}
-	clients := server.Config{MaxClients: d.cfg.MaxClients, Log: d.log}
+	clients := server.Config{MaxClients: d.cfg.MaxClients, MemoryLimit: int64(d.cfg.MemoryLimit), Log: d.log}
 	if d.keys != nil {
 		peers.TLS, clients.CheckPassword = d.keys.PeerTLS, d.keys.IsClient
 		if !d.cfg.PlainClients {

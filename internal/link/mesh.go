@@ -100,14 +100,17 @@ func (m *Mesh) Run(ctx context.Context) {
 // SetMap adopts a newer map, and lets go of the nodes that have left it.
 func (m *Mesh) SetMap(next *topology.Map) {
 	for id, p := range m.peers {
-		_, was := m.cluster.Node(id)
-		if _, is := next.Node(id); was && !is {
-			p.wanted = false
+		if _, stays := next.Node(id); !stays && m.isMember(id) {
 			p.endDials()
 			m.drop(p, nil)
 		}
 	}
 	m.cluster = next
+}
+
+func (m *Mesh) isMember(id topology.NodeID) bool {
+	_, ok := m.cluster.Node(id)
+	return ok
 }
 
 func (m *Mesh) peer(id topology.NodeID) *peer {
@@ -186,7 +189,7 @@ type Status struct {
 func (m *Mesh) Status() []Status {
 	var all []Status
 	for id, p := range m.peers {
-		if p.wanted || p.conn != nil {
+		if p.conn != nil || p.wanted && m.isMember(id) {
 			c, heard := p.conn, p.lastHeard
 			if c != nil && c.answered {
 				heard = sweeps(c.lastHeard.Load())

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
 // The limits that keep one client from harming others. docs/configuration.md
@@ -21,10 +23,14 @@ const (
 
 	// A connection is not read while it has maxUnreadBytes of replies waiting.
 	// That is generous, since some clients read only once a whole pipeline is
-	// sent. When all together have totalBytes, it is smallBytes.
+	// sent. When all together have used up their budget, it is smallBytes.
 	maxUnreadBytes = 64 << 20
-	totalBytes     = 256 << 20
 	smallBytes     = 64 << 10
+
+	// Unread replies and half-received commands each have a budget of a quarter
+	// of the memory limit, within these bounds. The largest command must fit.
+	minBudgetBytes = resp.MaxCommandBytes
+	maxBudgetBytes = 256 << 20
 
 	// maxUnauthenticatedBytes bounds a command that comes before AUTH.
 	maxUnauthenticatedBytes = 16 << 10
@@ -36,9 +42,15 @@ const (
 	watchEvery = time.Second
 )
 
-// share is one connection's part of a total.
+// budget adds up the bytes that all connections hold.
+type budget struct {
+	atomic.Int64
+	limit int64
+}
+
+// share is one connection's part of a budget.
 type share struct {
-	total *atomic.Int64
+	total *budget
 	own   atomic.Int64
 }
 
@@ -48,7 +60,7 @@ func (s *share) set(bytes int) (tooMuch bool) {
 	if n := int64(bytes); n != s.own.Load() {
 		s.total.Add(n - s.own.Swap(n))
 	}
-	return bytes > smallBytes && s.total.Load() > totalBytes
+	return bytes > smallBytes && s.total.Load() > s.total.limit
 }
 
 // backedUp reports whether the client should read before it sends more.
@@ -67,7 +79,7 @@ func (c *conn) backedUp() bool {
 func (c *conn) holdInput(bytes int) error {
 	switch {
 	case c.unparsed.set(bytes):
-		return fmt.Errorf("BUSY unfinished commands hold over %d bytes on this node; connect and send this one again", totalBytes)
+		return fmt.Errorf("BUSY unfinished commands hold over %d bytes on this node; connect and send this one again", c.unparsed.total.limit)
 	case bytes > maxUnauthenticatedBytes && !c.authenticated.Load():
 		return errNoAuth
 	}

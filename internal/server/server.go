@@ -23,6 +23,8 @@ import (
 type Config struct {
 	// MaxClients is the most connections that are served at once.
 	MaxClients int
+	// MemoryLimit is the node's. Connections' buffers are bounded in proportion.
+	MemoryLimit int64
 	// TLS, if set, returns the settings for each new connection.
 	TLS func() *tls.Config
 	// CheckPassword, if set, must accept a connection's AUTH before it is served.
@@ -32,13 +34,12 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	cfg      Config
-	listener net.Listener
-	born     time.Time
-	host     atomic.Pointer[host.Host]
-	observer *observe.Observer // set before host is
-	// unread and unparsed add up the bytes that all connections hold.
-	unread, unparsed atomic.Int64
+	cfg              Config
+	listener         net.Listener
+	born             time.Time
+	host             atomic.Pointer[host.Host]
+	observer         *observe.Observer // set before host is
+	unread, unparsed budget
 	// abandon is closed when unfinished commands are no longer waited for.
 	abandon chan struct{}
 	running sync.WaitGroup
@@ -53,6 +54,8 @@ type Server struct {
 // New serves l until Close. Until Attach, it sends clients elsewhere.
 func New(l net.Listener, cfg Config) *Server {
 	s := &Server{cfg: cfg, listener: l, born: time.Now(), abandon: make(chan struct{}), conns: map[*conn]struct{}{}}
+	s.unread.limit = min(max(cfg.MemoryLimit/4, minBudgetBytes), maxBudgetBytes)
+	s.unparsed.limit = s.unread.limit
 	go socket.Accept(l, cfg.Log, s.admit)
 	go s.watch()
 	return s

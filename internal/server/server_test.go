@@ -255,11 +255,11 @@ func TestClientThatDoesNotReadIsHeldBack(t *testing.T) {
 	session := string(good.Do("WP.SET", "big", strings.Repeat("v", valueBytes), "new", "ID", "*").Text)
 	good.Do("WP.GET", "big", session)
 	go slow.Write([]byte(strings.Repeat("WP.GET big "+session+"\n", reads))) //nolint:errcheck // the replies show whether it worked
-	hosttest.Eventually(t, "replies have piled up", func() bool { return r.unread.Load() > maxUnreadBytes })
+	hosttest.Eventually(t, "replies have piled up", func() bool { return r.unread.Load() > r.unread.limit })
 	for range 50 {
 		good.Expect("SET k v", "+OK")
 	}
-	if unread := r.unread.Load(); unread > maxUnreadBytes+2*windowBytes {
+	if unread := r.unread.Load(); unread > r.unread.limit+2*windowBytes {
 		t.Errorf("%d bytes are held for a client that does not read", unread)
 	}
 	for range reads {
@@ -268,6 +268,23 @@ func TestClientThatDoesNotReadIsHeldBack(t *testing.T) {
 		}
 	}
 	hosttest.Eventually(t, "nothing is held", func() bool { return r.unread.Load() == 0 })
+}
+
+func TestHalfSentCommandsShareABudget(t *testing.T) {
+	r := startBare(t, 100)
+	half := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s", keyspace.MaxValueBytes, make([]byte, keyspace.MaxValueBytes-100))
+	var held int64
+	for held+int64(len(half)) <= r.unparsed.limit {
+		r.dial().Send(half)
+		held += int64(len(half))
+		hosttest.Eventually(t, "it is held", func() bool { return r.unparsed.Load() == held })
+	}
+	last := r.dial()
+	last.Send(half)
+	if got := resptest.Text(last.Reply()); !strings.HasPrefix(got, "-BUSY") {
+		t.Errorf("got %q", got)
+	}
+	r.dial().Expect("ECHO small", "$small")
 }
 
 func TestStallsAreCountedOnlyWithoutProgress(t *testing.T) {
