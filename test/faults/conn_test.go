@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -44,6 +45,20 @@ func (c *conn) pipeline(commands [][]string) ([]resp.Value, error) {
 	replies := make([]resp.Value, len(commands))
 	for i := 0; i < len(replies) && err == nil; i++ {
 		replies[i], err = c.replies.Read()
+	}
+	return replies, err
+}
+
+// exchange sends encoded commands, and returns all their replies unparsed.
+func (c *conn) exchange(commands []byte) (replies []byte, err error) {
+	const end = "end of the replies"
+	if _, err = c.Write(resp.AppendCommand(commands, "ECHO", end)); err != nil {
+		return nil, err
+	}
+	for buf := make([]byte, 16<<10); err == nil && !bytes.HasSuffix(replies, []byte(end+"\r\n")); {
+		var n int
+		n, err = c.Read(buf)
+		replies = append(replies, buf[:n]...)
 	}
 	return replies, err
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"testing"
@@ -54,9 +55,11 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 	r.fault("kill", target.Name)
 	keys := names(r.unique("crowd"), size)
 	sessions := r.inParallel(keys, others, setPadded(0))
-	commands := make([][]string, size)
+	// Commands are encoded before the timing and replies parsed after it, since
+	// one test process here stands for many clients' machines.
+	traffic := make([][]byte, connections)
 	for i, s := range sessions {
-		commands[i] = []string{"WP.GET", keys[i], s.token}
+		traffic[i%connections] = resp.AppendCommand(traffic[i%connections], "WP.GET", keys[i], s.token)
 	}
 	before := count(others)
 	r.fault("wipe", target.Name)
@@ -65,31 +68,34 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 		c, err := r.pool.dial(target.Addr, patience)
 		r.must(err)
 		defer c.Close()
+		r.must(c.SetDeadline(time.Now().Add(patience)))
 		conns[i] = c
 	}
 	// Clients keep away from a node that refuses PING.
 	r.eventually("the node takes commands", func() bool { return outcome(conns[0].do(patience, "PING")) == "" })
 	r.t.Logf("%d sessions move; the node is ready: %v", size, r.get(target, "/readyz", nil))
 
-	replies, spans := make([]resp.Value, size), make([]span, size)
+	took := make([]span, connections)
 	var group errgroup.Group
-	for n, c := range conns {
-		group.Go(func() error {
-			from, to, began := n*size/connections, (n+1)*size/connections, r.now()
-			err := c.send(patience, commands[from:to]...)
-			for i := from; i < to && err == nil; i++ {
-				replies[i], err = c.replies.Read()
-				spans[i] = span{began, r.now()}
-			}
+	for i, c := range conns {
+		group.Go(func() (err error) {
+			began := r.now()
+			traffic[i], err = c.exchange(traffic[i])
+			took[i] = span{began, r.now()}
 			return err
 		})
 	}
 	r.must(group.Wait())
-	for i, s := range sessions {
-		s.last = attempt{spans[i], "WP.GET", target.Name, s.home, s.home, outcome(replies[i], nil), "in the crowd " + string(replies[i].Text)}
-		r.noteAttempt(s.last)
-		if s.last.outcome == "" {
-			s.noteRead(spans[i].from, keys[i:i+1], replies[i])
+	for c, received := range traffic {
+		replies := resp.NewReader(bytes.NewReader(received))
+		for i := c; i < size; i += connections {
+			reply, err := replies.Read()
+			r.must(err)
+			s := sessions[i]
+			s.last = attempt{took[c], "WP.GET", target.Name, s.home, s.home, outcome(reply, nil), "in the crowd " + string(reply.Text)}
+			if r.noteAttempt(s.last); s.last.outcome == "" {
+				s.noteRead(took[c].from, keys[i:i+1], reply)
+			}
 		}
 	}
 	r.ready(target.Name)

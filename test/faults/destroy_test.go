@@ -108,7 +108,10 @@ func (r *rig) destroy(group, victims []string, emptied bool, inGroup func(key st
 			}
 		}
 	}
-	r.eventually("the session is told of its loss", func() bool { reread(old, keys); return lost > 0 })
+	r.eventually("the session is told of its loss", func() bool {
+		reread(old, keys)
+		return lost > 0 || len(history.Check(r.ops)) > 0
+	})
 	for _, s := range slices.Collect(maps.Values(r.writers)) {
 		reread(&s, some(l.readable))
 	}

@@ -140,7 +140,7 @@ func (l *load) own(s *session) {
 // usePlain is one connection's plain commands, among writes that carry a token.
 // Most connections keep to their region's keys, where freshness is checkable.
 func (l *load) usePlain(n node) {
-	c, err := l.pool.dial(n.Addr, time.Second)
+	c, err := l.pool.dial(n.Addr, dialWait)
 	if err != nil {
 		return
 	}

@@ -79,6 +79,7 @@ const (
 	// firstWait is how long a node may stay silent before the call goes to
 	// another. It is over readLimit, so that a slow read is seen to be one.
 	firstWait = 150 * time.Millisecond
+	dialWait  = time.Second
 	// stubborn is the number of tries for a call that has to succeed.
 	stubborn = 100
 )
@@ -108,12 +109,13 @@ func (s *session) move(region string) {
 // try sends a command once, and records how that went.
 func (s *session) try(n node, wait time.Duration, words []string) (reply resp.Value) {
 	r, c := s.r, s.plain
+	a := attempt{command: words[0], node: n.Name, home: s.home, region: n.Region, span: span{from: r.now()}}
 	var err error
 	if c == nil {
-		c, err = r.pool.take(n.Addr, wait)
+		c, err = r.pool.take(n.Addr, dialWait)
 	}
-	a := attempt{command: words[0], node: n.Name, home: s.home, region: n.Region, span: span{from: r.now()}}
 	if err == nil {
+		a.from = r.now() // connecting is no part of a call's time, unless it fails
 		if reply, err = c.do(wait, words...); err != nil {
 			c.Close()
 		} else if s.plain == nil {
