@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -140,6 +141,12 @@ func (w *world) answer(c *call) {
 	}
 	if c.op.Err != nil {
 		w.logf("op%d refused: %v", c.number, c.op.Err)
+		if c.final && c.start < w.convergeBy && errors.Is(c.op.Err, node.ErrTryAgain) && c.write == nil {
+			// It was sent early to save time, and the cluster has until then.
+			c.op = node.Op{}
+			w.send(c, max(w.convergeBy-w.now, 0))
+			return
+		}
 		w.judgeRefusal(c)
 	} else {
 		s := &c.session

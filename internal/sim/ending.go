@@ -36,9 +36,10 @@ func (w *world) finish() {
 	if !w.runUntil(w.now+recoverWithin, func() bool { return w.pending == 0 }) {
 		w.failf("never answered: %d operations", w.pending)
 	}
-	w.awaitSpread(from + convergeWithin)
+	w.convergeBy = from + convergeWithin
+	w.awaitSpread(w.convergeBy)
 	if w.disagreement() != nil { // recovery may have made writes of its own
-		w.runFor(max(from+convergeWithin-w.now, 0))
+		w.runFor(max(w.convergeBy-w.now, 0))
 		w.mustAgree()
 	}
 	for _, c := range w.users {

@@ -40,6 +40,9 @@ type promises struct {
 	// acked holds the acknowledged writes, fills aside, by region.
 	acked [maxRegions]oracle.Set
 
+	// convergeBy is when a healed cluster must answer everything, and agree.
+	convergeBy stamp.Time
+
 	// cutAt is when a Partition run's cut began. cutOff has a bit for the
 	// region, if any, that reaches no other.
 	cutAt  stamp.Time
