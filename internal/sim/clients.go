@@ -81,7 +81,8 @@ func (c *client) travel() {
 // journey returns how long a token takes between two regions. While a Partition
 // run's cut lasts, it may have to go round by the third.
 func (w *world) journey(from, to int) stamp.Time {
-	if w.now < w.cutAt || from == to || w.regions[from][0].pipes[w.regions[to][0].index].cuts == 0 {
+	// A cut in either direction ends the connection.
+	if p := w.regions[from][0].pipes[w.regions[to][0].index]; from == to || p.cuts+p.back.cuts == 0 || !w.gentle() {
 		return w.wan[from][to]
 	}
 	via := maxRegions - from - to // the indexes add up to their number

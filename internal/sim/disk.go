@@ -16,10 +16,10 @@ type disk struct {
 
 func (m *machine) writeJournal() {
 	for batch := m.node.TakeJournal(); len(batch) > 0; batch = m.node.TakeJournal() {
-		m.disk.batches = append(m.disk.batches, slices.Clone(batch))
 		if m.w.opts.OnJournal != nil {
 			m.w.opts.OnJournal(batch)
 		}
+		m.disk.batches = append(m.disk.batches, slices.Clone(batch))
 	}
 }
 

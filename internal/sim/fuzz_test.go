@@ -2,7 +2,9 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -83,4 +85,49 @@ func FuzzReplay(f *testing.F) {
 		w.runFor(100 * ms)
 		w.play()
 	})
+}
+
+// FuzzDamage changes single bytes of real batches in the middle of a schedule.
+// Those still fit the state that they meet, and so get further than invented ones.
+func FuzzDamage(f *testing.F) {
+	for seed := range uint64(40) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		if err := damaged(seed); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func damaged(seed uint64) error {
+	d := dice{rand.New(rand.NewPCG(seed, 1))}
+	damage := func(odds int) func([]byte) {
+		return func(batch []byte) {
+			if d.IntN(odds) != 0 {
+				return
+			}
+			at := &batch[d.IntN(len(batch))]
+			was := *at
+			if *at = pick(d, was+1, was-1, 0, byte(d.Uint32())); !wellFormed(batch) {
+				*at = was
+			}
+		}
+	}
+	err := Run(seed, Options{OnFrames: damage(pick(d, 10, 100)), OnJournal: damage(pick(d, 5, 1000))}).Err
+	if err != nil && strings.HasPrefix(err.Error(), "panic") {
+		return err
+	}
+	return nil
+}
+
+func wellFormed(batch []byte) bool {
+	var reader wire.Reader
+	for len(batch) > 0 {
+		shard, _, rest, err := reader.Next(batch)
+		if batch = rest; err != nil || shard > 3 {
+			return false
+		}
+	}
+	return true
 }

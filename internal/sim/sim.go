@@ -28,7 +28,7 @@ type Options struct {
 	// Traffic adds a line for each batch between nodes.
 	Traffic bool
 	// OnFrames and OnJournal, if set, see each batch that a node sends or
-	// writes. They must not keep it.
+	// writes. They may change it, but not keep it.
 	OnFrames, OnJournal func(batch []byte)
 }
 
