@@ -151,7 +151,7 @@ func (s *Seat) found(a, b *answer) {
 	if s.env.Now <= closed {
 		return
 	}
-	first := s.watermark[s.home] == 0 && o.epoch <= firstEpoch && o.held() == wire.Positions{} &&
+	first := s.env.Map.Regions[s.home].Founding && s.watermark[s.home] == 0 && o.epoch <= firstEpoch && o.held() == wire.Positions{} &&
 		a.Marks[s.home].Epoch == 0 && b.Marks[s.home].Epoch == 0 && s.ceiling == 0
 	for _, seat := range s.env.Map.Group(s.home, s.shard) {
 		first = first && seat.Holder.Grant == 1
