@@ -42,9 +42,11 @@ export class Region {
     if (addrs.length === 0) throw new WaypointError("INVALID", "addrs is empty; give at least one server as host:port");
     if (!(timeoutMs > 0)) throw new WaypointError("INVALID", `timeoutMs is ${timeoutMs}; it must be positive`);
     for (const addr of addrs) this.#add(addr);
+    let failed = 0;
     for (const server of this.#servers) {
-      await Promise.race([server.dialled, sleep(HEAD_START_MS, null, { ref: false })]);
+      const settled = await Promise.race([server.dialled, sleep(HEAD_START_MS, null, { ref: false })]);
       if (server.healthy) break;
+      if (settled && ++failed === addrs.length) throw server.failure;
     }
     await this.#refresh();
     await Promise.race([Promise.all(this.#servers.map((s) => s.dialled)), sleep(HEAD_START_MS, null, { ref: false })]);

@@ -77,6 +77,11 @@ export class Server {
     return this.#connections.every((c) => c.status === "ready") && performance.now() >= this.#restUntil;
   }
 
+  /** Why the server is not connected. */
+  get failure(): WaypointError {
+    return this.#explain(this.#failure);
+  }
+
   /** Sends a command once. It fails with UNAVAILABLE at the deadline, or as soon as the server is found silent. */
   send(write: boolean, name: string, args: Argument[], deadline: number): Promise<unknown> {
     return new Promise((resolve, reject) => {
