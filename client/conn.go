@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -42,6 +43,9 @@ type conn struct {
 	life   context.Context // ends, with the cause, when the connection fails
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
+	// unheard counts the writes since bytes last came, and heard ends a hold.
+	unheard atomic.Int32
+	heard   chan struct{}
 	// waiting is when the queue last filled or bytes last came; 0 if it is empty.
 	waiting atomicDuration
 	readAt  instant // when bytes last came; belongs to the reader
@@ -59,7 +63,7 @@ type conn struct {
 
 // newConn starts to connect after a delay.
 func newConn(s *server, delay time.Duration) *conn {
-	c := &conn{server: s, wake: make(chan struct{}, 1), later: map[int64]*call{}}
+	c := &conn{server: s, wake: make(chan struct{}, 1), heard: make(chan struct{}, 1), later: map[int64]*call{}}
 	c.life, c.cancel = context.WithCancelCause(s.life)
 	if !s.client.spawn(func() { c.fail(c.serve(delay)) }) {
 		c.err = ErrClosed
@@ -240,11 +244,16 @@ func (c *conn) authenticate(socket net.Conn, in *resp.Reader, password string) e
 
 func (c *conn) writeLoop(socket net.Conn) error {
 	var buf []byte
+	pause := time.NewTimer(maxHold)
+	defer pause.Stop()
 	for {
 		select {
 		case <-c.wake:
 		case <-c.life.Done():
 			return nil
+		}
+		if c.unheard.Load() >= maxUnheard {
+			c.hold(pause)
 		}
 		// Let callers that are ready to run join this write. A busy process
 		// then makes few large writes, and an idle one loses nothing.
@@ -256,11 +265,32 @@ func (c *conn) writeLoop(socket net.Conn) error {
 			continue
 		}
 		c.server.client.counters.flushes.Add(1)
+		c.unheard.Add(1)
 		if _, err := socket.Write(buf); err != nil {
 			return err
 		}
 		if cap(buf) > maxKeptBytes {
 			buf = nil
+		}
+	}
+}
+
+// A connection makes at most maxUnheard writes before it hears from the server
+// again, or maxHold passes. The slower the server or the network, the larger its
+// batches become, and that is when fewer packets help. A quick one never waits.
+const (
+	maxUnheard = 2
+	maxHold    = 2 * time.Millisecond
+)
+
+func (c *conn) hold(pause *time.Timer) {
+	pause.Reset(maxHold)
+	defer pause.Stop()
+	for c.unheard.Load() >= maxUnheard {
+		select {
+		case <-c.heard:
+		case <-pause.C:
+			return
 		}
 	}
 }
@@ -339,7 +369,9 @@ func (l listener) Read(p []byte) (int, error) {
 			c.server.measured(now-since, since != c.readAt)
 			c.waiting.Store(now)
 		}
-		c.readAt = now
+		if c.readAt = now; c.unheard.Swap(0) >= maxUnheard {
+			signal(c.heard)
+		}
 		c.server.heard.Store(now)
 	}
 	return n, err

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// maxProcs is the most cores that a node uses unless GOMAXPROCS says more.
+	// MaxProcs is the most cores that a node uses unless GOMAXPROCS says more.
 	// One lock serialises the protocol, so further cores mostly wake each other.
-	maxProcs = 4
+	MaxProcs = 4
 	// minHeapBytes spaces out collections, which the small heap would otherwise
 	// bring after every few megabytes of garbage.
 	minHeapBytes = 32 << 20
@@ -19,8 +19,8 @@ var ballast []byte //nolint:unused // the collector is its reader
 
 // TuneRuntime sets up the Go runtime for a process that is one node.
 func TuneRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxProcs {
-		runtime.GOMAXPROCS(maxProcs)
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > MaxProcs {
+		runtime.GOMAXPROCS(MaxProcs)
 	}
 	ballast = make([]byte, minHeapBytes)
 }

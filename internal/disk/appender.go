@@ -29,13 +29,10 @@ func (a appender) Write(p []byte) (int, error) {
 // read only at a start, and would otherwise fill the page cache.
 func (a appender) Sync() error {
 	size, err := a.Seek(0, io.SeekCurrent)
-	if err == nil {
-		err = a.File.Sync()
+	if err != nil {
+		return err
 	}
-	if size -= size % uncacheStep; err == nil && size > 0 {
-		uncache(a.fd, size)
-	}
-	return err
+	return sysio.Sync(a.File, size-size%uncacheStep)
 }
 
 // uncacheStep keeps the pages that are still being filled.

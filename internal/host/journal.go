@@ -11,6 +11,9 @@ import (
 
 const (
 	syncEvery = time.Second
+	// syncPause spaces out the syncs while a seat is out, which would otherwise
+	// take a core just when there is none to spare.
+	syncPause = 5 * time.Millisecond
 	// syncedWriteWait leaves a write time for a sync on each of two disks.
 	syncedWriteWait = stamp.Second
 
@@ -85,6 +88,7 @@ func (h *Host) keepSynced(ctx context.Context) {
 		if err := h.journal.Sync(); err != nil {
 			h.with(func() { h.check(err) })
 		}
+		sleep(ctx, syncPause)
 	}
 }
 

@@ -13,11 +13,9 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/daemon"
 	"github.com/waypoint-cache/waypoint/internal/slab"
 )
-
-// crowded is a number of nodes for each core.
-const crowded = 8
 
 // Share is how much of the machine one node may use.
 type Share struct {
@@ -25,20 +23,14 @@ type Share struct {
 	memoryBytes uint64
 }
 
-// ShareOfMachine gives the nodes half of the memory between them, and twice
-// the cores, since load is uneven. With a single thread for Go code, a node
-// stalls for as long as the runtime takes to notice a slow system call, so it gets
-// only one on a crowded machine, where waking a second costs more than that.
+// ShareOfMachine gives the nodes half of the memory between them, and all the
+// cores. A thread with no core of its own costs more to wake than it does.
 func ShareOfMachine(nodes int) (Share, error) {
 	memory, err := mem.VirtualMemory()
 	if err != nil {
 		return Share{}, err
 	}
-	cores := runtime.GOMAXPROCS(0)
-	procs := max(2, min(cores, 2*cores/nodes))
-	if nodes > crowded*cores {
-		procs = 1
-	}
+	procs := min(max(runtime.GOMAXPROCS(0)/nodes, 1), daemon.MaxProcs)
 	return Share{procs, min(max(64<<20, memory.Total/2/uint64(nodes)), slab.MaxBytes)}, nil
 }
 

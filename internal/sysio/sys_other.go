@@ -1,11 +1,17 @@
-//go:build !linux
+//go:build !linux || !(amd64 || arm64)
 
 package sysio
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 // Read is read(2).
 func Read(fd uintptr, p []byte) (int, error) { return syscall.Read(int(fd), p) }
 
 // Write is write(2).
 func Write(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }
+
+// Sync makes f durable.
+func Sync(f *os.File, _ int64) error { return f.Sync() }
