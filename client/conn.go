@@ -252,7 +252,7 @@ func (c *conn) writeLoop(socket net.Conn) error {
 		case <-c.life.Done():
 			return nil
 		}
-		if c.unheard.Load() >= maxUnheard {
+		if c.unheard.Load() >= maxUnheard && c.server.rtt.Load() > slowTrip {
 			c.hold(pause)
 		}
 		// Let callers that are ready to run join this write. A busy process
@@ -275,12 +275,13 @@ func (c *conn) writeLoop(socket net.Conn) error {
 	}
 }
 
-// A connection makes at most maxUnheard writes before it hears from the server
-// again, or maxHold passes. The slower the server or the network, the larger its
-// batches become, and that is when fewer packets help. A quick one never waits.
+// If round trips take over slowTrip, a connection makes at most maxUnheard writes
+// before it hears from the server again, or maxHold passes. The slower the server
+// or the network, the larger the batches, and that is when fewer packets help.
 const (
 	maxUnheard = 2
 	maxHold    = 2 * time.Millisecond
+	slowTrip   = 400 * time.Microsecond
 )
 
 func (c *conn) hold(pause *time.Timer) {

@@ -107,7 +107,7 @@ func (n *Node) Submit(op *Op) {
 	// The deadline is noticed at a tick, which must still be within 100 ms.
 	op.deadline, op.started = n.env.Mono+min(replica.ReadWait, 100*ms-3*n.env.Tuning.Heartbeat/2), false
 	if op.writes() {
-		op.deadline = n.env.Mono + n.env.Tuning.WriteWait
+		op.deadline = n.env.Mono + n.env.Tuning.WriteWait + stamp.Time(len(op.Value)/slowBytesPerMicro)
 		n.env.Counters.Writes++
 	} else {
 		n.env.Counters.Reads += uint64(len(op.Keys))
