@@ -94,6 +94,7 @@ type Agent struct {
 
 	mu      sync.Mutex // guards the rest
 	states  states
+	packed  [stamp.MaxRegions]packed
 	changed chan struct{} // closed and replaced when states changes
 	vetted  bool
 	id      topology.NodeID

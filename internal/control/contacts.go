@@ -18,6 +18,8 @@ type contact struct {
 	// Age stands in for heard between nodes, whose clocks differ.
 	Age   time.Duration `json:"age"`
 	heard time.Time
+	// direct is set if the node itself called this one.
+	direct bool
 }
 
 const contactLife = 5 * time.Second
@@ -74,7 +76,8 @@ func (a *Agent) lostMessage(wantContacts bool) message {
 	defer a.mu.Unlock()
 	ask := message{Lost: true, WantContacts: wantContacts}
 	if time.Since(a.calledAt) < contactLife {
-		ask.WantContacts, ask.Contacts = true, a.allContacts()
+		ask.WantContacts = true
+		ask.Contacts = slices.DeleteFunc(a.allContacts(), func(c contact) bool { return !c.direct && c.Region != a.cfg.Region })
 	}
 	return ask
 }

@@ -29,6 +29,7 @@ const (
 	skippedGrants = 4
 	// stragglerWait gives all members a chance to bring their State.
 	stragglerWait = time.Second
+	surveyTimeout = time.Second
 )
 
 // Present holds the reports of the nodes that answered a survey, by name.
@@ -99,7 +100,7 @@ func (a *Agent) convene(ctx context.Context, force bool) error {
 	// The random part keeps rivals apart even if a restart has erased a promise.
 	term := (max(before.term(), a.promised)>>8+1)<<8 | rand.Uint32N(1<<8)
 	a.mu.Unlock()
-	present := a.survey(ctx, before, probeTimeout, message{Seal: term})
+	present := a.survey(ctx, before, surveyTimeout, message{Seal: term})
 	next := a.home().draft()
 	self := present[a.cfg.Self.Name]
 	if self == nil || self.Process != a.process || next.term() >= term || !force && !next.hasMajority(present.has) {

@@ -33,7 +33,7 @@ const (
 type message struct {
 	Cluster uint32   `json:"cluster,omitempty"`
 	From    Report   `json:"from"`
-	States  []*State `json:"states,omitempty"`
+	States  []packet `json:"states,omitempty"`
 	// To guards against an address that has passed to another node.
 	To address `json:"to,omitzero"`
 
@@ -146,7 +146,7 @@ func (a *Agent) call(ctx context.Context, to address, ask message) (*message, er
 	a.mu.Lock()
 	ask.Cluster = a.states.cluster()
 	if theirs, ok := a.versions[to]; ok {
-		ask.States = append(ask.States, a.states.newerThan(theirs)...)
+		ask.States = append(ask.States, a.packetsFor(theirs)...)
 		delete(a.versions, to) // so that States are not sent to a dead node again and again
 	}
 	a.mu.Unlock()
@@ -224,7 +224,7 @@ func (a *Agent) answer(w http.ResponseWriter, r *http.Request) {
 		reply := message{From: a.report(ask.WantVitals)}
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		reply.States = a.states.newerThan(ask.From.Versions)
+		reply.States = a.packetsFor(ask.From.Versions)
 		if ask.Lost {
 			reply.From.Crowd, reply.From.Sought = len(a.contacts), a.cfg.Network.Sought()
 		}
@@ -248,7 +248,7 @@ func (a *Agent) receive(ask *message) error {
 	a.hear(ask)
 	if ask.Lost && ask.From.Process != a.process {
 		a.calledAt = time.Now()
-		a.remember(contact{Region: ask.From.Region, Node: ask.From.Node, Init: ask.From.Init})
+		a.remember(contact{Region: ask.From.Region, Node: ask.From.Node, Init: ask.From.Init, direct: true})
 	}
 	if ask.Seal != 0 {
 		return a.seal(ask.Seal)
@@ -258,7 +258,7 @@ func (a *Agent) receive(ask *message) error {
 
 // hear takes in what a request or a reply tells. The caller holds mu.
 func (a *Agent) hear(m *message) {
-	a.adopt(m.States...)
+	a.adoptPackets(m.States)
 	for _, c := range m.Contacts {
 		a.remember(c)
 	}

@@ -150,7 +150,7 @@ func (f *founder) foundCluster(charter *State) error {
 		f.publish(charter)
 		return nil
 	}
-	if _, err := f.call(f.ctx, slices.MinFunc(seeds, address.compare), message{States: []*State{charter}}); err != nil {
+	if _, err := f.call(f.ctx, slices.MinFunc(seeds, address.compare), message{States: []packet{pack(charter)}}); err != nil {
 		return err
 	}
 	f.tasks.Go(func() { f.tell(f.ctx, seeds) })
@@ -191,7 +191,7 @@ func (s *State) register(all states, charter *State) error {
 	if err := charter.place(index, s.Shards); err != nil {
 		return RefusedError(err.Error())
 	}
-	s.Charters = append(s.Charters, charter)
+	s.Charters = append(s.Charters, pack(charter))
 	return nil
 }
 

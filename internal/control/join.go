@@ -80,7 +80,7 @@ func (f *founder) poll(ctx context.Context, seed string) {
 		f.answersMu.Lock()
 		f.answers[seed] = answer
 		f.answersMu.Unlock()
-		f.sleep(min(pause, contactLife/3), ctx.Done())
+		f.sleep(min(pause, idleTick), ctx.Done())
 	}
 }
 
@@ -109,62 +109,4 @@ func (a *Agent) checkName() error {
 	a.vetted = true
 	a.attend()
 	return nil
-}
-
-// search is the state of a member that knows no leader.
-type search struct {
-	*Agent
-	// senior is the last node found that ranks above this one.
-	senior address
-	// next is when the next round is due.
-	next time.Time
-}
-
-// round asks a few nodes for the leader. If there is none, the first member
-// that runs convenes a council, and the others leave that to it.
-func (s *search) round(home *State) {
-	if time.Now().Before(s.next) {
-		return
-	}
-	defer func() { s.next = time.Now().Add(home.reportEvery() / 6) }()
-	all, _ := s.watch()
-	members := home.addresses()
-	list := slices.Clone(members[:min(len(members), 2)])
-	if s.senior.Name != "" && !slices.Contains(list, s.senior) {
-		list = append(list, s.senior)
-	}
-	// A seed knows where members have moved to, and another region knows if
-	// this one is retired. Both may be far away, so nothing waits for them.
-	s.tasks.Go(func() { s.callSeed(s.lostMessage(true)) })
-	if other := pick(all[:]); other != nil && other != home && !other.Retired {
-		s.tasks.Go(func() { _, _ = s.exchange(s.ctx, pick(other.addresses()), message{}) })
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
-	defer cancel()
-	if answers, _ := s.exchangeAll(ctx, list, message{}); s.defers(home, answers) {
-		return
-	}
-	present := s.survey(s.ctx, home, probeTimeout, message{WantVitals: true})
-	if !s.defers(home, present.list()) {
-		s.consider(present)
-	}
-}
-
-// defers reports whether one of the answers comes from a leader or a senior.
-func (s *search) defers(home *State, answers []*Report) bool {
-	rank := home.find(s.cfg.Self.Name)
-	if rank < 0 {
-		rank = len(home.Nodes)
-		s.explain("the leader of region %q to admit this node", home.Name)
-	}
-	for _, r := range answers {
-		if r == nil || !r.Vetted {
-			continue
-		}
-		if i := home.find(r.Name); r.Leading || i >= 0 && i < rank {
-			s.senior = r.address()
-			return true
-		}
-	}
-	return false
 }

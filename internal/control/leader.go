@@ -88,18 +88,28 @@ func (a *Agent) lead(c *council, term uint32) {
 		if err != nil {
 			a.cfg.Log.Info("a decision was not made", "error", err)
 		}
-		pause := idleTick
-		if !calm {
-			pause = tick
-			a.sleep(time.Duration(len(a.home().Nodes))*planGapPerNode, nil)
+		if calm {
+			t.rest(idleTick, t.wake)
+		} else {
+			t.rest(time.Duration(len(a.home().Nodes))*planGapPerNode, nil)
+			t.rest(tick, t.wake)
 		}
+	}
+}
+
+// rest carries out commands until d has passed or there is a signal on wake.
+func (t *tenure) rest(d time.Duration, wake <-chan struct{}) {
+	for over := time.After(d); ; {
 		select {
-		case <-t.wake:
-		case <-time.After(pause):
 		case o := <-t.commands:
 			o.done <- t.execute(o.Command)
-		case <-c.ended:
+			t.poke()
+			continue
+		case <-wake:
+		case <-over:
+		case <-t.ended:
 		}
+		return
 	}
 }
 
@@ -194,7 +204,7 @@ func (t *tenure) govern() (calm bool, err error) {
 	for _, name := range slices.Sorted(maps.Keys(v.present)) {
 		next.admit(v.present[name].Node)
 	}
-	next.Charters = slices.DeleteFunc(next.Charters, func(first *State) bool { return all[first.Index].Version > first.Version })
+	next.Charters = slices.DeleteFunc(next.Charters, func(first packet) bool { return all[first.Index].Version > first.Version })
 	next.Invited = slices.DeleteFunc(next.Invited, func(region string) bool { return all.named(region) != nil })
 	if home.hasMajority(v.present.has) {
 		t.place(next, v)

@@ -116,9 +116,11 @@ func (a *Agent) follow() {
 			return
 		}
 		now := a.report(false)
+		now.Versions = versions{}
 		switch leader, known := a.leaderOf(home); {
-		case leader == sentTo && time.Now().Before(due) && reflect.DeepEqual(now, sent):
+		case leader == sentTo && time.Now().Before(due) && reflect.DeepEqual(now, sent) && (now.Leading || !a.lacks(leader, all)):
 		case known && a.reportTo(leader, now):
+			search.aloneSince = time.Time{}
 			sent, sentTo, due = now, leader, time.Now().Add(home.reportEvery())
 		default:
 			due = time.Time{}
@@ -141,6 +143,7 @@ func (a *Agent) reportTo(leader address, r Report) bool {
 	if r.Leading {
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		r.Versions = a.states.versions()
 		a.hear(&message{From: r})
 		return true
 	}

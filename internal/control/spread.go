@@ -65,7 +65,7 @@ func (t *tenure) spread() {
 		home := all[t.index]
 		pause = idleTick
 		for _, to := range home.addresses() {
-			run(to, to, func(*errand) bool { return t.lacks(to, all) || t.overdue(to.Name, home) })
+			run(to, to, func(*errand) bool { return a.lacks(to, all) || t.overdue(to.Name, home) })
 		}
 		for _, s := range all {
 			if s == nil || s == home || s.Retired {
@@ -76,7 +76,7 @@ func (t *tenure) spread() {
 				to = pick(s.addresses())
 			}
 			run(address{Region: s.Name}, to, func(e *errand) bool {
-				return !known || t.lacks(to, all) || time.Since(e.doneAt) >= gossipEvery
+				return !known || a.lacks(to, all) || time.Since(e.doneAt) >= gossipEvery
 			})
 		}
 		select {
@@ -89,10 +89,11 @@ func (t *tenure) spread() {
 	}
 }
 
-func (t *tenure) lacks(peer address, all states) bool {
-	t.agent.mu.Lock()
-	defer t.agent.mu.Unlock()
-	return all.newerThan(t.agent.versions[peer]) != nil
+// lacks reports whether a peer may not have all of these States.
+func (a *Agent) lacks(peer address, all states) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return all.newerThan(a.versions[peer]) != nil
 }
 
 func (t *tenure) overdue(name string, home *State) bool {

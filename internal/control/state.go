@@ -32,7 +32,7 @@ type State struct {
 
 	// Invited and Charters are kept by the registrar; see found.go.
 	Invited  []string `json:"invited,omitempty"`
-	Charters []*State `json:"charters,omitempty"`
+	Charters []packet `json:"charters,omitempty"`
 }
 
 // Voter is a node's place in a council.
@@ -133,8 +133,15 @@ func (all *states) merge(s *State) error {
 		return nil
 	}
 	all[s.Index] = s
-	for _, first := range s.Charters {
-		if err := all.merge(first); err != nil {
+	for _, charter := range s.Charters {
+		if !all.lacks(charter) {
+			continue
+		}
+		first, err := charter.unpack()
+		if err == nil {
+			err = all.merge(first)
+		}
+		if err != nil {
 			return err
 		}
 	}
