@@ -67,8 +67,8 @@ func (s *Seat) saveMeta() {
 	})
 }
 
-// Ceiling returns a time above all that the seat has ever closed.
-func (s *Seat) Ceiling() stamp.Time { return s.ceiling }
+// Ceiling returns a time that covers all that the seat has closed or copied.
+func (s *Seat) Ceiling() stamp.Time { return max(s.ceiling, s.watermark.Max()) }
 
 // Replay applies one message of the journal.
 func (s *Seat) Replay(m wire.Message) error {
