@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -21,6 +22,8 @@ type session struct {
 	visited uint8
 	// began is when it got its first answer.
 	began stamp.Time
+	// outbid holds writes that its own must beat, though it has not seen them.
+	outbid oracle.Set
 }
 
 func newSession() session { return session{token: token.New, began: stamp.Never} }
@@ -29,7 +32,7 @@ func (s *session) merge(o *session) {
 	s.token += "." + o.token
 	s.past.Merge(&o.past)
 	s.visited |= o.visited
-	s.began = min(s.began, o.began)
+	s.began, s.outbid = min(s.began, o.began), s.outbid.Or(o.outbid)
 }
 
 // write is a write as its client knows it.
@@ -59,6 +62,8 @@ type call struct {
 	clock stamp.Time // the node's at the start, if agreed
 	owed  oracle.Set
 	got   []int
+	// glanced is set if the node answered on the spot.
+	glanced *node.Glance
 }
 
 func (c *call) String() string {
@@ -66,7 +71,7 @@ func (c *call) String() string {
 	if c.op.Plain {
 		text += "plain "
 	}
-	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.View: "view"}[c.op.Kind], c.keys)
+	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.View: "view", node.Outbid: "outbid"}[c.op.Kind], c.keys)
 	if c.write != nil {
 		text += fmt.Sprintf(" w%d", c.write.number)
 	}
@@ -122,8 +127,33 @@ func (w *world) submit(c *call) {
 	}
 	c.start, m.calls = w.now, append(m.calls, c)
 	w.pending++
-	m.node.Submit(&c.op)
+	if !w.glance(c) {
+		m.node.Submit(&c.op)
+	}
 	m.leave()
+}
+
+// glance sometimes tries to have a read answered on the spot, as the server does
+// first.
+func (w *world) glance(c *call) bool {
+	view := c.op.Kind == node.View
+	if !view && (c.op.Kind != node.Get || c.op.Plain || len(c.keys) > 1) || c.final || w.percent(40) {
+		return false
+	}
+	g := &node.Glance{View: view, Keys: c.op.Keys, Token: c.op.Token}
+	for _, k := range c.keys {
+		g.Spots = append(g.Spots, node.Spot{Hash: keyspace.Hash(w.keys[k].name), Shard: w.keys[k].shard})
+	}
+	if c.m.node.Warm(g.Spots); !c.m.node.Glance(g) {
+		return false
+	}
+	w.count("reads answered at a glance")
+	c.op.Token, c.glanced = g.Token, g
+	for _, v := range g.Values {
+		c.op.Results = append(c.op.Results, node.Result{Found: v.Found, Value: slices.Clone(v.Bytes), Expires: v.Expires})
+	}
+	c.op.Done(&c.op)
+	return true
 }
 
 // padding makes values differ in size.
@@ -156,10 +186,11 @@ func (w *world) answer(c *call) {
 		if len(s.token) > maxTokenChars {
 			w.failf("long token: %v gave %d characters", c, len(s.token))
 		}
-		if c.write == nil {
-			w.judgeRead(c)
-		} else {
+		switch {
+		case c.write != nil:
 			w.acknowledge(c)
+		case c.op.Kind != node.Outbid:
+			w.judgeRead(c)
 		}
 	}
 	if c.then != nil {

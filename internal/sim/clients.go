@@ -152,7 +152,7 @@ func (c *client) read() {
 func (c *client) afterRead(read *call) {
 	w := c.w
 	i := slices.Index(read.got, oracle.Miss)
-	if i < 0 || !w.keys[read.keys[i]].fills || w.percent(30) {
+	if i < 0 || !w.keys[read.keys[i]].fills || read.op.Results[i].Ticket.At == 0 || w.percent(10) {
 		c.rest()
 		return
 	}
@@ -173,7 +173,33 @@ func (c *client) update() {
 	if w.keys[key].deletes && w.percent(40) {
 		op.Kind = node.Del
 	}
+	if op.Plain && op.Kind == node.Set && w.percent(30) {
+		c.outbidAndSet(key)
+		return
+	}
 	c.write(op, key, nil)
+}
+
+// outbidAndSet is how the server runs plain SETs that were pipelined.
+func (c *client) outbidAndSet(key int) {
+	w := c.w
+	acked := w.acked[c.at.region]
+	ask := &call{m: c.at, keys: []int{key}, session: c.session, op: node.Op{Kind: node.Outbid}}
+	ask.then = c.await(func(*call) {
+		if ask.op.Err != nil || !w.mayWrite() {
+			c.rest()
+			return
+		}
+		for n := range acked.All() {
+			if w.writes[n].Key == key {
+				c.outbid.Add(n)
+			}
+		}
+		c.turn++
+		c.write(node.Op{Kind: node.Set}, key, nil)
+	})
+	w.send(ask, 0)
+	c.unlessAnswered(readWithin, c.rest)
 }
 
 func (c *client) write(op node.Op, key int, missed *oracle.Moment) {
@@ -246,11 +272,11 @@ func (w *world) issue(op node.Op, key int, at *machine, s session, missed *oracl
 		w.highest = max(w.highest, op.ID.Time)
 		wr.Earliest, wr.Latest = op.ID.Time, w.moment().Clock
 	}
-	var mustBeat oracle.Set
+	mustBeat := s.outbid
 	if op.Plain {
-		mustBeat = w.acked[at.region].Without(w.atRisk)
+		mustBeat = mustBeat.Or(w.acked[at.region])
 	}
-	wr.number = w.history.Issue(&wr.Write, mustBeat)
+	wr.number = w.history.Issue(&wr.Write, mustBeat.Without(w.atRisk))
 	w.writes = append(w.writes, wr)
 	w.noteRisk(wr)
 	return &call{m: at, op: op, keys: []int{key}, write: wr, session: s}

@@ -16,10 +16,14 @@ func (w *world) finish() {
 	for _, undo := range w.undo {
 		undo()
 	}
+	drained := w.now
 	for _, m := range w.machines {
 		m.offerMap()
 		for _, p := range m.links() {
 			p.wake()
+			for _, it := range p.items {
+				drained = max(drained, it.at)
+			}
 		}
 	}
 	// The second counts from when the network is sound, or, if a node has lost
@@ -36,6 +40,8 @@ func (w *world) finish() {
 	if !w.runUntil(w.now+recoverWithin, func() bool { return w.pending == 0 }) {
 		w.failf("never answered: %d operations", w.pending)
 	}
+	// A copy of a write that is still under way would be a rival to a last fill.
+	w.runFor(max(drained-w.now, 0))
 	w.convergeBy = from + convergeWithin
 	w.awaitSpread(w.convergeBy)
 	if w.disagreement() != nil { // recovery may have made writes of its own

@@ -19,7 +19,7 @@ func TestSchedules(t *testing.T) {
 	}
 	// A simulator that no longer reaches these paths would pass for no reason.
 	for _, what := range []string{
-		"reads checked", "writes acknowledged", "refused: TRYAGAIN", "refused: LOST", "late copies", "views joined",
+		"reads checked", "writes acknowledged", "refused: TRYAGAIN", "refused: LOST", "late copies", "views joined", "reads answered at a glance",
 		"moves completed", "checkpoints completed", "fault: empty disk", "fault: region added",
 		"schedules: outage", "schedules: partition", "node: repairs", "node: state copies", "node: snapshot retries",
 	} {

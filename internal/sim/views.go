@@ -41,6 +41,9 @@ func fit(a, b *call) bool {
 	past.Saw(&b.op.Token.Cut, b.op.Token.Now)
 	return !slices.ContainsFunc([]*call{a, b}, func(part *call) bool {
 		until := part.op.Until()
+		if part.glanced != nil {
+			until = part.glanced.Until
+		}
 		return !until.Cut.Covers(&past.Cut) || until.Now < past.Now
 	})
 }
