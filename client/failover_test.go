@@ -84,7 +84,7 @@ func TestDeadServerIsLeftAtOnceAndDialledRarely(t *testing.T) {
 }
 
 func TestWaitingReadIsNoSilenceAndBlocksNobody(t *testing.T) {
-	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, _ *fakeRegion, c *client.Client) {
 		var wg sync.WaitGroup
 		for range 3 {
 			wg.Go(func() { within(t, 90*time.Millisecond, get(ctx, c, "slow")) })
