@@ -1,0 +1,54 @@
+# A council that keeps nothing on disk
+
+## The problem
+
+Somebody must decide which node holds each seat. The data path asks little of that: it agrees incarnations among the seats, so the map may be late or absent, but one version must never have two values.
+
+The hard requirement is a voter that returns with an empty or an old disk. Raft is safe only if a voter remembers its votes and entries. An empty disk can be noticed. A disk restored from a snapshot looks like that of a follower that lagged.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Embedded etcd | Not built. A minimal program with it was four times the size of one with hashicorp/raft, and it has the same trouble with old disks. |
+| hashicorp/raft on a log store, with a new identity for an empty disk | Not built. An old disk passes, and with a lagging follower can outvote the only voter that has the last decision. |
+| The same, but rejoining as a stranger whenever a leader is found | Not built. When all voters restart together there is no leader, and the disks must be trusted after all. It also needs a separate path for the first start, and another for two wiped voters. |
+| **Voters in memory, each with an identity that ends with it** | Chosen. |
+
+A voter that cannot come back cannot forget. The price is that a restart of two voters destroys the group, which had to be handled anyway. So there is one procedure, **convening**, for the first start, a power cut, wiped voters and the recovery command: ask the members, take the newest State that any of them has cached, and start a new Raft group under a higher term. The term is the high half of the version, so the new council beats the old everywhere without further talk.
+
+## What convening does not prove
+
+It needs over half of the nodes with seats, and either proof that the old voters have ended (their names answer with other identities) or 9 s or more in which none of that majority has heard a leader. A leader moves seats only while it hears from a majority itself. The second case rests on timing, and in both the last decision may have reached only nodes that are now absent.
+
+We made that harmless instead of impossible. A new council skips 1,024 node IDs and 4 grants, and a holder that reports being fenced by a claim that the map has forgotten gets a higher claim. The alternative was to sync each entry before acknowledging it, which brings back the trust in disks.
+
+A randomised test kills, wipes and cuts off the nodes of two regions, and checks that no version ever reaches two nodes with different values.
+
+## Founding once
+
+The first plan was a founder that starts a council of one, admits nodes, and places the shards later. But then a lone wiped node with `--init` founds a cluster by itself. Now the first State already has its nodes and seats, so founding takes empty nodes in three zones, and the data path starts before there is any council. Every region after the first gets its index from the council of the lowest living region, so eight that start together get eight indexes.
+
+A whole region that comes back wiped, with `--join` naming only its own nodes, is saved by being called within the second that it waits. We first counted on the control plane's own calls for that. Slowing those to save CPU would have broken it, so the founder now also looks for the data path's redials, which come every 100 ms.
+
+## Cost
+
+Measured with a stand-in for the data path, one process a node, 256 shards, on 21 cores of a virtual machine that other work kept busy. CPU is from the kernel's scheduler statistics.
+
+| idle, share of a core | member | leader |
+| --- | --- | --- |
+| 6 × 6 nodes; election timeout 1 s, reports every 0.5 s, loops every 0.2 s | 0.43% | 2.4% |
+| 6 × 6; 2 s, 1 s and 1 s | 0.18% | 1.1% |
+| 6 × 100; reports every 4 s | 0.08% | 1.6 to 2.7% |
+
+We guessed that planning and JSON were the idle cost. The profile showed system calls and Raft's heartbeats: it is the number of wake-ups that counts. The slower election does not delay a rebuild in a small region, because a dead leader's silence is counted from its last word.
+
+## Starting 600 nodes
+
+The first version passed every test up to 60 nodes, and at 600 took 37 s and 527 CPU-seconds; with the real data path beside it, 348 nodes had a map after 26 s. Three things fed each other. A 38 KB State was encoded again for every peer that lacked it, and the registrar's carried up to five more inside. Once two senior nodes were half a second late, every member called all 99 others. And seeds relayed all 600 contacts to each other.
+
+Now a State is encoded once into 2 KB with its version on the outside, a member waits 250 ms for each node that outranks it before it calls everyone, and seeds relay only their own region and their callers. The same start takes 8.7 s and 90 CPU-seconds. We changed all three at once, and do not know their shares.
+
+## A bug worth remembering
+
+Draining all three voters at once made two of them pass the lead back and forth every 20 ms for ever: each, on becoming leader, found itself first in the list of those to release. It passed the first run, and hung five of the next five. The leader now goes last, and only from a full council.

@@ -1,0 +1,35 @@
+# Moving seats: a target, and steps toward it
+
+## The problem
+
+Nodes sit in trios, so that each has two local peers however large the region is. Deaths, drains and new nodes should keep that shape, move as little as they can, and move one seat of a group at a time. Taking a shard to a new trio is then three moves, and between them the group belongs to no trio.
+
+## Options
+
+1. **Compute the ideal placement from the member list, and walk toward it.** Simple, but with six nodes and one dead the ideal is one trio and two spares: the two healthy partners of the dead node would give up everything. Rejected on paper.
+2. **Apply local rules to the seats as they are.** A half-moved group looks like a broken trio, and the rule that mends trios would undo the move. Rejected on paper.
+3. **Keep a target in the council's State.** Local rules edit the target, which is always in whole trios, and a second function steps the real seats toward it. Chosen. A new leader carries on from the same target.
+
+The rules are three. A leaving node's seats go to a spare, or else by load. An idle node relieves nodes that sit in several trios, where that lowers the sum of squared loads most; taking over a whole trio's seat gains nothing by that measure, so healthy trios are never touched. Idle nodes in three zones form a trio and take whole shards from the busiest.
+
+## What it moves
+
+From the planner's tests, `go test ./internal/control/plan -v`:
+
+| change | seats moved | least possible | afterwards |
+| --- | --- | --- | --- |
+| 6 to 12 nodes, 64 shards | 96 | 96 | 4 trios |
+| back to 6, drained together | 96 | 96 | 2 trios |
+| back to 6, drained one by one | 111 | 96 | 2 trios |
+| 10 of 100 nodes die, 256 shards | 76 | 76 | 60 distinct trios; at most 10 seats on a node, against a mean of 8.5 |
+| those 10 return | 68 | | 33 trios; at most 8 seats |
+
+## Two exceptions
+
+**Two moves in one group.** A newcomer needs both other seats active. If one of them dies for good meanwhile, the move waits for the dead seat, and by the rule of one move at a time the dead seat's repair waits for the move. Abandoning the move does not help, as that is a claim too. So a repair may begin beside a move that is stuck, provided that the two other seats are served.
+
+**Memory.** The first rule was to give nothing to a node over 75% of its limit. A node at 50% would then have taken eight seats at once and passed 80%, where every region's writers get `OOM`: one lost copy would have become an outage. The planner now estimates a seat from its holders' memory, and leaves a group at two copies if no node has room.
+
+## Not stampeding
+
+A lost machine, 10 nodes of 100, must be rebuilt, and a lost zone should not be. Both are a whole failure domain, so counting domains cannot tell them apart. We count nodes: when over two and over a fifth of the region are silent, rebuilding waits ten times as long. It is a wait and not a ban, because a region of four zones that has lost one for good is better off with three copies.
