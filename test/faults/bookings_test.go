@@ -27,6 +27,8 @@ func (r *rig) startBookings(d time.Duration, allowed aborts) *load {
 		"bench", "run", "--dir", r.dir, "--json", "--rate", "1500", "--keys", "500",
 		"--warmup", "0s", "--duration", (d + 2*time.Second).Truncate(time.Second).String(),
 	}
+	// The Go client's two ways of routing are shared out among the tests.
+	args = append(args, "--routing", []string{"nearest", "direct"}[len(r.t.Name())%2])
 	if allowed != anyMayAbort {
 		args = append(args, "--verify")
 	}

@@ -2,7 +2,9 @@ package faults
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,6 +88,7 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 		})
 	}
 	r.must(group.Wait())
+	r.t.Logf("the last had its answer after %v", slices.MaxFunc(took, func(a, b span) int { return cmp.Compare(a.length(), b.length()) }).length())
 	for c, received := range traffic {
 		replies := resp.NewReader(bytes.NewReader(received))
 		for i := c; i < size; i += connections {

@@ -74,6 +74,8 @@ func (r *rig) destroy(group, victims []string, emptied bool, inGroup func(key st
 	for _, victim := range victims {
 		r.fault("kill", victim)
 	}
+	// A dev cluster's cut holds bytes back, and drops them only when a link times out.
+	time.Sleep(2 * time.Second)
 	r.fault("heal")
 
 	for _, key := range slices.DeleteFunc(names("spared", 40), inGroup) {

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -92,4 +93,16 @@ func TestTooFewFailureDomainsAreRefused(t *testing.T) {
 	if err == nil || !strings.Contains(string(out), "zone") {
 		t.Errorf("a region of two nodes gave %v: %s", err, out)
 	}
+
+	// Nodes start in any order, so one that lacks zones says so and waits.
+	log, err := os.Create(r.logPath("alone"))
+	r.must(err)
+	defer log.Close()
+	cmd := exec.CommandContext(ctx, r.binary, "serve", "--init", "--region", "r", "--zone", "a", "--dir", t.TempDir(),
+		"--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0")
+	cmd.Stderr = log
+	r.must(cmd.Start())
+	defer cmd.Wait() //nolint:errcheck // it is killed
+	defer cancel()
+	r.eventually("the node names what it lacks", func() bool { return strings.Contains(r.log("alone"), "3 different zones") })
 }

@@ -1,12 +1,14 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
@@ -160,8 +162,40 @@ func (l *load) usePlain(n node) {
 			other.tries = 3
 			other.write(history.Set, key)
 			s.read(key)
+		case 2:
+			s.pipeline(some(keys), some(readable))
 		default:
 			s.read(some(readable)...)
+		}
+	}
+}
+
+// pipeline sends plain SETs and then plain GETs without waiting, as a server
+// takes such runs by other paths than single commands.
+func (s *session) pipeline(set, get []string) {
+	var changes []change
+	var commands [][]string
+	for _, key := range set {
+		changes = append(changes, s.prepare(history.Set, key))
+		commands = append(commands, changes[len(changes)-1].words)
+	}
+	for _, key := range get {
+		commands = append(commands, []string{"GET", key})
+	}
+	n, began := s.nodes[0], s.r.now()
+	s.last.node, s.last.region = n.Name, n.Region
+	err := s.plain.send(dialWait, commands...)
+	for i := range commands {
+		var reply resp.Value
+		if err == nil {
+			reply, err = s.plain.replies.Read()
+		}
+		result := outcome(reply, err)
+		if s.last.outcome = cmp.Or(s.last.outcome, result); i < len(set) {
+			changes[i].op.Acknowledged = result == ""
+			s.note(changes[i].op, nil)
+		} else if result == "" {
+			s.noteRead(began, commands[i][1:], reply)
 		}
 	}
 }
