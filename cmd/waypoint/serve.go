@@ -37,7 +37,7 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 	if c.LogFormat == "json" {
 		logs = slog.NewJSONHandler(os.Stderr, options)
 	}
-	daemon.TuneRuntime()
+	hooks.Configured = daemon.TuneRuntime
 	err := daemon.Run(ctx, c.Config, hooks, slog.New(logs))
 	if !errors.Is(err, control.ErrRestart) || ctx.Err() != nil {
 		return err

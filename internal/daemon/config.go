@@ -51,7 +51,9 @@ type Config struct {
 
 // Hooks let a dev cluster bend a node's network and clock. Each may be nil.
 type Hooks struct {
-	WallClock func() time.Time
+	// Configured is given the settings, with their defaults, before anything starts.
+	Configured func(Config)
+	WallClock  func() time.Time
 	// Dial makes every connection to another node, and WrapListener wraps the
 	// listener that takes theirs. TLS goes on top.
 	Dial         func(ctx context.Context, addr string) (net.Conn, error)

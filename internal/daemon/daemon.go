@@ -52,6 +52,9 @@ func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err er
 	if err := cfg.complete(hostname); err != nil {
 		return err
 	}
+	if hooks.Configured != nil {
+		hooks.Configured(cfg)
+	}
 	d := &daemon{cfg: cfg, hooks: hooks, log: log.With("node", cfg.Name)}
 	if d.clients, err = cfg.listen("listen", cfg.Listen, "advertise-client", cfg.AdvertiseClient); err != nil {
 		return err

@@ -3,6 +3,7 @@ package daemon
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 )
 
 const (
@@ -12,15 +13,22 @@ const (
 	// minHeapBytes spaces out collections, which the small heap would otherwise
 	// bring after every few megabytes of garbage.
 	minHeapBytes = 32 << 20
+	// runtimeBytes is what the program needs of the heap with no data at all.
+	runtimeBytes = 32 << 20
 )
 
 // ballast counts as live heap. It is never touched, so it takes no memory.
 var ballast []byte //nolint:unused // the collector is its reader
 
 // TuneRuntime sets up the Go runtime for a process that is one node.
-func TuneRuntime() {
+func TuneRuntime(cfg Config) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > MaxProcs {
 		runtime.GOMAXPROCS(MaxProcs)
 	}
-	ballast = make([]byte, minHeapBytes)
+	limit := int64(cfg.MemoryLimit)
+	ballast = make([]byte, min(minHeapBytes, limit/4))
+	// A burst of catching up must not leave garbage as large as the limit itself.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(len(ballast)) + runtimeBytes + limit*2/3)
+	}
 }

@@ -64,7 +64,7 @@ func (op *Op) partID(i int) uint64 {
 func (n *Node) lookUp(id uint64) (*Op, int) {
 	i, slot := int(id%(1<<partBits)), int(id>>partBits%(1<<slotBits))
 	if slot < len(n.ops) {
-		if op := n.ops[slot]; op != nil && i < len(op.parts) && op.partID(i) == id {
+		if op := n.ops[slot]; op != nil && op.started && i < len(op.parts) && op.partID(i) == id {
 			return op, i
 		}
 	}

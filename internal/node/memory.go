@@ -1,6 +1,12 @@
 package node
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
 
 // memory keeps the node within its limit.
 //
@@ -8,9 +14,21 @@ import "math"
 // The rest is for writes that other seats have already taken, and for logs.
 type memory struct {
 	limit, used, logBytes int64
+	// marks are taken every markEvery, the latest first. Base is what was used
+	// before the cut last stopped for some region.
+	marks [2]mark
+	base  int64
 	// recent has a bit for each hash that was read lately, if eviction is on.
 	recent []uint64
 }
+
+type mark struct {
+	at   stamp.Time
+	used int64
+	cut  stamp.Vector
+}
+
+const markEvery = 150 * ms
 
 const (
 	// The shares of the limit, in percent.
@@ -45,10 +63,42 @@ func (n *Node) measureMemory() {
 		heap += max(logs, unsettled)
 	}
 	n.used = n.env.Arena.Bytes() + heapOverhead*heap
-	n.env.Full = n.used > n.limit*fullShare/100
+	n.env.Full = n.used > n.writeLimit()
 	if n.recent != nil {
 		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.seats), 1) / 2
 	}
+}
+
+// writeLimit returns the use at which writes are refused. While regions are out
+// of touch they fill up too, and all of it must fit when they are back. So the
+// room that was left is shared out by region. The absent count double, because
+// their writes wait on the heap until the cut has passed them.
+func (n *Node) writeLimit() int64 {
+	if n.env.Mono-n.marks[0].at >= markEvery {
+		n.marks = [2]mark{{n.env.Mono, n.used, n.env.Cut}, n.marks[0]}
+	}
+	var present, absent int64
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if !n.env.Map.Live(r) {
+			continue
+		}
+		if r == n.home || n.env.Cut[r] > n.marks[1].cut[r] {
+			present++
+		} else {
+			absent++
+		}
+	}
+	full := n.limit * fullShare / 100
+	if absent == 0 {
+		n.base = n.marks[1].used
+	} else if slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return !s.Current() }) {
+		n.base = n.used // it is only catching up with its group
+	}
+	// Evicting makes room whenever it is needed.
+	if absent == 0 || n.base >= full || n.recent != nil {
+		return full
+	}
+	return n.base + (full-n.base)/(present+heapOverhead*absent)*present
 }
 
 func (n *Node) recentBit(hash uint64) (*uint64, uint64) {

@@ -69,6 +69,7 @@ func (s *Seat) tickCopy() {
 			s.request.Bytes *= farSteps
 		}
 		s.askedAt = s.env.Mono
+		s.env.CopyCredit -= int64(s.request.Bytes)
 		s.send(s.source, &s.request)
 	}
 }
@@ -150,7 +151,7 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	for i := range m.Records {
 		bytes += wireOverhead + len(m.Records[i].Key) + len(m.Records[i].Value)
 	}
-	s.env.CopyCredit -= int64(bytes)
+	s.env.CopyCredit -= int64(bytes - s.request.Bytes)
 	s.env.Counters.CopiedBytes += uint64(bytes)
 
 	step := &wire.State{Horizon: m.Horizon, Stable: m.Stable, Purged: m.Purged, Entries: m.Entries, Records: m.Records}
