@@ -14,7 +14,7 @@ func TestCheckerCatchesADroppedToken(t *testing.T) {
 	r := start(t, 2, 3)
 	s, west := r.session(r.node("us-east-1")), r.session(r.node("us-west-1"))
 	s.mustWrite(history.Set, "fare", "hold")
-	r.agree([]string{"fare", "hold"}, r.file.Nodes)
+	r.eventually("the writes arrive", func() bool { return west.mustRead("hold")[0] != history.Miss })
 	r.fault("cut", "us-west")
 	s.mustWrite(history.Set, "fare", "cart")
 	s.mustWrite(history.Delete, "hold")
