@@ -1,14 +1,21 @@
 package dev
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
+
+// probesAtOnce keeps a large cluster's start from waiting on one slow answer
+// after another.
+const probesAtOnce = 32
 
 // WaitReady returns once the named nodes serve, or without names, all that are
 // running. It gives up if one of them has crashed.
@@ -26,23 +33,35 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	}
 	report := time.NewTicker(5 * time.Second)
 	defer report.Stop()
-	for len(pending) > 0 {
-		for _, m := range pending {
-			if _, crash := m.state(); crash != nil {
-				return crash
+	probes, probing := errgroup.WithContext(ctx)
+	probes.SetLimit(probesAtOnce)
+	for _, m := range pending {
+		probes.Go(func() error {
+			for {
+				if err := firstCrash(pending); err != nil {
+					return err
+				}
+				node, _ := m.state()
+				if len(names) == 0 && node.State != clusterfile.Running || c.serves(probing, node) {
+					return nil
+				}
+				select {
+				case <-probing.Done():
+					return fmt.Errorf("%s does not serve yet (see %s): %w", node.Name, c.LogPath(node.Name), probing.Err())
+				case <-report.C:
+					c.options.Log.Info("waiting for a node to serve", "node", node.Name, "log", c.LogPath(node.Name))
+				case <-time.After(time.Duration(1+min(len(pending), probesAtOnce)/2) * pollEvery):
+				}
 			}
-		}
-		node, _ := pending[0].state()
-		if len(names) == 0 && node.State != clusterfile.Running || c.serves(ctx, node) {
-			pending = pending[1:]
-			continue
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s does not serve yet (see %s): %w", node.Name, c.LogPath(node.Name), ctx.Err())
-		case <-report.C:
-			c.options.Log.Info("waiting for a node to serve", "node", node.Name, "log", c.LogPath(node.Name))
-		case <-time.After(2 * pollEvery):
+		})
+	}
+	return cmp.Or(probes.Wait(), firstCrash(pending))
+}
+
+func firstCrash(members []*member) error {
+	for _, m := range members {
+		if _, crash := m.state(); crash != nil {
+			return crash
 		}
 	}
 	return nil
