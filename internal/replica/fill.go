@@ -51,5 +51,5 @@ func (s *Seat) withdraw(key []byte, fill stamp.Version, e *versions.Entry) *vers
 	if e != nil {
 		deps = e.Deps
 	}
-	return s.standIn(key, versions.Record{Version: fill.Next(), Flags: versions.Dead}, deps, nil)
+	return s.standIn(key, versions.Record{Version: fill.Next(), Flags: versions.Dead | versions.Withdrawal}, deps, nil)
 }

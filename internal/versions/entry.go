@@ -12,6 +12,9 @@ const (
 	Dead uint8 = 1 << iota
 	// Filled marks a value that was loaded from a database after a miss.
 	Filled
+	// Withdrawal marks a delete that only cancels a fill. It says nothing about
+	// the database, and so spoils no other fill.
+	Withdrawal
 )
 
 // Record is a version of a key without its place in causal order. For a delete,

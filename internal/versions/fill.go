@@ -76,15 +76,20 @@ func (s *Store) Spoilt(e *Entry) iter.Seq2[Record, *Entry] {
 }
 
 func spoils(write *Entry, fill *Record, e *Entry) bool {
-	if fill.Flags&Filled == 0 || write.Flags&Filled != 0 || !write.Version.Less(fill.Version) {
+	if fill.Flags&Filled == 0 || write.Flags&(Filled|Withdrawal) != 0 || !write.Version.Less(fill.Version) {
 		return false
 	}
-	// Copies of the very write that the miss saw may have later stamps.
-	return (e == nil || write.Safe > e.Seen[write.Origin]) && FillVersion(write.Version, fill.Value, fill.Expires) != fill.Version
+	return (e == nil || write.Safe > e.Seen[write.Origin]) && !follows(fill, write)
+}
+
+// follows reports whether write is the very one that a fill's miss saw. Its
+// copies may have stamps that the miss did not cover.
+func follows(fill *Record, write *Entry) bool {
+	return fill.Flags&Filled != 0 && FillVersion(write.Version, fill.Value, fill.Expires) == fill.Version
 }
 
 func (s *Store) noteLoser(e *Entry, winner *Record) {
-	if e.Flags&Filled != 0 || winner.Flags&Filled == 0 && Live(winner, s.Horizon.Max()+stamp.Second) {
+	if e.Flags&(Filled|Withdrawal) != 0 || follows(winner, e) || winner.Flags&Filled == 0 && Live(winner, s.Horizon.Max()+stamp.Second) {
 		return
 	}
 	if s.losers[0] == nil {

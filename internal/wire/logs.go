@@ -22,7 +22,7 @@ func (c *codec) positions(p *Positions) {
 func (c *codec) record(key *[]byte, r *versions.Record) {
 	c.version(&r.Version)
 	c.time(&r.Expires)
-	small(c, &r.Flags, int(2*versions.Filled))
+	small(c, &r.Flags, int(2*versions.Withdrawal))
 	c.bytes(key, keyspace.MaxKeyBytes)
 	c.bytes(&r.Value, keyspace.MaxValueBytes)
 }
