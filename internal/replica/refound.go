@@ -67,6 +67,15 @@ func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
 	if a == nil || b == nil || group[s.id.Seat].Holder.Node != s.env.Self {
 		return false
 	}
+	// With an old map, three former holders would take themselves for the group.
+	// One of them has seen a later grant, since it takes two seats to fence one.
+	for j, seat := range group {
+		for _, x := range []*wire.Answer{me, &a.Answer, &b.Answer} {
+			if x.Members[j].Inc>>grantShift > uint64(max(seat.Holder.Grant, seat.Next.Grant)) {
+				return false
+			}
+		}
+	}
 	for _, p := range [][2]*answer{{a, b}, {b, a}} {
 		x, y := p[0], p[1]
 		inOffice := x.node == group[x.Seat].Holder.Node || x.Complete
