@@ -27,7 +27,7 @@ An idle node of a 6x6 cluster used about 8% of a core (`scripts/idle-cost`, on a
 | Also direct writes, without a goroutine for each flush | 7.1 |
 | Also `GOMAXPROCS=1` | 4.8 |
 
-So mending the wrapper saved only a tenth. The rest is mostly the price of waking for each message, and Go waking a second thread to look for work each time. Nodes therefore get one thread when there are over 8 to a core. They keep two otherwise, since one thread is held by every `fsync` until the runtime notices; that cost was not measured.
+So mending the wrapper saved only a tenth. The rest is mostly the price of waking for each message, and Go waking a second thread to look for work each time. A node therefore gets no more threads than it has cores to itself; [the host's own measurements](host-and-connections.md) agree.
 
 On two cores shared with other work, 6x6 ran the default benchmark four times with no refusal or aborted booking. The nodes took 1.6 to 1.9 cores, and booking p99 ranged from 150 to 1,650 ms, too noisy to rank one thread against two. It runs there, but its latencies mean nothing.
 

@@ -150,7 +150,7 @@ func (d *diagnosis) groups(region Region) {
 		}
 	}
 	if len(out) > 0 {
-		d.add(true, "%s has fewer than two seats serving in shards %s", region.Name, some(out))
+		d.add(true, "%s has fewer than two seats known to serve in shards %s", region.Name, some(out))
 	}
 }
 

@@ -78,7 +78,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		"two seats down": {func(s *Survey) {
 			s.silence(west, syscall.ECONNREFUSED)
 			s.silence(topology.MakeID(1, 42), syscall.ECONNREFUSED)
-		}, []string{"no answer from us-west-41, us-west-42: down", "us-west has fewer than two seats serving in shards 52-55"}},
+		}, []string{"no answer from us-west-41, us-west-42: down", "us-west has fewer than two seats known to serve in shards 52-55"}},
 		"a slow node": {func(s *Survey) { s.Reports[west].Seats[1].Watermark[2] -= 3 * stamp.Second },
 			[]string{"slow: us-west-41, 3.0 s behind the rest of us-west on writes from eu-west"}},
 		"one link": {func(s *Survey) { s.sever(func(a, b topology.NodeID) bool { return a == west && b == east }) },
