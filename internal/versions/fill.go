@@ -41,7 +41,8 @@ func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
 		}
 	}
 	for other := range s.chains.get(hash).all(key) {
-		if spoils(other, fill, e) {
+		// The write may have settled, and left only a withdrawal that is not in view.
+		if spoils(other, fill, e) || other.Version == fill.Version.Next() {
 			return true
 		}
 	}
