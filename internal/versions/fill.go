@@ -14,11 +14,19 @@ import (
 // write spoils the fill, and the seat that notices withdraws the fill.
 type fills struct {
 	anyFill bool
-	// losers records, by key hash, writes that settled under a version with no
-	// value: a fill that is still on its way may not have seen them. The
+	// losers records, by key hash, the stamps of settled writes that a version
+	// with no value beats, or may yet beat: a fill that is still on its way may not have seen them. The
 	// younger generation comes first.
 	losers [2]map[uint64]stamp.Vector
 }
+
+const (
+	// promptWithin is how far a write's stamp may trail its version before the
+	// write is remembered. For the rest, the version tells the stamp well enough.
+	promptWithin = 20 * stamp.Millisecond
+	// versionLead is the most that a version can lead its write's stamp.
+	versionLead = 300 * stamp.Millisecond
+)
 
 // FillVersion returns the version for a fill whose miss saw the version seen.
 // Different fills of one miss get different versions, so that replicas agree on
@@ -37,6 +45,13 @@ func FillVersion(seen stamp.Version, value []byte, expires stamp.Time) stamp.Ver
 func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
 	for _, generation := range s.losers {
 		if lost, ok := generation[hash]; ok && e != nil && !e.Seen.Covers(&lost) {
+			return true
+		}
+	}
+	// A write can settle before the delete that the miss saw arrives from afar.
+	if r, ok := s.settled.Get(hash, key); ok && e != nil && isWrite(&r) && r.Version.Less(fill.Version) &&
+		r.Version.Time+promptWithin > fill.Version.Time-versionLead && !follows(fill, r.Version) {
+		if bound := s.stampBound(&r); !e.Seen.Covers(&bound) {
 			return true
 		}
 	}
@@ -77,28 +92,62 @@ func (s *Store) Spoilt(e *Entry) iter.Seq2[Record, *Entry] {
 }
 
 func spoils(write *Entry, fill *Record, e *Entry) bool {
-	if fill.Flags&Filled == 0 || write.Flags&(Filled|Withdrawal) != 0 || !write.Version.Less(fill.Version) {
+	if fill.Flags&Filled == 0 || !isWrite(&write.Record) || !write.Version.Less(fill.Version) {
 		return false
 	}
-	return (e == nil || write.Safe > e.Seen[write.Origin]) && !follows(fill, write)
+	return (e == nil || write.Safe > e.Seen[write.Origin]) && !follows(fill, write.Version)
 }
 
 // follows reports whether write is the very one that a fill's miss saw. Its
 // copies may have stamps that the miss did not cover.
-func follows(fill *Record, write *Entry) bool {
-	return fill.Flags&Filled != 0 && FillVersion(write.Version, fill.Value, fill.Expires) == fill.Version
+func follows(fill *Record, write stamp.Version) bool {
+	return fill.Flags&Filled != 0 && FillVersion(write, fill.Value, fill.Expires) == fill.Version
 }
 
-func (s *Store) noteLoser(e *Entry, winner *Record) {
-	if e.Flags&(Filled|Withdrawal) != 0 || follows(winner, e) || winner.Flags&Filled == 0 && Live(winner, s.Horizon.Max()+stamp.Second) {
-		return
+// noteSettled remembers e, which has just settled, or the record old that it
+// replaced, if a fill that is on its way may not have seen that write.
+func (s *Store) noteSettled(e *Entry, old *Record, stored bool, top *Entry) {
+	winner := old
+	if stored {
+		winner = &top.Record
+		if s.erasable(&e.Record) && old.Version.Less(e.Version) && old.Version.Time+promptWithin > e.From && isWrite(old) {
+			s.noteLoser(e.Hash, s.stampBound(old))
+		}
 	}
+	lost := e.Version.Less(winner.Version) && s.erasable(winner) && !follows(winner, e.Version)
+	// An entry made from a copied record has a stamp that is not its own.
+	late := e.Safe > e.Version.Time+promptWithin && e.Deps[e.Origin] < e.From
+	if isWrite(&e.Record) && (lost || late) {
+		var at stamp.Vector
+		at[e.Origin] = e.Safe
+		s.noteLoser(e.Hash, at)
+	}
+}
+
+// isWrite reports whether r comes from a Set or a Del.
+func isWrite(r *Record) bool { return r.Flags&(Filled|Withdrawal) == 0 && r.Version != stamp.Version{} }
+
+// erasable reports whether r is a fill, or may soon give a miss.
+func (s *Store) erasable(r *Record) bool {
+	return r.Flags&Filled != 0 || !Live(r, s.Horizon.Max()+stamp.Second)
+}
+
+// stampBound covers the stamp of a settled write, unless that is among the losers.
+func (s *Store) stampBound(r *Record) stamp.Vector {
+	bound := s.Horizon
+	for region, t := range bound {
+		bound[region] = min(t, r.Version.Time+promptWithin)
+	}
+	return bound
+}
+
+func (s *Store) noteLoser(hash uint64, at stamp.Vector) {
 	if s.losers[0] == nil {
 		s.losers[0] = map[uint64]stamp.Vector{}
 	}
-	lost := s.losers[0][e.Hash]
-	lost.Raise(e.Origin, e.Safe)
-	s.losers[0][e.Hash] = lost
+	lost := s.losers[0][hash]
+	lost.Merge(&at)
+	s.losers[0][hash] = lost
 }
 
 // ForgetLosers ages the record of lost writes. Calls must be at least as far

@@ -185,12 +185,8 @@ func (s *Store) settle(e *Entry) {
 			return
 		}
 	}
-	c := s.chains.get(e.Hash)
-	if old, stored := s.put(e.Hash, e.Key, e.Record); !stored {
-		s.noteLoser(e, &old)
-	} else if e.Version.Less(c.top.Version) {
-		s.noteLoser(e, &c.top.Record)
-	}
+	old, stored := s.put(e.Hash, e.Key, e.Record)
+	s.noteSettled(e, &old, stored, s.chains.get(e.Hash).top)
 	s.chains.remove(e)
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
