@@ -44,19 +44,18 @@ func (w *world) finish() {
 	w.runFor(max(drained-w.now, 0))
 	w.convergeBy = from + convergeWithin
 	w.awaitSpread(w.convergeBy)
-	if w.disagreement() != nil { // recovery may have made writes of its own
-		w.runFor(max(w.convergeBy-w.now, 0))
-		w.mustAgree()
-	}
+	w.byDeadline(w.disagreement)
 	for _, c := range w.users {
 		w.finalCall(&call{m: pick(w.dice, w.machines...), keys: w.Perm(len(w.keys)), session: c.session})
 	}
 	if w.percent(10) {
 		// Long enough for settling and purging to do any harm that they can.
 		w.runFor(1500 * ms)
-		w.mustAgree()
+		w.byDeadline(w.disagreement)
 	}
-	w.useEveryShard()
+	// A write is a rival to a fill until its version's time has passed.
+	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
+	w.byDeadline(w.useEveryShard)
 	if err := w.history.Review(); err != nil {
 		w.failf("%v", err)
 	}
@@ -112,8 +111,15 @@ func (w *world) finalCall(calls ...*call) {
 	}
 }
 
-func (w *world) mustAgree() {
-	if err := w.disagreement(); err != nil {
+// byDeadline makes a check that must pass at convergeBy. Passing sooner will do.
+func (w *world) byDeadline(check func() error) {
+	early := w.now < w.convergeBy
+	err := check()
+	if err != nil && early {
+		w.runFor(max(w.convergeBy-w.now, 0))
+		err = check()
+	}
+	if err != nil {
 		w.failf("%v", err)
 	}
 }
@@ -146,7 +152,7 @@ func (w *world) disagreement() error {
 }
 
 // useEveryShard checks that writes work again, and that a fill with no rival lands.
-func (w *world) useEveryShard() {
+func (w *world) useEveryShard() error {
 	for key := range min(w.shards, len(w.keys)) {
 		machines := pick(w.dice, w.regions...)
 		anywhere := func() *machine { return pick(w.dice, machines...) }
@@ -163,7 +169,8 @@ func (w *world) useEveryShard() {
 		hit := &call{m: anywhere(), keys: del.keys, session: fill.session}
 		w.finalCall(hit)
 		if fill.op.Err == nil && hit.op.Err == nil && hit.got[0] != fill.write.number {
-			w.failf("fill lost: %v got w%v, though w%d had no rival", hit, hit.got, fill.write.number)
+			return fmt.Errorf("fill lost: %v got w%v, though w%d had no rival", hit, hit.got, fill.write.number)
 		}
 	}
+	return nil
 }
