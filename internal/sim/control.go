@@ -93,11 +93,12 @@ func (w *world) groups(r int) []topology.Group {
 	return nil
 }
 
-// serves reports whether a claim's node says that it serves the shard under it.
-func (w *world) serves(c topology.Claim, shard int) bool {
+// serves reports whether a claim's node says that it serves the seat under it.
+// Grants count by seat, and a node with an old map may still sit in another.
+func (w *world) serves(c topology.Claim, shard, seat int) bool {
 	if m := w.machine(c.Node); m.running() {
 		for _, s := range m.node.Status().Seats {
-			if s.Shard == keyspace.Shard(shard) && s.Grant == c.Grant && s.Serving {
+			if s.Shard == keyspace.Shard(shard) && s.Seat == seat && s.Grant == c.Grant && s.Serving {
 				return true
 			}
 		}
@@ -114,14 +115,16 @@ func (w *world) watch() {
 	for r := range w.regions {
 		founded := len(w.groups(r)) > 0 && w.control.current.Regions[r].Founding
 		for shard, g := range w.groups(r) {
+			served := false
 			for i, seat := range g {
-				if seat.Next.Node != 0 && w.serves(seat.Next, shard) {
+				served = served || founded && w.serves(seat.Holder, shard, i)
+				if seat.Next.Node != 0 && w.serves(seat.Next, shard, i) {
 					w.count("moves completed")
 					w.scoutAround(w.machine(seat.Next.Node))
 					w.edit(r, func(region *topology.Region) { region.Groups[shard][i] = topology.Seat{Holder: seat.Next} })
 				}
 			}
-			founded = founded && slices.ContainsFunc(g[:], func(s topology.Seat) bool { return w.serves(s.Holder, shard) })
+			founded = founded && served
 		}
 		if founded {
 			w.edit(r, func(region *topology.Region) { region.Founding = false })
