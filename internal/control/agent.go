@@ -227,7 +227,9 @@ func (a *Agent) Close() {
 	leading := a.tenure
 	a.mu.Unlock()
 	if leading != nil {
-		_ = leading.raft.LeadershipTransfer().Error() // otherwise there is an election
+		// If that fails there is an election, which is not worth a slow stop.
+		leading.raft.LeadershipTransfer()
+		a.sleep(tick, leading.over)
 	}
 	a.stop(net.ErrClosed)
 	a.mu.Lock()

@@ -108,6 +108,7 @@ func (t *tenure) rest(d time.Duration, wake <-chan struct{}) {
 		case <-wake:
 		case <-over:
 		case <-t.ended:
+		case <-t.raft.LeaderCh():
 		}
 		return
 	}

@@ -12,7 +12,7 @@ import (
 func TestGrowAndShrink(t *testing.T) {
 	r := start(t, 6)
 	canaries := r.plant()
-	r.underLoad(10*time.Second, func() {
+	r.underLoad(13*time.Second, func() {
 		added := r.serve(home, 7, 12)
 		r.run(append([]string{"add"}, added...)...)
 		for _, name := range append(added, "us-east-1") {
@@ -32,7 +32,7 @@ func TestGrowAndShrink(t *testing.T) {
 func TestDestroyedNodeIsRebuilt(t *testing.T) {
 	r := start(t, 6)
 	canaries := r.plant()
-	r.underLoad(16*time.Second, func() {
+	r.underLoad(15*time.Second, func() {
 		r.destroy("us-east-1")
 		r.refuses("only 1 of its 3 seats", "safe-to-stop", "us-east-2")
 		r.await("every group has three copies", whole)
@@ -45,7 +45,7 @@ func TestRestartInTurn(t *testing.T) {
 	r := start(t, 6)
 	canaries := r.plant()
 	before, old := r.survey(home)
-	r.underLoad(12*time.Second, func() { r.run("restart") })
+	r.underLoad(10*time.Second, func() { r.run("restart") })
 	after, present := r.survey(home)
 	for name, was := range old {
 		if present[name] == nil || present[name].Process == was.Process {
@@ -61,7 +61,7 @@ func TestRestartInTurn(t *testing.T) {
 func TestLeaderKilledDuringAMove(t *testing.T) {
 	r := start(t, 6)
 	canaries := r.plant()
-	r.underLoad(20*time.Second, func() {
+	r.underLoad(17*time.Second, func() {
 		added := r.serve(home, 7, 9)
 		var leader string
 		r.await("a seat is moving", func(s *control.State, present control.Present) bool {
@@ -88,7 +88,7 @@ func TestThirdRegionJoinsAndRetires(t *testing.T) {
 	r := start(t, 3)
 	canaries := r.plant()
 	var added []string
-	r.underLoad(6*time.Second, func() {
+	r.underLoad(8*time.Second, func() {
 		added = r.serve("eu-west", 1, 3)
 		r.run("region", "add", "eu-west")
 		canaries.check("eu-west")
