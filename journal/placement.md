@@ -30,6 +30,12 @@ From the planner's tests, `go test ./internal/control/plan -v`:
 
 **Memory.** The first rule was to give nothing to a node over 75% of its limit. A node at 50% would then have taken eight seats at once and passed 80%, where every region's writers get `OOM`: one lost copy would have become an outage. The planner now estimates a seat from its holders' memory, and leaves a group at two copies if no node has room.
 
+## Former holders
+
+We assumed that a move was over once the new holder served. Then a test of growth, on two busy cores with a slow disk and no fault at all, gave 26 stale reads. Each node wrote a map to disk before it acted on it, and some writes took 3 s. Our reading of the code is that all three seats of a group moved on meanwhile, and that the three former holders, fenced but still with the old map, found each other and refounded the group from old data.
+
+Maps now reach the data path before the disk. And no further seat of a group moves while a living node reports a seat that the map has taken from it.
+
 ## Not stampeding
 
 A lost machine, 10 nodes of 100, must be rebuilt, and a lost zone should not be. Both are a whole failure domain, so counting domains cannot tell them apart. We count nodes: when over two and over a fifth of the region are silent, rebuilding waits ten times as long. It is a wait and not a ban, because a region of four zones that has lost one for good is better off with three copies.

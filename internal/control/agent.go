@@ -145,13 +145,14 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 		return 0, nil, err
 	}
 	a.tasks.Go(a.follow)
+	a.tasks.Go(a.keepCached)
 	for {
 		all, changed := a.watch()
 		if m, ok := all.named(a.cfg.Region).Member(a.cfg.Self.Name); ok && m.PeerAddr == a.cfg.Self.PeerAddr {
 			a.mu.Lock()
 			a.id = m.ID
 			a.mu.Unlock()
-			return m.ID, all.toMap(), a.cache.save(all)
+			return m.ID, all.toMap(), nil
 		}
 		if !a.sleep(time.Hour, changed) {
 			return 0, nil, context.Cause(a.ctx)
@@ -165,34 +166,14 @@ func (a *Agent) Run(ctx context.Context, host Host) error {
 	a.mu.Lock()
 	a.host = host
 	a.mu.Unlock()
-	save := func(all states) {
-		if err := a.cache.save(all); err != nil {
-			a.cfg.Log.Error("cannot cache the map, so a restart will need another node", "error", err)
-		}
-	}
-	var all, given states
-	defer func() { save(all) }()
-	// The node's own region is on disk before it acts on it. The others can
-	// wait, so that a run of changes far away costs one write.
-	var saveDue <-chan time.Time
 	for {
-		var changed <-chan struct{}
-		if all, changed = a.watch(); all != given {
-			home := all.named(a.cfg.Region)
-			save(states{home})
-			if err := a.checkStanding(home); err != nil {
-				return err
-			}
-			host.SetMap(all.toMap())
-			if given = all; saveDue == nil {
-				saveDue = time.After(idleTick)
-			}
+		all, changed := a.watch()
+		if err := a.checkStanding(all.named(a.cfg.Region)); err != nil {
+			return err
 		}
+		host.SetMap(all.toMap())
 		select {
 		case <-changed:
-		case <-saveDue:
-			save(all)
-			saveDue = nil
 		case <-a.restart:
 			return ErrRestart
 		case <-ctx.Done():

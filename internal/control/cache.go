@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/google/renameio/v2"
 )
@@ -64,6 +65,35 @@ func (c *cache) load(log *slog.Logger) (all states, err error) {
 		c.saved[s.Index] = s.Version
 	}
 	return all, nil
+}
+
+// keepCached saves newer States in the background, so that a slow disk never
+// keeps a map from the data path. The node's own region is saved at once. The
+// others wait, so that a run of changes far away costs one write.
+func (a *Agent) keepCached() {
+	save := func(all states) {
+		if err := a.cache.save(all); err != nil {
+			a.cfg.Log.Error("cannot cache the map, so a restart will need another node", "error", err)
+		}
+	}
+	for due := time.After(0); ; {
+		all, changed := a.watch()
+		save(states{all.named(a.cfg.Region)})
+		select {
+		case <-changed:
+			if due == nil {
+				due = time.After(tick)
+			}
+		case <-due:
+			all, _ = a.watch()
+			save(all)
+			due = nil
+		case <-a.ctx.Done():
+			all, _ = a.watch()
+			save(all)
+			return
+		}
+	}
 }
 
 func (c *cache) save(all states) error {

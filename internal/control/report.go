@@ -79,10 +79,13 @@ func (a *Agent) report(vitals bool) Report {
 			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, a.cfg.MemoryLimit/100*fullPercent
 		}
 		for _, seat := range status.Seats {
-			if seat.Serving {
+			switch {
+			case seat.Serving:
 				r.Serving[seat.Shard] = seat.Grant
-			} else if seat.State == "superseded" {
+			case seat.State == "superseded":
 				r.Superseded[seat.Shard] = seat.Grant
+			default:
+				r.Waiting = append(r.Waiting, seat.Shard)
 			}
 		}
 		v.Now, v.Cut, v.Writes = status.Now, status.Cut, status.Counters.Writes
@@ -129,7 +132,7 @@ func (a *Agent) follow() {
 		pause := min(idleTick, time.Until(due))
 		if due.IsZero() {
 			pause = tick
-		} else if !now.Ready || len(now.Serving) != home.Seats(now.ID) || now.Sitting != now.CaughtUp {
+		} else if !now.Ready || len(now.Serving) != home.Seats(now.ID) || len(now.Superseded)+len(now.Waiting) > 0 || now.Sitting != now.CaughtUp {
 			pause = tick / 2
 		}
 		if !a.sleep(pause, changed) {

@@ -31,6 +31,8 @@ const (
 type Seats struct {
 	Serving    map[keyspace.Shard]uint16 `json:"serving,omitempty"`
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
+	// Waiting lists the rest.
+	Waiting []keyspace.Shard `json:"waiting,omitempty"`
 	// UsedBytes is the memory that they take, and MaxBytes the most that more
 	// seats may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`

@@ -244,6 +244,16 @@ func TestNodeTakesOnlyWhatFits(t *testing.T) {
 	w.expect("moves", w.settle(), 3)
 }
 
+func TestMovesWaitForAFormerHolderToLetGo(t *testing.T) {
+	w := newWorld(t, 3, 3, 2)
+	w.add(3, 3)
+	w.step()
+	w.nodes[0].Superseded = map[keyspace.Shard]uint16{1: 1}
+	w.expect("moves while it lingers", w.settle(), 0)
+	w.nodes[0].Superseded = nil
+	w.expect("moves afterwards", w.settle(), 2)
+}
+
 func TestFencedHolderClaimsAgain(t *testing.T) {
 	w := newWorld(t, 3, 3, 1)
 	w.nodes[0].Superseded = map[keyspace.Shard]uint16{0: 1}

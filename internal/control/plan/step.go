@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -28,10 +29,29 @@ func Step(old []topology.Group, target Target, nodes Nodes, floor uint16) []topo
 	for shard := range m.groups {
 		m.repair(shard)
 	}
+	lingering := m.lingering()
 	for shard := range m.groups {
-		m.rebalance(shard)
+		if !lingering[shard] {
+			m.rebalance(shard)
+		}
 	}
 	return m.groups
+}
+
+// lingering marks the shards of which a former holder has yet to let go. If
+// their moves went on, three former holders with an old map could find each
+// other, and take themselves for the group.
+func (m *mover) lingering() map[int]bool {
+	shards := map[int]bool{}
+	for _, n := range m.list {
+		for _, shard := range slices.Concat(slices.Collect(maps.Keys(n.Serving)), slices.Collect(maps.Keys(n.Superseded)), n.Waiting) {
+			if int(shard) < len(m.groups) && n.Health == Alive {
+				_, _, given := m.groups[shard].Find(n.ID)
+				shards[int(shard)] = shards[int(shard)] || !given
+			}
+		}
+	}
+	return shards
 }
 
 type mover struct {
