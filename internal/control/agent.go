@@ -145,14 +145,17 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 		return 0, nil, err
 	}
 	a.tasks.Go(a.follow)
-	a.tasks.Go(a.keepCached)
 	for {
 		all, changed := a.watch()
 		if m, ok := all.named(a.cfg.Region).Member(a.cfg.Self.Name); ok && m.PeerAddr == a.cfg.Self.PeerAddr {
 			a.mu.Lock()
 			a.id = m.ID
 			a.mu.Unlock()
-			return m.ID, all.toMap(), nil
+			// No journal may exist without the map that it belongs to.
+			err := a.cache.save(all)
+			a.tasks.Go(a.keepCached)
+			all, _ = a.watch()
+			return m.ID, all.toMap(), err
 		}
 		if !a.sleep(time.Hour, changed) {
 			return 0, nil, context.Cause(a.ctx)

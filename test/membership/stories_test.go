@@ -24,8 +24,8 @@ func TestGrowAndShrink(t *testing.T) {
 		r.run(append([]string{"drain"}, added...)...)
 		r.run(append([]string{"safe-to-stop"}, added...)...)
 		r.stop(added...)
-		r.await("the drained nodes have left", func(s *control.State, _ control.Present) bool { return len(s.Nodes) == 6 })
 	})
+	r.await("the drained nodes have left", func(s *control.State, _ control.Present) bool { return len(s.Nodes) == 6 })
 	canaries.check(home)
 }
 

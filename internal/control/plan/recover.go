@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
@@ -35,7 +36,7 @@ func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]
 				if heir = p.heir(holders(*g).without(i)); heir == 0 {
 					return nil, nil, fmt.Errorf("no living node is in a zone that can take the place of %s: start one first", nodes.byID[seat.Holder.Node].Name)
 				}
-			} else if seat.Next.Node == 0 && !allBack {
+			} else if _, fenced := nodes.byID[heir].Superseded[keyspace.Shard(shard)]; !fenced && seat.Next.Node == 0 && !allBack {
 				continue
 			}
 			claim, ok := outrank(seat, heir, floor)
