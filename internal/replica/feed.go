@@ -43,8 +43,6 @@ const (
 	peerLead = 30 * ms
 	// relayAfter is how long a plane is silent before a third region is asked.
 	relayAfter = 120 * ms
-	// longBacklog is a lag that no healthy plane has.
-	longBacklog = 500 * ms
 )
 
 func (s *Seat) want(node topology.NodeID, r stamp.Region, logs uint8) {
@@ -93,7 +91,7 @@ func (s *Seat) tickFeeds(stream bool) {
 	}
 	m.Stable, m.Full = s.groupStable(), s.groupFull()
 	for r := range s.remotes {
-		if f := &s.origins[r].feed; s.shareBacklog(r) || s.env.Mono-f.wantedAt >= renewEvery {
+		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
 			f.wantedAt = s.env.Mono
 			for node := range s.counterparts(r) {
 				s.send(node, m)
@@ -101,21 +99,6 @@ func (s *Seat) tickFeeds(stream bool) {
 			}
 		}
 	}
-}
-
-// shareBacklog reports whether region r's plane is delivering a long backlog.
-// One connection carries only so much in a round trip, so each plane starts with
-// its own seat's log, and the seats here take the other two from each other.
-func (s *Seat) shareBacklog(r stamp.Region) bool {
-	if s.origins[r].drainingSince == 0 || s.silent(r) || s.watermark[r] > s.env.Now-longBacklog {
-		return false
-	}
-	for _, j := range s.others() {
-		if node := s.id.Members[j].Node; s.env.Mono-s.origins[r].near.askedAt > lease || s.origins[r].near.node != node {
-			s.want(node, r, 1<<j)
-		}
-	}
-	return true
 }
 
 // repair asks neighbours for region r's writes if the plane is not keeping up.

@@ -119,9 +119,7 @@ func (s *Seat) ship(sub *subscription) {
 	m := &s.env.ship
 	*m = wire.Ship{Origin: sub.origin, Epoch: o.epoch}
 	moved := false
-	for i := range o.logs {
-		// Each plane starts a backlog with another log; see shareBacklog.
-		j := (s.id.Seat + i) % len(o.logs)
+	for j := range o.logs {
 		l, run := &o.logs[j], &m.Runs[j]
 		if sub.logs&(1<<j) == 0 {
 			continue
