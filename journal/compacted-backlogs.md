@@ -14,3 +14,18 @@ We built 2; 1 was rejected on paper. It needs no flag on entries, lets a version
 ## The cost
 
 While any shard has a gap open, the cut for that region waits until all shards have passed the gap's end. Writes from the healed region then appear all at once, not gradually.
+
+## How large a backlog converges in a second
+
+Six regions of three nodes on one busy machine, the farthest region cut off, and so many 300 B writes made on each side. Single runs, timed from healing until every replica agrees.
+
+| writes on each side | skewed | uniform |
+| --- | --- | --- |
+| 48,000 (14 MB) | | 0.92 s, 0.99 s |
+| 96,000 (29 MB) | 0.84 s | 1.98 s, 1.51 s |
+
+Compaction doubles the skewed figure. The limit is one connection's 4 MiB a round trip: a second is four round trips to the farthest region.
+
+**Tried: a third of the backlog on each plane** (commit 7b8ff8f). Each plane starts with its own seat's log, and the receiving seats swap the rest locally. On paper that is nearly twice as fast. It took 0.87 s for 48,000 uniform writes and 3.5 s for 96,000 (with 145 ms of machine stalls), and sent 17 to 30% more bytes, so it was taken back. The sender learns what the receiver got from its peers only a round trip later, and relays through other regions were already sending a second copy.
+
+**Kept:** a seat does not ask its peers for entries while its own plane is delivering a backlog. That took the 48,000 case from 847 MB sent to 704.
