@@ -18,6 +18,7 @@ func (w *world) finish() {
 	}
 	drained := w.now
 	for _, m := range w.machines {
+		m.ambushed = false
 		m.offerMap()
 		for _, p := range m.links() {
 			p.wake()

@@ -18,7 +18,7 @@ var harmless = []fault{
 }
 
 // budgeted faults put a seat out, and strike only where the other two are sound.
-var budgeted = []fault{(*world).loseData, (*world).loseData, (*world).move, (*world).replace}
+var budgeted = []fault{(*world).loseData, (*world).loseData, (*world).move, (*world).replace, (*world).ambush}
 
 func (w *world) startFaults() {
 	switch w.scenario {

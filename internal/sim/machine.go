@@ -33,6 +33,8 @@ type machine struct {
 	damaged bool
 	// disturbed is when it was last down, paused or cut off; Never while it is.
 	disturbed stamp.Time
+	// ambushed says that its next takeover will be interfered with.
+	ambushed bool
 	// mapsFrom is the time before which no new map reaches it.
 	mapsFrom stamp.Time
 	state    string // as last traced
@@ -166,6 +168,9 @@ func (m *machine) enter() {
 
 func (m *machine) leave() {
 	w := m.w
+	if m.ambushed {
+		m.springAmbush()
+	}
 	if m.node.Dirty() {
 		if w.Uint32()%4 == 0 {
 			m.flushSoon()
