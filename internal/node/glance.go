@@ -75,6 +75,7 @@ func (n *Node) Glance(g *Glance) bool {
 		}
 		if t.Saw(&reply.Past, reply.Now); g.View {
 			g.Until.Cut.Limit(&reply.Until)
+			endBefore(&g.Until, reply.Values[0].Expires)
 		}
 		g.Values = append(g.Values, reply.Values[0])
 	}

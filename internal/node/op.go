@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 
+	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
@@ -91,10 +92,25 @@ type Ticket struct {
 
 // Until returns, after a View, the greatest token that its results would also
 // have been right for.
-func (op *Op) Until() token.Token { return untilToken(&op.Token, &op.until, op.request.Now) }
+func (op *Op) Until() token.Token {
+	until := untilToken(&op.Token, &op.until, op.request.Now)
+	for i := range op.Results {
+		endBefore(&until, op.Results[i].Expires)
+	}
+	return until
+}
 
+// untilToken reaches past now, since the other parts of a snapshot are read a
+// little later, and time alone changes a value only by ending it.
 func untilToken(t *token.Token, cut *stamp.Vector, now stamp.Time) token.Token {
-	return token.Token{Cluster: t.Cluster, Began: now, Now: now, Cut: *cut}
+	return token.Token{Cluster: t.Cluster, Began: now, Now: now + replica.MaxLead, Cut: *cut}
+}
+
+// endBefore keeps until short of the time at which a value that was shown lapses.
+func endBefore(until *token.Token, expires stamp.Time) {
+	if expires != 0 {
+		until.Now = min(until.Now, expires-1)
+	}
 }
 
 // Reset clears the Op for reuse, but for Done.
