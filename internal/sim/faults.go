@@ -41,6 +41,10 @@ func (w *world) startFaults() {
 	case Chaos:
 		w.mild = w.some(harmless, 30)
 		w.faults = slices.Concat(w.mild, w.some(budgeted, 60))
+		if w.exodus {
+			w.faults = slices.Concat(w.mild, []fault{(*world).loseData})
+			w.moveInTurn(0)
+		}
 	}
 	for _, m := range w.machines {
 		w.after(w.between(0, w.length/2), func() { m.disk.backup = slices.Clip(m.disk.batches) })

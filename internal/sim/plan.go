@@ -59,6 +59,8 @@ type plan struct {
 	faultGap stamp.Time
 	// reckless lets any number of seats lose their data, at any time.
 	reckless bool
+	// exodus moves a whole group away from nodes that do not hear of it for seconds.
+	exodus bool
 }
 
 // key is a key and what clients do to it. Keys that are never erased let the
@@ -106,6 +108,10 @@ func newPlan(d dice) plan {
 		p.length = d.between(visibleWithin+300*ms, visibleWithin+second)
 	} else {
 		p.roughen(d)
+	}
+	if p.exodus = p.scenario == Chaos && d.IntN(200) == 0; p.exodus {
+		p.nodes[0], p.shards, p.length, p.lateRegion = 6, 1, d.between(2*second, 4*second), false
+		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
 	}
 	p.think = p.length * stamp.Time(p.clients) / pick[stamp.Time](d, 100, 300, 800)
 	p.scouts = pick(d, 0, 30, 120)

@@ -123,3 +123,23 @@ func (m *machine) holds(shard int) bool {
 		return int(s.Shard) == shard && s.Watermark[m.region] != 0
 	})
 }
+
+// moveInTurn moves a group's seats from seat on, each once the last has ended.
+// The old holders keep their old map, and so might form a group of their own.
+func (w *world) moveInTurn(seat int) {
+	if w.healed || seat == topology.Seats {
+		return
+	}
+	if g := w.groups(0)[0]; w.othersSound(g, seat) {
+		if seat == 0 {
+			for _, s := range g {
+				w.machine(s.Holder.Node).mapsFrom = w.now + w.between(second, 5*second)
+			}
+		}
+		w.strike("move of a whole group", seat)
+		moved, claim := seat, topology.Claim{Node: w.regions[0][topology.Seats+seat].id, Grant: 2}
+		w.edit(0, func(region *topology.Region) { region.Groups[0][moved].Next = claim })
+		seat++
+	}
+	w.after(20*ms, func() { w.moveInTurn(seat) })
+}

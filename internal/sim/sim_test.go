@@ -20,7 +20,7 @@ func TestSchedules(t *testing.T) {
 	// A simulator that no longer reaches these paths would pass for no reason.
 	for _, what := range []string{
 		"reads checked", "writes acknowledged", "refused: TRYAGAIN", "refused: LOST", "late copies", "views joined", "reads answered at a glance",
-		"moves completed", "checkpoints completed", "fault: empty disk", "fault: region added",
+		"moves completed", "checkpoints completed", "fault: empty disk", "fault: region added", "fault: crossed takeovers",
 		"schedules: outage", "schedules: partition", "node: repairs", "node: state copies", "node: snapshot retries",
 	} {
 		if counts[what] == 0 {
