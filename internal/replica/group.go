@@ -104,6 +104,10 @@ func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
 		return
 	}
 	p.heard, p.confirms = s.env.Mono, true
+	if s.id.Served != m.ToInc {
+		s.id.Served = m.ToInc
+		s.saveMeta()
+	}
 	own := s.own()
 	p.acked = min(m.Held[s.id.Seat], own.last)
 	if p.sent < p.acked || m.Rewind {

@@ -42,7 +42,7 @@ func (s *Seat) reincarnate(known uint64) {
 
 // continues reports whether id's copy goes on, unbroken, from incarnation inc.
 func continues(id *wire.Identity, inc uint64) bool {
-	return id.Complete && (id.Members[id.Seat].Inc == inc || slices.Contains(id.Earlier, inc))
+	return id.Complete && (id.Members[id.Seat].Inc == inc || inc <= id.Served || slices.Contains(id.Earlier, inc))
 }
 
 func (s *Seat) probe(j int, purpose wire.Purpose, target uint64) {

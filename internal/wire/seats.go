@@ -62,6 +62,9 @@ type Identity struct {
 	// Earlier lists incarnations that this copy continues without a break, and
 	// that a peer may still know it by.
 	Earlier []uint64
+	// Served is the last incarnation of this copy that a peer took reports from.
+	// Any lower one that had acted by then, the copy has made up for.
+	Served uint64
 	// Complete says that the copy holds all that it ever vouched for.
 	Complete bool
 }
@@ -77,6 +80,7 @@ func (c *codec) identity(id *Identity) {
 	for i := range id.Earlier {
 		c.fixed(&id.Earlier[i])
 	}
+	c.uint(&id.Served)
 	c.flags(&id.Complete)
 }
 
