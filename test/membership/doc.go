@@ -4,5 +4,5 @@
 // The tests assert correctness, and log booking times. To measure those, give
 // the load more room:
 //
-//	go test ./test/membership -v -p 1 -args -rate 20000 -keys 200000
+//	go test ./test/membership -v -args -rate 15000 -keys 100000 -calm 10s
 package membership

@@ -87,8 +87,10 @@ func (w *world) step() (changed bool) {
 				continue
 			}
 			w.moves++
-			if seat.Next.Grant <= max(was.Holder.Grant, was.Next.Grant) {
-				w.Fatalf("shard %d: %v does not outrank %v", shard, seat, was)
+			for _, earlier := range w.groups[shard] {
+				if seat.Next.Grant <= max(earlier.Holder.Grant, earlier.Next.Grant) {
+					w.Fatalf("shard %d: %v does not outrank %v", shard, seat, earlier)
+				}
 			}
 			for j, other := range g {
 				if j != i && (!ns.Serves(shard, other.Holder) || other.Next.Node != 0 && ns.Serves(shard, seat.Holder)) {

@@ -39,7 +39,7 @@ func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]
 			} else if _, fenced := nodes.byID[heir].Superseded[keyspace.Shard(shard)]; !fenced && seat.Next.Node == 0 && !allBack {
 				continue
 			}
-			claim, ok := outrank(seat, heir, floor)
+			claim, ok := outrank(*g, heir, floor)
 			if !ok {
 				return nil, nil, fmt.Errorf("shard %d has used up its grants", shard)
 			}

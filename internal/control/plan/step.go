@@ -130,16 +130,20 @@ func (ns Nodes) joins(id topology.NodeID, g topology.Group, i int) bool {
 }
 
 func (m *mover) start(shard, i int, id topology.NodeID) {
-	seat := &m.groups[shard][i]
-	if claim, ok := outrank(*seat, id, m.floor); ok {
-		seat.Next = claim
+	if claim, ok := outrank(m.groups[shard], id, m.floor); ok {
+		m.groups[shard][i].Next = claim
 		m.copying[id]++
 	}
 }
 
-// outrank returns a claim for id that fences all earlier ones on the seat. It
-// fails when Grants have run out, since one that wrapped would fence nothing.
-func outrank(seat topology.Seat, id topology.NodeID, floor uint16) (topology.Claim, bool) {
-	last := max(seat.Holder.Grant, seat.Next.Grant, floor)
+// outrank returns a claim for id that fences all earlier ones. Grants rise
+// across the whole group, so that a report on a seat that the node once had is
+// never taken for one on its new seat. It fails when Grants have run out, since
+// one that wrapped would fence nothing.
+func outrank(g topology.Group, id topology.NodeID, floor uint16) (topology.Claim, bool) {
+	last := floor
+	for _, seat := range g {
+		last = max(last, seat.Holder.Grant, seat.Next.Grant)
+	}
 	return topology.Claim{Node: id, Grant: last + 1}, last < math.MaxUint16
 }
