@@ -92,6 +92,17 @@ func (c *Clock) Observe(node topology.NodeID, sent, theirs stamp.Time, agreed bo
 	}
 }
 
+// Least returns the earliest time that the clock would agree on, or zero once it has.
+func (c *Clock) Least() stamp.Time {
+	if c.agreed {
+		return 0
+	}
+	return max(c.mono+c.least, 0)
+}
+
+// NotBefore takes on a neighbour's Least, which a node with an empty disk lacks.
+func (c *Clock) NotBefore(least stamp.Time) { c.least = max(c.least, least-c.mono) }
+
 // Adopt takes a time that another node's agreed clock has shown, if this clock
 // is not agreed or is far behind. Erring early is safe: a clock that is behind
 // catches up at once.

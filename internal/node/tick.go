@@ -103,11 +103,11 @@ func (n *Node) ping(p *peer) {
 
 func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 	if m.Time == 0 {
-		m.Time, m.Agreed = n.env.Now, n.clock.Agreed()
+		m.Time, m.Agreed, m.Least = n.env.Now, n.clock.Agreed(), n.clock.Least()
 		n.send(n.peer(from), 0, m)
 		return
 	}
-	if m.Agreed {
+	if n.clock.NotBefore(m.Least); m.Agreed {
 		n.clock.Adopt(m.Time)
 	}
 	n.clock.Observe(from, stamp.Time(m.Sent), m.Time, m.Agreed)

@@ -15,12 +15,15 @@ type Ping struct {
 	Time stamp.Time
 	// Agreed says that Time is no longer just the node's own wall clock.
 	Agreed bool
+	// Least is a time that the answerer's journal shows cluster time to have passed.
+	Least stamp.Time
 }
 
 func (m *Ping) walk(c *codec) {
 	c.fixed(&m.Sent)
 	c.time(&m.Time)
 	c.flags(&m.Agreed)
+	c.time(&m.Least)
 }
 
 // Reach tells an aggregator how far two seats of each of Shards have come.
