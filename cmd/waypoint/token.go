@@ -15,7 +15,8 @@ type tokenCmd struct {
 }
 
 func (*tokenCmd) Help() string {
-	return "Given a cluster, it also names the regions, and says which servers still lack part of the token's past."
+	return "Given --dir, --cluster or --addr, it also names the regions, and says which servers still lack part of the token's past. " +
+		"Without one it asks no cluster."
 }
 
 func (c *tokenCmd) Run(ctx context.Context) error {

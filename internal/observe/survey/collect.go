@@ -22,6 +22,8 @@ const (
 	maxBodyBytes = 16 << 20
 )
 
+var errNotReady = errors.New("it is not ready")
+
 // Asker makes requests to nodes' HTTP addresses.
 type Asker struct {
 	Transport http.RoundTripper
@@ -58,7 +60,9 @@ func (a Asker) get(ctx context.Context, addr, path string, into any) error {
 		return err
 	}
 	defer reply.Body.Close()
-	if reply.StatusCode != http.StatusOK {
+	if reply.StatusCode == http.StatusServiceUnavailable {
+		return errNotReady
+	} else if reply.StatusCode != http.StatusOK {
 		return errors.New("HTTP " + reply.Status)
 	}
 	if into == nil {
@@ -79,7 +83,7 @@ func (a Asker) Joined(ctx context.Context, addr, home string, regions []string) 
 	if err := a.get(ctx, addr, ReportPath, &report); err != nil {
 		return err
 	} else if !report.Ready {
-		return errors.New("it is not ready")
+		return errNotReady
 	}
 	var m topology.Map
 	if err := a.get(ctx, addr, MapPath, &m); err != nil {
@@ -109,7 +113,9 @@ func (a Asker) FindMap(ctx context.Context, addrs []string) (*topology.Map, erro
 		if asked < len(addrs) {
 			go func(addr string) {
 				var m topology.Map
-				if err := a.get(ctx, addr, MapPath, &m); err != nil {
+				if err := a.get(ctx, addr, MapPath, &m); errors.Is(err, errNotReady) {
+					answers <- answer{err: fmt.Errorf("the node at %s is still starting; its log says what it waits for", addr)}
+				} else if err != nil {
 					answers <- answer{err: fmt.Errorf("no node answers at %s (%w); it must be an --http-listen address, and a secure cluster needs --keys", addr, err)}
 				} else if m.Cluster == 0 || m.Shards < 1 {
 					answers <- answer{err: fmt.Errorf("%s is not part of a Waypoint cluster", addr)}

@@ -151,4 +151,8 @@ func TestFindMapPassesOverBadNodes(t *testing.T) {
 	if _, err := Plain().FindMap(t.Context(), []string{other}); err == nil || !strings.Contains(err.Error(), "not part of a Waypoint cluster") {
 		t.Errorf("got %v", err)
 	}
+	starting := serve(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	if _, err := Plain().FindMap(t.Context(), []string{starting}); err == nil || !strings.Contains(err.Error(), "still starting") {
+		t.Errorf("got %v", err)
+	}
 }
