@@ -308,12 +308,12 @@ func TestStreamsAndTheirRefusals(t *testing.T) {
 	l := home.Listen("echo")
 	go func() {
 		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
-			fmt.Fprint(c, c.(*Stream).Peer.Name)
+			fmt.Fprint(c, "welcome")
 			c.Close()
 		}
 	}()
 	addr := l.Addr().String()
-	if got := must(io.ReadAll(must(newPort(t, "newcomer", 0, keys).Dial(t.Context(), addr, "echo")))); string(got) != "newcomer" {
+	if got := must(io.ReadAll(must(newPort(t, "newcomer", 0, keys).Dial(t.Context(), addr, "echo")))); string(got) != "welcome" {
 		t.Errorf("the stream carried %q", got)
 	}
 	for _, c := range []struct {

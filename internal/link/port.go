@@ -115,7 +115,7 @@ func (p *Port) greet(c *socket.Conn) {
 	if ours.Refusal = ours.objection(theirs); ours.Refusal != "" {
 		p.warn("refused a peer", c.RemoteAddr().String(), RefusedError(ours.Refusal))
 	} else if l, ok := p.streams.Load(theirs.Kind); ok {
-		l.(*streamListener).offer(c, ours, theirs)
+		l.(*streamListener).offer(c, ours)
 		return
 	} else if m := p.mesh.Load(); m != nil && theirs.Kind == kindLink {
 		m.accept(c, ours, theirs)

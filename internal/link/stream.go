@@ -13,30 +13,22 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/socket"
 )
 
-// Stream is an ordinary connection to another node.
-type Stream struct {
-	net.Conn
-	// Peer is who the other end said it was.
-	Peer Identity
-}
-
-// Dial opens a stream to the node at addr, and waits until that has taken it.
-// It works before either node has joined a cluster. The result is a *Stream.
+// Dial opens a stream, an ordinary connection, to the node at addr, and waits
+// until that has taken it. It works before either node has joined a cluster.
 func (p *Port) Dial(ctx context.Context, addr string, kind Kind) (net.Conn, error) {
 	raw, err := p.cfg.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
 	}
 	c := socket.New(raw)
-	var theirs hello
 	if err = p.secure(ctx, c, tls.Client); err == nil {
-		theirs, err = exchange(ctx, c, p.hello(kind))
+		_, err = exchange(ctx, c, p.hello(kind))
 	}
 	if err != nil {
 		c.Abort()
 		return nil, fmt.Errorf("peer %s: %w", addr, err)
 	}
-	return &Stream{c.Conn, theirs.Identity}, nil
+	return c.Conn, nil
 }
 
 // exchange sends a hello and waits for the answer.
@@ -51,8 +43,8 @@ func exchange(ctx context.Context, c *socket.Conn, ours hello) (theirs hello, er
 	return theirs, err
 }
 
-// Listen returns the streams of one kind, each a *Stream. Once the listener is
-// closed they are refused, until Listen is called again.
+// Listen returns the streams of one kind. Once the listener is closed they are
+// refused, until Listen is called again.
 func (p *Port) Listen(kind Kind) net.Listener {
 	l := &streamListener{addr: p.listener.Addr(), conns: make(chan net.Conn), closed: make(chan struct{})}
 	l.stop = sync.OnceFunc(func() {
@@ -70,13 +62,13 @@ type streamListener struct {
 	stop   func()
 }
 
-func (l *streamListener) offer(c *socket.Conn, ours, theirs hello) {
+func (l *streamListener) offer(c *socket.Conn, ours hello) {
 	if _, err := c.Write(ours.encode()); err != nil {
 		c.Abort()
 		return
 	}
 	select {
-	case l.conns <- &Stream{c.Conn, theirs.Identity}:
+	case l.conns <- c.Conn:
 	case <-l.closed:
 		c.Abort()
 	}

@@ -73,9 +73,6 @@ func New(source Source) *Observer {
 	return o
 }
 
-// Registry lets other parts of the node add metrics of their own.
-func (o *Observer) Registry() prometheus.Registerer { return o.registry }
-
 // Refused counts an error reply. The prefix is the server's own word, never a client's.
 func (o *Observer) Refused(prefix string) { o.refusals.WithLabelValues(prefix).Inc() }
 

@@ -56,9 +56,6 @@ type Reader struct{ in *bufio.Reader }
 // NewReader returns a Reader with a buffer of its own.
 func NewReader(r io.Reader) *Reader { return &Reader{bufio.NewReaderSize(r, readerBufferBytes)} }
 
-// Buffered returns how many bytes have been received but not yet read.
-func (r *Reader) Buffered() int { return r.in.Buffered() }
-
 // Read returns the next reply, which the caller owns. An Error reply is a
 // Value; the error is for a broken stream.
 func (r *Reader) Read() (Value, error) {

@@ -3,7 +3,6 @@
 package stamp
 
 import (
-	"cmp"
 	"math"
 	"time"
 )
@@ -77,11 +76,6 @@ func (v *Vector) Max() Time {
 type Version struct {
 	Time Time
 	Rand uint64
-}
-
-// Compare returns -1, 0 or 1 as v is below, equal to or above o.
-func (v Version) Compare(o Version) int {
-	return cmp.Or(cmp.Compare(v.Time, o.Time), cmp.Compare(v.Rand, o.Rand))
 }
 
 // Less reports whether v loses to o.

@@ -150,7 +150,3 @@ func (t *Table) Clear() {
 		t.arena.Compact(budgetBytes)
 	}
 }
-
-// Position returns the cursor at which a Scan reaches the key with this hash:
-// a scan that has returned a higher cursor is past the key.
-func Position(hash uint64) uint64 { return uint64(tagOf(hash)) }

@@ -57,7 +57,7 @@ func (p *pair) get(key string) {
 func (p *pair) put(key string, r Record) {
 	want, has := p.model[key]
 	want.Value = nil
-	wins := !has || r.Version.Compare(want.Version) >= 0
+	wins := !has || !r.Version.Less(want.Version)
 	old, had, stored := p.table.Put(keyspace.Hash([]byte(key)), []byte(key), r)
 	if had != has || stored != wins || !same(old, want) {
 		p.t.Fatalf("Put(%q) = %v, %v, %v; want %v, %v, %v", key, old, had, stored, want, has, wins)
@@ -90,7 +90,7 @@ func (p *pair) scan() {
 	before := len(p.seen)
 	p.cursor = p.table.Scan(p.cursor, func(key []byte, r Record) {
 		want, has := p.model[string(key)]
-		if !has || !same(r, want) || p.seen[string(key)] || Position(keyspace.Hash(key)) < p.cursor {
+		if !has || !same(r, want) || p.seen[string(key)] || uint64(tagOf(keyspace.Hash(key))) < p.cursor {
 			p.t.Fatalf("Scan(%d) gave %q wrongly, or twice", p.cursor, key)
 		}
 		p.seen[string(key)] = true

@@ -42,22 +42,29 @@ type Options struct {
 // Cluster is a running cluster that belongs to a test.
 type Cluster struct {
 	*dev.Cluster
-	t       testing.TB
-	options dev.Options
+	t testing.TB
 }
 
 // Start returns once every node serves.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, options: dev.Options{
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	started, err := dev.Start(ctx, dev.Options{
 		Binary: binary(t, raceEnabled() && !o.NoRace), Dir: t.TempDir(),
 		Regions: cmp.Or(o.Regions, 1), Nodes: o.Nodes, Shards: o.Shards, NoDelay: o.NoDelay, ServeArgs: o.ServeArgs,
 		Port: Port(),
 		Log:  slog.New(slog.NewTextHandler(t.Output(), nil)),
-	}}
-	c.start()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &Cluster{started, t}
 	t.Cleanup(func() {
-		c.finish()
+		c.Stop()
+		if err := c.Crashes(); err != nil {
+			t.Error(err)
+		}
 		c.checkLogs()
 	})
 	return c
@@ -66,31 +73,6 @@ func Start(t testing.TB, o Options) *Cluster {
 // Port returns a place to search for free ports from. Tests begin far apart,
 // so that a cluster that stops and starts again is likely to find its old ones.
 func Port() int { return 28000 + 50*rand.IntN(80) }
-
-func (c *Cluster) start() {
-	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
-	defer cancel()
-	started, err := dev.Start(ctx, c.options)
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	c.Cluster = started
-}
-
-func (c *Cluster) finish() {
-	c.Stop()
-	if err := c.Crashes(); err != nil {
-		c.t.Error(err)
-	}
-}
-
-// StartAgain starts the cluster on its data after Kill or Stop.
-func (c *Cluster) StartAgain() {
-	c.t.Helper()
-	c.finish()
-	c.start()
-}
 
 func (c *Cluster) checkLogs() {
 	const tailBytes, mostLogs = 2000, 9
@@ -114,16 +96,6 @@ func (c *Cluster) Fault(words string) {
 	}
 	if err != nil {
 		c.t.Errorf("fault %q: %v", words, err)
-	}
-}
-
-// Ready waits until the named nodes serve, or without names, all that run.
-func (c *Cluster) Ready(names ...string) {
-	c.t.Helper()
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
-	defer cancel()
-	if err := c.WaitReady(ctx, names...); err != nil {
-		c.t.Fatal(err)
 	}
 }
 
