@@ -70,11 +70,18 @@ groups:
           summary: "A service in {{ $labels.region }} drops or damages tokens."
 
       - alert: WaypointMemoryNearLimit
-        expr: waypoint_memory_bytes / (waypoint_memory_limit_bytes > 0) > 0.9
+        expr: waypoint_memory_bytes / (waypoint_memory_limit_bytes > 0) > 0.75
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit."
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory limit. Writes are refused from 80%."
+
+      - alert: WaypointOutOfMemory
+        expr: sum by (region) (rate(waypoint_errors_total{prefix="OOM"}[2m])) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Writes in {{ $labels.region }} get OOM. The node that is full may be in any region."
 
       - alert: WaypointClockOffset
         expr: abs(waypoint_clock_offset_seconds) > 1

@@ -15,9 +15,11 @@ type Status struct {
 	Cut   stamp.Vector `json:"cut"`
 	Seats []SeatStatus `json:"seats"`
 	// MemoryBytes is what counts against the limit, LogBytes among it.
-	MemoryBytes int64    `json:"memory_bytes"`
-	LogBytes    int64    `json:"log_bytes"`
-	Counters    Counters `json:"counters"`
+	MemoryBytes int64 `json:"memory_bytes"`
+	LogBytes    int64 `json:"log_bytes"`
+	// Full says that writes to the node's shards are refused for want of memory.
+	Full     bool     `json:"full"`
+	Counters Counters `json:"counters"`
 }
 
 // SeatStatus describes one seat.
@@ -29,7 +31,7 @@ type Counters = replica.Counters
 // Status describes the node for operators and the control plane.
 func (n *Node) Status() Status {
 	status := Status{
-		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Counters: n.env.Counters,
+		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Full: n.env.Full, Counters: n.env.Counters,
 		Ready: n.clock.Agreed() && n.env.Map.Group(n.home, 0) != topology.Group{},
 	}
 	for _, s := range n.seats {

@@ -28,7 +28,9 @@ const (
 	// seatLag is how far a node's seats may trail the region's median seat.
 	seatLag     = Lag(400 * time.Millisecond)
 	clockOffset = time.Second
-	fullPercent = 90
+	// tightPercent of the memory limit lies above where eviction holds a node,
+	// and below where writes are refused.
+	tightPercent = 75
 )
 
 type diagnosis struct {
@@ -116,23 +118,28 @@ func (d *diagnosis) slowNodes(region *topology.Region) {
 }
 
 func (d *diagnosis) unwellNodes(region *topology.Region) {
-	var unready, full, skewed []string
+	var unready, full, tight, skewed []string
 	for id, report := range d.reports(region) {
 		name := d.name(id)
 		if !report.Ready {
 			unready = append(unready, name)
 		}
-		if limit := report.MemoryLimit; limit > 0 && report.MemoryBytes*100/limit >= fullPercent {
-			full = append(full, fmt.Sprintf("%s (%d%%)", name, report.MemoryBytes*100/limit))
+		if percent := report.MemoryBytes * 100 / max(report.MemoryLimit, 1); report.Full {
+			full = append(full, fmt.Sprintf("%s (%d%%)", name, percent))
+		} else if report.MemoryLimit > 0 && percent >= tightPercent {
+			tight = append(tight, fmt.Sprintf("%s (%d%%)", name, percent))
 		}
 		if offset := (stamp.Of(report.Wall) - report.Now).Duration(); report.Ready && offset.Abs() > clockOffset {
 			skewed = append(skewed, fmt.Sprintf("%s (%v)", name, offset.Round(100*time.Millisecond)))
 		}
 	}
+	if len(full) > 0 {
+		d.add(true, "out of memory, so writes get OOM: %s", some(full))
+	}
 	for _, found := range []struct {
 		what  string
 		nodes []string
-	}{{"not ready", unready}, {"near the memory limit", full}, {"wall clock differs from cluster time", skewed}} {
+	}{{"not ready", unready}, {"near the memory limit", tight}, {"wall clock differs from cluster time", skewed}} {
 		if len(found.nodes) > 0 {
 			d.add(false, "%s: %s", found.what, some(found.nodes))
 		}

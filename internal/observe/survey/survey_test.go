@@ -94,10 +94,13 @@ func TestProblemsNameTheirCause(t *testing.T) {
 				report.Cut[0] = now - 5*stamp.Second
 			}
 		}, []string{"99 links between us-east and us-west", "us-west is 5.0 s behind on writes from us-east"}},
+		"refusing writes": {func(s *Survey) {
+			s.Reports[west].MemoryBytes, s.Reports[west].Full = 600, true
+		}, []string{"writes get OOM: us-west-41 (60%)"}},
 		"memory and clock": {func(s *Survey) {
-			s.Reports[west].MemoryBytes = 950
+			s.Reports[west].MemoryBytes = 760
 			s.Reports[west].Wall = s.Reports[west].Wall.Add(8 * time.Hour)
-		}, []string{"near the memory limit: us-west-41 (95%)", "us-west-41 (8h0m0s)"}},
+		}, []string{"near the memory limit: us-west-41 (76%)", "us-west-41 (8h0m0s)"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := healthy(t)
