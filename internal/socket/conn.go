@@ -49,7 +49,7 @@ func (c *Conn) Secure(ctx context.Context, side func(net.Conn, *tls.Config) *tls
 }
 
 // Start ends the blocking phase. Drained, which must not block, is called when
-// a large or delayed write has gone out.
+// some of a large backlog has gone out, or writing has failed.
 func (c *Conn) Start(drained func()) {
 	c.started, c.drained, c.writeNow = true, drained, c.writeFD
 }

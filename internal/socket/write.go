@@ -15,7 +15,7 @@ const (
 	stepBytes = 256 << 10
 	// directSteps is how many steps Flush takes itself before it hands over.
 	directSteps = 4
-	// largeBytes is the size from which a write is reported as drained.
+	// largeBytes is the backlog from which every step is reported as drained.
 	largeBytes = 64 << 10
 )
 
@@ -73,7 +73,6 @@ func (c *Conn) Flush() {
 	if !idle {
 		return
 	}
-	sent := 0
 	for steps := 0; c.nextStep(); steps++ {
 		if steps < directSteps {
 			c.tryWrite()
@@ -82,10 +81,7 @@ func (c *Conn) Flush() {
 			go c.writeAll()
 			return
 		}
-		sent += c.endStep()
-	}
-	if sent >= largeBytes {
-		c.drained()
+		c.endStep()
 	}
 }
 
@@ -117,9 +113,7 @@ func (c *Conn) writeAll() {
 			c.drained()
 			return
 		}
-		if backlog := c.Queued(); c.endStep() >= largeBytes || backlog >= largeBytes {
-			c.drained()
-		}
+		c.endStep()
 	}
 }
 
@@ -153,7 +147,7 @@ func (c *Conn) nextStep() bool {
 	return true
 }
 
-func (c *Conn) endStep() int {
+func (c *Conn) endStep() {
 	if c.cipher != nil {
 		c.cipher.Free()
 	}
@@ -163,8 +157,9 @@ func (c *Conn) endStep() int {
 		c.head = nil
 	}
 	c.written.Add(uint64(c.step))
-	c.queued.Add(-int64(c.step))
-	return c.step
+	if left := c.queued.Add(-int64(c.step)); int(left)+c.step >= largeBytes {
+		c.drained()
+	}
 }
 
 func (c *Conn) addSealed(p []byte) {
