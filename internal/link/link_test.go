@@ -111,6 +111,8 @@ type pairOptions struct {
 	rttMs float64
 	// asleep leaves the second Mesh for the test to run.
 	asleep bool
+	// timeless leaves both meshes' sweeps to the test.
+	timeless bool
 }
 
 func newPair(t testing.TB, o pairOptions) (a, b *end, network *wan.Conditions) {
@@ -134,7 +136,10 @@ func newPair(t testing.TB, o pairOptions) (a, b *end, network *wan.Conditions) {
 		}
 		e := &end{t: t, port: NewPort(l, cfg), peer: region.Nodes[1-i].ID}
 		e.mesh = NewMesh(e.port, e, region.Nodes[i].ID, cluster)
-		if i == 0 || !o.asleep {
+		if o.timeless {
+			e.port.mesh.Store(e.mesh)
+			t.Cleanup(func() { e.mesh.Run(t.Context()) }) // that has ended, so this only closes
+		} else if i == 0 || !o.asleep {
 			e.port.mesh.Store(e.mesh)
 			go e.mesh.Run(t.Context())
 		}
@@ -152,9 +157,17 @@ func bothWays(t *testing.T, test func(*testing.T, pairOptions)) {
 
 func TestBatchesArriveWholeAndInOrder(t *testing.T) {
 	bothWays(t, func(t *testing.T, o pairOptions) {
+		// Time stands still once they are linked. A starved reader would look
+		// silent, and the connection would be replaced with batches still on it.
+		// Nor can a ping make up for a lost wake-up.
+		o.timeless = true
 		a, b, _ := newPair(t, o)
 		a.open()
-		eventually(t, "both are linked", func() bool { return a.linked() && b.linked() })
+		eventually(t, "both are linked", func() bool {
+			a.mesh.sweep()
+			time.Sleep(sweepEvery)
+			return a.linked() && b.linked()
+		})
 		source := make([]byte, 12<<20)
 		must(rand.NewChaCha8([32]byte{}).Read(source))
 		sent := [][]byte{source}
