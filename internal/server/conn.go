@@ -31,7 +31,7 @@ type conn struct {
 	unread, unparsed share
 
 	// The Server's watch owns these.
-	age                  time.Duration
+	anonymous            time.Duration // how long it has gone without a password
 	readStall, sendStall stall
 
 	// The connection's goroutine owns these.

@@ -111,10 +111,12 @@ func (s *Server) watch() {
 			return
 		}
 		s.each(func(c *conn) {
-			c.age += watchEvery
+			if c.anonymous += watchEvery; c.authenticated.Load() {
+				c.anonymous = 0
+			}
 			notReading := c.readStall.tooLong(c.sock.Queued() > 0, c.sock.Written())
 			notSending := c.sendStall.tooLong(c.unparsed.own.Load() > 0 && c.sock.Queued() == 0, c.commands.Load())
-			if notReading || notSending || c.age > authWithin && !c.authenticated.Load() {
+			if notReading || notSending || c.anonymous > authWithin {
 				go s.cfg.Log.Info("closed a stalled client", "addr", c.addr, "unread_replies", notReading, "unfinished_command", notSending)
 				c.sock.Abort()
 			}
