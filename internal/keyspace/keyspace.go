@@ -13,6 +13,8 @@ const (
 	MaxKeyBytes   = 4096
 	MaxValueBytes = 4 << 20
 	MaxKeysPerGet = 4096
+	// MaxReadBytes bounds the values of one snapshot, which are copied whole.
+	MaxReadBytes = 64 << 20
 )
 
 // Slots is the number of Redis Cluster slots.

@@ -37,6 +37,8 @@ type progress struct {
 	top    stamp.Time
 	retake bool
 	values []byte
+	// readBytes is the size of the round's values.
+	readBytes int
 }
 
 // keyPlace is a shard in its high half and an index in its low, so that it sorts by shard.
@@ -75,6 +77,7 @@ var (
 	errKeys     = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)
 	errKeySize  = fmt.Errorf("ERR the key is over the limit of %d bytes", keyspace.MaxKeyBytes)
 	errValue    = fmt.Errorf("ERR the value is over the limit of %d bytes", keyspace.MaxValueBytes)
+	errCrowded  = errors.New("ERR too many keys of this shard have nearly the same hash as this one; nothing was written")
 	errTTL      = errors.New("ERR invalid expire time")
 	errCursor   = errors.New("ERR invalid cursor")
 )
@@ -338,7 +341,7 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 		for i := range min(len(m.Values), part.end-part.first) {
 			v, result := &m.Values[i], &op.Results[uint16(op.order[part.first+i])]
 			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, max(op.top, v.Version.Time)
-			if !v.Found {
+			if op.readBytes += len(v.Bytes); !v.Found {
 				result.Ticket = Ticket{Beat: v.Version, At: n.env.Now, Seen: m.Seen}
 			}
 		}

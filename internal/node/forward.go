@@ -92,7 +92,7 @@ func (n *Node) finish(op *Op, err error) {
 func (n *Node) startRound(op *Op, verb wire.Verb) {
 	n.round++
 	op.round, op.request.Verb, op.open = n.round, verb, len(op.parts)
-	op.past, op.now, op.retake = stamp.Vector{}, 0, false
+	op.past, op.now, op.retake, op.readBytes = stamp.Vector{}, 0, false, 0
 	for i := range op.parts {
 		p := &op.parts[i]
 		p.done, p.tried, p.out, p.to = false, 0, 0, nil
@@ -146,8 +146,16 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 		}
 		p.done = true
 		n.absorb(op, p, m)
-		if op.open--; op.open == 0 {
+		if op.readBytes > keyspace.MaxReadBytes {
+			n.finish(op, ErrTooLarge)
+		} else if op.open--; op.open == 0 {
 			n.ready = append(n.ready, m.ID)
+		}
+	case wire.TooLarge:
+		n.finish(op, ErrTooLarge)
+	case wire.Crowded:
+		if p.out--; p.out == 0 {
+			n.finish(op, errCrowded)
 		}
 	case wire.Lost:
 		n.finish(op, errLost)

@@ -2,7 +2,9 @@ package node
 
 import (
 	"errors"
+	"fmt"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
@@ -134,4 +136,6 @@ var (
 	ErrLost = errors.New("LOST")
 	// ErrOOM means that a replica is near its memory limit. Nothing was written.
 	ErrOOM = errors.New("OOM")
+	// ErrTooLarge means that a read's values are over keyspace.MaxReadBytes.
+	ErrTooLarge = fmt.Errorf("ERR the values add up to over the limit of %d bytes for one read; ask for fewer keys", keyspace.MaxReadBytes)
 )

@@ -174,11 +174,17 @@ func (o *seatOutbox) Send(to topology.NodeID, shard keyspace.Shard, m wire.Messa
 }
 
 func (o *seatOutbox) Reply(to topology.NodeID, m *wire.Reply) {
-	if n := (*Node)(o); to == n.env.Self {
+	n := (*Node)(o)
+	if to == n.env.Self {
 		n.onReply(n.self, m)
-	} else {
-		n.send(n.peer(to), 0, m)
+		return
 	}
+	// One read can ask each of many seats for all that a read may take.
+	p := n.peer(to)
+	if len(m.Values) > 0 && p.out.Len() > keyspace.MaxReadBytes {
+		m = &wire.Reply{ID: m.ID, Outcome: wire.Elsewhere}
+	}
+	n.send(p, 0, m)
 }
 
 func (o *seatOutbox) Room(to topology.NodeID) int {

@@ -253,7 +253,7 @@ func (s *Seat) unseal(reply *wire.Reply) *wire.Reply {
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.
 func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, reply *wire.Reply) bool {
-	ready, settled, newest := true, false, !s.gap.Open()
+	ready, settled, newest, size := true, false, !s.gap.Open(), 0
 	for _, key := range req.Keys {
 		hash := req.Hash
 		if hash == 0 {
@@ -291,6 +291,10 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 		if req.Verb == wire.Peek {
 			top, _ := s.store.Find(hash, key, &versions.Everything)
 			value.Bytes, value.Version = nil, top.Version
+		}
+		if size += len(value.Bytes); size > keyspace.MaxReadBytes {
+			reply.Outcome, reply.Values = wire.TooLarge, reply.Values[:0]
+			return true
 		}
 		reply.Values = append(reply.Values, value)
 	}

@@ -39,6 +39,9 @@ func (s *Seat) write(from topology.NodeID, req *wire.Request) {
 	case record.Flags&versions.Dead == 0 && s.anyFull():
 		s.refuse(from, req.ID, wire.Full)
 		return
+	case s.store.Crowded(key):
+		s.refuse(from, req.ID, wire.Crowded)
+		return
 	}
 	e := &versions.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
 	if fill {

@@ -40,10 +40,9 @@ func (c *conn) runHeld() {
 		c.runWrites(h)
 	default:
 		// One snapshot is among the outcomes that reading in turn could have had.
-		if err := c.read(h.keys, c.appendValues); err != nil {
-			for range h.keys {
-				c.fail(err.Error())
-			}
+		left, err := c.readEach(h.keys, c.appendValues)
+		for range left {
+			c.fail(err.Error())
 		}
 	}
 	clear(h.keys)

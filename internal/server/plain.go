@@ -3,9 +3,11 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -68,6 +70,25 @@ func (c *conn) read(keys [][]byte, then func([]node.Result)) error {
 	return c.run(func(r *request) { then(r.Results) }, plain(node.Get, keys...))
 }
 
+// readEach is read for keys that need not be of one snapshot. It calls then for
+// each stretch of them, until one fails, and returns how many keys are left.
+func (c *conn) readEach(keys [][]byte, then func([]node.Result)) (left int, err error) {
+	if err = c.read(keys, then); err == nil {
+		return 0, nil
+	} else if !errors.Is(err, node.ErrTooLarge) {
+		return len(keys), err
+	}
+	left = len(keys)
+	for some := range slices.Chunk(keys, windowBytes/keyspace.MaxValueBytes) {
+		if err = c.read(some, then); err != nil {
+			break
+		}
+		left -= len(some)
+		c.makeRoom()
+	}
+	return left, err
+}
+
 func (c *conn) appendValues(results []node.Result) {
 	for i := range results {
 		c.out = appendValue(c.out, c.version, &results[i])
@@ -99,7 +120,12 @@ func countFound(results []node.Result) (n int64) {
 }
 
 func (c *conn) exists(args [][]byte) error {
-	return c.read(args[1:], func(results []node.Result) { c.out = resp.AppendInt(c.out, countFound(results)) })
+	var found int64
+	_, err := c.readEach(args[1:], func(results []node.Result) { found += countFound(results) })
+	if err == nil {
+		c.out = resp.AppendInt(c.out, found)
+	}
+	return err
 }
 
 func (c *conn) strlen(args [][]byte) error {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/host/hosttest"
@@ -375,5 +376,54 @@ func FuzzCommands(f *testing.F) {
 				t.Fatal(err)
 			}
 		}
+	})
+}
+
+func TestOneReadCannotFillMemory(t *testing.T) {
+	c := start(t).dial()
+	const over = keyspace.MaxReadBytes/keyspace.MaxValueBytes + 1
+	value := strings.Repeat("v", keyspace.MaxValueBytes)
+	for _, key := range []string{"a", "b"} {
+		if v := c.Do("SET", key, value); v.Err() != nil {
+			t.Fatal(v.Err())
+		}
+	}
+	// Each shard's part of the second is within the limit.
+	for _, keys := range []string{strings.Repeat(" a", 2*over), strings.Repeat(" a b", over/2+1)} {
+		c.Expect("MGET"+keys, "-ERR the values add up to over")
+		c.Expect("WP.MGET"+keys+" new", "-ERR the values add up to over")
+	}
+	// These need no snapshot, so they know no such limit.
+	c.Expect("EXISTS"+strings.Repeat(" a", over), fmt.Sprint(":", over))
+	c.Send(strings.Repeat("GET a\n", over) + "PING\n")
+	for range over {
+		if v := c.Reply(); !resptest.Retryable(v) && string(v.Text) != value {
+			t.Fatalf("got %.100s", resptest.Text(v))
+		}
+	}
+	if got := resptest.Text(c.Reply()); got != "+PONG" {
+		t.Errorf("got %.100s after the values", got)
+	}
+}
+
+func TestResetGivesTimeToAuthenticateAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{abandon: make(chan struct{}), conns: map[*conn]struct{}{}, cfg: Config{
+			MaxClients: 1, CheckPassword: func([]byte) bool { return true }, Log: slog.New(slog.DiscardHandler),
+		}}
+		go s.watch()
+		defer close(s.abandon)
+		near, far := net.Pipe()
+		s.admit(far)
+		c := resptest.Wrap(t, near)
+		for range 2 {
+			c.Expect("AUTH secret", "+OK")
+			time.Sleep(2 * authWithin)
+			c.Expect("RESET", "+RESET")
+			time.Sleep(authWithin / 2)
+		}
+		time.Sleep(authWithin)
+		expectEnd(t, c)
+		s.running.Wait()
 	})
 }

@@ -12,6 +12,7 @@ package table
 import (
 	"bytes"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/slab"
 )
 
@@ -56,6 +57,17 @@ func (t *Table) find(tag tag, key []byte) (s segment, i int, b block) {
 		}
 	}
 	return s, i, nil
+}
+
+// Crowded reports whether key is absent, and the table has too many keys with
+// hashes like its own. Only keys chosen for that do so. They slow each other
+// down, and Put panics at about 500,000, so the caller must stop them coming.
+func (t *Table) Crowded(key []byte) bool {
+	if t.index == nil || t.index.depth < maxDepth {
+		return false
+	}
+	s, _, b := t.find(tagOf(keyspace.Hash(key)), key)
+	return b == nil && s.used >= crowdKeys
 }
 
 // Put stores a copy of r unless the key has a higher version. It returns the

@@ -76,6 +76,9 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	return record, nil
 }
 
+// Crowded reports whether a write of key should be refused, as table.Table's does.
+func (s *Store) Crowded(key []byte) bool { return s.settled.Crowded(key) }
+
 // Above reports whether an unsettled entry with this hash may beat version.
 func (s *Store) Above(hash uint64, version stamp.Version) bool {
 	c := s.chains.get(hash)

@@ -101,6 +101,10 @@ const (
 	TooOld
 	// Full means that some replica is short of memory.
 	Full
+	// TooLarge means that the values add up to over keyspace.MaxReadBytes.
+	TooLarge
+	// Crowded means that the key is new, and too many have hashes like its own.
+	Crowded
 	outcomes
 )
 
