@@ -225,7 +225,7 @@ func (c *conn) serve(delay time.Duration) error {
 		return err
 	}
 	c.server.client.spawn(func() { c.cancel(c.writeLoop(socket)) })
-	if err := c.readReply(in, new(reply)); err != nil {
+	if err := c.readOK(in); err != nil {
 		return err
 	}
 	return c.readLoop(in)
@@ -235,6 +235,12 @@ func (c *conn) authenticate(socket net.Conn, in *resp.Reader, password string) e
 	if _, err := socket.Write(resp.AppendCommand(nil, "AUTH", password)); err != nil {
 		return err
 	}
+	return c.readOK(in)
+}
+
+// readOK reads the reply to a greeting, which says why if the server will not
+// take the connection.
+func (c *conn) readOK(in *resp.Reader) error {
 	var r reply
 	if err := c.readReply(in, &r); err != nil {
 		return err

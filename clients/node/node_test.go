@@ -15,6 +15,7 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
 	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/secure"
 )
 
 func TestNodePackage(t *testing.T) {
@@ -29,9 +30,16 @@ func TestNodePackage(t *testing.T) {
 	})))
 	defer service.Close()
 
+	keys := t.TempDir()
+	if err := secure.Create(keys); err != nil {
+		t.Fatal(err)
+	}
+	secured := devtest.Start(t, devtest.Options{Keys: keys, NoRace: true})
+
 	setup, err := json.Marshal(map[string]any{
 		"east": cluster.File().Addrs("us-east"), "pid": cluster.Node("us-east-1").PID,
 		"west": cluster.Node("us-west-1").Addr, "goService": service.URL,
+		"secured": secured.Node("us-east-1").Addr, "keys": keys,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -87,6 +87,17 @@ func newSession(t *testing.T) (context.Context, *client.Session) {
 	return client.WithSession(t.Context(), session), session
 }
 
+func TestBenchReachesASecuredCluster(t *testing.T) {
+	keys := t.TempDir()
+	wantOutput(t, "", "keys", keys)
+	run := []string{"bench", "--dir", devtest.Start(t, devtest.Options{Keys: keys, NoRace: true}).Dir(), "--duration=1s", "--warmup=0s", "--rate=200", "--keys=100", "--quiet"}
+	wantFailure(t, "takes only TLS", run...)
+	wantFailure(t, "WRONGPASS", append(run, "--key-dir", withWrongPassword(t, keys))...)
+	for _, way := range []string{"--routing=direct", "--unpipelined"} {
+		wantOutput(t, "write call", append(run, "--key-dir", keys, way)...)
+	}
+}
+
 func TestDevDiesWholeAndComesBackWithItsData(t *testing.T) {
 	dir := t.TempDir()
 	first, file := runDev(t, dir, nil, "--regions", "1", "--nodes", "3")

@@ -1,9 +1,11 @@
 // These tests run against a real cluster, which node_test.go starts and describes in WAYPOINT_TEST.
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test, type TestContext } from "node:test";
+import { inspect } from "node:util";
 import { Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
 
 interface Setup {
@@ -13,6 +15,9 @@ interface Setup {
   west: string;
   /** A Go service in the west. /copy?from=A&to=B copies a key; with &via=URL it has that service do so. */
   goService: string;
+  /** A server of another cluster, which uses the keys in that directory. */
+  secured: string;
+  keys: string;
 }
 
 const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tests with npm test")) as Setup;
@@ -91,6 +96,28 @@ test("bad input gets an error that names it", async () => {
   await assert.rejects(new Session().run(() => east.set("k", Buffer.alloc(5 << 20))), { code: "INVALID" });
   await assert.rejects(new Session().run(() => east.set("k", "v", { ttlMs: NaN })), { code: "INVALID" });
   await assert.rejects(Client.connect({ addrs: ["no port"] }), { code: "INVALID" });
+});
+
+inSession("a secured server takes TLS and the password, and says which is missing", async (t) => {
+  const [addrs, tls] = [[setup.secured], { ca: readFileSync(`${setup.keys}/ca.pem`) }];
+  const password = readFileSync(`${setup.keys}/client-password`, "utf8").trim();
+  for (const [options, want] of [
+    [{ tls }, /NOAUTH/],
+    [{ tls, password: `${password}x` }, /WRONGPASS/],
+    [{ tls: {}, password }, /certificate/],
+    [{ password }, /takes only TLS/],
+    [{}, /takes only TLS/],
+  ] as const) {
+    await assert.rejects(Client.connect({ addrs, ...options }), (error: Error) => {
+      assert.match(error.message, want);
+      return !inspect(error, { depth: null }).includes(password);
+    });
+  }
+  const client = await Client.connect({ addrs, tls, password });
+  t.after(() => client.close());
+  const large = Buffer.alloc(400_000, "fare");
+  await client.set("k", large);
+  assert.deepEqual(await client.get("k"), large);
 });
 
 inSession("calls move off a paused server to one learned from the cluster", async (t) => {

@@ -34,6 +34,8 @@ type Options struct {
 	NoDelay                bool
 	// ServeArgs are more flags of "waypoint serve", for every node.
 	ServeArgs []string
+	// Keys, if set, is a directory of keys, for secure mode.
+	Keys string
 	// NoRace keeps the race detector out of the nodes even if the test has it.
 	// Use it where a test holds them to a time limit.
 	NoRace bool
@@ -53,8 +55,8 @@ func Start(t testing.TB, o Options) *Cluster {
 	started, err := dev.Start(ctx, dev.Options{
 		Binary: binary(t, raceEnabled() && !o.NoRace), Dir: t.TempDir(),
 		Regions: cmp.Or(o.Regions, 1), Nodes: o.Nodes, Shards: o.Shards, NoDelay: o.NoDelay, ServeArgs: o.ServeArgs,
-		Port: Port(),
-		Log:  slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Port: Port(), Keys: o.Keys,
+		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	if err != nil {
 		t.Fatal(err)
