@@ -35,7 +35,7 @@ func (a *Admin) Recover(ctx context.Context, name string, confirmed bool) error 
 		}
 	}
 	if len(down) > 0 {
-		a.say("%s: %d of %d groups have lost two or three seats (shards %v)", name, len(down), r.Shards, down)
+		a.say(`%s: %d of %d groups have lost two or three seats; "waypoint status" lists them`, name, len(down), r.Shards)
 		a.say("%s: they restart from what is left, here and in other regions; sessions that depend on more get LOST", name)
 	}
 	if !confirmed {
