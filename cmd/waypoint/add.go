@@ -7,7 +7,7 @@ import (
 )
 
 type addCmd struct {
-	surveyFlags
+	clusterFlags
 	Nodes []string `arg:"" name:"node" help:"The names of the nodes."`
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 type drainCmd struct {
-	surveyFlags
+	clusterFlags
 	Nodes []string `arg:"" name:"node" help:"The names of the nodes. Naming them together moves less than one at a time."`
 }
 

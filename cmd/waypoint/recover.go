@@ -7,7 +7,7 @@ import (
 )
 
 type recoverCmd struct {
-	surveyFlags
+	clusterFlags
 	Region     string `arg:"" help:"The region."`
 	AcceptLoss bool   `help:"Go ahead. Without this, it only says what it would do."`
 }

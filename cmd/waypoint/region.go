@@ -12,7 +12,7 @@ type regionCmd struct {
 }
 
 type regionAddCmd struct {
-	surveyFlags
+	clusterFlags
 	Name string `arg:"" help:"The --region of the new nodes."`
 }
 
@@ -21,7 +21,7 @@ func (c *regionAddCmd) Run(ctx context.Context) error {
 }
 
 type regionRetireCmd struct {
-	surveyFlags
+	clusterFlags
 	Name string `arg:"" help:"The region."`
 	Gone bool   `help:"Do not wait for its last writes: it will not be back, and they may be lost."`
 }

@@ -7,7 +7,7 @@ import (
 )
 
 type restartCmd struct {
-	surveyFlags
+	clusterFlags
 	Nodes  []string `arg:"" optional:"" name:"node" help:"The nodes to restart. The default is all."`
 	Region string   `placeholder:"NAME" help:"Only nodes of this region."`
 	ByZone bool     `help:"Restart a zone's nodes together."`

@@ -7,7 +7,7 @@ import (
 )
 
 type safeToStopCmd struct {
-	surveyFlags
+	clusterFlags
 	Nodes []string `arg:"" name:"node" help:"The nodes that would stop together."`
 }
 

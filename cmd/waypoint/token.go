@@ -10,7 +10,7 @@ import (
 )
 
 type tokenCmd struct {
-	surveyFlags
+	clusterFlags
 	Token string `arg:"" help:"A token, or several joined with dots."`
 }
 
