@@ -80,6 +80,19 @@ func (a *Agent) newCouncil() (*council, error) {
 	return c, err
 }
 
+// await returns the outcome of a request to Raft, which leaves some unanswered
+// for ever when it shuts down.
+func (c *council) await(f raft.Future) error {
+	done := make(chan error, 1)
+	go func() { done <- f.Error() }()
+	select {
+	case err := <-done:
+		return err
+	case <-c.ended:
+		return raft.ErrRaftShutdown
+	}
+}
+
 // bootstrap gives a new group its voters, and stands for election at once.
 func (c *council) bootstrap(voters []Voter) error {
 	var group raft.Configuration

@@ -258,7 +258,7 @@ func (t *tenure) decide(home, next *State) error {
 	first := t.log.last.Load() == nil
 	next.Version = home.Version + 1
 	applied := t.raft.Apply(encode(next), callTimeout)
-	if err := applied.Error(); err != nil {
+	if err := t.await(applied); err != nil {
 		return err
 	}
 	if err, _ := applied.Response().(error); err != nil {
@@ -267,7 +267,7 @@ func (t *tenure) decide(home, next *State) error {
 	logChanges(t.agent.cfg.Log, home, next)
 	if first {
 		// Followers apply an entry when the next arrives, and count as caught up only then.
-		return t.raft.Barrier(callTimeout).Error()
+		return t.await(t.raft.Barrier(callTimeout))
 	}
 	return nil
 }

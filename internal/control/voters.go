@@ -39,7 +39,7 @@ func (t *tenure) tendVoters(next *State, v view) error {
 				continue
 			}
 			if inGroup {
-				if err := t.raft.RemoveServer(id, 0, callTimeout).Error(); err != nil {
+				if err := t.await(t.raft.RemoveServer(id, 0, callTimeout)); err != nil {
 					return err
 				}
 			}
@@ -49,14 +49,14 @@ func (t *tenure) tendVoters(next *State, v view) error {
 		case r == nil || hasVote:
 		case !inGroup && r.Sitting:
 			t.poke()
-			return t.raft.AddNonvoter(id, raft.ServerAddress(id), 0, callTimeout).Error()
+			return t.await(t.raft.AddNonvoter(id, raft.ServerAddress(id), 0, callTimeout))
 		case inGroup && r.CaughtUp:
 			t.poke()
-			return t.raft.AddVoter(id, raft.ServerAddress(id), 0, callTimeout).Error()
+			return t.await(t.raft.AddVoter(id, raft.ServerAddress(id), 0, callTimeout))
 		}
 	}
 	if resign {
-		return t.raft.LeadershipTransfer().Error()
+		return t.await(t.raft.LeadershipTransfer())
 	}
 	if voter, ok := next.nominee(v.present); ok {
 		next.Voters = append(next.Voters, voter)

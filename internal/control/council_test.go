@@ -1,0 +1,30 @@
+package control
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRequestsEndWithTheirCouncil(t *testing.T) {
+	a := &Agent{ctx: t.Context(), voter: randomID()}
+	c, err := a.newCouncil()
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.council = c
+	a.leaveCouncil()
+	a.tasks.Wait()
+	// By the toss of a coin, Raft refuses each of these or queues it for nobody.
+	for range 64 {
+		done := make(chan error, 1)
+		go func() { done <- c.await(c.raft.LeadershipTransfer()) }()
+		select {
+		case err := <-done:
+			if err == nil {
+				t.Fatal("an ended council passed on the lead")
+			}
+		case <-time.After(10 * time.Second):
+			t.Fatal("the request was never answered")
+		}
+	}
+}
