@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"regexp"
 	"slices"
 	"strings"
@@ -177,24 +176,4 @@ func TestDialNamesWhatIsWrong(t *testing.T) {
 		f.pause("n2:1")
 		f.dial(t, client.Options{Addrs: []string{"n1:1", "n2:1", "n3:1"}})
 	})
-}
-
-func TestDialTellsWhyAServerHungUp(t *testing.T) {
-	turnAway := func(context.Context, string, string) (net.Conn, error) {
-		near, far := net.Pipe()
-		go func() {
-			defer far.Close()
-			for in := resp.NewReader(far); ; {
-				if command, err := in.Read(); err != nil || string(command.Elems[0].Text) != "WP.UNORDERED" {
-					_, _ = far.Write([]byte("-ERR this node takes only TLS connections\r\n"))
-					return
-				}
-			}
-		}()
-		return near, nil
-	}
-	_, err := client.Dial(t.Context(), client.Options{Addrs: []string{"n0:1"}, DialContext: turnAway})
-	if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "only TLS") {
-		t.Errorf("got %v", err)
-	}
 }

@@ -11,9 +11,8 @@ import (
 )
 
 // A ticket's text is URL-safe base64 of a format byte, the version's random
-// part, its times as varints, and a CRC-32.
-// That also covers the cluster and the key, so a ticket is good
-// only for the miss that it came from.
+// part, its times as varints, and a CRC-32. That also covers the cluster and the
+// key, so a ticket is good only for the miss that it came from.
 const (
 	ticketFormat = 1
 	ticketHeader = 9
