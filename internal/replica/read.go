@@ -284,9 +284,7 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 			}
 			seen := view.At
 			seen.Limit(&s.watermark)
-			if reply.Seen.Merge(&seen); e != nil {
-				reply.Seen.Raise(e.Origin, e.Safe)
-			}
+			reply.Seen.Merge(&seen)
 		}
 		if req.Verb == wire.Peek {
 			top, _ := s.store.Find(hash, key, &versions.Everything)
