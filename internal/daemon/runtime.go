@@ -18,7 +18,7 @@ const (
 )
 
 // ballast counts as live heap. It is never touched, so it takes no memory.
-var ballast []byte //nolint:unused // the collector is its reader
+var ballast []byte
 
 // TuneRuntime sets up the Go runtime for a process that is one node.
 func TuneRuntime(cfg Config) {

@@ -52,7 +52,7 @@ func (n *Node) Warm(spots []Spot) {
 // Glance reports whether it answered g. If not, g.Token is spoilt, and the read
 // should be submitted as an Op.
 func (n *Node) Glance(g *Glance) bool {
-	t, req := &g.Token, &n.glancing.request
+	t, req := &g.Token, &n.request
 	if n.Admit(t) != nil {
 		return false
 	}

@@ -113,7 +113,8 @@ func (s *Seat) floor() stamp.Vector {
 
 func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
 	return func(yield func(stamp.Region) bool) {
-		for ; mask != 0 && yield(stamp.Region(bits.TrailingZeros8(mask))); mask &= mask - 1 {
+		for mask != 0 && yield(stamp.Region(bits.TrailingZeros8(mask))) {
+			mask &= mask - 1
 		}
 	}
 }

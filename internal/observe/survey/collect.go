@@ -113,13 +113,14 @@ func (a Asker) FindMap(ctx context.Context, addrs []string) (*topology.Map, erro
 		if asked < len(addrs) {
 			go func(addr string) {
 				var m topology.Map
-				if err := a.get(ctx, addr, MapPath, &m); errors.Is(err, errNotReady) {
+				switch err := a.get(ctx, addr, MapPath, &m); {
+				case errors.Is(err, errNotReady):
 					answers <- answer{err: fmt.Errorf("the node at %s is still starting; its log says what it waits for", addr)}
-				} else if err != nil {
+				case err != nil:
 					answers <- answer{err: fmt.Errorf("no node answers at %s (%w); it must be an --http-listen address, and a secure cluster needs --keys", addr, err)}
-				} else if m.Cluster == 0 || m.Shards < 1 {
+				case m.Cluster == 0 || m.Shards < 1:
 					answers <- answer{err: fmt.Errorf("%s is not part of a Waypoint cluster", addr)}
-				} else {
+				default:
 					answers <- answer{m: &m}
 				}
 			}(addrs[asked])
