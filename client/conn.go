@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -22,8 +20,6 @@ const (
 	// maxUnsentBytes and maxQueuedCalls bound what piles up for a slow server.
 	maxUnsentBytes = 64 << 20
 	maxQueuedCalls = 1 << 18
-	// maxKeptBytes is the largest write buffer that is used again.
-	maxKeptBytes = 1 << 20
 )
 
 var (
@@ -43,15 +39,12 @@ type conn struct {
 	life   context.Context // ends, with the cause, when the connection fails
 	cancel context.CancelCauseFunc
 	wake   chan struct{}
-	// unheard counts the writes since bytes last came, and heard ends a hold.
-	unheard atomic.Int32
-	heard   chan struct{}
 	// waiting is when the queue last filled or bytes last came; 0 if it is empty.
 	waiting atomicDuration
 	readAt  instant // when bytes last came; belongs to the reader
 
-	mu    sync.Mutex
-	out   []byte
+	mu sync.Mutex
+	outgoing
 	queue []*call // queue[next:] await replies
 	next  int
 	// later holds the calls that were overtaken, by the number that the server
@@ -63,7 +56,7 @@ type conn struct {
 
 // newConn starts to connect after a delay.
 func newConn(s *server, delay time.Duration) *conn {
-	c := &conn{server: s, wake: make(chan struct{}, 1), heard: make(chan struct{}, 1), later: map[int64]*call{}}
+	c := &conn{server: s, wake: make(chan struct{}, 1), later: map[int64]*call{}}
 	c.life, c.cancel = context.WithCancelCause(s.life)
 	if !s.client.spawn(func() { c.fail(c.serve(delay)) }) {
 		c.err = ErrClosed
@@ -74,7 +67,6 @@ func newConn(s *server, delay time.Duration) *conn {
 // sendAll queues those of the calls that are bound for c.
 func (c *conn) sendAll(calls []call, now instant) {
 	c.mu.Lock()
-	idle := len(c.out) == 0
 	for i := range calls {
 		if cmd := &calls[i]; cmd.conn == c {
 			cmd.conn = nil
@@ -83,17 +75,15 @@ func (c *conn) sendAll(calls []call, now instant) {
 			}
 		}
 	}
+	c.wakeIfDue(now)
 	c.mu.Unlock()
-	if idle {
-		signal(c.wake)
-	}
 }
 
 // send queues one call of a shared batch, and reports whether it could.
 func (c *conn) send(cmd *call, now instant) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	signal(c.wake)
+	defer c.wakeIfDue(now)
 	return c.push(cmd, now) == nil
 }
 
@@ -106,7 +96,7 @@ func (c *conn) push(cmd *call, now instant) error {
 	case len(c.queue)+len(c.later) == 0:
 		c.waiting.Store(max(now, 1))
 	}
-	c.out = append(c.out, cmd.text...)
+	c.out, c.unsent = append(c.out, cmd.text...), c.unsent+1
 	c.queue = append(c.queue, cmd)
 	return nil
 }
@@ -124,6 +114,7 @@ func (c *conn) take(number int64) (cmd *call) {
 		cmd = c.later[number]
 		delete(c.later, number)
 	}
+	c.wakeIfDue(c.readAt)
 	if len(c.queue)+len(c.later) == 0 {
 		c.waiting.Store(0)
 	}
@@ -248,60 +239,6 @@ func (c *conn) readOK(in *resp.Reader) error {
 	return r.err
 }
 
-func (c *conn) writeLoop(socket net.Conn) error {
-	var buf []byte
-	pause := time.NewTimer(maxHold)
-	defer pause.Stop()
-	for {
-		select {
-		case <-c.wake:
-		case <-c.life.Done():
-			return nil
-		}
-		if c.unheard.Load() >= maxUnheard && c.server.rtt.Load() > slowTrip {
-			c.hold(pause)
-		}
-		// Let callers that are ready to run join this write. A busy process
-		// then makes few large writes, and an idle one loses nothing.
-		runtime.Gosched()
-		c.mu.Lock()
-		buf, c.out = c.out, buf[:0]
-		c.mu.Unlock()
-		if len(buf) == 0 {
-			continue
-		}
-		c.server.client.counters.flushes.Add(1)
-		c.unheard.Add(1)
-		if _, err := socket.Write(buf); err != nil {
-			return err
-		}
-		if cap(buf) > maxKeptBytes {
-			buf = nil
-		}
-	}
-}
-
-// If round trips take over slowTrip, a connection makes at most maxUnheard writes
-// before it hears from the server again, or maxHold passes. The slower the server
-// or the network, the larger the batches, and that is when fewer packets help.
-const (
-	maxUnheard = 2
-	maxHold    = 2 * time.Millisecond
-	slowTrip   = 400 * time.Microsecond
-)
-
-func (c *conn) hold(pause *time.Timer) {
-	pause.Reset(maxHold)
-	defer pause.Stop()
-	for c.unheard.Load() >= maxUnheard {
-		select {
-		case <-c.heard:
-		case <-pause.C:
-			return
-		}
-	}
-}
-
 func (c *conn) readLoop(in *resp.Reader) error {
 	var r reply
 	for number := int64(inLine); ; {
@@ -376,9 +313,7 @@ func (l listener) Read(p []byte) (int, error) {
 			c.server.measured(now-since, since != c.readAt)
 			c.waiting.Store(now)
 		}
-		if c.readAt = now; c.unheard.Swap(0) >= maxUnheard {
-			signal(c.heard)
-		}
+		c.readAt = now
 		c.server.heard.Store(now)
 	}
 	return n, err

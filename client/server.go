@@ -38,6 +38,7 @@ type server struct {
 
 	heard    atomicDuration // when bytes last came on any lane
 	rtt      atomicDuration // the smoothed wait for bytes
+	stall    atomicDuration // the longest wait for bytes of late; the watcher lets it fade
 	distance atomicDuration // the quickest round trip yet, for a server that is far off
 	brokeAt  atomicDuration // when a connection last failed
 	// away keeps new calls off the server. Anyone may set it; the watcher clears
@@ -88,6 +89,9 @@ func (s *server) warm() {
 func (s *server) measured(wait time.Duration, roundTrip bool) {
 	if least := s.distance.Load(); roundTrip && wait > 0 && (least == 0 || wait < least) {
 		s.distance.Store(wait)
+	}
+	if wait > s.stall.Load() {
+		s.stall.Store(min(wait, maxPatience))
 	}
 	rtt := s.rtt.Load()
 	s.rtt.Store(rtt + (min(wait, 2*rtt+time.Millisecond)-rtt)/16)

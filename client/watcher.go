@@ -14,7 +14,8 @@ const (
 	idleTick = 50 * time.Millisecond
 
 	// Patience is how long a server may be quiet before it gets a PING, and then
-	// again before it counts as silent: two round trips, within these bounds.
+	// again before it counts as silent: two round trips, or the longest wait
+	// that it has caused in the last second or so, within these bounds.
 	minPatience = 2 * time.Millisecond
 	maxPatience = 10 * time.Millisecond
 	// drainedPatience is the most that a drained budget for hedges stretches it to.
@@ -110,6 +111,7 @@ func (w *watcher) look() (busy bool) {
 	for _, s := range w.client.routes.Load().servers {
 		if sweep {
 			w.expire(s, now)
+			s.stall.Store(s.stall.Load() * 31 / 32)
 		}
 		busy = w.check(s, now) || busy
 	}
@@ -150,7 +152,7 @@ func (w *watcher) patience(s *server) time.Duration {
 	if s.heard.Load() == 0 {
 		return longPatience
 	}
-	base := max(min(2*s.rtt.Load(), maxPatience), minPatience)
+	base := max(min(2*s.rtt.Load(), maxPatience), s.stall.Load(), minPatience)
 	// Patience grows as the budget drains, so that false alarms on a busy machine
 	// level off before they use up what a real failure needs.
 	stretched := time.Duration(float64(base) * maxHedgeBudget / max(w.budget, 1))
