@@ -25,8 +25,10 @@ const (
 	// step is how often the horizon moves. It trails the floor by two or three
 	// steps, which is the time a snapshot has to reach its seats.
 	step = 24 * ms
-	// settleBudget bounds the entries that one tick settles.
-	settleBudget = 2048
+	// A tick settles this share of the unsettled entries, within these bounds.
+	// That spreads a step's entries over its ticks, and no request waits for all.
+	settleShare          = 20
+	minSettle, maxSettle = 16, 2048
 	// sweepEvery is how long the sweep takes to visit every key.
 	sweepEvery = 60 * stamp.Second
 	// logSlack is how long entries are kept after every neighbour has them,
@@ -45,7 +47,8 @@ func (s *Seat) tickUpkeep() {
 		s.advancePurge()
 		s.sweep()
 	}
-	s.store.Settle(settleBudget)
+	_, unsettled, _ := s.store.Sizes()
+	s.store.Settle(min(minSettle+unsettled/settleShare, maxSettle))
 }
 
 // closeGap forgets the gap once every view lies beyond it.

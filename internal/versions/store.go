@@ -24,6 +24,8 @@ type Store struct {
 	dead    int // settled records with no value
 	mortal  int // settled records that are dead or will expire
 	sweepAt uint64
+	// sweptAhead is how far the last steps went past their share.
+	sweptAhead int
 
 	chains         chains
 	due            [stamp.MaxRegions]queue

@@ -25,6 +25,9 @@ type Sweep struct {
 // maxEvictVisits bounds a step that finds little to evict.
 const maxEvictVisits = 8192
 
+// maxSweptAhead is about what one scan visits.
+const maxSweptAhead = 32
+
 // Sweep takes the step, and returns how many values it evicted.
 func (s *Store) Sweep(step Sweep) (evicted int) {
 	if s.mortal == 0 && step.EvictBytes <= 0 {
@@ -53,11 +56,13 @@ func (s *Store) Sweep(step Sweep) (evicted int) {
 		}
 		victims = append(victims, victim{bytes.Clone(key), r})
 	}
-	for quota := s.settled.Len() / step.Steps; visits <= quota || step.EvictBytes > 0 && visits < maxEvictVisits; {
+	quota := s.settled.Len()/step.Steps + 1 - s.sweptAhead
+	for visits < quota || step.EvictBytes > 0 && visits < maxEvictVisits {
 		if s.sweepAt = s.settled.Scan(s.sweepAt, visit); s.sweepAt == 0 {
 			break
 		}
 	}
+	s.sweptAhead = min(max(visits-quota, 0), maxSweptAhead)
 	for _, v := range victims {
 		hash := keyspace.Hash(v.key)
 		if v.record.Flags&Dead == 0 {
