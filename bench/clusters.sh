@@ -78,9 +78,9 @@ await() {
 	done
 }
 
-# start_waypoint REGIONS NODES
+# start_waypoint REGIONS NODES [SERVE-FLAG...]
 start_waypoint() {
-	taskset -c "$server_cores" "$waypoint" dev --regions "$1" --nodes "$2" --dir "$data" --port "$port" >"$data/dev.log" 2>&1 &
+	taskset -c "$server_cores" "$waypoint" dev --regions "$1" --nodes "$2" --dir "$data" --port "$port" -- "${@:3}" >"$data/dev.log" 2>&1 &
 	pids+=($!)
 	await "waypoint dev" test -s "$data/cluster.json"
 }
@@ -129,12 +129,13 @@ load() {
 	taskset -c "$client_cores" "$waypoint" bench "$2" --dir "$data" --store "$1" --routing "$routing" --keys "$keys" --seed "${seed:?}" "${@:3}"
 }
 
-# fresh SIDE REGIONS NODES replaces the running cluster with a new, loaded one.
+# fresh SIDE REGIONS NODES [SERVE-FLAG...] replaces the running cluster with a new, loaded one.
 fresh() {
 	stop_cluster
 	seed=$((RANDOM + 1))
-	"start_$1" "$2" "$3"
+	"start_$1" "${@:2}"
 	load "$1" run --duration 0s --rate 100000 --quiet
+	sync -f "$data" # or the preload's writes would reach the disk during the run
 }
 
 here=$(dirname "$(realpath "${BASH_SOURCE[0]}")")

@@ -28,6 +28,20 @@ measure() {
 	}
 }
 
+# note_waits NAME SIDE adds to a report the share of reads, since the cluster
+# started, that waited over 1 ms for their token.
+note_waits() {
+	[[ $2 == waypoint ]] || return 0
+	local file=$out/$1.$2.$round.json share report
+	share=$(jq -r '.nodes[] | "http://\(.http)/metrics"' "$data/cluster.json" | xargs curl -sf | awk '
+		/^waypoint_reads_total/ { reads += $2 }
+		/^waypoint_read_wait_seconds_count/ { slow += $2 }
+		/^waypoint_read_wait_seconds_bucket.le="0.001"/ { slow -= $2 }
+		END { print 100 * slow / reads }')
+	report=$(jq ".percent_waited = $share" "$file")
+	echo "$report" >"$file"
+}
+
 find_peak() { measure "$1" "$2" peak --rate "${rate:-$3}" --warmup 1s --duration 3s --timeout 2s "${@:4}"; }
 
 # of_peak SIDE FRACTION prints --rate, or that much of the side's median peak.
@@ -58,7 +72,7 @@ with_fault() {
 
 scenario_peak() {
 	fresh "$1" 1 9
-	find_peak peak "$1" 300000
+	find_peak peak "$1" 400000
 }
 
 scenario_unpipelined() {
@@ -71,6 +85,7 @@ scenario_tail() {
 	at=$(of_peak valkey 0.7)
 	fresh "$1" 1 9
 	measure healthy "$1" run --quiet --rate "$at" --duration 8s
+	note_waits healthy "$1"
 	with_fault paused "$1" "$at"
 	fresh "$1" 1 9 # the pause may have moved the primary
 	with_fault killed "$1" "$at"
@@ -80,6 +95,7 @@ scenario_regions() {
 	local keys=$((keys / 10)) # Waypoint keeps six times as many copies
 	fresh "$1" 6 3
 	measure regions "$1" run --quiet --rate "${rate:-20000}" --warmup 4s --duration 15s
+	note_waits regions "$1"
 }
 
 scenario_causality() {

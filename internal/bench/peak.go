@@ -21,10 +21,10 @@ const (
 )
 
 // FindPeak raises cfg.Rate until the target fails to keep up, or lowers it until
-// it does, and then narrows the gap. The first rate to close it gets a second
-// try. Each rate runs for cfg.Duration. It returns the
-// run at the highest rate that held with a booking p99 within limit in
-// most seconds, or the first run with a wrong answer.
+// it does, and then narrows the gap. It ends only at a rate that has failed
+// twice. Each rate runs for cfg.Duration. It returns the run at the highest rate
+// that held with a booking p99 within limit in most seconds, or the first run
+// with a wrong answer.
 func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duration, progress io.Writer) (*report.Record, error) {
 	if cfg.Duration == 0 || len(cfg.Generators) > 0 || cfg.Start != 0 {
 		return nil, errors.New("a search for the peak takes a --duration, and no --generators or --start")
@@ -49,7 +49,7 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 		}
 		p99, verdict := typicalP99(s), "too much"
 		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
-			best, held, verdict = record, cfg.Rate, "held"
+			best, held, verdict, repeated = record, cfg.Rate, "held", false
 		} else {
 			failed = append(failed, cfg.Rate)
 		}
