@@ -10,7 +10,7 @@ import (
 // come half a round trip apart, within these bounds. Each one costs the server
 // a wake-up and a round of replication, however little it carries.
 const (
-	minInHand = 2
+	minInHand = 4
 	minGap    = 300 * time.Microsecond
 	maxGap    = 2 * time.Millisecond
 )
