@@ -30,3 +30,4 @@ All figures here are single 3 to 4 s runs on an 8-core virtual machine, servers 
 - A warm read was guessed at 0.3 µs and measured at 1.4 µs, against Valkey's 0.8. No function had over 5% of it.
 - Lazy notes let a resumed seat treat a write that it had acknowledged as uncommitted, and a plain read missed it. The simulator found that in 6,000 schedules.
 - Warming the cache for a batch first split each operation into its parts before it was submitted. On a node still waiting for its clock, a link coming up then finished such a read with every key missing. The simulator never called that path, and the fault suite on real processes caught it. A fast path that only the server uses is untested code.
+- Slower heartbeats on a node whose ticks come late should have helped 36 nodes on two cores. Booking p99 was 125 and 194 ms with them, and 285 and 112 ms without, so they were dropped.

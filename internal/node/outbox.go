@@ -56,6 +56,9 @@ type peer struct {
 // a backlog does not delay reports and replies for long.
 const window = 256 << 10
 
+// compactVisits holds one Flush to about 2 ms of compacting.
+const compactVisits = 4096
+
 func (n *Node) peer(id topology.NodeID) *peer {
 	p := n.peers[id]
 	if p == nil {
@@ -130,6 +133,7 @@ func (n *Node) Dirty() bool {
 
 // Flush passes pending frames to Links.Send. It may add to the journal.
 func (n *Node) Flush() {
+	n.env.CompactVisits = compactVisits
 	for _, p := range n.blocked {
 		p.blocked = false
 	}

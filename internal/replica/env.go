@@ -31,6 +31,9 @@ type Env struct {
 	// LogBytes caps each seat's logs, and CopyCredit is how many bytes of state
 	// the seats may ask for now.
 	LogBytes, CopyCredit int64
+	// CompactVisits is how many more entries this Flush may look at to compact
+	// backlogs. Those that are left out take no room, but they do take time.
+	CompactVisits int
 	// Evict, if set, picks values to drop, and EvictBytes says how much of them
 	// each seat should. Touched is then told of each key that is read.
 	Evict      func(hash uint64) bool

@@ -152,16 +152,14 @@ func (s *Seat) ship(sub *subscription) {
 	}
 }
 
-// maxCompactVisits bounds the time that one message takes to build.
-const maxCompactVisits = 4096
-
 // compact leaves out the entries that a settled version has replaced, and
 // returns what is left of the first covered entries.
 func (s *Seat) compact(entries []*versions.Entry, room *int) (kept []*versions.Entry, covered int) {
 	for i, e := range entries {
-		if *room <= 0 || i == maxCompactVisits {
+		if *room <= 0 || s.env.CompactVisits <= 0 {
 			return kept, i
 		}
+		s.env.CompactVisits--
 		if !s.store.Replaced(e) {
 			kept = append(kept, e)
 			*room -= wireOverhead + len(e.Key) + len(e.Value)
