@@ -102,6 +102,11 @@ func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
 	if near && m.Seat == s.id.Seat {
 		return
 	}
+	for j := range m.Members {
+		if near {
+			s.heardGrants[j] = max(s.heardGrants[j], m.Members[j].Inc>>grantShift)
+		}
+	}
 	mine, epoch := m.Members[s.id.Seat].Inc, m.Marks[s.home].Epoch
 	if s.phase == wire.Active {
 		replaced := epoch == s.local().epoch && s.interrupted(mine) || epoch > s.local().epoch

@@ -69,11 +69,10 @@ func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
 	}
 	// With an old map, three former holders would take themselves for the group.
 	// One of them has seen a later grant, since it takes two seats to fence one.
+	// That is remembered, in case those two lose their disks.
 	for j, seat := range group {
-		for _, x := range []*wire.Answer{me, &a.Answer, &b.Answer} {
-			if x.Members[j].Inc>>grantShift > uint64(max(seat.Holder.Grant, seat.Next.Grant)) {
-				return false
-			}
+		if max(s.heardGrants[j], me.Members[j].Inc>>grantShift) > uint64(max(seat.Holder.Grant, seat.Next.Grant)) {
+			return false
 		}
 	}
 	for _, p := range [][2]*answer{{a, b}, {b, a}} {

@@ -29,7 +29,9 @@ type Seat struct {
 	// id.Seat is this seat's index in its group.
 	id    wire.Identity
 	grant uint16
-	phase wire.Phase
+	// heardGrants are the highest that any peer has known of each seat.
+	heardGrants [topology.Seats]uint64
+	phase       wire.Phase
 	// life changes whenever a copy of this seat must start over.
 	life uint64
 
