@@ -14,6 +14,10 @@ const (
 	tidyIdleEvery = 250 * stamp.Millisecond
 )
 
+// crowd is the number of calls in hand from which links are read at every tick.
+// Behind thousands of clients in the poller, their answers would come too late.
+const crowd = 256
+
 func (h *Host) readClocks() (mono, wall stamp.Time) {
 	now := time.Now()
 	mono = stamp.Span(now.Sub(h.born))
@@ -38,6 +42,9 @@ func (h *Host) tickIfDue() {
 	if h.mono >= h.node.NextTick() {
 		h.node.Tick()
 		h.timerAt = stamp.Never
+		if h.inFlight >= crowd {
+			h.mesh.Hurry()
+		}
 	}
 	if h.mono >= h.tidyAt {
 		h.arena.Compact(tidyBytes)

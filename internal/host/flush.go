@@ -30,7 +30,9 @@ func (h *Host) lock() {
 // Before sending frames it yields, so that every goroutine with input at hand
 // feeds that in first. One write to each link and to the journal then serves
 // them all. An idle node pays nothing for this, as there is nobody to yield to.
-func (h *Host) unlock() {
+func (h *Host) unlock() { h.unlockAndSend(true) }
+
+func (h *Host) unlockAndSend(mayYield bool) {
 	if h.stopped {
 		h.mu.Unlock()
 		return
@@ -50,7 +52,7 @@ func (h *Host) unlock() {
 		signal(h.mustCommit)
 		return
 	}
-	if dirty && !late {
+	if dirty && !late && mayYield {
 		h.mu.Unlock()
 		runtime.Gosched()
 		h.lock()

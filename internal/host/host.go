@@ -187,8 +187,10 @@ func (h *Host) SetMap(m *topology.Map) {
 type meshOwner Host
 
 func (o *meshOwner) Lock()    { (*Host)(o).lock() }
-func (o *meshOwner) Unlock()  { (*Host)(o).unlock() }
 func (o *meshOwner) Drained() { signal(o.nudged) }
+
+// Unlock does not send a link's reader to the back of a crowd.
+func (o *meshOwner) Unlock() { (*Host)(o).unlockAndSend(o.inFlight < crowd && len(o.queue) == 0) }
 
 func (o *meshOwner) Receive(from topology.NodeID, frames []byte) error {
 	if o.stopped {

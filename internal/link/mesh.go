@@ -173,6 +173,15 @@ func (m *Mesh) Release(conns []*socket.Conn) []*socket.Conn {
 	return conns
 }
 
+// Hurry reads the links of this region that owe an answer, ahead of any clients.
+func (m *Mesh) Hurry() {
+	for id, p := range m.peers {
+		if c := p.conn; c != nil && c.answered && c.asked.Load() != 0 && id.Region() == m.id.Region() {
+			c.Hurry()
+		}
+	}
+}
+
 // Status describes one link.
 type Status struct {
 	Peer topology.NodeID `json:"peer"`

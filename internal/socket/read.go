@@ -76,6 +76,14 @@ func (c *Conn) Serve(handle Handler) (err error) {
 	}
 }
 
+// Hurry makes Serve look at the socket now, without waiting for its turn among
+// the sockets that the poller has ready.
+func (c *Conn) Hurry() {
+	if c.sys != nil {
+		_ = c.raw.SetReadDeadline(time.Now()) // fails only if reading has ended anyway
+	}
+}
+
 // StopReading makes Serve return soon. Writing goes on.
 func (c *Conn) StopReading() {
 	c.stopped.Store(true)
