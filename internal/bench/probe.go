@@ -11,7 +11,7 @@ import (
 // A probe writes a new key, and sessions with no past poll for it. Its calls are
 // not counted as operations.
 const (
-	probesPerSecond = 20 // by each generator
+	probesPerSecond = 100 // by each generator
 	probePatience   = 3 * time.Second
 	firstPollPause  = 500 * time.Microsecond
 )
@@ -23,12 +23,19 @@ func (g *generator) sendProbe(r *region, id uint64) {
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Timeout)
 	defer cancel()
 	name := key(g.names.probes, id)
-	if err := r.entries[s.entry].Put(ctx, driver.NewSession(), name, []byte("probe"), time.Minute); err != nil {
+	// The watcher first reads an older value, so that it may hold a copy.
+	writer, near := r.entries[s.entry], id%2 == 0 || len(g.regions) == 1
+	s.nextServer()
+	if near && writer.Put(ctx, driver.NewSession(), name, []byte("old"), time.Minute) == nil && sleep(ctx, 30*time.Millisecond) {
+		for range 2 {
+			_, _ = r.entries[s.entry].Get(ctx, driver.NewSession(), []string{name}, false)
+		}
+	}
+	if err := writer.Put(ctx, driver.NewSession(), name, []byte("probe"), time.Minute); err != nil {
 		s.countFailure(time.Now(), err)
 		return
 	}
-	if id%2 == 0 || len(g.regions) == 1 {
-		s.nextServer()
+	if near {
 		s.watch(name, time.Now(), report.VisibleNear)
 		return
 	}
@@ -43,7 +50,7 @@ func (s *session) watch(key string, from time.Time, timing report.Timing) {
 	counts := report.Counts{UnseenProbes: 1}
 	for pause := time.Until(from); sleep(ctx, pause); pause = max(firstPollPause, time.Since(from)/5) {
 		values, err := s.region.entries[s.entry].Get(ctx, driver.NewSession(), []string{key}, false)
-		if err == nil && values[0] != nil {
+		if err == nil && string(values[0]) == "probe" {
 			counts = report.Counts{}
 			break
 		}

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/socket"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -50,7 +51,7 @@ func (h *Host) unlock() {
 		signal(h.mustCommit)
 		return
 	}
-	if dirty && !late {
+	if dirty && !late && experiment.Yield {
 		h.mu.Unlock()
 		runtime.Gosched()
 		h.lock()

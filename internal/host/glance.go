@@ -1,6 +1,7 @@
 package host
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/node"
 )
@@ -9,7 +10,7 @@ import (
 func (h *Host) Spot(key []byte) (node.Spot, bool) {
 	held := *h.held.Load()
 	shard := keyspace.ShardOf(key, len(held))
-	if !held[shard] {
+	if !held[shard] && (experiment.Copies == 0 || !h.node.MayHaveCopy(keyspace.Hash(key))) {
 		return node.Spot{}, false
 	}
 	return node.Spot{Hash: keyspace.Hash(key), Shard: shard}, true

@@ -36,7 +36,9 @@ type progress struct {
 	wrote  token.Write
 	top    stamp.Time
 	retake bool
-	values []byte
+	// A snapshot that copies spoilt is taken again without them.
+	usedCopies, shunCopies bool
+	values                 []byte
 }
 
 // keyPlace is a shard in its high half and an index in its low, so that it sorts by shard.
@@ -359,8 +361,12 @@ func (op *Op) keep(b []byte) []byte {
 // endRound takes an Op whose parts have all answered to its next round, or its end.
 func (n *Node) endRound(op *Op) {
 	t, req := &op.Token, &op.request
+	if op.usedCopies && req.Verb == wire.Snapshot && !op.until.Covers(&op.past) {
+		op.retake = true
+	}
 	switch {
 	case op.retake:
+		op.usedCopies, op.shunCopies = false, true
 		n.env.Counters.SnapshotRetries++
 		req.Cut.Merge(&op.past)
 		req.Now = max(req.Now, op.now)

@@ -125,6 +125,16 @@ func (n *Node) dispatch(op *Op, i int) {
 	p.out++
 	req := &op.request
 	req.ID, req.Keys = op.partID(i), op.keys[p.first:p.end]
+	if req.Borrow = 0; to != n.self && n.kept != nil && op.Kind == Get && !op.Plain {
+		if !op.shunCopies {
+			if m := n.fromCopies(op, p); m != nil {
+				op.usedCopies = true
+				n.onReply(n.self, m)
+				return
+			}
+		}
+		n.borrow(p.shard, req)
+	}
 	if to == n.self {
 		n.seatOf[p.shard].Serve(to.id, req)
 	} else {
@@ -143,6 +153,9 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 	case wire.OK, wire.Raise:
 		if from == p.to && from != n.self {
 			from.trip += (min(n.env.Mono-p.sentAt, 2*from.patience()) - from.trip) / 16
+		}
+		if m.Loan.Good && m.Outcome == wire.OK && n.kept != nil {
+			n.keepCopies(p.shard, op.keys[p.first:p.end], m)
 		}
 		p.done = true
 		n.absorb(op, p, m)

@@ -66,7 +66,14 @@ func (n *Node) Glance(g *Glance) bool {
 	for i, spot := range g.Spots {
 		s := n.seatOf[spot.Shard]
 		if s == nil {
-			return false
+			c := n.copyOf(spot.Shard, spot.Hash, g.Keys[i], &t.Cut, t.Now)
+			if c == nil || g.View {
+				return false
+			}
+			t.Saw(&c.past, c.now)
+			n.env.Counters.CopyHits++
+			g.Values = append(g.Values, wire.Value{Found: true, Bytes: c.value, Expires: c.expires})
+			continue
 		}
 		req.Keys, req.Hash = g.Keys[i:i+1], spot.Hash
 		reply := s.Glance(req)

@@ -20,6 +20,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/clock"
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/slab"
@@ -51,7 +52,7 @@ type Tuning = replica.Tuning
 // DefaultTuning returns the production values.
 func DefaultTuning() Tuning {
 	return Tuning{
-		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
+		Heartbeat: stamp.Time(experiment.Heartbeat), Stream: stamp.Time(experiment.Stream), WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
 		LogBytes: 1 << 30, CompactAfter: 256, CopyBytes: 128 << 10, CopyRate: 128 << 20,
 	}
 }
@@ -80,6 +81,7 @@ type Node struct {
 	entry
 	regionalCut
 	memory
+	copies
 }
 
 // New returns a Node that holds nothing yet.
@@ -94,6 +96,7 @@ func New(cfg Config, links Links) *Node {
 	}
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
 	n.round = n.env.Rand.Uint32()
+	n.makeCopies()
 	n.setLimit(cfg.MemoryLimit, cfg.Evict)
 	return n
 }

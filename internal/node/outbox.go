@@ -152,6 +152,9 @@ func (n *Node) Flush() {
 		}
 		if frames := p.out.Take(); len(frames) > 0 {
 			n.env.Counters.MessagesSent++
+			if p.id.Region() != n.home {
+				n.env.Counters.FarBytesSent += uint64(len(frames))
+			}
 			n.env.Counters.BytesSent += uint64(len(frames))
 			n.links.Send(p.id, frames)
 		}

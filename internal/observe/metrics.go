@@ -80,6 +80,8 @@ func (s sink) counters(report *survey.Report) {
 	s.counter("recommits", "Writes committed again, so that a read could depend on them.", c.Recommits)
 	s.counter("evictions", "Values dropped near the memory limit.", c.Evictions)
 	s.counter("peer_messages_sent", "Messages to other nodes.", c.MessagesSent)
+	s.counter("far_sent_bytes", "Bytes to other regions.", c.FarBytesSent)
+	s.counter("copy_hits", "Reads answered from copies.", c.CopyHits)
 	s.counter("peer_sent_bytes", "Bytes to other nodes.", c.BytesSent)
 	s.histogram("read_wait_seconds", "How long reads waited for their token's past. Those that did not wait are left out.",
 		c.Waits[:], float64(c.WaitMicros)/1e6, func(i int) float64 { return 0.00025 * float64(int(1)<<i) })

@@ -97,6 +97,7 @@ type Counters struct {
 	WaitMicros uint64
 	// Repairs counts requests for missing entries, and Copies state copies begun.
 	Repairs, Copies, CopiedBytes, Recommits, Evictions uint64
+	FarBytesSent, CopyHits                             uint64
 	MessagesSent, BytesSent                            uint64
 }
 

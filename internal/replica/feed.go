@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -28,6 +29,8 @@ type feed struct {
 	peerFedAt stamp.Time
 	// missed is the sender of a run that did not follow what is held.
 	missed topology.NodeID
+	// standby says that a peer's plane carries the writes, and this one none.
+	standby bool
 }
 
 type help struct {
@@ -72,7 +75,9 @@ func claimants(seat topology.Seat) func(yield func(topology.NodeID) bool) {
 
 func (s *Seat) tickFeeds(stream bool) {
 	for r := range s.remotes {
-		s.repair(r)
+		if !s.standBy(r) {
+			s.repair(r)
+		}
 	}
 	if !stream {
 		return
@@ -85,6 +90,9 @@ func (s *Seat) tickFeeds(stream bool) {
 		if s.silent(r) {
 			m.Silent |= 1 << r
 		}
+		if s.env.Mono-s.origins[r].directAt < takeOverAfter {
+			m.Fed |= 1 << r
+		}
 	}
 	for _, j := range s.others() {
 		s.send(s.id.Members[j].Node, m)
@@ -95,10 +103,40 @@ func (s *Seat) tickFeeds(stream bool) {
 			f.wantedAt = s.env.Mono
 			for node := range s.counterparts(r) {
 				s.send(node, m)
-				s.want(node, r, wire.AllLogs)
+				s.want(node, r, f.planeLogs())
 			}
 		}
 	}
+}
+
+// takeOverAfter is how long the one crossing may be silent.
+const takeOverAfter = 3 * IdleBeat / 2
+
+func (f *feed) planeLogs() uint8 {
+	if f.standby {
+		return 0
+	}
+	return wire.AllLogs
+}
+
+// standBy takes region r's writes from the peer whose plane carries them, while
+// that works. Otherwise it opens this seat's own plane.
+func (s *Seat) standBy(r stamp.Region) bool {
+	f, lead := &s.origins[r].feed, int(r+s.home)%topology.Seats
+	if !experiment.OneCrossing || lead == s.id.Seat {
+		return false
+	}
+	p := &s.peers[lead]
+	if standby := p.progress.Fed&(1<<r) != 0 && s.env.Mono-p.heard < takeOverAfter; standby != f.standby {
+		f.standby = standby
+		for node := range s.counterparts(r) {
+			s.want(node, r, f.planeLogs())
+		}
+	}
+	if f.standby {
+		s.askHelp(&f.near, s.id.Members[lead].Node, r)
+	}
+	return f.standby
 }
 
 // repair asks neighbours for region r's writes if the plane is not keeping up.

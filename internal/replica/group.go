@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
@@ -59,7 +60,7 @@ type report struct {
 	at     stamp.Time
 }
 
-const maxTrail = 10 * ms
+var maxTrail = stamp.Time(experiment.MaxTrail)
 
 // raiseClosed promises that nothing more is stored with a stamp up to t.
 func (s *Seat) raiseClosed(t stamp.Time) {
@@ -69,7 +70,13 @@ func (s *Seat) raiseClosed(t stamp.Time) {
 	}
 }
 
-func (s *Seat) followClock() { s.raiseClosed(s.env.Now - s.env.Tuning.Heartbeat/4 - s.trail) }
+func (s *Seat) followClock() {
+	margin := s.env.Tuning.Heartbeat / 4
+	if experiment.CloseMargin >= 0 {
+		margin = stamp.Time(experiment.CloseMargin)
+	}
+	s.raiseClosed(s.env.Now - margin - s.trail)
+}
 
 // logged returns how far the seat holds the group's logs, committed or not.
 func (s *Seat) logged() wire.Positions {
@@ -220,6 +227,7 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 // admit makes a committed entry known to reads.
 func (s *Seat) admit(e *versions.Entry) {
 	s.store.Add(e)
+	s.noteChange(e.Hash)
 	s.withdrawSpoilt(e)
 }
 
@@ -291,7 +299,7 @@ func (s *Seat) flushGroup() (backlog bool) {
 	for _, j := range [2]int{first, topology.Seats - first - s.id.Seat} {
 		p, to := &s.peers[j], s.id.Members[j].Node
 		gone := p.sent < own.base
-		if !p.owed && !s.askDue && (gone || p.sent == own.last || !eager && !p.behind) {
+		if !p.owed && !s.askDue && (gone || p.sent == own.last || !eager && !p.behind && !experiment.BothPeers) {
 			eager = eager && gone
 			continue
 		}

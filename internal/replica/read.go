@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/table"
@@ -95,6 +96,9 @@ func (s *Seat) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
 // LocalFloor returns a time that the region's other shards have probably
 // reached too. It is the local entry of the floor.
 func (s *Seat) LocalFloor() stamp.Time {
+	if experiment.FloorMargin >= 0 {
+		return max(s.watermark[s.home]-stamp.Time(experiment.FloorMargin), 0)
+	}
 	return max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0)
 }
 
@@ -254,6 +258,10 @@ func (s *Seat) unseal(reply *wire.Reply) *wire.Reply {
 // showKeys fills in the reply, unless a stand-in has yet to commit.
 func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, reply *wire.Reply) bool {
 	ready, settled, newest := true, false, !s.gap.Open()
+	if req.Borrow != 0 {
+		s.lend(req, reply)
+		reply.Loan.Keep = reply.Loan.Good && req.Borrow == wire.Keep
+	}
 	for _, key := range req.Keys {
 		hash := req.Hash
 		if hash == 0 {
@@ -268,7 +276,10 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 			reply.Past.Raise(e.Origin, e.Safe)
 		}
 		reply.Now = max(reply.Now, record.Version.Time)
-		newest = newest && (req.Verb != wire.Snapshot || !s.store.Above(hash, record.Version))
+		newest = newest && (req.Verb != wire.Snapshot && !reply.Loan.Keep || !s.store.Above(hash, record.Version))
+		if reply.Loan.Keep = reply.Loan.Keep && record.Flags&versions.Filled == 0; reply.Loan.Keep {
+			s.lendKey(hash)
+		}
 		value := wire.Value{Found: versions.Live(&record, now)}
 		if value.Found {
 			value.Bytes, value.Expires = record.Value, record.Expires
@@ -296,6 +307,12 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 	}
 	if settled {
 		reply.Past.Merge(&s.store.Horizon)
+	}
+	if reply.Loan.Newest = newest && reply.Loan.Keep; reply.Loan.Keep {
+		reply.Until = s.watermark
+		if !newest {
+			reply.Until.Limit(&view.At)
+		}
 	}
 	if req.Verb == wire.Snapshot {
 		if reply.Until = req.Cut; newest {

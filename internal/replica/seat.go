@@ -51,6 +51,7 @@ type Seat struct {
 	salvaging
 	upkeep
 	durable
+	lending
 
 	origins [stamp.MaxRegions]origin
 }
@@ -84,6 +85,7 @@ func New(env *Env, shard keyspace.Shard) *Seat {
 // forget drops all data, and the standing that came with it.
 func (s *Seat) forget() {
 	s.store.Clear()
+	s.endTerm()
 	s.spoilt, s.salvaging = nil, salvaging{}
 	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
 	for r := range s.origins {
@@ -157,6 +159,7 @@ func (s *Seat) Receive(from topology.NodeID, m wire.Message) {
 	case *wire.Copy:
 		s.onCopy(from, m)
 	case *wire.State:
+		s.endTerm()
 		s.onState(from, m)
 	}
 }

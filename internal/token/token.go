@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -57,6 +58,9 @@ func (t *Token) Recent() []Write { return t.recent[:t.nRecent] }
 func (t *Token) Wrote(w Write) {
 	t.Now = max(t.Now, w.Safe)
 	t.adopt([]Write{w})
+	if !experiment.Recent {
+		t.fold(t.nRecent)
+	}
 }
 
 // Saw raises the token by what a read depended on.

@@ -203,6 +203,8 @@ type Progress struct {
 	Full   bool
 	// Silent has a bit for each region whose plane to this seat has stopped.
 	Silent uint8
+	// Fed has one for each whose plane is delivering.
+	Fed uint8
 }
 
 func (m *Progress) walk(c *codec) {
@@ -212,4 +214,5 @@ func (m *Progress) walk(c *codec) {
 	c.time(&m.Stable)
 	c.flags(&m.Full)
 	small(c, &m.Silent, 1<<stamp.MaxRegions)
+	small(c, &m.Fed, 1<<stamp.MaxRegions)
 }

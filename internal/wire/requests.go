@@ -49,6 +49,28 @@ type Request struct {
 	Seen stamp.Vector
 	// Homebound is as in an entry.
 	Homebound bool
+	// Borrow asks for a Loan, with the changes since a place in a term's list.
+	Borrow      uint8
+	Term, Since uint64
+}
+
+// What a read borrows.
+const (
+	// Renew asks only what has changed.
+	Renew = 1 + iota
+	// Keep also says that the entry server will keep the values.
+	Keep
+)
+
+// Loan lets an entry server keep copies.
+type Loan struct {
+	// Keep says that the values hold up to the reply's Until, and Newest that
+	// they go on holding until a later Loan of the Term names them.
+	Good, Keep, Newest bool
+	// Changed is the Term's list from Since to Through, and complete up to Watermark.
+	Term, Since, Through uint64
+	Changed              []uint64
+	Watermark            stamp.Vector
 }
 
 // Own names a session's latest write by the log that has it. Without that write,
@@ -76,6 +98,10 @@ func (m *Request) walk(c *codec) {
 	case List:
 		c.uint(&m.Cursor)
 	default:
+		if small(c, &m.Borrow, Keep+1); m.Borrow != 0 {
+			c.uint(&m.Term)
+			c.uint(&m.Since)
+		}
 		if small(c, &m.Own.Log, topology.Seats+2); m.Own.Log != 0 {
 			c.time(&m.Own.Before)
 		}
@@ -129,6 +155,7 @@ type Reply struct {
 	Seen stamp.Vector
 	// Until, from a Snapshot, is the greatest view that would show the same.
 	Until  stamp.Vector
+	Loan   Loan
 	Cursor uint64
 }
 
@@ -141,6 +168,18 @@ func (m *Reply) walk(c *codec) {
 	c.vector(&m.Past)
 	c.vector(&m.Seen)
 	c.vector(&m.Until)
+	if l := &m.Loan; true {
+		if c.flags(&l.Good, &l.Keep, &l.Newest); l.Good {
+			c.uint(&l.Term)
+			c.uint(&l.Since)
+			c.uint(&l.Through)
+			c.vector(&l.Watermark)
+			sized(c, &l.Changed)
+			for i := range l.Changed {
+				c.fixed(&l.Changed[i])
+			}
+		}
+	}
 	c.uint(&m.Cursor)
 	sized(c, &m.Values)
 	for i := range m.Values {
