@@ -17,6 +17,8 @@ var (
 	CloseMargin = number("WP_CLOSE", -1)
 	MaxTrail    = number("WP_TRAIL", 10000)
 	FloorMargin = number("WP_FLOOR", -1)
+	// CutMargin is how far the cut waits for a group's third seat.
+	CutMargin = number("WP_CUT", 0)
 	// Copies is 1 for copies that last one watermark, and 2 for those that
 	// later replies renew.
 	Copies      = number("WP_COPY", 0)

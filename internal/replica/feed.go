@@ -280,7 +280,8 @@ func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
 	a, b := &s.peers[others[0]], &s.peers[others[1]]
 	for r, mine := range s.watermark {
 		x, y := a.progress.Watermark[r], b.progress.Watermark[r]
-		reach[r] = max(min(mine, x), min(max(mine, x), y))
+		second := max(min(mine, x), min(max(mine, x), y))
+		reach[r] = max(min(mine, x, y), second-stamp.Time(experiment.CutMargin))
 	}
 	gap = s.gap
 	gap.Merge(&a.progress.Gap)
