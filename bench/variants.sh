@@ -17,7 +17,8 @@ cell() {
 	local lane=$1 name switches size args dir=$work/$2
 	IFS='|' read -r name switches size args <<<"${cells[$2]}"
 	local first=$((lane * (servers + clients)))
-	local load=(taskset -c "$((first + servers))-$((first + servers + clients - 1))" "$wp" bench)
+	# shellcheck disable=SC2206
+	local load=(env $switches taskset -c "$((first + servers))-$((first + servers + clients - 1))" "$wp" bench)
 	local common=(--dir "$dir" --keys "${KEYS:-100000}" --seed "$((RANDOM + 1))")
 	# shellcheck disable=SC2086
 	env $switches taskset -c "$first-$((first + servers - 1))" "$wp" dev --regions "${size% *}" --nodes "${size#* }" --dir "$dir" --port $((${PORT:-7000} + 200 * lane)) >"$dir.log" 2>&1 &

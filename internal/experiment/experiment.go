@@ -19,6 +19,8 @@ var (
 	FloorMargin = number("WP_FLOOR", -1)
 	// CutMargin is how far the cut waits for a group's third seat.
 	CutMargin = number("WP_CUT", 0)
+	// ManyClients gives direct routing a client for each node, as nearest has.
+	ManyClients = number("WP_MANY", 0) == 1
 	// Copies is 1 for copies that last one watermark, and 2 for those that
 	// later replies renew.
 	Copies      = number("WP_COPY", 0)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/experiment"
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
@@ -53,7 +54,7 @@ func (w *Waypoint) Connect(near []clusterfile.Node) ([]Cache, error) {
 			return nil, err
 		}
 		w.clients, caches = append(w.clients, c), append(caches, waypointCache{n.Name, c})
-		if w.Direct {
+		if w.Direct && !experiment.ManyClients {
 			break
 		}
 	}
