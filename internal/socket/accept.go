@@ -4,16 +4,24 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 )
+
+// acceptsAtOnce is how many connections are taken before they get to run. The
+// rest of a crowd waits in the system's backlog: in the run queue, its
+// handshakes would hold up everyone else for seconds.
+const acceptsAtOnce = 16
 
 // Accept passes each new connection to handle until the listener is closed.
 // It outlasts other errors, such as running out of file descriptors.
 func Accept(l net.Listener, log *slog.Logger, handle func(net.Conn)) {
-	for {
+	for n := 1; ; n++ {
 		switch conn, err := l.Accept(); {
 		case err == nil:
-			handle(conn)
+			if handle(conn); n%acceptsAtOnce == 0 {
+				runtime.Gosched()
+			}
 		case errors.Is(err, net.ErrClosed):
 			return
 		default:

@@ -1,0 +1,35 @@
+# Crowds and crafted input
+
+Reading the code against what it relies on found three ways for clients to harm a node.
+
+## Ten thousand new connections got `TRYAGAIN`
+
+No partition was involved. The node did not read its peers' acknowledgements within a write's 100 ms, because the system reports ready sockets in order and the Go scheduler runs goroutines in order, and the link's reader stood behind every client in both.
+
+Method: three `dev` nodes with keys on three shared cores, and `waypoint bench wide --keys 10000 --only 'SET.*10000 conn'`. The machine was busy with other work.
+
+| option | refusals in each run |
+| --- | --- |
+| nothing | 6,150 to 9,503 (12 runs) |
+| at most 256 clients wait for the node's lock | 3,876 to 10,339 (12) |
+| wake the links' readers while calls wait to be admitted | 1,973 to 8,201 (4) |
+| yield after each accept | 4,905 to 7,168 (4) |
+| wake the readers when calls are in hand and no link was read for 8 ms | 4,182 to 9,295 (4) |
+| the last two together | 7, 2,473, 0, 60 |
+| the same, but yield after 16 accepts | 2,048, 4,072, 2,353, 1,024 |
+| that, and no yield before a flush for 250 ms after one took 20 ms | 0, 1,024, 1,024, 1,956 |
+| with 256 calls in hand, wake the readers at each tick and let them not yield | 5,333, 6,510, 2,892, 851 |
+| **that, and yield after 16 accepts** | 0, 651, 248, 1,688 |
+| the same, but wake them with any call in hand | 268, 0, 2,304, 952 |
+
+The first guess was the lock's own queue. Letting one client at a time wait for it halved throughput, and 256 changed nothing. Yielding after every accept does best, but a saturated node then takes one connection for each turn of its run queue, just when clients are failing over to it.
+
+The cause of the refusals that are left was not found.
+
+## One read could copy 16 GiB
+
+`MGET` may name a 4 MiB key 4,096 times. One read's values are now limited to 64 MiB, at each seat and in sum at the entry server. Pipelined `GET`s and `EXISTS` need no snapshot, so they are read again in smaller parts.
+
+## Keys with alike hashes panicked every replica
+
+XXH64 can be run backwards, and about 500,000 keys that share 20 bits outgrow the largest block. A seed would have to be a secret of the whole cluster, since tokens and scan cursors depend on the hash. So a seat refuses a new key once 8,192 settled ones share those bits. Writes that have not settled are not counted: a client that kept half a million of them unsettled through a partition could still cause the panic.
