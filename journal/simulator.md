@@ -1,0 +1,125 @@
+# The simulator, and what it found
+
+## The problem
+
+The protocol had been checked only as a small abstract model, without deletes, disks, deadlines or refounding. The real code has all of those, and its bugs need three or four rare events within a few milliseconds. A test on real processes would meet each about never, and could not replay it.
+
+## The oracle
+
+The simulator must know what a read had to return.
+
+1. **Work out each write's version** from its ID and token. Exact, but it would repeat the code under test and trust the token.
+2. **Compare with one linear history.** Wrong for a causal store, where concurrent writes may be seen in either order until they meet.
+3. **Collect constraints on each key's order**, and fail when they form a cycle. A write beats its causal past, a much later ID beats an earlier one, and what a read returns beats all else that it had to reflect.
+
+We chose 3. Its weak spot is a miss, which does not say what caused it. So a miss needs some delete or expiry that can beat all that was due. The session inherits what all such causes have in common, and every miss is judged again at the end, when more of the order is known. Many keys are never deleted, so that any miss of them is false.
+
+There is no model database for fills. The rule is stricter: any write issued after a miss was answered must beat that miss's fill.
+
+## Broken variants
+
+Each was patched into a scratch copy and run from seed 1 until it failed, at commit 67e1df2. The unpatched code passes the same seeds.
+
+| variant | caught at seed | as |
+| --- | --- | --- |
+| the watermark passes the seat's own unacknowledged entries | 35 | false miss |
+| the watermark does not wait to hold the report | 4 | false miss |
+| `safe` taken as `from` | 8 | stale |
+| unacknowledged entries shown | 8 | stale |
+| unacknowledged entries shipped | 403 | stale |
+| recent writes folded out of order | 6 | stale |
+| recent writes folded per region | 6 | stale |
+| token not raised by `deps` | 195 | stale |
+| token not raised to the horizon | 16 | an erased value returned |
+| shown by `safe` | 6 | stale |
+| settled by `from` | 165 | false miss |
+| settled without `deps` | 16 | stale |
+| no fence | 176 | stale |
+| old reports kept | **not in 30,000** | see below |
+| one seat asked | 224 | stale |
+| no second asking | 194 and 2678, at 7fa7f0c | needless `LOST`; stale |
+| copy before close | 657 | stale |
+| settled versions copied without their horizon | 437 | stale |
+| a view per shard | 29 | stale |
+| no wait for the view | 125 | stale |
+| no retry on the horizon | 202 | false miss |
+| `deps` not checked against the view | 3 | stale |
+| no relay | 201 | refused |
+| no repair from a peer | 6 | never ready |
+| both peers needed | 38 | refused |
+| the cut takes the lowest seat | 1986 | a write never became visible |
+
+Keeping old reports is harmless in this code, by argument and not by test. The danger is a report that closed a time which the newcomer then stamps below. But a seat raises its own closed time to that of every report it receives, and the newcomer closes above both peers.
+
+**The first simulator missed six variants in 4,000 schedules**, while the real code was already passing nearly all of them. A clean run had meant much less than it seemed to. Three things changed that:
+
+- **Scouts.** A long session's token is soon so high that it hides a read which raised it too little. A scout is a new session that reads once and at once tries that token on the other nodes.
+- **Storms, aimed at one region.** Each direction of each link gets a cut or a delay of its own length. Faults also follow a move within 50 ms, since a takeover is over in a moment.
+- **An ambush** for the second asking: one fence is held up while the other peer restarts. Without it that variant failed about once in 30,000 schedules, and never with a wrong answer.
+
+## Bugs found
+
+Wrong answers:
+
+| what happened | fix |
+| --- | --- |
+| A writer read a fill over its own write, because only the key's highest fill was withdrawn. | Withdraw each one, and check again when reading. |
+| A withdrawal had no dependencies, and showed a miss ahead of the delete behind it. | It takes the fill's. |
+| A fill's version is low, so its reader was not lifted above the fill's past, and wrote below it. | A fill is stamped above its token's time. |
+| A fill stayed in one region if its rival came while the seats were restarting, or by a state copy. | Withdraw on taking office. |
+| A write with an old ID settled before the delete and fill above it arrived, and so spoiled nothing. | Remember writes whose stamp trails their version. |
+| A plain read hid a local write, because the writer had picked up the horizon of another region and the reader's seat had restarted. **A fault in the design.** | The token records the regions that it has visited. |
+| Journals cut back to before the first start looked like a first start: a miss in place of `LOST`. | A first start needs the region to be founding. |
+| A write that its own region had lost stayed on one far seat for good, once the logs were gone. | Salvage by a scan. |
+| A miss's ticket claimed all writes up to the stamp of the delete that it saw, though a later write could still be stamped below that. | Keep the ticket within the watermark. |
+| A holder that returned to an abandoned move could resume without what the newcomer had acknowledged. Found by reading, not by a schedule. | Peers refuse a fence that claims a complete copy and does not continue what they know. |
+
+Refusals, stalls and needless `LOST`:
+
+| what happened | fix |
+| --- | --- |
+| A plain read lifted a session past the regional cut in a partition, and its writes spread that. **A fault in the design.** | Stay within the cut, and wait briefly for it. |
+| The relay lapsed, because three seats fed each other and none renewed it. | Relay while no peer's plane delivers. |
+| A lost step of a state copy held back the region's cut for 2 s. | End the copy at once. |
+| Seats that copied from each other doubled their unsettled entries each time. | Take each entry once. |
+| A node with no seat agreed on a time of its own, and refused tokens for 500 ms. | Only references found the time, and a leap is announced. |
+| Among slow wall clocks, restarted seats waited hours for their ceiling (two ways). | Never agree on a time before the journal's. |
+| A crash in mid-founding refounded the group (two ways). | Named seats keep their incarnation, and the founder resumes. |
+| A waiting newcomer's answer made another seat give up taking office, for ever. | Only the peers that were asked count. |
+| Abandoned moves left a seat out of office for good (three ways), or two complete copies unable to pair. | See `join.go` and `Identity.Served`. |
+| A complete copy stopped being complete while it took office. | It stays so if both peers vouch for it. |
+| Two wiped nodes with slow wall clocks outvoted one with a journal, and called good tokens `BADTOKEN`. | Pings carry the journal's lower bound. |
+| A former holder with an old map refounded its group, once the two that knew better were wiped. | Remember the highest grant heard of. This is lost on a restart, so all three losing their disks under old maps could still do it. |
+| With a 10 ms heartbeat a read could take 100.5 ms. | The deadline allows for the tick. |
+
+Fills and abandoned moves account for most of these. We found nothing wrong in the core that the abstract model had covered: stamps, watermarks and folding.
+
+The simulator also confirmed a guard for a bug that a real cluster had shown: three former holders with old maps refounding their group. Of 1,712 such schedules, 891 fail without the guard and none with it.
+
+## Where the simulator was wrong
+
+- It stopped waiting for convergence early, to save time, and then held the cluster to checks that were not due yet. Agreement, refused final reads and the last fill are now judged at the one-second deadline if they fail before it. The last fill also waits until copies of older writes have arrived and their IDs' times have passed.
+- A token crossed a cut link faster than the writes could go round it.
+- After a one-way cut it let the other direction flow for up to a second, and still counted the second for rerouting from the cut. In partition runs both now end within 300 ms.
+- It refused to accept `BADID` for a ticket that really was older than a 100 ms grace.
+- Its control plane took a node's old claim on one seat for its new claim on another. The real control plane was written the same way.
+- It expected `LOST` after a disaster that left no record of the time and restarted the clock in the past. Nothing can tell old tokens from new there. That is now a stated limit, and such runs are counted.
+
+## Counts
+
+One run of seeds 1 to 1,000,000, at commit 2ff617d, took 23 minutes on 8 cores of a shared AMD EPYC.
+
+| | |
+| --- | --- |
+| simulated time | 411 hours |
+| reads checked | 242 million |
+| writes acknowledged | 39 million |
+| crashes with a whole journal | 4.0 million |
+| damaged, old or empty disks | 1.6 million |
+| moves completed | 1.4 million |
+| disasters that turned time back, and so were exempt from `LOST` | 169 |
+| **schedules that failed** | **8** |
+
+One of the eight was a wrong answer (the ticket above). Two were `BADTOKEN`, two a needless `LOST` under old maps, and three the simulator's own one-way cut. All eight seeds pass after the fixes, as do 30,000 new ones at commit af80609. The million was not run again. Bugs were still appearing at a few in a million, so more remain at that rarity.
+
+Fuzzing found no panic: a million inputs to `token.Parse`, 8,300 to `Node.Receive`, 29,000 to `Node.Replay`, and 7,000 schedules with damaged batches. The middle two are slow because each input boots a cluster.
