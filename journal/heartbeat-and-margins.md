@@ -63,9 +63,18 @@ No setting moved the long waits much, and they were close to the 1% that would m
 | 8 ms | 0.02, 0.02, 0.05 | 20.9, 14.5, 13.8 | 42.2, 43.5, 42.0 | 42.5, 46.8, 43.3 |
 | 4 ms, and stream 8 ms | 0.28, 0.33, 0.30 | 16.5, 12.9, 14.9 | 27.6, 28.0, 27.5 | not run |
 
+A margin of 4 ms was adopted on those figures, and then tried on six regions of nine nodes, at the same rate on 17 cores. That machine was shared, with a load average of 20 to 60, so only the difference counts.
+
+| cut margin | reads that wait over 1 ms, % | booking p99, ms | visible across, ms |
+| --- | --- | --- | --- |
+| none | 0.16, 0.17, 0.19 | 66.0, 70.7, 63.2 | 47.1, 47.9, 48.9 |
+| 4 ms | 0.03, 0.04, 0.04 | 30.5, 83.5, 72.2 | 51.7, 54.0, 51.2 |
+
+The lowest of several groups is already a margin, so there were fewer waits to save, and the 4 ms took visibility past its target. It was taken out again.
+
 ## The choice
 
-- **The cut margin becomes a heartbeat.** Long waits fall to a third, for about 4 ms of visibility. The gain in booking p99 is within the noise. With 8 ms the waits all but go, but too little is left under 50 ms for larger regions, whose nodes report to the aggregators less often.
+- **There is no cut margin.** It cuts long waits to a third or less, but they meet their target without it, and booking p99 gained nothing beyond the noise. Visibility across has no room for it in larger regions. Commit 356dbed has it, with a test.
 - **The heartbeat stays 4 ms.** At 8 ms it saves 2 to 8% of the CPU and had the best tail near the peak, but misses visibility in a region. At 2 ms it costs up to 14%.
 - **The stream stays 12 ms.** Visibility across is three streams, so 24 ms misses. At 8 ms every delay is better, for a fifth more messages and 9% more bytes between regions. That is the setting to take if packets are plentiful; we expect them to run out first in a large cluster.
 - **The floor margin stays a heartbeat.** Without it 6% of reads wait, and each wait costs messages.
@@ -77,3 +86,4 @@ No setting met the target of 10 ms for a read just after a change of region. Suc
 
 - That the heartbeat sets how long reads wait. A read that is short asks for a report at once, so in one region the heartbeat sets only visibility, at about 2.3 beats.
 - That no margin behind `closed` was a free gain. It beat the first values in all three rounds at 150,000, and lost in two of three at 300,000.
+- That what helps regions of one group helps larger ones. The cut margin's gain shrinks with size, and its price does not.

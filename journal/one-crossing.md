@@ -10,7 +10,7 @@ Each of a group's three seats streams its region's writes to the same seat of ev
 
 ## Results
 
-Six regions of three nodes on seven cores, at 30,000 operations a second, with direct routing and the method of [hot-key-copies.md](hot-key-copies.md#method). Every run ended with all regions agreeing. Visibility is less the one-way delay. The three planes had no cut margin yet.
+Six regions of three nodes on seven cores, at 30,000 operations a second, with direct routing and the method of [hot-key-copies.md](hot-key-copies.md#method). Every run ended with all regions agreeing. Visibility is less the one-way delay.
 
 | | three planes | one crossing |
 | --- | --- | --- |
@@ -43,5 +43,5 @@ The price is 2.8 times the bytes. Where that bill matters more than the tail, on
 ## Wrong guesses
 
 - That one crossing would save CPU. Every seat still receives and stores every write once; only the sender changes.
-- That the extra local hop would make more reads wait. Twenty times fewer did, because three seats fed from one source are level. That led to the cut margin in [heartbeat-and-margins.md](heartbeat-and-margins.md).
+- That the extra local hop would make more reads wait. Twenty times fewer did, because three seats fed from one source are level. That led to the trial of a cut margin in [heartbeat-and-margins.md](heartbeat-and-margins.md).
 - That one pause would tell the designs apart. It touches a few pairs of regions for a fifth of a second, and hardly moves a p99. It took a pause every second.

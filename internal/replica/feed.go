@@ -236,16 +236,13 @@ func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
 }
 
 // Reach returns how far two seats of the group hold each region's writes, and
-// the gaps that any of the three has. It allows the third seat up to a heartbeat:
-// planes vouch for times about that far apart, and reads at a seat that is behind
-// the cut wait for its next message.
+// the gaps that any of the three has.
 func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
 	others := s.others()
 	a, b := &s.peers[others[0]], &s.peers[others[1]]
 	for r, mine := range s.watermark {
 		x, y := a.progress.Watermark[r], b.progress.Watermark[r]
-		second := max(min(mine, x), min(max(mine, x), y))
-		reach[r] = max(min(mine, x, y), second-s.env.Tuning.Heartbeat)
+		reach[r] = max(min(mine, x), min(max(mine, x), y))
 	}
 	gap = s.gap
 	gap.Merge(&a.progress.Gap)
