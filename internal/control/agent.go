@@ -279,5 +279,3 @@ func (a *Agent) explain(format string, args ...any) {
 		a.cfg.Log.Info("waiting", "for", notice)
 	}
 }
-
-type versions [stamp.MaxRegions]uint64

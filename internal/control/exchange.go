@@ -1,23 +1,17 @@
 package control
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/link"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 const (
@@ -48,35 +42,6 @@ type message struct {
 	Command *Command `json:"command,omitempty"`
 }
 
-// address says where to call, and whom to expect. A seed has only a PeerAddr.
-type address struct {
-	Region   string `json:"region,omitempty"`
-	Name     string `json:"name,omitempty"`
-	PeerAddr string `json:"peer_addr,omitempty"`
-}
-
-func addressOf(region string, n topology.Node) address { return address{region, n.Name, n.PeerAddr} }
-
-func (s *State) addresses() (list []address) {
-	for _, n := range s.Nodes {
-		list = append(list, addressOf(s.Name, n))
-	}
-	return list
-}
-
-// resolve returns the addresses of a seed, in order.
-func (a *Agent) resolve(ctx context.Context, seed string) (list []address, err error) {
-	host, port, err := net.SplitHostPort(seed)
-	if err != nil {
-		return nil, err
-	}
-	hosts, err := a.cfg.Lookup(ctx, host)
-	for _, host := range slices.Sorted(slices.Values(hosts)) {
-		list = append(list, address{PeerAddr: net.JoinHostPort(host, port)})
-	}
-	return list, err
-}
-
 // callSeed calls any one seed, for what it may know.
 func (a *Agent) callSeed(ask message) {
 	if seeds := a.cfg.Seeds; len(seeds) > 0 {
@@ -87,11 +52,6 @@ func (a *Agent) callSeed(ask message) {
 }
 
 func pick[T any](list []T) T { return list[rand.IntN(len(list))] }
-
-// RefusedError is an answer that asking again will not change.
-type RefusedError string
-
-func (e RefusedError) Error() string { return string(e) }
 
 func (a *Agent) listen() {
 	a.client = &http.Client{Transport: &http.Transport{
@@ -162,53 +122,6 @@ func (a *Agent) call(ctx context.Context, to address, ask message) (*message, er
 	a.versions[to] = reply.From.Versions
 	a.hear(&reply)
 	return &reply, nil
-}
-
-// Post sends JSON and decodes the answer. An answer from 400 to 499 is a
-// RefusedError.
-func Post(ctx context.Context, client *http.Client, url string, body, into any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(encode(body)))
-	if err != nil {
-		return RefusedError(err.Error())
-	}
-	request.Header.Set("Content-Type", "application/json")
-	response, err := client.Do(request)
-	if err != nil {
-		return errors.Unwrap(err)
-	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, maxMessageBytes))
-	switch {
-	case err != nil:
-		return err
-	case response.StatusCode >= http.StatusInternalServerError:
-		return errors.New(string(bytes.TrimSpace(data)))
-	case response.StatusCode != http.StatusOK:
-		return RefusedError(bytes.TrimSpace(data))
-	}
-	return json.Unmarshal(data, into)
-}
-
-// serveJSON is the other end of Post.
-func serveJSON[T any](w http.ResponseWriter, r *http.Request, handle func(*T) (any, error)) {
-	var body T
-	if r.Header.Get("Content-Type") != "application/json" {
-		// A web page cannot send this type to another origin unasked.
-		http.Error(w, "the request must be application/json", http.StatusUnsupportedMediaType)
-		return
-	}
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMessageBytes)).Decode(&body); err != nil {
-		http.Error(w, "unreadable request: "+err.Error(), http.StatusBadRequest)
-		return
-	}
-	reply, err := handle(&body)
-	if _, refused := errors.AsType[RefusedError](err); refused {
-		http.Error(w, err.Error(), http.StatusConflict)
-	} else if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	} else {
-		_, _ = w.Write(encode(reply)) // the caller asks again
-	}
 }
 
 func (a *Agent) answer(w http.ResponseWriter, r *http.Request) {

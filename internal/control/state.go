@@ -200,3 +200,6 @@ func (all states) toMap() *topology.Map {
 	}
 	return m
 }
+
+// versions holds the Version of each region's State.
+type versions [stamp.MaxRegions]uint64
