@@ -1,0 +1,107 @@
+package client
+
+import (
+	"maps"
+	"slices"
+)
+
+// A conn's queue of calls that await replies.
+
+// sendAll queues those of the calls that are bound for c.
+func (c *conn) sendAll(calls []call, now instant) {
+	c.mu.Lock()
+	for i := range calls {
+		if cmd := &calls[i]; cmd.conn == c {
+			cmd.conn = nil
+			if err := c.push(cmd, now); err != nil {
+				cmd.settle(&reply{err: err, from: c.server})
+			}
+		}
+	}
+	c.wakeIfDue(now)
+	c.mu.Unlock()
+}
+
+// send queues one call of a shared batch, and reports whether it could.
+func (c *conn) send(cmd *call, now instant) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer c.wakeIfDue(now)
+	return c.push(cmd, now) == nil
+}
+
+func (c *conn) push(cmd *call, now instant) error {
+	switch {
+	case c.err != nil:
+		return c.err
+	case len(c.out) > maxUnsentBytes || len(c.queue)-c.next > maxQueuedCalls:
+		return errBacklog
+	case len(c.queue)+len(c.later) == 0:
+		c.waiting.Store(max(now, 1))
+	}
+	c.out, c.unsent = append(c.out, cmd.text...), c.unsent+1
+	c.queue = append(c.queue, cmd)
+	return nil
+}
+
+// inLine stands for the oldest call that has not been overtaken.
+const inLine = -1
+
+// take removes an overtaken call, or the one inLine. It returns nil if there is none.
+func (c *conn) take(number int64) (cmd *call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if number == inLine {
+		cmd = c.pop()
+	} else {
+		cmd = c.later[number]
+		delete(c.later, number)
+	}
+	c.wakeIfDue(c.readAt)
+	if len(c.queue)+len(c.later) == 0 {
+		c.waiting.Store(0)
+	}
+	return cmd
+}
+
+// putOff records that the oldest call has been overtaken.
+func (c *conn) putOff() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if cmd := c.pop(); cmd != nil {
+		c.later[c.laters] = cmd
+		c.laters++
+	}
+}
+
+func (c *conn) pop() *call {
+	if len(c.queue) == 0 {
+		return nil
+	}
+	cmd := c.queue[c.next]
+	c.queue[c.next] = nil
+	if c.next++; 2*c.next >= len(c.queue) {
+		n := copy(c.queue, c.queue[c.next:])
+		clear(c.queue[n:])
+		c.queue, c.next = c.queue[:n], 0
+	}
+	return cmd
+}
+
+// outstanding returns the unsettled calls that match. It marks their batches
+// shared, so that the pointers stay good.
+func (c *conn) outstanding(match func(cmd *call) bool) (calls []*call) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, cmd := range c.unanswered() {
+		if !cmd.settled.Load() && match(cmd) {
+			cmd.batch.shared.Store(true)
+			calls = append(calls, cmd)
+		}
+	}
+	return calls
+}
+
+func (c *conn) unanswered() []*call {
+	return append(slices.Collect(maps.Values(c.later)), c.queue[c.next:]...)
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"net"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// How a conn reads replies, and matches them with calls.
+
+func (c *conn) readLoop(in *resp.Reader) error {
+	var r reply
+	for number := int64(inLine); ; {
+		// The call stays queued until its whole reply is here, so that it is
+		// resent if the server stops halfway.
+		if err := c.readReply(in, &r); err != nil {
+			return err
+		}
+		if r.status && string(r.head) == "LATER" {
+			c.putOff()
+			continue
+		}
+		if digits, now := bytes.CutPrefix(r.head, []byte("NOW ")); r.status && now {
+			number, _ = resp.ParseInt(digits)
+			continue
+		}
+		cmd := c.take(number)
+		if number = inLine; cmd == nil {
+			return errors.Join(errors.New("a reply came that nothing asked for"), r.err)
+		}
+		cmd.settle(&r)
+		clear(r.rest)
+	}
+}
+
+// readReply reads one reply into r, reusing its slices.
+func (c *conn) readReply(in *resp.Reader, r *reply) error {
+	*r = reply{head: r.head[:0], rest: r.rest[:0], from: c.server}
+	top, err := in.Next()
+	if err != nil {
+		return err
+	}
+	switch top.Kind {
+	case resp.Error:
+		refusal := newServerError(c.server.addr, top.Text)
+		c.server.client.counters.refused(refusal.Prefix)
+		r.err = refusal
+	case resp.Array:
+		for i := range top.Int {
+			elem, err := in.Next()
+			if err == nil && i == 0 && elem.Kind == resp.Bulk {
+				r.head = append(r.head, elem.Text...)
+				continue
+			}
+			if err == nil {
+				elem, err = in.Finish(elem)
+			}
+			if err != nil {
+				return err
+			}
+			r.rest = append(r.rest, elem)
+		}
+	case resp.Bulk, resp.Simple:
+		r.head, r.status = append(r.head, top.Text...), top.Kind == resp.Simple
+	default:
+		_, err = in.Finish(top)
+	}
+	return err
+}
+
+// timedConn notes the time whenever bytes arrive.
+type timedConn struct {
+	net.Conn
+	conn *conn
+}
+
+func (l timedConn) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p)
+	if c := l.conn; n > 0 {
+		now := max(c.server.client.clock.now(), 1)
+		if since := c.waiting.Load(); since != 0 {
+			c.server.measured(now-since, since != c.readAt)
+			c.waiting.Store(now)
+		}
+		c.readAt = now
+		c.server.heard.Store(now)
+	}
+	return n, err
+}
