@@ -3,11 +3,9 @@ package server
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -158,66 +156,4 @@ func (c *conn) dispatch(args [][]byte) {
 func unknownSubcommand(args [][]byte) error {
 	return fmt.Errorf("ERR unknown subcommand or wrong number of arguments for %s; docs/commands.md lists what %s takes",
 		quote(args[1]), strings.ToUpper(string(args[0])))
-}
-
-// command answers COMMAND, from which cluster clients learn where keys are.
-func (c *conn) command(args [][]byte) error {
-	switch {
-	case len(args) == 1 || len(args) == 2 && is(args[1], "INFO"):
-		c.out = resp.AppendArray(c.out, len(commands))
-		for _, name := range slices.Sorted(maps.Keys(commands)) {
-			c.describe(name)
-		}
-	case is(args[1], "INFO"):
-		c.out = resp.AppendArray(c.out, len(args)-2)
-		for _, name := range args[2:] {
-			c.describe(strings.ToLower(string(name)))
-		}
-	case is(args[1], "COUNT"):
-		c.out = resp.AppendInt(c.out, int64(len(commands)))
-	case is(args[1], "LIST") && len(args) == 2:
-		c.out = resp.AppendCommand(c.out, slices.Sorted(maps.Keys(commands))...)
-	case is(args[1], "GETKEYS") && len(args) > 2:
-		return c.commandKeys(args[2:])
-	default:
-		return unknownSubcommand(args)
-	}
-	return nil
-}
-
-func (c *conn) describe(name string) {
-	cmd := commands[name]
-	if cmd == nil {
-		c.out = c.version.AppendNull(c.out)
-		return
-	}
-	c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 10), name), int64(cmd.arity))
-	switch {
-	case cmd.flags&reads != 0:
-		c.out = resp.AppendSimple(c.version.AppendSet(c.out, 1), "readonly")
-	case cmd.flags&writes != 0:
-		c.out = resp.AppendSimple(c.version.AppendSet(c.out, 1), "write")
-	default:
-		c.out = c.version.AppendSet(c.out, 0)
-	}
-	first := int64(min(1, cmd.lastKey*cmd.lastKey))
-	c.out = resp.AppendInt(resp.AppendInt(resp.AppendInt(c.out, first), int64(cmd.lastKey)), first)
-	for range 4 { // categories, tips, key specifications and subcommands
-		c.out = resp.AppendArray(c.out, 0)
-	}
-}
-
-func (c *conn) commandKeys(args [][]byte) error {
-	cmd := lookUp(args[0])
-	switch {
-	case cmd == nil:
-		return errors.New("ERR Invalid command specified")
-	case cmd.lastKey == 0:
-		return errors.New("ERR The command has no key arguments")
-	case !cmd.takes(len(args)) || len(args) < 2:
-		return errors.New("ERR Invalid number of arguments specified for command")
-	}
-	last := (cmd.lastKey + len(args)) % len(args)
-	c.out = resp.AppendCommand(c.out, args[1:last+1]...)
-	return nil
 }

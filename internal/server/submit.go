@@ -1,0 +1,98 @@
+package server
+
+// How a connection's requests go to the host, and how it waits for room.
+
+// add puts a request in line behind every earlier reply.
+func (c *conn) add(r *request) {
+	c.sealOut()
+	c.fresh.push(r)
+	if c.room -= r.weight; r.shape != heldText {
+		r.Caller, r.version = c, c.version
+		c.calls = append(c.calls, &r.Call)
+	}
+	for _, key := range r.Keys {
+		c.meter.Key(key)
+	}
+}
+
+func (c *conn) sealOut() {
+	if len(c.out) > 0 {
+		r := newRequest(text)
+		r.buf, c.out = c.out, r.buf
+		c.fresh.push(r)
+	}
+}
+
+// chunkCalls is how many calls of a long pipeline run at a time. Few enough stay
+// in the processor's cache from parsing to reply, and are then used again.
+const chunkCalls = 16
+
+// submit starts the fresh requests, and sends what is ready.
+func (c *conn) submit() { c.feed(false) }
+
+// feed starts the fresh requests. If more will follow, nothing is sent yet.
+func (c *conn) feed(more bool) {
+	if c.sealOut(); c.fresh.n == 0 && !c.unsent {
+		return
+	}
+	if c.fresh.n > 0 {
+		c.mu.Lock()
+		c.pending.take(&c.fresh)
+		c.mu.Unlock()
+	}
+	if len(c.calls) > 0 || c.unsent {
+		c.host.Submit(c.calls, more)
+		clear(c.calls)
+		c.calls = c.calls[:0]
+	}
+	c.mu.Lock()
+	c.queueReplies()
+	c.room, c.unsent = c.window-c.unfinished(), more
+	c.mu.Unlock()
+	if !more || c.sock.Queued() >= smallBytes {
+		c.sock.Flush()
+	}
+	if c.backedUp() {
+		c.room = 0
+	}
+}
+
+// makeRoom is the back-pressure: input is not read while it waits.
+func (c *conn) makeRoom() {
+	filled := c.room <= 0
+	c.submit()
+	c.await(func() bool {
+		if filled {
+			c.window, filled = min(2*c.window, c.windowCap), false
+		}
+		c.room = c.window - c.unfinished()
+		return 4*c.room >= c.window && !c.backedUp()
+	})
+}
+
+// await waits until done, which runs under c.mu. It reports false if the
+// server gave up first.
+func (c *conn) await(done func() bool) bool {
+	for {
+		c.mu.Lock()
+		ok := done()
+		c.waiting = !ok
+		c.mu.Unlock()
+		if ok {
+			return true
+		}
+		select {
+		case <-c.wake:
+		case <-c.server.abandon:
+			c.ending = errAbandoned
+			return false
+		}
+	}
+}
+
+func (c *conn) nudge() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
