@@ -6,8 +6,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
-// entry holds the Ops in flight, and gets each part of them to a seat that answers.
-type entry struct {
+// forwarding holds the Ops in flight, and gets each part of them to a seat that answers.
+type forwarding struct {
 	// ops is indexed by an Op's slot; free lists the nil ones.
 	ops      []*Op
 	free     []int
@@ -190,7 +190,7 @@ func (n *Node) resend(waitingOn *peer) {
 	}
 }
 
-func (n *Node) tickEntry() {
+func (n *Node) tickForwarding() {
 	suspects := n.suspects[:0]
 	for _, p := range n.suspects {
 		if p.silent {
