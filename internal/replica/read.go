@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"math/bits"
 	"slices"
 
@@ -13,84 +12,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
-// reads holds the requests that a seat has not answered yet.
-type reads struct {
-	waiters []*waiter
-	writers []writer
-	// needed is the most that a waiting read needs of each region.
-	needed   stamp.Vector
-	standIns map[string][]*versions.Entry
-}
-
-type waiter struct {
-	req   wire.Request
-	node  topology.NodeID
-	since stamp.Time
-	// fresh is what echoed must reach.
-	fresh uint64
-}
-
-const maxWaiters = 16384
-
-// Serve answers a request through the Outbox, now or later. It keeps nothing of req.
-func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
-	switch {
-	case req.Verb == wire.Write:
-		s.write(from, req)
-	case !s.Serving() || len(s.waiters) >= maxWaiters:
-		s.refuse(from, req.ID, wire.Elsewhere)
-	case req.Verb >= wire.Fresh:
-		s.wait(from, req, s.askFresh())
-		s.closeNow(min(req.Cut[s.home], s.env.Now+MaxLead))
-	case !s.answer(from, req, 0):
-		s.wait(from, req, 0)
-	}
-}
-
-func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
-	w := &waiter{req: *req, node: from, since: s.env.Mono, fresh: fresh}
-	w.req.Keys = make([][]byte, len(req.Keys))
-	for i, key := range req.Keys {
-		w.req.Keys[i] = bytes.Clone(key)
-	}
-	s.waiters = append(s.waiters, w)
-}
-
-func (s *Seat) retryReads() {
-	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
-}
-
-// expireReads drops reads that their entry servers have given up on.
-func (s *Seat) expireReads() {
-	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
-	if len(s.waiters) == 0 {
-		s.needed = stamp.Vector{}
-	}
-}
-
-func (s *Seat) keepWaiters(keep func(*waiter) bool) {
-	kept := s.waiters[:0]
-	for _, w := range s.waiters {
-		if keep(w) {
-			kept = append(kept, w)
-		} else if w.fresh == 0 {
-			waited, counters := uint64(s.env.Mono-w.since), &s.env.Counters
-			counters.Waits[min(bits.Len64(waited/250), len(counters.Waits)-1)]++
-			counters.WaitMicros += waited
-		}
-	}
-	clear(s.waiters[len(kept):])
-	s.waiters = kept
-}
-
-func (s *Seat) newReply(id uint64, outcome wire.Outcome) *wire.Reply {
-	s.env.reply = wire.Reply{ID: id, Outcome: outcome, Values: s.env.reply.Values[:0]}
-	return &s.env.reply
-}
-
-func (s *Seat) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
-	s.env.Out.Reply(to, s.newReply(id, outcome))
-}
+// What a read shows, and whether it may yet. Those that must wait are kept by
+// serve.go.
 
 // LocalFloor returns a time that the region's other shards have probably
 // reached too. It is the local entry of the floor.
@@ -156,15 +79,6 @@ func (s *Seat) holdsOwn(req *wire.Request) bool {
 	l := &s.local().logs[req.Own.Log-1]
 	last := l.committed(max(l.firm, 1) - 1)
 	return len(last) > 0 && last[0].From >= req.Cut[s.home]
-}
-
-// answer replies to a read, or reports that it must wait.
-func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
-	reply := s.look(req, waited)
-	if reply != nil {
-		s.env.Out.Reply(to, reply)
-	}
-	return reply != nil
 }
 
 // Glance returns the reply to a Read or a Snapshot, if it needs no wait. That is
@@ -337,34 +251,3 @@ func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Reco
 
 // Lookup names a key, by its hash, for table.Warm.
 func (s *Seat) Lookup(hash uint64) table.Lookup { return s.store.Lookup(hash) }
-
-// listBatch is about how many keys one step of a listing returns.
-const listBatch = 128
-
-func (s *Seat) list(cursor uint64, view *versions.View, now stamp.Time, reply *wire.Reply) {
-	add := func(key []byte) {
-		if record, _ := s.store.Find(keyspace.Hash(key), key, view); versions.Live(&record, now) {
-			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})
-		}
-	}
-	if cursor == 0 {
-		for e := range s.store.Unsettled() {
-			if _, top := s.store.Find(e.Hash, e.Key, view); top == e {
-				add(e.Key)
-			}
-		}
-	}
-	first := cursor == 0
-	for visits := 0; visits < listBatch; {
-		cursor = s.store.Scan(cursor, func(key []byte, _ versions.Record) {
-			visits++
-			if _, e := s.store.Find(keyspace.Hash(key), key, view); e == nil || !first {
-				add(key)
-			}
-		})
-		if cursor == 0 {
-			break
-		}
-	}
-	reply.Cursor = cursor
-}
