@@ -122,7 +122,7 @@ func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int) (left int) 
 	for {
 		cursor = s.store.Scan(cursor, func(key []byte, r versions.Record) {
 			state.Records = append(state.Records, wire.KeyRecord{Key: key, Record: r})
-			bytes -= wireOverhead + len(key) + len(r.Value)
+			bytes -= wireBytes(key, r.Value)
 		})
 		if cursor == 0 || bytes <= 0 {
 			state.Cursor = cursor
@@ -146,10 +146,10 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	}
 	bytes := 0
 	for _, e := range m.Entries {
-		bytes += wireOverhead + len(e.Key) + len(e.Value)
+		bytes += wireBytes(e.Key, e.Value)
 	}
 	for i := range m.Records {
-		bytes += wireOverhead + len(m.Records[i].Key) + len(m.Records[i].Value)
+		bytes += wireBytes(m.Records[i].Key, m.Records[i].Value)
 	}
 	s.env.CopyCredit -= int64(bytes - s.request.Bytes)
 	s.env.Counters.CopiedBytes += uint64(bytes)

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
-	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
@@ -58,18 +57,6 @@ type report struct {
 	echo   uint64
 	at     stamp.Time
 }
-
-const maxTrail = 10 * ms
-
-// raiseClosed promises that nothing more is stored with a stamp up to t.
-func (s *Seat) raiseClosed(t stamp.Time) {
-	if t > s.closed {
-		s.closed = t
-		s.coverClosed()
-	}
-}
-
-func (s *Seat) followClock() { s.raiseClosed(s.env.Now - s.env.Tuning.Heartbeat/4 - s.trail) }
 
 // logged returns how far the seat holds the group's logs, committed or not.
 func (s *Seat) logged() wire.Positions {
@@ -159,103 +146,6 @@ func (s *Seat) firstAsked() int {
 	return a
 }
 
-// storeRun stamps and stores entries that seat j sent from its own log.
-func (s *Seat) storeRun(j int, run *wire.Run) {
-	p, l := &s.peers[j], &s.local().logs[j]
-	if run.Prev > l.firm {
-		if s.env.Mono-p.rewound > 20*ms {
-			p.rewind, p.owed, p.rewound = true, true, s.env.Mono
-		}
-		return
-	}
-	if uint64(len(run.Entries)) != run.Last-run.Prev {
-		return
-	}
-	for _, e := range run.Entries {
-		if e.Seq <= l.firm {
-			continue
-		}
-		if e.From <= s.closed {
-			p.late = s.closed + 1
-		}
-		if e.Safe != 0 {
-			continue
-		}
-		p.owed, s.env.Promised = true, true
-		if e.Safe = max(e.From, s.closed+1); e.Safe > e.From {
-			if delay := s.env.Now - e.From; delay < 2*maxTrail {
-				s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
-			}
-		}
-	}
-	s.take(s.home, j, run)
-}
-
-// take adds a run of committed entries to a log, unless it would leave a gap.
-func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
-	l := &s.origins[r].logs[j]
-	if run.Prev > l.firm {
-		return false
-	}
-	if run.Last <= l.firm {
-		return true
-	}
-	fresh := run.Entries
-	for len(fresh) > 0 && fresh[0].Seq <= l.firm {
-		fresh = fresh[1:]
-	}
-	if uint64(len(fresh)) != run.Last-l.firm {
-		l.dropUncommitted()
-		l.holes = run.Last
-	}
-	s.note(s.logRecord(r, j, wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh}))
-	for _, e := range fresh {
-		e.Origin = r
-		l.put(e)
-	}
-	l.firm, l.last = run.Last, max(l.last, run.Last)
-	for _, e := range fresh {
-		s.admit(e)
-	}
-	s.env.WroteAt = s.env.Mono
-	return true
-}
-
-// admit makes a committed entry known to reads.
-func (s *Seat) admit(e *versions.Entry) {
-	s.store.Add(e)
-	s.withdrawSpoilt(e)
-}
-
-// advance raises the local watermark to the latest time that this seat has
-// closed, that one peer has closed with everything it then held now here, and
-// before which this seat has no entry waiting for its acknowledgement.
-func (s *Seat) advance() {
-	held := s.logged()
-	var peerClosed stamp.Time
-	for _, j := range s.others() {
-		p := &s.peers[j]
-		var met report
-		switch {
-		case p.first.at == 0:
-		case held.Covers(p.last.held):
-			met, p.first = p.last, report{}
-		case held.Covers(p.first.held):
-			met, p.first = p.first, p.last
-		}
-		p.closed, s.echoed = max(p.closed, met.closed), max(s.echoed, min(met.echo, s.asked))
-		peerClosed = max(peerClosed, p.closed)
-	}
-	t := min(s.closed, peerClosed)
-	if own := s.own(); own.last > own.firm {
-		t = min(t, own.after(own.firm)[0].From-1)
-	}
-	if t > s.watermark[s.home] {
-		s.watermark[s.home], s.current = t, s.own().firm >= s.inherited
-	}
-	s.retryReads()
-}
-
 func (s *Seat) tickGroup() {
 	s.trail -= (s.trail + 255) / 256
 	others := s.others()
@@ -327,38 +217,4 @@ func (s *Seat) flushGroup() (backlog bool) {
 	}
 	s.askDue = false
 	return backlog
-}
-
-// fitting returns the first entries, until room is used up.
-func fitting(entries []*versions.Entry, room *int) []*versions.Entry {
-	for i, e := range entries {
-		if *room <= 0 {
-			return entries[:i]
-		}
-		*room -= wireOverhead + len(e.Key) + len(e.Value)
-	}
-	return entries
-}
-
-// wireOverhead is about what an entry takes on a link besides its key and value.
-const wireOverhead = 48
-
-// closeNow asks both peers to close t and report. Waiting reads share the request.
-func (s *Seat) closeNow(t stamp.Time) {
-	if t <= s.close {
-		return
-	}
-	s.close = t
-	s.raiseClosed(t)
-	for _, j := range s.others() {
-		s.peers[j].owed = true
-	}
-	s.wake()
-}
-
-// askFresh returns what echoed will reach once a peer has reported from now on.
-func (s *Seat) askFresh() uint64 {
-	s.askDue = true
-	s.wake()
-	return s.asked + 1
 }

@@ -76,3 +76,17 @@ func (l *log) jump(seq uint64) {
 	}
 	l.base, l.firm, l.last = seq, seq, max(l.last, seq)
 }
+
+// fitting returns the first entries, until room is used up.
+func fitting(entries []*versions.Entry, room *int) []*versions.Entry {
+	for i, e := range entries {
+		if *room <= 0 {
+			return entries[:i]
+		}
+		*room -= wireBytes(e.Key, e.Value)
+	}
+	return entries
+}
+
+// wireBytes returns about what an entry or a record takes on a link.
+func wireBytes(key, value []byte) int { return 48 + len(key) + len(value) }

@@ -162,7 +162,7 @@ func (s *Seat) compact(entries []*versions.Entry, room *int) (kept []*versions.E
 		s.env.CompactVisits--
 		if !s.store.Replaced(e) {
 			kept = append(kept, e)
-			*room -= wireOverhead + len(e.Key) + len(e.Value)
+			*room -= wireBytes(e.Key, e.Value)
 		}
 	}
 	return kept, len(entries)

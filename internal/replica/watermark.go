@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// How a seat closes time, and works out its local watermark.
+
+const maxTrail = 10 * ms
+
+// raiseClosed promises that nothing more is stored with a stamp up to t.
+func (s *Seat) raiseClosed(t stamp.Time) {
+	if t > s.closed {
+		s.closed = t
+		s.coverClosed()
+	}
+}
+
+func (s *Seat) followClock() { s.raiseClosed(s.env.Now - s.env.Tuning.Heartbeat/4 - s.trail) }
+
+// advance raises the local watermark to the latest time that this seat has
+// closed, that one peer has closed with everything it then held now here, and
+// before which this seat has no entry waiting for its acknowledgement.
+func (s *Seat) advance() {
+	held := s.logged()
+	var peerClosed stamp.Time
+	for _, j := range s.others() {
+		p := &s.peers[j]
+		var met report
+		switch {
+		case p.first.at == 0:
+		case held.Covers(p.last.held):
+			met, p.first = p.last, report{}
+		case held.Covers(p.first.held):
+			met, p.first = p.first, p.last
+		}
+		p.closed, s.echoed = max(p.closed, met.closed), max(s.echoed, min(met.echo, s.asked))
+		peerClosed = max(peerClosed, p.closed)
+	}
+	t := min(s.closed, peerClosed)
+	if own := s.own(); own.last > own.firm {
+		t = min(t, own.after(own.firm)[0].From-1)
+	}
+	if t > s.watermark[s.home] {
+		s.watermark[s.home], s.current = t, s.own().firm >= s.inherited
+	}
+	s.retryReads()
+}
+
+// closeNow asks both peers to close t and report. Waiting reads share the request.
+func (s *Seat) closeNow(t stamp.Time) {
+	if t <= s.close {
+		return
+	}
+	s.close = t
+	s.raiseClosed(t)
+	for _, j := range s.others() {
+		s.peers[j].owed = true
+	}
+	s.wake()
+}
+
+// askFresh returns what echoed will reach once a peer has reported from now on.
+func (s *Seat) askFresh() uint64 {
+	s.askDue = true
+	s.wake()
+	return s.asked + 1
+}
