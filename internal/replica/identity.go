@@ -152,3 +152,13 @@ func (s *Seat) activate(closed stamp.Time) {
 	s.catchUpWithdrawals()
 	s.Tick(true)
 }
+
+// interrupted reports whether incarnation known came since this copy began, and
+// is not of it. A peer that knows only of an older one has itself been replaced.
+func (s *Seat) interrupted(known uint64) bool {
+	began := s.inc()
+	if len(s.id.Earlier) > 0 {
+		began = s.id.Earlier[0]
+	}
+	return known > began && !continues(&s.id, known)
+}

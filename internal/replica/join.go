@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -36,13 +34,6 @@ type joining struct {
 	goal   wire.Marks
 
 	refounding
-}
-
-type answer struct {
-	wire.Answer
-	node    topology.NodeID
-	askedAt stamp.Time
-	heardAt stamp.Time
 }
 
 const (
@@ -97,39 +88,6 @@ func (s *Seat) Reclaim() {
 // seated reports whether the seat stores what its peers send.
 func (s *Seat) seated() bool { return s.phase == wire.Active || s.fenced }
 
-func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
-	near := from.Region() == s.home
-	if near && m.Seat == s.id.Seat {
-		return
-	}
-	for j := range m.Members {
-		if near {
-			s.heardGrants[j] = max(s.heardGrants[j], m.Members[j].Inc>>grantShift)
-		}
-	}
-	mine, epoch := m.Members[s.id.Seat].Inc, m.Marks[s.home].Epoch
-	if s.phase == wire.Active {
-		replaced := epoch == s.local().epoch && s.interrupted(mine) || epoch > s.local().epoch
-		if near && m.Round == s.round && m.Phase == wire.Active && replaced {
-			s.stepDown()
-		}
-		return
-	}
-	age := s.round - m.Round
-	if age >= keptRounds || s.roundAt[m.Round%keptRounds] == 0 {
-		return
-	}
-	i := slices.IndexFunc(s.answers, func(a answer) bool { return a.node == from })
-	if i < 0 {
-		i, s.answers = len(s.answers), append(s.answers, answer{})
-	} else if last := &s.answers[i]; near && last.Phase == wire.Active && s.env.Mono-last.heardAt < answerLife {
-		s.caughtUp = s.caughtUp || s.holds(&last.Marks)
-	}
-	s.answers[i] = answer{Answer: *m, node: from, askedAt: s.roundAt[m.Round%keptRounds], heardAt: s.env.Mono}
-	s.answers[i].Earlier = slices.Clone(m.Earlier)
-	s.decide()
-}
-
 // holds reports whether the seat has come as far as marks.
 func (s *Seat) holds(marks *wire.Marks) bool {
 	for r := range s.origins {
@@ -145,56 +103,12 @@ func (s *Seat) holds(marks *wire.Marks) bool {
 	return s.source == 0
 }
 
-// heard returns the best recent answer for seat j of this region, or nil.
-func (s *Seat) heard(j int) *answer {
-	var best *answer
-	for i := range s.answers {
-		a := &s.answers[i]
-		if a.node.Region() != s.home || a.Seat != j || s.env.Mono-a.heardAt > answerLife {
-			continue
-		}
-		if best == nil || outranks(a, best, s.env.Map.Group(s.home, s.shard)[j].Holder.Node) {
-			best = a
-		}
-	}
-	return best
-}
-
-// outranks chooses between two nodes that answer for one seat.
-func outranks(a, b *answer, holder topology.NodeID) bool {
-	switch {
-	case (a.Phase == wire.Active) != (b.Phase == wire.Active):
-		return a.Phase == wire.Active
-	case a.Complete != b.Complete:
-		return a.Complete
-	case a.Complete:
-		return a.Members[a.Seat].Inc > b.Members[b.Seat].Inc
-	}
-	return a.node == holder
-}
-
 func (s *Seat) tickJoin() {
 	if s.env.Mono-s.probedAt >= probeEvery {
 		s.ask()
 	}
 	s.decide()
 }
-
-// ask starts a round of probes.
-func (s *Seat) ask() {
-	s.round++
-	s.roundAt[s.round%keptRounds], s.probedAt = s.env.Mono, s.env.Mono
-	purpose := wire.Inquire
-	if s.phase == wire.Taking {
-		purpose = wire.Fence
-	}
-	for _, j := range s.others() {
-		s.probe(j, purpose, 0)
-	}
-	s.askOtherRegions()
-}
-
-func active(a *answer) bool { return a != nil && a.Phase == wire.Active }
 
 func (s *Seat) decide() {
 	others := s.others()
@@ -271,115 +185,4 @@ func (s *Seat) joinFounder(founder *answer) {
 	}
 	s.id.Members = founder.Members
 	s.activate(founder.Closed)
-}
-
-// follow subscribes to all that a peer holds.
-func (s *Seat) follow(node topology.NodeID) {
-	s.want(node, s.home, wire.AllLogs)
-	for r := range s.remotes {
-		s.want(node, r, wire.AllLogs)
-	}
-}
-
-// prepareTaking copies the bulk before anything is fenced, so that a seat that
-// is only being moved keeps working meanwhile.
-func (s *Seat) prepareTaking(a, b *answer) {
-	if s.local().epoch > a.Marks[s.home].Epoch {
-		s.Clear()
-		s.saveMeta()
-	}
-	if s.source == 0 && s.env.Mono-s.wantedAt >= 2*probeEvery {
-		s.wantedAt = s.env.Mono
-		// Shards split between the two peers, and swap if one does not deliver.
-		s.follow([]*answer{a, b}[(int(s.shard)+int((s.env.Mono-s.since)/stepTimeout))%2].node)
-	}
-	if !s.caughtUp && !s.holds(&a.Marks) && !s.holds(&b.Marks) || s.source != 0 {
-		return
-	}
-	s.doubt(a)
-	s.doubt(b)
-	// Peers may know the present incarnation from an attempt that was given up.
-	s.reincarnate(max(a.Members[s.id.Seat].Inc, b.Members[s.id.Seat].Inc))
-	s.phase, s.since, s.fencers, s.answers = wire.Taking, s.env.Mono, [2]topology.NodeID{a.node, b.node}, nil
-	s.ask()
-}
-
-func (s *Seat) continueTaking(a, b *answer, both bool) {
-	outbid := func(x *answer) bool {
-		if x == nil || x.askedAt < s.since {
-			return false
-		}
-		if !active(x) { // it may only be waiting to take over that seat
-			return slices.Contains(s.fencers[:], x.node)
-		}
-		return x.Members[s.id.Seat].Inc > s.inc()
-	}
-	if outbid(a) || outbid(b) || s.env.Mono-s.since > stamp.Second && s.source == 0 {
-		s.leaveOffice()
-		return
-	}
-	s.doubt(a)
-	s.doubt(b)
-	if !s.fenced && both && s.agree(a, b) && s.agree(b, a) {
-		s.afterFence(a, b)
-	}
-	if s.fenced && s.source == 0 && s.env.Mono-s.wantedAt >= probeEvery {
-		s.wantedAt = s.env.Mono
-		for _, j := range s.others() {
-			s.follow(s.id.Members[j].Node)
-		}
-	}
-	s.finishTaking()
-}
-
-// doubt gives up being complete if x knows of an incarnation that came between.
-func (s *Seat) doubt(x *answer) {
-	if s.id.Complete && active(x) && s.interrupted(x.Members[s.id.Seat].Inc) {
-		s.id.Complete, s.id.Earlier = false, nil
-		s.saveMeta()
-	}
-}
-
-// interrupted reports whether incarnation known came since this copy began, and
-// is not of it. A peer that knows only of an older one has itself been replaced.
-func (s *Seat) interrupted(known uint64) bool {
-	began := s.inc()
-	if len(s.id.Earlier) > 0 {
-		began = s.id.Earlier[0]
-	}
-	return known > began && !continues(&s.id, known)
-}
-
-// agree reports whether x has fenced for this incarnation, and knows y by the
-// incarnation that answered. If not, y may have been replaced since.
-func (s *Seat) agree(x, y *answer) bool {
-	return x.Marks[s.home].Epoch == s.local().epoch &&
-		x.Members[s.id.Seat].Inc == s.inc() && x.Members[y.Seat].Inc == y.Members[y.Seat].Inc
-}
-
-// afterFence closes first and copies second: an entry that is still waiting for
-// its acknowledgement must get a stamp above every watermark.
-func (s *Seat) afterFence(a, b *answer) {
-	s.raiseClosed(max(a.Closed, b.Closed) + 1)
-	s.goal = a.Marks
-	for r := range s.goal {
-		s.goal[r].Watermark = min(a.Marks[r].Watermark, b.Marks[r].Watermark)
-	}
-	for j := range s.goal[s.home].Held {
-		s.goal[s.home].Held[j] = max(a.Logged[j], b.Logged[j])
-	}
-	for _, x := range []*answer{a, b} {
-		s.id.Members[x.Seat] = wire.Member{Node: x.node, Inc: x.Members[x.Seat].Inc}
-	}
-	s.fenced, s.wantedAt = true, 0
-	s.saveMeta()
-	s.ask() // has both peers send their logs from what is held
-}
-
-func (s *Seat) finishTaking() {
-	if s.fenced && s.holds(&s.goal) {
-		// Neither peer has these. Until now they kept a complete copy complete.
-		s.own().dropUncommitted()
-		s.activate(s.closed)
-	}
 }
