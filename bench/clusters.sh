@@ -125,8 +125,12 @@ start_valkey() {
 }
 
 # load SIDE SUBCOMMAND FLAG... runs the generator against the running cluster.
+# A timed run gets room for all its garbage, as one collection in the generator
+# would set the p99 of either side.
 load() {
-	taskset -c "$client_cores" "$waypoint" bench "$2" --dir "$data" --store "$1" --routing "$routing" --keys "$keys" --seed "${seed:?}" "${@:3}"
+	local room=100
+	[[ $2 != run ]] || room=400
+	GOGC=$room taskset -c "$client_cores" "$waypoint" bench "$2" --dir "$data" --store "$1" --routing "$routing" --keys "$keys" --seed "${seed:?}" "${@:3}"
 }
 
 # fresh SIDE REGIONS NODES [SERVE-FLAG...] replaces the running cluster with a new, loaded one.
