@@ -173,7 +173,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 	}
 	old, firstPassword := connect(keys, secure.ClientPasswordFile)
 	old.Expect("HELLO 3 AUTH default "+firstPassword, "%[")
-	large := strings.Repeat("fare", 10_000) // several TLS records
+	large := strings.Repeat("fare", 500_000) // many TLS records
 	old.Expect("SET k "+large, "+OK")
 
 	strangerKeys := copyKeys(t, keys)
