@@ -16,16 +16,17 @@ import (
 // Config describes a run. Its fields are the flags of "waypoint bench", and
 // results stay comparable between versions only while its defaults stand.
 type Config struct {
-	Rate      float64       `default:"2000" help:"Operations a second, over all generators. One key read or written is one operation."`
-	Duration  time.Duration `default:"60s" help:"How long to measure, in whole seconds. 0 only preloads."`
-	Warmup    time.Duration `default:"2s" help:"How long to run before measuring."`
-	Keys      int           `default:"10000" help:"Number of fares."`
-	Preload   int           `default:"-1" help:"How many of the most popular fares to write first. -1 is all."`
-	ValueSize int           `default:"300" help:"Mean size of a value, in bytes."`
-	Seed      uint64        `help:"Seed for key names, values and arrivals. Random by default."`
-	DropToken bool          `help:"Start every call with a new token, to show the stale reads that follow."`
-	Hot       string        `enum:"none,reads,writes" default:"none" help:"Give one key half of all reads, or of all writes (${enum})."`
-	Verify    bool          `help:"Afterwards, check that every region holds every acknowledged write."`
+	Rate        float64       `default:"2000" help:"Operations a second, over all generators. One key read or written is one operation."`
+	Duration    time.Duration `default:"60s" help:"How long to measure, in whole seconds. 0 only preloads."`
+	Warmup      time.Duration `default:"2s" help:"How long to run before measuring."`
+	Keys        int           `default:"10000" help:"Number of fares."`
+	Preload     int           `default:"-1" help:"How many of the most popular fares to write first. -1 is all."`
+	PreloadRate float64       `help:"The most fares a second to preload, over all generators. 0 is as fast as they are acknowledged, which can outrun replication between regions."`
+	ValueSize   int           `default:"300" help:"Mean size of a value, in bytes."`
+	Seed        uint64        `help:"Seed for key names, values and arrivals. Random by default."`
+	DropToken   bool          `help:"Start every call with a new token, to show the stale reads that follow."`
+	Hot         string        `enum:"none,reads,writes" default:"none" help:"Give one key half of all reads, or of all writes (${enum})."`
+	Verify      bool          `help:"Afterwards, check that every region holds every acknowledged write."`
 
 	Timeout     time.Duration `default:"5s" help:"How long one call is retried before its session is aborted."`
 	MaxSessions int           `default:"50000" help:"Most sessions under way in one generator. Arrivals beyond it are shed and reported."`
