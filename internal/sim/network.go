@@ -228,13 +228,7 @@ func (p *pipe) cut() (mend func()) {
 }
 
 func (p *pipe) timeOutIf(silent func() bool) {
-	longest := second
-	if p.w.scenario == Partition {
-		// Its time limits count from the cut. TCP stalls both ways once one way
-		// brings no acknowledgements, so the other must not outlive it for long.
-		longest = 300 * ms
-	}
-	p.w.after(p.w.spread(50*ms, longest), func() {
+	p.w.after(p.w.spread(50*ms, second), func() {
 		if silent() {
 			p.sever(10 * ms)
 		}
