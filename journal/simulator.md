@@ -123,3 +123,5 @@ One run of seeds 1 to 1,000,000, at commit 2ff617d, took 23 minutes on 8 cores o
 One of the eight was a wrong answer (the ticket above). Two were `BADTOKEN`, two a needless `LOST` under old maps, and three the simulator's own one-way cut. All eight seeds pass after the fixes, as do 30,000 new ones at commit af80609. The million was not run again. Bugs were still appearing at a few in a million, so more remain at that rarity.
 
 Fuzzing found no panic: a million inputs to `token.Parse`, 8,300 to `Node.Receive`, 29,000 to `Node.Replay`, and 7,000 schedules with damaged batches. The middle two are slow because each input boots a cluster.
+
+The shorter life for the other direction of a one-way cut was later taken back, since it made the fault milder than the promise covers. The refusals that it had hidden are stated as a limit in `docs/guarantees.md`, and a run of a million schedules can still meet them.
