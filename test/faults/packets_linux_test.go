@@ -29,17 +29,17 @@ func startRouted(t *testing.T) *rig {
 		for _, line := range []string{
 			"ip netns add %[1]s",
 			"ip link add %[1]s type veth peer name eth0 netns %[1]s",
-			"ip address add 10.77.%[2]d.1/24 dev %[1]s",
+			"ip address add 10.213.%[2]d.1/24 dev %[1]s",
 			"ip link set %[1]s up",
-			"ip -n %[1]s address add 10.77.%[2]d.2/24 dev eth0",
+			"ip -n %[1]s address add 10.213.%[2]d.2/24 dev eth0",
 			"ip -n %[1]s link set eth0 up",
 			"ip -n %[1]s link set lo up",
-			"ip -n %[1]s route add default via 10.77.%[2]d.1",
+			"ip -n %[1]s route add default via 10.213.%[2]d.1",
 		} {
 			command(t, fmt.Sprintf(line, region, i))
 		}
 		for j, zone := range []string{"a", "b", "c"} {
-			name, at := fmt.Sprint(region, "-", j+1), func(port int) string { return fmt.Sprintf("10.77.%d.2:%d", i, port+j) }
+			name, at := fmt.Sprint(region, "-", j+1), func(port int) string { return fmt.Sprintf("10.213.%d.2:%d", i, port+j) }
 			r.file.Nodes = append(r.file.Nodes, node{
 				Name: name, Region: region, Zone: zone, Addr: at(29000), Peer: at(29010), HTTP: at(29020), Dir: filepath.Join(r.dir, name),
 			})
