@@ -125,3 +125,13 @@ One of the eight was a wrong answer (the ticket above). Two were `BADTOKEN`, two
 Fuzzing found no panic: a million inputs to `token.Parse`, 8,300 to `Node.Receive`, 29,000 to `Node.Replay`, and 7,000 schedules with damaged batches. The middle two are slow because each input boots a cluster.
 
 The shorter life for the other direction of a one-way cut was later taken back, since it made the fault milder than the promise covers. The refusals that it had hidden are stated as a limit in `docs/guarantees.md`, and a run of a million schedules can still meet them.
+
+## A second long run
+
+At 5482188, seeds from 2000001, stopped after 470 s on 32 cores, past seed 2860157. Six schedules failed, and none is fixed. No session read behind its token.
+
+| seeds | what happened |
+| --- | --- |
+| 2426272 | A second after the last fault, a new session in one region still missed a write from another. The regional cut stood still while seats kept copying state from each other. That schedule caps logs at 600 bytes and copies a key at a time, so the likely cause is that each copy ends with the logs gone again. The same could happen on a real cluster whose logs are outrun during every copy. |
+| 2709996, 2787250, 2857874, 2860157 | A read was refused during a partition. They may be the one-way cuts above; they were not traced. |
+| 2292123 | After a disaster, a good token got `BADTOKEN` as from the far future. Not traced. |
