@@ -135,3 +135,5 @@ At 5482188, seeds from 2000001, stopped after 470 s on 32 cores, past seed 28601
 | 2426272 | A second after the last fault, a new session in one region still missed a write from another. The regional cut stood still while seats kept copying state from each other. That schedule caps logs at 600 bytes and copies a key at a time, so the likely cause is that each copy ends with the logs gone again. The same could happen on a real cluster whose logs are outrun during every copy. |
 | 2709996, 2787250, 2857874, 2860157 | A read was refused during a partition. They may be the one-way cuts above; they were not traced. |
 | 2292123 | After a disaster, a good token got `BADTOKEN` as from the far future. Not traced. |
+
+The last fill of a schedule was for a time given a second try before the deadline. It has one try again, and seeds 1 to 40,000 pass that way; both long runs above had the second try.

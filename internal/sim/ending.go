@@ -56,7 +56,9 @@ func (w *world) finish() {
 	}
 	// A write is a rival to a fill until its version's time has passed.
 	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
-	w.byDeadline(w.useEveryShard)
+	if err := w.useEveryShard(); err != nil {
+		w.failf("%v", err)
+	}
 	if err := w.history.Review(); err != nil {
 		w.failf("%v", err)
 	}
