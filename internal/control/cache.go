@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/waypoint-cache/waypoint/internal/durable"
 )
 
 // cacheFormat numbers the layout of the cached files.
@@ -37,7 +37,7 @@ func (c *cache) path(index int) string {
 
 // load skips a damaged file, since any other node has a copy.
 func (c *cache) load(log *slog.Logger) (all states, err error) {
-	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+	if err := durable.MkdirAll(c.dir, 0o700); err != nil {
 		return all, err
 	}
 	for i := range all {
@@ -102,7 +102,7 @@ func (c *cache) save(all states) error {
 			continue
 		}
 		data := encode(cacheFile{cacheFormat, c.owner, encode(s)})
-		if err := renameio.WriteFile(c.path(int(s.Index)), data, 0o600); err != nil {
+		if err := durable.WriteFile(c.path(int(s.Index)), data, 0o600); err != nil {
 			return err
 		}
 		c.saved[s.Index] = s.Version

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/durable"
 	"github.com/waypoint-cache/waypoint/internal/host"
 	"github.com/waypoint-cache/waypoint/internal/link"
 	"github.com/waypoint-cache/waypoint/internal/node"
@@ -41,7 +42,8 @@ type daemon struct {
 	port   *link.Port
 	server *server.Server
 	// mux takes handlers at any time; see guard for who may call them.
-	mux http.ServeMux
+	mux   http.ServeMux
+	lobby lobby
 }
 
 // Run runs a node until ctx ends. It then finishes the commands in hand,
@@ -74,7 +76,7 @@ func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err er
 			return fmt.Errorf("--keys: %w", err)
 		}
 	}
-	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+	if err := durable.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return fmt.Errorf("--dir: %w", err)
 	}
 	return d.run(ctx)

@@ -9,14 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/waypoint-cache/waypoint/internal/host"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
-
-const maxHTTPConnections = 256
 
 // attach shows the node over HTTP, and opens it to clients.
 func (d *daemon) attach(h *host.Host) {
@@ -32,13 +28,14 @@ func (d *daemon) attach(h *host.Host) {
 }
 
 func (d *daemon) serveHTTP() *http.Server {
-	l := netutil.LimitListener(d.web.Listener, maxHTTPConnections)
+	l := d.web.Listener
 	if d.keys != nil {
 		l = tls.NewListener(l, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return d.keys.ClientTLS(), nil }})
 	}
 	s := &http.Server{
 		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(d.guard)),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: time.Minute, IdleTimeout: time.Minute,
+		ConnContext: d.lobby.enter, ConnState: d.lobby.note,
 		ErrorLog: slog.NewLogLogger(d.log.Handler(), slog.LevelDebug),
 	}
 	go s.Serve(l) //nolint:errcheck // it ends when the server is closed
@@ -54,8 +51,9 @@ func (d *daemon) guard(w http.ResponseWriter, r *http.Request) {
 		needed = "admin"
 	}
 	_, password, _ := r.BasicAuth()
+	health := r.URL.Path == "/healthz" || r.URL.Path == "/readyz"
 	switch {
-	case r.URL.Path == "/healthz" || r.URL.Path == "/readyz":
+	case health:
 	case d.keys == nil && !d.isOwnName(r.Host):
 		// Otherwise a web page could point its own DNS name at loopback.
 		http.Error(w, "without --keys, this node answers only to localhost, an IP address or its advertised name", http.StatusForbidden)
@@ -64,6 +62,13 @@ func (d *daemon) guard(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="Waypoint"`)
 		http.Error(w, fmt.Sprintf("this needs the %s password; Waypoint's commands take --keys DIR", needed), http.StatusUnauthorized)
 		return
+	}
+	if !health {
+		if !d.lobby.beginWork(r.Context()) {
+			http.Error(w, fmt.Sprintf("this node is already answering %d HTTP requests", maxHTTPRequests), http.StatusServiceUnavailable)
+			return
+		}
+		defer d.lobby.endWork(r.Context())
 	}
 	switch _, pattern := d.mux.Handler(r); {
 	case pattern != "" || d.server.Attached():

@@ -10,11 +10,13 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/durable"
 )
 
 // lockDir creates a directory if need be, and locks it until the file is closed.
 func lockDir(dir string) (*os.File, error) {
-	if err := makeDir(dir); err != nil {
+	if err := durable.MkdirAll(dir, dirMode); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
@@ -28,29 +30,6 @@ func lockDir(dir string) (*os.File, error) {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
-}
-
-// makeDir is os.MkdirAll, made to survive a loss of power.
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(dir)
-	if err := makeDir(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(dir, dirMode); err != nil {
-		return err
-	}
-	return syncPath(parent)
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 // listSegments returns the numbers of the segments in dir, in order.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/durable"
 )
 
 // Open locks dir, creating it if need be, and gives replay every batch up to
@@ -95,7 +97,7 @@ func openToAppend(path string) (file, error) {
 func (j *Journal) repair(s *survey, boot uint64, r *Recovery) (err error) {
 	// What a dead process wrote may not have reached the disk yet.
 	for _, n := range s.segments[:s.sound] {
-		if err := syncPath(s.path(n)); err != nil {
+		if err := durable.Sync(s.path(n)); err != nil {
 			return err
 		}
 	}
@@ -166,11 +168,11 @@ func (s *survey) cutOff(aside *keeper) error {
 				return err
 			}
 		}
-		if err := errors.Join(os.Truncate(s.path(s.last()), s.tailSize), syncPath(s.path(s.last()))); err != nil {
+		if err := errors.Join(os.Truncate(s.path(s.last()), s.tailSize), durable.Sync(s.path(s.last()))); err != nil {
 			return err
 		}
 	}
-	return syncPath(s.dir)
+	return durable.Sync(s.dir)
 }
 
 // keeper puts files in a subdirectory of dir, which it makes when first needed.
@@ -186,5 +188,5 @@ func (k *keeper) keep(name string, transfer func(from, to string) error) (err er
 	if err != nil {
 		return fmt.Errorf("set aside the damaged file %s: %w", name, err)
 	}
-	return errors.Join(syncPath(k.path), syncPath(k.dir))
+	return errors.Join(durable.Sync(k.path), durable.Sync(k.dir))
 }

@@ -22,7 +22,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"github.com/waypoint-cache/waypoint/internal/durable"
 )
 
 // The files of a keys directory. Nodes need only NodeFile, which the others
@@ -65,7 +65,7 @@ func Create(dir string) (err error) {
 			return err
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	return k.write(dir)
@@ -114,6 +114,7 @@ func newGeneration() (g generation, err error) {
 	return g, err
 }
 
+// write leaves NodeFile for last, so that an interrupted run can be repeated.
 func (k *keys) write(dir string) error {
 	text, err := json.MarshalIndent(k, "", "  ")
 	if err != nil {
@@ -123,13 +124,14 @@ func (k *keys) write(dir string) error {
 	for _, g := range k.Generations {
 		authorities = append(authorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: g.Certificate})...)
 	}
-	if err := renameio.WriteFile(filepath.Join(dir, NodeFile), append(text, '\n'), 0o600); err != nil {
+	err = errors.Join(
+		durable.WriteFile(filepath.Join(dir, CAFile), authorities, 0o644),
+		durable.WriteFile(filepath.Join(dir, ClientPasswordFile), []byte(k.Generations[current].ClientPassword+"\n"), 0o600),
+		durable.WriteFile(filepath.Join(dir, AdminPasswordFile), []byte(k.Generations[current].AdminPassword+"\n"), 0o600))
+	if err != nil {
 		return err
 	}
-	return errors.Join(
-		renameio.WriteFile(filepath.Join(dir, CAFile), authorities, 0o644),
-		renameio.WriteFile(filepath.Join(dir, ClientPasswordFile), []byte(k.Generations[current].ClientPassword+"\n"), 0o600),
-		renameio.WriteFile(filepath.Join(dir, AdminPasswordFile), []byte(k.Generations[current].AdminPassword+"\n"), 0o600))
+	return durable.WriteFile(filepath.Join(dir, NodeFile), append(text, '\n'), 0o600)
 }
 
 func readNodeFile(dir string) ([]byte, error) {

@@ -1,31 +1,14 @@
 package server
 
 import (
-	"encoding/binary"
-	"math/bits"
 	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/keyspace/keyspacetest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 )
-
-// keyWithHash runs XXH64 of eight bytes backwards.
-func keyWithHash(h uint64) []byte {
-	const p1, p2, p3, p4, p5 = 0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9, 0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5
-	divide := func(n, odd uint64) uint64 {
-		inverse := odd
-		for range 5 {
-			inverse *= 2 - odd*inverse
-		}
-		return n * inverse
-	}
-	h = divide(h^h>>32, p3)
-	h = divide(h^h>>29^h>>58, p2)
-	h = bits.RotateLeft64(divide((h^h>>33)-p4, p1), -27) ^ (p5 + 8)
-	return binary.LittleEndian.AppendUint64(nil, divide(bits.RotateLeft64(divide(h, p1), -31), p2))
-}
 
 func TestKeysWithAlikeHashesAreRefusedInTime(t *testing.T) {
 	r := start(t)
@@ -34,7 +17,7 @@ func TestKeysWithAlikeHashesAreRefusedInTime(t *testing.T) {
 	next := func() string {
 		for {
 			hash = (hash + 1<<36 + 1) % (1 << 44)
-			if key := keyWithHash(hash); keyspace.Hash(key) != hash {
+			if key := keyspacetest.KeyWithHash(hash); keyspace.Hash(key) != hash {
 				t.Fatal("the keys' hash is no longer XXH64")
 			} else if keyspace.ShardOf(key, shards) == 0 {
 				return string(key)

@@ -27,9 +27,9 @@ const (
 	// maxDepth is enough for a billion keys. It stops keys with alike hashes
 	// from blowing up the directory: their segment grows instead.
 	maxDepth = 20
-	// crowdKeys is far more than chance gives a segment, and so far below what
+	// CrowdKeys is far more than chance gives a segment, and so far below what
 	// a block has room for that every region may add as many at once.
-	crowdKeys = 8192
+	CrowdKeys = 8192
 )
 
 // entry locates a segment: from the top, its number of slots, its depth and

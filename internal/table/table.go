@@ -67,7 +67,7 @@ func (t *Table) Crowded(key []byte) bool {
 		return false
 	}
 	s, _, b := t.find(tagOf(keyspace.Hash(key)), key)
-	return b == nil && s.used >= crowdKeys
+	return b == nil && s.used >= CrowdKeys
 }
 
 // Put stores a copy of r unless the key has a higher version. It returns the

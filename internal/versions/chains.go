@@ -1,5 +1,7 @@
 package versions
 
+import "math/rand/v2"
+
 // chains finds a chain by its hash. Every read and every replicated write looks
 // here, and a Go map would cost each of them three cache misses in place of one.
 //
@@ -15,9 +17,15 @@ const (
 	maxSpareLists = 256
 )
 
+// scatter is secret, so that nobody can choose keys that share a run of slots.
+// The order of the slots shows nowhere.
+var scatter = rand.Uint64() | 1
+
+func home(hash uint64) int { return int((hash ^ hash>>32) * scatter >> 32) }
+
 func (t *chains) probe(hash uint64) int {
 	mask := len(t.slots) - 1
-	i := int(hash) & mask
+	i := home(hash) & mask
 	for t.slots[i].top != nil && t.slots[i].hash != hash {
 		i = (i + 1) & mask
 	}
@@ -79,7 +87,7 @@ func (t *chains) remove(e *Entry) {
 	}
 	// Later chains move back into the hole, unless that is before their home.
 	for i := (hole + 1) & mask; t.slots[i].top != nil; i = (i + 1) & mask {
-		if (i-int(t.slots[i].hash))&mask >= (i-hole)&mask {
+		if (i-home(t.slots[i].hash))&mask >= (i-hole)&mask {
 			t.slots[hole], hole = t.slots[i], i
 		}
 	}

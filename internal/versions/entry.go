@@ -38,6 +38,8 @@ type Entry struct {
 	// Homebound says that the writer had used no other region. So all of Deps
 	// had arrived at Origin, even if one seat there does not know that.
 	Homebound bool
+	// counted says that the Store counts the entry among its newcomers.
+	counted bool
 	// Seen, in a fill, covers the writes that its miss reflected.
 	Seen *stamp.Vector
 }

@@ -33,6 +33,7 @@ type Store struct {
 	unsettledBytes int64
 
 	fills
+	newcomers newcomers
 }
 
 // New returns an empty Store.
@@ -77,9 +78,6 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	}
 	return record, nil
 }
-
-// Crowded reports whether a write of key should be refused, as table.Table's does.
-func (s *Store) Crowded(key []byte) bool { return s.settled.Crowded(key) }
 
 // Above reports whether an unsettled entry with this hash may beat version.
 func (s *Store) Above(hash uint64, version stamp.Version) bool {
@@ -147,6 +145,7 @@ func (s *Store) Has(e *Entry) bool {
 
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
+	s.countNewcomer(e)
 	s.chains.add(e)
 	s.due[e.Origin].push(queued{e.Safe, e})
 	s.unsettled++
@@ -193,6 +192,7 @@ func (s *Store) settle(e *Entry) {
 	old, stored := s.put(e.Hash, e.Key, e.Record)
 	s.noteSettled(e, &old, stored, s.chains.get(e.Hash).top)
 	s.chains.remove(e)
+	s.newcomers.remove(e)
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
 }
