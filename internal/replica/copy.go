@@ -20,22 +20,35 @@ type copying struct {
 	askedAt stamp.Time
 	// copied is the last source that was copied to the end.
 	copied topology.NodeID
-	// servedAt is when this seat last gave another a step.
-	servedAt stamp.Time
+	// keepsHome says that the seat lacks nothing of its own region's logs.
+	keepsHome bool
+	// copiers are the seats that this one has lately given a step.
+	copiers []copier
 }
 
 const (
-	wholeCopy = -1
+	wholeCopy  = -1
+	allOrigins = 1<<stamp.MaxRegions - 1
 	// stepTimeout ends a copy whose source has fallen silent.
 	stepTimeout = 2 * stamp.Second
 	// farSteps is how many steps are asked for at once from another region.
 	farSteps = 8
 )
 
-// copyFor starts a copy because node's logs of region r do not reach back far enough.
-func (s *Seat) copyFor(node topology.NodeID, r stamp.Region) {
+// copyFor starts a copy, if one is needed, because node's logs of a region did
+// not reach back far enough.
+func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
+	r, o := m.Origin, &s.origins[m.Origin]
+	if s.source != 0 || o.follows(m) {
+		return
+	}
+	foreign := s.phase == wire.Active && r != s.home && m.Epoch == o.epoch
+	if foreign && node.Region() != r && !s.silent(r) {
+		return // the plane delivers, and node was only asked to be quicker
+	}
 	if node.Region() == s.home {
 		s.beginCopy(node, wholeCopy)
+		s.keepsHome = foreign
 		return
 	}
 	for _, j := range s.others() {
@@ -51,7 +64,10 @@ func (s *Seat) copyFor(node topology.NodeID, r stamp.Region) {
 func (s *Seat) beginCopy(source topology.NodeID, scope int) {
 	if s.source == 0 {
 		s.env.Counters.Copies++
-		s.source, s.scope, s.request, s.askedAt = source, scope, wire.Copy{}, 0
+		s.source, s.scope, s.request, s.askedAt, s.keepsHome = source, scope, wire.Copy{Origins: allOrigins}, 0, false
+		if scope != wholeCopy {
+			s.request.Origins = 1 << scope
+		}
 		s.tickCopy()
 	}
 }
@@ -88,23 +104,27 @@ func (s *Seat) newState() *wire.State {
 
 func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
 	state := s.newState()
-	state.Step, s.servedAt = m.Step, s.env.Mono
+	state.Step = m.Step
 	if m.Life == 0 {
 		for e := range s.store.Unsettled() {
-			state.Entries = append(state.Entries, e)
+			if m.Origins&(1<<e.Origin) != 0 {
+				state.Entries = append(state.Entries, e)
+			}
 		}
-	} else if m.Life != s.life || !s.loggedSince(&m.Marks, state) {
+	} else if m.Life != s.life || !s.loggedSince(m, state) {
 		s.send(from, &wire.State{Step: m.Step})
 		return
 	}
 	state.Life = s.life
 	s.scanInto(state, m.Cursor, m.Bytes)
+	s.noteCopier(from, m.Origins, state)
 	s.send(from, state)
 }
 
-// loggedSince adds the entries past marks to state, if they are all still there.
-func (s *Seat) loggedSince(marks *wire.Marks, state *wire.State) bool {
-	for r := range s.origins {
+// loggedSince adds the entries past the last step to state, if they are all still there.
+func (s *Seat) loggedSince(m *wire.Copy, state *wire.State) bool {
+	marks := &m.Marks
+	for r := range regionsIn(m.Origins) {
 		o := &s.origins[r]
 		for j := range o.logs {
 			if marks[r].Epoch != o.epoch || marks[r].Held[j] < o.logs[j].base {
@@ -162,13 +182,14 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	s.merge(step)
 
 	if m.Cursor != 0 {
-		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks}, 0
+		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks, Origins: s.request.Origins}, 0
 		s.tickCopy()
 		return
 	}
 	s.source, s.copied = 0, from
 	s.adopt(m)
 	s.saveMeta()
+	s.handOver(from)
 	s.progressed()
 }
 
@@ -226,7 +247,8 @@ func (s *Seat) adopt(m *wire.State) {
 	for r := range s.origins {
 		region, mark := stamp.Region(r), m.Marks[r]
 		o := &s.origins[r]
-		if s.scope != wholeCopy && s.scope != r || mark.Epoch < o.epoch {
+		// Skipping ahead in its own region's logs would make other regions copy too.
+		if s.request.Origins&(1<<r) == 0 || mark.Epoch < o.epoch || region == s.home && s.keepsHome {
 			continue
 		}
 		if s.scope != wholeCopy {
@@ -253,7 +275,10 @@ func (s *Seat) adopt(m *wire.State) {
 		}
 		s.setMark(region, &mark)
 	}
-	s.life = s.env.Rand.Uint64() | 1
+	// Copies of an active seat go on, unless one of the logs that they follow has jumped.
+	if s.phase != wire.Active {
+		s.life = s.env.Rand.Uint64() | 1
+	}
 }
 
 // setMark moves to a mark whose writes the store holds.

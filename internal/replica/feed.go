@@ -81,15 +81,19 @@ func (s *Seat) tickFeeds(stream bool) {
 	s.dropLapsed()
 	m := &s.env.progress
 	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.stable, Full: s.env.Full}
+	var silent uint8
 	for r := range s.remotes {
 		if s.silent(r) {
+			silent |= 1 << r
+		}
+		if s.failing(r) {
 			m.Silent |= 1 << r
 		}
 	}
 	for _, j := range s.others() {
 		s.send(s.id.Members[j].Node, m)
 	}
-	m.Stable, m.Full = s.groupStable(), s.groupFull()
+	m.Stable, m.Full, m.Silent = s.groupStable(), s.groupFull(), silent
 	for r := range s.remotes {
 		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
 			f.wantedAt = s.env.Mono
@@ -107,7 +111,7 @@ func (s *Seat) repair(r stamp.Region) {
 	mine, silent := s.watermark[r], s.silent(r)
 	var helper topology.NodeID
 	var best stamp.Time
-	relay := silent
+	relay := s.failing(r)
 	for _, j := range s.others() {
 		p := &s.peers[j]
 		if s.env.Mono-p.heard >= 2*IdleBeat+peerLead {
@@ -130,7 +134,9 @@ func (s *Seat) repair(r stamp.Region) {
 	if !relay {
 		return
 	}
-	helper, best = 0, f.direct
+	if helper, best = 0, f.direct; !silent {
+		best = 0 // the way round is slower, and is only kept ready
+	}
 	for q := range s.remotes {
 		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
 			helper, best = via.farNode, via.far.Watermark[r]
@@ -141,6 +147,13 @@ func (s *Seat) repair(r stamp.Region) {
 
 // silent reports whether region r's plane has stopped delivering.
 func (s *Seat) silent(r stamp.Region) bool { return s.env.Mono-s.origins[r].directAt > relayAfter }
+
+// failing reports whether region r's plane has stopped, or soon will: a counterpart
+// that hears nothing from here is on a link that is about to time out.
+func (s *Seat) failing(r stamp.Region) bool {
+	f := &s.origins[r].feed
+	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && f.drainingSince == 0
+}
 
 // askHelp starts or renews a subscription for repair, if that is due.
 func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region) {
@@ -171,7 +184,7 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 		return
 	}
 	if m.Gone || m.Epoch > o.epoch {
-		s.copyFor(from, r)
+		s.copyFor(from, m)
 		return
 	}
 	if m.Skipped != (stamp.Vector{}) {

@@ -62,7 +62,7 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	sub.logs, sub.acked, sub.renewed = m.Logs, m.Held, s.env.Mono
 	if m.Epoch < o.epoch || s.gone(sub) {
 		s.subs = slices.Delete(s.subs, i, i+1)
-		s.send(from, &wire.Ship{Origin: m.Origin, Epoch: o.epoch, Gone: true})
+		s.send(from, o.goneShip(m))
 	}
 	s.wake()
 }

@@ -43,6 +43,7 @@ func (s *Seat) tickUpkeep() {
 		s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
 		s.closeGap()
 		s.retireStandIns()
+		s.dropSilentCopiers()
 		s.trimLogs()
 		s.advancePurge()
 		s.sweep()
@@ -91,14 +92,20 @@ func (s *Seat) trimLogs() {
 	s.capLogs()
 }
 
-// capLogs drops the oldest entries until the logs fit their cap.
+// capLogs drops the oldest entries until the logs fit their cap, but for those
+// that are about to be sent.
 func (s *Seat) capLogs() {
-	for bytes, _ := s.HeapBytes(); bytes > s.env.LogBytes; {
+	bytes, _ := s.HeapBytes()
+	if bytes <= s.env.LogBytes {
+		return
+	}
+	spare := s.spareThrough()
+	for bytes > s.env.LogBytes {
 		var oldest *log
 		for r := range s.origins {
 			for j := range s.origins[r].logs {
 				l := &s.origins[r].logs[j]
-				if l.base < l.firm && len(l.entries) > 0 && l.entries[0].Seq <= l.firm &&
+				if l.base < l.firm && len(l.entries) > 0 && l.entries[0].Seq <= spare[r][j] &&
 					(oldest == nil || l.entries[0].From < oldest.entries[0].From) {
 					oldest = l
 				}
@@ -111,8 +118,6 @@ func (s *Seat) capLogs() {
 		oldest.dropFirst()
 	}
 }
-
-func (s *Seat) beingCopied() bool { return s.servedAt != 0 && s.env.Mono-s.servedAt < stepTimeout }
 
 func (s *Seat) groupStable() stamp.Time {
 	others := s.others()

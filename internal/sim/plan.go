@@ -138,12 +138,20 @@ func (p *plan) roughen(d dice) {
 func (p *plan) chooseKeys(d dice) {
 	deletes, ttls, fills := pick(d, 0, 30, 100), pick(d, 0, 0, 40), pick(d, 0, 0, 50)
 	for i := range pick(d, 2, 3, 4, 6, 12) {
-		k := key{shard: keyspace.Shard(i % p.shards), deletes: d.percent(deletes), ttls: d.percent(ttls), fills: d.percent(fills)}
-		for k.name == nil || keyspace.ShardOf(k.name, p.shards) != k.shard {
-			k.name = fmt.Appendf(nil, "k%d:%d", i, d.IntN(1000))
-		}
+		deletes, ttls, fills := d.percent(deletes), d.percent(ttls), d.percent(fills)
+		k := p.newKey(d, i)
+		k.deletes, k.ttls, k.fills = deletes, ttls, fills
 		p.keys = append(p.keys, k)
 	}
+}
+
+// newKey returns the ith key, which nothing erases. Keys take the shards in turn.
+func (p *plan) newKey(d dice, i int) key {
+	k := key{shard: keyspace.Shard(i % p.shards)}
+	for k.name == nil || keyspace.ShardOf(k.name, p.shards) != k.shard {
+		k.name = fmt.Appendf(nil, "k%d:%d", i, d.IntN(1000))
+	}
+	return k
 }
 
 func (p *plan) String() string {

@@ -78,11 +78,20 @@ type world struct {
 type violation struct{ error }
 
 // Run runs the schedule of one seed.
-func Run(seed uint64, opts Options) (result Result) {
+func Run(seed uint64, opts Options) Result {
 	w := newWorld(seed, opts)
 	if opts.Only != "" && opts.Only != w.scenario {
 		return w.result
 	}
+	return w.run(func() {
+		w.startClients()
+		w.startFaults()
+		w.runFor(w.length)
+	})
+}
+
+// run boots the cluster, plays a script on it, heals it, and checks it.
+func (w *world) run(script func()) (result Result) {
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -101,9 +110,7 @@ func Run(seed uint64, opts Options) (result Result) {
 	w.count("schedules: " + string(w.scenario))
 	w.logf("%v", &w.plan)
 	w.boot()
-	w.startClients()
-	w.startFaults()
-	w.runFor(w.length)
+	script()
 	w.finish()
 	return w.result
 }

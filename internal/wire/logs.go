@@ -145,6 +145,7 @@ type Ship struct {
 	// Skipped, if entries were left out, covers the versions that replaced them.
 	Skipped stamp.Vector
 	// Gone says that the logs do not reach back far enough: copy state instead.
+	// Each run's Prev is then as far as they do reach.
 	Gone bool
 }
 
@@ -201,7 +202,8 @@ type Progress struct {
 	// says that memory is short. To another region they speak for the group.
 	Stable stamp.Time
 	Full   bool
-	// Silent has a bit for each region whose plane to this seat has stopped.
+	// Silent has a bit for each region whose plane to this seat has stopped. To
+	// a local peer it includes those that are about to.
 	Silent uint8
 }
 

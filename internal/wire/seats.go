@@ -169,6 +169,8 @@ type Copy struct {
 	Cursor uint64
 	Marks  Marks
 	Bytes  int
+	// Origins has a bit for each region whose entries are wanted.
+	Origins uint8
 }
 
 func (m *Copy) walk(c *codec) {
@@ -177,6 +179,7 @@ func (m *Copy) walk(c *codec) {
 	c.uint(&m.Cursor)
 	c.marks(&m.Marks)
 	small(c, &m.Bytes, math.MaxInt32)
+	small(c, &m.Origins, 1<<stamp.MaxRegions)
 }
 
 // KeyRecord is a settled version with its key.
