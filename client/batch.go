@@ -140,6 +140,10 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 		}
 	}
 	b.client.watcher.rouse()
+	if ctx.Done() == nil { // a receive costs half as much as a select
+		<-b.done
+		return nil
+	}
 	select {
 	case <-b.done:
 		return nil

@@ -42,6 +42,7 @@ func (c benchCluster) open() (t bench.Target, err error) {
 		return t, fmt.Errorf("%w; name a running cluster with --dir or --cluster", err)
 	}
 	t.Access.TLS, t.Access.Password, err = secure.Credentials(c.KeyDir, secure.ClientPasswordFile)
+	t.Line = t.Access.Line
 	return t, err
 }
 

@@ -34,15 +34,18 @@ func TestOnRealServers(t *testing.T) {
 		{driver: &driver.Unpipelined{Direct: true}},
 	} {
 		cfg.Fault, cfg.DropToken = tc.faults, tc.dropToken
-		target := Target{Dial: func() (driver.Driver, error) { return tc.driver, nil }, Cluster: c.File(), Path: path}
+		target := Target{Dial: func() (driver.Driver, error) { return tc.driver, nil }, Line: driver.Access{}.Line, Cluster: c.File(), Path: path}
 		record, err := Run(t.Context(), cfg, target, io.Discard)
 		if err != nil {
 			t.Fatal(err)
 		}
 		s := record.Summary()
 		stale := s.Notes[truth.Stale].Count+s.Notes[truth.FalseMiss].Count > 0
-		if s.Err() != nil || s.Aborted > 0 || stale != tc.dropToken || len(s.Windows) != len(tc.faults) || s.Servers == 0 {
+		if s.Err() != nil || s.Aborted > 0 || stale != tc.dropToken || len(s.Windows) != len(tc.faults) || s.Servers != 6 {
 			t.Errorf("with faults %v:\n%s", tc.faults, s.Text(true))
+		}
+		if n := s.Nodes; n == nil || n.Bytes.Mean == 0 || n.StoreBytesPerKey == 0 || n.ReplicationLag.Highest == 0 || s.BookingRoundTrips == 0 {
+			t.Errorf("want the servers' own figures:\n%s", s.Text(true))
 		}
 	}
 

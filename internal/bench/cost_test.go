@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -30,7 +31,7 @@ func (m instant) Get(_ context.Context, _ *driver.Session, keys []string, _ bool
 }
 
 func (m instant) Put(_ context.Context, _ *driver.Session, key string, value []byte, _ time.Duration) error {
-	m.values.Store(key, value)
+	m.values.Store(key, bytes.Clone(value))
 	return nil
 }
 

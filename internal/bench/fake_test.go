@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/bench/driver"
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
@@ -51,6 +52,7 @@ const fakeLag = 150 * time.Millisecond
 func (*fake) Names() (string, string) { return "fake", "fake" }
 func (*fake) Name() string            { return "fake" }
 func (*fake) Snapshots() bool         { return true }
+func (*fake) Counts() report.Client   { return report.Client{} }
 func (*fake) Close()                  {}
 
 func (f *fake) Connect([]clusterfile.Node) ([]driver.Cache, error) { return []driver.Cache{f, f}, nil }
@@ -108,7 +110,7 @@ func (f *fake) Put(_ context.Context, s *driver.Session, key string, value []byt
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.version++
-	version := f.version
+	version, value := f.version, slices.Clone(value)
 	land := func() {
 		f.landed++
 		if f.keys == nil {

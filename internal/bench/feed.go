@@ -61,7 +61,7 @@ func (f *feed) takeStep() error {
 	next := f.step + 1
 	if next%stepsPerUpstreamRead == 0 && f.id%feedsPerChain != 0 && f.Past.Step(f.id) < next {
 		// Feeds keep roughly in step, so this fare is among the upstream's newest.
-		f.reads = f.reads[:0]
+		f.clearReads()
 		f.addFare(f.g.checker.Fare(f.id-1, next-1-f.rng.Uint32N(stepsPerUpstreamRead-1)))
 		if err := f.read(false, report.ReadCall); err != nil {
 			return err

@@ -3,12 +3,14 @@ package bench
 // A collection stalls the generator for some milliseconds, which would count as
 // the cache's latency. Room for several seconds of garbage makes that rare.
 const (
-	ballastPerOpPerSecond = 4 << 10
-	maxBallastBytes       = 2<<30 - 1
+	secondsOfGarbage = 4
+	// An operation leaves its value behind, and about this much besides.
+	garbagePerOpBytes = 100
+	maxBallastBytes   = 2<<30 - 1
 )
 
 // ballast spaces collections out for as long as the caller keeps it alive. It is
-// never touched, so it takes no memory itself.
-func ballast(rate float64) []byte {
-	return make([]byte, int(min(rate*ballastPerOpPerSecond, maxBallastBytes)))
+// never touched, but as much garbage piles up beside it.
+func ballast(rate float64, valueBytes int) []byte {
+	return make([]byte, int(min(rate*float64(valueBytes+garbagePerOpBytes)*secondsOfGarbage, maxBallastBytes)))
 }

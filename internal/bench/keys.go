@@ -27,5 +27,9 @@ func newKeyNames(seed uint64, run uint32) keyNames {
 
 func key[N int | uint64](prefix string, n N) string {
 	var room [64]byte
-	return string(strconv.AppendUint(append(room[:0], prefix...), uint64(n), 10))
+	return string(appendKey(room[:0], prefix, uint64(n)))
+}
+
+func appendKey(dst []byte, prefix string, n uint64) []byte {
+	return strconv.AppendUint(append(dst, prefix...), n, 10)
 }

@@ -47,11 +47,11 @@ func newMix(rate float64, hot string) mix {
 	return m
 }
 
-func meanOps(plan func(*rand.Rand) []hop) (reads, writes float64) {
+func meanOps(plan func(*rand.Rand, *route) []hop) (reads, writes float64) {
 	const samples = 50_000
-	rng := rand.New(rand.NewPCG(0, 0))
+	rng, room := rand.New(rand.NewPCG(0, 0)), new(route)
 	for range samples {
-		for _, h := range plan(rng) {
+		for _, h := range plan(rng, room) {
 			r, w := h.ops()
 			reads, writes = reads+float64(r), writes+float64(w)
 		}

@@ -29,7 +29,7 @@ const (
 
 // hop is one service's work. Fields are exported to travel between generators.
 type hop struct {
-	Fares    int
+	Fares    uint8
 	Slots    uint8 // the booking's own keys to read, one bit each
 	Trend    bool
 	Snapshot bool
@@ -38,7 +38,7 @@ type hop struct {
 }
 
 func (h hop) ops() (reads, writes int) {
-	reads = h.Fares + bits.OnesCount8(h.Slots)
+	reads = int(h.Fares) + bits.OnesCount8(h.Slots)
 	if h.Trend {
 		reads++
 	}
@@ -56,8 +56,12 @@ func (h hop) ops() (reads, writes int) {
 
 func percent(rng *rand.Rand, p int) bool { return rng.IntN(100) < p }
 
-func planBooking(rng *rand.Rand) []hop {
-	hops := make([]hop, 8+rng.IntN(8))
+// route has room for the hops of any trip.
+type route [15]hop
+
+func planBooking(rng *rand.Rand, room *route) []hop {
+	hops := room[:8+rng.IntN(8)]
+	clear(hops)
 	last := len(hops) - 1
 	hops[0].Then = writeCart
 	hops[1+rng.IntN(3)].Then = placeHold
@@ -71,7 +75,7 @@ func planBooking(rng *rand.Rand) []hop {
 	var written, justWritten uint8
 	for i := range hops {
 		h := &hops[i]
-		h.Fares, h.Trend, h.Snapshot = 2+rng.IntN(3), percent(rng, 15), percent(rng, 20)
+		h.Fares, h.Trend, h.Snapshot = uint8(2+rng.IntN(3)), percent(rng, 15), percent(rng, 20)
 		h.Slots = written&(1<<cartSlot) | justWritten
 		if i == last || h.Move {
 			h.Slots = written
@@ -94,10 +98,10 @@ func planBooking(rng *rand.Rand) []hop {
 
 // planShopper never reads a trend and writes one only on its first hop, so the
 // trend's value can name the whole of its writer's past in a few marks.
-func planShopper(rng *rand.Rand) []hop {
-	hops := make([]hop, 1+rng.IntN(3))
+func planShopper(rng *rand.Rand, room *route) []hop {
+	hops := room[:1+rng.IntN(3)]
 	for i := range hops {
-		hops[i] = hop{Fares: 3 + rng.IntN(3), Snapshot: percent(rng, 20)}
+		hops[i] = hop{Fares: uint8(3 + rng.IntN(3)), Snapshot: percent(rng, 20)}
 	}
 	if percent(rng, 15) {
 		hops[0].Then = writeTrend

@@ -18,8 +18,8 @@ const (
 
 // sendProbe writes a key and has it watched for: in the same region if id is
 // even, and otherwise in another.
-func (g *generator) sendProbe(r *region, id uint64) {
-	s := g.newSession(r, id)
+func (s *session) sendProbe(id uint64) {
+	g, r := s.g, s.region
 	ctx, cancel := context.WithTimeout(context.Background(), g.cfg.Timeout)
 	defer cancel()
 	name := key(g.names.probes, id)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/bench/driver"
@@ -18,11 +17,12 @@ import (
 
 // Target is the cluster under load.
 type Target struct {
-	Dial    func() (driver.Driver, error)
-	Access  driver.Access
+	Dial   func() (driver.Driver, error)
+	Access driver.Access
+	// Line opens a connection for watching a server. If it is nil, none is watched.
+	Line    func(addr string) *driver.Line
 	Cluster *clusterfile.File
-	// Path is the cluster file, which is read again as servers restart. Faults
-	// go to the dev cluster in its directory.
+	// Path is the cluster file. Faults go to the dev cluster in its directory.
 	Path string
 }
 
@@ -41,9 +41,8 @@ type generator struct {
 	regions, own  []*region
 	meter         *meter
 	ledger        *ledger // nil unless verifying
-
-	sessions sync.WaitGroup
-	underWay atomic.Int64
+	born          time.Time
+	crew          crew
 }
 
 // Run preloads, puts the load on the target and returns what it measured, or nil
@@ -73,7 +72,7 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	if cfg.Duration == 0 {
 		return nil, nil
 	}
-	defer runtime.KeepAlive(ballast(cfg.Rate * g.share()))
+	defer runtime.KeepAlive(ballast(cfg.Rate*g.share(), cfg.ValueSize))
 	if err := g.schedule(); err != nil {
 		return nil, err
 	}
@@ -105,7 +104,7 @@ func newGenerator(cfg Config, target Target, progress io.Writer, fail context.Ca
 		run = rand.Uint32()
 	}
 	g := &generator{
-		cfg: cfg, target: target, progress: progress, fail: fail,
+		cfg: cfg, target: target, progress: progress, fail: fail, born: time.Now(),
 		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.Seed, run),
 		fares: newZipf(cfg.Keys), trends: newZipf(cfg.Keys/faresPerTrend + 1),
 		meter: &meter{start: time.Now(), record: report.Record{Generators: []int{cfg.Index}, Notes: report.Notes{}}},
@@ -147,6 +146,7 @@ func (g *generator) load(ctx context.Context, feeds []*feed) {
 
 	var wg sync.WaitGroup
 	wg.Go(func() { g.watchServers(ctx) })
+	wg.Go(func() { g.timeRoundTrips(running) })
 	wg.Go(func() { g.showProgress(running) })
 	for _, f := range g.cfg.Fault {
 		wg.Go(func() { g.cause(running, f) })
@@ -157,54 +157,13 @@ func (g *generator) load(ctx context.Context, feeds []*feed) {
 	}
 	g.arrive(running, from)
 	wg.Wait()
-	g.sessions.Wait()
+	g.crew.dismiss()
 	g.noteOutsideFaults()
 }
 
 // share is this generator's part of the load.
 func (g *generator) share() float64 {
 	return float64(len(g.own)) / float64(len(g.regions)*len(g.own[0].generators))
-}
-
-// arrive starts sessions as a Poisson process. A session is told when it was
-// due, so a generator that falls behind hides nothing.
-func (g *generator) arrive(ctx context.Context, due time.Time) {
-	share := g.share()
-	bookings := g.mix.bookings * share
-	trips := bookings + g.mix.shoppers*share
-	sessions := trips + g.mix.hotCalls*share
-	all := sessions + probesPerSecond
-	rng := rand.New(rand.NewPCG(g.cfg.Seed, uint64(g.cfg.Index)))
-	end, _ := ctx.Deadline()
-
-	const idBits = 40
-	for id := uint64(g.cfg.Index) << idBits; ; id++ {
-		due = due.Add(time.Duration(rng.ExpFloat64() / all * float64(time.Second)))
-		if wait := time.Until(due); wait > 0 && !sleep(ctx, wait) || due.After(end) {
-			return
-		}
-		r, kind, due := g.own[rng.IntN(len(g.own))], rng.Float64()*all, due
-		if g.underWay.Load() >= int64(g.cfg.MaxSessions) {
-			if kind < bookings {
-				g.meter.count(due, report.Counts{ShedBookings: 1})
-			} else {
-				g.meter.count(due, report.Counts{ShedOther: 1})
-			}
-			continue
-		}
-		g.underWay.Add(1)
-		g.sessions.Go(func() {
-			defer g.underWay.Add(-1)
-			switch {
-			case kind < trips:
-				g.beginTrip(r, id, kind < bookings, due)
-			case kind < sessions:
-				g.callHotKey(r, id, due)
-			default:
-				g.sendProbe(r, id)
-			}
-		})
-	}
 }
 
 // showProgress prints each second once most of its bookings have finished.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/waypoint-cache/waypoint/internal/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
@@ -34,19 +35,35 @@ type session struct {
 	carried
 	g      *generator
 	rng    *rand.Rand
+	source rand.PCG
 	region *region
 	entry  int
 	queued time.Duration // charged to the next call
 	reads  []truth.Read
 	keys   []string
+	text   []byte // holds the keys of reads
+	value  []byte // of the last write
 	inCall driver.Session
 }
 
 func (g *generator) newSession(r *region, seed uint64) *session {
-	s := &session{carried: carried{Token: driver.NewToken}, g: g, rng: rand.New(rand.NewPCG(g.cfg.Seed, seed)), region: r}
-	s.entry = s.rng.IntN(len(r.entries))
+	s := &session{g: g}
+	s.restart(r, seed)
 	return s
 }
+
+// restart makes s a new session, which keeps only its buffers.
+func (s *session) restart(r *region, seed uint64) {
+	if s.source.Seed(s.g.cfg.Seed, seed); s.rng == nil {
+		s.rng = rand.New(&s.source)
+	}
+	s.carried, s.region, s.queued = carried{Token: driver.NewToken, Past: s.Past[:0]}, r, 0
+	s.entry = s.rng.IntN(len(r.entries))
+	s.clearReads()
+}
+
+// now is time.Now for half the cost: it reads the monotonic clock alone.
+func (g *generator) now() time.Time { return g.born.Add(time.Since(g.born)) }
 
 // nextServer moves the session to another of the region's servers.
 func (s *session) nextServer() {
@@ -57,18 +74,30 @@ func (s *session) nextServer() {
 
 // waitUntil sleeps until the next call is due.
 func (s *session) waitUntil(due time.Time) {
-	time.Sleep(time.Until(due))
 	late := time.Since(due)
+	if late < 0 {
+		time.Sleep(-late)
+		late = time.Since(due)
+	}
 	s.queued = max(0, late-timerSlack)
 	s.g.meter.time(due, report.GeneratorLag, late, report.Counts{})
 }
 
+func (s *session) clearReads() { s.reads, s.text = s.reads[:0], s.text[:0] }
+
+// readKey makes a key that is good until clearReads.
+func (s *session) readKey(prefix string, n uint64) string {
+	from := len(s.text)
+	s.text = appendKey(s.text, prefix, n)
+	return unsafe.String(&s.text[from], len(s.text)-from)
+}
+
 func (s *session) addFare(n int) {
-	s.reads = append(s.reads, truth.Read{Key: key(s.g.names.fares, n), Fare: n})
+	s.reads = append(s.reads, truth.Read{Key: s.readKey(s.g.names.fares, uint64(n)), Fare: n})
 }
 
 // read reads the keys gathered in s.reads and checks the answers, which stay
-// there until the caller empties it.
+// there until clearReads.
 func (s *session) read(snapshot bool, timings ...report.Timing) error {
 	snapshot = snapshot && s.g.driver.Snapshots()
 	s.keys = slices.Grow(s.keys[:0], len(s.reads))
@@ -102,7 +131,8 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 	var value []byte
 	if v != nil {
 		v.Run = s.g.checker.Run
-		value = v.Encode(key, valueSize(s.rng, s.g.cfg.ValueSize), s.rng)
+		s.value = v.Encode(s.value, key, valueSize(s.rng, s.g.cfg.ValueSize), s.rng.Uint64())
+		value = s.value
 	}
 	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) error {
 		return c.Put(ctx, call, key, value, ttl)
@@ -117,10 +147,10 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 
 // call tries op until it succeeds or the timeout passes.
 func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) error) (end time.Time, took time.Duration, err error) {
-	start := time.Now()
+	start := s.g.now()
 	ctx := context.Background() // drivers bound each attempt, for less than a deadline costs
 	for pause := firstRetryPause; ; pause = min(2*pause, longestRetryPause) {
-		s.inCall = driver.Session{Token: s.Token}
+		s.inCall.Token, s.inCall.Refusals = s.Token, 0
 		err = op(ctx, s.region.entries[s.entry], &s.inCall)
 		if s.inCall.Refusals > 0 {
 			s.countRefusals(start, s.inCall.Refusals, "retried by the client")
@@ -139,7 +169,7 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 		time.Sleep(pause)
 		s.nextServer()
 	}
-	end = time.Now()
+	end = s.g.now()
 	took, s.queued = end.Sub(start)+s.queued, 0
 	s.CacheTime += took
 	return end, took, err
@@ -169,6 +199,10 @@ func (s *session) where() string {
 
 // sleep reports whether d passed before ctx ended.
 func sleep(ctx context.Context, d time.Duration) bool {
+	if d < 50*time.Millisecond { // too short to be worth a timer and a select
+		time.Sleep(d)
+		return ctx.Err() == nil
+	}
 	select {
 	case <-ctx.Done():
 		return false

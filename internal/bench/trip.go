@@ -26,23 +26,22 @@ type trip struct {
 	Own       [slots]truth.Expect
 }
 
-func (g *generator) beginTrip(r *region, id uint64, booking bool, due time.Time) {
-	s := g.newSession(r, id)
-	t := &trip{ID: id, Booking: booking, Began: due, Trend: g.trends.draw(s.rng)}
+func (w *worker) beginTrip(id uint64, booking bool, due time.Time) {
+	g, s, t := w.g, &w.session, &w.trip
+	*t = trip{ID: id, Booking: booking, Began: due, Trend: g.trends.draw(s.rng)}
 	if booking {
-		t.Hops = planBooking(s.rng)
+		t.Hops = planBooking(s.rng, &w.route)
 		for i := range t.Itinerary {
 			t.Itinerary[i] = g.fares.draw(s.rng)
 		}
 	} else {
-		t.Hops = planShopper(s.rng)
+		t.Hops = planShopper(s.rng, &w.route)
 	}
 	t.travel(s, due)
 }
 
 // travel makes the remaining hops, the first of them at due.
 func (t *trip) travel(s *session, due time.Time) {
-	s.reads, s.Past = make([]truth.Read, 0, 6), slices.Grow(s.Past, 16)
 	var err error
 	for err == nil && len(t.Hops) > 0 {
 		h := t.Hops[0]
@@ -50,7 +49,9 @@ func (t *trip) travel(s *session, due time.Time) {
 			to := s.g.otherRegion(s.region, s.rng)
 			s.Moved = true
 			due = due.Add(max(0, s.g.oneWay(s.region, to)-hopGap))
-			s.g.handOver(to, handoff{Due: due, Trip: t, Carried: s.carried})
+			rest, carried := *t, s.carried // the worker's own are used again
+			rest.Hops, carried.Past = slices.Clone(t.Hops), slices.Clone(s.Past)
+			s.g.handOver(to, handoff{Due: due, Trip: &rest, Carried: carried})
 			return
 		}
 		s.waitUntil(due)
@@ -60,7 +61,7 @@ func (t *trip) travel(s *session, due time.Time) {
 		} else {
 			err = t.hop(s, h, holdSlot)
 		}
-		t.Hops, due = t.Hops[1:], time.Now().Add(hopGap)
+		t.Hops, due = t.Hops[1:], s.g.now().Add(hopGap)
 	}
 	t.finish(s, err)
 }
@@ -88,16 +89,16 @@ func (t *trip) hop(s *session, h hop, hold int) error {
 }
 
 func (t *trip) read(s *session, h hop) error {
-	s.reads = s.reads[:0]
+	s.clearReads()
 	if h.Trend {
-		s.reads = append(s.reads, truth.Read{Key: key(s.g.names.trends, t.Trend), Class: truth.Shared, Expect: truth.Expect{Present: t.TrendSeen}})
+		s.reads = append(s.reads, truth.Read{Key: s.readKey(s.g.names.trends, uint64(t.Trend)), Class: truth.Shared, Expect: truth.Expect{Present: t.TrendSeen}})
 	}
 	for range h.Fares {
 		s.addFare(t.pickFare(s))
 	}
 	for slot, expect := range t.Own {
 		if h.Slots>>slot&1 != 0 {
-			s.reads = append(s.reads, truth.Read{Key: key(s.g.names.own[slot], t.ID), Class: truth.Own, Expect: expect})
+			s.reads = append(s.reads, truth.Read{Key: s.readKey(s.g.names.own[slot], t.ID), Class: truth.Own, Expect: expect})
 		}
 	}
 	timings := []report.Timing{report.ReadCall, report.ReadAfterMove}
@@ -200,17 +201,16 @@ func (t *trip) finish(s *session, err error) {
 }
 
 // callHotKey makes one call on the most popular fare or trend.
-func (g *generator) callHotKey(r *region, id uint64, due time.Time) {
-	s := g.newSession(r, id)
+func (s *session) callHotKey(due time.Time) {
 	s.waitUntil(due)
 	var err error
-	if g.cfg.Hot == "writes" {
+	if s.g.cfg.Hot == "writes" {
 		err = s.writeTrend(0, report.HotCall)
 	} else {
 		s.addFare(0)
 		err = s.read(false, report.HotCall)
 	}
 	if err != nil {
-		g.meter.count(due, report.Counts{AbortedOther: 1})
+		s.g.meter.count(due, report.Counts{AbortedOther: 1})
 	}
 }

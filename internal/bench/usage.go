@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
-	"net"
+	"iter"
 	"os"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,9 +16,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
-// watchServers records the CPU and memory that servers use in the measured
-// seconds. One generator alone watches every server, since idle regions still
-// receive the writes; each of several watches the ones it enters through.
+// watchServers records what servers, and this generator, use and count in the
+// measured seconds. One generator alone watches every server, since idle regions
+// still receive the writes; each of several watches the ones it enters through.
 func (g *generator) watchServers(ctx context.Context) {
 	nodes := g.target.Cluster.Nodes
 	if len(g.cfg.Generators) > 1 {
@@ -25,65 +27,141 @@ func (g *generator) watchServers(ctx context.Context) {
 	servers := map[string]report.Server{}
 	var wg sync.WaitGroup
 	for _, n := range nodes {
+		if g.target.Line == nil {
+			break
+		}
 		wg.Go(func() {
-			sample := func(context.Context) (driver.Usage, error) { return processUsage(g.currentPID(n.Name)) }
-			if host, _, _ := net.SplitHostPort(n.Addr); n.PID == 0 || !net.ParseIP(host).IsLoopback() {
-				info := driver.Info{Access: g.target.Access, Addr: n.Addr}
-				defer info.Close()
-				sample = info.Usage
-			}
-			if used := g.watchUsage(ctx, sample); used.CPUSeconds > 0 {
-				g.meter.edit(func(*report.Record) { servers[n.Name] = used })
+			if s := g.watchServer(ctx, n); s.CPUSeconds > 0 {
+				g.meter.edit(func(*report.Record) { servers[n.Name] = s })
 			}
 		})
 	}
-	self := g.watchUsage(ctx, func(context.Context) (driver.Usage, error) { return processUsage(os.Getpid()) })
+	self := g.watchSelf(ctx)
 	wg.Wait()
-	g.meter.edit(func(r *report.Record) { r.Servers, r.GeneratorCPU = servers, self.CPUSeconds })
+	g.meter.edit(func(r *report.Record) { r.Servers, r.Generator = servers, self })
 }
 
-// watchUsage samples every second, so that a restart loses little.
-func (g *generator) watchUsage(ctx context.Context, sample func(context.Context) (driver.Usage, error)) report.Server {
-	used := report.Server{RSSBytes: make([]int64, g.setup.Seconds)}
-	var last *driver.Usage
-	for second := 0; second <= g.setup.Seconds && sleep(ctx, time.Until(g.meter.start.Add(time.Duration(second)*time.Second))); second++ {
-		limited, cancel := context.WithTimeout(ctx, time.Second)
-		now, err := sample(limited)
-		cancel()
-		if err != nil { // paused or dead; the next sample makes up for it
-			continue
-		}
-		if second > 0 {
-			used.RSSBytes[second-1] = now.RSSBytes
-		}
-		if last != nil {
-			used.CPUSeconds += now.CPUSeconds
-			if now.PID == last.PID && now.CPUSeconds >= last.CPUSeconds {
-				used.CPUSeconds -= last.CPUSeconds
+// everySecond yields 0 as measuring starts, and then the number of seconds that
+// have passed.
+func (g *generator) everySecond(ctx context.Context) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for second := range g.setup.Seconds + 1 {
+			if !sleep(ctx, time.Until(g.meter.start.Add(time.Duration(second)*time.Second))) || !yield(second) {
+				return
 			}
 		}
-		last = &now
 	}
-	return used
 }
 
-func (g *generator) currentPID(name string) int {
-	if cluster, err := clusterfile.Read(g.target.Path); err == nil {
-		n, _ := cluster.Node(name)
-		return n.PID
+func (g *generator) watchSelf(ctx context.Context) report.Generator {
+	self := report.Generator{Threads: runtime.GOMAXPROCS(0)}
+	var (
+		cpuBefore float64
+		before    report.Client
+	)
+	for second := range g.everySecond(ctx) {
+		cpu, rss := ownUsage()
+		client := g.driver.Counts()
+		if second == 0 {
+			cpuBefore, before = cpu, client
+		}
+		self.GeneratorCPU, self.Client = cpu-cpuBefore, client.Plus(before, -1)
+		self.RSSBytes = max(self.RSSBytes, rss)
 	}
-	return 0
+	self.BusiestCPUSeconds = self.GeneratorCPU
+	return self
 }
 
-func processUsage(pid int) (driver.Usage, error) {
-	p := process.Process{Pid: int32(pid)}
-	times, err := p.Times()
-	if err != nil {
-		return driver.Usage{}, err
+// watchServer samples every second, so that a restart loses little.
+func (g *generator) watchServer(ctx context.Context, n clusterfile.Node) report.Server {
+	line := g.target.Line(n.Addr)
+	defer line.Close()
+	sample := func() driver.Info {
+		ctx, cancel := context.WithTimeout(ctx, 900*time.Millisecond)
+		defer cancel()
+		info, _ := line.Info(ctx)
+		return info
 	}
-	memory, err := p.MemoryInfo()
-	if err != nil {
-		return driver.Usage{}, err
+	if sleep(ctx, time.Until(g.meter.start.Add(-time.Second))) {
+		sample() // connects
 	}
-	return driver.Usage{PID: pid, CPUSeconds: times.User + times.System, RSSBytes: int64(memory.RSS)}, nil
+	h := history{Server: report.NewServer(n.Region, n.Zone, g.setup.Seconds)}
+	for second := range g.everySecond(ctx) {
+		if info := sample(); info != nil { // or it is paused or dead, and the next sample makes up for it
+			h.add(second, time.Now(), info)
+		}
+	}
+	return h.Server
+}
+
+// history turns one server's samples into its record.
+type history struct {
+	report.Server
+	last       driver.Info
+	lastSecond int
+	lastAt     time.Time
+}
+
+// add takes the sample from the end of so many seconds. What was counted since
+// the last one is spread evenly over the seconds between.
+func (h *history) add(second int, at time.Time, now driver.Info) {
+	if second > 0 {
+		h.RSSBytes[second-1] = int64(now["used_memory_rss"])
+		h.VisibilityLagMs[second-1], h.ReplicationLagMs[second-1] = int64(now["visibility_lag_ms"]), int64(now["replication_lag_ms"])
+	}
+	h.Keys, h.StoreBytes, h.LastRSSBytes = int64(now["keys"]), int64(now["used_memory"]-now["used_memory_logs"]), int64(now["used_memory_rss"])
+	last, from, elapsed := h.last, h.lastSecond, at.Sub(h.lastAt).Seconds()
+	h.last, h.lastSecond, h.lastAt = now, second, at
+	if last == nil {
+		return
+	}
+	if now["process_id"] != last["process_id"] || now["used_cpu_user"] < last["used_cpu_user"] {
+		last = nil // a new process counts from zero
+	}
+	rise := func(field string) float64 { return now[field] - last[field] }
+	h.CPUSeconds += rise("used_cpu_user") + rise("used_cpu_sys")
+	h.Add(report.Events{
+		Repairs: int64(rise("repairs")), Copies: int64(rise("copies")), Hedges: int64(rise("hedges")), Forwarded: int64(rise("forwarded")),
+	})
+	for i := from; i < second; i++ {
+		h.SentBytes[i], h.SentMessages[i] = int64(rise("peer_sent_bytes")/elapsed), int64(rise("peer_messages_sent")/elapsed)
+	}
+}
+
+// ownUsage returns zeros if the system does not say.
+func ownUsage() (cpuSeconds float64, rssBytes int64) {
+	p := process.Process{Pid: int32(os.Getpid())}
+	if times, err := p.Times(); err == nil {
+		cpuSeconds = times.User + times.System
+	}
+	if memory, err := p.MemoryInfo(); err == nil {
+		rssBytes = int64(memory.RSS)
+	}
+	return cpuSeconds, rssBytes
+}
+
+// timeRoundTrips pings a few servers of the region, on other machines if there
+// are any, over connections that carry nothing else.
+func (g *generator) timeRoundTrips(ctx context.Context) {
+	const servers, pause = 4, 400 * time.Millisecond
+	region := g.own[0].name
+	nodes, near := g.nodes(region, nil), g.nodes(region, g.cfg.Near)
+	if len(near) < len(nodes) {
+		nodes = slices.DeleteFunc(nodes, func(n clusterfile.Node) bool { return slices.Contains(near, n) })
+	}
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for i := 0; i < servers && g.target.Line != nil; i++ {
+		wg.Go(func() {
+			line := g.target.Line(nodes[(g.cfg.Index+i*len(nodes)/servers)%len(nodes)].Addr)
+			defer line.Close()
+			for wait := pause * time.Duration(i) / servers; sleep(ctx, wait); wait = pause {
+				limited, cancel := context.WithTimeout(ctx, time.Second)
+				if took, err := line.Ping(limited); err == nil {
+					g.meter.time(time.Now(), report.RoundTrip, took, report.Counts{})
+				}
+				cancel()
+			}
+		})
+	}
 }

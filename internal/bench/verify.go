@@ -19,7 +19,7 @@ import (
 // since their last step says it all. A nil ledger remembers nothing.
 type ledger struct {
 	mu       sync.Mutex
-	bookings []*trip
+	bookings []trip
 	trends   map[int]bool
 }
 
@@ -28,7 +28,7 @@ func (l *ledger) addBooking(t *trip) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		t.Hops = nil
-		l.bookings = append(l.bookings, t)
+		l.bookings = append(l.bookings, *t)
 	}
 }
 

@@ -118,17 +118,11 @@ func (s sink) regions(report *survey.Report, m *topology.Map) {
 			continue
 		}
 		name := survey.Printable(m.Regions[r].Name)
-		if cut := report.Cut[r]; cut != 0 {
-			s.gauge("visibility_lag_seconds", "The age from which a region's writes are visible here to any session.", seconds(max(0, report.Now-cut)), "origin", name)
+		if lag, known := report.VisibilityLag(r); known {
+			s.gauge("visibility_lag_seconds", "The age from which a region's writes are visible here to any session.", seconds(lag), "origin", name)
 		}
-		lowest := stamp.Never
-		for _, seat := range report.Seats {
-			if seat.Watermark[r] != 0 {
-				lowest = min(lowest, seat.Watermark[r])
-			}
-		}
-		if lowest != stamp.Never {
-			s.gauge("replication_lag_seconds", "How far the node's slowest seat is behind a region's writes.", seconds(max(0, report.Now-lowest)), "origin", name)
+		if lag, known := report.ReplicationLag(r); known {
+			s.gauge("replication_lag_seconds", "How far the node's slowest seat is behind a region's writes.", seconds(lag), "origin", name)
 		}
 		var up, down, queued float64
 		for _, link := range report.Links {

@@ -10,7 +10,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/process"
+
 	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/version"
 )
 
@@ -34,8 +37,14 @@ func (c *conn) info(args [][]byte) error {
 	}
 	var status node.Status
 	var limit int64
+	var visibility, replication stamp.Time
 	if c.host != nil {
 		status, limit = c.host.Status(), c.host.MemoryLimit()
+		visibility, replication = status.WorstLags(c.host.Map())
+	}
+	keys := 0
+	for _, seat := range status.Seats {
+		keys += seat.Keys
 	}
 	s := c.server
 	s.mu.Lock()
@@ -48,16 +57,28 @@ func (c *conn) info(args [][]byte) error {
 	section("Server", "redis_version", redisVersion, "server_name", "waypoint", "waypoint_version", version.String(),
 		"redis_mode", "cluster", "process_id", os.Getpid(), "uptime_in_seconds", int(time.Since(s.born).Seconds()))
 	section("Clients", "connected_clients", clients, "maxclients", s.cfg.MaxClients)
-	section("Memory", "used_memory", status.MemoryBytes, "used_memory_logs", status.LogBytes, "maxmemory", limit)
+	section("Memory", "used_memory", status.MemoryBytes, "used_memory_rss", residentBytes(), "used_memory_logs", status.LogBytes, "maxmemory", limit)
 	section("Persistence", "loading", bit(c.host == nil))
 	section("Stats", "total_connections_received", accepted, "rejected_connections", rejected,
 		"reads", status.Counters.Reads, "writes", status.Counters.Writes, "forwarded", status.Counters.Forwarded,
-		"refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions)
-	section("Replication", "role", "master", "seats", len(status.Seats), "ready", bit(status.Ready))
+		"refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions, "keys", keys, "hedges", status.Counters.Hedges)
+	section("Replication", "role", "master", "seats", len(status.Seats), "ready", bit(status.Ready),
+		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
+		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
+		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)
 	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
 	section("Cluster", "cluster_enabled", 1)
 	c.out = c.version.AppendVerbatim(c.out, text.String())
 	return nil
+}
+
+// residentBytes is zero if the system does not say.
+func residentBytes() uint64 {
+	memory, err := (&process.Process{Pid: int32(os.Getpid())}).MemoryInfo()
+	if err != nil {
+		return 0
+	}
+	return memory.RSS
 }
 
 func bit(b bool) int {

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
@@ -27,18 +29,26 @@ type Access struct {
 	Password string
 }
 
+// Line returns a Line to the server at addr.
+func (a Access) Line(addr string) *Line { return &Line{Access: a, Addr: addr} }
+
 // Session is what a call takes and updates.
 type Session struct {
 	Token string
 	// Refusals counts those that a client met and retried by itself.
 	Refusals int
+
+	// The Go client's session and a context that carries it, used again by each call.
+	client  client.Session
+	carrier context.Context
+	base    context.Context // what carrier was made from
 }
 
 // NewSession has seen nothing.
 func NewSession() *Session { return &Session{Token: NewToken} }
 
 // Cache is a way into a cluster. It is safe for concurrent use, and gives up on
-// a silent server even if the context never ends.
+// a silent server even if the context never ends. It keeps no key or value.
 type Cache interface {
 	// Name says which server or region it enters through.
 	Name() string
@@ -58,6 +68,8 @@ type Driver interface {
 	// Connect returns the ways in for a client near the given nodes, which are
 	// all of one region.
 	Connect(near []clusterfile.Node) ([]Cache, error)
+	// Counts returns what Waypoint's Go client has counted, if that is in use.
+	Counts() report.Client
 	// Close closes them.
 	Close()
 }

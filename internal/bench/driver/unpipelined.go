@@ -10,6 +10,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
@@ -48,6 +49,9 @@ func (u *Unpipelined) Connect(near []clusterfile.Node) (caches []Cache, err erro
 	}
 	return caches, nil
 }
+
+// Counts implements Driver.
+func (*Unpipelined) Counts() report.Client { return report.Client{} }
 
 // Close implements Driver.
 func (u *Unpipelined) Close() {

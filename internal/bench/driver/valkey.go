@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
@@ -102,6 +104,9 @@ func (v *Valkey) Connect(near []clusterfile.Node) ([]Cache, error) {
 	return []Cache{valkeyCache{v, near[0].Region}}, nil
 }
 
+// Counts implements Driver.
+func (*Valkey) Counts() report.Client { return report.Client{} }
+
 // Close implements Driver.
 func (v *Valkey) Close() {
 	v.stop()
@@ -159,5 +164,5 @@ func (c valkeyCache) Put(ctx context.Context, _ *Session, key string, value []by
 	if p == nil {
 		return fmt.Errorf("%w: the primary of %s, %q, is not in the cluster file", ErrRefused, key, addr)
 	}
-	return p.put(ctx, &write{key: key, value: value, ttl: ttl})
+	return p.put(ctx, &write{key: key, value: bytes.Clone(value), ttl: ttl})
 }

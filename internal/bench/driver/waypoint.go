@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
-// Waypoint drives Waypoint through its Go client. Every call imports the token
-// and exports the new one, as a service does with a request's header.
+// Waypoint drives Waypoint through its Go client. A token that a call did not
+// get from the one before it is imported, as from a request's header.
 type Waypoint struct {
 	Access
 	// Direct sends each command to a seat of its key. Otherwise every node gets
@@ -60,6 +61,17 @@ func (w *Waypoint) Connect(near []clusterfile.Node) ([]Cache, error) {
 	return caches, nil
 }
 
+// Counts implements Driver.
+func (w *Waypoint) Counts() (all report.Client) {
+	for _, c := range w.clients {
+		s := c.Stats()
+		all = all.Plus(report.Client{
+			Commands: int64(s.Commands), SocketWrites: int64(s.Flushes), Retries: int64(s.Retries), Hedges: int64(s.Hedges), Failovers: int64(s.Failovers),
+		}, 1)
+	}
+	return all
+}
+
 // Close implements Driver.
 func (w *Waypoint) Close() {
 	for _, c := range w.clients {
@@ -97,10 +109,17 @@ func (c waypointCache) Put(ctx context.Context, s *Session, key string, value []
 
 // inSession makes a call. The client has retried it already, so any error is final.
 func inSession(ctx context.Context, s *Session, call func(context.Context) error) error {
-	session, err := client.Import(s.Token)
+	if s.base != ctx {
+		s.base, s.carrier = ctx, client.WithSession(ctx, &s.client)
+	}
+	var err error
+	if s.Token != s.client.Export() || s.client.Refusals() > 0 {
+		s.client = client.Session{}
+		err = s.client.Merge(s.Token)
+	}
 	if err == nil {
-		err = call(client.WithSession(ctx, session))
-		s.Token, s.Refusals = session.Export(), session.Refusals()
+		err = call(s.carrier)
+		s.Token, s.Refusals = s.client.Export(), s.client.Refusals()
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrFinal, err)

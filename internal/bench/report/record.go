@@ -59,6 +59,7 @@ const (
 	VisibleNear
 	VisibleFar
 	GeneratorLag
+	RoundTrip
 	timings
 )
 
@@ -72,6 +73,7 @@ var timingNames = [timings]struct{ key, label string }{
 	VisibleNear:   {"visible_in_region", "write visible in its region"},
 	VisibleFar:    {"visible_across", "  elsewhere, less one-way delay"},
 	GeneratorLag:  {"generator_lag", "generator lag"},
+	RoundTrip:     {"round_trip", "round trip of a PING"},
 }
 
 // Tally is everything measured in one second, or in many.
@@ -111,12 +113,6 @@ type Fault struct {
 	What string  `json:"what"`
 }
 
-// Server is what one server used during the measured seconds.
-type Server struct {
-	CPUSeconds float64 `json:"cpu_s"`
-	RSSBytes   []int64 `json:"rss_bytes"` // at the end of each second; 0 if unknown
-}
-
 // Verdict is the outcome of the final comparison of every region.
 type Verdict struct {
 	Keys    int64   `json:"keys"`
@@ -131,13 +127,13 @@ type Record struct {
 	Seconds    []Tally `json:"seconds"`
 	// Outside covers the warm-up and the sessions that finish after the end.
 	// Its failures count, and its timings do not.
-	Outside      Tally             `json:"outside"`
-	TokenBytes   int               `json:"largest_token_bytes"`
-	GeneratorCPU float64           `json:"generator_cpu_s"`
-	Servers      map[string]Server `json:"servers"`
-	Faults       []Fault           `json:"faults"`
-	Notes        Notes             `json:"notes"`
-	Verdict      *Verdict          `json:"verify,omitempty"`
+	Outside    Tally `json:"outside"`
+	TokenBytes int   `json:"largest_token_bytes"`
+	Generator
+	Servers map[string]Server `json:"servers"`
+	Faults  []Fault           `json:"faults"`
+	Notes   Notes             `json:"notes"`
+	Verdict *Verdict          `json:"verify,omitempty"`
 }
 
 // AddOutsideFaults notes faults of which only the time is known.
@@ -193,7 +189,7 @@ func (r *Record) absorb(o *Record) {
 	}
 	r.Outside.Merge(&o.Outside)
 	r.TokenBytes = max(r.TokenBytes, o.TokenBytes)
-	r.GeneratorCPU += o.GeneratorCPU
+	r.add(o.Generator)
 	for name, s := range o.Servers { // several generators may have watched one server
 		if s.CPUSeconds >= r.Servers[name].CPUSeconds {
 			r.Servers[name] = s

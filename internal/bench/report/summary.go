@@ -16,14 +16,16 @@ type Summary struct {
 	AroundFaults *Span         `json:"around_faults,omitempty"`
 	Windows      []FaultWindow `json:"faults,omitempty"`
 
-	TokenBytes      int      `json:"largest_token_bytes"`
-	Servers         int      `json:"servers_measured"`
-	ServerCPU       float64  `json:"server_cpu_s"`
-	OpsPerCPUSecond float64  `json:"ops_per_server_cpu_s"`
-	GeneratorCPU    float64  `json:"generator_cpu_s"`
-	Notes           Notes    `json:"notes"`
-	Verdict         *Verdict `json:"verify,omitempty"`
-	Timeline        []Moment `json:"timeline"`
+	TokenBytes      int     `json:"largest_token_bytes"`
+	Servers         int     `json:"servers_measured"`
+	ServerCPU       float64 `json:"server_cpu_s"`
+	OpsPerCPUSecond float64 `json:"ops_per_server_cpu_s"`
+	Nodes           *Nodes  `json:"nodes,omitempty"`
+	Generator
+	CommandsPerWrite float64  `json:"commands_per_socket_write"`
+	Notes            Notes    `json:"notes"`
+	Verdict          *Verdict `json:"verify,omitempty"`
+	Timeline         []Moment `json:"timeline"`
 }
 
 // Span sums up some seconds of a run.
@@ -31,6 +33,8 @@ type Span struct {
 	Seconds        int     `json:"seconds"`
 	OpsPerSecond   float64 `json:"ops_per_s"`
 	BookingsPerSec float64 `json:"bookings_per_s"`
+	// BookingRoundTrips is the p99 of booking cache time over the median round trip.
+	BookingRoundTrips float64 `json:"booking_p99_round_trips"`
 	Counts
 	Latency map[string]Latency `json:"latency"`
 }
@@ -43,6 +47,7 @@ func (s Span) Of(t Timing) Latency { return s.Latency[timingNames[t].key] }
 type FaultWindow struct {
 	Faults []Fault `json:"events"`
 	From   int     `json:"from_s"`
+	Rise   *Rise   `json:"highest_traffic_rise,omitempty"`
 	Span
 }
 
@@ -63,7 +68,7 @@ type Moment struct {
 	Aborted        int64   `json:"aborted_bookings"`
 	Shed           int64   `json:"shed"`
 	Wrong          int64   `json:"wrong_answers"`
-	ServerRSSBytes int64   `json:"server_rss_bytes"`
+	NodesMoment
 }
 
 // Moment sums up t as the given second of a timeline.
@@ -80,7 +85,8 @@ func (t *Tally) Moment(second int) Moment {
 func (r *Record) Summary() *Summary {
 	s := &Summary{
 		Setup: r.Setup, GeneratorsHeard: len(r.Generators), Span: *r.span(func(int) bool { return true }),
-		TokenBytes: r.TokenBytes, Servers: len(r.Servers), GeneratorCPU: r.GeneratorCPU, Notes: r.Notes, Verdict: r.Verdict,
+		TokenBytes: r.TokenBytes, Servers: len(r.Servers), Generator: r.Generator, Notes: r.Notes, Verdict: r.Verdict,
+		CommandsPerWrite: ratio(r.Client.Commands, r.Client.SocketWrites),
 	}
 	failures := r.Outside.Counts
 	failures.Reads, failures.Writes, failures.Misses = 0, 0, 0
@@ -88,12 +94,11 @@ func (r *Record) Summary() *Summary {
 
 	for i := range r.Seconds {
 		s.Timeline = append(s.Timeline, r.Seconds[i].Moment(i))
+		s.Timeline[i].NodesMoment = r.nodesMoment(i)
 	}
+	s.Nodes = r.nodes(s.Timeline)
 	for _, server := range r.Servers {
 		s.ServerCPU += server.CPUSeconds
-		for i := range min(len(server.RSSBytes), len(s.Timeline)) {
-			s.Timeline[i].ServerRSSBytes += server.RSSBytes[i]
-		}
 	}
 	if s.ServerCPU > 0 {
 		s.OpsPerCPUSecond = float64(s.Reads+s.Writes) / s.ServerCPU
@@ -124,7 +129,7 @@ func (r *Record) faultWindows() (windows []FaultWindow) {
 			continue
 		}
 		w := FaultWindow{Faults: []Fault{f}, From: max(0, int(f.At)-secondsBeforeFault)}
-		w.Span = *r.span(w.covers)
+		w.Span, w.Rise = *r.span(w.covers), r.highestRise(w.From, w.From+secondsAroundFault)
 		windows = append(windows, w)
 	}
 	return windows
@@ -143,6 +148,7 @@ func (r *Record) span(include func(second int) bool) *Span {
 	for t, name := range timingNames {
 		s.Latency[name.key] = all.Timings[t].Latency()
 	}
+	s.BookingRoundTrips = ratio(s.Of(Booking).P99, s.Of(RoundTrip).P50)
 	if s.Seconds > 0 {
 		s.OpsPerSecond = float64(s.Reads+s.Writes) / float64(s.Seconds)
 		s.BookingsPerSec = float64(s.Of(Booking).Count-s.Aborted) / float64(s.Seconds)

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/dustin/go-humanize"
 )
 
 // TimelineHeader names the columns of Moment.String.
@@ -13,6 +15,25 @@ const TimelineHeader = "second      ops  booking p99  slowest read  visible near
 func (m Moment) String() string {
 	return fmt.Sprintf("%6d %8d %9.1f ms %10.1f ms %6.0f /%5.0f ms %8d %7d %8d %6d %6d", m.Second, m.Ops, m.BookingP99,
 		m.ReadMax, m.VisibleNearP99, m.VisibleFarP99, m.Refusals, m.Errors, m.Aborted, m.Shed, m.Wrong)
+}
+
+func (l Lag) String() string {
+	return fmt.Sprintf("%d ms in the first third, %d in the last, %d at most", l.FirstThird, l.LastThird, l.Highest)
+}
+
+func (s *Summary) writeTimeline(b *strings.Builder) {
+	fmt.Fprintln(b, TimelineHeader)
+	for _, m := range s.Timeline {
+		fmt.Fprintln(b, m)
+	}
+	if s.Nodes != nil {
+		fmt.Fprintln(b, "\nsecond  visibility lag  replication lag worst/median  messages a node  kB a node mean/highest  silent")
+		for _, m := range s.Timeline {
+			fmt.Fprintf(b, "%6d %12d ms %18d /%6d ms %16.0f %14.0f /%7d %7d\n", m.Second, m.VisibilityLagMs, m.ReplicationLagMs,
+				m.MedianReplicationLagMs, m.MessagesPerNode, m.BytesPerNode/1000, m.HighestBytes/1000, m.SilentNodes)
+		}
+	}
+	b.WriteString("\n")
 }
 
 // Text lays the report out for a terminal.
@@ -28,11 +49,7 @@ func (s *Summary) Text(timeline bool) string {
 	}
 
 	if timeline {
-		fmt.Fprintln(&b, TimelineHeader)
-		for _, m := range s.Timeline {
-			fmt.Fprintln(&b, m)
-		}
-		b.WriteString("\n")
+		s.writeTimeline(&b)
 	}
 	set := s.Setup
 	fmt.Fprintf(&b, "%s (%s client), regions: %d, %d s, %d fares of about %d B, seed %d", set.Store, set.Client, set.Regions, set.Seconds, set.Keys, set.ValueBytes, set.Seed)
@@ -52,7 +69,22 @@ func (s *Summary) Text(timeline bool) string {
 	line("probes not seen in time", "%d", s.UnseenProbes)
 	line("largest token", "%d bytes", s.TokenBytes)
 	line("server CPU", "%.2f cores over %d servers, %.0f operations per CPU-second", s.ServerCPU/float64(s.Seconds), s.Servers, s.OpsPerCPUSecond)
-	line("generator CPU", "%.2f cores", s.GeneratorCPU/float64(s.Seconds))
+	line("generator CPU", "%.2f cores, %.1f µs an operation (at most %.2f cores, %d threads and %s in one)", s.GeneratorCPU/float64(s.Seconds),
+		ratio(s.GeneratorCPU*1e6, float64(s.Reads+s.Writes)), s.BusiestCPUSeconds/float64(s.Seconds), s.Threads, humanize.IBytes(uint64(s.RSSBytes)))
+	if c := s.Client; c.Commands > 0 {
+		line("client", "%.1f commands a socket write; %d hedges, %d retries, %d failovers", s.CommandsPerWrite, c.Hedges, c.Retries, c.Failovers)
+	}
+	if n := s.Nodes; n != nil {
+		line("messages a node sends a second", "%.0f, and at most %.0f (%s)", n.Messages.Mean, n.Messages.Highest, n.Messages.Node)
+		line("kB a node sends a second", "%.0f, and at most %.0f (%s)", n.Bytes.Mean/1000, n.Bytes.Highest/1000, n.Bytes.Node)
+		line("between nodes", "%d repairs, %d shard copies, %d hedges, %d forwarded", n.Repairs, n.Copies, n.Hedges, n.Forwarded)
+		line("bytes a stored key, with value", "%.0f in the store, %.0f resident (%d copies of keys)", n.StoreBytesPerKey, n.RSSBytesPerKey, n.Keys)
+		line("worst node's visibility lag", "%s", n.VisibilityLag)
+		line("worst node's replication lag", "%s", n.ReplicationLag)
+	}
+	if s.BookingRoundTrips > 0 {
+		line("booking p99", "%.1f ms, or %.0f round trips of %.2f ms", s.Of(Booking).P99, s.BookingRoundTrips, s.Of(RoundTrip).P50)
+	}
 	if v := s.Verdict; v != nil {
 		line("final check of every region", "%d of %d keys bad, in %.1f s", v.Bad, v.Keys, v.Seconds)
 	}
@@ -72,7 +104,10 @@ func (s *Summary) Text(timeline bool) string {
 			fmt.Fprintf(&b, "at %.1f s: %s\n", f.At, f.What)
 		}
 		line(fmt.Sprintf("  seconds %d to %d", w.From, w.From+w.Seconds), "%d refusals, %d aborted bookings, %d wrong answers", w.Refusals, w.Aborted, w.Wrong)
-		for _, t := range []Timing{Booking, ReadCall, VisibleNear, VisibleFar} {
+		if r := w.Rise; r != nil {
+			line("  highest rise in traffic", "%.2fx in the busiest second of %s, and %.2fx over the window", r.Peak, r.Node, r.Mean)
+		}
+		for _, t := range []Timing{Booking, ReadCall, WriteCall, VisibleNear, VisibleFar} {
 			latency("  "+timingNames[t].label, w.Of(t))
 		}
 	}

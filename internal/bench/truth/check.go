@@ -63,19 +63,18 @@ func (c *Checker) Check(past *Past, reads []Read, snapshot bool) []Wrong {
 		wrong   []Wrong
 		room    [32]Mark
 		learned = Past(room[:0])
-		v       = Value{Past: make(Past, 0, 8)}
 	)
 	for i := range reads {
 		r := &reads[i]
 		r.step = 0
 		if r.Got != nil {
-			if !v.Decode(r.Key, r.Got) {
+			v, ok := Decode(learned, r.Key, r.Got)
+			if !ok {
 				wrong = append(wrong, Wrong{Corrupt, fmt.Sprintf("%s: %d bytes that nobody wrote to it", r.Key, len(r.Got))})
 				continue
 			}
 			if v.Run == c.Run {
-				r.step = v.Step
-				learned = append(learned, v.Past...)
+				r.step, learned = v.Step, v.Past
 			}
 		}
 		if w, bad := c.judge(*past, r); bad {

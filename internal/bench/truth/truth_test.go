@@ -32,7 +32,7 @@ func TestCheck(t *testing.T) {
 	miss := func(n int) Read { return Read{Key: fmt.Sprint(n), Fare: n} }
 	fare := func(n int, run, step uint32, deps ...Mark) Read {
 		r := miss(n)
-		r.Got = Value{run, step, append(deps, Mark{uint32(n % 2), step})}.Encode(r.Key, 50, rng)
+		r.Got = Value{run, step, append(deps, Mark{uint32(n % 2), step})}.Encode(nil, r.Key, 50, rng.Uint64())
 		return r
 	}
 	as := func(r Read, class Class, e Expect) Read { r.Class, r.Expect = class, e; return r }

@@ -2,7 +2,8 @@ package truth
 
 import (
 	"encoding/binary"
-	"math/rand/v2"
+	"math/bits"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -23,35 +24,38 @@ const (
 
 var le = binary.LittleEndian
 
-// Encode returns v's bytes for key, padded to size with incompressible filler.
-func (v Value) Encode(key string, size int, rng *rand.Rand) []byte {
+// Encode returns v's bytes for key, padded to size with incompressible filler
+// drawn from seed. It overwrites room, if that is large enough.
+func (v Value) Encode(room []byte, key string, size int, seed uint64) []byte {
 	size = max(size, headerBytes+markBytes*len(v.Past))
-	b := make([]byte, sumBytes, size+8)
+	b := slices.Grow(room[:0], size+8)[:sumBytes]
 	b = le.AppendUint32(le.AppendUint32(b, v.Run), v.Step)
 	b = le.AppendUint16(b, uint16(len(v.Past)))
 	for _, m := range v.Past {
 		b = le.AppendUint32(le.AppendUint32(b, m.Feed), m.Step)
 	}
-	for len(b) < size {
-		b = le.AppendUint64(b, rng.Uint64())
+	for len(b) < size { // Weyl steps, scrambled by a wide multiplication
+		seed += 0x9e3779b97f4a7c15
+		high, low := bits.Mul64(seed, seed^0xd1342543de82ef95)
+		b = le.AppendUint64(b, high^low)
 	}
 	b = b[:size]
 	le.PutUint64(b, checksum(key, b))
 	return b
 }
 
-// Decode sets v from b, reusing v.Past, and reports whether b is a whole value
-// that was written to key.
-func (v *Value) Decode(key string, b []byte) bool {
+// Decode reports whether b is a whole value that was written to key, and returns
+// it with its Past appended to room.
+func Decode(room Past, key string, b []byte) (v Value, ok bool) {
 	if len(b) < headerBytes || le.Uint64(b) != checksum(key, b) {
-		return false
+		return v, false
 	}
-	v.Run, v.Step, v.Past = le.Uint32(b[sumBytes:]), le.Uint32(b[sumBytes+4:]), v.Past[:0]
+	v.Run, v.Step, v.Past = le.Uint32(b[sumBytes:]), le.Uint32(b[sumBytes+4:]), room
 	marks, rest := int(le.Uint16(b[sumBytes+8:])), b[headerBytes:]
 	for ; marks > 0 && len(rest) >= markBytes; marks, rest = marks-1, rest[markBytes:] {
 		v.Past = append(v.Past, Mark{le.Uint32(rest), le.Uint32(rest[4:])})
 	}
-	return marks == 0
+	return v, marks == 0
 }
 
 func checksum(key string, b []byte) uint64 {
