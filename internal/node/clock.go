@@ -11,12 +11,24 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
-// The pings by which the node keeps its clock with its neighbours.
+// pings is how the node keeps its clock with its neighbours, and what else it
+// learns on the way.
+type pings struct {
+	// servingAt is when a node of this region last said that it serves by this clock.
+	servingAt stamp.Time
+	// announced is the era that other nodes were last told of.
+	announced stamp.Time
+	canvass
+}
+
+// inTouch is how old the last word from a neighbour or another region may be.
+const inTouch = 4 * clock.Interval
 
 func (n *Node) tickClock() {
 	_, _, reference := n.env.Map.Group(n.home, 0).Find(n.env.Self)
 	n.clock.Steer(n.home, n.near, reference)
 	n.followClock()
+	n.tickCanvass()
 	if n.env.Mono < n.pingAt {
 		return
 	}
@@ -35,9 +47,15 @@ func (n *Node) ping(p *peer) {
 
 func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 	if m.Time == 0 {
-		m.Time, m.Agreed, m.Least = n.env.Now, n.clock.Agreed(), n.clock.Least()
-		n.send(n.peer(from), 0, m)
+		n.send(n.peer(from), 0, n.pong(m.Sent))
 		return
+	}
+	n.hearEra(m)
+	if from.Region() == n.home {
+		n.hearMap(from, m.MapVersion)
+		if m.Serving {
+			n.servingAt = n.env.Mono
+		}
 	}
 	if n.clock.NotBefore(m.Least); m.Agreed {
 		n.clock.Adopt(m.Time)
@@ -45,6 +63,57 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 	n.clock.Observe(from, stamp.Time(m.Sent), m.Time, m.Agreed)
 	if n.followClock() {
 		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
+	}
+	n.announceEra()
+}
+
+func (n *Node) pong(sent uint64) *wire.Ping {
+	return &wire.Ping{
+		Sent: sent, Time: n.env.Now, Agreed: n.clock.Agreed(), Least: n.clock.Least(),
+		Era: n.env.Era, Serving: n.serving(), MapVersion: n.mapVersion(),
+	}
+}
+
+func (n *Node) serving() bool { return slices.ContainsFunc(n.seats, (*replica.Seat).Current) }
+
+// sureOfTime reports whether no part of the cluster can be far ahead of this
+// clock unless a loss is on record: a group serves by it, which waits for all
+// times in its journals or else refounds, and every other region is in touch.
+func (n *Node) sureOfTime() bool {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if r != n.home && n.env.Map.Live(r) && n.env.Cut[r] < n.env.Now-inTouch {
+			return false
+		}
+	}
+	return n.serving() || n.env.Mono-n.servingAt < inTouch
+}
+
+// hearEra takes on a later era. It runs before the ping moves the clock.
+func (n *Node) hearEra(m *wire.Ping) {
+	switch {
+	case m.Era <= n.env.Era, n.clock.Agreed() && !m.Agreed:
+	case n.clock.Agreed() && n.env.Era != 0 && m.Era > n.env.Now+replica.MaxLead:
+		// This clock is behind, so the loss that it dated may be the later one.
+		n.env.Era = m.Era + 1
+	default:
+		n.env.Era = m.Era
+	}
+}
+
+// announceEra spreads a new era at once, since sessions that begin in the old
+// one get LOST.
+func (n *Node) announceEra() {
+	if n.announced != n.env.Era && n.clock.Agreed() {
+		n.announce()
+	}
+}
+
+func (n *Node) announce() {
+	n.announced = n.env.Era
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		if p := n.peers[id]; p.up {
+			n.send(p, 0, n.pong(0))
+		}
 	}
 }
 
@@ -54,10 +123,6 @@ func (n *Node) followClock() (leapt bool) {
 	if !n.clock.Leapt() {
 		return false
 	}
-	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
-		if p := n.peers[id]; p.up {
-			n.send(p, 0, &wire.Ping{Time: n.env.Now, Agreed: true})
-		}
-	}
+	n.announce()
 	return true
 }

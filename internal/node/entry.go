@@ -48,14 +48,26 @@ func (n *Node) Admit(t *token.Token) error {
 		return errForeign
 	case !n.clock.Agreed():
 		return errStarting
-	case lead > farFuture:
-		return errFuture
 	case lead > replica.MaxLead:
-		return errAhead
+		return n.whyAhead(t)
 	case t.Cluster == 0:
-		t.Cluster, t.Began = n.env.Map.Cluster, n.env.Now
+		t.Cluster, t.Era = n.env.Map.Cluster, n.env.Era
 	}
 	return nil
+}
+
+// whyAhead refuses a token that is ahead of the clock. After a disaster it may
+// be the clock that is wrong, having begun again from slow wall clocks.
+func (n *Node) whyAhead(t *token.Token) error {
+	switch {
+	case !n.sureOfTime():
+		return errAhead
+	case n.env.Era != 0 && t.Era != n.env.Era:
+		return errLost
+	case t.Now-n.env.Now > farFuture:
+		return errFuture
+	}
+	return errAhead
 }
 
 // Submit starts an operation.

@@ -75,6 +75,7 @@ type Node struct {
 	busyAt    stamp.Time
 	retiredAt [stamp.MaxRegions]stamp.Time
 
+	pings
 	outbox
 	routing
 	forwarding

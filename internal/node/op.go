@@ -105,7 +105,7 @@ func (op *Op) Until() token.Token {
 // untilToken reaches past now, since the other parts of a snapshot are read a
 // little later, and time alone changes a value only by ending it.
 func untilToken(t *token.Token, cut *stamp.Vector, now stamp.Time) token.Token {
-	return token.Token{Cluster: t.Cluster, Began: now, Now: now + replica.MaxLead, Cut: *cut}
+	return token.Token{Cluster: t.Cluster, Era: t.Era, Now: now + replica.MaxLead, Cut: *cut}
 }
 
 // endBefore keeps until short of the time at which a value that was shown lapses.

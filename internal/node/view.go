@@ -25,7 +25,10 @@ func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 			req.Own = wire.Own{Before: before, Log: w.Seat + 1}
 		}
 	}
-	req.Cut, req.Now, req.Began, req.Homebound = t.Cut, t.Now, t.Began, t.Visited == 1<<n.home
+	req.Cut, req.Now, req.Era, req.Homebound = t.Cut, t.Now, 0, t.Visited == 1<<n.home
+	if t.Era == n.env.Era {
+		req.Era = t.Era
+	}
 }
 
 // floor is a view that every shard has probably reached.

@@ -295,7 +295,7 @@ func (s *Seat) setMark(r stamp.Region, mark *wire.Mark) {
 		o.logs[j].jump(mark.Held[j])
 	}
 	if mark.Loss.At > o.loss.At {
-		o.loss, s.lossy = mark.Loss, s.lossy|1<<r
+		s.noteLoss(r, mark.Loss)
 	}
 	s.watermark.Raise(r, mark.Watermark)
 }

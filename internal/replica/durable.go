@@ -63,7 +63,7 @@ func (s *Seat) coverClosed() {
 func (s *Seat) saveMeta() {
 	s.journal(&wire.Meta{
 		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
-		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom,
+		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom, Era: s.env.Era,
 	})
 }
 
@@ -107,7 +107,7 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.id = m.Identity
 	s.id.Earlier = slices.Clone(m.Earlier)
 	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
-	s.orphansFrom = m.Orphans
+	s.orphansFrom, s.env.Era = m.Orphans, max(s.env.Era, m.Era)
 	s.store.Horizon.Merge(&m.Horizon)
 	s.store.Settle(math.MaxInt)
 	s.capLogs()

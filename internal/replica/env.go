@@ -21,6 +21,12 @@ type Env struct {
 
 	// Now is cluster time, and Mono the monotonic clock that timeouts use.
 	Now, Mono stamp.Time
+	// Era is the At of the latest loss that the node has heard of, in any shard.
+	Era stamp.Time
+	// StuckAt is when a seat last saw no way back but refounding. MapCurrent then
+	// says whether the region's other nodes bear out the map.
+	StuckAt    stamp.Time
+	MapCurrent bool
 	// Cut is the regional cut.
 	Cut stamp.Vector
 	// Retired has a bit for each region that is gone for good, and Sealed for

@@ -45,7 +45,7 @@ func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
 // lost reports whether the token may depend on a write that no longer exists.
 func (s *Seat) lost(req *wire.Request) bool {
 	for r := range regionsIn(s.lossy) {
-		if loss := &s.origins[r].loss; req.Began <= loss.At && loss.At != 0 && req.Cut[r] > loss.Recovered {
+		if loss := &s.origins[r].loss; req.Era < loss.At && req.Cut[r] > loss.Recovered {
 			return true
 		}
 	}

@@ -37,7 +37,8 @@ func (s *Seat) considerRefounding(me *wire.Answer, a, b *answer) {
 	if s.stuckSince == 0 {
 		s.stuckSince, s.copied, s.hadData = s.env.Mono, 0, !s.blank(me, a, b)
 	}
-	if s.hadData = s.hadData || a.Complete || b.Complete; s.hadData && s.env.Mono-s.stuckSince < patience {
+	s.hadData, s.env.StuckAt = s.hadData || a.Complete || b.Complete, s.env.Mono
+	if s.hadData && s.env.Mono-s.stuckSince < patience || !s.env.MapCurrent {
 		return
 	}
 	ready := true
@@ -69,7 +70,8 @@ func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
 	}
 	// With an old map, three former holders would take themselves for the group.
 	// One of them has seen a later grant, since it takes two seats to fence one.
-	// That is remembered, in case those two lose their disks.
+	// That is remembered, in case those two lose their disks. If all three do,
+	// only other nodes can tell: see Env.MapCurrent.
 	for j, seat := range group {
 		if max(s.heardGrants[j], me.Members[j].Inc>>grantShift) > uint64(max(seat.Holder.Grant, seat.Next.Grant)) {
 			return false
@@ -152,6 +154,10 @@ func (s *Seat) gather(a, b *answer) bool {
 	return true
 }
 
+func (s *Seat) noteLoss(r stamp.Region, loss wire.Loss) {
+	s.origins[r].loss, s.lossy, s.env.Era = loss, s.lossy|1<<r, max(s.env.Era, loss.At)
+}
+
 // found begins the new epoch.
 func (s *Seat) found(a, b *answer) {
 	o := s.local()
@@ -171,8 +177,7 @@ func (s *Seat) found(a, b *answer) {
 		if o.loss.At != 0 {
 			recovered = min(recovered, o.loss.Recovered)
 		}
-		s.lossy |= 1 << s.home
-		o.loss = wire.Loss{At: s.env.Now + MaxLead/10, Recovered: recovered, Epoch: o.epoch, Held: o.held()}
+		s.noteLoss(s.home, wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()})
 	}
 	o.epoch, o.logs = epoch, [topology.Seats]log{}
 	s.id.Earlier = nil

@@ -45,6 +45,9 @@ func (s *Seat) direct(sub *subscription) bool {
 
 func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	o := &s.origins[m.Origin]
+	if s.phase == wire.Active && m.Origin == s.home && from.Region() != s.home && m.Epoch > o.epoch {
+		s.stepDown() // this epoch is over, or slow clocks dated it before the last
+	}
 	if s.phase != wire.Active || m.Epoch > o.epoch {
 		return
 	}

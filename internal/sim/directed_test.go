@@ -37,7 +37,10 @@ func direct(t *testing.T, scenario Scenario, nodes []int, adjust func(*plan), sc
 			for i := range 4 {
 				w.keys = append(w.keys, w.newKey(w.dice, i))
 			}
-			if result := w.run(func() { script(w) }); result.Err != nil {
+			if result := w.run(func() {
+				w.awaitReady()
+				script(w)
+			}); result.Err != nil {
 				t.Fatal(result.Err)
 			}
 		})

@@ -3,7 +3,6 @@ package sim
 import (
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/sim/oracle"
@@ -54,10 +53,6 @@ type promises struct {
 	doomed                 uint
 	rebuiltFrom, rebuiltBy stamp.Time
 	atRisk                 oracle.Set
-	// doomedClock is cluster time at the last disaster, and rewound says that
-	// it has since begun again earlier.
-	doomedClock stamp.Time
-	rewound     bool
 }
 
 func newPromises() promises {
@@ -66,7 +61,6 @@ func newPromises() promises {
 
 func (w *world) observeClock(m *machine) {
 	if now := m.clock(); now != 0 {
-		w.noteRewind(now)
 		w.highest, w.offset = max(w.highest, now), now-w.now
 		if shift := w.offset - w.firstOffset; w.gentle() && w.users != nil && max(shift, -shift) > maxTTLShift {
 			w.failf("TTLs moved: the clock of %v is off by %v", m, shift.Duration())
@@ -80,7 +74,6 @@ func (w *world) moment() oracle.Moment {
 
 // destroyed notes a disaster in the shards of region r that group held.
 func (w *world) destroyed(r int, group topology.Group) {
-	w.doomedClock = max(w.doomedClock, w.now+w.offset)
 	for shard, g := range w.groups(r) {
 		if g == group {
 			w.doomed |= 1 << shard
@@ -132,7 +125,7 @@ func (w *world) owed(c *call) (owed oracle.Set) {
 
 // excused returns the writes of a session's past that it may fail to see.
 func (w *world) excused(s *session) oracle.Set {
-	if s.began < w.rebuiltFrom && !w.rewound {
+	if s.began < w.rebuiltFrom {
 		return oracle.Set{}
 	}
 	return w.atRisk
@@ -149,7 +142,7 @@ func (w *world) undisturbed(c *call) bool {
 // mustSucceed reports whether a call had all that it needed.
 func (w *world) mustSucceed(c *call) bool {
 	if c.final {
-		return !w.outlivedTime(&c.session)
+		return true
 	}
 	if !w.gentle() || c.repeat || !w.undisturbed(c) {
 		return false
@@ -165,17 +158,6 @@ func (w *world) lapsed(c *call) bool {
 	return c.write != nil && w.highest-cmp.Or(c.op.Ticket.At, c.clock) > w.tuning.Grace
 }
 
-// noteRewind notes if a disaster has taken every record of cluster time, and slow
-// wall clocks have begun it again in the past. Nothing can then tell an old
-// session from a new one, so none is promised LOST.
-func (w *world) noteRewind(now stamp.Time) {
-	if w.doomed != 0 && now < w.doomedClock-maxTTLShift && !w.rewound &&
-		!slices.ContainsFunc(w.machines, func(m *machine) bool { return m.node != nil && m.clock() >= w.doomedClock }) {
-		w.count("disasters that turned time back")
-		w.rewound = true
-	}
-}
-
 // clock returns the node's last reading, if that is agreed.
 func (m *machine) clock() stamp.Time {
 	if now, agreed := m.node.Now(); agreed {
@@ -183,9 +165,6 @@ func (m *machine) clock() stamp.Time {
 	}
 	return 0
 }
-
-// outlivedTime reports whether a session may have met times that are now to come.
-func (w *world) outlivedTime(s *session) bool { return w.rewound && s.began < w.rebuiltBy }
 
 // judgeRefusal fails the run unless the call may be refused in this way.
 func (w *world) judgeRefusal(c *call) {
@@ -203,8 +182,6 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: TRYAGAIN")
 	case errors.Is(err, node.ErrBadID) && c.write != nil:
 		w.count("refused: BADID")
-	case errors.Is(err, node.ErrBadToken) && w.outlivedTime(&c.session):
-		w.count("refused: BADTOKEN")
 	default:
 		w.failf("wrong error: %v: %v", c, err)
 	}

@@ -24,9 +24,9 @@ func TestFarCopiesHandOverUnderSteadyWrites(t *testing.T) {
 		for _, m := range w.machines {
 			w.load(m, 300, 6*ms)
 		}
-		far, rest := w.regions[2], w.machines[:6]
-		w.cutPipes(1200*ms, slices.Concat(pipesBetween(far, rest), pipesBetween(rest, far))...)
+		mend := w.isolateRegion(2)
 		w.runFor(1200 * ms)
+		mend()
 		before := copies()
 		// Copies must end for good, with the writes still going on.
 		last, lastAt := before, w.now

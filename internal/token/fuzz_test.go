@@ -9,7 +9,7 @@ import (
 
 func FuzzParse(f *testing.F) {
 	const now = 1_800_000_000 * stamp.Second
-	sample := Token{Cluster: 7, Began: now - stamp.Second, Now: now, Cut: stamp.Vector{now - 5, 0, now - 70_000}}
+	sample := Token{Cluster: 7, Era: now - stamp.Second, Now: now, Cut: stamp.Vector{now - 5, 0, now - 70_000}}
 	for i := range stamp.Time(MaxRecent + 1) {
 		text := sample.String()
 		raw, _ := encoding.DecodeString(text)

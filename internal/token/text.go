@@ -14,7 +14,7 @@ import (
 
 // A token's text is URL-safe base64 of:
 //
-//	format (1 byte), cluster (4), now (7), now-began (varint),
+//	format (1 byte), cluster (4), now (7), era (varint),
 //	visited (1), region mask (1), now-cut (varint) for each region in the mask,
 //	for each recent write: region, seat and tag (2), now-safe (varint),
 //	the low half of the XXH64 of all that (4).
@@ -22,6 +22,7 @@ const (
 	format      = 1
 	headerBytes = 12
 	sumBytes    = 4
+	timeBits    = 56
 	// maxBytes is the size with every region present and every varint full.
 	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes
 )
@@ -96,10 +97,12 @@ func (t *Token) parseOne(text []byte) error {
 }
 
 func (t *Token) parseTimes(b []byte) bool {
-	var ok bool
-	if t.Began, b, ok = t.parseAge(b); !ok || len(b) < 2 {
+	era, n := binary.Uvarint(b)
+	if n <= 0 || era >= 1<<timeBits || len(b) < n+2 {
 		return false
 	}
+	var ok bool
+	t.Era, b = stamp.Time(era), b[n:]
 	t.Visited = b[0]
 	mask, b := b[1], b[2:]
 	for r := 0; mask != 0; r, mask = r+1, mask>>1 {
@@ -138,11 +141,11 @@ func (t *Token) Append(dst []byte) []byte {
 		return append(dst, New...)
 	}
 	var buf [maxBytes]byte
-	now := max(t.Now, t.Began)
+	now := t.Now
 	binary.LittleEndian.PutUint64(buf[4:], uint64(now)<<8)
 	binary.LittleEndian.PutUint32(buf[1:], t.Cluster)
 	buf[0] = format
-	b := binary.AppendUvarint(buf[:headerBytes], uint64(now-t.Began))
+	b := binary.AppendUvarint(buf[:headerBytes], uint64(t.Era))
 	b = append(b, t.Visited)
 	mask := len(b)
 	b = append(b, 0)

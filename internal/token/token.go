@@ -15,12 +15,16 @@ import (
 // fits in 128 bytes whatever its times are.
 const MaxRecent = 5
 
+// MixedEras is an Era that no cluster is ever in.
+const MixedEras stamp.Time = 1
+
 // Token summarises a causal past. The zero Token is a new session.
 type Token struct {
 	// Cluster identifies the cluster that issued the token; zero in a new one.
 	Cluster uint32
-	// Began is when the session, or the oldest one merged into it, started.
-	Began stamp.Time
+	// Era names the cluster's latest loss of data when the session began. It is
+	// zero if there had been none, and MixedEras if merged sessions differ.
+	Era stamp.Time
 	// Now is at least every version and stamp that the token has met.
 	Now stamp.Time
 	// Cut is the time up to which each region's writes must be reflected.
@@ -67,9 +71,10 @@ func (t *Token) Saw(past *stamp.Vector, now stamp.Time) {
 
 // Merge makes t the join of t and o. They must be of one cluster, or new.
 func (t *Token) Merge(o *Token) {
-	t.Cluster = cmp.Or(t.Cluster, o.Cluster)
-	if t.Began == 0 || o.Began != 0 && o.Began < t.Began {
-		t.Began = o.Began
+	if t.Cluster == 0 {
+		t.Cluster, t.Era = o.Cluster, o.Era
+	} else if o.Cluster != 0 && o.Era != t.Era {
+		t.Era = MixedEras
 	}
 	t.Visited |= o.Visited
 	t.Saw(&o.Cut, o.Now)

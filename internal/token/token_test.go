@@ -10,7 +10,7 @@ import (
 )
 
 func TestSixRegionsFitIn128BytesWhateverTheTimes(t *testing.T) {
-	worst := Token{Cluster: 1, Began: 1, Now: 1<<56 - 1, Visited: 0xff}
+	worst := Token{Cluster: 1, Era: 1<<56 - 1, Now: 1<<56 - 1, Visited: 0xff}
 	for r := range stamp.Region(6) {
 		worst.Cut[r] = 1
 	}
@@ -23,7 +23,7 @@ func TestSixRegionsFitIn128BytesWhateverTheTimes(t *testing.T) {
 }
 
 func TestTextKeepsEveryField(t *testing.T) {
-	want := Token{Cluster: 9, Began: 500, Now: 1000, Cut: stamp.Vector{700, 0, 800}, Visited: 5}
+	want := Token{Cluster: 9, Era: 500, Now: 1000, Cut: stamp.Vector{700, 0, 800}, Visited: 5}
 	want.Wrote(Write{Safe: 900, Tag: 1<<tagBits - 1, Region: 7, Seat: 2})
 	if got, err := Parse([]byte(want.String())); err != nil || got != want {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)
@@ -49,7 +49,7 @@ func TestJoinedTokensLoseNoWrite(t *testing.T) {
 	var texts []string
 	var want stamp.Vector
 	for range 64 {
-		branch := Token{Cluster: 1, Began: 1}
+		branch := Token{Cluster: 1}
 		for range random.IntN(8) {
 			w := Write{Safe: 1 + stamp.Time(random.IntN(1000)), Region: stamp.Region(random.IntN(6)), Tag: uint16(random.IntN(9))}
 			branch.Wrote(w)
@@ -59,6 +59,17 @@ func TestJoinedTokensLoseNoWrite(t *testing.T) {
 	}
 	if got, err := Parse([]byte(strings.Join(texts, "."))); err != nil || got.Past() != want {
 		t.Errorf("got %v, %v; want %v", got.Past(), err, want)
+	}
+}
+
+func TestJoinedTokensKeepAnEraOnlyIfAllShareIt(t *testing.T) {
+	in := func(era stamp.Time) string { return (&Token{Cluster: 1, Era: era, Now: 5}).String() }
+	for text, want := range map[string]stamp.Time{
+		"new." + in(70) + ".new." + in(70): 70, in(0) + "." + in(70): MixedEras, in(90) + "." + in(70) + "." + in(70): MixedEras,
+	} {
+		if got, err := Parse([]byte(text)); err != nil || got.Era != want {
+			t.Errorf("%s is of era %d, %v; want %d", text, got.Era, err, want)
+		}
 	}
 }
 

@@ -44,6 +44,8 @@ type Meta struct {
 	Stable, Purged stamp.Time
 	// Orphans is the time from which versions are yet to be salvaged, or zero.
 	Orphans stamp.Time
+	// Era is the node's.
+	Era stamp.Time
 }
 
 func (m *Meta) walk(c *codec) {
@@ -56,6 +58,7 @@ func (m *Meta) walk(c *codec) {
 	c.time(&m.Stable)
 	c.time(&m.Purged)
 	c.time(&m.Orphans)
+	c.time(&m.Era)
 }
 
 // Cleared records that the seat dropped everything.

@@ -17,13 +17,21 @@ type Ping struct {
 	Agreed bool
 	// Least is a time that the answerer's journal shows cluster time to have passed.
 	Least stamp.Time
+	// Era is the latest loss of data that the sender has heard of.
+	Era stamp.Time
+	// Serving says that one of its groups is at work by this clock.
+	Serving bool
+	// MapVersion is that of its own region, as it knows it.
+	MapVersion uint64
 }
 
 func (m *Ping) walk(c *codec) {
 	c.fixed(&m.Sent)
 	c.time(&m.Time)
-	c.flags(&m.Agreed)
+	c.flags(&m.Agreed, &m.Serving)
 	c.time(&m.Least)
+	c.time(&m.Era)
+	c.uint(&m.MapVersion)
 }
 
 // Reach tells an aggregator how far two seats of each of Shards have come.

@@ -34,9 +34,9 @@ const (
 type Request struct {
 	ID   uint64
 	Verb Verb
-	// Cut, Now and Began are from the token.
+	// Cut and Now are from the token. So is Era, if the entry server is in it too.
 	Cut        stamp.Vector
-	Now, Began stamp.Time
+	Now, Era stamp.Time
 	Keys       [][]byte
 	// Hash, which is not sent, may be that of the only key.
 	Hash   uint64
@@ -63,7 +63,7 @@ func (m *Request) walk(c *codec) {
 	c.fixed(&m.ID)
 	small(c, &m.Verb, int(verbs))
 	c.time(&m.Now)
-	c.time(&m.Began)
+	c.time(&m.Era)
 	c.vector(&m.Cut)
 	sized(c, &m.Keys)
 	switch m.Verb {

@@ -20,7 +20,8 @@ type Mark struct {
 
 // Loss records that a group was refounded from less than it had held.
 type Loss struct {
-	// A session that began by At, and is past Recovered, may depend on a lost write.
+	// At begins an era. A session of another that is past Recovered may depend
+	// on a lost write.
 	At, Recovered stamp.Time
 	// Epoch and Held say what was recovered of the logs before.
 	Epoch uint64

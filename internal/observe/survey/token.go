@@ -24,7 +24,10 @@ func ExplainToken(t *token.Token, m *topology.Map) string {
 	}
 	var b strings.Builder
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "cluster\t%08x\nsize\t%d bytes\nsession began\t%s\nlatest time seen\t%s\n", t.Cluster, TokenBytes(len(t.String())), at(t.Began), at(t.Now))
+	fmt.Fprintf(table, "cluster\t%08x\nsize\t%d bytes\nlatest time seen\t%s\n", t.Cluster, TokenBytes(len(t.String())), at(t.Now))
+	if t.Era > token.MixedEras {
+		fmt.Fprintf(table, "began after the data loss of\t%s\n", at(t.Era))
+	}
 	for r, cut := range t.Cut {
 		if cut != 0 {
 			fmt.Fprintf(table, "needs writes from %s up to\t%s\n", regionName(m, stamp.Region(r)), at(cut))
