@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // pile makes so many writes in a region, and returns a token that covers them
@@ -28,7 +29,7 @@ func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, 
 	var group errgroup.Group
 	for i := range connections {
 		group.Go(func() error {
-			c, err := r.pool.dial(nodes[i%len(nodes)].Addr, patience)
+			c, err := r.pool.Dial(nodes[i%len(nodes)].Addr, patience)
 			if err != nil {
 				return err
 			}
@@ -44,10 +45,10 @@ func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, 
 					}
 					key := fmt.Sprint("backlog:", rank)
 					written[key] = true
-					commands = append(commands, []string{"WP.SET", key, r.unique("v") + value, "new", "ID", newID(0)})
+					commands = append(commands, []string{"WP.SET", key, r.unique("v") + value, "new", "ID", rawresp.NewID(0)})
 				}
 				mu.Unlock()
-				replies, err := c.pipeline(commands)
+				replies, err := pipeline(c, commands)
 				if err != nil {
 					return err
 				}
@@ -60,7 +61,7 @@ func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, 
 						return reply.Err()
 					}
 				}
-				merged, err := c.do(patience, "WP.MERGE", own)
+				merged, err := c.Do(patience, "WP.MERGE", own)
 				if err = errors.Join(err, merged.Err()); err != nil {
 					return err
 				}

@@ -10,6 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // forge returns a real token, altered. Only bad input is made this way.
@@ -39,7 +40,7 @@ func (r *rig) watchExpiry(meanwhile func()) {
 			s, key, id := r.session(writer), r.unique("ttl:"), "*"
 			began := r.now()
 			if ownID {
-				id = newID(0)
+				id = rawresp.NewID(0)
 			}
 			reply, ok := s.call("WP.SET", key, "v", "new", "PX", fmt.Sprint(ttl.Milliseconds()), "ID", id)
 			if !ok {
@@ -91,7 +92,7 @@ func TestWrongClocks(t *testing.T) {
 					}
 					future = append(future, s.last.span)
 				}
-				refuse("new", newID(by), "BADID")
+				refuse("new", rawresp.NewID(by), "BADID")
 				if by > time.Hour {
 					refuse(r.tokenFromTheFuture(by), "*", "BADTOKEN")
 				} else { // only the far future is certain to be the caller's fault

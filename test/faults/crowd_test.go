@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // inParallel calls do for each key, with a new session that keeps to the nodes.
@@ -65,16 +66,16 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 	}
 	before := count(others)
 	r.fault("wipe", target.Name)
-	conns := make([]*conn, connections)
+	conns := make([]*rawresp.Conn, connections)
 	for i := range conns {
-		c, err := r.pool.dial(target.Addr, patience)
+		c, err := r.pool.Dial(target.Addr, patience)
 		r.must(err)
 		defer c.Close()
 		r.must(c.SetDeadline(time.Now().Add(patience)))
 		conns[i] = c
 	}
 	// Clients keep away from a node that refuses PING.
-	r.eventually("the node takes commands", func() bool { return outcome(conns[0].do(patience, "PING")) == "" })
+	r.eventually("the node takes commands", func() bool { return outcome(conns[0].Do(patience, "PING")) == "" })
 	r.t.Logf("%d sessions move; the node is ready: %v", size, r.get(target, "/readyz", nil))
 
 	took := make([]span, connections)
@@ -82,7 +83,7 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 	for i, c := range conns {
 		group.Go(func() (err error) {
 			began := r.now()
-			traffic[i], err = c.exchange(traffic[i])
+			traffic[i], err = exchange(c, traffic[i])
 			took[i] = span{began, r.now()}
 			return err
 		})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 func (s *session) mustCall(words ...string) resp.Value {
@@ -30,7 +31,7 @@ func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
 		key := fmt.Sprint("fare ", verb, " in ", rivalRegion, ", clock ", clock, " ", deletedBefore, fillFirst, r.unique(" "))
 		filler, rival := r.session(r.nodesIn("us-east")...), r.session(r.nodesIn(rivalRegion)...)
 		if deletedBefore {
-			filler.token = string(filler.mustCall("WP.DEL", key, "new", "ID", newID(0)).Text)
+			filler.token = string(filler.mustCall("WP.DEL", key, "new", "ID", rawresp.NewID(0)).Text)
 		}
 		miss := filler.mustCall("WP.LOAD", key, filler.token).Elems
 		fill := func() { filler.mustCall("WP.FILL", key, "old fare", string(miss[0].Text), string(miss[2].Text)) }
@@ -39,7 +40,7 @@ func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
 		}
 		switch verb {
 		case "set":
-			rival.mustCall("WP.SET", key, "new fare", "new", "ID", newID(clock))
+			rival.mustCall("WP.SET", key, "new fare", "new", "ID", rawresp.NewID(clock))
 			// The earlier delete beats a write whose clock is behind it.
 			if !deletedBefore || clock == 0 {
 				want[key] = "new fare"
@@ -47,7 +48,7 @@ func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
 			}
 			want[key] = ""
 		case "deleted":
-			rival.mustCall("WP.DEL", key, "new", "ID", newID(clock))
+			rival.mustCall("WP.DEL", key, "new", "ID", rawresp.NewID(clock))
 			want[key] = ""
 		default:
 			want[key] = "old fare"

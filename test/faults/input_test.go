@@ -13,6 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 func TestBadInput(t *testing.T) {
@@ -37,8 +38,8 @@ func TestBadInput(t *testing.T) {
 		{set("kept", strings.Repeat("v", keyspace.MaxValueBytes+1), "new", "*"), "ERR", "limit"},
 		{encode(slices.Concat([]string{"MGET"}, names("k", keyspace.MaxKeysPerGet+1))...), "ERR", "limit"},
 		{set("kept", "bad", "new", "yesterday"), "BADID", "server time"},
-		{set("kept", "bad", "new", newID(-2*time.Minute)), "BADID", "server time"},
-		{set("kept", "bad", "new", newID(time.Hour)), "BADID", "server time"},
+		{set("kept", "bad", "new", rawresp.NewID(-2*time.Minute)), "BADID", "server time"},
+		{set("kept", "bad", "new", rawresp.NewID(time.Hour)), "BADID", "server time"},
 		{encode("WP.SET", "kept", "bad", "new"), "ERR", "ID"},
 		{encode("WP.SET", "kept", "bad", "new", "ID", "*", "EX", "-1"), "ERR", "expire"},
 		{encode("WP.FILL", "kept", "bad", "new", "no-ticket"), "ERR", "ticket"},
@@ -64,13 +65,13 @@ func TestBadInput(t *testing.T) {
 		}
 	}
 	for i, bad := range cases {
-		c, err := r.pool.dial(r.file.Nodes[i%3].Addr, patience)
+		c, err := r.pool.Dial(r.file.Nodes[i%3].Addr, patience)
 		r.must(err)
 		r.must(c.SetDeadline(time.Now().Add(patience)))
 		_, err = io.WriteString(c, bad.bytes)
 		r.must(err)
 		sent := r.now()
-		reply, err := c.replies.Read()
+		reply, err := c.Replies.Read()
 		took := r.running(span{sent, r.now()})
 		if outcome(reply, err) != bad.prefix || !strings.Contains(string(reply.Text), bad.cause) || took > quickLimit {
 			t.Errorf("%.70q got %.200q (%v) after %v; want %s, naming %q", bad.bytes, reply.Text, err, took, bad.prefix, bad.cause)

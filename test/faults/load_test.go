@@ -142,7 +142,7 @@ func (l *load) own(s *session) {
 // usePlain is one connection's plain commands, among writes that carry a token.
 // Most connections keep to their region's keys, where freshness is checkable.
 func (l *load) usePlain(n node) {
-	c, err := l.pool.dial(n.Addr, dialWait)
+	c, err := l.pool.Dial(n.Addr, dialWait)
 	if err != nil {
 		return
 	}
@@ -184,11 +184,11 @@ func (s *session) pipeline(set, get []string) {
 	}
 	n, began := s.nodes[0], s.r.now()
 	s.last.node, s.last.region = n.Name, n.Region
-	err := s.plain.send(dialWait, commands...)
+	err := s.plain.Send(dialWait, commands...)
 	for i := range commands {
 		var reply resp.Value
 		if err == nil {
-			reply, err = s.plain.replies.Read()
+			reply, err = s.plain.Replies.Read()
 		}
 		result := outcome(reply, err)
 		if s.last.outcome = cmp.Or(s.last.outcome, result); i < len(set) {

@@ -10,6 +10,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 const (
@@ -189,7 +190,7 @@ func TestExpiredKeysAreFreedUnread(t *testing.T) {
 	s, value := r.session(r.nodesIn("us-east")...), strings.Repeat("x", valueBytes)
 	var peak int64
 	for i, key := range names("brief", count) {
-		if s.mustCall("WP.SET", key, value, "new", "ID", newID(0), "EX", fmt.Sprint(ttl.Seconds())); i%10 == 0 {
+		if s.mustCall("WP.SET", key, value, "new", "ID", rawresp.NewID(0), "EX", fmt.Sprint(ttl.Seconds())); i%10 == 0 {
 			peak = max(peak, r.status(r.node("us-west-1")).MemoryBytes)
 			time.Sleep(10 * time.Millisecond)
 		}

@@ -199,7 +199,7 @@ func TestLateCopyChangesNothing(t *testing.T) {
 	r := start(t, 2, 3)
 	l := r.startBookings(3*time.Second, noAborts)
 	paused, others := r.node("us-east-1"), r.nodesIn("us-east")[1:]
-	late, err := r.pool.dial(paused.Addr, patience)
+	late, err := r.pool.Dial(paused.Addr, patience)
 	r.must(err)
 	defer late.Close()
 	r.fault("pause", paused.Name)
@@ -210,7 +210,7 @@ func TestLateCopyChangesNothing(t *testing.T) {
 		s.mustWrite(history.Set, key)
 		kinds := []history.Kind{history.Set, history.Set, history.Delete, history.Set}[i%3:]
 		c := s.prepare(kinds[0], key)
-		r.must(late.send(patience, c.words))
+		r.must(late.Send(patience, c.words))
 		if i%4 == 3 {
 			s.move("us-west")
 		}
@@ -221,7 +221,7 @@ func TestLateCopyChangesNothing(t *testing.T) {
 	}
 	r.fault("resume", paused.Name)
 	for range keys {
-		reply, err := late.replies.Read()
+		reply, err := late.Replies.Read()
 		if got := outcome(reply, err); got != "" && got != "TRYAGAIN" {
 			t.Errorf("a late copy got %s: %s %v", got, reply.Text, err)
 		}

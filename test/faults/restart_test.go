@@ -27,7 +27,7 @@ func TestAllProcessesRestart(t *testing.T) {
 					r.dev.Kill()
 				}
 				for _, n := range r.file.Nodes {
-					r.pool.forget(n.Addr)
+					r.pool.Forget(n.Addr)
 				}
 				r.startAgain()
 				time.Sleep(time.Second)

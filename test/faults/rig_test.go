@@ -22,6 +22,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/secure"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 type node = clusterfile.Node
@@ -35,7 +36,7 @@ type rig struct {
 	dir     string
 	keysDir string // empty unless the cluster is secure
 	file    *clusterfile.File
-	pool    pool
+	pool    rawresp.Pool
 	web     *http.Client
 	// dev is nil for a cluster of "waypoint serve" in network namespaces.
 	dev     *dev.Cluster
@@ -53,11 +54,9 @@ func newRig(t testing.TB) *rig {
 	r := &rig{t: t, binary: devtest.PlainBinary(t), web: &http.Client{}}
 	r.dir = filepath.Join(t.ArtifactDir(), fmt.Sprint("cluster-", clusters.Add(1)))
 	r.must(os.MkdirAll(filepath.Join(r.dir, "logs"), 0o755))
-	r.canary, r.pool.idle = startCanary(t.Context()), map[string][]*conn{}
+	r.canary = startCanary(t.Context())
 	t.Cleanup(func() {
-		for addr := range r.pool.idle {
-			r.pool.forget(addr)
-		}
+		r.pool.Close()
 		if t.Failed() {
 			r.showLogs()
 		}
@@ -118,7 +117,7 @@ func (r *rig) useKeys() {
 	r.keysDir = filepath.Join(r.dir, "keys")
 	r.waypoint("keys", r.keysDir)
 	var err error
-	r.pool.tls, r.pool.password, err = secure.Credentials(r.keysDir, secure.ClientPasswordFile)
+	r.pool.TLS, r.pool.Password, err = secure.Credentials(r.keysDir, secure.ClientPasswordFile)
 	r.must(err)
 	r.web, err = secure.HTTPClient(r.keysDir, secure.ClientPasswordFile)
 	r.must(err)
@@ -155,7 +154,7 @@ func (r *rig) fault(words ...string) time.Duration {
 	r.must(err)
 	r.must(r.dev.Apply(r.t.Context(), f))
 	if slices.Contains([]string{"kill", "restart", "wipe"}, f.Action) {
-		r.pool.forget(r.node(f.Targets[0]).Addr)
+		r.pool.Forget(r.node(f.Targets[0]).Addr)
 	}
 	r.t.Logf("%v: %s", began.Round(time.Millisecond), f)
 	return began

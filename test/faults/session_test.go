@@ -11,6 +11,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // record is all that the suite's own clients sent and got.
@@ -66,7 +67,7 @@ type session struct {
 	after []int
 	// nodes are those that it picks from for each call.
 	nodes []node
-	plain *conn
+	plain *rawresp.Conn
 	// tries is how often a call is sent before the session gives up.
 	tries int
 	// padding follows every value that it writes, and is left out of the record.
@@ -112,14 +113,14 @@ func (s *session) try(n node, wait time.Duration, words []string) (reply resp.Va
 	a := attempt{command: words[0], node: n.Name, home: s.home, region: n.Region, span: span{from: r.now()}}
 	var err error
 	if c == nil {
-		c, err = r.pool.take(n.Addr, dialWait)
+		c, err = r.pool.Take(n.Addr, dialWait)
 	}
 	if err == nil {
 		a.from = r.now() // connecting is no part of a call's time, unless it fails
-		if reply, err = c.do(wait, words...); err != nil {
+		if reply, err = c.Do(wait, words...); err != nil {
 			c.Close()
 		} else if s.plain == nil {
-			r.pool.give(n.Addr, c)
+			r.pool.Give(n.Addr, c)
 		}
 	}
 	a.to, a.outcome, a.text = r.now(), outcome(reply, err), "answered"
@@ -214,7 +215,7 @@ func (s *session) prepare(kind history.Kind, key string) change {
 		c.words = []string{"SET", key, c.op.Values[0] + strings.Repeat(".", s.padding)}
 	}
 	if s.plain == nil {
-		c.words = append(c.words, s.token, "ID", newID(0))
+		c.words = append(c.words, s.token, "ID", rawresp.NewID(0))
 		c.words[0] = "WP." + c.words[0]
 	}
 	return c

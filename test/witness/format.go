@@ -1,0 +1,182 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+// A record is gzipped lines of JSON: a header, the calls in the order that they
+// ended, and a trailer.
+type line struct {
+	Header *header `json:"header,omitempty"`
+	*Call
+	Trailer *trailer `json:"trailer,omitempty"`
+}
+
+type header struct {
+	Index, Recorders int
+	Start            int64 // in Unix seconds
+	Nodes            []clusterfile.Node
+}
+
+type trailer struct {
+	// Stalls are when the recorder's machine kept it from running.
+	Stalls []span
+}
+
+// micros is a time since the run's start, by one recorder's clock, or a length of time.
+type micros int64
+
+const second micros = 1e6
+
+func inMicros(d time.Duration) micros { return micros(d.Microseconds()) }
+func (m micros) String() string       { return (time.Duration(m) * time.Microsecond).String() }
+
+type span struct{ From, To micros }
+
+func (s span) meets(o span) bool { return s.From <= o.To && o.From <= s.To }
+
+// ref names a call, and so also the value that it wrote. It is unique in a run.
+type ref int64
+
+// What a read can get besides a write's value.
+const (
+	miss    ref = 0
+	corrupt ref = -1
+)
+
+type kind string
+
+const (
+	get      kind = "get"      // a read; one of several keys is a snapshot
+	watch    kind = "watch"    // a new session's read of the latest rounds
+	readBack kind = "readback" // a read after the load, with every session's token
+	set      kind = "set"
+	del      kind = "del"
+	fill     kind = "fill"  // of a key that nobody had written when it was missed
+	merge    kind = "merge" // changes nothing
+	resend   kind = "copy"  // a late copy of a write, which must change nothing
+)
+
+func (k kind) reads() bool  { return k == get || k == watch || k == readBack }
+func (k kind) writes() bool { return k == set || k == del || k == fill }
+
+// Call is one command with all its retries.
+type Call struct {
+	ID      ref  `json:"id"`
+	Session int  `json:"s"`
+	Kind    kind `json:"kind"`
+	Plain   bool `json:"plain,omitempty"`
+	// After has the calls whose tokens this one carried. For a plain command it is
+	// the last that was answered on the connection.
+	After []ref    `json:"after,omitempty"`
+	Keys  []string `json:"keys,omitempty"`
+	Got   []ref    `json:"got,omitempty"`
+	// Token is the length of the token in the reply.
+	Token int `json:"token,omitempty"`
+	// Stuck means that it was retried until the end of the run, in vain.
+	Stuck bool  `json:"stuck,omitempty"`
+	Tries []try `json:"tries"`
+}
+
+// try is one sending of a command.
+type try struct {
+	Node int    `json:"n"`
+	At   micros `json:"at"`
+	Took micros `json:"us"`
+	// Outcome is empty for an answer, one of the words below, or an error reply.
+	Outcome string `json:"err,omitempty"`
+}
+
+const (
+	silent    = "silent"
+	broken    = "broken" // no connection, or it ended
+	malformed = "malformed"
+)
+
+func (t try) span() span { return span{t.At, t.At + t.Took} }
+
+func (t try) retryable() bool {
+	word, _, _ := strings.Cut(t.Outcome, " ")
+	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY"
+}
+
+func (c *Call) last() try      { return c.Tries[len(c.Tries)-1] }
+func (c *Call) answered() bool { return c.last().Outcome == "" }
+func (c *Call) began() micros  { return c.Tries[0].At }
+func (c *Call) ended() micros  { return c.last().span().To }
+
+// recordWriter may be used concurrently. Its first error comes from close.
+type recordWriter struct {
+	mu   sync.Mutex
+	file *os.File
+	zip  *gzip.Writer
+	err  error
+}
+
+func createRecord(path string) (*recordWriter, error) {
+	file, err := os.Create(path)
+	return &recordWriter{file: file, zip: gzip.NewWriter(file)}, err
+}
+
+func (w *recordWriter) add(l line) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.err == nil {
+		w.err = json.NewEncoder(w.zip).Encode(l)
+	}
+}
+
+func (w *recordWriter) close() error { return errors.Join(w.err, w.zip.Close(), w.file.Close()) }
+
+type record struct {
+	header
+	trailer
+	calls []*Call
+}
+
+func readRecord(path string) (*record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	unzip, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s is no record: %w", path, err)
+	}
+	r, lines := &record{}, json.NewDecoder(unzip)
+	for {
+		var l line
+		switch err := lines.Decode(&l); {
+		case err != nil:
+			return nil, fmt.Errorf("%s is not whole, as when its recorder was killed: %w", path, err)
+		case l.Header != nil:
+			r.header = *l.Header
+		case l.Trailer != nil:
+			r.trailer = *l.Trailer
+			return r, nil
+		case l.Call == nil || !l.wellFormed(len(r.Nodes)):
+			return nil, fmt.Errorf("%s: call %d is malformed", path, len(r.calls)+1)
+		default:
+			r.calls = append(r.calls, l.Call)
+		}
+	}
+}
+
+func (c *Call) wellFormed(nodes int) bool {
+	for _, t := range c.Tries {
+		if t.Node < 0 || t.Node >= nodes {
+			return false
+		}
+	}
+	return len(c.Tries) > 0 && len(c.Got) <= len(c.Keys) && (!c.Kind.writes() || len(c.Keys) == 1)
+}

@@ -1,0 +1,142 @@
+package main
+
+import "fmt"
+
+const (
+	readLimit     = second / 10
+	convergeLimit = second
+	tokenLimit    = 171 // characters
+)
+
+// checkCalls judges errors, times and tokens. A read may take slack beyond its
+// limit, for the way to the node and back.
+func (r *run) checkCalls(f faults, slack micros) {
+	var slowest micros
+	var longest, retried, excused, refusals, inStall int
+	for _, e := range r.events {
+		if r.count(noAbort); e.Stuck || !e.answered() && !e.last().retryable() {
+			r.fail(noAbort, "a call that no retry cured", e)
+		} else if e.answered() && len(e.Tries) > 1 {
+			retried++
+		}
+		if longest = max(longest, e.Token); e.Token > 0 {
+			if r.count(tokenSize); e.Token > tokenLimit {
+				r.fail(tokenSize, fmt.Sprint("a token of ", e.Token, " characters"), e)
+			}
+		}
+		if e.Kind == readBack {
+			continue // these come from afar
+		}
+		for _, t := range e.Tries {
+			n, s := r.nodes[t.Node], t.span()
+			// No time is promised for a write, so its silence is no refusal.
+			refused := t.Outcome != "" && t.Outcome != silent
+			slow := e.Kind.reads() && t.Took > readLimit+slack
+			mayRefuse := f.harmed(n, s) || f.crossed(e, s)
+			if mayRefuse {
+				if excused++; refused {
+					refusals++
+				}
+			}
+			if f.harmed(n, s) {
+				continue
+			}
+			if (slow || refused && !mayRefuse) && during(e.from.Stalls, s) {
+				inStall++
+				continue
+			}
+			if !mayRefuse {
+				if r.count(served); refused {
+					r.fail(served, fmt.Sprintf("%s refused at %v after %v: %s", n.Name, t.At, t.Took, t.Outcome), e)
+				}
+			}
+			if e.Kind.reads() {
+				slowest = max(slowest, t.Took)
+				if r.count(inTime); slow {
+					r.fail(inTime, fmt.Sprintf("%s took %v at %v %s", n.Name, t.Took, t.At, t.Outcome), e)
+				}
+			}
+		}
+	}
+	r.note(noAbort, "%d were answered on a retry", retried)
+	r.note(tokenSize, "the longest had %d characters", longest)
+	r.note(served, "%d more might be refused, and %d were", excused, refusals)
+	r.note(inTime, "the slowest took %v; %d slow or refused tries met a stall of their recorder", slowest, inStall)
+}
+
+// checkReadBack requires that each acknowledged write's key was read back in every
+// region, always with the same answer. It returns those answers.
+func (r *run) checkReadBack() map[string]ref {
+	final, first, covered := map[string]ref{}, map[string]*event{}, map[[2]string]bool{}
+	for _, e := range r.events {
+		if e.Kind != readBack {
+			continue
+		}
+		for i, got := range e.Got {
+			key := e.Keys[i]
+			covered[[2]string{key, e.region}] = true
+			if first[key] == nil {
+				final[key], first[key] = got, e
+			} else if r.count(agreed); got != final[key] {
+				r.fail(agreed, fmt.Sprintf("%s ended as both %d and %d", key, final[key], got), first[key], e)
+			}
+		}
+	}
+	var acknowledged int
+	for _, w := range r.events {
+		if !w.Kind.writes() || !w.answered() {
+			continue
+		}
+		acknowledged++
+		for _, n := range r.nodes {
+			if !covered[[2]string{w.Keys[0], n.Region}] {
+				r.fail(durable, "an acknowledged write was not read back in "+n.Region, w)
+				break
+			}
+		}
+	}
+	r.note(durable, "of %d acknowledged writes", acknowledged)
+	return final
+}
+
+// checkRounds requires that new sessions see a round's final value within the
+// limit, counted from its last write or the healing of the network.
+func (r *run) checkRounds(f faults, final map[string]ref) {
+	quiet := map[string]micros{}
+	for key, writes := range r.writes {
+		for _, w := range writes {
+			if !isRound(key) || !w.answered() { // it may land at any time
+				delete(quiet, key)
+				break
+			}
+			quiet[key] = max(quiet[key], w.ended()+r.skew)
+		}
+	}
+	var afterWrite, afterHealing micros
+	for _, e := range r.events {
+		s := e.last().span()
+		if e.Kind != watch || f.harmed(r.nodes[e.last().Node], s) {
+			continue
+		}
+		healed := f.healed(s)
+		for i, got := range e.Got {
+			key := e.Keys[i]
+			written, ok := quiet[key]
+			if !ok {
+				continue
+			}
+			age, differs := s.From-max(written, healed), got != final[key]
+			if differs && healed > written {
+				afterHealing = max(afterHealing, age)
+			} else if differs {
+				afterWrite = max(afterWrite, age)
+			}
+			if age > convergeLimit {
+				if r.count(converged); differs {
+					r.fail(converged, fmt.Sprintf("%s was %d and not %d, %v after its last write or the healing", key, got, final[key], age), e)
+				}
+			}
+		}
+	}
+	r.note(converged, "keys still differed %v after healing, and %v after a write", afterHealing, afterWrite)
+}

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+)
+
+// event is a call, with what the checks have worked out about it.
+type event struct {
+	*Call
+	from         *record
+	node, region string
+
+	resolving bool
+	// past holds the writes that the call's answer depends on, and a write itself.
+	past past
+	// visited has the last time at which the call's token was in each region.
+	visited map[string]micros
+	// local is true if the call depends on nothing but writes of its own region.
+	local bool
+
+	// A write is number place, from 1, of its lane.
+	lane, place int
+	// beats holds concurrent writes that lost to this one, each with the read that showed it.
+	beats map[*event]*event
+}
+
+func (e *event) String() string {
+	const most = 6
+	text := fmt.Sprintf("call %d of session %d: %s %s", e.ID, e.Session, e.Kind, strings.Join(e.Keys[:min(most, len(e.Keys))], " "))
+	if e.Plain {
+		text += " (plain)"
+	}
+	if e.Got != nil {
+		text += fmt.Sprint(" = ", e.Got[:min(most, len(e.Got))])
+	}
+	return fmt.Sprintf("%s, on %s from %v to %v %s", text, e.node, e.began(), e.ended(), e.last().Outcome)
+}
+
+// run is the merged records of all recorders.
+type run struct {
+	start  int64
+	nodes  []clusterfile.Node
+	events []*event // by when they began
+	byID   map[ref]*event
+	writes map[string][]*event // by key
+	// skew is the most by which two recorders' clocks, or a fault's time, may be off.
+	skew micros
+	verdict
+}
+
+func newRun(records []*record, skew micros) (*run, error) {
+	first := records[0]
+	r := &run{start: first.Start, nodes: first.Nodes, byID: map[ref]*event{}, writes: map[string][]*event{}, skew: skew}
+	seen := map[int]bool{}
+	for _, rec := range records {
+		sameNodes := slices.EqualFunc(rec.Nodes, r.nodes, func(a, b clusterfile.Node) bool { return a.Name == b.Name })
+		if rec.Start != first.Start || rec.Recorders != first.Recorders || !sameNodes || seen[rec.Index] {
+			return nil, fmt.Errorf("the record of recorder %d is given twice, or is of another run", rec.Index)
+		}
+		seen[rec.Index] = true
+		for _, c := range rec.calls {
+			n := r.nodes[c.last().Node]
+			e := &event{Call: c, from: rec, node: n.Name, region: n.Region}
+			r.events, r.byID[c.ID] = append(r.events, e), e
+			if c.Kind.writes() {
+				r.writes[c.Keys[0]] = append(r.writes[c.Keys[0]], e)
+			}
+		}
+	}
+	if len(records) != first.Recorders {
+		return nil, fmt.Errorf("the run had %d recorders, and %d records are given", first.Recorders, len(records))
+	}
+	for _, e := range r.events {
+		if slices.ContainsFunc(e.After, func(id ref) bool { return r.byID[id] == nil }) {
+			return nil, fmt.Errorf("no record has the call that came before %v", e)
+		}
+	}
+	slices.SortStableFunc(r.events, func(a, b *event) int { return cmp.Compare(a.began(), b.began()) })
+	return r, nil
+}
+
+// surelyBefore reports whether a had ended when b began, whatever the clocks' error.
+func (r *run) surelyBefore(a, b *event) bool {
+	if a.from == b.from {
+		return a.ended() < b.began()
+	}
+	return a.ended()+r.skew < b.began()
+}
+
+// source returns the write whose value a read got for its i-th key, if there is one.
+func (r *run) source(e *event, i int) *event {
+	if w := r.byID[e.Got[i]]; w != nil && (w.Kind == set || w.Kind == fill) && w.Keys[0] == e.Keys[i] {
+		return w
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+)
+
+type promise int
+
+const (
+	durable promise = iota
+	causal
+	snapshots
+	fresh
+	tokenSize
+	noAbort
+	inTime
+	served
+	converged
+	agreed
+	oneOrder
+	promises
+)
+
+// wording has each promise, and what is counted for it.
+var wording = [promises][2]string{
+	durable:   {"1. no acknowledged write is lost", "values read back"},
+	causal:    {"2. a read reflects its token's past", "values"},
+	snapshots: {"2. MGET is one snapshot", "snapshots"},
+	fresh:     {"2. plain reads are fresh", "values"},
+	tokenSize: {"2. a token is at most 128 bytes", "tokens"},
+	noAbort:   {"3. no call aborts", "calls"},
+	inTime:    {"3. a read waits at most 100 ms", "tries"},
+	served:    {"3. only victims and crossers are refused", "tries"},
+	converged: {"4. replicas converge within 1 s", "values"},
+	agreed:    {"4. all regions end the same", "values"},
+	oneOrder:  {"4. a key's writes have one order", "keys"},
+}
+
+type finding struct {
+	checked, broken int
+	remark          string
+	examples        []string
+}
+
+type verdict [promises]finding
+
+const mostExamples, mostEvidence = 8, 12
+
+func (v *verdict) count(p promise) { v[p].checked++ }
+
+func (v *verdict) note(p promise, format string, args ...any) {
+	v[p].remark = fmt.Sprintf(format, args...)
+}
+
+func (v *verdict) fail(p promise, what string, evidence ...*event) {
+	if v[p].broken++; v[p].broken > mostExamples {
+		return
+	}
+	for _, e := range evidence[:min(mostEvidence, len(evidence))] {
+		if e != nil {
+			what += "\n\t" + e.String()
+		}
+	}
+	v[p].examples = append(v[p].examples, what)
+}
+
+// print reports whether every promise was both checked and kept.
+func (v *verdict) print(out io.Writer) (held bool) {
+	for p, f := range v {
+		for _, example := range f.examples {
+			fmt.Fprintf(out, "%s: %s\n", wording[p][0], example)
+		}
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "promise\tverdict\tviolations\tchecked\t")
+	held = true
+	for p, f := range v {
+		word := "held"
+		if f.broken > 0 {
+			word, held = "BROKEN", false
+		} else if f.checked == 0 {
+			word, held = "NOT CHECKED", false
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d %s\t%s\n", wording[p][0], word, f.broken, f.checked, wording[p][1], f.remark)
+	}
+	return held
+}
