@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/waypoint-cache/waypoint/internal/durable"
+	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
 // lockDir creates a directory if need be, and locks it until the file is closed.
@@ -54,7 +55,7 @@ func removeBefore(dir string, mark uint64) (freed int64, err error) {
 		path := filepath.Join(dir, segmentName(n))
 		var info fs.FileInfo
 		if info, err = os.Stat(path); err == nil {
-			err = os.Remove(path)
+			err = sysio.Remove(path)
 		}
 		if err == nil {
 			freed += info.Size()

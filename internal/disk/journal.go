@@ -42,19 +42,21 @@ var (
 // file is a segment that is open for writing.
 type file interface {
 	Write([]byte) (int, error)
+	Drain() error
 	Sync() error
 	Close() error
 }
 
 // Journal is an open journal.
 type Journal struct {
-	dir   *os.File // holds the lock on the directory
-	id    uint64
-	bytes atomic.Int64
+	dir     *os.File // holds the lock on the directory
+	id      uint64
+	machine machine
+	bytes   atomic.Int64
 
 	// The locks are taken in the order in which they stand here.
 	dropMu   sync.Mutex // held through DropBefore
-	rotateMu sync.Mutex // held through Rotate
+	rotateMu sync.Mutex // held through Rotate and Drain
 
 	// syncMu is held while waiting for the disk.
 	syncMu       sync.Mutex
@@ -73,7 +75,8 @@ type Journal struct {
 }
 
 // Append adds a batch. Once it returns, the batch survives the death of the
-// process, though not a loss of power before the next Sync.
+// process, though not a loss of power before the next Sync. It makes no system
+// call, unless the disk has fallen behind by all that a spool holds.
 func (j *Journal) Append(batch []byte) error {
 	if len(batch) > MaxBatchBytes {
 		return j.fail(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(batch), MaxBatchBytes))
@@ -96,23 +99,29 @@ func (j *Journal) Append(batch []byte) error {
 	return nil
 }
 
-// writeFrame makes one system call, except for a batch so large that copying
-// it would cost more than two further calls.
 func (j *Journal) writeFrame(batch []byte, chain uint64) error {
-	const maxCopyBytes = 128 << 10
-	j.frame = appendFrameHead(j.frame[:0], len(batch))
-	if len(batch) <= maxCopyBytes {
-		j.frame = append(j.frame, batch...)
-	} else {
-		for _, part := range [][]byte{j.frame, batch} {
-			if _, err := j.current.Write(part); err != nil {
-				return err
-			}
+	j.frame = order.AppendUint64(appendFrameHead(j.frame[:0], len(batch)), chain)
+	for _, part := range [...][]byte{j.frame[:frameHeadBytes], batch, j.frame[frameHeadBytes:]} {
+		if _, err := j.current.Write(part); err != nil {
+			return err
 		}
-		j.frame = j.frame[:0]
 	}
-	j.frame = order.AppendUint64(j.frame, chain)
-	_, err := j.current.Write(j.frame)
+	return nil
+}
+
+// Drain waits until the system has taken what was appended. A caller with much
+// to append drains between batches, so that no Append has to wait for room.
+func (j *Journal) Drain() error {
+	j.rotateMu.Lock() // keeps the segment open
+	defer j.rotateMu.Unlock()
+	j.mu.Lock()
+	current, err := j.current, j.err
+	j.mu.Unlock()
+	if err == nil {
+		if err = current.Drain(); err != nil {
+			err = j.fail(err)
+		}
+	}
 	return err
 }
 
@@ -131,6 +140,12 @@ func (j *Journal) SetAlwaysSynced(on bool) error {
 // no sync: the next Sync seals the old segment. If the new file cannot be
 // created, the Journal goes on in the old one.
 func (j *Journal) Rotate() (mark uint64, err error) {
+	return j.RotateWithin(func(turn func()) { turn() })
+}
+
+// RotateWithin is Rotate for a caller that must choose the moment under a lock of
+// its own. Once the file is ready it calls within, which must call turn once.
+func (j *Journal) RotateWithin(within func(turn func())) (mark uint64, err error) {
 	j.rotateMu.Lock()
 	defer j.rotateMu.Unlock()
 	j.mu.Lock()
@@ -139,11 +154,11 @@ func (j *Journal) Rotate() (mark uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	f, err := os.OpenFile(j.path(segmentName(mark)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, fileMode)
+	f, err := j.openSpool(mark, os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return 0, fmt.Errorf("start a journal segment: %w", err)
 	}
-	if err := j.switchTo(newAppender(f), mark); err != nil {
+	if within(func() { err = j.switchTo(f, mark) }); err != nil {
 		return 0, errors.Join(j.fail(err), f.Close())
 	}
 	return mark, nil

@@ -15,7 +15,7 @@ import (
 // Open locks dir, creating it if need be, and gives replay every batch up to
 // the first gap or damage. A batch is valid only during the call. Damaged files
 // are kept in a new subdirectory, and files that are not the journal's are left
-// alone. An error from replay ends Open with nothing changed.
+// alone. An error from replay ends Open with nothing lost.
 func Open(dir string, replay func(batch []byte) error) (*Journal, Recovery, error) {
 	m, err := thisMachine()
 	if err != nil {
@@ -34,7 +34,7 @@ func (m machine) open(dir string, replay func([]byte) error) (j *Journal, r Reco
 	if err != nil {
 		return nil, r, err
 	}
-	j = &Journal{}
+	j = &Journal{machine: m}
 	if j.dir, err = lockDir(absolute); err != nil {
 		return nil, r, err
 	}
@@ -47,6 +47,9 @@ func (m machine) open(dir string, replay func([]byte) error) (j *Journal, r Reco
 
 func (j *Journal) recover(m machine, replay func([]byte) error) (r Recovery, err error) {
 	dir := j.dir.Name()
+	if err := m.drainRings(dir); err != nil {
+		return r, err
+	}
 	s, err := newSurvey(dir)
 	if err != nil {
 		return r, err
@@ -79,16 +82,8 @@ func (j *Journal) recover(m machine, replay func([]byte) error) (r Recovery, err
 		}
 		return r, j.Sync()
 	}
-	j.current, err = openToAppend(s.path(j.number))
+	j.current, err = j.openSpool(j.number, 0)
 	return r, err
-}
-
-func openToAppend(path string) (file, error) {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	if err != nil {
-		return nil, err
-	}
-	return newAppender(f), nil
 }
 
 // repair makes the directory hold exactly what was replayed. The verdict is

@@ -31,7 +31,7 @@ func (m machine) sweep(now time.Time) {
 	_ = os.WriteFile(swept, nil, fileMode)
 	entries, _ := os.ReadDir(m.dir)
 	for _, e := range entries {
-		if e.Name() != sweptName {
+		if e.Name() != sweptName && e.Name() != ringsName {
 			_ = sweepWitness(filepath.Join(m.dir, e.Name()), now)
 		}
 	}
@@ -50,12 +50,9 @@ func sweepWitness(path string, now time.Time) (err error) {
 	if err != nil || len(b) < witnessBytes {
 		return err
 	}
-	var m manifest
-	err = readEnvelope(filepath.Join(string(b[witnessBytes:]), manifestName), manifestMagic, &m)
-	gone := errors.Is(err, fs.ErrNotExist) || err == nil && m.ID != word(b, idWord)
 	since := int64(word(b, orphanedWord))
 	switch {
-	case !gone:
+	case !journalGone(string(b[witnessBytes:]), word(b, idWord)):
 		since = 0
 	case since == 0:
 		since = now.Unix()
@@ -64,4 +61,11 @@ func sweepWitness(path string, now time.Time) (err error) {
 	}
 	_, err = f.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(since)), orphanedWord*wordBytes)
 	return err
+}
+
+// journalGone reports whether dir is known not to hold the journal with this ID.
+func journalGone(dir string, id uint64) bool {
+	var m manifest
+	err := readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &m)
+	return errors.Is(err, fs.ErrNotExist) || err == nil && m.ID != id
 }

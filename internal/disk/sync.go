@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
 // syncAnd syncs, then applies change, if there is one, to the manifest.
@@ -39,7 +41,7 @@ func (j *Journal) flush(change func(*manifest)) error {
 		err = current.Sync()
 	}
 	if err == nil && rotated {
-		err = j.dir.Sync()
+		err = sysio.Sync(j.dir, 0)
 	}
 	if err != nil {
 		return err
@@ -69,12 +71,12 @@ func (j *Journal) flush(change func(*manifest)) error {
 // save overwrites the manifest in place. It fits in one sector, so the disk
 // writes all of it or none, and needs no free space to do so.
 func (j *Journal) save(m manifest, durably bool) error {
-	if _, err := j.manifestFile.WriteAt(seal(manifestMagic, m), 0); err != nil {
+	if err := sysio.WriteAt(j.manifestFile, seal(manifestMagic, m), 0); err != nil {
 		return err
 	}
 	j.manifest = m
 	if durably {
-		return j.manifestFile.Sync()
+		return sysio.Sync(j.manifestFile, 0)
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 
 // A witness is a small file in shared memory that says how far a journal has
 // got. It outlives the process and the directory, but not the boot, just like
-// the page cache that holds the unsynced batches.
+// the rings and the page cache that hold the unsynced batches.
 //
 // Each journal has two. One is named for its ID, and follows it wherever it is
 // copied. The other is named for its path, and knows when the directory was

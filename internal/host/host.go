@@ -47,8 +47,8 @@ type Host struct {
 	// held says which shards the node has seats of.
 	held atomic.Pointer[[]bool]
 	// Each of these wakes one goroutine of Run.
-	nudged, mustSync, mustCommit chan struct{}
-	failure                      chan error
+	nudged, mustSync, mustCommit, mayCheckpoint chan struct{}
+	failure                                     chan error
 
 	mu      sync.Mutex // guards the rest
 	node    *node.Node
@@ -72,7 +72,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
 		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), mustCommit: make(chan struct{}, 1),
-		failure: make(chan error, 1),
+		mayCheckpoint: make(chan struct{}, 1), failure: make(chan error, 1),
 	}
 	h.cluster.Store(cfg.Node.Map)
 	h.noteSeats()

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/disk"
@@ -11,18 +12,24 @@ import (
 
 const (
 	syncEvery = time.Second
-	// syncPause spaces out the syncs while a seat is out, which would otherwise
-	// take a core just when there is none to spare.
-	syncPause = 5 * time.Millisecond
+	// While a seat is out, syncs follow the writes. They are at least syncPause
+	// apart, and further on a slow disk: there is no core or disk to spare then.
+	syncPause = 25 * time.Millisecond
+	// restFactor is how many times longer than it took to rest after a sync, or
+	// after a step of a checkpoint.
+	restFactor = 4
 	// syncedWriteWait leaves a write time for a sync on each of two disks.
 	syncedWriteWait = stamp.Second
 
-	// A checkpoint starts when the journal is over growth times the node's
-	// state plus slackBytes, so it adds at most half to what is written.
+	// A checkpoint starts when the journal is about growth times the node's state
+	// plus slackBytes. Each node draws its own point, within spread of that, since
+	// neighbours on one disk fill their journals at the same pace.
 	growth     = 3
 	slackBytes = 64 << 20
-	// It goes in steps, with pauses between, at up to about 200 MB a second.
+	spread     = 0.2
+	// It goes in steps, and syncs as it goes, so that it keeps to the disk's pace.
 	checkpointStepBytes = 256 << 10
+	checkpointSyncSteps = 16
 	checkpointPause     = time.Millisecond
 )
 
@@ -75,28 +82,51 @@ func (h *Host) check(err error) {
 }
 
 func (h *Host) keepSynced(ctx context.Context) {
-	ticker := time.NewTicker(syncEvery)
-	defer ticker.Stop()
+	// Nodes that were started together should not all sync together.
+	timer := time.NewTimer(rand.N(syncEvery))
+	defer timer.Stop()
 	for {
+		urgent := false
 		select {
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(syncEvery)
 			h.with(h.writeJournal)
+			signal(h.mayCheckpoint)
 		case <-h.mustSync:
+			urgent = true
 		case <-ctx.Done():
 			return
 		}
+		began := time.Now()
 		if err := h.journal.Sync(); err != nil {
 			h.with(func() { h.check(err) })
 		}
-		sleep(ctx, syncPause)
+		if urgent {
+			sleep(ctx, min(max(syncPause, restFactor*time.Since(began)), syncEvery/2))
+		}
 	}
 }
 
+// point scales the size at which the next checkpoint starts.
+type point float64
+
+func drawPoint() point { return point(1 - spread + 2*spread*rand.Float64()) }
+
+func (p point) passed(journalBytes, stateBytes int64) bool {
+	return point(journalBytes) > p*point(growth*stateBytes+slackBytes)
+}
+
 func (h *Host) keepCheckpointed(ctx context.Context) {
-	for sleep(ctx, time.Second) {
-		if h.journal.Bytes() < slackBytes || h.journal.Bytes() < growth*h.Status().MemoryBytes+slackBytes {
+	for point := drawPoint(); ; {
+		select {
+		case <-h.mayCheckpoint:
+		case <-ctx.Done():
+			return
+		}
+		if size := h.journal.Bytes(); !point.passed(size, 0) || !point.passed(size, h.Status().MemoryBytes) {
 			continue
 		}
+		point = drawPoint()
 		if err := h.checkpoint(ctx); errors.Is(err, disk.ErrFailed) {
 			h.with(func() { h.check(err) })
 		} else if err != nil {
@@ -105,27 +135,35 @@ func (h *Host) keepCheckpointed(ctx context.Context) {
 	}
 }
 
-func (h *Host) checkpoint(ctx context.Context) (err error) {
+func (h *Host) checkpoint(ctx context.Context) error {
 	began, before := time.Now(), h.journal.Bytes()
-	var mark uint64
-	h.with(func() {
+	mark, err := h.journal.RotateWithin(func(turn func()) {
+		h.lock()
+		defer h.unlock()
 		h.writeJournal()
-		if mark, err = h.journal.Rotate(); err == nil {
+		if turn(); !h.stopped {
 			h.node.BeginCheckpoint()
 		}
 	})
-	if err != nil {
-		return err
-	}
-	for done := false; !done; {
-		if !sleep(ctx, checkpointPause) {
-			return nil
-		}
+	for step, done := 1, false; err == nil && !done; step++ {
+		var took time.Duration
 		h.with(func() {
+			stepBegan := time.Now()
 			done = h.node.ContinueCheckpoint(checkpointStepBytes)
 			h.writeJournal()
-			done = done && !h.stopped
+			done, took = done && !h.stopped, time.Since(stepBegan)
 		})
+		if step%checkpointSyncSteps == 0 {
+			err = h.journal.Sync()
+		} else {
+			err = h.journal.Drain()
+		}
+		if !sleep(ctx, max(checkpointPause, restFactor*took)) {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
 	}
 	if err = h.journal.DropBefore(mark); err == nil {
 		h.cfg.Log.Info("journal compacted", "bytes_before", before, "bytes", h.journal.Bytes(), "took", time.Since(began).Round(time.Millisecond))

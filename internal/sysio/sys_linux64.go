@@ -27,31 +27,58 @@ func rawIO(call, fd uintptr, p []byte) (int, error) {
 
 // Sync is fsync(2), followed by advice to drop the first uncache bytes of the
 // file from the page cache.
-//
-// It gives up the processor first. A node with just one would otherwise stand
-// still for the 10 to 20 ms that the runtime takes to notice a slow call.
 func Sync(f *os.File, uncache int64) error {
 	defer runtime.KeepAlive(f)
 	fd, errno := f.Fd(), syscall.EINTR
 	for errno == syscall.EINTR {
-		errno = blocking(unix.SYS_FSYNC, fd, 0, 0)
+		_, errno = blocking(unix.SYS_FSYNC, fd, nil, 0, 0)
 	}
 	if errno != 0 {
 		return &os.PathError{Op: "sync", Path: f.Name(), Err: errno}
 	}
 	if uncache > 0 {
-		_ = blocking(unix.SYS_FADVISE64, fd, uintptr(uncache), unix.FADV_DONTNEED) // only advice
+		_, _ = blocking(unix.SYS_FADVISE64, fd, nil, uintptr(uncache), unix.FADV_DONTNEED) // only advice
 	}
 	return nil
 }
 
+// WriteAt writes all of p to a file.
+func WriteAt(f *os.File, p []byte, offset int64) error {
+	defer runtime.KeepAlive(f)
+	for len(p) > 0 {
+		switch n, errno := blocking(unix.SYS_PWRITE64, f.Fd(), &p[0], uintptr(len(p)), uintptr(offset)); errno {
+		case 0:
+			p, offset = p[n:], offset+int64(n)
+		case syscall.EINTR:
+		default:
+			return &os.PathError{Op: "write", Path: f.Name(), Err: errno}
+		}
+	}
+	return nil
+}
+
+// Remove deletes a file, which takes long if it is large.
+func Remove(path string) error {
+	name, err := syscall.BytePtrFromString(path)
+	for cwd, errno := unix.AT_FDCWD, syscall.EINTR; err == nil && errno != 0; {
+		if _, errno = blocking(unix.SYS_UNLINKAT, uintptr(cwd), name, 0, 0); errno != 0 && errno != syscall.EINTR {
+			err = &os.PathError{Op: "remove", Path: path, Err: errno}
+		}
+	}
+	return err
+}
+
+// blocking gives up the processor for a call. A node with just one would otherwise
+// stand still for the 10 to 20 ms that the runtime takes to notice a slow call.
+//
 //go:nosplit
 //go:norace
-func blocking(call, fd, third, fourth uintptr) syscall.Errno {
+//go:nocheckptr
+func blocking(call, fd uintptr, data *byte, third, fourth uintptr) (uintptr, syscall.Errno) {
 	entersyscallblock()
-	_, _, errno := syscall.RawSyscall6(call, fd, 0, third, fourth, 0, 0)
+	n, _, errno := syscall.RawSyscall6(call, fd, uintptr(unsafe.Pointer(data)), third, fourth, 0, 0)
 	exitsyscall()
-	return errno
+	return n, errno
 }
 
 // The runtime keeps these two stable for other modules.

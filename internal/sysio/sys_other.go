@@ -15,3 +15,12 @@ func Write(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p)
 
 // Sync makes f durable.
 func Sync(f *os.File, _ int64) error { return f.Sync() }
+
+// WriteAt writes all of p to a file.
+func WriteAt(f *os.File, p []byte, offset int64) error {
+	_, err := f.WriteAt(p, offset)
+	return err
+}
+
+// Remove deletes a file.
+func Remove(path string) error { return os.Remove(path) }
