@@ -205,7 +205,7 @@ func (j *Journal) DropBefore(mark uint64) error {
 func (j *Journal) Bytes() int64 { return j.bytes.Load() }
 
 // Close syncs, marks a clean stop, and unlocks the directory. After a failure
-// it only unlocks, and returns that failure.
+// it syncs nothing, and returns that failure.
 func (j *Journal) Close() error {
 	j.dropMu.Lock()
 	defer j.dropMu.Unlock()
@@ -227,6 +227,7 @@ func (j *Journal) Close() error {
 	}
 	if err != nil {
 		err = j.markFailed(err)
+		_ = j.current.Drain() // what the disk still takes can be replayed after a reboot
 	}
 	return errors.Join(err, j.release())
 }

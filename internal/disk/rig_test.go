@@ -109,6 +109,9 @@ func (r *rig) read(dir string) files {
 	}
 	all := files{}
 	r.must(fs.WalkDir(os.DirFS(dir), ".", func(path string, e fs.DirEntry, err error) error {
+		if path == ringsName {
+			return fs.SkipDir
+		}
 		if err == nil && !e.IsDir() {
 			all[path], err = os.ReadFile(filepath.Join(dir, path))
 		}

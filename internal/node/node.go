@@ -81,6 +81,7 @@ type Node struct {
 	forwarding
 	regionalCut
 	memory
+	pacing pacing
 }
 
 // New returns a Node that holds nothing yet.
@@ -206,6 +207,7 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 
 func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Request) {
 	n.busyAt = n.env.Mono
+	n.pacing.served++
 	if s := n.seatOf[shard]; s != nil {
 		s.Serve(from, req)
 	} else {

@@ -8,9 +8,6 @@ import (
 const (
 	// linger is how long a node keeps its quick heartbeat after its last work.
 	linger = 150 * ms
-	// copyYieldsAt is the number of operations in hand from which state copies
-	// slow down, since forwarded reads share their links.
-	copyYieldsAt = 256
 	// sealAfter is how long a retired region's last writes get to be relayed.
 	sealAfter = 10 * stamp.Second
 )
@@ -52,11 +49,7 @@ func (n *Node) Tick() {
 		n.streamAt = n.next(stream)
 		n.measureMemory()
 	}
-	elapsed := min(env.Mono-n.tickedAt, replica.IdleBeat)
-	if n.inFlight > copyYieldsAt {
-		elapsed /= 8
-	}
-	env.CopyCredit = min(env.CopyCredit+env.Tuning.CopyRate*int64(elapsed)/int64(stamp.Second)+1, env.Tuning.CopyRate/32+1)
+	n.paceCopies()
 	for r, at := range n.retiredAt {
 		if at != 0 && env.Mono-at > sealAfter {
 			env.Sealed |= 1 << r

@@ -24,6 +24,8 @@ type copying struct {
 	keepsHome bool
 	// copiers are the seats that this one has lately given a step.
 	copiers []copier
+	// held are their requests that wait for credit, oldest first.
+	held []heldCopy
 }
 
 const (
@@ -117,6 +119,9 @@ func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
 	}
 	state.Life = s.life
 	s.scanInto(state, m.Cursor, m.Bytes)
+	bytes, cost := stepBytes(state)
+	s.env.SourceCredit -= cost
+	s.env.Counters.SourcedBytes += uint64(bytes)
 	s.noteCopier(from, m.Origins, state)
 	s.send(from, state)
 }
@@ -164,14 +169,8 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 		s.Clear()
 		s.saveMeta()
 	}
-	bytes := 0
-	for _, e := range m.Entries {
-		bytes += wireBytes(e.Key, e.Value)
-	}
-	for i := range m.Records {
-		bytes += wireBytes(m.Records[i].Key, m.Records[i].Value)
-	}
-	s.env.CopyCredit -= int64(bytes - s.request.Bytes)
+	bytes, cost := stepBytes(m)
+	s.env.CopyCredit += int64(s.request.Bytes) - cost
 	s.env.Counters.CopiedBytes += uint64(bytes)
 
 	step := &wire.State{Horizon: m.Horizon, Stable: m.Stable, Purged: m.Purged, Entries: m.Entries, Records: m.Records}

@@ -35,8 +35,8 @@ type Env struct {
 	// Full says that the node is too short of memory to take more values.
 	Full bool
 	// LogBytes caps each seat's logs, and CopyCredit is how many bytes of state
-	// the seats may ask for now.
-	LogBytes, CopyCredit int64
+	// the seats may ask for now. SourceCredit is how many they may give.
+	LogBytes, CopyCredit, SourceCredit int64
 	// CompactVisits is how many more entries this Flush may look at to compact
 	// backlogs. Those that are left out take no room, but they do take time.
 	CompactVisits int
@@ -93,7 +93,7 @@ type Tuning struct {
 	// CompactAfter is the backlog, in entries, from which replaced ones are skipped.
 	CompactAfter int
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
-	// bytes a second that the node asks for.
+	// bytes a second that the node asks for or gives.
 	CopyBytes, CopyRate int64
 }
 
@@ -106,7 +106,9 @@ type Counters struct {
 	WaitMicros uint64
 	// Repairs counts requests for missing entries, and Copies state copies begun.
 	Repairs, Copies, CopiedBytes, Recommits, Evictions uint64
-	MessagesSent, BytesSent                            uint64
+	// SourcedBytes is the part of BytesSent that went to copies of this node.
+	SourcedBytes            uint64
+	MessagesSent, BytesSent uint64
 }
 
 const (

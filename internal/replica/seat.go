@@ -157,7 +157,7 @@ func (s *Seat) Receive(from topology.NodeID, m wire.Message) {
 	case *wire.Answer:
 		s.onAnswer(from, m)
 	case *wire.Copy:
-		s.onCopy(from, m)
+		s.holdCopy(from, m)
 	case *wire.State:
 		s.onState(from, m)
 	}
@@ -189,6 +189,7 @@ func (s *Seat) Tick(stream bool) {
 		s.tickJoin()
 	}
 	s.tickCopy()
+	s.serveCopies()
 	s.tickUpkeep()
 	s.wake()
 }

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+func TestCopiesFollowTheLoad(t *testing.T) {
+	const mib = 1 << 20
+	for _, c := range []struct {
+		name         string
+		ops, traffic uint64 // a second
+		copying      stamp.Time
+		least, most  uint64 // MiB in the last second
+	}{
+		{"idle", 0, mib / 4, 5 * stamp.Second, 120, 130},
+		{"lightly used", 1000, mib, 5 * stamp.Second, 40, 70},
+		{"busy with reads", 50_000, mib, 5 * stamp.Second, 3, 5},
+		{"busy", 8000, 8 * mib, 30 * stamp.Second, 4, 6},
+		{"busy, and sending much", 8000, 40 * mib, 30 * stamp.Second, 20, 30},
+		{"busy, after minutes of copying", 8000, 8 * mib, 310 * stamp.Second, 120, 130},
+	} {
+		n := &Node{}
+		env := &n.env
+		env.Tuning, env.Mono = DefaultTuning(), monoOrigin
+		beats := uint64(stamp.Second / env.Tuning.Heartbeat)
+		var lastSecond uint64
+		for at := -10 * stamp.Second; at < c.copying; at += env.Tuning.Heartbeat {
+			n.tickedAt, env.Mono = env.Mono, env.Mono+env.Tuning.Heartbeat
+			env.Counters.Reads += c.ops / beats
+			env.Counters.BytesSent += c.traffic / beats
+			for n.paceCopies(); at >= 0 && env.SourceCredit > 0; env.SourceCredit -= mib / 32 {
+				env.Counters.BytesSent += mib / 32
+				env.Counters.SourcedBytes += mib / 32
+				if at >= c.copying-stamp.Second {
+					lastSecond += mib / 32
+				}
+			}
+		}
+		if got := lastSecond / mib; got < c.least || got > c.most {
+			t.Errorf("%s: %d MiB a second, want %d to %d", c.name, got, c.least, c.most)
+		}
+	}
+}
