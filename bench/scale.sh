@@ -31,19 +31,5 @@ faults+=(--fault 'at=32s wipe us-west-2' --fault 'at=39s kill eu-central-3' --fa
 "${load[@]}" --duration 74s --verify --timeout 30s "${faults[@]}" >"$out/faults.json"
 "${load[@]}" --duration 10s --drop-token >"$out/token-dropped.json"
 
-jq -r '.timeline[] | [.second, .booking_p99_ms, .visible_in_region_p99_ms, .visible_across_p99_ms] | @tsv' "$out/faults.json" >"$out/faults.tsv"
-gnuplot <<-PLOT
-	set terminal svg size 900,420 background "white"
-	set output "$out/faults.svg"
-	set logscale y
-	set yrange [3:30000]
-	set xlabel "second"
-	set ylabel "p99, ms"
-	set grid ytics
-	set key below
-	set x2tics ("node paused" 6, "zone paused" 13, "one a second" 22, "wiped" 32, "killed" 39, "rebuilt" 49, "region cut" 56, "healed" 66) font ",10"
-	set link x2
-	plot "$out/faults.tsv" using 1:2 with lines lw 2 title "booking cache time", \
-	  "" using 1:3 with lines lw 2 title "write visible in its region", \
-	  "" using 1:4 with lines lw 2 title "visible elsewhere, less one-way delay"
-PLOT
+"$(dirname "$0")/timeline.sh" "$out/faults.json" "$out/faults.svg" \
+	'6=node paused' '13=zone paused' '20=one a second' 32=wiped 39=killed 49=rebuilt '56=region cut' 66=healed

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/bench"
@@ -89,6 +90,9 @@ func (c *benchLoad) target() (bench.Target, error) {
 		}
 		return &driver.Waypoint{Access: t.Access, Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
 	}
+	if c.Store == "waypoint" {
+		t.DialNearest = func() driver.Driver { return &driver.Waypoint{Access: t.Access, Timeout: c.Timeout} }
+	}
 	return t, err
 }
 
@@ -133,6 +137,7 @@ func (c *benchPeakCmd) Run(ctx context.Context) error {
 
 type benchMergeCmd struct {
 	Files   []string        `arg:"" type:"existingfile" help:"Files written by --record."`
+	Region  []string        `help:"Take only the records of these regions' generators."`
 	FaultAt []time.Duration `placeholder:"TIME" help:"When, after the start, a fault was caused from outside."`
 	benchOutput
 }
@@ -144,7 +149,12 @@ func (c *benchMergeCmd) Run() error {
 		if err != nil {
 			return err
 		}
-		records = append(records, record)
+		if len(c.Region) == 0 || slices.ContainsFunc(record.Regions, func(name string) bool { return slices.Contains(c.Region, name) }) {
+			records = append(records, record)
+		}
+	}
+	if len(records) == 0 {
+		return fmt.Errorf("none of the records is from a generator of %q", c.Region)
 	}
 	all, err := report.Merge(records...)
 	if err != nil {

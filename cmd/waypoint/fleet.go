@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -62,6 +63,7 @@ func (c *fleetStartCmd) Run(ctx context.Context) error {
 type fleetNodesCmd struct {
 	fleetDir
 	Timeout time.Duration `default:"2m" help:"When to give up."`
+	Start   float64       `placeholder:"UNIX" help:"Wait until this time, in Unix seconds, before acting."`
 	Names   []string      `arg:"" optional:"" help:"Nodes, hosts or regions (default all). Those that are elsewhere are passed over."`
 }
 
@@ -69,16 +71,48 @@ func (c *fleetNodesCmd) Run(ctx context.Context, command *kong.Context) error {
 	return c.each(ctx, command.Selected().Name)
 }
 
-// each acts on all the named nodes at once.
+// each acts on the named nodes.
 func (c *fleetNodesCmd) each(ctx context.Context, action string) error {
+	nodes, err := c.await(ctx)
+	if err != nil {
+		return err
+	}
+	return c.act(ctx, action, nodes)
+}
+
+// await returns the named nodes once it is time, or at once if there are none.
+func (c *fleetNodesCmd) await(ctx context.Context) ([]*fleet.Node, error) {
 	plan, err := fleet.Open(c.Dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	nodes, err := plan.Select(c.Names)
-	if err != nil {
-		return err
+	if err != nil || len(nodes) == 0 {
+		return nil, err
 	}
+	return nodes, sleepUntil(ctx, c.startTime())
+}
+
+func (c *fleetNodesCmd) startTime() time.Time { return time.UnixMilli(int64(c.Start * 1000)) }
+
+// Validate is called by kong.
+func (c *fleetNodesCmd) Validate() error {
+	if limit := time.Now().Add(24 * time.Hour).Unix(); !(c.Start >= 0 && c.Start <= float64(limit)) {
+		return errors.New("--start must be in Unix seconds, and within a day")
+	}
+	return nil
+}
+
+func sleepUntil(ctx context.Context, at time.Time) error {
+	select {
+	case <-time.After(time.Until(at)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// act acts on all the nodes at once.
+func (c *fleetNodesCmd) act(ctx context.Context, action string, nodes []*fleet.Node) error {
 	binary, err := os.Executable()
 	if err != nil {
 		return err
@@ -97,22 +131,6 @@ func (c *fleetNodesCmd) each(ctx context.Context, action string) error {
 	}
 	fmt.Printf("%s %s: %s (%v)\n", began.UTC().Format(time.RFC3339Nano), action, strings.Join(names, " "), time.Since(began).Round(time.Millisecond))
 	return nil
-}
-
-type fleetPauseCmd struct {
-	fleetNodesCmd
-	For time.Duration `placeholder:"TIME" help:"Resume them after this long."`
-}
-
-func (c *fleetPauseCmd) Run(ctx context.Context) error {
-	if err := c.each(ctx, "pause"); err != nil || c.For == 0 {
-		return err
-	}
-	select {
-	case <-time.After(c.For):
-	case <-ctx.Done():
-	}
-	return c.each(context.WithoutCancel(ctx), "resume")
 }
 
 type fleetLoadCmd struct {

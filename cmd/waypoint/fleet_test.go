@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
 )
@@ -55,6 +57,8 @@ func TestFleet(t *testing.T) {
 	everywhere("pause east-3")
 	status("no answer from east-3: paused")
 	everywhere("resume")
+	takeRandomTurns(t, dirs)
+	wantFailure(t, "needs the --start", "fleet", "pause", "--random", "--for", "1s", "--dir", dirs[0])
 	everywhere("stop " + subnet + "2")
 	status("no answer from east-3, east-4: down")
 	wantFailure(t, "is down", "fleet", "wait", "--dir", dirs[1])
@@ -71,6 +75,29 @@ func TestFleet(t *testing.T) {
 	status("healthy")
 	wantFailure(t, "is no node", "fleet", "kill", "east-9", "--dir", dirs[0])
 	wantFailure(t, "another list", "fleet", "start", "--hosts", hosts, "--index", "1", "--dir", dirs[0])
+}
+
+// takeRandomTurns wants each of five nodes paused once, by one host, in its turn.
+func takeRandomTurns(t *testing.T, dirs []string) {
+	start, outputs := time.Now().Unix()+3, make([]string, len(dirs))
+	var hosts sync.WaitGroup
+	for i, dir := range dirs {
+		hosts.Go(func() {
+			outputs[i], _ = waypoint(t, strings.Fields(fmt.Sprintf("fleet pause --random --every 300ms --for 50ms --during 1500ms --seed 7 --start %d --dir %s", start, dir))...)
+		})
+	}
+	hosts.Wait()
+	out := strings.Join(outputs, "")
+	for n := 1; n <= 5; n++ {
+		if strings.Count(out, fmt.Sprintf("pause: east-%d ", n)) != 1 || strings.Count(out, fmt.Sprintf("resume: east-%d ", n)) != 1 {
+			t.Errorf("east-%d did not have one turn:\n%s", n, out)
+		}
+	}
+	for line := range strings.Lines(out) {
+		if at, err := time.Parse(time.RFC3339Nano, strings.Fields(line)[0]); err != nil || at.Unix() < start {
+			t.Errorf("acted before --start: %s", line)
+		}
+	}
 }
 
 func plus(port string, n int) string {

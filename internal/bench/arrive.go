@@ -54,7 +54,7 @@ func (g *generator) arrive(ctx context.Context, due time.Time) {
 		default:
 			a.kind = probeSession
 		}
-		if !g.assign(a) {
+		if due.Before(g.joined) || !g.assign(a) {
 			g.meter.count(due, shed)
 		}
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"io"
 	"path/filepath"
 	"regexp"
@@ -49,9 +50,25 @@ func TestOnRealServers(t *testing.T) {
 		}
 	}
 
+	crowded := cfg
+	crowded.Duration, crowded.Fault = 4*time.Second, make([]Fault, 1)
+	if err := errors.Join(crowded.Fault[0].UnmarshalText([]byte("at=1s wipe us-west-2")), crowded.Crowd.UnmarshalText([]byte("at=1s 100 us-west-2"))); err != nil {
+		t.Fatal(err)
+	}
+	dial := func() driver.Driver { return &driver.Waypoint{Timeout: cfg.Timeout} }
+	record, err := Run(t.Context(), crowded, Target{
+		Dial: func() (driver.Driver, error) { return dial(), nil }, DialNearest: dial, Line: driver.Access{}.Line, Cluster: c.File(), Path: path,
+	}, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s := record.Summary(); s.Err() != nil || s.Crowd.Moved != 100 || s.Crowd.Read.Count != 100*readsAfterMoving || s.Crowd.FirstMove < 1 {
+		t.Errorf("want a crowd moved onto the wiped node:\n%s", s.Text(true))
+	}
+
 	cases := 0
 	small := wide.Config{Keys: 100, Duration: 10 * time.Millisecond, Only: regexp.MustCompile(` (1|10)x100B (1|10|64) `)}
-	err := wide.Run(t.Context(), small, c.Node("us-east-1").Addr, driver.Access{}, func(r wide.Result) {
+	err = wide.Run(t.Context(), small, c.Node("us-east-1").Addr, driver.Access{}, func(r wide.Result) {
 		if cases++; r.Latency.Count == 0 {
 			t.Errorf("no call succeeded: %v", r)
 		}

@@ -21,7 +21,7 @@ type Config struct {
 	Warmup      time.Duration `default:"2s" help:"How long to run before measuring."`
 	Keys        int           `default:"10000" help:"Number of fares."`
 	Preload     int           `default:"-1" help:"How many of the most popular fares to write first. -1 is all."`
-	PreloadRate float64       `help:"The most fares a second to preload, over all generators. 0 is as fast as they are acknowledged, which can outrun replication between regions."`
+	PreloadRate float64       `help:"The most fares a second to preload, over all generators. 0 is as fast as every region takes them."`
 	ValueSize   int           `default:"300" help:"Mean size of a value, in bytes."`
 	Seed        uint64        `help:"Seed for key names, values and arrivals. Random by default."`
 	DropToken   bool          `help:"Start every call with a new token, to show the stale reads that follow."`
@@ -33,12 +33,13 @@ type Config struct {
 
 	Fault   []Fault         `sep:"none" group:"Faults" placeholder:"SPEC" help:"A fault to cause on a dev cluster, such as 'at=20s pause us-east-1 for 2s'. Repeatable."`
 	FaultAt []time.Duration `group:"Faults" placeholder:"TIME" help:"When, after the start, a fault is caused from outside."`
+	Crowd   Crowd           `group:"Faults" placeholder:"SPEC" help:"Sessions that move onto nodes or hosts all at once, as soon as those have restarted, such as 'at=20s 10000 us-east-1'."`
 
 	Region     []string `group:"Several generators" help:"Put load only on these regions."`
 	Near       []string `group:"Several generators" placeholder:"NAME" help:"Enter only through these nodes, zones or hosts."`
 	Generators []Peer   `group:"Several generators" placeholder:"REGION=HOST:PORT" help:"Every generator of the run, in the same order for all."`
 	Index      int      `group:"Several generators" help:"This generator's place in that list, from 0."`
-	Start      int64    `group:"Several generators" placeholder:"UNIX" help:"When measuring begins, in Unix seconds. Preload and warm-up must fit before it."`
+	Start      int64    `group:"Several generators" placeholder:"UNIX" help:"When measuring begins, in Unix seconds. A generator that is late sheds what it missed."`
 }
 
 const (
@@ -67,6 +68,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("--index %d is not a place in --generators, which lists %d", c.Index, len(c.Generators))
 	case len(c.Generators) > 1 && (c.Seed == 0 || c.Start == 0 && c.Duration > 0):
 		return errors.New("several generators need the same --seed and --start")
+	case c.Crowd.Sessions > 0 && c.Crowd.At >= c.Duration:
+		return fmt.Errorf("--crowd at %v comes after the run's end at %v", c.Crowd.At, c.Duration)
 	case len(c.Generators) > 0 && len(c.Region) > 0:
 		return errors.New("--generators already names the regions; leave out --region")
 	}

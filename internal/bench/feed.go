@@ -2,11 +2,7 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"time"
-
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/bench/truth"
@@ -73,45 +69,4 @@ func (f *feed) takeStep() error {
 		f.step = next
 	}
 	return err
-}
-
-// preload writes each feed's fares as step 0, in branches that the feed then
-// joins, so that whoever has seen the feed must find them.
-func (g *generator) preload(ctx context.Context, feeds []*feed) error {
-	const maxBranches, minWriters, maxWriters = 32, 32, 1024
-	writers := min(max(int(g.cfg.Rate/100), minWriters), maxWriters)
-	perFeed := min(writers/max(1, len(feeds))+1, maxBranches)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(writers)
-	pace := rate.NewLimiter(rate.Inf, 1)
-	if g.cfg.PreloadRate > 0 {
-		share := g.cfg.PreloadRate * float64(len(feeds)) / float64(g.checker.Feeds)
-		pace = rate.NewLimiter(rate.Limit(share), int(share/100)+1)
-	}
-	tokens := make([][]string, len(feeds))
-	for i, f := range feeds {
-		tokens[i] = make([]string, perFeed)
-		for branch := range perFeed {
-			s := g.newSession(f.region, f.rng.Uint64())
-			group.Go(func() error {
-				for fare := f.id + branch*g.checker.Feeds; fare < g.checker.Preloaded && ctx.Err() == nil; fare += perFeed * g.checker.Feeds {
-					if err := pace.Wait(ctx); err != nil {
-						return err
-					}
-					if err := s.write(key(g.names.fares, fare), &truth.Value{}, 0, report.WriteCall); err != nil {
-						return fmt.Errorf("preloading through %s: %w", s.region.entries[s.entry].Name(), err)
-					}
-				}
-				tokens[i][branch] = s.Token
-				return ctx.Err()
-			})
-		}
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for i, f := range feeds {
-		f.join(tokens[i])
-	}
-	return nil
 }

@@ -67,13 +67,13 @@ func (g *generator) takeOver(r *region, h handoff) {
 }
 
 const (
-	linkQueue   = 16 << 10
-	redialPause = 100 * time.Millisecond
+	linkQueue    = 16 << 10
+	dialPatience = 2 * time.Second
+	redialPause  = 100 * time.Millisecond
 )
 
-// link carries handoffs to one generator of another region.
+// link carries handoffs to another region, through one of its generators.
 type link struct {
-	addr  string
 	queue chan handoff
 }
 
@@ -103,20 +103,26 @@ func (g *generator) openExchange() (*exchange, error) {
 	rank := slices.Index(g.own[0].generators, g.cfg.Index)
 	for _, r := range g.regions {
 		if r.entries == nil {
-			r.link = &link{g.cfg.Generators[r.generators[rank%len(r.generators)]].Addr, make(chan handoff, linkQueue)}
-			x.sending.Go(func() {
-				for x.send(r.link) != nil && sleep(x.ctx, redialPause) {
-					continue
-				}
-			})
+			r.link = &link{make(chan handoff, linkQueue)}
+			x.sending.Go(func() { x.keepLink(r, rank) })
 		}
 	}
 	return x, nil
 }
 
+// keepLink sends to the generator of r with the same rank as this one, and to
+// the next if that one is gone once the load has begun.
+func (x *exchange) keepLink(r *region, rank int) {
+	for x.send(r.link, x.g.cfg.Generators[r.generators[rank%len(r.generators)]].Addr) != nil && sleep(x.ctx, redialPause) {
+		if time.Now().After(x.g.joined) {
+			rank++
+		}
+	}
+}
+
 // send works one connection until it fails or the queue is closed.
-func (x *exchange) send(l *link) error {
-	conn, err := new(net.Dialer).DialContext(x.ctx, "tcp", l.addr)
+func (x *exchange) send(l *link, addr string) error {
+	conn, err := (&net.Dialer{Timeout: dialPatience}).DialContext(x.ctx, "tcp", addr)
 	if err != nil {
 		return err
 	}

@@ -18,6 +18,10 @@ type meter struct {
 	record report.Record
 }
 
+func newMeter(start time.Time) *meter {
+	return &meter{start: start, record: report.Record{Notes: report.Notes{}}}
+}
+
 // tally needs m.mu.
 func (m *meter) tally(at time.Time) *report.Tally {
 	if d := at.Sub(m.start); d >= 0 && int(d/time.Second) < len(m.record.Seconds) {
@@ -60,8 +64,9 @@ func (m *meter) edit(f func(*report.Record)) {
 	f(&m.record)
 }
 
-func (m *meter) sawToken(token string) {
-	for n := int64(len(token)); ; {
+// sawChars notes the length of a token.
+func (m *meter) sawChars(n int64) {
+	for {
 		longest := m.tokenChars.Load()
 		if n <= longest || m.tokenChars.CompareAndSwap(longest, n) {
 			return

@@ -46,18 +46,46 @@ func (g *generator) findRegions() error {
 		}
 		g.regions = append(g.regions, r)
 		if slices.Contains(r.generators, g.cfg.Index) {
-			near := g.nodes(name, g.cfg.Near)
-			if len(near) == 0 {
-				return fmt.Errorf("no node of %s matches --near %q", name, g.cfg.Near)
-			}
-			var err error
-			if r.entries, err = g.driver.Connect(near); err != nil {
+			if err := g.connect(r); err != nil {
 				return err
 			}
 			g.own = append(g.own, r)
 		}
 	}
 	return nil
+}
+
+// fewEntries is enough nodes, on different machines, for one to be up.
+const fewEntries = 3
+
+// connect gives r its entries: the near nodes, or others if none of those answers.
+func (g *generator) connect(r *region) (err error) {
+	near := g.nodes(r.name, g.cfg.Near)
+	if len(near) == 0 {
+		return fmt.Errorf("no node of %s matches --near %q", r.name, g.cfg.Near)
+	}
+	r.entries, err = g.driver.Connect(near)
+	if far := g.farNodes(r.name); err != nil && len(far) > 0 {
+		g.warn("near nodes out of reach", fmt.Sprintf("enters through others: %v", err))
+		r.entries, err = g.driver.Connect(g.spread(far, fewEntries))
+	}
+	return err
+}
+
+// farNodes returns those of a region that are not near.
+func (g *generator) farNodes(region string) []clusterfile.Node {
+	near := g.nodes(region, g.cfg.Near)
+	return slices.DeleteFunc(g.nodes(region, nil), func(n clusterfile.Node) bool { return slices.Contains(near, n) })
+}
+
+// spread picks up to n nodes that are far apart in the list, and so on different
+// machines. Each generator picks others.
+func (g *generator) spread(nodes []clusterfile.Node, n int) (picked []clusterfile.Node) {
+	n = min(n, len(nodes))
+	for i := range n {
+		picked = append(picked, nodes[(g.cfg.Index+i*len(nodes)/n)%len(nodes)])
+	}
+	return picked
 }
 
 // nodes returns those of a region that near names, or all if it is empty.

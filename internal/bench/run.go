@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,8 +18,10 @@ import (
 
 // Target is the cluster under load.
 type Target struct {
-	Dial   func() (driver.Driver, error)
-	Access driver.Access
+	Dial func() (driver.Driver, error)
+	// DialNearest makes a driver for a crowd, which enters where it is told to.
+	DialNearest func() driver.Driver
+	Access      driver.Access
 	// Line opens a connection for watching a server. If it is nil, none is watched.
 	Line    func(addr string) *driver.Line
 	Cluster *clusterfile.File
@@ -39,10 +42,13 @@ type generator struct {
 	fares, trends zipf
 	checker       truth.Checker
 	regions, own  []*region
+	doors         []*door
 	meter         *meter
 	ledger        *ledger // nil unless verifying
 	born          time.Time
-	crew          crew
+	// joined is when the load begins: before measuring does, unless this generator is late.
+	joined time.Time
+	crew   crew
 }
 
 // Run preloads, puts the load on the target and returns what it measured, or nil
@@ -62,9 +68,11 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	if err := g.findRegions(); err != nil {
 		return nil, err
 	}
+	if g.doors, err = g.findDoors(); err != nil {
+		return nil, err
+	}
 	feeds := g.ownFeeds()
 	if g.cfg.Preload > 0 {
-		fmt.Fprintf(progress, "preloading %d fares with seed %d\n", g.cfg.Preload, g.cfg.Seed)
 		if err := g.preload(ctx, feeds); err != nil {
 			return nil, err
 		}
@@ -84,9 +92,7 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	x.close(2 * cfg.Timeout)
 	if cfg.Verify && ctx.Err() == nil {
 		fmt.Fprintln(progress, "comparing every region")
-		if err := g.verify(ctx, feeds); err != nil {
-			return nil, err
-		}
+		g.verify(ctx, feeds)
 	}
 	g.meter.record.TokenBytes = g.meter.tokenBytes()
 	return &g.meter.record, context.Cause(ctx)
@@ -107,7 +113,7 @@ func newGenerator(cfg Config, target Target, progress io.Writer, fail context.Ca
 		cfg: cfg, target: target, progress: progress, fail: fail, born: time.Now(),
 		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.Seed, run),
 		fares: newZipf(cfg.Keys), trends: newZipf(cfg.Keys/faresPerTrend + 1),
-		meter: &meter{start: time.Now(), record: report.Record{Generators: []int{cfg.Index}, Notes: report.Notes{}}},
+		meter: newMeter(time.Now()),
 	}
 	g.checker = truth.Checker{Schedule: truth.Schedule{Fares: cfg.Keys, Feeds: g.mix.feeds(cfg.Keys)}, Run: run, Preloaded: cfg.Preload}
 	if cfg.Verify {
@@ -121,26 +127,41 @@ func (g *generator) schedule() error {
 	c, now := &g.cfg, time.Now()
 	wait := c.Warmup
 	if c.Start != 0 {
-		if wait = time.Unix(c.Start, 0).Sub(now); wait < c.Warmup {
-			return fmt.Errorf("ready %v too late to warm up before --start; give a later one", (c.Warmup - wait).Round(time.Millisecond))
-		}
+		wait = time.Unix(c.Start, 0).Sub(now)
 	}
-	g.meter.start = now.Add(wait)
+	switch {
+	case -wait > c.Duration-time.Second:
+		return fmt.Errorf("ready %v after --start, when the run is over; give a later one", -wait.Round(time.Second))
+	case wait < 0:
+		g.warn("late generator", fmt.Sprintf("joined %.1f s after the start, and shed what it missed", -wait.Seconds()))
+	case wait < c.Warmup:
+		g.warn("late generator", fmt.Sprintf("warmed up for only %.1f s", wait.Seconds()))
+	}
+	g.meter.start, g.joined = now.Add(wait), now.Add(max(0, wait-c.Warmup))
 	store, client := g.driver.Names()
 	g.setup = report.Setup{
 		Store: store, Client: client, Start: g.meter.start.Round(time.Millisecond).UTC(), Seconds: int(c.Duration.Seconds()),
 		Rate: c.Rate, Keys: c.Keys, Preload: c.Preload, ValueBytes: c.ValueSize, Seed: c.Seed, DropToken: c.DropToken, Hot: c.Hot,
 		Regions: len(g.regions), Generators: max(1, len(c.Generators)),
 	}
-	g.meter.record.Setup = g.setup
+	g.meter.record.Setup, g.meter.record.Generators = g.setup, []int{c.Index}
+	for _, r := range g.own {
+		g.meter.record.Regions = append(g.meter.record.Regions, r.name)
+	}
 	g.meter.record.Seconds = make([]report.Tally, g.setup.Seconds)
 	return nil
+}
+
+// warn tells of something that the run goes on despite, now and in the report.
+func (g *generator) warn(kind, what string) {
+	fmt.Fprintf(g.progress, "%s: %s\n", kind, what)
+	g.meter.note(kind, fmt.Sprintf("generator %d %s", g.cfg.Index, what))
 }
 
 // load runs the warm-up and the measured seconds, and waits for the sessions
 // that began in them.
 func (g *generator) load(ctx context.Context, feeds []*feed) {
-	from := g.meter.start.Add(-g.cfg.Warmup)
+	from := slices.MinFunc([]time.Time{g.joined, g.meter.start}, time.Time.Compare)
 	running, stop := context.WithDeadline(ctx, g.meter.start.Add(g.cfg.Duration))
 	defer stop()
 
@@ -150,6 +171,9 @@ func (g *generator) load(ctx context.Context, feeds []*feed) {
 	wg.Go(func() { g.showProgress(running) })
 	for _, f := range g.cfg.Fault {
 		wg.Go(func() { g.cause(running, f) })
+	}
+	for _, d := range g.doors {
+		wg.Go(func() { g.moveCrowd(running, d) })
 	}
 	interval := time.Duration(float64(g.checker.Feeds) / g.mix.feedSteps * float64(time.Second))
 	for _, f := range feeds {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -88,6 +89,40 @@ func TestOverloadIsShed(t *testing.T) {
 	}
 }
 
+func TestLateGeneratorShedsWhatItMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := testConfig()
+		cfg.Start = time.Now().Unix() - 2
+		record, err := Run(t.Context(), cfg, testTarget(&fake{}), io.Discard)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s := record.Summary()
+		if missed, later := s.Timeline[1], s.Timeline[3]; s.Err() != nil || missed.Ops > 0 || missed.Shed == 0 || later.Ops == 0 || later.Shed > 0 {
+			t.Errorf("want two seconds shed:\n%s", s.Text(true))
+		}
+		if _, err := Run(t.Context(), cfg, testTarget(&fake{}), io.Discard); err == nil {
+			t.Error("joined a run that was over")
+		}
+	})
+}
+
+func TestGeneratorsShareAPreloadEvenly(t *testing.T) {
+	cfg, store := testConfig(), &fake{}
+	cfg.Rate, cfg.Duration, cfg.Keys, cfg.Preload = 1, 0, 3000, -1
+	cfg.Generators = append(slices.Repeat([]Peer{{Region: "east"}}, 29), Peer{Region: "west"})
+	synctest.Test(t, func(t *testing.T) {
+		for cfg.Index = range cfg.Generators {
+			if _, err := Run(t.Context(), cfg, testTarget(store), io.Discard); err != nil {
+				t.Fatal(err)
+			}
+			if want := 100 * (cfg.Index + 1); len(store.keys) != want || store.landed != want {
+				t.Fatalf("%d writes of %d keys after generator %d, want %d", store.landed, len(store.keys), cfg.Index, want)
+			}
+		}
+	})
+}
+
 func TestGeneratorsHandOverAndMerge(t *testing.T) {
 	cfg := testConfig()
 	cfg.Rate, cfg.Duration, cfg.Warmup, cfg.Preload, cfg.Start = 20000, 2*time.Second, 0, 0, time.Now().Unix()+3
@@ -155,6 +190,18 @@ func TestFaultSyntax(t *testing.T) {
 	}
 	for _, bad := range []string{"", "at=1s", "pause a", "at=x pause a", "at=1s pause a for ever", "at=1s melt a", "at=1s wipe a for 1s"} {
 		if new(Fault).UnmarshalText([]byte(bad)) == nil {
+			t.Errorf("accepted %q", bad)
+		}
+	}
+}
+
+func TestCrowdSyntax(t *testing.T) {
+	var c Crowd
+	if err := c.UnmarshalText([]byte("at=20s 100 a,b c")); err != nil || c.At != 20*time.Second || c.Sessions != 100 || len(c.Onto) != 3 {
+		t.Errorf("got %+v, %v", c, err)
+	}
+	for _, bad := range []string{"", "at=1s 10", "1s 10 a", "at=x 10 a", "at=1s 0 a", "at=1s a b"} {
+		if new(Crowd).UnmarshalText([]byte(bad)) == nil {
 			t.Errorf("accepted %q", bad)
 		}
 	}

@@ -34,6 +34,7 @@ type carried struct {
 type session struct {
 	carried
 	g      *generator
+	meter  *meter
 	rng    *rand.Rand
 	source rand.PCG
 	region *region
@@ -57,6 +58,7 @@ func (s *session) restart(r *region, seed uint64) {
 	if s.source.Seed(s.g.cfg.Seed, seed); s.rng == nil {
 		s.rng = rand.New(&s.source)
 	}
+	s.meter = s.g.meter
 	s.carried, s.region, s.queued = carried{Token: driver.NewToken, Past: s.Past[:0]}, r, 0
 	s.entry = s.rng.IntN(len(r.entries))
 	s.clearReads()
@@ -80,7 +82,7 @@ func (s *session) waitUntil(due time.Time) {
 		late = time.Since(due)
 	}
 	s.queued = max(0, late-timerSlack)
-	s.g.meter.time(due, report.GeneratorLag, late, report.Counts{})
+	s.meter.time(due, report.GeneratorLag, late, report.Counts{})
 }
 
 func (s *session) clearReads() { s.reads, s.text = s.reads[:0], s.text[:0] }
@@ -119,10 +121,10 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 		}
 		for _, w := range s.g.checker.Check(&s.Past, s.reads, snapshot) {
 			counts.Wrong++
-			s.g.meter.note(w.Kind, s.where()+w.Detail)
+			s.meter.note(w.Kind, s.where()+w.Detail)
 		}
 	}
-	s.g.meter.call(end, took, counts, timings...)
+	s.meter.call(end, took, counts, timings...)
 	return err
 }
 
@@ -141,7 +143,7 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 	if err == nil {
 		counts.Writes = 1
 	}
-	s.g.meter.call(end, took, counts, timing)
+	s.meter.call(end, took, counts, timing)
 	return err
 }
 
@@ -156,7 +158,7 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 			s.countRefusals(start, s.inCall.Refusals, "retried by the client")
 		}
 		if err == nil {
-			s.g.meter.sawToken(s.inCall.Token)
+			s.meter.sawChars(int64(len(s.inCall.Token)))
 			if !s.g.cfg.DropToken {
 				s.Token = s.inCall.Token
 			}
@@ -180,8 +182,8 @@ func (s *session) countFailure(began time.Time, err error) {
 		s.countRefusals(began, 1, err.Error())
 		return
 	}
-	s.g.meter.count(began, report.Counts{Errors: 1})
-	s.g.meter.note("error", s.where()+err.Error())
+	s.meter.count(began, report.Counts{Errors: 1})
+	s.meter.note("error", s.where()+err.Error())
 }
 
 func (s *session) countRefusals(began time.Time, n int, why string) {
@@ -189,12 +191,12 @@ func (s *session) countRefusals(began time.Time, n int, why string) {
 	if s.Moved {
 		counts.RefusalsMoved = int64(n)
 	}
-	s.g.meter.count(began, counts)
-	s.g.meter.note("refused call", s.where()+why)
+	s.meter.count(began, counts)
+	s.meter.note("refused call", s.where()+why)
 }
 
 func (s *session) where() string {
-	return fmt.Sprintf("at %.3f s through %s: ", time.Since(s.g.meter.start).Seconds(), s.region.entries[s.entry].Name())
+	return fmt.Sprintf("at %.3f s through %s: ", time.Since(s.meter.start).Seconds(), s.region.entries[s.entry].Name())
 }
 
 // sleep reports whether d passed before ctx ended.

@@ -183,7 +183,7 @@ func (t *trip) finish(s *session, err error) {
 	var counts report.Counts
 	switch {
 	case !t.Booking && err != nil:
-		s.g.meter.count(t.Began, report.Counts{AbortedOther: 1})
+		s.meter.count(t.Began, report.Counts{AbortedOther: 1})
 		return
 	case !t.Booking:
 		return
@@ -194,9 +194,9 @@ func (t *trip) finish(s *session, err error) {
 	default:
 		counts.Aborted = 1
 	}
-	s.g.meter.time(t.Began, report.Booking, s.CacheTime, counts)
+	s.meter.time(t.Began, report.Booking, s.CacheTime, counts)
 	if s.Moved {
-		s.g.meter.time(t.Began, report.BookingMoved, s.CacheTime, report.Counts{})
+		s.meter.time(t.Began, report.BookingMoved, s.CacheTime, report.Counts{})
 	}
 }
 
@@ -211,6 +211,6 @@ func (s *session) callHotKey(due time.Time) {
 		err = s.read(false, report.HotCall)
 	}
 	if err != nil {
-		s.g.meter.count(due, report.Counts{AbortedOther: 1})
+		s.meter.count(due, report.Counts{AbortedOther: 1})
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"iter"
 	"os"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -42,11 +41,12 @@ func (g *generator) watchServers(ctx context.Context) {
 }
 
 // everySecond yields 0 as measuring starts, and then the number of seconds that
-// have passed.
+// have passed. A late generator skips those that it missed.
 func (g *generator) everySecond(ctx context.Context) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for second := range g.setup.Seconds + 1 {
-			if !sleep(ctx, time.Until(g.meter.start.Add(time.Duration(second)*time.Second))) || !yield(second) {
+			at := g.meter.start.Add(time.Duration(second) * time.Second)
+			if !at.Before(g.joined) && (!sleep(ctx, time.Until(at)) || !yield(second)) {
 				return
 			}
 		}
@@ -58,12 +58,13 @@ func (g *generator) watchSelf(ctx context.Context) report.Generator {
 	var (
 		cpuBefore float64
 		before    report.Client
+		began     bool
 	)
-	for second := range g.everySecond(ctx) {
+	for range g.everySecond(ctx) {
 		cpu, rss := ownUsage()
 		client := g.driver.Counts()
-		if second == 0 {
-			cpuBefore, before = cpu, client
+		if !began {
+			cpuBefore, before, began = cpu, client, true
 		}
 		self.GeneratorCPU, self.Client = cpu-cpuBefore, client.Plus(before, -1)
 		self.RSSBytes = max(self.RSSBytes, rss)
@@ -144,16 +145,18 @@ func ownUsage() (cpuSeconds float64, rssBytes int64) {
 // are any, over connections that carry nothing else.
 func (g *generator) timeRoundTrips(ctx context.Context) {
 	const servers, pause = 4, 400 * time.Millisecond
-	region := g.own[0].name
-	nodes, near := g.nodes(region, nil), g.nodes(region, g.cfg.Near)
-	if len(near) < len(nodes) {
-		nodes = slices.DeleteFunc(nodes, func(n clusterfile.Node) bool { return slices.Contains(near, n) })
+	if g.target.Line == nil {
+		return
+	}
+	nodes := g.farNodes(g.own[0].name)
+	if len(nodes) == 0 {
+		nodes = g.nodes(g.own[0].name, nil)
 	}
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	for i := 0; i < servers && g.target.Line != nil; i++ {
+	for i, n := range g.spread(nodes, servers) {
 		wg.Go(func() {
-			line := g.target.Line(nodes[(g.cfg.Index+i*len(nodes)/servers)%len(nodes)].Addr)
+			line := g.target.Line(n.Addr)
 			defer line.Close()
 			for wait := pause * time.Duration(i) / servers; sleep(ctx, wait); wait = pause {
 				limited, cancel := context.WithTimeout(ctx, time.Second)

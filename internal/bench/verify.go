@@ -72,21 +72,20 @@ func (g *generator) finalReads(feeds []*feed) (reads []finalRead) {
 // verify reads every key that this generator wrote from every region, with no
 // token. The regions must agree, on the last acknowledged write or a later one.
 // Keys that fail are tried again until the timeout after the first pass.
-func (g *generator) verify(ctx context.Context, feeds []*feed) error {
+func (g *generator) verify(ctx context.Context, feeds []*feed) {
+	reads := g.finalReads(feeds)
+	total := len(reads)
 	var regions [][]driver.Cache
 	for _, name := range g.target.Cluster.Regions() {
-		nodes := g.nodes(name, nil)
-		from := g.cfg.Index % len(nodes)
-		const entriesPerRegion = 3
-		entries, err := g.driver.Connect(slices.Concat(nodes[from:], nodes[:from])[:min(len(nodes), entriesPerRegion)])
+		entries, err := g.driver.Connect(g.spread(g.nodes(name, nil), fewEntries))
 		if err != nil {
-			return err
+			g.warn("no final check", fmt.Sprintf("counts every key as bad: %v", err))
+			g.meter.edit(func(r *report.Record) { r.Verdict = &report.Verdict{Keys: int64(total), Bad: int64(total)} })
+			return
 		}
 		regions = append(regions, entries)
 	}
 	began := time.Now()
-	reads := g.finalReads(feeds)
-	total := len(reads)
 	reads, faults := g.compareAll(ctx, regions, reads)
 	for deadline := time.Now().Add(g.cfg.Timeout); len(reads) > 0 && time.Now().Before(deadline) && sleep(ctx, 50*time.Millisecond); {
 		reads, faults = g.compareAll(ctx, regions, reads)
@@ -97,7 +96,6 @@ func (g *generator) verify(ctx context.Context, feeds []*feed) error {
 		}
 		r.Verdict = &report.Verdict{Keys: int64(total), Bad: int64(len(reads)), Seconds: time.Since(began).Seconds()}
 	})
-	return nil
 }
 
 // compareAll returns the reads that failed, and why.

@@ -88,16 +88,23 @@ func (p *Plan) Save() error {
 // Select returns this host's nodes: all of them, or those among names. A name
 // may be of a node, a host or a region. It may be elsewhere, so that one command
 // can go to every host.
-func (p *Plan) Select(names []string) (own []*Node, err error) {
+func (p *Plan) Select(names []string) ([]*Node, error) {
+	nodes, err := p.named(names)
+	return slices.DeleteFunc(nodes, (*Node).elsewhere), err
+}
+
+func (n *Node) elsewhere() bool { return n.Zone != n.plan.Hosts[n.plan.Index].Name }
+
+// named is Select over the whole cluster.
+func (p *Plan) named(names []string) (nodes []*Node, err error) {
 	known := map[string]bool{}
 	for _, h := range p.Hosts {
 		known[h.Name], known[h.Region] = true, true
 	}
 	for _, n := range p.cluster().Nodes {
 		known[n.Name] = true
-		named := len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return name == n.Name || name == n.Zone || name == n.Region })
-		if named && n.Zone == p.Hosts[p.Index].Name {
-			own = append(own, &Node{n, p})
+		if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return name == n.Name || name == n.Zone || name == n.Region }) {
+			nodes = append(nodes, &Node{n, p})
 		}
 	}
 	for _, name := range names {
@@ -105,5 +112,5 @@ func (p *Plan) Select(names []string) (own []*Node, err error) {
 			return nil, fmt.Errorf("%q is no node, host or region of this cluster", name)
 		}
 	}
-	return own, nil
+	return nodes, nil
 }

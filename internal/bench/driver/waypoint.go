@@ -1,7 +1,9 @@
 package driver
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -51,7 +53,8 @@ func (w *Waypoint) Connect(near []clusterfile.Node) ([]Cache, error) {
 		c, err := client.Dial(ctx, options)
 		cancel()
 		if err != nil {
-			return nil, err
+			// The client's own wrapping lists every address.
+			return nil, fmt.Errorf("none of %d nodes of %s answers: %w", len(near), n.Region, cmp.Or(errors.Unwrap(err), err))
 		}
 		w.clients, caches = append(w.clients, c), append(caches, waypointCache{n.Name, c})
 		if w.Direct {

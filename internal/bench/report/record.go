@@ -122,9 +122,11 @@ type Verdict struct {
 
 // Record is the mergeable account of a run, by one generator or several.
 type Record struct {
-	Setup      Setup   `json:"setup"`
-	Generators []int   `json:"generator_indexes"`
-	Seconds    []Tally `json:"seconds"`
+	Setup      Setup `json:"setup"`
+	Generators []int `json:"generator_indexes"`
+	// Regions are those that the generators loaded.
+	Regions []string `json:"regions"`
+	Seconds []Tally  `json:"seconds"`
 	// Outside covers the warm-up and the sessions that finish after the end.
 	// Its failures count, and its timings do not.
 	Outside    Tally `json:"outside"`
@@ -133,6 +135,7 @@ type Record struct {
 	Servers map[string]Server `json:"servers"`
 	Faults  []Fault           `json:"faults"`
 	Notes   Notes             `json:"notes"`
+	Crowd   *Crowd            `json:"crowd,omitempty"`
 	Verdict *Verdict          `json:"verify,omitempty"`
 }
 
@@ -160,6 +163,13 @@ func (ns Notes) Add(kind string, n int64, examples ...string) {
 	note.Count += n
 	note.Examples = append(note.Examples, examples[:max(0, min(len(examples), examplesKept-len(note.Examples)))]...)
 	ns[kind] = note
+}
+
+// Merge adds other notes, with a prefix before each kind.
+func (ns Notes) Merge(prefix string, other Notes) {
+	for kind, n := range other {
+		ns.Add(prefix+kind, n.Count, n.Examples...)
+	}
 }
 
 // Merge combines the records of the generators of one run.
@@ -196,9 +206,9 @@ func (r *Record) absorb(o *Record) {
 		}
 	}
 	r.Faults = append(r.Faults, o.Faults...)
-	for kind, n := range o.Notes {
-		r.Notes.Add(kind, n.Count, n.Examples...)
-	}
+	r.Notes.Merge("", o.Notes)
+	r.AddCrowd(o.Crowd)
+	r.Regions = slices.Compact(slices.Sorted(slices.Values(append(r.Regions, o.Regions...))))
 	if v := o.Verdict; v != nil {
 		if r.Verdict == nil {
 			r.Verdict = &Verdict{}

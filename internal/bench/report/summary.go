@@ -22,10 +22,11 @@ type Summary struct {
 	OpsPerCPUSecond float64 `json:"ops_per_server_cpu_s"`
 	Nodes           *Nodes  `json:"nodes,omitempty"`
 	Generator
-	CommandsPerWrite float64  `json:"commands_per_socket_write"`
-	Notes            Notes    `json:"notes"`
-	Verdict          *Verdict `json:"verify,omitempty"`
-	Timeline         []Moment `json:"timeline"`
+	CommandsPerWrite float64       `json:"commands_per_socket_write"`
+	Crowd            *CrowdSummary `json:"crowd,omitempty"`
+	Notes            Notes         `json:"notes"`
+	Verdict          *Verdict      `json:"verify,omitempty"`
+	Timeline         []Moment      `json:"timeline"`
 }
 
 // Span sums up some seconds of a run.
@@ -61,6 +62,8 @@ type Moment struct {
 	Ops            int64   `json:"ops"`
 	BookingP99     float64 `json:"booking_p99_ms"`
 	ReadMax        float64 `json:"read_max_ms"`
+	ReadP99        float64 `json:"read_p99_ms"`
+	WriteP99       float64 `json:"write_p99_ms"`
 	VisibleNearP99 float64 `json:"visible_in_region_p99_ms"`
 	VisibleFarP99  float64 `json:"visible_across_p99_ms"`
 	Refusals       int64   `json:"refusals"`
@@ -76,6 +79,7 @@ func (t *Tally) Moment(second int) Moment {
 	return Moment{
 		Second: second, Ops: t.Reads + t.Writes,
 		BookingP99: t.Timings[Booking].Latency().P99, ReadMax: t.Timings[ReadCall].Latency().Max,
+		ReadP99: t.Timings[ReadCall].Latency().P99, WriteP99: t.Timings[WriteCall].Latency().P99,
 		VisibleNearP99: t.Timings[VisibleNear].Latency().P99, VisibleFarP99: t.Timings[VisibleFar].Latency().P99,
 		Refusals: t.Refusals, Errors: t.Errors, Aborted: t.Aborted, Shed: t.ShedBookings + t.ShedOther, Wrong: t.Wrong,
 	}
@@ -91,6 +95,9 @@ func (r *Record) Summary() *Summary {
 	failures := r.Outside.Counts
 	failures.Reads, failures.Writes, failures.Misses = 0, 0, 0
 	s.Add(failures)
+	if s.Crowd = r.Crowd.summary(); s.Crowd != nil {
+		s.Wrong += s.Crowd.Wrong
+	}
 
 	for i := range r.Seconds {
 		s.Timeline = append(s.Timeline, r.Seconds[i].Moment(i))

@@ -93,9 +93,9 @@ func (s *Summary) Text(timeline bool) string {
 	line("milliseconds", "%9s %9s %9s %9s %10s", "p50", "p99", "p99.9", "max", "count")
 	for t, name := range timingNames {
 		latency(name.label, s.Of(Timing(t)))
-		if Timing(t) == Booking && s.BeforeFaults != nil {
-			latency("  before the first fault", s.BeforeFaults.Of(Booking))
-			latency("  in the 5 s around faults", s.AroundFaults.Of(Booking))
+		if slices.Contains([]Timing{Booking, ReadCall, WriteCall, VisibleNear, VisibleFar}, Timing(t)) && s.BeforeFaults != nil {
+			latency("    before the first fault", s.BeforeFaults.Of(Timing(t)))
+			latency("    in the 5 s around faults", s.AroundFaults.Of(Timing(t)))
 		}
 	}
 	for _, w := range s.Windows {
@@ -110,6 +110,14 @@ func (s *Summary) Text(timeline bool) string {
 		for _, t := range []Timing{Booking, ReadCall, WriteCall, VisibleNear, VisibleFar} {
 			latency("  "+timingNames[t].label, w.Of(t))
 		}
+	}
+	if c := s.Crowd; c != nil {
+		b.WriteString("\n")
+		line("crowd", "%d of %d sessions moved, from %.2f to %.2f s, within %.0f ms of their nodes answering", c.Moved, c.Sessions, c.FirstMove, c.LastMove, c.ConnectMs)
+		line("  after moving", "%d refusals, %d other errors, %d aborted, %d wrong answers", c.Refusals, c.Errors, c.Aborted, c.Wrong)
+		line("  client", "%d commands; %d hedges, %d retries, %d failovers", c.Client.Commands, c.Client.Hedges, c.Client.Retries, c.Client.Failovers)
+		latency("  read call", c.Read)
+		latency("    of which generator lag", c.GeneratorLag)
 	}
 	for _, kind := range slices.Sorted(maps.Keys(s.Notes)) {
 		fmt.Fprintf(&b, "\n%s: %d, such as\n", kind, s.Notes[kind].Count)
