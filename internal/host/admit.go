@@ -54,7 +54,7 @@ func (h *Host) room() int {
 	if age := h.mono - h.spanBegan; age >= admitSpan {
 		h.lastSpanDone, h.spanDone, h.spanBegan = int(stamp.Time(h.spanDone)*admitSpan/age), 0, h.mono
 	}
-	return min(max(h.lastSpanDone, minInFlight), maxInFlight) - h.inFlight
+	return min(max(h.lastSpanDone, minInFlight), maxInFlight) - h.inFlight + h.node.Held()
 }
 
 func (h *Host) canAdmit() bool { return len(h.queue) > 0 && h.room() > 0 }

@@ -13,8 +13,8 @@ import (
 // Version is the peer protocol that this release speaks, and oldestVersion the
 // oldest that it still understands.
 const (
-	Version       = 1
-	oldestVersion = 1
+	Version       = 2
+	oldestVersion = 2
 )
 
 // Identity says who is at one end of a connection. Cluster and ID are zero

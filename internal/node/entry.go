@@ -29,6 +29,7 @@ var (
 	errReadLate = fmt.Errorf("%w no replica could cover the token within 100 ms", ErrTryAgain)
 	errUnacked  = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
 	errBusy     = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
+	errBehind   = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
 	errForeign  = fmt.Errorf("%w %w", ErrBadToken, token.ErrForeign)
 	errFuture   = fmt.Errorf("%w the token is from the far future", ErrBadToken)
 	errLost     = fmt.Errorf("%w the token may depend on writes that were destroyed with their replicas", ErrLost)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
@@ -36,6 +37,8 @@ type part struct {
 	// to is the node last asked, at sentAt; nil if none could be.
 	to     *peer
 	sentAt stamp.Time
+	// heldTill is when a seat that holds the write back will have answered.
+	heldTill stamp.Time
 }
 
 // A request's ID is its round (31 bits), its Op's slot (18) and its part (15).
@@ -95,7 +98,7 @@ func (n *Node) startRound(op *Op, verb wire.Verb) {
 	op.past, op.now, op.retake, op.readBytes = stamp.Vector{}, 0, false, 0
 	for i := range op.parts {
 		p := &op.parts[i]
-		p.done, p.tried, p.out, p.to = false, 0, 0, nil
+		p.done, p.tried, p.out, p.to, p.heldTill = false, 0, 0, nil, 0
 		n.ready = append(n.ready, op.partID(i))
 	}
 }
@@ -156,6 +159,14 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 	case wire.Crowded:
 		if p.out--; p.out == 0 {
 			n.finish(op, errCrowded)
+		}
+	case wire.Held:
+		p.heldTill = n.env.Mono + replica.MaxHold
+		op.deadline = max(op.deadline, p.heldTill+n.env.Tuning.WriteWait)
+	case wire.Behind:
+		if p.out--; p.out == 0 {
+			n.env.Counters.Refusals++
+			n.finish(op, errBehind)
 		}
 	case wire.Lost:
 		n.finish(op, errLost)
@@ -238,7 +249,7 @@ func (op *Op) timeout() error {
 func (n *Node) overdue(p *part, valueBytes int) bool {
 	age, to := n.env.Mono-p.sentAt, p.to
 	if to != nil {
-		age -= stamp.Time(valueBytes / slowBytesPerMicro)
+		age = n.env.Mono - max(p.sentAt, p.heldTill) - stamp.Time(valueBytes/slowBytesPerMicro)
 	}
 	if to != nil && age < to.patience() {
 		return false

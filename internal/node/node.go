@@ -52,7 +52,7 @@ type Tuning = replica.Tuning
 func DefaultTuning() Tuning {
 	return Tuning{
 		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
-		LogBytes: 1 << 30, CompactAfter: 256, CopyBytes: 128 << 10, CopyRate: 128 << 20,
+		LogBytes: 1 << 30, CompactAfter: stamp.Second, CopyBytes: 128 << 10, CopyRate: 128 << 20,
 	}
 }
 

@@ -55,3 +55,12 @@ func (n *Node) Degraded() bool {
 	}
 	return false
 }
+
+// Held returns how many writes wait for other regions to keep up. They take no
+// time from other work.
+func (n *Node) Held() (writes int) {
+	for _, s := range n.seats {
+		writes += s.Held()
+	}
+	return writes
+}

@@ -63,6 +63,7 @@ type Env struct {
 	acked    wire.Acked
 	reply    wire.Reply
 	progress wire.Progress
+	want     wire.Want
 }
 
 // Outbox carries a seat's output. No method may call back into a seat.
@@ -90,8 +91,8 @@ type Tuning struct {
 	Grace stamp.Time
 	// LogBytes caps what the node's logs keep for seats that are behind.
 	LogBytes int64
-	// CompactAfter is the backlog, in entries, from which replaced ones are skipped.
-	CompactAfter int
+	// CompactAfter is the age of a backlog from which replaced entries are skipped.
+	CompactAfter stamp.Time
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
 	// bytes a second that the node asks for or gives.
 	CopyBytes, CopyRate int64
@@ -109,6 +110,9 @@ type Counters struct {
 	// SourcedBytes is the part of BytesSent that went to copies of this node.
 	SourcedBytes            uint64
 	MessagesSent, BytesSent uint64
+	// Taken counts the entries that came from other seats, and Repeated those
+	// that came again. Paced counts the writes that waited for other regions.
+	Taken, Repeated, Paced uint64
 }
 
 const (

@@ -1,53 +1,37 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
 // feed is the receiving side of one other region's writes. They come from the
-// counterpart there. A seat that falls behind takes them from any neighbour
-// that is ahead: a local peer first, then a counterpart in a third region.
+// counterpart there, or else by repair.go.
 type feed struct {
 	// far is the counterpart's last Progress.
-	far     wire.Progress
-	farNode topology.NodeID
-	farAt   stamp.Time
-	// direct is the last watermark that the counterpart vouched for.
-	direct   stamp.Time
-	directAt stamp.Time
-	// drainingSince is when it began to deliver a backlog, if it still does.
-	drainingSince stamp.Time
-	wantedAt      stamp.Time
-	// near and relay are the peer and the third region last asked for repair.
-	near, relay help
-	// peerFedAt is when a local peer last moved the watermark.
-	peerFedAt stamp.Time
+	far      wire.Progress
+	farNode  topology.NodeID
+	farAt    stamp.Time
+	wantedAt stamp.Time
 	// missed is the sender of a run that did not follow what is held.
 	missed topology.NodeID
+
+	repairing
+	follower
 }
 
-type help struct {
-	node    topology.NodeID
-	askedAt stamp.Time
-}
-
-const (
-	// renewEvery is how often a plane's subscription is renewed, which also
-	// tells the sender where to resume.
-	renewEvery = 100 * ms
-	// peerLead is how far ahead of the plane a peer must be to be asked.
-	peerLead = 30 * ms
-	// relayAfter is how long a plane is silent before a third region is asked.
-	relayAfter = 120 * ms
-)
+// renewEvery is how often a plane's subscription is renewed, which also tells
+// the sender where to resume.
+const renewEvery = 100 * ms
 
 func (s *Seat) want(node topology.NodeID, r stamp.Region, logs uint8) {
-	o := &s.origins[r]
-	m := &wire.Want{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Rewind: o.missed == node}
+	s.wantUntil(node, r, logs, stamp.Never)
+}
+
+func (s *Seat) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
+	o, m := &s.origins[r], &s.env.want
+	*m = wire.Want{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
 	if m.Rewind {
 		o.missed = 0
 	}
@@ -74,9 +58,11 @@ func (s *Seat) tickFeeds(stream bool) {
 	for r := range s.remotes {
 		s.repair(r)
 	}
+	s.releaseHeld()
 	if !stream {
 		return
 	}
+	s.setPace()
 	s.farDue = true
 	s.dropLapsed()
 	m := &s.env.progress
@@ -96,7 +82,7 @@ func (s *Seat) tickFeeds(stream bool) {
 	m.Stable, m.Full, m.Silent = s.groupStable(), s.groupFull(), silent
 	for r := range s.remotes {
 		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
-			f.wantedAt = s.env.Mono
+			f.wantedAt, m.Reach = s.env.Mono, s.reach(r)
 			for node := range s.counterparts(r) {
 				s.send(node, m)
 				s.want(node, r, wire.AllLogs)
@@ -105,73 +91,11 @@ func (s *Seat) tickFeeds(stream bool) {
 	}
 }
 
-// repair asks neighbours for region r's writes if the plane is not keeping up.
-func (s *Seat) repair(r stamp.Region) {
-	f := &s.origins[r].feed
-	mine, silent := s.watermark[r], s.silent(r)
-	var helper topology.NodeID
-	var best stamp.Time
-	relay := s.failing(r)
-	for _, j := range s.others() {
-		p := &s.peers[j]
-		if s.env.Mono-p.heard >= 2*IdleBeat+peerLead {
-			continue
-		}
-		if p.progress.Watermark[r] > best {
-			helper, best = s.id.Members[j].Node, p.progress.Watermark[r]
-		}
-		// Peers that all hang on a relay would each wait for another to renew it.
-		relay = relay && p.progress.Silent&(1<<r) != 0
-	}
-	// A peer that is only level is still needed while it is the one feeding us.
-	urgent := best > mine && (s.needed[r] > mine || silent)
-	// A backlog vouches for nothing until its end. Asking meanwhile would only
-	// bring the same entries twice.
-	lagging := best > f.direct+peerLead && (silent || s.env.Mono-f.drainingSince > stamp.Second)
-	if (lagging || urgent) && best >= mine-peerLead && (!silent || best > mine || s.peerFed(r)) {
-		s.askHelp(&f.near, helper, r)
-	}
-	if !relay {
-		return
-	}
-	if helper, best = 0, f.direct; !silent {
-		best = 0 // the way round is slower, and is only kept ready
-	}
-	for q := range s.remotes {
-		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
-			helper, best = via.farNode, via.far.Watermark[r]
-		}
-	}
-	s.askHelp(&f.relay, helper, r)
-}
-
-// silent reports whether region r's plane has stopped delivering.
-func (s *Seat) silent(r stamp.Region) bool { return s.env.Mono-s.origins[r].directAt > relayAfter }
-
-// failing reports whether region r's plane has stopped, or soon will: a counterpart
-// that hears nothing from here is on a link that is about to time out.
-func (s *Seat) failing(r stamp.Region) bool {
-	f := &s.origins[r].feed
-	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && f.drainingSince == 0
-}
-
-// askHelp starts or renews a subscription for repair, if that is due.
-func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region) {
-	age := s.env.Mono - h.askedAt
-	if node != 0 && age >= IdleBeat && (node != h.node || s.origins[r].missed == node || age > lease/4) {
-		*h = help{node, s.env.Mono}
-		s.env.Counters.Repairs++
-		s.want(node, r, wire.AllLogs)
-	}
-}
-
-// peerFed reports whether a local peer has lately moved region r's watermark.
-func (s *Seat) peerFed(r stamp.Region) bool { return s.env.Mono-s.origins[r].peerFedAt < relayAfter }
-
 func (s *Seat) onProgress(from topology.NodeID, m *wire.Progress) {
 	if r := from.Region(); r != s.home && m.Seat == s.id.Seat {
 		f := &s.origins[r].feed
 		f.far, f.farNode, f.farAt = *m, from, s.env.Mono
+		s.noteReach(&f.follower, m.Reach)
 	} else if m.Seat != s.id.Seat && s.id.Members[m.Seat].Node == from {
 		s.peers[m.Seat].progress = *m
 	}
@@ -206,10 +130,7 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 		}
 	}
 	if from.Region() == r && !near {
-		o.direct, o.directAt = max(o.direct, m.Watermark), s.env.Mono
-		if o.drainingSince = cmp.Or(o.drainingSince, s.env.Mono); m.Watermark != 0 {
-			o.drainingSince = 0
-		}
+		o.delivered(m.Watermark, s.env.Mono)
 	}
 	if whole && m.Watermark > s.watermark[r] {
 		if s.watermark[r] = m.Watermark; near {
@@ -251,14 +172,19 @@ func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
 // Reach returns how far two seats of the group hold each region's writes, and
 // the gaps that any of the three has.
 func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
-	others := s.others()
-	a, b := &s.peers[others[0]], &s.peers[others[1]]
-	for r, mine := range s.watermark {
-		x, y := a.progress.Watermark[r], b.progress.Watermark[r]
-		reach[r] = max(min(mine, x), min(max(mine, x), y))
+	for r := range reach {
+		reach[r] = s.reach(stamp.Region(r))
 	}
 	gap = s.gap
-	gap.Merge(&a.progress.Gap)
-	gap.Merge(&b.progress.Gap)
+	for _, j := range s.others() {
+		gap.Merge(&s.peers[j].progress.Gap)
+	}
 	return reach, gap
+}
+
+// reach returns the middle one of the group's three watermarks for region r.
+func (s *Seat) reach(r stamp.Region) stamp.Time {
+	others := s.others()
+	mine, x, y := s.watermark[r], s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r]
+	return max(min(mine, x), min(max(mine, x), y))
 }

@@ -160,10 +160,8 @@ func (s *Seat) tickGroup() {
 		if s.env.Mono-s.peers[third].heard < s.env.Tuning.Heartbeat+s.trail {
 			overdue = false
 		}
-		if overdue && p.first.held[third] > s.local().logs[third].firm && s.env.Mono-p.wanted > lease/4 {
-			p.wanted = s.env.Mono
-			s.env.Counters.Repairs++
-			s.want(s.id.Members[j].Node, s.home, 1<<third)
+		if overdue && p.first.held[third] > s.local().logs[third].firm {
+			s.repairThird(j, third)
 		}
 		if s.env.Mono-max(p.heard, p.probed) > 2*IdleBeat {
 			p.probed = s.env.Mono

@@ -122,7 +122,7 @@ func (s *Seat) leaveOffice() {
 	for _, w := range s.writers {
 		s.refuse(w.node, w.id, wire.Elsewhere)
 	}
-	for _, w := range s.waiters {
+	for _, w := range slices.Concat(s.waiters, s.heldWrites) {
 		s.refuse(w.node, w.req.ID, wire.Elsewhere)
 	}
 	s.phase, s.current, s.source = wire.Waiting, false, 0
@@ -146,7 +146,7 @@ func (s *Seat) activate(closed stamp.Time) {
 	s.phase, s.id.Complete, s.source = wire.Active, true, 0
 	s.joining = joining{round: s.env.Rand.Uint64()}
 	for r := range s.origins {
-		s.origins[r].feed = feed{directAt: s.env.Mono}
+		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono}}
 	}
 	s.saveMeta()
 	s.catchUpWithdrawals()

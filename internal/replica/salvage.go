@@ -48,7 +48,7 @@ func (s *Seat) commitAgain(e *versions.Entry) {
 
 // tickSalvage takes a step of the search that is left when the logs are gone.
 func (s *Seat) tickSalvage() {
-	if own := s.own(); s.orphansFrom == 0 || own.last > own.firm+uint64(s.env.Tuning.CompactAfter) {
+	if s.orphansFrom == 0 || s.unconfirmedBytes > s.env.Tuning.CopyBytes {
 		return
 	}
 	suspect := func(r *versions.Record) bool {

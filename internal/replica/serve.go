@@ -17,6 +17,7 @@ type reads struct {
 	// needed is the most that a waiting read needs of each region.
 	needed   stamp.Vector
 	standIns map[string][]*versions.Entry
+	backPressure
 }
 
 type waiter struct {
@@ -33,7 +34,7 @@ const maxWaiters = 16384
 func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
 	switch {
 	case req.Verb == wire.Write:
-		s.write(from, req)
+		s.pace(from, req)
 	case !s.Serving() || len(s.waiters) >= maxWaiters:
 		s.refuse(from, req.ID, wire.Elsewhere)
 	case req.Verb >= wire.Fresh:
@@ -45,12 +46,22 @@ func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
 }
 
 func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
-	w := &waiter{req: *req, node: from, since: s.env.Mono, fresh: fresh}
+	w := s.newWaiter(from, req)
+	w.fresh, s.waiters = fresh, append(s.waiters, w)
+	for r := range s.remotes {
+		if s.needed[r] > s.watermark[r] {
+			s.repair(r)
+		}
+	}
+}
+
+func (s *Seat) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
+	w := &waiter{req: *req, node: from, since: s.env.Mono}
 	w.req.Keys = make([][]byte, len(req.Keys))
 	for i, key := range req.Keys {
 		w.req.Keys[i] = bytes.Clone(key)
 	}
-	s.waiters = append(s.waiters, w)
+	return w
 }
 
 // answer replies to a read, or reports that it must wait.

@@ -26,7 +26,10 @@ type subscription struct {
 	sent, acked wire.Positions
 	vouched     stamp.Time
 	renewed     stamp.Time
-	backlog     bool
+	// until is the watermark at which the subscriber wants no more.
+	until stamp.Time
+	// compacting says that the backlog was old enough to skip replaced entries.
+	backlog, compacting bool
 }
 
 // lease is how long a subscription for repair lasts unless it is renewed.
@@ -62,7 +65,10 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	for j, held := range m.Held {
 		sub.sent[j] = max(sub.sent[j], held)
 	}
-	sub.logs, sub.acked, sub.renewed = m.Logs, m.Held, s.env.Mono
+	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
+	if s.direct(sub) {
+		s.origins[from.Region()].noteAcked(m.Held[s.id.Seat], s.env.Mono)
+	}
 	if m.Epoch < o.epoch || s.gone(sub) {
 		s.subs = slices.Delete(s.subs, i, i+1)
 		s.send(from, o.goneShip(m))
@@ -102,17 +108,25 @@ func (s *Seat) dropLapsed() {
 }
 
 func (s *Seat) flushStreams() (backlog bool) {
+	kept := s.subs[:0]
 	for i := range s.subs {
-		if sub := &s.subs[i]; s.farDue || sub.backlog || sub.node.Region() == s.home {
-			s.ship(sub)
+		sub := &s.subs[i]
+		if s.farDue || sub.backlog || sub.node.Region() == s.home {
+			if s.ship(sub); sub.vouched >= sub.until && (sub.until != 0 || !sub.backlog) {
+				continue
+			}
 			backlog = backlog || sub.backlog
 		}
+		kept = append(kept, *sub)
 	}
-	s.farDue = false
+	s.subs, s.farDue = kept, false
 	return backlog
 }
 
 // ship sends a subscriber what it lacks, as far as its link has room.
+//
+// The three logs go out merged, oldest first. Each one's stamps only rise, so a
+// part of a backlog vouches for the time before the first entry that is left.
 func (s *Seat) ship(sub *subscription) {
 	o := &s.origins[sub.origin]
 	room := s.env.Out.Room(sub.node)
@@ -120,24 +134,20 @@ func (s *Seat) ship(sub *subscription) {
 		return
 	}
 	m := &s.env.ship
-	*m = wire.Ship{Origin: sub.origin, Epoch: o.epoch}
-	moved := false
+	m.Origin, m.Epoch, m.Watermark, m.Skipped = sub.origin, o.epoch, s.watermark[sub.origin], stamp.Vector{}
+	var lacking [topology.Seats][]*versions.Entry
 	for j := range o.logs {
 		l, run := &o.logs[j], &m.Runs[j]
-		if sub.logs&(1<<j) == 0 {
-			continue
+		if run.Prev, run.Last = 0, 0; sub.logs&(1<<j) != 0 {
+			run.Prev, run.Last, lacking[j] = min(sub.sent[j], l.firm), l.firm, l.committed(sub.sent[j])
 		}
-		*run = wire.Run{Prev: min(sub.sent[j], l.firm), Last: l.firm}
-		lacking := l.committed(sub.sent[j])
-		var covered int
-		if sub.node.Region() != s.home && len(lacking) >= s.env.Tuning.CompactAfter {
-			run.Entries, covered = s.compact(lacking, &room)
-		} else {
-			run.Entries = fitting(lacking, &room)
-			covered = len(run.Entries)
-		}
-		if covered < len(lacking) {
-			sub.backlog, run.Last = true, lacking[covered].Seq-1
+	}
+	s.load(sub, &lacking, room)
+	moved := false
+	for j := range m.Runs {
+		run := &m.Runs[j]
+		if left := lacking[j]; len(left) > 0 {
+			sub.backlog, run.Last, m.Watermark = true, left[0].Seq-1, min(m.Watermark, left[0].From-1)
 		}
 		if uint64(len(run.Entries)) != run.Last-run.Prev {
 			m.Skipped.Merge(&s.store.Horizon)
@@ -146,27 +156,45 @@ func (s *Seat) ship(sub *subscription) {
 		moved = moved || run.Last > run.Prev
 		sub.sent[j] = max(sub.sent[j], run.Last)
 	}
-	if !sub.backlog && sub.logs == wire.AllLogs {
-		m.Watermark = s.watermark[sub.origin]
+	if sub.compacting = sub.compacting && sub.backlog; sub.logs != wire.AllLogs {
+		m.Watermark = 0
 	}
 	if moved || m.Watermark > sub.vouched {
 		sub.vouched = max(sub.vouched, m.Watermark)
 		s.send(sub.node, m)
 	}
+	for j := range m.Runs {
+		clear(m.Runs[j].Entries)
+		m.Runs[j].Entries = m.Runs[j].Entries[:0]
+	}
 }
 
-// compact leaves out the entries that a settled version has replaced, and
-// returns what is left of the first covered entries.
-func (s *Seat) compact(entries []*versions.Entry, room *int) (kept []*versions.Entry, covered int) {
-	for i, e := range entries {
-		if *room <= 0 || s.env.CompactVisits <= 0 {
-			return kept, i
+// load moves entries from lacking to the message, until room is used up. An
+// old backlog for another region leaves out those that a settled version has
+// replaced. A young one does not, since the regional cut must wait out the gap.
+func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*versions.Entry, room int) {
+	far, old := sub.node.Region() != s.home, s.watermark[sub.origin]-s.env.Tuning.CompactAfter
+	for room > 0 {
+		j := -1
+		for i, entries := range lacking {
+			if len(entries) > 0 && (j < 0 || entries[0].From < lacking[j][0].From) {
+				j = i
+			}
 		}
-		s.env.CompactVisits--
-		if !s.store.Replaced(e) {
-			kept = append(kept, e)
-			*room -= wireBytes(e.Key, e.Value)
+		if j < 0 {
+			return
+		}
+		e := lacking[j][0]
+		if sub.compacting = sub.compacting || far && e.From < old; sub.compacting {
+			if s.env.CompactVisits <= 0 {
+				return
+			}
+			s.env.CompactVisits--
+		}
+		if lacking[j] = lacking[j][1:]; !sub.compacting || !s.store.Replaced(e) {
+			run := &s.env.ship.Runs[j]
+			run.Entries = append(run.Entries, e)
+			room -= wireBytes(e.Key, e.Value)
 		}
 	}
-	return kept, len(entries)
 }

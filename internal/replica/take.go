@@ -46,12 +46,14 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 	if run.Prev > l.firm {
 		return false
 	}
-	if run.Last <= l.firm {
-		return true
-	}
 	fresh := run.Entries
 	for len(fresh) > 0 && fresh[0].Seq <= l.firm {
 		fresh = fresh[1:]
+	}
+	s.env.Counters.Taken += uint64(len(fresh))
+	s.env.Counters.Repeated += uint64(len(run.Entries) - len(fresh))
+	if run.Last <= l.firm {
+		return true
 	}
 	if uint64(len(fresh)) != run.Last-l.firm {
 		l.dropUncommitted()

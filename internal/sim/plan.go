@@ -131,7 +131,7 @@ func (p *plan) roughen(d dice) {
 	t.WriteWait = pick(d, t.WriteWait, 50*ms, 200*ms)
 	t.Grace = pick(d, t.Grace, 100*ms, 400*ms)
 	t.LogBytes = pick(d, t.LogBytes, t.LogBytes, 1, 600, 4000)
-	t.CompactAfter = pick(d, t.CompactAfter, 2, 8)
+	t.CompactAfter = pick(d, t.CompactAfter, 1, 30*ms)
 	t.CopyBytes = pick(d, t.CopyBytes, 1, 200)
 }
 

@@ -120,6 +120,9 @@ type Want struct {
 	Held   Positions
 	// Logs has a bit for each log that is wanted.
 	Logs uint8
+	// Until ends the subscription once that watermark has been sent. Zero asks
+	// only for what is there now.
+	Until stamp.Time
 	// Rewind says that a run was missed.
 	Rewind bool
 }
@@ -132,6 +135,7 @@ func (m *Want) walk(c *codec) {
 	c.uint(&m.Epoch)
 	c.positions(&m.Held)
 	small(c, &m.Logs, AllLogs+1)
+	c.time(&m.Until)
 	c.flags(&m.Rewind)
 }
 
@@ -205,6 +209,8 @@ type Progress struct {
 	// Silent has a bit for each region whose plane to this seat has stopped. To
 	// a local peer it includes those that are about to.
 	Silent uint8
+	// Reach, to another region, is how far two seats hold that region's writes.
+	Reach stamp.Time
 }
 
 func (m *Progress) walk(c *codec) {
@@ -214,4 +220,5 @@ func (m *Progress) walk(c *codec) {
 	c.time(&m.Stable)
 	c.flags(&m.Full)
 	small(c, &m.Silent, 1<<stamp.MaxRegions)
+	c.time(&m.Reach)
 }

@@ -105,6 +105,10 @@ const (
 	TooLarge
 	// Crowded means that the key is new, and too many have hashes like its own.
 	Crowded
+	// Held is not the last reply: the write waits for other regions to keep up.
+	Held
+	// Behind means that it waited too long, and was not made.
+	Behind
 	outcomes
 )
 

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// repairing is how a seat gets a region's writes when its plane fails it: from
+// a local peer, or from a counterpart in a third region.
+//
+// Whatever it asks for while the plane is only slow arrives twice, and planes
+// are slow when there is no room for that. So it asks only once somebody is
+// held up, and only as far as they need.
+type repairing struct {
+	// direct is the last watermark that the counterpart vouched for.
+	direct   stamp.Time
+	directAt stamp.Time
+	// spacing follows the longer of the recent waits between its messages.
+	spacing stamp.Time
+	// near and relay are the peer and the third region last asked.
+	near, relay help
+	// peerFedAt is when a local peer last moved the watermark.
+	peerFedAt stamp.Time
+	// relayed is the highest watermark that a third region was asked at.
+	relayed stamp.Time
+}
+
+type help struct {
+	node           topology.NodeID
+	askedAt, until stamp.Time
+}
+
+const (
+	// A plane is late after two of its usual waits, and silent after four, but
+	// no sooner than these.
+	lateAfter   = 30 * ms
+	silentAfter = 120 * ms
+	// maxSpacing keeps a pause from being taken for the usual wait.
+	maxSpacing = 100 * ms
+	// overtakeEvery spaces out the requests of a seat that is far behind though
+	// its plane delivers. They help if the link is slow, and not if the seat is.
+	overtakeEvery = 2 * stamp.Second
+)
+
+// delivered notes a message from the counterpart.
+func (f *repairing) delivered(watermark, mono stamp.Time) {
+	if wait := min(mono-f.directAt, maxSpacing); wait > f.spacing {
+		f.spacing += (wait - f.spacing) / 4
+	} else {
+		f.spacing -= (f.spacing - wait) / 32
+	}
+	f.direct, f.directAt = max(f.direct, watermark), mono
+}
+
+func (f *repairing) patience() stamp.Time { return max(2*f.spacing, lateAfter) }
+
+// silent reports whether region r's plane has stopped delivering.
+func (s *Seat) silent(r stamp.Region) bool {
+	f := &s.origins[r].repairing
+	return s.env.Mono-f.directAt > max(4*f.spacing, silentAfter)
+}
+
+// failing reports whether region r's plane has stopped, or soon will: a counterpart
+// that hears nothing from here is on a link that is about to time out. One that
+// is delivering an old backlog has only just come back.
+func (s *Seat) failing(r stamp.Region) bool {
+	f := &s.origins[r].feed
+	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && s.env.Now-f.direct < staleAfter
+}
+
+// repair asks neighbours for region r's writes, if its plane holds anybody up.
+func (s *Seat) repair(r stamp.Region) {
+	if s.failing(r) {
+		s.askRelay(r)
+	}
+	f, mine := &s.origins[r].repairing, s.watermark[r]
+	patience := f.patience()
+	late, waiting := s.env.Mono-f.directAt > patience, s.needed[r] > mine
+	stale := s.env.Cut[r]-mine > staleAfter/2
+	if !late && !waiting && !stale {
+		return
+	}
+	helper, best := s.bestPeer(r)
+	switch {
+	case s.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
+		// A peer that is only level is still needed while it is the one feeding us.
+		s.askHelp(&f.near, helper, r, max(best, mine)+lease/4, lease/2)
+	case stale && !late:
+		if s.env.Mono-f.near.askedAt > overtakeEvery {
+			s.askHelp(&f.near, helper, r, best, 0)
+		}
+	case waiting && (best > mine || late && best+patience > mine):
+		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
+	case late && best > mine+patience && s.reach(r) <= mine:
+		// The regional cut waits for this seat, since the third is no further.
+		s.askHelp(&f.near, helper, r, best, patience)
+	}
+}
+
+// bestPeer returns the live peer that holds most of region r's writes, and how
+// far. The last one asked is kept while it is nearly as good, or both would send.
+func (s *Seat) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
+	f := &s.origins[r].repairing
+	var top stamp.Time
+	for _, j := range s.others() {
+		node, watermark := s.id.Members[j].Node, s.peers[j].progress.Watermark[r]
+		score := watermark
+		if node == f.near.node && f.near.until > s.watermark[r] && s.env.Mono-f.near.askedAt < lease {
+			score += f.patience() / 2
+		}
+		if s.env.Mono-s.peers[j].heard < silence && watermark != 0 && score > top {
+			helper, best, top = node, watermark, score
+		}
+	}
+	return helper, best
+}
+
+// askRelay turns to a third region, if no seat of the group has a working plane.
+func (s *Seat) askRelay(r stamp.Region) {
+	for _, j := range s.others() {
+		// Peers that all hang on a relay would each wait for another to renew it.
+		if p := &s.peers[j]; s.env.Mono-p.heard < s.origins[r].patience()+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
+			return
+		}
+	}
+	f := &s.origins[r].repairing
+	// A region that is cut off from everyone leaves no subscription standing,
+	// which would bring its whole backlog a second time.
+	var helper topology.NodeID
+	best := max(f.direct, min(f.relayed, s.watermark[r]))
+	if !s.silent(r) {
+		best = 0 // the way round is slower, and is only kept ready
+	}
+	for q := range s.remotes {
+		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
+			helper, best = via.farNode, via.far.Watermark[r]
+		}
+	}
+	if s.askHelp(&f.relay, helper, r, stamp.Never, 0) {
+		f.relayed = best
+	}
+}
+
+// askHelp has node send region r's writes at least as far as need. It asks for
+// a margin more, so that it need not ask again at once.
+func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
+	age := s.env.Mono - h.askedAt
+	covered := node == h.node && need <= h.until && age <= lease/4 && s.origins[r].missed != node
+	spacing := s.env.Tuning.Heartbeat
+	if node.Region() != s.home {
+		spacing = IdleBeat
+	}
+	if node == 0 || covered || age < spacing {
+		return false
+	}
+	*h = help{node, s.env.Mono, need + margin}
+	s.env.Counters.Repairs++
+	s.wantUntil(node, r, wire.AllLogs, h.until)
+	return true
+}
+
+// repairThird asks peer j for the third seat's entries, which its report needs.
+// A third seat that has only been held up will send the rest itself.
+func (s *Seat) repairThird(j, third int) {
+	p, until, spacing := &s.peers[j], stamp.Time(0), s.env.Tuning.Heartbeat+s.trail
+	if s.env.Mono-s.peers[third].heard > silentAfter {
+		until, spacing = stamp.Never, lease/4
+	}
+	if s.env.Mono-p.wanted > spacing {
+		p.wanted = s.env.Mono
+		s.env.Counters.Repairs++
+		s.wantUntil(s.id.Members[j].Node, s.home, 1<<third, until)
+	}
+}
