@@ -50,7 +50,7 @@ func (c benchCluster) open() (t bench.Target, err error) {
 type benchOutput struct {
 	JSON     bool   `group:"Output" name:"json" help:"Print the report as JSON."`
 	Timeline bool   `group:"Output" help:"Begin the text report with a line for every second."`
-	Record   string `group:"Output" placeholder:"FILE" help:"Also save the histograms, for 'bench merge'."`
+	Record   string `group:"Output" placeholder:"FILE" help:"Also save the histograms, for 'bench merge'; compressed if FILE ends in .gz."`
 }
 
 func (o benchOutput) print(record *report.Record) error {

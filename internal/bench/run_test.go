@@ -1,11 +1,11 @@
 package bench
 
 import (
-	"encoding/json"
 	"io"
 	"math"
 	"math/rand/v2"
 	"net"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -145,8 +145,11 @@ func TestGeneratorsHandOverAndMerge(t *testing.T) {
 			if err != nil {
 				t.Error(err)
 			}
-			text, _ := json.Marshal(record)
-			if err := json.Unmarshal(text, &records[i]); err != nil {
+			path := filepath.Join(t.TempDir(), []string{"record.json", "record.json.gz"}[i%2])
+			if err := record.Save(path); err != nil {
+				t.Error(err)
+			}
+			if records[i], err = report.Load(path); err != nil {
 				t.Error(err)
 			}
 		})
