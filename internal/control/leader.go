@@ -84,12 +84,13 @@ func (a *Agent) lead(c *council, term uint32) {
 	a.cfg.Log.Info("leading the region")
 	a.tasks.Go(t.spread)
 	for c.raft.State() == raft.Leader {
+		planned, _ := a.watch()
 		calm, err := t.govern()
 		if err != nil {
 			a.cfg.Log.Info("a decision was not made", "error", err)
 		}
 		if calm {
-			t.rest(idleTick, t.wake)
+			t.restWhileCalm(planned)
 		} else {
 			t.rest(time.Duration(len(a.home().Nodes))*planGapPerNode, nil)
 			t.rest(tick, t.wake)
@@ -97,8 +98,19 @@ func (a *Agent) lead(c *council, term uint32) {
 	}
 }
 
-// rest carries out commands until d has passed or there is a signal on wake.
-func (t *tenure) rest(d time.Duration, wake <-chan struct{}) {
+// restWhileCalm returns once another plan could differ from the last.
+func (t *tenure) restWhileCalm(planned states) {
+	home := planned[t.index]
+	for t.rest(max(idleTick, home.reportEvery()/4), t.wake) {
+		if now, _ := t.agent.watch(); now != planned || t.raft.State() != raft.Leader || len(t.look(home).silence) > 0 {
+			return
+		}
+	}
+}
+
+// rest carries out commands until d has passed, which it reports, or there is a
+// signal on wake.
+func (t *tenure) rest(d time.Duration, wake <-chan struct{}) (passed bool) {
 	for over := time.After(d); ; {
 		select {
 		case o := <-t.commands:
@@ -107,10 +119,11 @@ func (t *tenure) rest(d time.Duration, wake <-chan struct{}) {
 			continue
 		case <-wake:
 		case <-over:
+			return true
 		case <-t.ended:
 		case <-t.raft.LeaderCh():
 		}
-		return
+		return false
 	}
 }
 

@@ -25,6 +25,34 @@ func TestPauseMovesNothing(t *testing.T) {
 	})
 }
 
+// Every node keeps losing its processor for up to 0.7 s, with the shortest
+// DeadAfter that is allowed. Any new voter, term or move would be a new version.
+func TestStarvationChangesNothing(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.define("a", 1, 9, 3)
+		for _, m := range list {
+			m.cfg.DeadAfter = 3 * time.Second
+		}
+		start(list...)
+		c.settle(10 * time.Second)
+		time.Sleep(5 * time.Second)
+		leader, before := list[0].leader(), list[0].state().Version
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 100 {
+			for i, m := range list {
+				c.net.part(i+1, m.cfg.Self.PeerAddr)
+			}
+			time.Sleep(time.Duration(300+random.IntN(400)) * time.Millisecond)
+			for _, m := range list {
+				c.net.part(0, m.cfg.Self.PeerAddr)
+			}
+			time.Sleep(110 * time.Millisecond) // held traffic looks every 100 ms
+		}
+		c.expect("version", leader.state().Version, before)
+		c.expect("leader", list[0].leader().cfg.Self.Name, leader.cfg.Self.Name)
+	})
+}
+
 func TestDeadLeaderIsRebuiltAndReturns(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		dead := c.launch(6, "a", "b")[0].leader()

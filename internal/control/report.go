@@ -96,9 +96,9 @@ func (a *Agent) report(vitals bool) Report {
 	return r
 }
 
-// reportEvery keeps a leader's idle load to 25 reports a second.
+// reportEvery keeps a leader's idle load to about 12 reports a second.
 func (s *State) reportEvery() time.Duration {
-	return max(idleTick, time.Duration(len(s.Nodes))*40*time.Millisecond)
+	return max(idleTick, time.Duration(len(s.Nodes))*80*time.Millisecond)
 }
 
 // silentAfter is how long a report stays good.
@@ -129,7 +129,7 @@ func (a *Agent) follow() {
 			due = time.Time{}
 			search.round(home)
 		}
-		pause := min(idleTick, time.Until(due))
+		pause := min(max(idleTick, home.reportEvery()/4), time.Until(due))
 		if due.IsZero() {
 			pause = tick
 		} else if !now.Ready || len(now.Serving) != home.Seats(now.ID) || len(now.Superseded)+len(now.Waiting) > 0 || now.Sitting != now.CaughtUp {

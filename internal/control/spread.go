@@ -63,7 +63,7 @@ func (t *tenure) spread() {
 	for {
 		all, changed := a.watch()
 		home := all[t.index]
-		pause = idleTick
+		pause = max(idleTick, min(home.reportEvery()/4, gossipEvery))
 		for _, to := range home.addresses() {
 			run(to, to, func(*errand) bool { return a.lacks(to, all) || t.overdue(to.Name, home) })
 		}
@@ -96,8 +96,10 @@ func (a *Agent) lacks(peer address, all states) bool {
 	return all.newerThan(a.versions[peer]) != nil
 }
 
+// overdue leaves room for a member that is short of processor time. Calling all
+// of those would add to what holds them up.
 func (t *tenure) overdue(name string, home *State) bool {
 	t.agent.mu.Lock()
 	defer t.agent.mu.Unlock()
-	return time.Since(t.heard[name].at) > home.reportEvery()+2*tick
+	return time.Since(t.heard[name].at) > home.reportEvery()+callTimeout/2
 }
