@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -75,35 +74,5 @@ func TestFullDisk(t *testing.T) {
 	l.finishUnharmed(o)
 	if err := r.dev.Crashes(); err != nil && strings.Contains(err.Error(), "panic") {
 		t.Error(err)
-	}
-}
-
-// A disk that blocks may silence its node as a pause does, but must harm no other.
-func TestBlockedDisk(t *testing.T) {
-	if _, err := os.Stat("/dev/loop-control"); err != nil {
-		t.Skipf("a disk to block needs a loop device: %v", err)
-	}
-	devtest.Program(t, "mkfs.ext4")
-	devtest.Program(t, "fsfreeze")
-	if !isolate(t) {
-		return
-	}
-	const victim = "us-east-2"
-	r, image := newRig(t), filepath.Join(t.TempDir(), "image")
-	disk := filepath.Join(r.dir, victim)
-	r.must(os.Mkdir(disk, 0o700))
-	command(t, "mkfs.ext4 -q "+image+" 512M")
-	command(t, "mount -o loop "+image+" "+disk)
-	t.Cleanup(func() { r.must(syscall.Unmount(disk, syscall.MNT_DETACH)) })
-	r.boot(2, 3)
-	l, o := r.startBookings(6*time.Second, noAborts), outages{}
-	began := r.now()
-	// The shell thaws the disk even if the test is killed meanwhile.
-	r.must(exec.Command("sh", "-c", `fsfreeze -f "$0" && sleep 2 && fsfreeze -u "$0"`, disk).Run())
-	r.ready(victim)
-	o.add(r, began, victim)
-	l.finishUnharmed(o)
-	if !slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.node == victim && a.outcome == silent }) {
-		t.Error("the node answered every call, so its disk was not blocked")
 	}
 }

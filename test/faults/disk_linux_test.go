@@ -1,0 +1,160 @@
+package faults
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/test/faults/history"
+)
+
+// isolateWithDisks is isolate, for a test that makes disks.
+func isolateWithDisks(t *testing.T) bool {
+	t.Helper()
+	if _, err := os.Stat("/dev/loop-control"); err != nil {
+		t.Skipf("making a disk needs a loop device: %v", err)
+	}
+	devtest.Program(t, "mkfs.ext4")
+	return isolate(t)
+}
+
+// disk is a file system that holds one node's directory and nothing else.
+type disk struct{ image, dir string }
+
+// giveDisk must come before the node first starts.
+func (r *rig) giveDisk(name string) disk {
+	r.t.Helper()
+	d := disk{filepath.Join(r.t.TempDir(), "image"), filepath.Join(r.dir, name)}
+	r.must(os.Mkdir(d.dir, 0o700))
+	command(r.t, "mkfs.ext4 -q "+d.image+" 512M")
+	r.mount(d)
+	r.t.Cleanup(func() { r.must(syscall.Unmount(d.dir, syscall.MNT_DETACH)) })
+	return d
+}
+
+func (r *rig) mount(d disk) { command(r.t, "mount -o loop "+d.image+" "+d.dir) }
+
+// dropUnsynced leaves the disk of a killed node as a loss of power would.
+func (r *rig) dropUnsynced(d disk) {
+	r.t.Helper()
+	const ext4Shutdown, flushNothing = 0x8004587d, 2
+	dir, err := os.Open(d.dir)
+	r.must(err)
+	r.must(unix.IoctlSetPointerInt(int(dir.Fd()), ext4Shutdown, flushNothing))
+	r.must(dir.Close())
+	r.must(syscall.Unmount(d.dir, 0))
+	r.mount(d)
+}
+
+// emptySharedMemory does so for nodes that start from now on, as a reboot would.
+func (r *rig) emptySharedMemory() { r.must(syscall.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "")) }
+
+// blackout cuts the power of every node, and starts them again.
+func (r *rig) blackout(disks map[string]disk) {
+	r.t.Helper()
+	r.dev.Kill()
+	for _, d := range disks {
+		r.dropUnsynced(d)
+	}
+	r.emptySharedMemory()
+	r.pool.Close()
+	r.startAgain()
+}
+
+// A disk that blocks may silence its node as a pause does, but must harm no other.
+func TestBlockedDisk(t *testing.T) {
+	devtest.Program(t, "fsfreeze")
+	if !isolateWithDisks(t) {
+		return
+	}
+	const victim = "us-east-2"
+	r := newRig(t)
+	d := r.giveDisk(victim)
+	r.boot(2, 3)
+	l, o, began := r.startBookings(6*time.Second, noAborts), outages{}, r.now()
+	// The shell thaws the disk even if the test is killed meanwhile.
+	r.must(exec.Command("sh", "-c", `fsfreeze -f "$0" && sleep 2 && fsfreeze -u "$0"`, d.dir).Run())
+	r.ready(victim)
+	o.add(r, began, victim)
+	l.finishUnharmed(o)
+	if !slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.node == victim && a.outcome == silent }) {
+		t.Error("the node answered every call, so its disk was not blocked")
+	}
+}
+
+// There is one region, so that no other can make up for what the disks lose.
+func TestPowerLoss(t *testing.T) {
+	if !isolateWithDisks(t) {
+		return
+	}
+	begin := func(t *testing.T, flags ...string) (*rig, map[string]disk) {
+		r, disks := newRig(t), map[string]disk{}
+		for _, name := range []string{"us-east-1", "us-east-2", "us-east-3"} {
+			disks[name] = r.giveDisk(name)
+		}
+		r.boot(1, 3, flags...)
+		return r, disks
+	}
+	t.Run("each node in turn", func(t *testing.T) {
+		r, disks := begin(t)
+		l := r.startBookings(3*time.Second, noAborts)
+		for name, d := range disks {
+			time.Sleep(700 * time.Millisecond)
+			r.fault("kill", name)
+			r.dropUnsynced(d)
+			r.emptySharedMemory()
+			r.fault("restart", name)
+			r.ready(name)
+		}
+		l.finish()
+	})
+	t.Run("all at once, syncing always", func(t *testing.T) {
+		r, disks := begin(t, "--sync=always")
+		l := r.startBookings(4*time.Second, anyMayAbort)
+		for range 2 {
+			time.Sleep(700 * time.Millisecond)
+			r.blackout(disks)
+		}
+		l.finish()
+	})
+	t.Run("all at once, and old sessions are told", func(t *testing.T) {
+		r, disks := begin(t)
+		r.expected = []string{"LOST"}
+		var sessions sync.WaitGroup
+		var over atomic.Bool
+		var told atomic.Int32
+		for range 16 {
+			s, keys := r.session(r.file.Nodes...), names(r.unique("own:"), 8)
+			s.mustWrite(history.Set, keys...)
+			sessions.Go(func() {
+				for ; !over.Load(); time.Sleep(5 * time.Millisecond) {
+					s.write(history.Set, pick(keys))
+					s.read(pick(keys))
+				}
+				if s.read(keys...); s.last.outcome == "LOST" {
+					told.Add(1)
+				}
+			})
+		}
+		time.Sleep(1500 * time.Millisecond)
+		r.blackout(disks)
+		time.Sleep(time.Second)
+		over.Store(true)
+		sessions.Wait()
+		if r.checkAnswers(); told.Load() == 0 {
+			t.Error("no session was told of a loss")
+		}
+		fresh := r.session(r.file.Nodes...)
+		fresh.mustWrite(history.Set, "after")
+		fresh.mustRead("after")
+	})
+}
