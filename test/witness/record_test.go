@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"net"
 	"path/filepath"
 	"testing"
@@ -33,7 +34,7 @@ func recordCluster(t *testing.T, dropTokens bool) *run {
 		if err != nil {
 			t.Fatal(err)
 		}
-		base.Recorders = append(base.Recorders, region+"="+free.LocalAddr().String())
+		base.Recorders = append(base.Recorders, fmt.Sprint(region, "=localhost:", free.LocalAddr().(*net.UDPAddr).Port))
 		free.Close()
 	}
 	base.Start = time.Now().Unix() + 2
