@@ -32,18 +32,18 @@ func (a *Aggregator) Add(m *wire.Reach) {
 }
 
 // Cut returns the cut, as seen from region home. Entries of regions in the
-// retired mask no longer rise, so nothing waits for them.
+// sealed mask no longer rise, so nothing waits for them.
 //
 // The cut never stops inside a gap. A session there would be lifted to the
 // gap's end by one shard, and then wait at the others.
-func (a *Aggregator) Cut(home stamp.Region, retired uint8) stamp.Vector {
+func (a *Aggregator) Cut(home stamp.Region, sealed uint8) stamp.Vector {
 	cut := a.reach[0]
 	for i := range a.reach {
 		cut.Limit(&a.reach[i])
 	}
 	cut[home] = 0
 	for r := range a.gap.High {
-		if stamp.Region(r) == home || retired&(1<<r) != 0 {
+		if stamp.Region(r) == home || sealed&(1<<r) != 0 {
 			a.gap.High[r] = 0
 		}
 	}

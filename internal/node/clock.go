@@ -16,8 +16,9 @@ import (
 type pings struct {
 	// servingAt is when a node of this region last said that it serves by this clock.
 	servingAt stamp.Time
-	// announced is the era that other nodes were last told of.
-	announced stamp.Time
+	// toldEra and toldSealed are what other nodes were last told of.
+	toldEra    stamp.Time
+	toldSealed uint8
 	canvass
 }
 
@@ -51,6 +52,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		return
 	}
 	n.hearEra(m)
+	n.env.Seal(m.Sealed)
 	if from.Region() == n.home {
 		n.hearMap(from, m.MapVersion)
 		if m.Serving {
@@ -64,13 +66,13 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 	if n.followClock() {
 		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
 	}
-	n.announceEra()
+	n.announceNews()
 }
 
 func (n *Node) pong(sent uint64) *wire.Ping {
 	return &wire.Ping{
 		Sent: sent, Time: n.env.Now, Agreed: n.clock.Agreed(), Least: n.clock.Least(),
-		Era: n.env.Era, Serving: n.serving(), MapVersion: n.mapVersion(),
+		Era: n.env.Era, Sealed: n.env.Sealed, Serving: n.serving(), MapVersion: n.mapVersion(),
 	}
 }
 
@@ -100,16 +102,16 @@ func (n *Node) hearEra(m *wire.Ping) {
 	}
 }
 
-// announceEra spreads a new era at once, since sessions that begin in the old
-// one get LOST.
-func (n *Node) announceEra() {
-	if n.announced != n.env.Era && n.clock.Agreed() {
+// announceNews spreads a new era at once, since sessions that begin in the old
+// one get LOST, and a seal ahead of any horizon that it has lifted.
+func (n *Node) announceNews() {
+	if (n.toldEra != n.env.Era || n.toldSealed != n.env.Sealed) && n.clock.Agreed() {
 		n.announce()
 	}
 }
 
 func (n *Node) announce() {
-	n.announced = n.env.Era
+	n.toldEra, n.toldSealed = n.env.Era, n.env.Sealed
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
 		if p := n.peers[id]; p.up {
 			n.send(p, 0, n.pong(0))

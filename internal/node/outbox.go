@@ -134,7 +134,7 @@ func (n *Node) Dirty() bool {
 // Flush passes pending frames to Links.Send. It may add to the journal.
 func (n *Node) Flush() {
 	n.env.CompactVisits = compactVisits
-	n.announceEra()
+	n.announceNews()
 	for _, p := range n.blocked {
 		p.blocked = false
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math/bits"
+
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -34,6 +36,9 @@ func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 // floor is a view that every shard has probably reached.
 func (n *Node) floor() stamp.Vector {
 	floor := n.env.Cut
+	for sealed := n.env.Sealed; sealed != 0; sealed &= sealed - 1 {
+		floor[bits.TrailingZeros8(sealed)] = 0
+	}
 	if len(n.seats) > 0 && n.seats[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
 		floor[n.home] = n.seats[0].LocalFloor()
 	} else { // with no seat to go by, allow for idle groups

@@ -15,6 +15,8 @@ import (
 type durable struct {
 	// ceiling is journalled ahead of closed, which then needs no write of its own.
 	ceiling stamp.Time
+	// savedWatermark is the one last journalled.
+	savedWatermark stamp.Vector
 	// lastFrom is the stamp of the last entry of the seat's own log.
 	lastFrom stamp.Time
 	// started is false during replay, when nothing is journalled.
@@ -60,10 +62,23 @@ func (s *Seat) coverClosed() {
 	}
 }
 
+// coverWatermark journals a watermark that has leapt. After a restart with one
+// that is far below the regional cut, the seat would not serve until its region
+// was heard from again.
+func (s *Seat) coverWatermark() {
+	for r := range s.remotes {
+		if s.watermark[r]-s.savedWatermark[r] > 3*staleAfter/4 {
+			s.saveMeta()
+		}
+	}
+}
+
 func (s *Seat) saveMeta() {
+	s.savedWatermark = s.watermark
 	s.journal(&wire.Meta{
 		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
-		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom, Era: s.env.Era,
+		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom,
+		Era: s.env.Era, Sealed: s.env.Sealed,
 	})
 }
 
@@ -108,6 +123,8 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.id.Earlier = slices.Clone(m.Earlier)
 	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
 	s.orphansFrom, s.env.Era = m.Orphans, max(s.env.Era, m.Era)
+	s.env.Seal(m.Sealed)
+	s.store.Sealed = s.env.Sealed
 	s.store.Horizon.Merge(&m.Horizon)
 	s.store.Settle(math.MaxInt)
 	s.capLogs()

@@ -66,6 +66,13 @@ type Env struct {
 	want     wire.Want
 }
 
+// Seal takes on the regions that another node, or the journal, says are sealed.
+// A horizon that has passed a region's end must meet no node that thinks otherwise.
+func (e *Env) Seal(regions uint8) {
+	e.Sealed |= regions &^ (1 << e.Self.Region())
+	e.Retired |= e.Sealed
+}
+
 // Outbox carries a seat's output. No method may call back into a seat.
 type Outbox interface {
 	// Send queues a message, or drops it if there is no link.

@@ -10,10 +10,10 @@ import (
 // counterpart there, or else by repair.go.
 type feed struct {
 	// far is the counterpart's last Progress.
-	far      wire.Progress
-	farNode  topology.NodeID
-	farAt    stamp.Time
-	wantedAt stamp.Time
+	far                 wire.Progress
+	farNode             topology.NodeID
+	farAt               stamp.Time
+	wantedAt, gleanedAt stamp.Time
 	// missed is the sender of a run that did not follow what is held.
 	missed topology.NodeID
 
@@ -65,6 +65,7 @@ func (s *Seat) tickFeeds(stream bool) {
 	s.setPace()
 	s.farDue = true
 	s.dropLapsed()
+	s.glean()
 	m := &s.env.progress
 	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.stable, Full: s.env.Full}
 	var silent uint8

@@ -1,39 +1,18 @@
 package replica
 
 import (
-	"math/rand/v2"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/slab"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
-// nowhere is an Outbox with no links.
-type nowhere struct{}
-
-func (nowhere) Send(topology.NodeID, keyspace.Shard, wire.Message) {}
-func (nowhere) Reply(topology.NodeID, *wire.Reply)                 {}
-func (nowhere) Room(topology.NodeID) int                           { return -1 }
-func (nowhere) Wake(*Seat)                                         {}
-
 // A seat closes what its peers report, and a newcomer closes above the seat. So
 // an old report matters only if it was too far ahead of the clock to be closed.
 func TestAFenceDropsTheOldIncarnationsReports(t *testing.T) {
-	const start = 1000 * stamp.Second
-	env := &Env{
-		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
-		Arena: slab.NewOnHeap(), Rand: rand.New(rand.NewPCG(1, 2)), Out: nowhere{}, Now: start, Mono: start,
-	}
-	s := New(env, 0)
-	for j := range s.id.Members {
-		s.id.Members[j] = wire.Member{Node: topology.MakeID(0, j+1), Inc: 1}
-	}
-	s.started, s.local().epoch = true, firstEpoch
-	s.activate(start)
+	s, _ := activeSeat()
+	env := s.env
 
 	// The report waits for an entry of seat 1 that dies with its holder.
 	s.Receive(topology.MakeID(0, 2), &wire.Sync{Seat: 1, Inc: 1, ToInc: 1, Closed: start + 3*MaxLead, Held: wire.Positions{0, 1, 0}})

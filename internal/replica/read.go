@@ -50,7 +50,7 @@ func (s *Seat) lost(req *wire.Request) bool {
 		}
 	}
 	for r := range regionsIn(s.env.Sealed) {
-		if req.Cut[r] > s.watermark[r] {
+		if req.Cut[r] > s.furthest(r) {
 			return true
 		}
 	}
@@ -62,7 +62,7 @@ func (s *Seat) needs(cut *stamp.Vector) stamp.Vector {
 	need := *cut
 	if s.gap.Entered(cut) {
 		need.Merge(&s.gap.High)
-		for r := range regionsIn(s.env.Retired) {
+		for r := range regionsIn(s.env.Sealed) {
 			need[r] = cut[r]
 		}
 	}
@@ -115,6 +115,9 @@ func (s *Seat) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if req.Verb == wire.Read && s.holdsOwn(req) {
 		need[s.home] = req.Own.Before
 	}
+	for r := range regionsIn(s.env.Sealed) {
+		need[r] = s.furthest(r) // the token no longer says what its session saw of r
+	}
 	if !s.watermark.Covers(&need) {
 		s.needed.Merge(&need)
 		if need[s.home] > s.watermark[s.home] {
@@ -156,14 +159,6 @@ func (s *Seat) cutHides(keys [][]byte, view *versions.View) bool {
 		return false
 	}
 	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
-}
-
-// unseal spares the token a wait for a sealed region, of which no more will come.
-func (s *Seat) unseal(reply *wire.Reply) *wire.Reply {
-	for r := range regionsIn(s.env.Sealed) {
-		reply.Past[r] = min(reply.Past[r], s.env.Cut[r])
-	}
-	return reply
 }
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.

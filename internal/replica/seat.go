@@ -211,7 +211,9 @@ func (s *Seat) Serving() bool {
 	}
 	var short stamp.Time
 	for r := range s.watermark {
-		short |= s.watermark[r] + staleAfter - s.env.Cut[r]
+		if s.env.Sealed&(1<<r) == 0 {
+			short |= s.watermark[r] + staleAfter - s.env.Cut[r]
+		}
 	}
 	return short >= 0
 }

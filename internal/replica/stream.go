@@ -65,6 +65,9 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	for j, held := range m.Held {
 		sub.sent[j] = max(sub.sent[j], held)
 	}
+	if m.Origin != s.home {
+		sub.vouched = 0 // it may have missed a watermark that will not rise again
+	}
 	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
 	if s.direct(sub) {
 		s.origins[from.Region()].noteAcked(m.Held[s.id.Seat], s.env.Mono)

@@ -38,7 +38,7 @@ const (
 
 func (s *Seat) tickUpkeep() {
 	if s.env.Mono-s.steppedAt >= step {
-		s.steppedAt = s.env.Mono
+		s.steppedAt, s.store.Sealed = s.env.Mono, s.env.Sealed
 		s.store.Horizon.Merge(&s.floors[1])
 		s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
 		s.closeGap()
@@ -48,6 +48,7 @@ func (s *Seat) tickUpkeep() {
 		s.advancePurge()
 		s.sweep()
 	}
+	s.coverWatermark()
 	_, unsettled, _ := s.store.Sizes()
 	s.store.Settle(min(minSettle+unsettled/settleShare, maxSettle))
 }
@@ -55,7 +56,7 @@ func (s *Seat) tickUpkeep() {
 // closeGap forgets the gap once every view lies beyond it.
 func (s *Seat) closeGap() {
 	high := s.gap.High
-	for r := range regionsIn(s.env.Retired) {
+	for r := range regionsIn(s.env.Sealed) {
 		high[r] = 0
 	}
 	if s.store.Horizon.Covers(&high) && s.watermark.Covers(&high) {

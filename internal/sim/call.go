@@ -42,6 +42,9 @@ type write struct {
 	visited uint8
 	ackedAt stamp.Time
 	expires stamp.Time // as reads have reported it
+	// open counts its copies that reached a node and did not get OOM.
+	open int
+	read bool
 }
 
 // call is one request to one node.
@@ -111,6 +114,9 @@ func (w *world) submit(c *call) {
 		c.owed = w.owed(c)
 	} else if wr.visited |= 1 << m.region; !wr.Delete {
 		c.op.Value = append(strconv.AppendInt(nil, int64(wr.number), 10), padding[:wr.number*7%len(padding)]...)
+	}
+	if c.write != nil {
+		c.write.open++
 	}
 	c.op.Done = func(*node.Op) {
 		i := slices.Index(m.calls, c)
@@ -225,6 +231,7 @@ func (w *world) judgeRead(c *call) {
 			if n, err = strconv.Atoi(string(digits)); err != nil || n >= len(w.writes) || len(r.Value)-len(digits) != n*7%len(padding) {
 				w.failf("invented: %v gave %q", c, r.Value)
 			}
+			w.writes[n].read = true
 			w.judgeDeadline(c, w.writes[n], r.Expires)
 		}
 		c.got = append(c.got, n)
@@ -239,7 +246,7 @@ func (w *world) judgeRead(c *call) {
 func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
-		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session),
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session), Orphans: w.lostRegion != 0 && w.now >= w.sealedAt,
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)

@@ -85,10 +85,10 @@ func (w *world) machine(id topology.NodeID) *machine {
 	return w.regions[id.Region()][id/stamp.MaxRegions-1]
 }
 
-// groups returns a region's groups, or none if it has not been added.
+// groups returns a region's groups, or none if it has not been added or is retired.
 func (w *world) groups(r int) []topology.Group {
-	if region := w.control.current.Regions[r]; region != nil {
-		return region.Groups
+	if m := w.control.current; m.Live(stamp.Region(r)) {
+		return m.Regions[r].Groups
 	}
 	return nil
 }
@@ -187,7 +187,7 @@ func (w *world) moveSeats(m *machine) {
 func (w *world) settled() bool {
 	for r, machines := range w.regions {
 		region := w.control.current.Regions[r]
-		if region == nil {
+		if region == nil || region.Retired {
 			continue
 		}
 		if region.Founding || slices.ContainsFunc(machines, func(m *machine) bool { return !m.ready() }) {

@@ -35,7 +35,7 @@ func (w *world) finish() {
 		w.giveUpEmptied()
 	}
 	w.awaitReady()
-	if rebuilding {
+	if w.awaitSeal() || rebuilding {
 		from = w.now
 	}
 	if !w.runUntil(w.now+recoverWithin, func() bool { return w.pending == 0 }) {
@@ -54,6 +54,10 @@ func (w *world) finish() {
 		w.runFor(1500 * ms)
 		w.byDeadline(w.disagreement)
 	}
+	if w.squeezed {
+		// Other regions hear that there is room again with the next Progress.
+		w.runFor(max(w.convergeBy-w.now, 0))
+	}
 	// A write is a rival to a fill until its version's time has passed.
 	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
 	if err := w.useEveryShard(); err != nil {
@@ -62,9 +66,7 @@ func (w *world) finish() {
 	if err := w.history.Review(); err != nil {
 		w.failf("%v", err)
 	}
-	for _, m := range w.machines {
-		m.addCounters()
-	}
+	w.reviewOOM()
 }
 
 func (m *machine) rebuilding() bool {
@@ -145,6 +147,9 @@ func (w *world) disagreement() error {
 		return c.got[0]
 	}
 	for same := range slices.Chunk(calls, len(w.machines)) {
+		if w.history.Evicting {
+			same = slices.DeleteFunc(same, func(c *call) bool { return lasting(c) == oracle.Miss })
+		}
 		for _, c := range same {
 			if lasting(c) != lasting(same[0]) {
 				return fmt.Errorf("diverged: %v got w%v, but %v got w%v", c, c.got, same[0], same[0].got)

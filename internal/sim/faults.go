@@ -46,6 +46,12 @@ func (w *world) startFaults() {
 			w.moveInTurn(0)
 		}
 	}
+	if w.squeezes {
+		w.faults = slices.Concat(w.faults, []fault{(*world).squeeze, (*world).squeeze})
+	}
+	if w.gone {
+		w.after(w.between(0, w.length), w.loseRegion)
+	}
 	for _, m := range w.machines {
 		w.after(w.between(0, w.length/2), func() { m.disk.backup = slices.Clip(m.disk.batches) })
 	}

@@ -23,6 +23,7 @@ type machine struct {
 	pipes  []*pipe // by the index of the other end
 
 	node     *node.Node // nil while it is down
+	arena    *slab.Arena
 	boots    int
 	view     *topology.Map // nil until its region is added
 	disk     disk
@@ -91,8 +92,9 @@ func (m *machine) start() {
 	w.logf("%v starts with %d batches, whole %t, wall clock %+d", m, len(m.disk.batches), m.disk.whole, m.skew)
 	m.boots++
 	m.monoOrigin, m.tickAt, m.disturbed = w.between(0, 1000*second), stamp.Never, w.now
+	m.arena = slab.NewOnHeap()
 	m.node = node.New(node.Config{
-		ID: m.id, Map: m.view, Arena: slab.NewOnHeap(), Seed: w.Uint64(), MemoryLimit: 1 << 30, Tuning: w.tuning,
+		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), MemoryLimit: memoryLimit, Evict: w.evict, Tuning: w.tuning,
 	}, m)
 	for _, batch := range m.disk.batches {
 		batch = slices.Clone(batch)
@@ -252,6 +254,7 @@ func (m *machine) addCounters() {
 	counts["node: repairs"] += int64(c.Repairs)
 	counts["node: state copies"] += int64(c.Copies)
 	counts["node: recommits"] += int64(c.Recommits)
+	counts["node: evictions"] += int64(c.Evictions)
 	counts["node: hedges"] += int64(c.Hedges)
 	counts["node: snapshot retries"] += int64(c.SnapshotRetries)
 }

@@ -66,11 +66,11 @@ func (w *world) wire(a, b *machine) {
 }
 
 func (m *machine) pipeTo(id topology.NodeID) *pipe {
-	n := int(id/stamp.MaxRegions) - 1
-	if r := int(id.Region()); r >= len(m.w.regions) || n < 0 || n >= len(m.w.regions[r]) || id == m.id {
+	i := slices.IndexFunc(m.pipes, func(p *pipe) bool { return p != nil && p.to.id == id })
+	if i < 0 {
 		m.w.failf("bad link: %v wants one to node %d", m, id)
 	}
-	return m.pipes[m.w.regions[id.Region()][n].index]
+	return m.pipes[i]
 }
 
 // Open implements node.Links.

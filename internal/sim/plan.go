@@ -61,6 +61,10 @@ type plan struct {
 	reckless bool
 	// exodus moves a whole group away from nodes that do not hear of it for seconds.
 	exodus bool
+	// squeezes says that nodes run short of memory, and evict what they do then.
+	squeezes, evict bool
+	// retires says that the last region leaves for good, and gone that it dies first.
+	retires, gone bool
 }
 
 // key is a key and what clients do to it. Keys that are never erased let the
@@ -121,6 +125,10 @@ func newPlan(d dice) plan {
 
 func (p *plan) roughen(d dice) {
 	p.lateRegion = p.scenario == Chaos && len(p.nodes) > 1 && d.percent(10)
+	p.retires = p.scenario == Chaos && len(p.nodes) > 1 && !p.lateRegion && d.percent(4)
+	p.gone = p.retires && d.percent(70)
+	p.squeezes = d.percent(10)
+	p.evict = p.squeezes && d.percent(40)
 	p.lan = pick(d, 100, 300, ms, 4*ms)
 	p.stallOdds, p.stall = pick(d, 0, 10, 50, 300), pick(d, 5*ms, 30*ms, 150*ms)
 	p.oddIDs = pick(d, 0, 0, 5, 30)

@@ -53,10 +53,19 @@ type promises struct {
 	doomed                 uint
 	rebuiltFrom, rebuiltBy stamp.Time
 	atRisk                 oracle.Set
+
+	// squeezed says that some node has been short of memory.
+	squeezed bool
+	// lostRegion has a bit for the region, if any, that died with its last writes.
+	// Retired says that a region has left the map, and sealedAt is when the others
+	// had stopped waiting for its writes.
+	lostRegion uint8
+	retired    bool
+	sealedAt   stamp.Time
 }
 
 func newPromises() promises {
-	return promises{offset: epoch, cutAt: stamp.Never, rebuiltFrom: stamp.Never, rebuiltBy: stamp.Never}
+	return promises{offset: epoch, cutAt: stamp.Never, rebuiltFrom: stamp.Never, rebuiltBy: stamp.Never, sealedAt: stamp.Never}
 }
 
 func (w *world) observeClock(m *machine) {
@@ -125,7 +134,11 @@ func (w *world) owed(c *call) (owed oracle.Set) {
 
 // excused returns the writes of a session's past that it may fail to see.
 func (w *world) excused(s *session) oracle.Set {
-	if s.began < w.rebuiltFrom {
+	if w.now >= w.sealedAt {
+		// What depends on a lost write shows from now on.
+		return w.atRisk.Without(s.past.Writes)
+	}
+	if s.began < w.rebuiltFrom || w.lostRegion != 0 {
 		return oracle.Set{}
 	}
 	return w.atRisk
@@ -171,6 +184,9 @@ func (w *world) judgeRefusal(c *call) {
 	switch err := c.op.Err; {
 	case errors.Is(err, node.ErrLost):
 		w.count("refused: LOST")
+		if w.lostRegion != 0 && c.session.began < w.sealedAt {
+			return
+		}
 		if w.doomed == 0 || min(c.session.began, c.start) > w.rebuiltBy+convergeWithin {
 			w.failf("needless LOST: %v", c)
 		}
@@ -178,6 +194,9 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: BADID")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
+	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
+		w.count("refused: OOM")
+		c.write.open--
 	case errors.Is(err, node.ErrTryAgain):
 		w.count("refused: TRYAGAIN")
 	case errors.Is(err, node.ErrBadID) && c.write != nil:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -67,6 +68,110 @@ func TestOneWayCutWhoseOtherDirectionDiesLate(t *testing.T) {
 			wrote := w.set(pick(w.dice, w.regions[2]...), 0, newSession())
 			w.runFor(w.journey(2, 1))
 			w.get(pick(w.dice, w.regions[1]...), 0, wrote)
+		}
+	})
+}
+
+func retiring(p *plan) { p.retires, p.gone, p.shards = true, true, 2 }
+
+func TestARetiredRegionsLastWriteReachesEverySeat(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, retiring, func(w *world) {
+		// Only one plane brings the write, and with no watermark: entries that
+		// its sender cannot commit hold that back.
+		lucky, dying := w.regions[0][0], w.regions[2]
+		for _, p := range pipesBetween(dying[:1], dying[1:]) {
+			p.jams++
+		}
+		w.load(dying[0], 10, 20*ms)
+		w.runFor(300 * ms)
+		w.cutPipes(second, slices.DeleteFunc(pipesBetween(dying, w.machines[:6]), func(p *pipe) bool { return p.to == lucky })...)
+		w.set(dying[1], 0, newSession())
+		w.runFor(150 * ms)
+		w.loseRegion()
+	})
+}
+
+// A restart forgets the last watermarks, which the regional cut has passed.
+func TestNewSessionsOutliveARetiredRegionsWatermarks(t *testing.T) {
+	direct(t, Chaos, []int{4, 3}, retiring, func(w *world) {
+		w.runFor(w.between(second, 2*second))
+		w.loseRegion()
+		w.runFor(40 * ms)
+		for _, m := range w.regions[0][:3] {
+			m.stop(ms)
+			m.start()
+		}
+		w.runFor(sealWithin + 2*second)
+		for _, m := range w.regions[0] {
+			both := w.ask(&call{m: m, keys: []int{0, 1}, session: newSession()})
+			w.expect(nil, both)
+			w.expect(nil, w.get(m, 0, both.session))
+		}
+	})
+}
+
+func TestARestartRemembersThatARegionIsSealed(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, retiring, func(w *world) {
+		w.loseRegion()
+		w.runFor(sealWithin + 2*second)
+		survivors := w.regions[0]
+		for _, m := range pick(w.dice, survivors, survivors[:1]) {
+			m.stop(ms)
+			m.start()
+		}
+		w.awaitReady()
+		w.expect(nil, w.get(survivors[1], 1, w.get(survivors[0], 0, newSession()).session))
+	})
+}
+
+func TestFillsLandAfterARegionIsSealed(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, retiring, func(w *world) {
+		w.loseRegion()
+		w.runFor(sealWithin + 2*second)
+		m := w.machines[0]
+		w.keys[0].fills = true
+		w.set(m, 0, newSession())
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, m, newSession(), nil)))
+		// The run ends with a fill of this key that has no rival.
+	})
+}
+
+func TestSeatsServeAfterARestartBetweenTwoCuts(t *testing.T) {
+	direct(t, Chaos, []int{4, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		group, witness := w.regions[0][:3], w.regions[0][3]
+		mend := w.isolateRegion(1)
+		w.runFor(w.between(2*second, 3*second))
+		mend()
+		w.runUntil(w.now+second, func() bool { return witness.node.Status().Cut[1] > witness.clock()-second })
+		defer w.isolateRegion(1)()
+		// The cut lives on in the seat that is spared.
+		for _, m := range group[1:] {
+			m.stop(ms)
+			m.start()
+		}
+		w.runFor(100 * ms)
+		group[0].stop(ms)
+		group[0].start()
+		w.runFor(second)
+		w.expect(nil, w.get(witness, 0, newSession()))
+	})
+}
+
+// The copy brings only the later write, which depends on the retired region.
+func TestAGapStillCountsWhileARegionIsRetiring(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, func(p *plan) { p.gone, p.tuning.LogBytes = true, 1 }, func(w *world) {
+		mend := w.isolateRegion(0)
+		w.runFor(second)
+		first := w.set(w.regions[1][0], 0, newSession())
+		w.runFor(300 * ms)
+		w.set(w.regions[1][0], 0, first)
+		w.runFor(300 * ms)
+		w.loseRegion()
+		w.runFor(second)
+		mend()
+		for range 150 {
+			w.send(&call{m: pick(w.dice, w.regions[0]...), keys: []int{0}, session: first}, 0)
+			w.runFor(2 * ms)
 		}
 	})
 }

@@ -112,6 +112,14 @@ func (w *world) run(script func()) (result Result) {
 	w.boot()
 	script()
 	w.finish()
+	if w.retires && !w.gone {
+		w.awaitSpread(w.now + convergeWithin)
+		w.retire()
+		w.finish()
+	}
+	for _, m := range w.machines {
+		m.addCounters()
+	}
 	return w.result
 }
 

@@ -44,20 +44,31 @@ func FillVersion(seen stamp.Version, value []byte, expires stamp.Time) stamp.Ver
 // is nil if it has settled.
 func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
 	for _, generation := range s.losers {
-		if lost, ok := generation[hash]; ok && e != nil && !e.Seen.Covers(&lost) {
+		if lost, ok := generation[hash]; ok && e != nil && s.missed(e, lost) {
 			return true
 		}
 	}
 	// A write can settle before the delete that the miss saw arrives from afar.
 	if r, ok := s.settled.Get(hash, key); ok && e != nil && isWrite(&r) && r.Version.Less(fill.Version) &&
 		r.Version.Time+promptWithin > fill.Version.Time-versionLead && !follows(fill, r.Version) {
-		if bound := s.stampBound(&r); !e.Seen.Covers(&bound) {
+		if s.missed(e, s.stampBound(&r)) {
 			return true
 		}
 	}
 	for other := range s.chains.get(hash).all(key) {
 		// The write may have settled, and left only a withdrawal that is not in view.
 		if spoils(other, fill, e) || other.Version == fill.Version.Next() {
+			return true
+		}
+	}
+	return false
+}
+
+// missed reports whether a fill's miss may not have seen a settled write with these
+// stamps. Every read sees those of a sealed region, whose watermark has stopped.
+func (s *Store) missed(fill *Entry, stamps stamp.Vector) bool {
+	for r := range stamps {
+		if stamps[r] > fill.Seen[r] && s.Sealed&(1<<r) == 0 {
 			return true
 		}
 	}

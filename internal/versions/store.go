@@ -19,6 +19,8 @@ import (
 type Store struct {
 	// Horizon only rises. Every view must cover it.
 	Horizon stamp.Vector
+	// Sealed has a bit for each region that is gone, and whose writes every read shows.
+	Sealed uint8
 
 	settled *table.Table
 	dead    int // settled records with no value

@@ -44,8 +44,9 @@ type Meta struct {
 	Stable, Purged stamp.Time
 	// Orphans is the time from which versions are yet to be salvaged, or zero.
 	Orphans stamp.Time
-	// Era is the node's.
-	Era stamp.Time
+	// Era and Sealed are the node's.
+	Era    stamp.Time
+	Sealed uint8
 }
 
 func (m *Meta) walk(c *codec) {
@@ -59,6 +60,7 @@ func (m *Meta) walk(c *codec) {
 	c.time(&m.Purged)
 	c.time(&m.Orphans)
 	c.time(&m.Era)
+	small(c, &m.Sealed, 1<<stamp.MaxRegions)
 }
 
 // Cleared records that the seat dropped everything.

@@ -19,6 +19,8 @@ type Ping struct {
 	Least stamp.Time
 	// Era is the latest loss of data that the sender has heard of.
 	Era stamp.Time
+	// Sealed has a bit for each retired region whose writes it no longer waits for.
+	Sealed uint8
 	// Serving says that one of its groups is at work by this clock.
 	Serving bool
 	// MapVersion is that of its own region, as it knows it.
@@ -31,6 +33,7 @@ func (m *Ping) walk(c *codec) {
 	c.flags(&m.Agreed, &m.Serving)
 	c.time(&m.Least)
 	c.time(&m.Era)
+	small(c, &m.Sealed, 1<<stamp.MaxRegions)
 	c.uint(&m.MapVersion)
 }
 

@@ -35,9 +35,9 @@ type Request struct {
 	ID   uint64
 	Verb Verb
 	// Cut and Now are from the token. So is Era, if the entry server is in it too.
-	Cut        stamp.Vector
+	Cut      stamp.Vector
 	Now, Era stamp.Time
-	Keys       [][]byte
+	Keys     [][]byte
 	// Hash, which is not sent, may be that of the only key.
 	Hash   uint64
 	Cursor uint64

@@ -52,6 +52,9 @@ type Moment struct {
 // History is all the writes of one run, and what is known of their order.
 type History struct {
 	Writes []*Write
+	// Evicting says that any replica may drop any value. A miss then still hides
+	// older values for good, but not the one that was dropped.
+	Evicting bool
 	// A fill has no fixed place in the order: any write that its miss did not
 	// see cancels it. So each key's fills are kept apart from its other writes.
 	ordered, fills []Set

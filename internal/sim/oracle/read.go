@@ -19,6 +19,8 @@ type Read struct {
 	Owed Set
 	// Excused holds writes that it need not reflect, as they may be destroyed.
 	Excused Set
+	// Orphans says that what it gets may depend on destroyed deletes.
+	Orphans bool
 	// End is when it was answered.
 	End Moment
 }
@@ -32,6 +34,7 @@ type miss struct {
 
 // Check judges a read by a session with past p, and adds to p what it saw.
 func (h *History) Check(r *Read, p *Past) error {
+	gone := p.Gone
 	// All that the snapshot shows is in the past of each of its keys.
 	for i, n := range r.Got {
 		if n == Miss {
@@ -50,6 +53,9 @@ func (h *History) Check(r *Read, p *Past) error {
 			}
 		}
 	}
+	if r.Orphans {
+		p.Gone = gone
+	}
 	for i, key := range r.Keys {
 		var err error
 		switch n := r.Got[i]; {
@@ -57,7 +63,9 @@ func (h *History) Check(r *Read, p *Past) error {
 			m := miss{r.Name, key, due(), r.End}
 			h.misses = append(h.misses, m)
 			_, err = h.causes(m)
-			p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
+			if !h.Evicting {
+				p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
+			}
 		case p.Gone.Without(r.Excused).Has(n):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
 		case h.Writes[n].Fill != nil:
@@ -87,7 +95,7 @@ func (h *History) Review() error {
 func (h *History) erasers(key int, due Set, at Moment) (found Set) {
 candidates:
 	for n := range h.ordered[key].All() {
-		if w := h.Writes[n]; n >= at.Writes || !w.erases(at) {
+		if w := h.Writes[n]; n >= at.Writes || !h.erases(w, at) {
 			continue
 		}
 		for other := range due.All() {
@@ -100,8 +108,8 @@ candidates:
 	return found
 }
 
-func (w *Write) erases(at Moment) bool {
-	return w.Delete || w.TTL > 0 && w.Earliest+w.TTL <= at.Clock
+func (h *History) erases(w *Write, at Moment) bool {
+	return w.Delete || h.Evicting || w.TTL > 0 && w.Earliest+w.TTL <= at.Clock
 }
 
 // causes returns the writes of which a miss must have seen one. There are none
@@ -122,7 +130,7 @@ func (h *History) causes(m miss) (Set, error) {
 // learnFromMiss adds to p what is common to all that may have caused a miss.
 func (h *History) learnFromMiss(m miss, p *Past) error {
 	for n := range h.ordered[m.key].Or(h.fills[m.key]).All() {
-		if w := h.Writes[n]; w.erases(m.end) {
+		if w := h.Writes[n]; h.erases(w, m.end) {
 			p.Regions |= w.Past.Regions
 		}
 	}
@@ -166,7 +174,7 @@ func (h *History) checkFill(n int, due Set) error {
 // checkFillsMissed judges a miss of a key of which only fills had been seen.
 func (h *History) checkFillsMissed(m miss) error {
 	for n := range h.ordered[m.key].Or(h.fills[m.key]).All() {
-		if w := h.Writes[n]; n < m.end.Writes && (w.Fill == nil || w.erases(m.end)) {
+		if w := h.Writes[n]; n < m.end.Writes && (w.Fill == nil || h.erases(w, m.end)) {
 			return nil
 		}
 	}
