@@ -179,7 +179,10 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 		}
 	default:
 		from.shunnedUntil = n.env.Mono + shunFor
-		if p.out--; from == p.to {
+		if m.Outcome != wire.Undecided {
+			p.out--
+		}
+		if from == p.to {
 			p.to = nil
 			n.ready = append(n.ready, m.ID)
 		}

@@ -120,7 +120,7 @@ func (s *Seat) stepDown() {
 // leaveOffice returns to waiting, and sends the requests in hand elsewhere.
 func (s *Seat) leaveOffice() {
 	for _, w := range s.writers {
-		s.refuse(w.node, w.id, wire.Elsewhere)
+		s.refuse(w.node, w.id, wire.Undecided)
 	}
 	for _, w := range slices.Concat(s.waiters, s.heldWrites) {
 		s.refuse(w.node, w.req.ID, wire.Elsewhere)

@@ -46,17 +46,18 @@ func (m *machine) offerMap() {
 	if !w.healed {
 		delay += max(m.mapsFrom-w.now, 0)
 	}
-	w.after(delay, func() {
-		m.whenRunning(func() {
-			if w.control.serial[offered] > w.control.serial[m.view] {
-				w.logf("%v gets map %d", m, w.control.serial[offered])
-				m.view = offered
-				m.enter()
-				m.node.SetMap(offered)
-				m.leave()
-			}
-		})
-	})
+	w.after(delay, func() { m.whenRunning(func() { m.learn(offered) }) })
+}
+
+// learn hands the node a map, unless it has a later one.
+func (m *machine) learn(offered *topology.Map) {
+	if serial := m.w.control.serial; serial[offered] > serial[m.view] {
+		m.w.logf("%v gets map %d", m, serial[offered])
+		m.view = offered
+		m.enter()
+		m.node.SetMap(offered)
+		m.leave()
+	}
 }
 
 func (w *world) addRegion(r int) {

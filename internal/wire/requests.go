@@ -109,6 +109,8 @@ const (
 	Held
 	// Behind means that it waited too long, and was not made.
 	Behind
+	// Undecided is Elsewhere for a write that the seat has logged, and that may commit.
+	Undecided
 	outcomes
 )
 
