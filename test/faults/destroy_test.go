@@ -74,8 +74,9 @@ func (r *rig) destroy(group, victims []string, emptied bool, inGroup func(key st
 	for _, victim := range victims {
 		r.fault("kill", victim)
 	}
-	// A dev cluster's cut holds bytes back, and drops them only when a link times out.
-	time.Sleep(2 * time.Second)
+	// A dev cluster's cut holds bytes back, and drops them only when a link times out,
+	// which takes 3 s. If they arrived at the healing, nothing would be lost.
+	time.Sleep(5 * time.Second)
 	r.fault("heal")
 
 	for _, key := range slices.DeleteFunc(names("spared", 40), inGroup) {
