@@ -14,10 +14,6 @@ const (
 	tidyIdleEvery = 250 * stamp.Millisecond
 )
 
-// crowd is the number of calls in hand from which links are read at every tick.
-// Behind thousands of clients in the poller, their answers would come too late.
-const crowd = 256
-
 func (h *Host) readClocks() (mono, wall stamp.Time) {
 	now := time.Now()
 	mono = stamp.Span(now.Sub(h.born))
@@ -42,9 +38,7 @@ func (h *Host) tickIfDue() {
 	if h.mono >= h.node.NextTick() {
 		h.node.Tick()
 		h.timerAt = stamp.Never
-		if h.inFlight >= crowd {
-			h.mesh.Hurry()
-		}
+		h.watchCrowd()
 	}
 	if h.mono >= h.tidyAt {
 		h.arena.Compact(tidyBytes)
@@ -66,14 +60,15 @@ func (h *Host) keepTime(ctx context.Context) {
 	for {
 		select {
 		case <-h.timer.C:
-			h.with(func() {
+			if h.lock(); !h.stopped {
 				h.timerAt = stamp.Never
 				h.tickIfDue()
-			})
+			}
 		case <-h.nudged:
-			h.with(func() {}) // unlocking flushes or admits what now has room
+			h.lock() // unlocking flushes or admits what now has room
 		case <-ctx.Done():
 			return
 		}
+		h.unlockInHaste()
 	}
 }

@@ -37,7 +37,7 @@ func (h *Host) unlockAndSend(mayYield bool) {
 		h.mu.Unlock()
 		return
 	}
-	dirty := h.node.Dirty() || h.canAdmit()
+	dirty := h.node.Dirty() || h.canAdmit() || h.mustPoll
 	// Behind thousands of ready clients, the one that yielded may be long in coming back.
 	late := h.flushing && !h.cfg.SyncAlways && h.mono-h.flushingSince > maxYield
 	if h.flushing && !late || !dirty && len(h.finished) == 0 {
@@ -94,6 +94,10 @@ func (h *Host) release(out *output) {
 		return
 	}
 	out.links = h.mesh.Release(out.links)
+	if h.mustPoll {
+		h.mustPoll = false
+		defer socket.PollAll(h.mesh.Near())
+	}
 	h.mu.Unlock()
 	for _, c := range out.links {
 		c.Flush()

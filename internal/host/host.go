@@ -59,6 +59,7 @@ type Host struct {
 	timerAt stamp.Time
 	tidyAt  stamp.Time
 	admission
+	crowding
 	finished []*Call
 	// flushing means that a goroutine will flush after it next takes the lock.
 	flushing      bool
@@ -190,7 +191,7 @@ func (o *meshOwner) Lock()    { (*Host)(o).lock() }
 func (o *meshOwner) Drained() { signal(o.nudged) }
 
 // Unlock does not send a link's reader to the back of a crowd.
-func (o *meshOwner) Unlock() { (*Host)(o).unlockAndSend(o.inFlight < crowd && len(o.queue) == 0) }
+func (o *meshOwner) Unlock() { (*Host)(o).unlockInHaste() }
 
 func (o *meshOwner) Receive(from topology.NodeID, frames []byte) error {
 	if o.stopped {

@@ -173,13 +173,14 @@ func (m *Mesh) Release(conns []*socket.Conn) []*socket.Conn {
 	return conns
 }
 
-// Hurry reads the links of this region that owe an answer, ahead of any clients.
-func (m *Mesh) Hurry() {
+// Near returns the connections to this region's nodes.
+func (m *Mesh) Near() (conns []*socket.Conn) {
 	for id, p := range m.peers {
-		if c := p.conn; c != nil && c.answered && c.asked.Load() != 0 && id.Region() == m.id.Region() {
-			c.Hurry()
+		if c := p.conn; c != nil && id.Region() == m.id.Region() {
+			conns = append(conns, c.Conn)
 		}
 	}
+	return conns
 }
 
 // Status describes one link.

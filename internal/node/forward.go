@@ -219,8 +219,12 @@ func (n *Node) tickForwarding() {
 		return
 	}
 	// A node that was itself held up has not read its links yet, and blames nobody.
-	prompt := n.env.Mono-n.tickAt < 2*n.env.Tuning.Heartbeat
+	late := n.env.Mono - n.tickAt
+	prompt := late < 2*n.env.Tuning.Heartbeat
 	for _, op := range n.ops {
+		if op != nil && !prompt {
+			n.excuse(op, late)
+		}
 		switch {
 		case op == nil:
 		case n.env.Mono >= op.deadline:
@@ -235,6 +239,18 @@ func (n *Node) tickForwarding() {
 				}
 			}
 		}
+	}
+}
+
+// excuse moves a deadline after the node itself was held up, since the answer may
+// be waiting unread. A read gets more time only once it has missed its promise
+// anyway, and only once.
+func (n *Node) excuse(op *Op, late stamp.Time) {
+	switch {
+	case op.writes():
+		op.deadline += late
+	case !op.excused && n.env.Mono-op.deadline > 100*ms-replica.ReadWait:
+		op.deadline, op.excused = n.env.Mono+rescueAfter, true
 	}
 }
 

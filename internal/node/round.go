@@ -16,6 +16,8 @@ type progress struct {
 	deadline stamp.Time
 	// started is false while the Op waits for the node's clock.
 	started bool
+	// excused says that the deadline has been moved for a stall of the node.
+	excused bool
 	// request is what the round asks, but for each part's ID and keys.
 	request wire.Request
 	round   uint32

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,14 +20,17 @@ type Handler func(data []byte) (used int, err error)
 // recheckAfter bounds how long the end of a stream can go unnoticed; see Serve.
 const recheckAfter = 250 * time.Millisecond
 
-// reader belongs to the goroutine in Serve.
 type reader struct {
+	stopped atomic.Bool
+	reading sync.Mutex // guards the rest
+	// handle is set while Serve waits on a bare socket, and ended once reading has failed.
+	handle  Handler
+	ended   error
 	in      *Buffer
 	large   bool    // the connection has outgrown a small buffer
 	polling bool    // inside RawConn.Read, where fd is good
 	fd      uintptr // the socket
 	emptied bool    // the last read took all that the socket had
-	stopped atomic.Bool
 }
 
 // ErrStopped is what Serve returns after StopReading.
@@ -48,22 +52,23 @@ func (c *Conn) Serve(handle Handler) (err error) {
 		}
 		return c.readError(err)
 	}
-	read := c.readFD
-	if c.tls != nil {
-		read = c.tls.Read
-	}
 	var recheck bool
 	poll := func(fd uintptr) (done bool) {
-		c.polling, c.fd, c.emptied = true, fd, false
-		for err = nil; err == nil; {
-			err = c.readOnce(read, handle)
-		}
-		if c.emptied && !recheck {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		c.handle = handle
+		err = c.readAll(fd)
+		if c.emptied && !recheck && err == nil {
 			recheck = true
 			_ = c.raw.SetReadDeadline(time.Now().Add(recheckAfter)) // a closed socket fails the wait too
 		}
-		return !errors.Is(err, errWouldBlock) || c.stopped.Load()
+		return err != nil || c.stopped.Load()
 	}
+	defer func() {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		c.handle = nil
+	}()
 	for {
 		switch waitErr := c.sys.Read(poll); {
 		case waitErr == nil:
@@ -76,11 +81,37 @@ func (c *Conn) Serve(handle Handler) (err error) {
 	}
 }
 
-// Hurry makes Serve look at the socket now, without waiting for its turn among
-// the sockets that the poller has ready.
-func (c *Conn) Hurry() {
-	if c.sys != nil {
-		_ = c.raw.SetReadDeadline(time.Now()) // fails only if reading has ended anyway
+// readAll handles what the socket has. It needs c.reading.
+func (c *Conn) readAll(fd uintptr) error {
+	read := c.readFD
+	if c.tls != nil {
+		read = c.tls.Read
+	}
+	c.polling, c.fd, c.emptied = true, fd, false
+	for c.ended == nil {
+		err := c.readOnce(read, c.handle)
+		if errors.Is(err, errWouldBlock) {
+			break
+		}
+		c.ended = err
+	}
+	return c.ended
+}
+
+// PollAll does the work of each connection's Serve on this goroutine, unless that
+// is at it. So their input need not wait its turn in the poller and the scheduler.
+func PollAll(conns []*Conn) {
+	for _, c := range conns {
+		if c.sys != nil && c.reading.TryLock() {
+			_ = c.sys.Control(c.poll) // fails only if reading has ended anyway
+			c.reading.Unlock()
+		}
+	}
+}
+
+func (c *Conn) poll(fd uintptr) {
+	if c.handle != nil && c.readAll(fd) != nil {
+		_ = c.raw.SetReadDeadline(time.Now()) // so that Serve returns the error
 	}
 }
 

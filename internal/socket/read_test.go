@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"net"
+	"syscall"
 	"testing"
+	"time"
 )
 
-func TestHurryNeitherEndsNorDisturbsReading(t *testing.T) {
+func connect(t *testing.T) (*Conn, net.Conn) {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -19,22 +21,72 @@ func TestHurryNeitherEndsNorDisturbsReading(t *testing.T) {
 	if err := errors.Join(dialErr, err); err != nil {
 		t.Fatal(err)
 	}
-	c, want := New(near), bytes.Repeat([]byte("fare"), 1000)
-	defer c.Abort()
+	c := New(near)
+	t.Cleanup(c.Abort)
 	c.Start(func() {})
+	return c, far
+}
+
+func TestPollingNeitherEndsNorDisturbsReading(t *testing.T) {
+	c, far := connect(t)
+	want := bytes.Repeat([]byte("fare"), 1000)
 	go func() {
 		defer far.Close()
 		for i := range want {
-			c.Hurry()
+			PollAll([]*Conn{c})
 			_, _ = far.Write(want[i : i+1]) // the reader misses what fails
 		}
 	}()
 	var got []byte
-	err = c.Serve(func(data []byte) (int, error) {
+	err := c.Serve(func(data []byte) (int, error) {
 		got = append(got, data...)
 		return len(data), nil
 	})
 	if !errors.Is(err, io.EOF) || !bytes.Equal(got, want) {
 		t.Errorf("read %d of %d bytes, and then %v", len(got), len(want), err)
+	}
+}
+
+// stuck is a socket whose reader gets one look, and then never its turn again.
+type stuck struct {
+	syscall.RawConn
+	looked, resume chan struct{}
+}
+
+func (s stuck) Read(read func(uintptr) bool) error {
+	return s.RawConn.Read(func(fd uintptr) bool {
+		done := read(fd)
+		if !done {
+			close(s.looked)
+			<-s.resume
+		}
+		return done || read(fd)
+	})
+}
+
+func TestPollingReadsInPlaceOfServe(t *testing.T) {
+	c, far := connect(t)
+	defer far.Close()
+	s := stuck{c.sys, make(chan struct{}), make(chan struct{})}
+	c.sys = s
+	var got []byte
+	refusal, served := errors.New("refused"), make(chan error)
+	go func() {
+		served <- c.Serve(func(data []byte) (int, error) {
+			got = append(got, data...)
+			return len(data), refusal
+		})
+	}()
+	<-s.looked
+	_, _ = far.Write([]byte("x")) // the reader misses what fails
+	for began := time.Now(); len(got) == 0 && time.Since(began) < 10*time.Second; {
+		PollAll([]*Conn{c})
+	}
+	if string(got) != "x" {
+		t.Errorf("read %q", got)
+	}
+	close(s.resume)
+	if err := <-served; !errors.Is(err, refusal) {
+		t.Errorf("Serve ended with %v", err)
 	}
 }

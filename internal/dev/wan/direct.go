@@ -40,3 +40,11 @@ func (g gated) Read(read func(fd uintptr) (done bool)) error {
 		}
 	}
 }
+
+// Control is how another goroutine reads in the reader's place.
+func (g gated) Control(read func(fd uintptr)) error {
+	if g.c.cutIn() {
+		return nil
+	}
+	return g.RawConn.Control(read)
+}

@@ -1,0 +1,43 @@
+package host
+
+import (
+	"runtime/metrics"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The poller and the scheduler both serve in order, so behind thousands of
+// clients a link's reader would come too late for the calls in hand. While the
+// node is crowded, whoever ticks also reads the links, and nobody who has read
+// one yields.
+const (
+	// A crowd is so many calls in hand, or goroutines waiting for a processor.
+	crowdCalls      = 256
+	crowdGoroutines = 64
+	// crowdLasts bridges the gaps between the poller's batches.
+	crowdLasts = 100 * stamp.Millisecond
+)
+
+// crowding is guarded by the Host's lock.
+type crowding struct {
+	runnable     [1]metrics.Sample
+	crowdedUntil stamp.Time
+	// mustPoll says that the next flush should read the links.
+	mustPoll bool
+}
+
+// watchCrowd runs at each tick.
+func (h *Host) watchCrowd() {
+	h.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
+	if metrics.Read(h.runnable[:]); h.runnable[0].Value.Uint64() >= crowdGoroutines {
+		h.crowdedUntil = h.mono + crowdLasts
+	}
+	h.mustPoll = h.crowded()
+}
+
+func (h *Host) crowded() bool {
+	return h.inFlight >= crowdCalls || len(h.queue) > 0 || h.mono < h.crowdedUntil
+}
+
+// unlockInHaste is unlock for a goroutine that many calls wait for.
+func (h *Host) unlockInHaste() { h.unlockAndSend(!h.crowded()) }
