@@ -12,15 +12,15 @@ const (
 	busyOps = 4000
 	// The slowest rate is this percentage of the node's other traffic, and at
 	// least CopyRate divided by slowestDivisor.
-	sharePercent   = 60
-	slowestDivisor = 32
+	sharePercent   = 50
+	slowestDivisor = 64
 	// Load is averaged over a short span, so that a crowd is noticed as it
 	// arrives, and traffic over a longer one.
 	opsSpan     = 250 * ms
 	trafficSpan = 2 * stamp.Second
 	// A group has a copy too few while a seat is copied, so large copies must not
 	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
-	hurryAfter = 60 * stamp.Second
+	hurryAfter = 120 * stamp.Second
 	// copyYieldsAt is the number of operations in hand from which a node asks for
 	// less still, since forwarded reads share their links with the steps.
 	copyYieldsAt = 256
@@ -33,6 +33,9 @@ type pacing struct {
 	ops, traffic  meter
 	steps         uint64 // bytes copied either way, at the last tick
 	began, stepAt stamp.Time
+	// ordinary is the traffic before copying began. A copier's forwarded reads add
+	// to it afterwards, and should not earn it more.
+	ordinary int64
 }
 
 // meter is the recent rate of a counter, a second.
@@ -56,21 +59,23 @@ func (n *Node) paceCopies() {
 	if steps := c.CopiedBytes + c.SourcedBytes; steps != p.steps {
 		p.steps, p.stepAt = steps, env.Mono
 	} else if env.Mono-p.stepAt > trafficSpan {
-		p.began = env.Mono
+		p.began, p.ordinary = env.Mono, p.traffic.rate
 	}
 	give := p.rate(env.Tuning.CopyRate, env.Mono, n.strain > env.Tuning.Heartbeat/2)
-	take := min(2*give, env.Tuning.CopyRate) // from two sources
+	// A copier that has just started knows no ordinary traffic, and leaves most to its sources.
+	take := min(max(2*give, env.Tuning.CopyRate/8), env.Tuning.CopyRate)
 	if n.inFlight > copyYieldsAt {
 		take /= 8
 	}
 	elapsed = min(elapsed, replica.IdleBeat)
 	env.SourceCredit, env.CopyCredit = refill(env.SourceCredit, give, elapsed), refill(env.CopyCredit, take, elapsed)
+	env.ServeCopies()
 }
 
 // rate returns the bytes a second that the node can spare for copies. One that is
 // strained, for want of a processor, is busy however little it is asked.
 func (p *pacing) rate(full int64, now stamp.Time, strained bool) int64 {
-	slowest := max(p.traffic.rate*sharePercent/100, full/slowestDivisor) << min((now-p.began)/hurryAfter, 8)
+	slowest := max(p.ordinary*sharePercent/100, full/slowestDivisor) << min((now-p.began)/hurryAfter, 8)
 	idle := max(busyOps-p.ops.rate, 0)
 	if strained {
 		idle = 0

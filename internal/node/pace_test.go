@@ -16,10 +16,10 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 	}{
 		{"idle", 0, mib / 4, 5 * stamp.Second, 120, 130},
 		{"lightly used", 1000, mib, 5 * stamp.Second, 40, 70},
-		{"busy with reads", 50_000, mib, 5 * stamp.Second, 3, 5},
-		{"busy", 8000, 8 * mib, 30 * stamp.Second, 4, 6},
-		{"busy, and sending much", 8000, 40 * mib, 30 * stamp.Second, 20, 30},
-		{"busy, after minutes of copying", 8000, 8 * mib, 310 * stamp.Second, 120, 130},
+		{"busy with reads", 50_000, mib, 5 * stamp.Second, 1, 3},
+		{"busy", 8000, 8 * mib, 30 * stamp.Second, 3, 5},
+		{"busy, and sending much", 8000, 40 * mib, 30 * stamp.Second, 18, 22},
+		{"busy, after minutes of copying", 8000, 8 * mib, 730 * stamp.Second, 120, 130},
 	} {
 		n := &Node{}
 		env := &n.env

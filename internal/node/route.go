@@ -42,8 +42,15 @@ func (n *Node) reroute() {
 		}
 	}
 	n.routes = make([][]*peer, m.Shards)
+	swap := false
 	for shard := range n.routes {
-		n.routes[shard] = n.route(m.Group(n.home, keyspace.Shard(shard)), zones)
+		route := n.route(m.Group(n.home, keyspace.Shard(shard)), zones)
+		// While its own seats catch up, the node's two peers share their work.
+		if n.routes[shard] = route; len(route) >= topology.Seats && route[0] == n.self {
+			if swap = !swap; swap {
+				route[1], route[2] = route[2], route[1]
+			}
+		}
 	}
 
 	n.partners, n.neighbours = nil, nil

@@ -16,7 +16,7 @@ type copying struct {
 	// scope is wholeCopy, or the one region that the copy is for.
 	scope   int
 	request wire.Copy
-	// askedAt is zero while the next step waits for credit.
+	// askedAt is zero while the next step waits for credit, or for its turn.
 	askedAt stamp.Time
 	// copied is the last source that was copied to the end.
 	copied topology.NodeID
@@ -24,8 +24,6 @@ type copying struct {
 	keepsHome bool
 	// copiers are the seats that this one has lately given a step.
 	copiers []copier
-	// held are their requests that wait for credit, oldest first.
-	held []heldCopy
 }
 
 const (
@@ -70,6 +68,7 @@ func (s *Seat) beginCopy(source topology.NodeID, scope int) {
 		if scope != wholeCopy {
 			s.request.Origins = 1 << scope
 		}
+		s.lineUp()
 		s.tickCopy()
 	}
 }
@@ -79,9 +78,10 @@ func (s *Seat) tickCopy() {
 	case s.source == 0:
 	case s.askedAt != 0:
 		if s.env.Mono-s.askedAt > stepTimeout || s.env.Out.Room(s.source) < 0 {
+			s.env.turns.giveUpOn(s.source)
 			s.source = 0
 		}
-	case s.env.CopyCredit > 0:
+	case s.env.CopyCredit > 0 && s.hasTurn():
 		s.request.Step, s.request.Bytes = s.env.Rand.Uint64()|1, int(s.env.Tuning.CopyBytes)
 		if s.source.Region() != s.home {
 			s.request.Bytes *= farSteps
@@ -190,6 +190,9 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	s.saveMeta()
 	s.handOver(from)
 	s.progressed()
+	if next := s.env.turns.first(from); next != nil {
+		next.tickCopy()
+	}
 }
 
 func (s *Seat) holdsData() bool {

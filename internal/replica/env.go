@@ -56,6 +56,8 @@ type Env struct {
 	Promised bool
 	Counters Counters
 
+	turns turns
+
 	// Messages of the hot path are built here, so that they are not allocated.
 	sync     wire.Sync
 	ship     wire.Ship

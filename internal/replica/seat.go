@@ -105,6 +105,7 @@ func (s *Seat) Clear() {
 
 // Close gives up the seat, which has moved to another node.
 func (s *Seat) Close() {
+	s.dropHeldCopies()
 	s.leaveOffice()
 	s.Clear()
 }
@@ -189,7 +190,6 @@ func (s *Seat) Tick(stream bool) {
 		s.tickJoin()
 	}
 	s.tickCopy()
-	s.serveCopies()
 	s.tickUpkeep()
 	s.wake()
 }
