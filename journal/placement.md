@@ -34,7 +34,7 @@ From the planner's tests, `go test ./internal/control/plan -v`:
 
 We assumed that a move was over once the new holder served. Then a test of growth, on two busy cores with a slow disk and no fault at all, gave 26 stale reads. Each node wrote a map to disk before it acted on it, and some writes took 3 s. Our reading of the code is that all three seats of a group moved on meanwhile, and that the three former holders, fenced but still with the old map, found each other and refounded the group from old data.
 
-Maps now reach the data path before the disk. And no further seat of a group moves while a living node reports a seat that the map has taken from it. The data path has a guard of its own: a group does not refound while a seat knows of a grant above its map's.
+Maps now reach the data path before the disk. And no further seat of a group moves while a living node reports a seat that the map has taken from it. The data path has a guard of its own: a group does not refound while a seat knows of a grant above its map's, nor before most of the region has [borne out that map](simulator.md#former-holders-that-all-lose-their-disks).
 
 Grants first rose seat by seat. The simulator found that a node's late report on a seat that it had left could then pass for one on another seat of the same group, which it had not yet copied. They now rise across the group.
 

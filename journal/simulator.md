@@ -35,7 +35,7 @@ Each was patched into a scratch copy and run from seed 1 until it failed, at com
 | settled by `from` | 165 | false miss |
 | settled without `deps` | 16 | stale |
 | no fence | 176 | stale |
-| old reports kept | **not in 30,000** | see below |
+| old reports kept | **not in 30,000** | by a unit test; see below |
 | one seat asked | 224 | stale |
 | no second asking | 194 and 2678, at 7fa7f0c | needless `LOST`; stale |
 | copy before close | 657 | stale |
@@ -49,7 +49,7 @@ Each was patched into a scratch copy and run from seed 1 until it failed, at com
 | both peers needed | 38 | refused |
 | the cut takes the lowest seat | 1986 | a write never became visible |
 
-Keeping old reports is harmless in this code, by argument and not by test. The danger is a report that closed a time which the newcomer then stamps below. But a seat raises its own closed time to that of every report it receives, and the newcomer closes above both peers.
+The danger in keeping old reports is one that closed a time which the newcomer then stamps below. But a seat raises its own closed time to that of every report it receives, and the newcomer closes above both peers. We first took that for a proof that the variant is harmless. It has a hole: a seat closes no further than 300 ms past its own clock. No schedule gets there, since a node announces a leap of its clock on the same link as its reports; a suspended machine could. `TestAFenceDropsTheOldIncarnationsReports` hands a seat such a report, and the variant's watermark then runs 600 ms too far.
 
 **The first simulator missed six variants in 4,000 schedules**, while the real code was already passing nearly all of them. A clean run had meant much less than it seemed to. Three things changed that:
 
@@ -89,7 +89,7 @@ Refusals, stalls and needless `LOST`:
 | Abandoned moves left a seat out of office for good (three ways), or two complete copies unable to pair. | See `join.go` and `Identity.Served`. |
 | A complete copy stopped being complete while it took office. | It stays so if both peers vouch for it. |
 | Two wiped nodes with slow wall clocks outvoted one with a journal, and called good tokens `BADTOKEN`. | Pings carry the journal's lower bound. |
-| A former holder with an old map refounded its group, once the two that knew better were wiped. | Remember the highest grant heard of. This is lost on a restart, so all three losing their disks under old maps could still do it. |
+| A former holder with an old map refounded its group, once the two that knew better were wiped. | Remember the highest grant heard of. This is lost on a restart; see below for all three losing their disks. |
 | With a 10 ms heartbeat a read could take 100.5 ms. | The deadline allows for the tick. |
 
 Fills and abandoned moves account for most of these. We found nothing wrong in the core that the abstract model had covered: stamps, watermarks and folding.
@@ -103,7 +103,7 @@ The simulator also confirmed a guard for a bug that a real cluster had shown: th
 - After a one-way cut it let the other direction flow for up to a second, and still counted the second for rerouting from the cut. In partition runs both now end within 300 ms.
 - It refused to accept `BADID` for a ticket that really was older than a 100 ms grace.
 - Its control plane took a node's old claim on one seat for its new claim on another. The real control plane was written the same way.
-- It expected `LOST` after a disaster that left no record of the time and restarted the clock in the past. Nothing can tell old tokens from new there. That is now a stated limit, and such runs are counted.
+- It expected `LOST` after a disaster that left no record of the time and restarted the clock in the past. We thought that nothing could tell old tokens from new there, and exempted such runs. That was wrong: see [eras](eras.md). The exemption is gone.
 
 ## Counts
 
@@ -124,16 +124,50 @@ One of the eight was a wrong answer (the ticket above). Two were `BADTOKEN`, two
 
 Fuzzing found no panic: a million inputs to `token.Parse`, 8,300 to `Node.Receive`, 29,000 to `Node.Replay`, and 7,000 schedules with damaged batches. The middle two are slow because each input boots a cluster.
 
-The shorter life for the other direction of a one-way cut was later taken back, since it made the fault milder than the promise covers. The refusals that it had hidden are stated as a limit in `docs/guarantees.md`, and a run of a million schedules can still meet them.
+The shorter life for the other direction of a one-way cut was later taken back, since it made the fault milder than the promise covers. The refusals that it had hidden are dealt with below.
 
 ## A second long run
 
-At 5482188, seeds from 2000001, stopped after 470 s on 32 cores, past seed 2860157. Six schedules failed, and none is fixed. No session read behind its token.
+At 5482188, seeds from 2000001, stopped after 470 s on 32 cores, past seed 2860157. Six schedules failed. No session read behind its token.
 
-| seeds | what happened |
-| --- | --- |
-| 2426272 | A second after the last fault, a new session in one region still missed a write from another. The regional cut stood still while seats kept copying state from each other. That schedule caps logs at 600 bytes and copies a key at a time, so the likely cause is that each copy ends with the logs gone again. The same could happen on a real cluster whose logs are outrun during every copy. |
-| 2709996, 2787250, 2857874, 2860157 | A read was refused during a partition. They may be the one-way cuts above; they were not traced. |
-| 2292123 | After a disaster, a good token got `BADTOKEN` as from the far future. Not traced. |
+| seeds | cause | fix |
+| --- | --- | --- |
+| 2426272 | Seats copied state from each other without end, and the regional cut stood still. | [Handing a copy over to the stream](copy-handover.md) |
+| 2709996, 2787250, 2857874, 2860157 | After a one-way cut the other direction went on delivering, so the receiver saw no reason for a relay. When the link timed out, late in the first second, finding a relay took another 300 ms. | The sender's `Progress` already said that it heard nothing from the receiver. That now opens the relay while the plane still lives. A faster timeout was no option: a real link waits 3 s so that a paused peer loses nothing. |
+| 2292123 | Two wiped nodes agreed on a time 8 hours in the past before another region's answer came. | A node blames a token only when it can be sure of its clock: see [eras](eras.md). |
 
 The last fill of a schedule was for a time given a second try before the deadline. It has one try again, and seeds 1 to 40,000 pass that way; both long runs above had the second try.
+
+## Directed schedules
+
+A seed stops meaning anything with the next change of timing, so each of these bugs got a scripted schedule instead. We checked each by taking its fix out again. Three did not fail at first, or not on every timing, because they left a race to chance. A regression test that has never been seen to fail is worth little.
+
+## Former holders that all lose their disks
+
+Three former holders with an old map and old disks knew of no later grant, and refounded their group beside the real one.
+
+1. **Ask the council.** Certain, but a disaster that takes two disks of a group may take the council too, and a group would then never return by itself.
+2. **Wait for every node of the region.** One dead spare would block it for good.
+3. **Ask every node for its map's version, and wait for most.** Chosen. Any later version stops the refounding. A trio that is cut off is no majority of six, and in a region of five it needs a fourth.
+
+It is skipped while the map says `Founding`, since an operator may recover a region that has lost most of its nodes. So a map from such a moment, or one so old that it lists only the three, can still mislead them if they are also cut off from everyone who knows better.
+
+## Memory and retired regions
+
+Nodes are made short of memory with ballast, so that no schedule needs large values. Retiring a region had been tested only on a quiet cluster, and the first 250 schedules with it gave four failures. Those, runs with it forced into every chaos schedule of several regions, and ordinary runs found:
+
+| what happened | fix |
+| --- | --- |
+| **A stale read**, in the 10 s between retiring and sealing. A gap no longer waited for the retired region, so it hid a replacement that depended on it. | Only the seal ends that wait. |
+| A dead region's last writes stayed on one seat for good. Repair goes by watermarks, and they had come with none. | Every seat asks every neighbour for them by position. |
+| New sessions got `LOST` for good. Restarts had forgotten the last watermarks, the regional cut had not, and tokens took on the cut. | After the seal a token takes on nothing of that region. A seat waits instead while a neighbour holds more. |
+| A node that restarted after the seal waited 10 s again, and meanwhile gave out its horizon, which had run on past the region's end. | The seal is journalled, and spread by pings. |
+| Fills were withdrawn, as their miss seemed not to have seen the dead region. | Settled writes of a sealed region count as seen. |
+| A seat restarted just after its watermark had leapt, and would not serve until that region was heard again. | Journal a watermark that leaps. |
+| A restarted seat missed a watermark that stood still, and was never sent it again. | A renewal repeats it. |
+| A write got `OOM` and landed. A seat had logged it and then left office, and that counted as a refusal. | A reply of its own, `Undecided`. |
+| A fill beat a write that its miss had not seen. The write had lost to a delete, so a backlog left it out, and it spoiled nothing there. | A backlog keeps what a delete, a fill or an expiring value replaced. |
+
+The last four rows have nothing to do with retiring. One hole of the last kind remains, by reasoning and not by a schedule: a state copy carries no replaced writes, so the copier shows such a fill until the source's withdrawal reaches it.
+
+Two of the new checks were wrong at first. A last write was refused 110 ms after memory was freed, before the news had crossed regions; it now waits for the one-second deadline. And a value may return after the seal, if the delete that hid it died with its region and the session knew of it only through a later write.

@@ -169,7 +169,10 @@ func (w *world) lagPipe(p *pipe, d stamp.Time) {
 }
 
 func (w *world) jamLink(m *machine) {
-	p, d := w.somePipe(m), w.faultSpan()
+	w.jamPipe(w.somePipe(m), w.faultSpan())
+}
+
+func (w *world) jamPipe(p *pipe, d stamp.Time) {
 	w.strike("full link", p.from, p.to, d.Duration())
 	p.jams++
 	w.undoAfter(d, func() {

@@ -175,3 +175,30 @@ func TestAGapStillCountsWhileARegionIsRetiring(t *testing.T) {
 		}
 	})
 }
+
+// The write loses to a delete from a fast clock, and so might be left out of the
+// backlog. But the other region has filled the key meanwhile.
+func TestABacklogKeepsTheWriteThatSpoilsAFill(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.CompactAfter = 1 }, func(w *world) {
+		near, far := w.regions[0][0], w.regions[1][0]
+		w.keys[0].deletes, w.keys[0].fills = true, true
+		ahead := stamp.Version{Time: w.now + w.offset + 240*ms, Rand: 1}
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del, ID: ahead}, 0, near, newSession(), nil)))
+		w.runFor(150 * ms)
+		miss := w.ask(&call{m: far, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+		missed := w.moment()
+		for _, p := range pipesBetween(w.regions[0], w.regions[1]) {
+			w.jamPipe(p, 40*ms)
+		}
+		wrote := w.set(near, 0, newSession())
+		for _, p := range pipesBetween(w.regions[1], w.regions[0]) {
+			p.lag = 400 * ms
+			defer func() { p.lag = 0 }()
+		}
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, far, miss.session, &missed)))
+		for range 10 {
+			w.runFor(20 * ms)
+			w.get(far, 0, wrote)
+		}
+	})
+}

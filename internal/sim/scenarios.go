@@ -64,6 +64,14 @@ func (w *world) disaster() {
 	}
 	w.strike("disaster", victims)
 	operator := w.percent(30)
+	if w.percent(20) {
+		// Time may then begin again in the past.
+		skew := -pick(w.dice, second, 5*second, 8*3600*second)
+		w.strike("slow clocks after a disaster", skew.Duration())
+		for _, m := range w.machines {
+			m.skew = skew
+		}
+	}
 	empty := 0
 	for _, m := range victims {
 		if m.damage(); operator {

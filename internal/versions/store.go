@@ -107,10 +107,11 @@ func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) b
 	return false
 }
 
-// Replaced reports whether a settled version of e's key beats e.
+// Replaced reports whether a settled version of e's key beats e, so that others
+// can do without e. They cannot if it may have to spoil a fill.
 func (s *Store) Replaced(e *Entry) bool {
 	record, ok := s.settled.Get(e.Hash, e.Key)
-	return ok && e.Version.Less(record.Version)
+	return ok && e.Version.Less(record.Version) && !s.erasable(&record)
 }
 
 // Holds reports whether key has settled at version or above.
