@@ -38,6 +38,9 @@ func (h *Host) tickIfDue() {
 	if h.mono >= h.node.NextTick() {
 		h.node.Tick()
 		h.timerAt = stamp.Never
+		if h.node.Backlogged() {
+			signal(h.backlogged)
+		}
 		h.watchCrowd()
 	}
 	if h.mono >= h.tidyAt {

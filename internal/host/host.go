@@ -47,8 +47,8 @@ type Host struct {
 	// held says which shards the node has seats of.
 	held atomic.Pointer[[]bool]
 	// Each of these wakes one goroutine of Run.
-	nudged, mustSync, mustCommit, mayCheckpoint chan struct{}
-	failure                                     chan error
+	nudged, backlogged, mustSync, mustCommit, mayCheckpoint chan struct{}
+	failure                                                 chan error
 
 	mu      sync.Mutex // guards the rest
 	node    *node.Node
@@ -73,7 +73,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
 		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), mustCommit: make(chan struct{}, 1),
-		mayCheckpoint: make(chan struct{}, 1), failure: make(chan error, 1),
+		mayCheckpoint: make(chan struct{}, 1), backlogged: make(chan struct{}, 1), failure: make(chan error, 1),
 	}
 	h.cluster.Store(cfg.Node.Map)
 	h.noteSeats()
@@ -98,7 +98,7 @@ func Open(cfg Config) (*Host, error) {
 func (h *Host) Run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){h.mesh.Run, h.keepTime, h.keepSynced, h.keepCommitting, h.keepCheckpointed} {
+	for _, work := range []func(context.Context){h.mesh.Run, h.keepTime, h.keepSendingBacklog, h.keepSynced, h.keepCommitting, h.keepCheckpointed} {
 		workers.Go(func() { work(ctx) })
 	}
 	select {
@@ -187,8 +187,12 @@ func (h *Host) SetMap(m *topology.Map) {
 // meshOwner is the Host as a link.Owner.
 type meshOwner Host
 
-func (o *meshOwner) Lock()    { (*Host)(o).lock() }
-func (o *meshOwner) Drained() { signal(o.nudged) }
+func (o *meshOwner) Lock() { (*Host)(o).lock() }
+
+func (o *meshOwner) Drained() {
+	signal(o.nudged)
+	signal(o.backlogged)
+}
 
 // Unlock does not send a link's reader to the back of a crowd.
 func (o *meshOwner) Unlock() { (*Host)(o).unlockInHaste() }

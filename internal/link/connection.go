@@ -81,7 +81,14 @@ func (m *Mesh) drop(p *peer, cause error) {
 
 // serve reads c until it ends.
 func (m *Mesh) serve(c *connection) {
-	m.end(c, c.Serve(func(data []byte) (int, error) { return m.receive(c, data) }))
+	far := c.peer.id.Region() != m.id.Region()
+	m.end(c, c.Serve(func(data []byte) (used int, err error) {
+		if !far || len(data) < bulkBytes {
+			return m.receive(c, data)
+		}
+		m.BulkTurn(func() { used, err = m.receive(c, data) })
+		return used, err
+	}))
 }
 
 func (m *Mesh) end(c *connection, cause error) {

@@ -12,6 +12,7 @@
 //     outcome of any Op, and before the frames of a Flush leave.
 //  4. Call Flush when Dirty, and when a link that had no room has drained.
 //     Waiting until all input at hand has been fed in makes larger batches.
+//  5. While Backlogged, call SendBacklog between other work.
 package node
 
 import (
@@ -52,7 +53,7 @@ type Tuning = replica.Tuning
 func DefaultTuning() Tuning {
 	return Tuning{
 		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
-		LogBytes: 1 << 30, CompactAfter: stamp.Second, CopyBytes: 128 << 10, CopyRate: 128 << 20,
+		LogBytes: 1 << 30, CompactAfter: stamp.Second, BacklogStep: 128, CopyBytes: 128 << 10, CopyRate: 128 << 20,
 	}
 }
 

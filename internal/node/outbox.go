@@ -36,6 +36,8 @@ type outbox struct {
 	// those links.
 	stalled []*replica.Seat
 	blocked []*peer
+	// backlogTurn is the seat that last sent some of a backlog.
+	backlogTurn int
 }
 
 // peer is another node.
@@ -55,9 +57,6 @@ type peer struct {
 // window is how many bytes of entries may wait on a link. It is small, so that
 // a backlog does not delay reports and replies for long.
 const window = 256 << 10
-
-// compactVisits holds one Flush to about 2 ms of compacting.
-const compactVisits = 4096
 
 func (n *Node) peer(id topology.NodeID) *peer {
 	p := n.peers[id]
@@ -133,7 +132,6 @@ func (n *Node) Dirty() bool {
 
 // Flush passes pending frames to Links.Send. It may add to the journal.
 func (n *Node) Flush() {
-	n.env.CompactVisits = compactVisits
 	n.announceNews()
 	for _, p := range n.blocked {
 		p.blocked = false
@@ -162,6 +160,19 @@ func (n *Node) Flush() {
 		}
 	}
 	n.loaded = n.loaded[:0]
+}
+
+// Backlogged reports whether a seat that is behind could be sent more now.
+func (n *Node) Backlogged() bool { return slices.ContainsFunc(n.seats, (*replica.Seat).Backlogged) }
+
+// SendBacklog adds a little of the backlogs to what the next Flush sends. It
+// takes well under a millisecond.
+func (n *Node) SendBacklog() {
+	visits := 0
+	for i := 0; i < len(n.seats) && visits < 2*n.env.Tuning.BacklogStep; i++ {
+		n.backlogTurn = (n.backlogTurn + 1) % len(n.seats)
+		visits += n.seats[n.backlogTurn].SendBacklog()
+	}
 }
 
 func (n *Node) block(p *peer) {

@@ -37,9 +37,6 @@ type Env struct {
 	// LogBytes caps each seat's logs, and CopyCredit is how many bytes of state
 	// the seats may ask for now. SourceCredit is how many they may give.
 	LogBytes, CopyCredit, SourceCredit int64
-	// CompactVisits is how many more entries this Flush may look at to compact
-	// backlogs. Those that are left out take no room, but they do take time.
-	CompactVisits int
 	// Evict, if set, picks values to drop, and EvictBytes says how much of them
 	// each seat should. Touched is then told of each key that is read.
 	Evict      func(hash uint64) bool
@@ -100,8 +97,10 @@ type Tuning struct {
 	Grace stamp.Time
 	// LogBytes caps what the node's logs keep for seats that are behind.
 	LogBytes int64
-	// CompactAfter is the age of a backlog from which replaced entries are skipped.
+	// CompactAfter is the absence after which replaced entries are skipped.
 	CompactAfter stamp.Time
+	// BacklogStep is how many entries of a backlog are looked at in one go.
+	BacklogStep int
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
 	// bytes a second that the node asks for or gives.
 	CopyBytes, CopyRate int64

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -24,6 +26,8 @@ type repairing struct {
 	peerFedAt stamp.Time
 	// relayed is the highest watermark that a third region was asked at.
 	relayed stamp.Time
+	// outdoneAt is since when a neighbour is ahead of this seat, which is far behind.
+	outdoneAt stamp.Time
 }
 
 type help struct {
@@ -38,6 +42,9 @@ const (
 	silentAfter = 120 * ms
 	// maxSpacing keeps a pause from being taken for the usual wait.
 	maxSpacing = 100 * ms
+	// backlogGrace is a little over the longest round trip: a plane takes that
+	// to come back, and may deliver a backlog in bursts so far apart.
+	backlogGrace = 400 * ms
 	// overtakeEvery spaces out the requests of a seat that is far behind though
 	// its plane delivers. They help if the link is slow, and not if the seat is.
 	overtakeEvery = 2 * stamp.Second
@@ -71,31 +78,51 @@ func (s *Seat) failing(r stamp.Region) bool {
 
 // repair asks neighbours for region r's writes, if its plane holds anybody up.
 func (s *Seat) repair(r stamp.Region) {
-	if s.failing(r) {
-		s.askRelay(r)
-	}
 	f, mine := &s.origins[r].repairing, s.watermark[r]
 	patience := f.patience()
-	late, waiting := s.env.Mono-f.directAt > patience, s.needed[r] > mine
-	stale := s.env.Cut[r]-mine > staleAfter/2
-	if !late && !waiting && !stale {
+	late, waiting, failing := s.env.Mono-f.directAt > patience, s.needed[r] > mine, s.failing(r)
+	old := s.env.Now-mine > staleAfter
+	if !old {
+		f.outdoneAt = 0
+	}
+	if !late && !waiting && !failing && !old {
 		return
 	}
 	helper, best := s.bestPeer(r)
+	relay, relayed := s.bestRelay(r, failing)
+	if old && s.awaitsBacklog(r, max(best, relayed)) {
+		// Its plane delivers, and yet the other two leave it behind.
+		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2 && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
+			s.askHelp(&f.near, helper, r, best, 0)
+		}
+		return
+	}
 	switch {
 	case s.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
 		// A peer that is only level is still needed while it is the one feeding us.
 		s.askHelp(&f.near, helper, r, max(best, mine)+lease/4, lease/2)
-	case stale && !late:
-		if s.env.Mono-f.near.askedAt > overtakeEvery {
-			s.askHelp(&f.near, helper, r, best, 0)
-		}
 	case waiting && (best > mine || late && best+patience > mine):
 		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
 	case late && best > mine+patience && s.reach(r) <= mine:
 		// The regional cut waits for this seat, since the third is no further.
 		s.askHelp(&f.near, helper, r, best, patience)
 	}
+	if s.askHelp(&f.relay, relay, r, stamp.Never, 0) {
+		f.relayed = relayed
+	}
+}
+
+// awaitsBacklog reports whether a seat that is far behind should leave it to its
+// plane. After a partition or a pause, a neighbour is often seen to be ahead just
+// before the plane is back, and both would send the whole backlog.
+func (s *Seat) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
+	f := &s.origins[r].repairing
+	if best <= s.watermark[r] {
+		f.outdoneAt = 0
+		return true
+	}
+	f.outdoneAt = cmp.Or(f.outdoneAt, s.env.Mono)
+	return s.env.Mono-max(f.outdoneAt, f.directAt) < backlogGrace
 }
 
 // bestPeer returns the live peer that holds most of region r's writes, and how
@@ -116,30 +143,34 @@ func (s *Seat) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time
 	return helper, best
 }
 
-// askRelay turns to a third region, if no seat of the group has a working plane.
-func (s *Seat) askRelay(r stamp.Region) {
-	for _, j := range s.others() {
-		// Peers that all hang on a relay would each wait for another to renew it.
-		if p := &s.peers[j]; s.env.Mono-p.heard < s.origins[r].patience()+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
-			return
-		}
+// bestRelay returns the counterpart in a third region that holds most of region
+// r's writes, and how far, if no seat of the group has a working plane.
+func (s *Seat) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
+	if !failing {
+		return 0, 0
 	}
 	f := &s.origins[r].repairing
+	for _, j := range s.others() {
+		// Peers that all hang on a relay would each wait for another to renew it.
+		if p := &s.peers[j]; s.env.Mono-p.heard < f.patience()+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
+			return 0, 0
+		}
+	}
 	// A region that is cut off from everyone leaves no subscription standing,
-	// which would bring its whole backlog a second time.
-	var helper topology.NodeID
-	best := max(f.direct, min(f.relayed, s.watermark[r]))
-	if !s.silent(r) {
-		best = 0 // the way round is slower, and is only kept ready
+	// which would bring its whole backlog a second time. While the plane still
+	// delivers, the way round is slower, and is only kept ready.
+	if s.silent(r) {
+		best = max(f.direct, min(f.relayed, s.watermark[r]))
 	}
 	for q := range s.remotes {
 		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
 			helper, best = via.farNode, via.far.Watermark[r]
 		}
 	}
-	if s.askHelp(&f.relay, helper, r, stamp.Never, 0) {
-		f.relayed = best
+	if helper == 0 {
+		return 0, 0
 	}
+	return helper, best
 }
 
 // askHelp has node send region r's writes at least as far as need. It asks for

@@ -201,7 +201,8 @@ func (s *Seat) Flush() (backlog bool) {
 		return false
 	}
 	backlog = s.flushGroup()
-	return s.flushStreams() || backlog
+	s.flushStreams()
+	return backlog
 }
 
 // Serving reports whether the seat is active, has caught up and is current.

@@ -28,6 +28,8 @@ type subscription struct {
 	renewed     stamp.Time
 	// until is the watermark at which the subscriber wants no more.
 	until stamp.Time
+	// missedTill is how far the logs had come when it was last out of touch.
+	missedTill stamp.Time
 	// compacting says that the backlog was old enough to skip replaced entries.
 	backlog, compacting bool
 }
@@ -68,6 +70,7 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	if m.Origin != s.home {
 		sub.vouched = 0 // it may have missed a watermark that will not rise again
 	}
+	s.noteAbsence(sub)
 	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
 	if s.direct(sub) {
 		s.origins[from.Region()].noteAcked(m.Held[s.id.Seat], s.env.Mono)
@@ -77,6 +80,12 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 		s.send(from, o.goneShip(m))
 	}
 	s.wake()
+}
+
+func (s *Seat) noteAbsence(sub *subscription) {
+	if s.env.Mono-sub.renewed > s.env.Tuning.CompactAfter {
+		sub.missedTill = s.watermark[sub.origin]
+	}
 }
 
 func (s *Seat) gone(sub *subscription) bool {
@@ -110,31 +119,60 @@ func (s *Seat) dropLapsed() {
 	s.subs = kept
 }
 
-func (s *Seat) flushStreams() (backlog bool) {
-	kept := s.subs[:0]
+// flushStreams serves the subscribers that keep up. Those with a backlog are
+// left to SendBacklog, so that no client waits for them.
+func (s *Seat) flushStreams() {
+	const stepsAtOnce = 4
 	for i := range s.subs {
-		sub := &s.subs[i]
-		if s.farDue || sub.backlog || sub.node.Region() == s.home {
-			if s.ship(sub); sub.vouched >= sub.until && (sub.until != 0 || !sub.backlog) {
-				continue
-			}
-			backlog = backlog || sub.backlog
+		if sub := &s.subs[i]; !sub.backlog && (s.farDue || sub.node.Region() == s.home) {
+			s.ship(sub, stepsAtOnce*s.env.Tuning.BacklogStep)
 		}
-		kept = append(kept, *sub)
 	}
-	s.subs, s.farDue = kept, false
-	return backlog
+	s.farDue = false
+	s.dropServed()
 }
 
-// ship sends a subscriber what it lacks, as far as its link has room.
+// Backlogged reports whether SendBacklog has something to do.
+func (s *Seat) Backlogged() bool {
+	for i := range s.subs {
+		if sub := &s.subs[i]; sub.backlog && s.env.Out.Room(sub.node) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// SendBacklog takes one step for each subscriber that is behind, and returns
+// how many entries that looked at.
+func (s *Seat) SendBacklog() (visits int) {
+	for i := range s.subs {
+		if sub := &s.subs[i]; sub.backlog {
+			visits += s.ship(sub, s.env.Tuning.BacklogStep)
+		}
+	}
+	s.dropServed()
+	return visits
+}
+
+// dropServed ends the subscriptions that have had all they asked for.
+func (s *Seat) dropServed() {
+	for i := len(s.subs) - 1; i >= 0; i-- {
+		if sub := &s.subs[i]; sub.vouched >= sub.until && (sub.until != 0 || !sub.backlog) {
+			s.subs = slices.Delete(s.subs, i, i+1)
+		}
+	}
+}
+
+// ship sends a subscriber what it lacks, as far as its link has room. It looks
+// at no more than limit entries, and returns at how many.
 //
 // The three logs go out merged, oldest first. Each one's stamps only rise, so a
 // part of a backlog vouches for the time before the first entry that is left.
-func (s *Seat) ship(sub *subscription) {
+func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 	o := &s.origins[sub.origin]
 	room := s.env.Out.Room(sub.node)
 	if sub.backlog = room == 0; room <= 0 || s.gone(sub) {
-		return
+		return 0
 	}
 	m := &s.env.ship
 	m.Origin, m.Epoch, m.Watermark, m.Skipped = sub.origin, o.epoch, s.watermark[sub.origin], stamp.Vector{}
@@ -145,7 +183,7 @@ func (s *Seat) ship(sub *subscription) {
 			run.Prev, run.Last, lacking[j] = min(sub.sent[j], l.firm), l.firm, l.committed(sub.sent[j])
 		}
 	}
-	s.load(sub, &lacking, room)
+	visits = s.load(sub, &lacking, room, limit)
 	moved := false
 	for j := range m.Runs {
 		run := &m.Runs[j]
@@ -170,14 +208,19 @@ func (s *Seat) ship(sub *subscription) {
 		clear(m.Runs[j].Entries)
 		m.Runs[j].Entries = m.Runs[j].Entries[:0]
 	}
+	return visits
 }
 
-// load moves entries from lacking to the message, until room is used up. An
-// old backlog for another region leaves out those that a settled version has
-// replaced. A young one does not, since the regional cut must wait out the gap.
-func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*versions.Entry, room int) {
+// load moves entries from lacking to the message, until room or limit is used up.
+//
+// Of what another region missed in a long absence, it leaves out those that a
+// settled version has replaced. It does not for a seat that is merely slow: the
+// regional cut waits out every gap, and would stand still while that lasted.
+func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*versions.Entry, room, limit int) (visits int) {
 	far, old := sub.node.Region() != s.home, s.watermark[sub.origin]-s.env.Tuning.CompactAfter
-	for room > 0 {
+	s.noteAbsence(sub)
+	var warm [topology.Seats]int
+	for ; room > 0 && visits < limit; visits++ {
 		j := -1
 		for i, entries := range lacking {
 			if len(entries) > 0 && (j < 0 || entries[0].From < lacking[j][0].From) {
@@ -185,14 +228,14 @@ func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*versions.Entr
 			}
 		}
 		if j < 0 {
-			return
+			break
 		}
 		e := lacking[j][0]
-		if sub.compacting = sub.compacting || far && e.From < old; sub.compacting {
-			if s.env.CompactVisits <= 0 {
-				return
+		if sub.compacting = far && e.From <= sub.missedTill && (sub.compacting || e.From < old); sub.compacting {
+			if warm[j] == 0 {
+				warm[j] = s.store.Warm(lacking[j])
 			}
-			s.env.CompactVisits--
+			warm[j]--
 		}
 		if lacking[j] = lacking[j][1:]; !sub.compacting || !s.store.Replaced(e) {
 			run := &s.env.ship.Runs[j]
@@ -200,4 +243,5 @@ func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*versions.Entr
 			room -= wireBytes(e.Key, e.Value)
 		}
 	}
+	return visits
 }

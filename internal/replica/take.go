@@ -75,5 +75,6 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 // admit makes a committed entry known to reads.
 func (s *Seat) admit(e *versions.Entry) {
 	s.store.Add(e)
+	s.admitted++
 	s.withdrawSpoilt(e)
 }

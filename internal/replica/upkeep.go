@@ -11,6 +11,8 @@ type upkeep struct {
 	// floors are the floor at the last two steps. The horizon is the one before.
 	floors    [2]stamp.Vector
 	steppedAt stamp.Time
+	// admitted counts the entries that came since the last tick.
+	admitted int
 
 	// stable is a time up to which every region's writes have settled here.
 	stable stamp.Time
@@ -25,10 +27,10 @@ const (
 	// step is how often the horizon moves. It trails the floor by two or three
 	// steps, which is the time a snapshot has to reach its seats.
 	step = 24 * ms
-	// A tick settles this share of the unsettled entries, within these bounds.
+	// A tick settles this share of the unsettled entries, and minSettle more.
 	// That spreads a step's entries over its ticks, and no request waits for all.
-	settleShare          = 20
-	minSettle, maxSettle = 16, 2048
+	// It gains on the entries that come in by about settleGain at most.
+	settleShare, minSettle, settleGain = 20, 16, 128
 	// sweepEvery is how long the sweep takes to visit every key.
 	sweepEvery = 60 * stamp.Second
 	// logSlack is how long entries are kept after every neighbour has them,
@@ -50,7 +52,8 @@ func (s *Seat) tickUpkeep() {
 	}
 	s.coverWatermark()
 	_, unsettled, _ := s.store.Sizes()
-	s.store.Settle(min(minSettle+unsettled/settleShare, maxSettle))
+	s.store.Settle(min(minSettle+unsettled/settleShare, settleGain+2*s.admitted))
+	s.admitted = 0
 }
 
 // closeGap forgets the gap once every view lies beyond it.

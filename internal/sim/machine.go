@@ -180,6 +180,9 @@ func (m *machine) leave() {
 			m.node.Flush()
 		}
 	}
+	if m.node.Backlogged() {
+		m.flushSoon()
+	}
 	if m.node.JournalDue() {
 		m.writeJournal()
 	}
@@ -228,6 +231,7 @@ func (m *machine) onFlush() {
 	m.flushDue = false
 	m.whenRunning(func() {
 		m.enter()
+		m.node.SendBacklog()
 		m.node.Flush()
 		m.leave()
 	})

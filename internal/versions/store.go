@@ -156,10 +156,24 @@ func (s *Store) Add(e *Entry) {
 	s.anyFill = s.anyFill || e.Flags&Filled != 0
 }
 
+// together is how many entries' waits for memory overlap.
+const together = 16
+
+// Warm fetches the settled versions of the first few entries' keys into the
+// processor's cache, and returns for how many.
+func (s *Store) Warm(entries []*Entry) int {
+	var lookups [together]table.Lookup
+	n := min(len(entries), together)
+	for i, e := range entries[:n] {
+		lookups[i] = s.Lookup(e.Hash)
+	}
+	table.Warm(lookups[:n])
+	return n
+}
+
 // Settle collapses up to budget entries that the horizon covers, and reports
 // whether that was all of them.
 func (s *Store) Settle(budget int) bool {
-	const together = 16 // entries whose waits for memory overlap
 	for r := range s.due {
 		q := &s.due[r]
 		for len(*q) > 0 && (*q)[0].due <= s.Horizon[r] {
@@ -167,15 +181,11 @@ func (s *Store) Settle(budget int) bool {
 				return false
 			}
 			var entries [together]*Entry
-			var lookups [together]table.Lookup
 			n := 0
 			for ; n < together && len(*q) > 0 && (*q)[0].due <= s.Horizon[r]; n++ {
 				entries[n] = q.pop()
 			}
-			for i, e := range entries[:n] {
-				lookups[i] = s.Lookup(e.Hash)
-			}
-			table.Warm(lookups[:n])
+			s.Warm(entries[:n])
 			for _, e := range entries[:n] {
 				s.settle(e)
 			}
