@@ -18,6 +18,8 @@ type memory struct {
 	// before the cut last stopped for some region.
 	marks [2]mark
 	base  int64
+	// absent has a bit for each region that fell silent, until its cut moves again.
+	absent uint8
 	// recent has a bit for each hash that was read lately, if eviction is on.
 	recent []uint64
 }
@@ -82,7 +84,13 @@ func (n *Node) writeLimit() int64 {
 		if !n.env.Map.Live(r) {
 			continue
 		}
+		// A cut that stalls while the region is heard from only shows an overload.
 		if r == n.home || n.env.Cut[r] > n.marks[1].cut[r] {
+			n.absent &^= 1 << r
+		} else if !slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return s.Hears(r) }) {
+			n.absent |= 1 << r
+		}
+		if n.absent&(1<<r) == 0 {
 			present++
 		} else {
 			absent++

@@ -2,124 +2,130 @@ package replica
 
 import (
 	"bytes"
-	"math"
+	"sort"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
-// backPressure slows a seat's writers to the pace at which other regions apply their
-// writes. A write is acknowledged by two replicas and then costs all the others,
-// so nothing else would stop a bulk load from outrunning them.
+// backPressure slows a seat's writers to the pace at which other regions apply
+// their writes. A write is acknowledged by two replicas and then costs all the
+// others, so nothing else would stop a bulk load from outrunning them.
 //
-// Only lag that builds up while a region is applying writes counts. What it
-// gathers while it stands still, being cut off or copying, is excused. And a
-// region is as far as two of its seats are, so one slow node slows nobody.
+// Each region grants a window: what it applies in a round trip and maxQueueing.
+// A region that stands still, being cut off or copying, is left out, and the
+// backlog that it gathers meanwhile is excused. And a region is as far as two of
+// its seats are, so one slow node slows nobody.
 type backPressure struct {
-	// perSecond is the pace, and zero if there is none.
-	perSecond float64
-	// nextTurn is when the next write may go.
-	nextTurn   stamp.Time
+	// windowEnd is how far the own log may grow, or zero for no limit.
+	windowEnd  uint64
 	heldWrites []*waiter
 }
 
-// follower is how another region keeps up with this one's writes.
+// follower is how another region keeps up with the seat's own log.
 type follower struct {
-	// reach is the last that it reported, and movedAt when that rose.
+	// reach is the last watermark that it reported, and movedAt when that rose.
 	reach, movedAt stamp.Time
-	// excused is the lag that is not the writers' doing, the round trip among
-	// it, and excess the rest. All of it is excused until excusedTill.
-	excused, excess, excusedTill stamp.Time
-	// rate is how many entries of the own log it takes in a second. It held
-	// position acked at ackedAt.
+	// trip is the least lag that it has had, and queueing how much more it has now.
+	trip, queueing stamp.Time
+	// applied is the position that reach covers, and rate how many entries a
+	// second it can take.
+	applied uint64
 	rate    float64
-	acked   uint64
-	ackedAt stamp.Time
+	// excused entries take no room in the window. All are until excusedTill.
+	excused     uint64
+	excusedTill stamp.Time
 }
 
 const (
-	// At an excess of targetLag, writers get the pace at which their writes are
-	// applied. They get more below it, and less above, and are free below half.
-	targetLag = 400 * ms
+	// A region whose lag is strainedAt over its least shows what it can take.
+	// Writers are held so that the lag stays within maxQueueing of that least.
+	strainedAt, maxQueueing = 200 * ms, 500 * ms
+	maxTrip                 = 300 * ms
 	// A region stands still if its reach does not move for stillAfter. One that
-	// is overloaded moves in fits, and gets until staleAfter.
-	stillAfter = 300 * ms
-	// maxRoundTrip is the lag that stays excused. Beyond it a backlog has to
-	// shrink by one part in drainShare of the time that passes.
-	maxRoundTrip = 300 * ms
-	drainShare   = 32
-	// Whatever the pace, a seat takes leastPace writes a second, of up to
-	// leastPaceBytes each, and a burst of burstSpan's worth.
-	leastPace      = 25
-	leastPaceBytes = 4096
-	burstSpan      = 100 * ms
+	// is strained moves in fits, and gets longer.
+	stillAfter, strainedStillAfter = 300 * ms, 2 * stamp.Second
+	// restartSpan is how long a link takes to get going again.
+	restartSpan = 2 * maxTrip
+	// One in drainShare of the entries that a region applies goes to its backlog.
+	drainShare = 8
+	// firstRate is assumed until more is known, and rateMemory smooths the rate.
+	firstRate  = 1000
+	rateMemory = stamp.Second
+	// leastWindow lets a seat with few writes go on beside one with a flood.
+	leastWindow = 16
 
-	// MaxHold is how long a write waits for its turn before it is refused.
+	// MaxHold is how long a write waits for room before it is refused.
 	MaxHold = 500 * ms
 )
 
-func (f *follower) pressed() bool { return f.excess > targetLag/2 }
+func (f *follower) still(mono stamp.Time) bool {
+	if f.queueing > strainedAt {
+		return mono-f.movedAt > strainedStillAfter
+	}
+	return mono-f.movedAt > stillAfter
+}
 
 // noteReach takes a region's report of how far two of its seats hold this one's writes.
 func (s *Seat) noteReach(f *follower, reach stamp.Time) {
-	if reach <= f.reach {
+	if reach <= f.reach || s.phase != wire.Active {
 		return
 	}
-	lag, still := s.watermark[s.home]-reach, s.env.Mono-f.movedAt
-	if still > staleAfter || still > stillAfter && !f.pressed() {
-		// It takes a few round trips for a link to get going again.
-		f.excusedTill = s.env.Mono + stamp.Second
+	own, lag := s.own(), max(s.watermark[s.home]-reach, 0)
+	applied := own.last
+	if i := sort.Search(len(own.entries), func(i int) bool { return own.entries[i].From > reach }); i < len(own.entries) {
+		applied = own.entries[i].Seq - 1
 	}
-	if f.excused > maxRoundTrip {
-		f.excused -= still / drainShare
+	if f.movedAt == 0 {
+		f.trip, f.rate = maxTrip, firstRate
 	}
-	if lag < f.excused || s.env.Mono < f.excusedTill {
-		f.excused = max(lag, 0)
+	if f.still(s.env.Mono) {
+		f.excusedTill = s.env.Mono + restartSpan
 	}
-	f.reach, f.movedAt, f.excess = reach, s.env.Mono, lag-f.excused
+	f.trip = min(f.trip, lag)
+	taken := applied - min(f.applied, applied)
+	if s.env.Mono < f.excusedTill {
+		f.excused, f.queueing = own.last-applied, 0
+	} else {
+		f.excused, f.queueing = min(f.excused-min(f.excused, (taken+drainShare-1)/drainShare), own.last-applied), lag-f.trip
+		f.noteRate(taken, s.env.Mono-f.movedAt)
+	}
+	f.reach, f.movedAt, f.applied = reach, s.env.Mono, applied
+	s.setWindow()
 }
 
-// noteAcked takes the position in the own log that a counterpart holds.
-func (f *follower) noteAcked(acked uint64, mono stamp.Time) {
-	const memory = 400 * ms
-	if elapsed := mono - f.ackedAt; f.ackedAt != 0 && acked >= f.acked {
-		f.rate = (f.rate*float64(memory) + float64(acked-f.acked)*float64(stamp.Second)) / float64(memory+elapsed)
+// noteRate takes how many entries were applied in some time. Unless the region
+// is strained, that only shows the least that it can take.
+func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {
+	rate := float64(taken) * float64(stamp.Second) / float64(max(elapsed, renewEvery))
+	if f.queueing > strainedAt {
+		f.rate = (f.rate*float64(rateMemory) + float64(taken)*float64(stamp.Second)) / float64(rateMemory+elapsed)
+	} else {
+		f.rate = max(f.rate+max(firstRate-f.rate, 0)/64, rate)
 	}
-	f.acked, f.ackedAt = acked, mono
 }
 
-// setPace goes by the region that is slowest.
-func (s *Seat) setPace() {
-	s.perSecond = 0
+// setWindow goes by the region that leaves the least room.
+func (s *Seat) setWindow() {
+	s.windowEnd = 0
 	for r := range s.remotes {
 		f := &s.origins[r].follower
-		if !f.pressed() || s.env.Mono-f.movedAt > staleAfter || !s.env.Map.Live(r) {
+		if f.still(s.env.Mono) || s.env.Mono < f.excusedTill || !s.env.Map.Live(r) {
 			continue
 		}
-		pace := max(f.rate*float64(targetLag)/float64(f.excess), math.SmallestNonzeroFloat32)
-		if s.perSecond == 0 || pace < s.perSecond {
-			s.perSecond = pace
+		end := f.applied + f.excused + leastWindow + uint64(f.rate*float64(f.trip+maxQueueing)/float64(stamp.Second))
+		if s.windowEnd == 0 || end < s.windowEnd {
+			s.windowEnd = end
 		}
 	}
 }
 
-// takeTurn reports whether a write may go now, and if so counts it.
-func (s *Seat) takeTurn(req *wire.Request) bool {
-	if s.perSecond == 0 {
-		return true
-	}
-	if s.nextTurn > s.env.Mono {
-		return false
-	}
-	pace := max(s.perSecond, leastPace/float64(1+len(req.Record.Value)/leastPaceBytes))
-	s.nextTurn = max(s.nextTurn, s.env.Mono-burstSpan) + stamp.Time(float64(stamp.Second)/pace)
-	return true
-}
+func (s *Seat) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
 
-// pace lets a write go, or holds it until its turn.
+// pace lets a write go, or holds it until there is room.
 func (s *Seat) pace(from topology.NodeID, req *wire.Request) {
-	if len(s.heldWrites) == 0 && s.takeTurn(req) {
+	if len(s.heldWrites) == 0 && s.windowOpen() {
 		s.write(from, req)
 		return
 	}
@@ -134,12 +140,12 @@ func (s *Seat) pace(from topology.NodeID, req *wire.Request) {
 	s.refuse(from, req.ID, wire.Held)
 }
 
-// releaseHeld makes the writes whose turn has come, and refuses those that have
+// releaseHeld makes the writes that there is room for, and refuses those that have
 // waited too long.
 func (s *Seat) releaseHeld() {
 	for len(s.heldWrites) > 0 {
 		switch w := s.heldWrites[0]; {
-		case s.takeTurn(&w.req):
+		case s.windowOpen():
 			s.write(w.node, &w.req)
 		case s.env.Mono-w.since >= MaxHold:
 			s.refuse(w.node, w.req.ID, wire.Behind)
@@ -150,5 +156,5 @@ func (s *Seat) releaseHeld() {
 	}
 }
 
-// Held returns how many writes wait for their turn.
+// Held returns how many writes wait for room.
 func (s *Seat) Held() int { return len(s.heldWrites) }

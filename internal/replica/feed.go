@@ -62,7 +62,7 @@ func (s *Seat) tickFeeds(stream bool) {
 	if !stream {
 		return
 	}
-	s.setPace()
+	s.setWindow()
 	s.farDue = true
 	s.dropLapsed()
 	s.glean()
@@ -169,6 +169,9 @@ func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
 		s.saveMeta()
 	}
 }
+
+// Hears reports whether region r's plane delivers.
+func (s *Seat) Hears(r stamp.Region) bool { return s.phase == wire.Active && !s.silent(r) }
 
 // Reach returns how far two seats of the group hold each region's writes, and
 // the gaps that any of the three has.

@@ -72,9 +72,6 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	}
 	s.noteAbsence(sub)
 	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
-	if s.direct(sub) {
-		s.origins[from.Region()].noteAcked(m.Held[s.id.Seat], s.env.Mono)
-	}
 	if m.Epoch < o.epoch || s.gone(sub) {
 		s.subs = slices.Delete(s.subs, i, i+1)
 		s.send(from, o.goneShip(m))

@@ -77,6 +77,7 @@ func (s *Seat) trimLogs() {
 		for r := range s.remotes {
 			if s.env.Map.Live(r) {
 				needed.Limit(&s.origins[r].far.Watermark)
+				needed[s.home] = min(needed[s.home], s.origins[r].far.Reach)
 			}
 		}
 	} else {
