@@ -131,7 +131,7 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 		}
 	}
 	if from.Region() == r && !near {
-		o.delivered(m.Watermark, s.env.Mono)
+		o.delivered(m.Watermark, s.env)
 	}
 	if whole && m.Watermark > s.watermark[r] {
 		if s.watermark[r] = m.Watermark; near {

@@ -146,7 +146,7 @@ func (s *Seat) activate(closed stamp.Time) {
 	s.phase, s.id.Complete, s.source = wire.Active, true, 0
 	s.joining = joining{round: s.env.Rand.Uint64()}
 	for r := range s.origins {
-		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono}}
+		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
 	}
 	s.saveMeta()
 	s.catchUpWithdrawals()

@@ -18,8 +18,9 @@ type repairing struct {
 	// direct is the last watermark that the counterpart vouched for.
 	direct   stamp.Time
 	directAt stamp.Time
-	// spacing follows the longer of the recent waits between its messages.
-	spacing stamp.Time
+	// spacing follows the longer of the recent waits between its messages, and
+	// patience is how long the next may take.
+	spacing, patience stamp.Time
 	// near and relay are the peer and the third region last asked.
 	near, relay help
 	// peerFedAt is when a local peer last moved the watermark.
@@ -36,12 +37,10 @@ type help struct {
 }
 
 const (
-	// A plane is late after two of its usual waits, and silent after four, but
-	// no sooner than these.
-	lateAfter   = 30 * ms
-	silentAfter = 120 * ms
-	// maxSpacing keeps a pause from being taken for the usual wait.
-	maxSpacing = 100 * ms
+	// A plane is late after its patience, and silent after twice that.
+	minPatience, maxPatience = 30 * ms, 400 * ms
+	silentAfter              = 120 * ms
+	spacingMemory            = stamp.Second
 	// backlogGrace is a little over the longest round trip: a plane takes that
 	// to come back, and may deliver a backlog in bursts so far apart.
 	backlogGrace = 400 * ms
@@ -51,21 +50,22 @@ const (
 )
 
 // delivered notes a message from the counterpart.
-func (f *repairing) delivered(watermark, mono stamp.Time) {
-	if wait := min(mono-f.directAt, maxSpacing); wait > f.spacing {
+func (f *repairing) delivered(watermark stamp.Time, env *Env) {
+	// One pause must not be taken for the usual wait.
+	if wait := min(env.Mono-f.directAt, 4*f.patience, maxPatience); wait > f.spacing {
 		f.spacing += (wait - f.spacing) / 4
 	} else {
-		f.spacing -= (f.spacing - wait) / 32
+		f.spacing -= (f.spacing - wait) * wait / spacingMemory
 	}
-	f.direct, f.directAt = max(f.direct, watermark), mono
+	f.direct, f.directAt = max(f.direct, watermark), env.Mono
+	// A plane that had a queue when it last spoke has probably not died.
+	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
 }
-
-func (f *repairing) patience() stamp.Time { return max(2*f.spacing, lateAfter) }
 
 // silent reports whether region r's plane has stopped delivering.
 func (s *Seat) silent(r stamp.Region) bool {
 	f := &s.origins[r].repairing
-	return s.env.Mono-f.directAt > max(4*f.spacing, silentAfter)
+	return s.env.Mono-f.directAt > max(2*f.patience, silentAfter)
 }
 
 // failing reports whether region r's plane has stopped, or soon will: a counterpart
@@ -79,7 +79,7 @@ func (s *Seat) failing(r stamp.Region) bool {
 // repair asks neighbours for region r's writes, if its plane holds anybody up.
 func (s *Seat) repair(r stamp.Region) {
 	f, mine := &s.origins[r].repairing, s.watermark[r]
-	patience := f.patience()
+	patience := f.patience
 	late, waiting, failing := s.env.Mono-f.directAt > patience, s.needed[r] > mine, s.failing(r)
 	old := s.env.Now-mine > staleAfter
 	if !old {
@@ -122,7 +122,7 @@ func (s *Seat) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
 		return true
 	}
 	f.outdoneAt = cmp.Or(f.outdoneAt, s.env.Mono)
-	return s.env.Mono-max(f.outdoneAt, f.directAt) < backlogGrace
+	return s.env.Mono-max(f.outdoneAt, f.directAt) < backlogGrace || f.directAt > f.outdoneAt && !s.silent(r)
 }
 
 // bestPeer returns the live peer that holds most of region r's writes, and how
@@ -134,7 +134,7 @@ func (s *Seat) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time
 		node, watermark := s.id.Members[j].Node, s.peers[j].progress.Watermark[r]
 		score := watermark
 		if node == f.near.node && f.near.until > s.watermark[r] && s.env.Mono-f.near.askedAt < lease {
-			score += f.patience() / 2
+			score += f.patience / 2
 		}
 		if s.env.Mono-s.peers[j].heard < silence && watermark != 0 && score > top {
 			helper, best, top = node, watermark, score
@@ -152,7 +152,7 @@ func (s *Seat) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, 
 	f := &s.origins[r].repairing
 	for _, j := range s.others() {
 		// Peers that all hang on a relay would each wait for another to renew it.
-		if p := &s.peers[j]; s.env.Mono-p.heard < f.patience()+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
+		if p := &s.peers[j]; s.env.Mono-p.heard < f.patience+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
 			return 0, 0
 		}
 	}
