@@ -9,7 +9,7 @@ import (
 // busy they slow down, to a share of what it ordinarily sends.
 const (
 	// busyOps is the rate of reads and writes at which copies are slowest.
-	busyOps = 4000
+	busyOps = 2000
 	// The slowest rate is this percentage of the node's other traffic, and at
 	// least CopyRate divided by slowestDivisor.
 	sharePercent   = 50

@@ -15,7 +15,7 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 		least, most  uint64 // MiB in the last second
 	}{
 		{"idle", 0, mib / 4, 5 * stamp.Second, 120, 130},
-		{"lightly used", 1000, mib, 5 * stamp.Second, 40, 70},
+		{"lightly used", 500, mib, 5 * stamp.Second, 40, 70},
 		{"busy with reads", 50_000, mib, 5 * stamp.Second, 1, 3},
 		{"busy", 8000, 8 * mib, 30 * stamp.Second, 3, 5},
 		{"busy, and sending much", 8000, 40 * mib, 30 * stamp.Second, 18, 22},
