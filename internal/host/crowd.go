@@ -1,6 +1,7 @@
 package host
 
 import (
+	"runtime"
 	"runtime/metrics"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -28,9 +29,12 @@ type crowding struct {
 
 // watchCrowd runs at each tick.
 func (h *Host) watchCrowd() {
-	h.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
-	if metrics.Read(h.runnable[:]); h.runnable[0].Value.Uint64() >= crowdGoroutines {
-		h.crowdedUntil = h.mono + crowdLasts
+	// Asking takes microseconds, which a node with few clients can save.
+	if runtime.NumGoroutine() >= crowdCalls {
+		h.runnable[0].Name = "/sched/goroutines/runnable:goroutines"
+		if metrics.Read(h.runnable[:]); h.runnable[0].Value.Uint64() >= crowdGoroutines {
+			h.crowdedUntil = h.mono + crowdLasts
+		}
 	}
 	h.mustPoll = h.crowded()
 }

@@ -120,7 +120,7 @@ func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
 	state.Life = s.life
 	s.scanInto(state, m.Cursor, m.Bytes)
 	bytes, cost := stepBytes(state)
-	s.env.SourceCredit -= cost
+	s.env.SourceCredit -= cost / s.bargain(from)
 	s.env.Counters.SourcedBytes += uint64(bytes)
 	s.noteCopier(from, m.Origins, state)
 	s.send(from, state)

@@ -102,7 +102,7 @@ type Tuning struct {
 	// BacklogStep is how many entries of a backlog are looked at in one go.
 	BacklogStep int
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
-	// bytes a second that the node asks for or gives.
+	// bytes a second that the node asks for, or gives its neighbours.
 	CopyBytes, CopyRate int64
 }
 

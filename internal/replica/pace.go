@@ -18,6 +18,9 @@ const (
 	holdAtMost = stepTimeout / 4
 	// smallSteps is how many of the smallest steps make an ordinary one.
 	smallSteps = 4
+	// farBargain is how many times further a source's credit goes for another
+	// region. That adds no forwarded reads, and copies once for each origin.
+	farBargain = 4
 )
 
 // turns is what the seats of a node wait in line for, oldest first.
@@ -51,9 +54,16 @@ func (env *Env) ServeCopies() {
 	for t := &env.turns; len(t.steps) > 0 && (env.SourceCredit > 0 || env.Mono-t.steps[0].since >= holdAtMost); {
 		h := t.steps[0]
 		t.steps = slices.Delete(t.steps, 0, 1)
-		h.request.Bytes = int(min(int64(h.request.Bytes), max(env.SourceCredit, env.Tuning.CopyBytes/smallSteps)))
+		h.request.Bytes = int(min(int64(h.request.Bytes), max(env.SourceCredit, env.Tuning.CopyBytes/smallSteps)*h.seat.bargain(h.from)))
 		h.seat.onCopy(h.from, &h.request)
 	}
+}
+
+func (s *Seat) bargain(copier topology.NodeID) int64 {
+	if copier.Region() != s.home {
+		return farBargain
+	}
+	return 1
 }
 
 // lineUp is for a copy that begins. An active seat waits for nobody, since its
