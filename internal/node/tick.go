@@ -39,6 +39,7 @@ func (n *Node) NextTick() stamp.Time {
 func (n *Node) Tick() {
 	env := &n.env
 	n.strain += (min(env.Mono-n.tickAt, 4*env.Tuning.Heartbeat) - n.strain) / 16
+	env.TickDueAt = min(n.tickAt, env.Mono)
 	n.tickClock()
 	beat, stream := env.Tuning.Heartbeat, env.Tuning.Stream
 	if !n.busy() {

@@ -49,7 +49,7 @@ const (
 	// restartSpan is how long a link takes to get going again.
 	restartSpan = 2 * maxTrip
 	// One in drainShare of the entries that a region applies goes to its backlog.
-	drainShare = 8
+	drainShare = 4
 	// firstRate is assumed until more is known, and rateMemory smooths the rate.
 	firstRate  = 1000
 	rateMemory = stamp.Second

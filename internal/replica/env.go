@@ -21,6 +21,9 @@ type Env struct {
 
 	// Now is cluster time, and Mono the monotonic clock that timeouts use.
 	Now, Mono stamp.Time
+	// TickDueAt is when the last tick was due. Silence is judged as of then, since
+	// a node that was itself held up has not read its links yet.
+	TickDueAt stamp.Time
 	// Era is the At of the latest loss that the node has heard of, in any shard.
 	Era stamp.Time
 	// StuckAt is when a seat last saw no way back but refounding. MapCurrent then

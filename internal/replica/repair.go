@@ -65,7 +65,7 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 // silent reports whether region r's plane has stopped delivering.
 func (s *Seat) silent(r stamp.Region) bool {
 	f := &s.origins[r].repairing
-	return s.env.Mono-f.directAt > max(2*f.patience, silentAfter)
+	return s.env.TickDueAt-f.directAt > max(2*f.patience, silentAfter)
 }
 
 // failing reports whether region r's plane has stopped, or soon will: a counterpart
@@ -80,12 +80,16 @@ func (s *Seat) failing(r stamp.Region) bool {
 func (s *Seat) repair(r stamp.Region) {
 	f, mine := &s.origins[r].repairing, s.watermark[r]
 	patience := f.patience
-	late, waiting, failing := s.env.Mono-f.directAt > patience, s.needed[r] > mine, s.failing(r)
+	late, waiting, failing := s.env.TickDueAt-f.directAt > patience, s.needed[r] > mine, s.failing(r)
 	old := s.env.Now-mine > staleAfter
 	if !old {
 		f.outdoneAt = 0
 	}
 	if !late && !waiting && !failing && !old {
+		if f.direct >= mine-patience {
+			s.dismiss(&f.near, r)
+			s.dismiss(&f.relay, r)
+		}
 		return
 	}
 	helper, best := s.bestPeer(r)
@@ -189,6 +193,14 @@ func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region, need, marg
 	s.env.Counters.Repairs++
 	s.wantUntil(node, r, wire.AllLogs, h.until)
 	return true
+}
+
+// dismiss ends a subscription that the plane has made needless.
+func (s *Seat) dismiss(h *help, r stamp.Region) {
+	if h.until > s.watermark[r] && s.env.Mono-h.askedAt < lease {
+		h.until = 0
+		s.wantUntil(h.node, r, 0, 0)
+	}
 }
 
 // repairThird asks peer j for the third seat's entries, which its report needs.

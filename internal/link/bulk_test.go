@@ -1,0 +1,41 @@
+package link
+
+import (
+	"os"
+	"runtime"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestBulkWorkGivesWayToInput(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	defer w.Close()
+	var read atomic.Int64
+	go func() {
+		for one := make([]byte, 1); ; read.Add(1) {
+			if _, err := r.Read(one); err != nil {
+				return
+			}
+		}
+	}()
+	var m Mesh
+	for sent := range int64(20) {
+		must(w.Write([]byte{0}))
+		for turns := 0; read.Load() <= sent; turns++ {
+			if turns > 2 {
+				t.Fatalf("input was left unread for %d slices", turns)
+			}
+			m.BulkTurn(func() {
+				for began := time.Now(); time.Since(began) <= m.bulk.left; {
+					continue
+				}
+			})
+		}
+	}
+}
