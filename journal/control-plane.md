@@ -43,6 +43,18 @@ Measured with a stand-in for the data path, one process a node, 256 shards, on 2
 
 We guessed that planning and JSON were the idle cost. The profile showed system calls and Raft's heartbeats: it is the number of wake-ups that counts. The slower election does not delay a rebuild in a small region, because a dead leader's silence is counted from its last word.
 
+Later, with ten nodes to share four cores, we measured two regions of 100 processes with one thread each, for 16 s. Wake-ups are the times that any thread was scheduled, and packets are TCP segments sent.
+
+| | % of a core | wake-ups a second | packets a second |
+| --- | --- | --- | --- |
+| member, reports every 4 s | 0.032 | 8.3 | 0.50 |
+| member, every 8 s | 0.020 | 4.9 | 0.25 |
+| voter, before and after | 0.17, 0.16 | 26, 21 | 4.2, 4.1 |
+| leader, before | 1.17 | 195 | 41 |
+| leader, which now also plans only on news | 0.89 | 149 | 29 |
+
+We expected more to cut. Ten members cost 0.2% of a core, and an idle node's data path costs several per cent. What is left on a voter is Raft's heartbeat, which is also its margin against starvation. That margin holds: with all 200 stopped again and again for 0.3 to 0.7 s and run for 50 ms between, and `--dead-after 3s`, no node logged anything in 25 s.
+
 ## Starting 600 nodes
 
 The first version passed every test up to 60 nodes, and at 600 took 37 s and 527 CPU-seconds; with the real data path beside it, 348 nodes had a map after 26 s. Three things fed each other. A 38 KB State was encoded again for every peer that lacked it, and the registrar's carried up to five more inside. Once two senior nodes were half a second late, every member called all 99 others. And seeds relayed all 600 contacts to each other.

@@ -24,7 +24,15 @@ Method: three `dev` nodes with keys on three shared cores, and `waypoint bench w
 
 The first guess was the lock's own queue. Letting one client at a time wait for it halved throughput, and 256 changed nothing. Yielding after every accept does best, but a saturated node then takes one connection for each turn of its run queue, just when clients are failing over to it.
 
-The cause of the refusals that are left was not found.
+The cause of the refusals that were left was found later, by printing the node's state at each one. Each time, a peer that owed an answer had gone unheard for 75 to 330 ms, often while ticks came on time. Waking a reader does nothing if it is already in the run queue, behind TLS handshakes. And the node's lock was at times not to be had for 100 to 260 ms, probably because its holder had been preempted to the back of that queue.
+
+So now the goroutine that ticks reads the local links itself while the node is crowded, which the runtime's count of runnable goroutines tells even when few calls are in hand. And a deadline does not run while the node stands still. Both were changed at once, so their shares are not known.
+
+| three nodes and the client on four cores | refusals before | after |
+| --- | --- | --- |
+| `WP.SET` | 167, 0, 0, 1,024 | 0 in 4 runs |
+| with keys | 1,713, 4,270, 1,790, 2,072 | 0 in 4 runs |
+| nine nodes of one thread, `WP.GET` and `WP.SET` | up to 5,139, on other cores | 0 in 4 runs of each |
 
 ## One read could copy 16 GiB
 
@@ -32,4 +40,10 @@ The cause of the refusals that are left was not found.
 
 ## Keys with alike hashes panicked every replica
 
-XXH64 can be run backwards, and about 500,000 keys that share 20 bits outgrow the largest block. A seed would have to be a secret of the whole cluster, since tokens and scan cursors depend on the hash. So a seat refuses a new key once 8,192 settled ones share those bits. Writes that have not settled are not counted: a client that kept half a million of them unsettled through a partition could still cause the panic.
+XXH64 can be run backwards, and about 500,000 keys that share 20 bits outgrow the largest block. A seed would have to be a secret of the whole cluster, since tokens and scan cursors depend on the hash. So a seat refuses a new key once 8,192 settled ones share those bits. At first unsettled writes were not counted, so half a million held back by a partition could still cause the panic. They are now, by the top 16 bits, but only while a seat has over 8,192 unsettled entries, so ordinary writes pay one comparison. Counting entries would have let a hot key shut out its neighbours, and counting chains would have missed keys with one whole hash, so an entry counts if its key is not that of its chain's top. Entries that no peer has acknowledged yet are still not counted, and only their 8 MiB limit bounds them.
+
+The index of unsettled entries took its slot from the hash's low bits, which crafted keys could also share. It never leaves the process, so it has a secret multiplier.
+
+## Idle HTTP connections hid a healthy node
+
+The limit of 256 made the next connection wait, and that could be the health check. A higher limit only moves the number, and a second port is one more thing to configure. Now a new connection closes the one that has been quiet longest. Only requests that passed the password are safe from that, and they may take half of the places.

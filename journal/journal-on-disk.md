@@ -34,7 +34,7 @@ back-to-back sync from 350 to 150 µs, but it writes every byte twice. It is the
 next thing to try if syncing before every acknowledgement has to be cheaper; the
 reader already takes a tail of zeros for a torn one.
 
-So an append is one plain `write`. As built, with checksums, a sync every 100 ms
+So an append was at first one plain `write`; [a ring](#appends-did-block) stands before it now. As built then, with checksums, a sync every 100 ms
 and a compaction every 256 MB (`go test ./internal/disk -run '^$' -bench .`):
 
 | | |
@@ -77,7 +77,30 @@ can vouch for those before it, so one past a gap could claim what is not there.
 - After a reboot, or an hour after its directory vanished, an old copy that was
   closed or always synced looks whole. Only other nodes can tell.
 - The same holds when a container gets a fresh `/dev/shm`. There, a killed node
-  that syncs in the background is not whole, though its batches are all replayed.
+  that syncs in the background is not whole.
 - The count of synced batches reaches the disk with the kernel's next writeback,
   to spare a second wait in every sync. A disk that drops synced data from the
   end of a file during that time, in a loss of power, looks like a torn tail.
+
+## Appends did block
+
+The table above shows worst cases of milliseconds, which we took for the scheduler. Counting the appending thread's voluntary context switches showed that the kernel puts it to sleep. The node's lock is held then, and with one thread nothing else runs either.
+
+Ten journals on one disk each took 4 KB every millisecond and synced every second, for 5 or 6 s a run, on ext4 without a journal of its own. The disk was shared with other work.
+
+| | mean append | appends that slept | longest sleep |
+| --- | --- | --- | --- |
+| `write` (5 runs) | 13 to 20 µs | 7 to 16 | 6 to 26 ms |
+| a ring in `/dev/shm`, drained in the background (2 runs) | 4.5 µs | 0 | |
+
+The ring's runs had the collector off, as had two of the others. With it on, about three appends a run still slept, for up to 25 ms.
+
+Writing outside the lock was the other option, and was not built: output must wait for the write, so the stall would only move, and each batch would pay a thread switch. The ring has the lifetime of the page cache, which the witnesses already rely on. The next Open finishes the file from it, if the file ends where the ring says; the chain checks the result like any other bytes. Each segment has its own ring, so a rotation waits for nothing.
+
+The price is 2 MiB a node, and that a killed container with a fresh `/dev/shm` loses up to 256 KiB or a second of batches. Such a journal was never whole, but used to replay them all.
+
+With a seat out, ten nodes syncing 5 ms apart made 1,300 to 1,400 syncs a second and used about 0.2 of a core more than at one a second. At 25 ms they make 360 and use about 0.07. The pause now also grows to four times the last sync's length. Checkpoints rest four times as long as each step took and sync every 4 MiB; their effect on the tail was not measured.
+
+## Names
+
+Key files, the cached map, `--dir` and its `control` directory were created or renamed with no sync of the directory above. The journal synced its own, but a lost `--dir` would have taken it along. All now go through `durable`. The files of `dev` and `fleet` do not, since no promise rests on them.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -70,7 +71,8 @@ func (r *rig) blackout(disks map[string]disk) {
 	r.startAgain()
 }
 
-// A disk that blocks may silence its node as a pause does, but must harm no other.
+// A disk that blocks goes unnoticed while its node's spool has room. After that
+// it may silence the node as a pause does, but must harm no other.
 func TestBlockedDisk(t *testing.T) {
 	devtest.Program(t, "fsfreeze")
 	if !isolateWithDisks(t) {
@@ -80,9 +82,21 @@ func TestBlockedDisk(t *testing.T) {
 	r := newRig(t)
 	d := r.giveDisk(victim)
 	r.boot(2, 3)
-	l, o, began := r.startBookings(6*time.Second, noAborts), outages{}, r.now()
-	// The shell thaws the disk even if the test is killed meanwhile.
-	r.must(exec.Command("sh", "-c", `fsfreeze -f "$0" && sleep 2 && fsfreeze -u "$0"`, d.dir).Run())
+	l, o := r.startBookings(8*time.Second, noAborts), outages{}
+	freeze := func(seconds string, meanwhile func()) {
+		// The shell thaws the disk even if the test is killed meanwhile.
+		shell := exec.Command("sh", "-c", `fsfreeze -f "$0" && echo && sleep "$1" && fsfreeze -u "$0"`, d.dir, seconds)
+		frozen, err := shell.StdoutPipe()
+		r.must(errors.Join(err, shell.Start()))
+		_, err = frozen.Read(make([]byte, 1))
+		r.must(err)
+		meanwhile()
+		r.must(shell.Wait())
+	}
+	freeze("1", func() {}) // no outage is excused
+	time.Sleep(time.Second)
+	began := r.now()
+	freeze("2", func() { r.inParallel(names("ballast", 30), r.file.Nodes[:1], setPadded(100_000)) })
 	r.ready(victim)
 	o.add(r, began, victim)
 	l.finishUnharmed(o)
