@@ -21,6 +21,11 @@ const (
 	farAhead = 100 * stamp.Millisecond
 	// slewDivisor makes a clock that is ahead run at 15/16 speed.
 	slewDivisor = 16
+	// maxQueueing is how much longer than a link's shortest round trip one may be
+	// and still steer. The shortest is forgotten by routeCreep with each answer,
+	// so that a route that has really changed counts again in a few minutes.
+	maxQueueing = 10 * stamp.Millisecond
+	routeCreep  = stamp.Millisecond / 10
 	// A starting node waits this long for a neighbour that is already agreed,
 	// then for all its neighbours and a reference, then for a third opinion on a disagreement.
 	waitForAgreed = 300 * stamp.Millisecond
@@ -38,6 +43,8 @@ type Clock struct {
 	agreed, leapt       bool
 	steered             stamp.Time
 	readings            []reading
+	// shortest outlives the readings, which lapse while a link's queue is long.
+	shortest map[topology.NodeID]stamp.Time
 }
 
 // reading is what is known of one neighbour's clock.
@@ -53,6 +60,7 @@ type reading struct {
 // Start seeds the clock from the wall, but no earlier than notBefore.
 func (c *Clock) Start(mono, wall, notBefore stamp.Time) {
 	*c = Clock{mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono, least: notBefore - mono}
+	c.shortest = map[topology.NodeID]stamp.Time{}
 }
 
 // Advance tells the time, and returns cluster time. Once agreed, that never
@@ -77,6 +85,13 @@ func (c *Clock) Agreed() bool { return c.agreed }
 func (c *Clock) Observe(node topology.NodeID, sent, theirs stamp.Time, agreed bool) {
 	trip := c.mono - sent
 	if trip < 0 || sent < c.started {
+		return
+	}
+	shortest, known := c.shortest[node]
+	if shortest += routeCreep; !known || trip < shortest {
+		shortest = trip
+	}
+	if c.shortest[node] = shortest; c.agreed && trip > shortest+maxQueueing {
 		return
 	}
 	i := slices.IndexFunc(c.readings, func(r reading) bool { return r.node == node })
