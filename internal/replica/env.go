@@ -66,6 +66,7 @@ type Env struct {
 	reply    wire.Reply
 	progress wire.Progress
 	want     wire.Want
+	frozen   wire.Frozen
 }
 
 // Seal takes on the regions that another node, or the journal, says are sealed.

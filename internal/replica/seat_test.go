@@ -17,6 +17,9 @@ const start = 1000 * stamp.Second
 type shipments []wire.Ship
 
 func (o *shipments) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
+	var w wire.Writer
+	w.Put(0, m)
+	_, m, _, _ = new(wire.Reader).Next(w.Take())
 	if ship, ok := m.(*wire.Ship); ok {
 		*o = append(*o, *ship)
 	}

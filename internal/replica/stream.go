@@ -120,9 +120,20 @@ func (s *Seat) dropLapsed() {
 // left to SendBacklog, so that no client waits for them.
 func (s *Seat) flushStreams() {
 	const stepsAtOnce = 4
+	// Planes are nearly always level, and get the same message.
+	var model *subscription
+	var from wire.Positions
 	for i := range s.subs {
-		if sub := &s.subs[i]; !sub.backlog && (s.farDue || sub.node.Region() == s.home) {
-			s.ship(sub, stepsAtOnce*s.env.Tuning.BacklogStep)
+		switch sub := &s.subs[i]; {
+		case sub.backlog || !s.farDue && sub.node.Region() != s.home:
+		case model != nil && sub.sent == from && sub.origin == model.origin && sub.logs == model.logs && s.env.Out.Room(sub.node) > 0:
+			sub.sent, sub.vouched = model.sent, max(sub.vouched, s.env.ship.Watermark)
+			s.send(sub.node, &s.env.frozen)
+		default:
+			model, from = nil, sub.sent
+			if s.ship(sub, stepsAtOnce*s.env.Tuning.BacklogStep) > 0 && !sub.backlog && s.env.ship.Skipped == (stamp.Vector{}) {
+				model = sub
+			}
 		}
 	}
 	s.farDue = false
@@ -199,7 +210,8 @@ func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 	}
 	if moved || m.Watermark > sub.vouched {
 		sub.vouched = max(sub.vouched, m.Watermark)
-		s.send(sub.node, m)
+		s.env.frozen.Freeze(m)
+		s.send(sub.node, &s.env.frozen)
 	}
 	for j := range m.Runs {
 		clear(m.Runs[j].Entries)

@@ -30,7 +30,7 @@ func (s *Seat) storeRun(j int, run *wire.Run) {
 		if e.Safe != 0 {
 			continue
 		}
-		p.owed, s.env.Promised = true, true
+		p.owed, s.env.Promised, run.Encoded = true, true, nil
 		if e.Safe = max(e.From, s.closed+1); e.Safe > e.From {
 			if delay := s.env.Now - e.From; delay < 2*maxTrail {
 				s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
@@ -59,7 +59,12 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 		l.dropUncommitted()
 		l.holes = run.Last
 	}
-	s.note(s.logRecord(r, j, wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh}))
+	logged := wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh}
+	if run.Prev == l.firm {
+		logged.Encoded = run.Encoded
+	}
+	s.note(s.logRecord(r, j, logged))
+	s.store.Expect(fresh)
 	for _, e := range fresh {
 		e.Origin = r
 		l.put(e)

@@ -1,6 +1,9 @@
 package versions
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"runtime"
+)
 
 // chains finds a chain by its hash. Every read and every replicated write looks
 // here, and a Go map would cost each of them three cache misses in place of one.
@@ -30,6 +33,14 @@ func (t *chains) probe(hash uint64) int {
 		i = (i + 1) & mask
 	}
 	return i
+}
+
+func (t *chains) warm(entries []*Entry) {
+	var sum uint64
+	for i := 0; i < len(entries) && t.slots != nil; i++ {
+		sum += t.slots[home(entries[i].Hash)&(len(t.slots)-1)].hash
+	}
+	runtime.KeepAlive(sum)
 }
 
 // get returns the chain, which is good until the next change, or nil.

@@ -146,6 +146,10 @@ func (s *Store) Has(e *Entry) bool {
 	return false
 }
 
+// Expect says that entries are about to be added or settled, so that their
+// waits for memory can overlap.
+func (s *Store) Expect(entries []*Entry) { s.chains.warm(entries) }
+
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
 	s.countNewcomer(e)
@@ -185,6 +189,7 @@ func (s *Store) Settle(budget int) bool {
 			for ; n < together && len(*q) > 0 && (*q)[0].due <= s.Horizon[r]; n++ {
 				entries[n] = q.pop()
 			}
+			s.Expect(entries[:n])
 			s.Warm(entries[:n])
 			for _, e := range entries[:n] {
 				s.settle(e)

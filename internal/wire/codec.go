@@ -53,6 +53,22 @@ func (w *Writer) Take() []byte {
 	return batch
 }
 
+// Frozen is a message that is encoded once, to be sent to several nodes.
+type Frozen struct {
+	w    Writer
+	of   kind
+	body []byte
+}
+
+// Freeze makes f stand for m as it is now.
+func (f *Frozen) Freeze(m Message) {
+	f.w.Put(0, m)
+	f.of, f.body = m.kind(), f.w.Take()[headerBytes:]
+}
+
+func (f *Frozen) kind() kind    { return f.of }
+func (f *Frozen) walk(c *codec) { c.buf = append(c.buf, f.body...) }
+
 // Reader decodes batches. The zero Reader is ready.
 type Reader struct {
 	c        codec
@@ -87,6 +103,8 @@ type codec struct {
 	buf     []byte
 	reading bool
 	bad     bool
+	// shared says that buf is a copy, which entries may keep.
+	shared bool
 	// last is the previous time in the frame, which the next is relative to.
 	last stamp.Time
 }

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
@@ -27,12 +29,36 @@ func (c *codec) record(key *[]byte, r *versions.Record) {
 	c.bytes(&r.Value, keyspace.MaxValueBytes)
 }
 
-// entry walks an entry that follows position prev of its log.
-func (c *codec) entry(at **versions.Entry, prev uint64) {
-	if c.reading {
-		*at = new(versions.Entry)
+// entries walks a list of entries. In a run, each one's position is given from
+// the last, and the first one's from prev.
+//
+// Entries of one frame are kept for about as long, so they are allocated a few
+// at a time, and share one copy of the frame unless that is large.
+func (c *codec) entries(list *[]*versions.Entry, prev uint64, run bool) {
+	const together, maxSharedBytes = 16, 64 << 10
+	if sized(c, list); c.reading && len(*list) > 0 && !c.shared && len(c.buf) <= maxSharedBytes {
+		c.buf, c.shared = bytes.Clone(c.buf), true
 	}
-	e := *at
+	var spare []versions.Entry
+	for i := 0; i < len(*list) && !c.bad; i++ {
+		if c.reading {
+			if len(spare) == 0 {
+				spare = make([]versions.Entry, min(len(*list)-i, together))
+			}
+			(*list)[i], spare = &spare[0], spare[1:]
+		}
+		e := (*list)[i]
+		if c.entry(e, prev); run {
+			c.require(e.Seq > prev)
+			prev = e.Seq
+		} else {
+			c.require(e.Safe != 0)
+		}
+	}
+}
+
+// entry walks an entry that follows position prev of its log.
+func (c *codec) entry(e *versions.Entry, prev uint64) {
 	step := e.Seq - prev
 	c.uint(&step)
 	small(c, &e.Origin, stamp.MaxRegions)
@@ -47,8 +73,12 @@ func (c *codec) entry(at **versions.Entry, prev uint64) {
 		}
 		c.vector(e.Seen)
 	}
-	if c.reading {
-		e.Seq = prev + step
+	if !c.reading {
+		return
+	}
+	if e.Seq = prev + step; c.shared {
+		e.Hash = keyspace.Hash(e.Key)
+	} else {
 		e.Own(e.Key, e.Value)
 	}
 }
@@ -58,20 +88,28 @@ func (c *codec) entry(at **versions.Entry, prev uint64) {
 type Run struct {
 	Prev, Last uint64
 	Entries    []*versions.Entry
+	// Encoded is the run as it was read, and is good as long as its message. If
+	// it is set, it is written in place of the rest.
+	Encoded []byte `json:"-"`
 }
 
 func (c *codec) run(r *Run) {
+	if !c.reading && r.Encoded != nil {
+		c.buf = append(c.buf, r.Encoded...)
+		return
+	}
+	// Its times are not relative to others, so that it can be copied elsewhere.
+	whole, outer := c.buf, c.last
+	c.last = 0
 	c.uint(&r.Prev)
 	span := r.Last - r.Prev
 	c.uint(&span)
 	r.Last = r.Prev + span
 	c.require(r.Last >= r.Prev)
-	sized(c, &r.Entries)
-	prev := r.Prev
-	for i := 0; i < len(r.Entries) && !c.bad; i++ {
-		c.entry(&r.Entries[i], prev)
-		c.require(r.Entries[i].Seq > prev && r.Entries[i].Seq <= r.Last)
-		prev = r.Entries[i].Seq
+	c.entries(&r.Entries, r.Prev, true)
+	if c.last = outer; c.reading && !c.bad {
+		r.Encoded = whole[:len(whole)-len(c.buf)]
+		c.require(len(r.Entries) == 0 || r.Entries[len(r.Entries)-1].Seq <= r.Last)
 	}
 }
 

@@ -217,11 +217,7 @@ func (m *State) walk(c *codec) {
 	c.gap(&m.Gap)
 	c.time(&m.Stable)
 	c.time(&m.Purged)
-	sized(c, &m.Entries)
-	for i := 0; i < len(m.Entries) && !c.bad; i++ {
-		c.entry(&m.Entries[i], 0)
-		c.require(m.Entries[i].Safe != 0)
-	}
+	c.entries(&m.Entries, 0, false)
 	sized(c, &m.Records)
 	for i := range m.Records {
 		c.record(&m.Records[i].Key, &m.Records[i].Record)
