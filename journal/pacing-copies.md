@@ -23,7 +23,7 @@ Only the source knows its load, and how many are copying from it. It holds each 
 - **The bursts** we put down to a source near the line between busy and idle. That was 4,000 operations a second, and is now 2,000.
 - **The peers' traffic still more than doubles at these loads**, where the floor alone equals it. For a peer that sends 5 MB a second, arithmetic gives 1.8 times. That was not measured.
 
-The crowd test's last read now takes about 20 ms. [Reading links in a crowd](crowds-and-crafted-input.md) changed in between, too.
+The crowd test's last read now takes 19 to 55 ms (14 runs). [Reading links in a crowd](crowds-and-crafted-input.md) changed in between, too.
 
 ## A joining region
 
