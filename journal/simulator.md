@@ -167,7 +167,20 @@ Nodes are made short of memory with ballast, so that no schedule needs large val
 | A restarted seat missed a watermark that stood still, and was never sent it again. | A renewal repeats it. |
 | A write got `OOM` and landed. A seat had logged it and then left office, and that counted as a refusal. | A reply of its own, `Undecided`. |
 | A fill beat a write that its miss had not seen. The write had lost to a delete, so a backlog left it out, and it spoiled nothing there. | A backlog keeps what a delete, a fill or an expiring value replaced. |
+| A group refounded, and gave `LOST`, with no disk lost. A restarted seat had dropped its complete copy as older than the last purge, just as a move fenced the third seat. It had reported a stable time that its journal lacked. | Report only the journalled one. |
 
-The last four rows have nothing to do with retiring. One hole of the last kind remains, by reasoning and not by a schedule: a state copy carries no replaced writes, so the copier shows such a fill until the source's withdrawal reaches it.
+The last five rows have nothing to do with retiring. One hole of the last kind remains, by reasoning and not by a schedule: a state copy carries no replaced writes, so the copier shows such a fill until the source's withdrawal reaches it.
 
 Two of the new checks were wrong at first. A last write was refused 110 ms after memory was freed, before the news had crossed regions; it now waits for the one-second deadline. And a value may return after the seal, if the delete that hid it died with its region and the session knew of it only through a later write.
+
+## Runs since
+
+All on 7 shared cores, with the old exemption for time turned back removed.
+
+| commit | schedules | failed |
+| --- | --- | --- |
+| de3daba | 200,000 from seed 4000001 | 1: the fill above |
+| 01c1ef2 | 330,000 from seed 6000001 | 1: the needless refounding above |
+| with both fixed | 200,000 from seed 8000001, and 48.6 million reads | 0 |
+
+At a few failures in a million, a clean 200,000 does not show that none is left.

@@ -15,8 +15,11 @@ import (
 type durable struct {
 	// ceiling is journalled ahead of closed, which then needs no write of its own.
 	ceiling stamp.Time
-	// savedWatermark is the one last journalled.
+	// savedWatermark and savedStable are as last journalled. Others are told only
+	// the latter, or they could purge past what a whole journal shows, and the seat
+	// would drop a complete copy as too old.
 	savedWatermark stamp.Vector
+	savedStable    stamp.Time
 	// lastFrom is the stamp of the last entry of the seat's own log.
 	lastFrom stamp.Time
 	// started is false during replay, when nothing is journalled.
@@ -74,7 +77,7 @@ func (s *Seat) coverWatermark() {
 }
 
 func (s *Seat) saveMeta() {
-	s.savedWatermark = s.watermark
+	s.savedWatermark, s.savedStable = s.watermark, s.stable
 	s.journal(&wire.Meta{
 		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
 		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom,

@@ -67,7 +67,7 @@ func (s *Seat) tickFeeds(stream bool) {
 	s.dropLapsed()
 	s.glean()
 	m := &s.env.progress
-	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.stable, Full: s.env.Full}
+	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full}
 	var silent uint8
 	for r := range s.remotes {
 		if s.silent(r) {

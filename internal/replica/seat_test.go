@@ -13,15 +13,21 @@ import (
 
 const start = 1000 * stamp.Second
 
-// shipments is an Outbox that keeps only the Ships.
-type shipments []wire.Ship
+// shipments is an Outbox that keeps only the Ships and the last Progress.
+type shipments struct {
+	ships    []wire.Ship
+	progress wire.Progress
+}
 
 func (o *shipments) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
 	var w wire.Writer
 	w.Put(0, m)
 	_, m, _, _ = new(wire.Reader).Next(w.Take())
-	if ship, ok := m.(*wire.Ship); ok {
-		*o = append(*o, *ship)
+	switch m := m.(type) {
+	case *wire.Ship:
+		o.ships = append(o.ships, *m)
+	case *wire.Progress:
+		o.progress = *m
 	}
 }
 func (*shipments) Reply(topology.NodeID, *wire.Reply) {}
@@ -48,10 +54,22 @@ func TestARenewalRepeatsAWatermarkThatStandsStill(t *testing.T) {
 	s, out := activeSeat()
 	s.watermark[1] = start
 	for range 2 { // the peer restarts between the two, and misses the first answer
-		*out = nil
+		out.ships = nil
 		s.Receive(topology.MakeID(0, 2), &wire.Want{Origin: 1, Epoch: firstEpoch, Logs: wire.AllLogs, Until: stamp.Never})
-		if s.Flush(); len(*out) != 1 || (*out)[0].Watermark != start {
-			t.Fatalf("shipped %+v", *out)
+		if s.Flush(); len(out.ships) != 1 || out.ships[0].Watermark != start {
+			t.Fatalf("shipped %+v", out.ships)
 		}
+	}
+}
+
+func TestPeersHearOnlyOfAStableTimeThatARestartWouldKeep(t *testing.T) {
+	s, out := activeSeat()
+	s.stable = start
+	if s.Tick(true); out.progress.Stable != 0 {
+		t.Errorf("peers were told %d before the journal was", out.progress.Stable)
+	}
+	s.raiseClosed(s.ceiling + 1)
+	if s.Tick(true); out.progress.Stable != start {
+		t.Errorf("peers were told %d, not %d", out.progress.Stable, start)
 	}
 }

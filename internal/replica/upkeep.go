@@ -126,7 +126,7 @@ func (s *Seat) capLogs() {
 
 func (s *Seat) groupStable() stamp.Time {
 	others := s.others()
-	return min(s.stable, s.peers[others[0]].progress.Stable, s.peers[others[1]].progress.Stable)
+	return min(s.savedStable, s.peers[others[0]].progress.Stable, s.peers[others[1]].progress.Stable)
 }
 
 func (s *Seat) advancePurge() {
