@@ -53,6 +53,7 @@ func (n *Node) setLimit(limit int64, evict bool) {
 }
 
 func (n *Node) shareLogBytes() {
+	n.env.ShareBytes = n.env.Tuning.ShareBytes / int64(max(len(n.seats), 1))
 	n.env.LogBytes = min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.seats), 1))
 }
 

@@ -40,6 +40,8 @@ type Env struct {
 	// LogBytes caps each seat's logs, and CopyCredit is how many bytes of state
 	// the seats may ask for now. SourceCredit is how many they may give.
 	LogBytes, CopyCredit, SourceCredit int64
+	// ShareBytes is each seat's part of Tuning.ShareBytes.
+	ShareBytes int64
 	// Evict, if set, picks values to drop, and EvictBytes says how much of them
 	// each seat should. Touched is then told of each key that is read.
 	Evict      func(hash uint64) bool
@@ -105,6 +107,9 @@ type Tuning struct {
 	CompactAfter stamp.Time
 	// BacklogStep is how many entries of a backlog are looked at in one go.
 	BacklogStep int
+	// ShareBytes is the size of a node's backlog for one region, in memory, from
+	// which the three planes share it.
+	ShareBytes int64
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
 	// bytes a second that the node asks for, or gives its neighbours.
 	CopyBytes, CopyRate int64

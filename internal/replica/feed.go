@@ -112,6 +112,10 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 		s.copyFor(from, m)
 		return
 	}
+	if m.Standby {
+		o.standbyAt, o.directAt = s.env.Mono, s.env.Mono
+		return
+	}
 	if m.Skipped != (stamp.Vector{}) {
 		s.openGap(r, &m.Skipped)
 	}

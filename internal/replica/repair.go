@@ -27,6 +27,8 @@ type repairing struct {
 	peerFedAt stamp.Time
 	// relayed is the highest watermark that a third region was asked at.
 	relayed stamp.Time
+	// standbyAt is when the plane last said that it stands by, if it still does.
+	standbyAt stamp.Time
 	// outdoneAt is since when a neighbour is ahead of this seat, which is far behind.
 	outdoneAt stamp.Time
 }
@@ -57,7 +59,7 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 	} else {
 		f.spacing -= (f.spacing - wait) * wait / spacingMemory
 	}
-	f.direct, f.directAt = max(f.direct, watermark), env.Mono
+	f.direct, f.directAt, f.standbyAt = max(f.direct, watermark), env.Mono, 0
 	// A plane that had a queue when it last spoke has probably not died.
 	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
 }
@@ -78,6 +80,9 @@ func (s *Seat) failing(r stamp.Region) bool {
 
 // repair asks neighbours for region r's writes, if its plane holds anybody up.
 func (s *Seat) repair(r stamp.Region) {
+	if s.takeFromCarrier(r) {
+		return
+	}
 	f, mine := &s.origins[r].repairing, s.watermark[r]
 	patience := f.patience
 	late, waiting, failing := s.env.TickDueAt-f.directAt > patience, s.needed[r] > mine, s.failing(r)

@@ -30,6 +30,9 @@ type subscription struct {
 	until stamp.Time
 	// missedTill is how far the logs had come when it was last out of touch.
 	missedTill stamp.Time
+	// Until standbyTill it may be left to another plane, and standing says it is.
+	standbyTill stamp.Time
+	standing    bool
 	// compacting says that the backlog was old enough to skip replaced entries.
 	backlog, compacting bool
 }
@@ -70,7 +73,9 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	if m.Origin != s.home {
 		sub.vouched = 0 // it may have missed a watermark that will not rise again
 	}
-	s.noteAbsence(sub)
+	if s.noteAbsence(sub); sub.standing && m.Held != sub.acked {
+		sub.standbyTill = s.env.Mono + standbyFor
+	}
 	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
 	if m.Epoch < o.epoch || s.gone(sub) {
 		s.subs = slices.Delete(s.subs, i, i+1)
@@ -80,8 +85,12 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 }
 
 func (s *Seat) noteAbsence(sub *subscription) {
-	if s.env.Mono-sub.renewed > s.env.Tuning.CompactAfter {
+	absence := s.env.Mono - sub.renewed
+	if absence > s.env.Tuning.CompactAfter {
 		sub.missedTill = s.watermark[sub.origin]
+	}
+	if absence > lease {
+		sub.standbyTill = s.env.Mono + standbyFor
 	}
 }
 
@@ -191,6 +200,11 @@ func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 			run.Prev, run.Last, lacking[j] = min(sub.sent[j], l.firm), l.firm, l.committed(sub.sent[j])
 		}
 	}
+	s.noteAbsence(sub)
+	if sub.standing = s.standsBy(sub, &lacking); sub.standing {
+		s.send(sub.node, &wire.Ship{Origin: sub.origin, Epoch: o.epoch, Standby: true})
+		return 0
+	}
 	visits = s.load(sub, &lacking, room, limit)
 	moved := false
 	for j := range m.Runs {
@@ -227,7 +241,6 @@ func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 // regional cut waits out every gap, and would stand still while that lasted.
 func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*versions.Entry, room, limit int) (visits int) {
 	far, old := sub.node.Region() != s.home, s.watermark[sub.origin]-s.env.Tuning.CompactAfter
-	s.noteAbsence(sub)
 	var warm [topology.Seats]int
 	for ; room > 0 && visits < limit; visits++ {
 		j := -1

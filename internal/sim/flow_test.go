@@ -173,3 +173,33 @@ func TestFaultsHoldNoWriterBack(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeBacklogIsSharedByThePlanes(t *testing.T) {
+	// One plane would take 3 s over it.
+	for name, c := range map[string]struct {
+		paused bool
+		within stamp.Time
+	}{"all there": {false, 2 * second}, "a carrier paused": {true, 4 * second}} {
+		t.Run(name, func(t *testing.T) {
+			flow(t, []int{3, 3}, func(p *plan) {
+				p.shards, p.tuning.BacklogStep, p.tuning.ShareBytes, p.wan[0][1], p.wan[1][0] = 3, 4, 1000, 70*ms, 70*ms
+			}, func(w *world) {
+				narrow(pipesBetween(w.regions[0], w.regions[1]))
+				mend := w.isolateRegion(1)
+				m := w.regions[0][0]
+				for i := range 3000 {
+					m.enter()
+					key := fmt.Appendf(nil, "missed:%d", i)
+					m.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: key, Done: func(*node.Op) {}})
+					m.leave()
+					w.runFor(ms)
+				}
+				if mend(); c.paused {
+					w.pauseFor(w.regions[1][1], c.within)
+				}
+				w.runFor(c.within)
+				w.visibleBy(w.regions[1][0], 0, 200*ms)
+			})
+		})
+	}
+}

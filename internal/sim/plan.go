@@ -141,6 +141,7 @@ func (p *plan) roughen(d dice) {
 	t.LogBytes = pick(d, t.LogBytes, t.LogBytes, 1, 600, 4000)
 	t.CompactAfter = pick(d, t.CompactAfter, 1, 30*ms)
 	t.BacklogStep = pick(d, t.BacklogStep, 1, 3)
+	t.ShareBytes = pick(d, t.ShareBytes, 1)
 	t.CopyBytes = pick(d, t.CopyBytes, 1, 200)
 }
 

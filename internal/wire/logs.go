@@ -189,6 +189,8 @@ type Ship struct {
 	// Gone says that the logs do not reach back far enough: copy state instead.
 	// Each run's Prev is then as far as they do reach.
 	Gone bool
+	// Standby says that the backlog comes to a peer, and is to be taken from there.
+	Standby bool
 }
 
 func (m *Ship) walk(c *codec) {
@@ -196,7 +198,7 @@ func (m *Ship) walk(c *codec) {
 	c.uint(&m.Epoch)
 	c.time(&m.Watermark)
 	c.vector(&m.Skipped)
-	c.flags(&m.Gone)
+	c.flags(&m.Gone, &m.Standby)
 	for i := range m.Runs {
 		c.run(&m.Runs[i])
 	}
