@@ -13,7 +13,7 @@ import (
 // their writes. A write is acknowledged by two replicas and then costs all the
 // others, so nothing else would stop a bulk load from outrunning them.
 //
-// Each region grants a window: what it applies in a round trip and maxQueueing.
+// Each region grants a window: what it applies in windowSpan.
 // A region that stands still, being cut off or copying, is left out, and the
 // backlog that it gathers meanwhile is excused. And a region is as far as two of
 // its seats are, so one slow node slows nobody.
@@ -21,14 +21,15 @@ type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
 	heldWrites []*waiter
+	heldAt     stamp.Time
 }
 
 // follower is how another region keeps up with the seat's own log.
 type follower struct {
 	// reach is the last watermark that it reported, and movedAt when that rose.
 	reach, movedAt stamp.Time
-	// trip is the least lag that it has had, and queueing how much more it has now.
-	trip, queueing stamp.Time
+	// pressed says that it was strained then, and writes were being held.
+	pressed bool
 	// applied is the position that reach covers, and rate how many entries a
 	// second it can take.
 	applied uint64
@@ -39,13 +40,12 @@ type follower struct {
 }
 
 const (
-	// A region whose lag is strainedAt over its least shows what it can take.
-	// Writers are held so that the lag stays within maxQueueing of that least.
-	strainedAt, maxQueueing = 200 * ms, 500 * ms
-	maxTrip                 = 300 * ms
+	// maxTrip is about the longest round trip. A region that lags by strainedAt
+	// shows what it can take, and writers are held so that it lags by windowSpan.
+	maxTrip, strainedAt, windowSpan = 300 * ms, 500 * ms, 800 * ms
 	// A region stands still if its reach does not move for stillAfter. One that
-	// is strained moves in fits, and gets longer.
-	stillAfter, strainedStillAfter = 300 * ms, 2 * stamp.Second
+	// is pressed moves in fits, and gets longer.
+	stillAfter, pressedStillAfter = 300 * ms, 2 * stamp.Second
 	// restartSpan is how long a link takes to get going again.
 	restartSpan = 2 * maxTrip
 	// One in drainShare of the entries that a region applies goes to its backlog.
@@ -61,8 +61,8 @@ const (
 )
 
 func (f *follower) still(mono stamp.Time) bool {
-	if f.queueing > strainedAt {
-		return mono-f.movedAt > strainedStillAfter
+	if f.pressed {
+		return mono-f.movedAt > pressedStillAfter
 	}
 	return mono-f.movedAt > stillAfter
 }
@@ -72,24 +72,24 @@ func (s *Seat) noteReach(f *follower, reach stamp.Time) {
 	if reach <= f.reach || s.phase != wire.Active {
 		return
 	}
-	own, lag := s.own(), max(s.watermark[s.home]-reach, 0)
+	own, strained := s.own(), s.watermark[s.home]-reach > strainedAt
 	applied := own.last
 	if i := sort.Search(len(own.entries), func(i int) bool { return own.entries[i].From > reach }); i < len(own.entries) {
 		applied = own.entries[i].Seq - 1
 	}
 	if f.movedAt == 0 {
-		f.trip, f.rate = maxTrip, firstRate
+		f.rate = firstRate
 	}
 	if f.still(s.env.Mono) {
 		f.excusedTill = s.env.Mono + restartSpan
 	}
-	f.trip = min(f.trip, lag)
 	taken := applied - min(f.applied, applied)
 	if s.env.Mono < f.excusedTill {
-		f.excused, f.queueing = own.last-applied, 0
+		f.excused, f.pressed = own.last-applied, false
 	} else {
-		f.excused, f.queueing = min(f.excused-min(f.excused, (taken+drainShare-1)/drainShare), own.last-applied), lag-f.trip
-		f.noteRate(taken, s.env.Mono-f.movedAt)
+		f.excused = min(f.excused-min(f.excused, (taken+drainShare-1)/drainShare), own.last-applied)
+		f.pressed = strained && s.env.Mono-s.heldAt < stamp.Second
+		f.noteRate(taken, s.env.Mono-f.movedAt, strained)
 	}
 	f.reach, f.movedAt, f.applied = reach, s.env.Mono, applied
 	s.setWindow()
@@ -97,9 +97,9 @@ func (s *Seat) noteReach(f *follower, reach stamp.Time) {
 
 // noteRate takes how many entries were applied in some time. Unless the region
 // is strained, that only shows the least that it can take.
-func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {
+func (f *follower) noteRate(taken uint64, elapsed stamp.Time, strained bool) {
 	rate := float64(taken) * float64(stamp.Second) / float64(max(elapsed, renewEvery))
-	if f.queueing > strainedAt {
+	if strained {
 		f.rate = (f.rate*float64(rateMemory) + float64(taken)*float64(stamp.Second)) / float64(rateMemory+elapsed)
 	} else {
 		f.rate = max(f.rate+max(firstRate-f.rate, 0)/64, rate)
@@ -114,7 +114,7 @@ func (s *Seat) setWindow() {
 		if f.still(s.env.Mono) || s.env.Mono < f.excusedTill || !s.env.Map.Live(r) {
 			continue
 		}
-		end := f.applied + f.excused + leastWindow + uint64(f.rate*float64(f.trip+maxQueueing)/float64(stamp.Second))
+		end := f.applied + f.excused + leastWindow + uint64(f.rate*float64(windowSpan)/float64(stamp.Second))
 		if s.windowEnd == 0 || end < s.windowEnd {
 			s.windowEnd = end
 		}
@@ -135,7 +135,7 @@ func (s *Seat) pace(from topology.NodeID, req *wire.Request) {
 	}
 	w := s.newWaiter(from, req)
 	w.req.Record.Value = bytes.Clone(req.Record.Value)
-	s.heldWrites = append(s.heldWrites, w)
+	s.heldWrites, s.heldAt = append(s.heldWrites, w), s.env.Mono
 	s.env.Counters.Paced++
 	s.refuse(from, req.ID, wire.Held)
 }

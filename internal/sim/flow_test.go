@@ -160,9 +160,12 @@ func TestFaultsHoldNoWriterBack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			flow(t, []int{3, 3, 3}, smallSteps, func(w *world) {
-				w.load(w.regions[0][0], 1e6, 2*ms)
-				w.runFor(second)
+			flow(t, []int{3, 3, 3}, func(p *plan) {
+				smallSteps(p)
+				p.wan[0][2], p.wan[2][0] = 112*ms, 112*ms
+			}, func(w *world) {
+				w.load(w.regions[0][0], 1e6, 3*ms)
+				w.runFor(3 * second)
 				fault(w)
 				w.runFor(5 * second)
 				if paced := w.totals().Paced; paced > 0 {
