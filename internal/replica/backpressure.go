@@ -21,15 +21,14 @@ type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
 	heldWrites []*waiter
-	heldAt     stamp.Time
 }
 
 // follower is how another region keeps up with the seat's own log.
 type follower struct {
 	// reach is the last watermark that it reported, and movedAt when that rose.
 	reach, movedAt stamp.Time
-	// pressed says that it was strained then, and writes were being held.
-	pressed bool
+	// strained says that it lagged by over strainedAt then.
+	strained bool
 	// applied is the position that reach covers, and rate how many entries a
 	// second it can take.
 	applied uint64
@@ -44,8 +43,8 @@ const (
 	// shows what it can take, and writers are held so that it lags by windowSpan.
 	maxTrip, strainedAt, windowSpan = 300 * ms, 500 * ms, 800 * ms
 	// A region stands still if its reach does not move for stillAfter. One that
-	// is pressed moves in fits, and gets longer.
-	stillAfter, pressedStillAfter = 300 * ms, 2 * stamp.Second
+	// is strained moves in fits, and gets longer.
+	stillAfter, strainedStillAfter = 300 * ms, 2 * stamp.Second
 	// restartSpan is how long a link takes to get going again.
 	restartSpan = 2 * maxTrip
 	// One in drainShare of the entries that a region applies goes to its backlog.
@@ -61,8 +60,8 @@ const (
 )
 
 func (f *follower) still(mono stamp.Time) bool {
-	if f.pressed {
-		return mono-f.movedAt > pressedStillAfter
+	if f.strained {
+		return mono-f.movedAt > strainedStillAfter
 	}
 	return mono-f.movedAt > stillAfter
 }
@@ -72,7 +71,7 @@ func (s *Seat) noteReach(f *follower, reach stamp.Time) {
 	if reach <= f.reach || s.phase != wire.Active {
 		return
 	}
-	own, strained := s.own(), s.watermark[s.home]-reach > strainedAt
+	own := s.own()
 	applied := own.last
 	if i := sort.Search(len(own.entries), func(i int) bool { return own.entries[i].From > reach }); i < len(own.entries) {
 		applied = own.entries[i].Seq - 1
@@ -83,13 +82,13 @@ func (s *Seat) noteReach(f *follower, reach stamp.Time) {
 	if f.still(s.env.Mono) {
 		f.excusedTill = s.env.Mono + restartSpan
 	}
+	f.strained = s.watermark[s.home]-reach > strainedAt
 	taken := applied - min(f.applied, applied)
 	if s.env.Mono < f.excusedTill {
-		f.excused, f.pressed = own.last-applied, false
+		f.excused = own.last - applied
 	} else {
 		f.excused = min(f.excused-min(f.excused, (taken+drainShare-1)/drainShare), own.last-applied)
-		f.pressed = strained && s.env.Mono-s.heldAt < stamp.Second
-		f.noteRate(taken, s.env.Mono-f.movedAt, strained)
+		f.noteRate(taken, s.env.Mono-f.movedAt)
 	}
 	f.reach, f.movedAt, f.applied = reach, s.env.Mono, applied
 	s.setWindow()
@@ -97,9 +96,9 @@ func (s *Seat) noteReach(f *follower, reach stamp.Time) {
 
 // noteRate takes how many entries were applied in some time. Unless the region
 // is strained, that only shows the least that it can take.
-func (f *follower) noteRate(taken uint64, elapsed stamp.Time, strained bool) {
+func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {
 	rate := float64(taken) * float64(stamp.Second) / float64(max(elapsed, renewEvery))
-	if strained {
+	if f.strained {
 		f.rate = (f.rate*float64(rateMemory) + float64(taken)*float64(stamp.Second)) / float64(rateMemory+elapsed)
 	} else {
 		f.rate = max(f.rate+max(firstRate-f.rate, 0)/64, rate)
@@ -135,7 +134,7 @@ func (s *Seat) pace(from topology.NodeID, req *wire.Request) {
 	}
 	w := s.newWaiter(from, req)
 	w.req.Record.Value = bytes.Clone(req.Record.Value)
-	s.heldWrites, s.heldAt = append(s.heldWrites, w), s.env.Mono
+	s.heldWrites = append(s.heldWrites, w)
 	s.env.Counters.Paced++
 	s.refuse(from, req.ID, wire.Held)
 }

@@ -25,8 +25,8 @@ type feed struct {
 // the sender where to resume.
 const renewEvery = 100 * ms
 
-func (s *Seat) want(node topology.NodeID, r stamp.Region, logs uint8) {
-	s.wantUntil(node, r, logs, stamp.Never)
+func (s *Seat) want(node topology.NodeID, r stamp.Region) {
+	s.wantUntil(node, r, wire.AllLogs, stamp.Never)
 }
 
 func (s *Seat) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
@@ -86,7 +86,7 @@ func (s *Seat) tickFeeds(stream bool) {
 			f.wantedAt, m.Reach = s.env.Mono, s.reach(r)
 			for node := range s.counterparts(r) {
 				s.send(node, m)
-				s.want(node, r, wire.AllLogs)
+				s.want(node, r)
 			}
 		}
 	}

@@ -88,7 +88,7 @@ func (s *Seat) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
 // handOver subscribes to the source of a copy from another region, which has just ended.
 func (s *Seat) handOver(source topology.NodeID) {
 	if s.scope != wholeCopy {
-		s.want(source, stamp.Region(s.scope), wire.AllLogs)
+		s.want(source, stamp.Region(s.scope))
 	}
 }
 

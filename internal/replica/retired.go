@@ -30,11 +30,11 @@ func (s *Seat) glean() {
 		}
 		f.gleanedAt = s.env.Mono
 		for _, j := range s.others() {
-			s.want(s.id.Members[j].Node, r, wire.AllLogs)
+			s.want(s.id.Members[j].Node, r)
 		}
 		for q := range s.remotes {
 			for node := range s.counterparts(q) {
-				s.want(node, r, wire.AllLogs)
+				s.want(node, r)
 			}
 		}
 	}

@@ -12,9 +12,9 @@ import (
 
 // follow subscribes to all that a peer holds.
 func (s *Seat) follow(node topology.NodeID) {
-	s.want(node, s.home, wire.AllLogs)
+	s.want(node, s.home)
 	for r := range s.remotes {
-		s.want(node, r, wire.AllLogs)
+		s.want(node, r)
 	}
 }
 
