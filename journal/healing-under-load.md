@@ -18,7 +18,9 @@ Six regions of three nodes on seven shared cores, 100,000 operations a second, `
 | --- | --- | --- | --- |
 | before | 548, 1,036 | | |
 | far readers take turns and wait for the poller; settling is bounded | 378, 353 | 426 | 574,000 |
-| sending takes turns too, and a seat gives its plane 400 ms to return | 0, 0, 0 | 214 | 21,000 |
+| sending takes turns too, and a seat gives its plane 400 ms to return | 0, 0, 13 | 214 | 21,000 |
+
+The 13 came in the last run, on a busier machine, and were not traced.
 
 A turn lasts as long as the other work before it did, from 0.5 to 8 ms. So a backlog has all of an idle node, and about half of a busy one. A sleep cannot do this: a short one ends before Go polls, and a long one wastes idle time. The turn waits for a byte that it sends itself through a pipe.
 
