@@ -129,6 +129,8 @@ func (b *batch) release() {
 // attempt sends every call once and waits until all are settled. It needs no
 // timer: the watcher settles calls that pass their deadline.
 func (b *batch) attempt(ctx context.Context, now instant) error {
+	b.client.pace.callers.Add(1)
+	defer b.client.pace.callers.Add(-1)
 	b.pending.Store(int32(len(b.calls)))
 	for i := range b.calls {
 		c := &b.calls[i]

@@ -61,6 +61,7 @@ type Client struct {
 	clock    clock
 	routes   atomic.Pointer[routes]
 	watcher  watcher
+	pace     pace
 	counters counters
 	batches  sync.Pool
 	seed     maphash.Seed // see shuffle

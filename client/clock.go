@@ -21,6 +21,13 @@ type atomicDuration struct{ n atomic.Int64 }
 func (a *atomicDuration) Load() time.Duration   { return time.Duration(a.n.Load()) }
 func (a *atomicDuration) Store(d time.Duration) { a.n.Store(int64(d)) }
 
+// average takes a sample into a running mean over about so many. It is clipped, so
+// that one stall counts for little. Updates may race; losing one does no harm.
+func (a *atomicDuration) average(sample, samples time.Duration) {
+	mean := a.Load()
+	a.Store(mean + (min(sample, 2*mean+time.Millisecond)-mean)/samples)
+}
+
 // clock follows cluster time on the monotonic clock, so the local wall clock
 // plays no part in a write's ID.
 type clock struct {

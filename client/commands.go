@@ -45,9 +45,12 @@ func (c *Client) MGet(ctx context.Context, keys ...string) ([][]byte, error) {
 	if len(keys) > keyspace.MaxKeysPerGet {
 		return nil, fmt.Errorf("%w: %d keys are over the limit of %d in one snapshot", ErrInvalid, len(keys), keyspace.MaxKeysPerGet)
 	}
-	if c.opts.Routing == Direct {
-		if values, err := c.joinViews(ctx, keys); values != nil || err != nil {
+	for try := 0; try < joinTries && c.opts.Routing == Direct; try++ {
+		values, spread, err := c.joinViews(ctx, keys)
+		if values != nil || err != nil {
 			return values, err
+		} else if !spread {
+			break
 		}
 	}
 	b, err := c.begin(ctx, keys...)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
 const (
@@ -48,7 +49,10 @@ type conn struct {
 	// gives them; laters counts them.
 	later  map[int64]*call
 	laters int64
-	err    error
+	// timed is the first call of the write at timedAt, until it leaves the queue.
+	timed   *call
+	timedAt instant
+	err     error
 }
 
 // newConn starts to connect after a delay.
@@ -97,6 +101,7 @@ func (c *conn) serve(delay time.Duration) error {
 	if tcp, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 		c.server.resolved.Store(tcp.String())
 	}
+	socket = sysio.Wrap(socket)
 	if opts.TLS != nil {
 		config := opts.TLS.Clone()
 		if config.ServerName == "" {

@@ -80,6 +80,10 @@ func (c *conn) pop() *call {
 	}
 	cmd := c.queue[c.next]
 	c.queue[c.next] = nil
+	if cmd == c.timed {
+		c.timed = nil
+		c.server.client.pace.sample(c.server, c.readAt-c.timedAt)
+	}
 	if c.next++; 2*c.next >= len(c.queue) {
 		n := copy(c.queue, c.queue[c.next:])
 		clear(c.queue[n:])

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -18,11 +19,17 @@ const fallbacks = 2
 type route struct {
 	servers []*server
 	seats   int // how many of the first are chosen for holding the key
+	// favourite is the seat to try first; see steer.
+	favourite atomic.Int32
+	leftAt    instant // when the first seat stopped being that; belongs to the watcher
 }
 
 // healthy returns the best server other than except that can take a command,
 // or nil. A resting seat comes before a server that would only forward to one.
 func (r *route) healthy(except *server) *server {
+	if s := r.servers[r.favourite.Load()]; s != except && !s.away.Load() {
+		return s
+	}
 	for i, s := range r.servers {
 		if i == r.seats {
 			for _, seat := range r.servers[:i] {
@@ -54,6 +61,7 @@ func (r *route) pick(failed *server) *server {
 type routes struct {
 	servers []*server // all that are known
 	any     *route    // for commands with no key, and slots with no seat
+	groups  []*route  // one for each group of seats
 	bySlot  []*route  // nil until the region's map is known
 }
 
@@ -149,7 +157,11 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 		if c.opts.Routing == Direct {
 			first, seats = groups[name], len(groups[name])
 			c.shuffle(first)
-			if at := slices.Index(first, nearest); at > 0 {
+			at := slices.Index(first, nearest)
+			if at < 0 {
+				at = slices.IndexFunc(first, nearest.sharesHost)
+			}
+			if at > 0 {
 				first[0], first[at] = first[at], first[0]
 			}
 			for _, s := range first[:min(len(first), 2)] {
@@ -170,7 +182,8 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 			}
 		}
 		rest := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(first, s) })
-		byGroup[name] = &route{append(first, rest...), seats}
+		byGroup[name] = &route{servers: append(first, rest...), seats: seats}
+		r.groups = append(r.groups, byGroup[name])
 	}
 	r.bySlot = slices.Repeat([]*route{r.any}, keyspace.Slots)
 	for _, entry := range ranges {

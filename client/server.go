@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ type server struct {
 	rtt      atomicDuration // the smoothed wait for bytes
 	stall    atomicDuration // the longest wait for bytes of late; the watcher lets it fade
 	distance atomicDuration // the quickest round trip yet, for a server that is far off
+	queueing atomicDuration // the smoothed excess of round trips over distance
 	brokeAt  atomicDuration // when a connection last failed
 	// away keeps new calls off the server. Anyone may set it; the watcher clears
 	// it once the server answers, has rested, and refusedUntil has passed.
@@ -55,6 +57,12 @@ func (c *Client) newServer(addr string) *server {
 	s := &server{client: c, addr: addr}
 	s.life, s.retire = context.WithCancel(c.life)
 	return s
+}
+
+func (s *server) sharesHost(other *server) bool {
+	ours, _, _ := net.SplitHostPort(s.addr)
+	theirs, _, _ := net.SplitHostPort(other.addr)
+	return ours == theirs
 }
 
 // conn returns the lane's connection, making a new one if it has none that works.
@@ -84,8 +92,7 @@ func (s *server) warm() {
 }
 
 // measured takes one wait for bytes into the smoothed figure. It is a round
-// trip if the connection was idle before. Updates from two lanes may race;
-// losing one does no harm.
+// trip if the connection was idle before.
 func (s *server) measured(wait time.Duration, roundTrip bool) {
 	if least := s.distance.Load(); roundTrip && wait > 0 && (least == 0 || wait < least) {
 		s.distance.Store(wait)
@@ -93,8 +100,7 @@ func (s *server) measured(wait time.Duration, roundTrip bool) {
 	if wait > s.stall.Load() {
 		s.stall.Store(min(wait, maxPatience))
 	}
-	rtt := s.rtt.Load()
-	s.rtt.Store(rtt + (min(wait, 2*rtt+time.Millisecond)-rtt)/16)
+	s.rtt.average(wait, 16)
 }
 
 // setAside keeps new calls off the server until it is seen to answer.

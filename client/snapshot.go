@@ -7,14 +7,19 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
+// joinTries is how often views are asked for. Each try raises the session past
+// what the last one saw, so the next nearly always agrees.
+const joinTries = 3
+
 // joinViews reads a snapshot across groups in one round trip, with no server
 // forwarding. Each group shows its keys at a view of its own, and says how far
 // they would have stayed the same. If that covers the past of every value, the
-// values are one snapshot. Otherwise it returns nil, and a server must find one.
-func (c *Client) joinViews(ctx context.Context, keys []string) ([][]byte, error) {
+// values are one snapshot. Otherwise it returns none. Spread is false if the keys
+// are all in one group, and nothing was asked.
+func (c *Client) joinViews(ctx context.Context, keys []string) (values [][]byte, spread bool, err error) {
 	b, err := c.begin(ctx, keys...)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer b.release()
 	routeOf, groups := make([]*route, 0, 16), make([]*route, 0, 16)
@@ -25,7 +30,7 @@ func (c *Client) joinViews(ctx context.Context, keys []string) ([][]byte, error)
 		}
 	}
 	if len(groups) < 2 {
-		return nil, nil
+		return nil, false, nil
 	}
 	own := make([]string, 0, 16)
 	for _, route := range groups {
@@ -38,9 +43,9 @@ func (c *Client) joinViews(ctx context.Context, keys []string) ([][]byte, error)
 		b.addReads("WP.VIEW", route, own, 1+len(own))
 	}
 	if err := b.exchange(ctx); err != nil || !agree(b.calls) {
-		return nil, err
+		return nil, true, err
 	}
-	values := make([][]byte, len(keys))
+	values = make([][]byte, len(keys))
 	for g, route := range groups {
 		found := b.calls[g].rest[1:]
 		for i := range keys {
@@ -49,7 +54,7 @@ func (c *Client) joinViews(ctx context.Context, keys []string) ([][]byte, error)
 			}
 		}
 	}
-	return values, nil
+	return values, true, nil
 }
 
 // agree reports whether every view holds as far as all their tokens reach.

@@ -20,8 +20,9 @@ func TestViewsAreJoinedOnlyIfEachCoversTheOthers(t *testing.T) {
 					t.Errorf("value %d is %q, want %q", i, values[i], key)
 				}
 			}
-			if views, mgets := len(f.received("WP.VIEW")), len(f.received("WP.MGET")); views != 2 || mgets != wantMGets {
-				t.Errorf("with slack %d: %d views and %d MGETs, want 2 and %d", slack, views, mgets, wantMGets)
+			wantViews := 2 + 4*wantMGets // a server is asked only after three tries
+			if views, mgets := len(f.received("WP.VIEW")), len(f.received("WP.MGET")); views != wantViews || mgets != wantMGets {
+				t.Errorf("with slack %d: %d views and %d MGETs, want %d and %d", slack, views, mgets, wantViews, wantMGets)
 			}
 		})
 	}

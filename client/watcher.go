@@ -20,6 +20,8 @@ const (
 	maxPatience = 10 * time.Millisecond
 	// drainedPatience is the most that a drained budget for hedges stretches it to.
 	drainedPatience = 20 * time.Millisecond
+	// queueingPatience is how many times the usual queueing any server is allowed.
+	queueingPatience = 3
 	// longPatience applies to a server never heard from, whose distance is
 	// unknown, and to large values, which take long to store and much to resend.
 	longPatience = 100 * time.Millisecond
@@ -28,6 +30,9 @@ const (
 	// an overloaded region, where every server seems silent, from more load.
 	hedgeShare     = 0.05
 	maxHedgeBudget = 2000
+	// Hedges beyond the budget are a debt, and each budget's worth of that adds a
+	// longPatience. So a storm ends itself, and a dead server is still left.
+	maxHedgeDebt = 5 * maxHedgeBudget
 	// maxCopies is the most hedges of one attempt: enough to try three servers.
 	maxCopies = 2
 
@@ -49,9 +54,9 @@ type watcher struct {
 	idle   atomic.Bool
 	wake   chan struct{}
 
-	budget   float64
-	commands uint64 // the count that budget has been credited for
-	sweptAt  instant
+	budget             float64
+	commands           uint64 // the count that budget has been credited for
+	sweptAt, steeredAt instant
 }
 
 // serverWatch is the watcher's notes on one server.
@@ -108,7 +113,12 @@ func (w *watcher) look() (busy bool) {
 	if sweep {
 		w.sweptAt = now
 	}
-	for _, s := range w.client.routes.Load().servers {
+	routes := w.client.routes.Load()
+	if now-w.steeredAt >= steerEvery {
+		w.steeredAt = now
+		routes.steer(w.client.pace.queueing.Load(), now)
+	}
+	for _, s := range routes.servers {
 		if sweep {
 			w.expire(s, now)
 			s.stall.Store(s.stall.Load() * 31 / 32)
@@ -156,10 +166,15 @@ func (w *watcher) patience(s *server) time.Duration {
 	// Patience grows as the budget drains, so that false alarms on a busy machine
 	// level off before they use up what a real failure needs.
 	stretched := time.Duration(float64(base) * maxHedgeBudget / max(w.budget, 1))
-	return max(min(stretched, drainedPatience), min(2*s.distance.Load(), longPatience))
+	usual := min(2*s.distance.Load(), longPatience) + queueingPatience*w.client.pace.queueing.Load()
+	patience := max(min(stretched, drainedPatience), usual)
+	if w.budget < 0 {
+		patience += time.Duration(float64(longPatience) * -w.budget / maxHedgeBudget)
+	}
+	return min(patience, probeTimeout/2)
 }
 
-var ping = resp.AppendCommand(nil, "PING")
+var ping, askReady = resp.AppendCommand(nil, "PING"), resp.AppendCommand(nil, "WP.READY")
 
 // probe sends a PING, unless one is in flight.
 func (w *watcher) probe(s *server, now instant) {
@@ -169,6 +184,9 @@ func (w *watcher) probe(s *server, now instant) {
 	b := &batch{done: make(chan struct{}, 1)}
 	b.pending.Store(1)
 	cmd := &call{batch: b, text: ping}
+	if w.client.opts.Routing == Direct && s.away.Load() {
+		cmd.text = askReady // until its seats serve, it would only forward to the others
+	}
 	if s.conn(probeLane).send(cmd, now) {
 		s.watch.probe, s.watch.probedAt, s.watch.looks = cmd, now, 0
 	}
@@ -193,7 +211,7 @@ func (w *watcher) collectProbe(s *server, now instant) {
 		}
 		return
 	}
-	answered := watch.probe.err == nil
+	answered := watch.probe.err == nil && string(watch.probe.head) != "NO"
 	watch.probe = nil
 	if !answered {
 		watch.resting = false
@@ -247,7 +265,7 @@ func (w *watcher) copyTo(c *conn, cmd *call, now instant) {
 	// A call settled by now may have had its ID judged the only copy.
 	if !cmd.settled.Load() && c.send(cmd, now) {
 		cmd.hedgedTo = c
-		w.budget = max(w.budget-1, 0)
+		w.budget = max(w.budget-1, -maxHedgeDebt)
 		w.client.counters.hedges.Add(1)
 	}
 }

@@ -20,10 +20,11 @@ const maxKeptBytes = 1 << 20
 
 // outgoing is what a connection has yet to write. The connection's lock guards it.
 type outgoing struct {
-	out    []byte
-	unsent int     // the commands in out
-	dueAt  instant // when the gap after the last write ends
-	writer writerState
+	out     []byte
+	unsent  int     // the commands in out
+	dueAt   instant // when the gap after the last write ends
+	roundAt instant // when the next round begins, if there are rounds
+	writer  writerState
 }
 
 type writerState uint8
@@ -34,14 +35,21 @@ const (
 	writerAwake                      // will look at out by itself
 )
 
-func (c *conn) mustHold(now instant) bool {
-	return now < c.dueAt && len(c.queue)-c.next+len(c.later)-c.unsent >= minInHand
+// inHand returns how many commands the server has yet to answer.
+func (c *conn) inHand() int { return len(c.queue) - c.next + len(c.later) - c.unsent }
+
+// hold returns how long what is unsent must wait, if that is positive.
+func (c *conn) hold(now instant) time.Duration {
+	if c.roundAt == 0 && c.inHand() >= minInHand {
+		return c.dueAt - now
+	}
+	return c.roundAt - now
 }
 
 // wakeIfDue lets callers and replies end a hold, since an idle Go runtime fires
 // timers up to a millisecond late. It needs c.mu.
 func (c *conn) wakeIfDue(now instant) {
-	if c.writer == writerIdle && len(c.out) > 0 || c.writer == writerHolding && !c.mustHold(now) {
+	if c.writer == writerIdle && len(c.out) > 0 || c.writer == writerHolding && c.hold(now) <= 0 {
 		c.writer = writerAwake
 		signal(c.wake)
 	}
@@ -57,11 +65,20 @@ func (c *conn) nextWrite(spare []byte) (buf []byte, hold time.Duration) {
 	case len(c.out) == 0:
 		c.writer = writerIdle
 		return spare, 0
-	case c.mustHold(now):
+	case c.hold(now) > 0:
 		c.writer = writerHolding
-		return spare, c.dueAt - now
+		return spare, c.hold(now)
 	}
-	buf, c.outgoing = c.out, outgoing{out: spare, dueAt: now + min(max(c.server.rtt.Load()/2, minGap), maxGap), writer: writerAwake}
+	if c.inHand() == 0 {
+		c.waiting.Store(max(now, 1)) // the server is not to blame for the hold
+	}
+	if c.timed == nil && c.unsent <= len(c.queue)-c.next {
+		c.timed, c.timedAt = c.queue[len(c.queue)-c.unsent], now
+	}
+	buf, c.outgoing = c.out, outgoing{
+		out: spare, writer: writerAwake,
+		dueAt: now + min(max(c.server.rtt.Load()/2, minGap), maxGap), roundAt: c.server.client.pace.nextRound(now),
+	}
 	return buf, 0
 }
 

@@ -22,6 +22,7 @@ type Config struct {
 	Keys        int           `default:"10000" help:"Number of fares."`
 	Preload     int           `default:"-1" help:"How many of the most popular fares to write first. -1 is all."`
 	PreloadRate float64       `help:"The most fares a second to preload, over all generators. 0 is as fast as every region takes them."`
+	FeedRate    int           `default:"25" help:"The most writes a second of one fare feed. Lower it where a write takes over 30 ms."`
 	ValueSize   int           `default:"300" help:"Mean size of a value, in bytes."`
 	Seed        uint64        `help:"Seed for key names, values and arrivals. Random by default."`
 	DropToken   bool          `help:"Start every call with a new token, to show the stale reads that follow."`
@@ -60,6 +61,8 @@ func (c *Config) Check() error {
 		return errors.New("--keys must be at least 1")
 	case c.Preload < -1 || c.Preload > c.Keys:
 		return fmt.Errorf("--preload must be from 0 to --keys (%d), or -1 for all", c.Keys)
+	case c.FeedRate < 1:
+		return fmt.Errorf("--feed-rate is %d, but must be at least 1", c.FeedRate)
 	case c.ValueSize < 1 || c.ValueSize > maxMeanValueBytes:
 		return fmt.Errorf("--value-size must be from 1 to %d", maxMeanValueBytes)
 	case c.Timeout <= 0 || c.MaxSessions < 1:

@@ -13,10 +13,8 @@ const (
 	zipfExponent = 0.99
 	hopGap       = 30 * time.Millisecond
 
-	// A feed waits for each write, so a higher rate takes more feeds.
-	stepsPerFeedPerSecond = 25
-	minFeeds              = 24
-	faresPerTrend         = 10
+	minFeeds      = 24
+	faresPerTrend = 10
 )
 
 // mix is how often each kind of session starts, a second, over all generators.
@@ -59,8 +57,9 @@ func meanOps(plan func(*rand.Rand, *route) []hop) (reads, writes float64) {
 	return reads / samples, writes / samples
 }
 
-func (m mix) feeds(fares int) int {
-	return min(fares, max(minFeeds, int(math.Ceil(m.feedSteps/stepsPerFeedPerSecond))))
+// feeds returns how many there are. Each waits for its writes, so a higher rate takes more.
+func (m mix) feeds(fares, stepsPerFeed int) int {
+	return min(fares, max(minFeeds, int(math.Ceil(m.feedSteps/float64(stepsPerFeed)))))
 }
 
 // valueSize draws from a mix of small, medium and a few large values.

@@ -20,7 +20,8 @@ import (
 
 func testConfig() Config {
 	return Config{
-		Rate: 4000, Duration: 8 * time.Second, Warmup: time.Second, Keys: 500, Preload: 250, ValueSize: 100, Seed: 1,
+		FeedRate: 25,
+		Rate:     4000, Duration: 8 * time.Second, Warmup: time.Second, Keys: 500, Preload: 250, ValueSize: 100, Seed: 1,
 		Hot: "none", Verify: true, Timeout: time.Second, MaxSessions: 5000,
 	}
 }

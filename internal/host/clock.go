@@ -35,7 +35,10 @@ func (h *Host) advance() {
 
 // tickIfDue runs in every flush, so that on a busy node the timer never fires.
 func (h *Host) tickIfDue() {
-	if h.mono >= h.node.NextTick() {
+	if late := h.mono - h.node.NextTick(); late >= 0 {
+		if h.Round() == 0 {
+			h.noteWait(late - timerSlack)
+		}
 		h.node.Tick()
 		h.timerAt = stamp.Never
 		if h.node.Backlogged() {

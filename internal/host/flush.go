@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"runtime"
 	"sync"
 
@@ -38,6 +37,7 @@ func (h *Host) unlockAndSend(mayYield bool) {
 		return
 	}
 	dirty := h.node.Dirty() || h.canAdmit() || h.mustPoll
+	inRounds := h.cfg.SyncAlways || h.Round() > 0
 	// Behind thousands of ready clients, the one that yielded may be long in coming back.
 	late := h.flushing && !h.cfg.SyncAlways && h.mono-h.flushingSince > maxYield
 	if h.flushing && !late || !dirty && len(h.finished) == 0 {
@@ -46,10 +46,10 @@ func (h *Host) unlockAndSend(mayYield bool) {
 		return
 	}
 	h.flushing, h.flushingSince = true, h.mono
-	if h.cfg.SyncAlways {
+	if inRounds && !(late && h.crowded()) {
 		h.setTimer()
 		h.mu.Unlock()
-		signal(h.mustCommit)
+		signal(h.roundDue)
 		return
 	}
 	if dirty && !late && mayYield {
@@ -130,24 +130,4 @@ func (out *output) deliver() {
 func emptied[T any](s []T) []T {
 	clear(s)
 	return s[:0]
-}
-
-// keepCommitting is the only flusher under SyncAlways. What arrives during one
-// sync is committed together by the next.
-func (h *Host) keepCommitting(ctx context.Context) {
-	for {
-		select {
-		case <-h.mustCommit:
-		case <-ctx.Done():
-			return
-		}
-		runtime.Gosched()
-		h.lock()
-		out := h.collect()
-		h.mu.Unlock()
-		err := h.journal.Sync()
-		h.mu.Lock()
-		h.check(err)
-		h.release(out)
-	}
 }

@@ -47,8 +47,10 @@ type Host struct {
 	// held says which shards the node has seats of.
 	held atomic.Pointer[[]bool]
 	// Each of these wakes one goroutine of Run.
-	nudged, backlogged, mustSync, mustCommit, mayCheckpoint chan struct{}
-	failure                                                 chan error
+	nudged, backlogged, mustSync, roundDue, mayCheckpoint chan struct{}
+	failure                                               chan error
+
+	rounds
 
 	mu      sync.Mutex // guards the rest
 	node    *node.Node
@@ -72,7 +74,7 @@ type Host struct {
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
-		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), mustCommit: make(chan struct{}, 1),
+		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), roundDue: make(chan struct{}, 1),
 		mayCheckpoint: make(chan struct{}, 1), backlogged: make(chan struct{}, 1), failure: make(chan error, 1),
 	}
 	h.cluster.Store(cfg.Node.Map)
@@ -98,7 +100,7 @@ func Open(cfg Config) (*Host, error) {
 func (h *Host) Run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var workers sync.WaitGroup
-	for _, work := range []func(context.Context){h.mesh.Run, h.keepTime, h.keepSendingBacklog, h.keepSynced, h.keepCommitting, h.keepCheckpointed} {
+	for _, work := range []func(context.Context){h.mesh.Run, h.keepTime, h.keepSendingBacklog, h.keepSynced, h.keepRounds, h.keepCheckpointed} {
 		workers.Go(func() { work(ctx) })
 	}
 	select {

@@ -145,7 +145,7 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 	switch m.Outcome {
 	case wire.OK, wire.Raise:
 		if from == p.to && from != n.self {
-			from.trip += (min(n.env.Mono-p.sentAt, 2*from.patience()) - from.trip) / 16
+			from.trip += (min(n.env.Mono-p.sentAt, 2*n.patience(from)) - from.trip) / 16
 		}
 		p.done = true
 		n.absorb(op, p, m)
@@ -270,7 +270,7 @@ func (n *Node) overdue(p *part, valueBytes int) bool {
 	if to != nil {
 		age = n.env.Mono - max(p.sentAt, p.heldTill) - stamp.Time(valueBytes/slowBytesPerMicro)
 	}
-	if to != nil && age < to.patience() {
+	if to != nil && age < n.patience(to) {
 		return false
 	}
 	if next, _ := n.choose(p.shard, p.tried); next == nil {
@@ -288,10 +288,10 @@ func (n *Node) overdue(p *part, valueBytes int) bool {
 			to.silent, n.suspects = true, append(n.suspects, to)
 		}
 	case to.silent:
-	case n.strain > n.env.Tuning.Heartbeat/2:
+	case n.strain > n.env.Tuning.Heartbeat/2 || n.flushGap > n.tuned.Heartbeat:
 		// More copies would only deepen an overload.
 		return false
-	case age >= hedgeAfter && n.hedges >= hedgeCost:
+	case age >= hedgeAfter+3*n.flushGap && n.hedges >= hedgeCost:
 		n.hedges -= hedgeCost
 	case age < rescueAfter:
 		return false

@@ -82,6 +82,7 @@ type Node struct {
 	routing
 	forwarding
 	regionalCut
+	spacing
 	memory
 	pacing pacing
 }
@@ -96,6 +97,7 @@ func New(cfg Config, links Links) *Node {
 		Self: cfg.ID, Map: cfg.Map, Tuning: cfg.Tuning, Arena: cfg.Arena,
 		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*seatOutbox)(n), //nolint:gosec // the simulator needs a seeded source
 	}
+	n.tuned = cfg.Tuning
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
 	n.round = n.env.Rand.Uint32()
 	n.setLimit(cfg.MemoryLimit, cfg.Evict)

@@ -29,10 +29,10 @@ const (
 // pacing gives the seats their credit for copies.
 type pacing struct {
 	// served counts the requests of other nodes.
-	served        uint64
-	ops, traffic  meter
-	steps         uint64 // bytes copied either way, at the last tick
-	began, stepAt stamp.Time
+	served              uint64
+	ops, taken, traffic meter
+	steps               uint64 // bytes copied either way, at the last tick
+	began, stepAt       stamp.Time
 	// ordinary is the traffic before copying began. A copier's forwarded reads add
 	// to it afterwards, and should not earn it more.
 	ordinary int64
@@ -55,6 +55,7 @@ func (n *Node) paceCopies() {
 	p, env, c := &n.pacing, &n.env, &n.env.Counters
 	elapsed := env.Mono - n.tickedAt
 	p.ops.note(c.Reads+c.Writes+p.served, elapsed, opsSpan)
+	p.taken.note(c.Taken, elapsed, opsSpan)
 	p.traffic.note(c.BytesSent-c.SourcedBytes, elapsed, trafficSpan)
 	if steps := c.CopiedBytes + c.SourcedBytes; steps != p.steps {
 		p.steps, p.stepAt = steps, env.Mono

@@ -142,4 +142,4 @@ func (n *Node) hear(p *peer) {
 
 // patience is how long a node may say nothing after it was asked something,
 // before everything outstanding is sent elsewhere.
-func (p *peer) patience() stamp.Time { return min(2*ms+4*p.trip, 20*ms) }
+func (n *Node) patience(p *peer) stamp.Time { return min(2*ms+4*max(p.trip, n.flushGap), 20*ms) }

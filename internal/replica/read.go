@@ -163,7 +163,12 @@ func (s *Seat) cutHides(keys [][]byte, view *versions.View) bool {
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.
 func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, reply *wire.Reply) bool {
-	ready, settled, newest, size := true, false, !s.gap.Open(), 0
+	ready, settled, size := true, false, 0
+	if req.Verb == wire.Snapshot {
+		if reply.Until = s.watermark; s.gap.Open() {
+			reply.Until = req.Cut
+		}
+	}
 	for _, key := range req.Keys {
 		hash := req.Hash
 		if hash == 0 {
@@ -178,7 +183,9 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 			reply.Past.Raise(e.Origin, e.Safe)
 		}
 		reply.Now = max(reply.Now, record.Version.Time)
-		newest = newest && (req.Verb != wire.Snapshot || !s.store.Above(hash, record.Version))
+		if req.Verb == wire.Snapshot {
+			s.store.KeepHidden(hash, record.Version, view, &reply.Until)
+		}
 		value := wire.Value{Found: versions.Live(&record, now)}
 		if value.Found {
 			value.Bytes, value.Expires = record.Value, record.Expires
@@ -208,11 +215,6 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 	}
 	if settled {
 		reply.Past.Merge(&s.store.Horizon)
-	}
-	if req.Verb == wire.Snapshot {
-		if reply.Until = req.Cut; newest {
-			reply.Until = s.watermark
-		}
 	}
 	if req.Verb == wire.Snapshot && reply.Now > now {
 		// Its writer may have seen another key expire by then.

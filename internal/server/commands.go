@@ -56,6 +56,7 @@ func init() {
 		"wp.del":       {(*conn).wpDel, -3, writes, 1},
 		"wp.fill":      {(*conn).wpFill, -5, writes, 1},
 		"wp.unordered": {(*conn).wpUnordered, 1, noNode, 0},
+		"wp.ready":     {(*conn).wpReady, 1, 0, 0},
 		"wp.merge":     {(*conn).wpMerge, 2, 0, 0},
 
 		"get":         {(*conn).get, 2, reads | deferred, 1},

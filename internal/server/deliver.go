@@ -40,7 +40,7 @@ func (c *conn) Deliver() {
 	c.queueReplies()
 	waiting := c.waiting
 	c.mu.Unlock()
-	c.sock.Flush()
+	c.host.Send(c.sock)
 	c.backedUp()
 	if waiting {
 		c.nudge()

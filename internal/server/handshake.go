@@ -36,6 +36,15 @@ func (c *conn) ping(args [][]byte) error {
 	return wrongArity(args[0])
 }
 
+func (c *conn) wpReady([][]byte) error {
+	answer := "NO"
+	if c.host.Status().Ready {
+		answer = "YES"
+	}
+	c.out = resp.AppendSimple(c.out, answer)
+	return nil
+}
+
 func (c *conn) echo(args [][]byte) error {
 	c.out = resp.AppendBulk(c.out, args[1])
 	return nil

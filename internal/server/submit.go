@@ -49,8 +49,10 @@ func (c *conn) feed(more bool) {
 	c.queueReplies()
 	c.room, c.unsent = c.window-c.unfinished(), more
 	c.mu.Unlock()
-	if !more || c.sock.Queued() >= smallBytes {
+	if c.host == nil || c.sock.Queued() >= smallBytes {
 		c.sock.Flush()
+	} else if !more {
+		c.host.Send(c.sock)
 	}
 	if c.backedUp() {
 		c.room = 0

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -23,6 +24,13 @@ func rawIO(call, fd uintptr, p []byte) (int, error) {
 		return 0, errno
 	}
 	return int(n), nil
+}
+
+// Nap sleeps and keeps the processor, so that input wakes no thread meanwhile if
+// there is only one. A signal may cut it short.
+func Nap(d time.Duration) {
+	span := syscall.NsecToTimespec(int64(d))
+	_, _, _ = syscall.RawSyscall(syscall.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0)
 }
 
 // Sync is fsync(2), followed by advice to drop the first uncache bytes of the

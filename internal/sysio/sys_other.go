@@ -1,10 +1,11 @@
-//go:build !linux || !(amd64 || arm64)
+//go:build unix && !(linux && (amd64 || arm64))
 
 package sysio
 
 import (
 	"os"
 	"syscall"
+	"time"
 )
 
 // Read is read(2).
@@ -12,6 +13,9 @@ func Read(fd uintptr, p []byte) (int, error) { return syscall.Read(int(fd), p) }
 
 // Write is write(2).
 func Write(fd uintptr, p []byte) (int, error) { return syscall.Write(int(fd), p) }
+
+// Nap sleeps.
+func Nap(d time.Duration) { time.Sleep(d) }
 
 // Sync makes f durable.
 func Sync(f *os.File, _ int64) error { return f.Sync() }

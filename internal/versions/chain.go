@@ -108,6 +108,17 @@ func (v *View) shows(e *Entry) bool {
 	return v.At.Covers(&e.Deps) || v.Fresh && e.Homebound && e.Origin == v.Region
 }
 
+// stopShort keeps until below deps, in the region where the view is furthest from them.
+func (v *View) stopShort(deps, until *stamp.Vector) {
+	far := 0
+	for r := range deps {
+		if deps[r]-v.At[r] > deps[far]-v.At[far] {
+			far = r
+		}
+	}
+	until[far] = min(until[far], max(deps[far]-1, v.At[far]))
+}
+
 // best returns the highest entry of key that the view shows, if it beats floor.
 func (c *chain) best(key []byte, view *View, floor stamp.Version) *Entry {
 	switch e := c.top; {

@@ -81,10 +81,25 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	return record, nil
 }
 
-// Above reports whether an unsettled entry with this hash may beat version.
-func (s *Store) Above(hash uint64, version stamp.Version) bool {
+// KeepHidden lowers until, but not below view, so that no view up to it shows an
+// entry with this hash that beats the version which view shows.
+func (s *Store) KeepHidden(hash uint64, shown stamp.Version, view *View, until *stamp.Vector) {
 	c := s.chains.get(hash)
-	return c != nil && version.Less(c.top.Version)
+	if c == nil || !shown.Less(c.top.Version) {
+		return
+	}
+	for r := range stamp.Region(stamp.MaxRegions) {
+		links := c.from(r)
+		next := upTo(links, view.At[r])
+		if next < len(links) {
+			until[r] = min(until[r], links[next].from-1)
+		}
+		for i := next - 1; i >= 0 && shown.Less(links[i].peak); i-- {
+			if e := links[i].entry; shown.Less(e.Version) {
+				view.stopShort(&e.Deps, until)
+			}
+		}
+	}
 }
 
 // Lookup names a key, by its hash, for table.Warm.

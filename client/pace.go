@@ -1,0 +1,42 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// While commands queue on their way, a connection is written once a round, and a
+// round is as long as that queueing. Fewer and larger packets then shorten the
+// queue, in this process, the network and the server alike. All connections keep
+// the same rounds, so a call that needs several waits only once.
+const (
+	roundStep = time.Millisecond
+	maxRound  = 16 * time.Millisecond
+	// minCallers is the fewest calls under way that have anything to share.
+	minCallers = 16
+	// queueingSamples is how many round trips the mean is over.
+	queueingSamples = 64
+)
+
+// pace follows how long commands queue, over all servers.
+type pace struct {
+	queueing atomicDuration
+	callers  atomic.Int32
+}
+
+// sample takes the round trip of a write to s. Its queueing is its excess over
+// the quickest.
+func (p *pace) sample(s *server, trip time.Duration) {
+	excess := trip - s.distance.Load()
+	p.queueing.average(excess, queueingSamples)
+	s.queueing.average(excess, queueingSamples/4)
+}
+
+// nextRound returns when a connection that is written now may be written again.
+func (p *pace) nextRound(now instant) instant {
+	round := min(p.queueing.Load(), maxRound).Truncate(roundStep)
+	if round <= 0 || p.callers.Load() < minCallers {
+		return 0
+	}
+	return (now + round/4).Truncate(round) + round
+}

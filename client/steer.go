@@ -1,0 +1,53 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A direct client leaves a seat that queues much longer than the region's servers
+// do on average, which takes load off slow and crowded machines. It does so by
+// chance, so that the seat's clients do not all leave together.
+const (
+	steerEvery = 250 * time.Millisecond
+	steerOdds  = 4
+	// Much longer is half as long again, and steerMargin more.
+	steerMargin = time.Millisecond
+	// returnAfter is when the first seat, which may be the nearest, gets another chance.
+	returnAfter = 20 * time.Second
+)
+
+// steer reconsiders each group's favourite seat. Only the watcher calls it.
+func (r *routes) steer(usual time.Duration, now instant) {
+	limit := usual + usual/2 + steerMargin
+	for _, g := range r.groups {
+		if g.seats > 1 && rand.N(steerOdds) == 0 {
+			g.steer(limit, now)
+		}
+	}
+	// What is known of a server fades, unless it is still in use.
+	for _, s := range r.servers {
+		if q := s.queueing.Load(); q > usual {
+			s.queueing.Store(q - (q-usual)/32)
+		}
+	}
+}
+
+func (r *route) steer(limit time.Duration, now instant) {
+	queueing := func(seat int) time.Duration { return r.servers[seat].queueing.Load() }
+	was := int(r.favourite.Load())
+	best := was
+	if queueing(was) > limit {
+		for i := range r.seats {
+			if queueing(i) < queueing(best) && !r.servers[i].away.Load() {
+				best = i
+			}
+		}
+	} else if now-r.leftAt > returnAfter && queueing(0) <= limit {
+		best = 0
+	}
+	if was == 0 {
+		r.leftAt = now
+	}
+	r.favourite.Store(int32(best))
+}

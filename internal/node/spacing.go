@@ -1,0 +1,47 @@
+package node
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// A wake-up or a packet costs far more than an operation. So on a machine that is
+// short of processors, the node asks its caller to space out its flushes, and
+// sends reports and streams less often to match.
+const (
+	// The gap is gapGain times the mean wait for a processor beyond calmWait, which
+	// is about what waking takes on an idle machine.
+	gapGain  = 32
+	calmWait = 120
+	// maxWait keeps rare stalls out of the mean, which is over waitSamples.
+	maxWait     = ms
+	waitSamples = 64
+
+	minGap, maxGap = ms / 2, 12 * ms
+	// A node with little work has little to save, whoever keeps its machine busy.
+	// Its gap is at most idleGap, and a microsecond for each operation a second,
+	// of which a replicated write counts as half.
+	idleGap = 4 * ms
+	// The heartbeat is a multiple of beatStep, at least half a step above the gap.
+	beatStep = 4 * ms
+)
+
+type spacing struct {
+	// tuned is the Tuning that the node was given.
+	tuned Tuning
+	// waits is waitSamples times the mean wait.
+	waits    stamp.Time
+	flushGap stamp.Time
+}
+
+// NoteWait takes a sample of how long the node had to wait for a processor. It
+// returns how far apart flushes should now be, or zero if they should not wait.
+func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
+	n.waits += min(max(wait, 0), maxWait) - n.waits/waitSamples
+	work := stamp.Time(n.pacing.ops.rate + n.pacing.taken.rate/2)
+	if gap = min(gapGain*(n.waits/waitSamples-calmWait), idleGap+work, maxGap); gap < minGap {
+		gap = 0
+	}
+	n.flushGap, n.env.Tuning = gap, n.tuned
+	if beat := (gap + beatStep/2 + beatStep - 1) / beatStep * beatStep; beat > max(n.tuned.Heartbeat, beatStep) {
+		n.env.Tuning.Heartbeat, n.env.Tuning.Stream = beat, max(3*beat, n.tuned.Stream)
+	}
+	return gap
+}

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package sysio
+
+import "net"
+
+// Wrap returns plain. Only the client is built for these systems.
+func Wrap(plain net.Conn) net.Conn { return plain }
