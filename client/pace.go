@@ -27,8 +27,12 @@ type pace struct {
 // sample takes the round trip of a write to s. Its queueing is its excess over
 // the quickest.
 func (p *pace) sample(s *server, trip time.Duration) {
-	excess := trip - s.distance.Load()
-	p.queueing.average(excess, queueingSamples)
+	s.reachedIn(trip)
+	excess, samples := trip-s.distance.Load(), time.Duration(queueingSamples)
+	if excess > p.queueing.Load() {
+		samples /= 2 // an overload must be noticed before it feeds on itself
+	}
+	p.queueing.average(excess, samples)
 	s.queueing.average(excess, queueingSamples/4)
 }
 

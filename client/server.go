@@ -94,13 +94,19 @@ func (s *server) warm() {
 // measured takes one wait for bytes into the smoothed figure. It is a round
 // trip if the connection was idle before.
 func (s *server) measured(wait time.Duration, roundTrip bool) {
-	if least := s.distance.Load(); roundTrip && wait > 0 && (least == 0 || wait < least) {
-		s.distance.Store(wait)
+	if roundTrip {
+		s.reachedIn(wait)
 	}
 	if wait > s.stall.Load() {
 		s.stall.Store(min(wait, maxPatience))
 	}
 	s.rtt.average(wait, 16)
+}
+
+func (s *server) reachedIn(trip time.Duration) {
+	if least := s.distance.Load(); trip > 0 && (least == 0 || trip < least) {
+		s.distance.Store(trip)
+	}
 }
 
 // setAside keeps new calls off the server until it is seen to answer.

@@ -171,7 +171,7 @@ func (w *watcher) patience(s *server) time.Duration {
 	if w.budget < 0 {
 		patience += time.Duration(float64(longPatience) * -w.budget / maxHedgeBudget)
 	}
-	return min(patience, probeTimeout/2)
+	return patience
 }
 
 var ping, askReady = resp.AppendCommand(nil, "PING"), resp.AppendCommand(nil, "WP.READY")
