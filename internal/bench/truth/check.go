@@ -44,6 +44,8 @@ type Read struct {
 	Got    []byte // nil is a miss
 
 	step uint32
+	// foreign says that another run wrote Got.
+	foreign bool
 }
 
 // Checker judges the answers of one run.
@@ -66,14 +68,14 @@ func (c *Checker) Check(past *Past, reads []Read, snapshot bool) []Wrong {
 	)
 	for i := range reads {
 		r := &reads[i]
-		r.step = 0
+		r.step, r.foreign = 0, false
 		if r.Got != nil {
 			v, ok := Decode(learned, r.Key, r.Got)
 			if !ok {
 				wrong = append(wrong, Wrong{Corrupt, fmt.Sprintf("%s: %d bytes that nobody wrote to it", r.Key, len(r.Got))})
 				continue
 			}
-			if v.Run == c.Run {
+			if r.foreign = v.Run != c.Run; !r.foreign {
 				r.step, learned = v.Step, v.Past
 			}
 		}
@@ -106,6 +108,9 @@ func (c *Checker) judge(past Past, r *Read) (Wrong, bool) {
 		return Wrong{}, false
 	case r.Class == Own && !want.Present:
 		return Wrong{Undeleted, fmt.Sprintf("%s: got version %d after the session deleted it", r.Key, r.step)}, true
+	case r.step < want.Step && r.foreign:
+		return Wrong{Stale, fmt.Sprintf("%s: got a value written by another run, but this run's version %d is in the session's past; "+
+			"the likely cause is that a run or a preload with the same --seed overlaps this one", r.Key, want.Step)}, true
 	case r.step < want.Step:
 		return Wrong{Stale, fmt.Sprintf("%s: got version %d, but version %d is in the session's past", r.Key, r.step, want.Step)}, true
 	}

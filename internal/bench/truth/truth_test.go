@@ -3,6 +3,7 @@ package truth
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 )
 
@@ -73,6 +74,17 @@ func TestCheck(t *testing.T) {
 		}
 		if got != tc.want {
 			t.Errorf("%s: got %q, want %q", tc.name, got, tc.want)
+		}
+	}
+}
+
+func TestStaleReadNamesAnotherRun(t *testing.T) {
+	c := Checker{Schedule: Schedule{Fares: 1, Feeds: 1}, Run: 7, Preloaded: 1}
+	for run, want := range map[uint32]string{6: "written by another run", 7: "got version 0"} {
+		past := Past{{Feed: 0, Step: 3}}
+		wrong := c.Check(&past, []Read{{Key: "fare", Got: Value{Run: run}.Encode(nil, "fare", 50, 1)}}, false)
+		if len(wrong) != 1 || wrong[0].Kind != Stale || !strings.Contains(wrong[0].Detail, want) {
+			t.Errorf("a preloaded value of run %d: got %v, want a stale read that says %q", run, wrong, want)
 		}
 	}
 }
