@@ -46,7 +46,7 @@ func (h *Host) unlockAndSend(mayYield bool) {
 		return
 	}
 	h.flushing, h.flushingSince = true, h.mono
-	if inRounds && !(late && h.crowded()) {
+	if inRounds && (!late || !h.crowded()) {
 		h.setTimer()
 		h.mu.Unlock()
 		signal(h.roundDue)

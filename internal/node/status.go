@@ -18,8 +18,10 @@ type Status struct {
 	MemoryBytes int64 `json:"memory_bytes"`
 	LogBytes    int64 `json:"log_bytes"`
 	// Full says that writes to the node's shards are refused for want of memory.
-	Full     bool     `json:"full"`
-	Counters Counters `json:"counters"`
+	Full bool `json:"full"`
+	// Round is how far apart the node's flushes are for want of processors, or zero.
+	Round    stamp.Time `json:"round_microseconds"`
+	Counters Counters   `json:"counters"`
 }
 
 // SeatStatus describes one seat.
@@ -32,7 +34,7 @@ type Counters = replica.Counters
 func (n *Node) Status() Status {
 	status := Status{
 		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Full: n.env.Full, Counters: n.env.Counters,
-		Ready: n.clock.Agreed() && n.env.Map.Group(n.home, 0) != topology.Group{},
+		Ready: n.clock.Agreed() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
 	}
 	for _, s := range n.seats {
 		seat := s.Status()

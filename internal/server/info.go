@@ -37,10 +37,9 @@ func (c *conn) info(args [][]byte) error {
 	}
 	var status node.Status
 	var limit int64
-	var round time.Duration
 	var visibility, replication stamp.Time
 	if c.host != nil {
-		status, limit, round = c.host.Status(), c.host.MemoryLimit(), c.host.Round()
+		status, limit = c.host.Status(), c.host.MemoryLimit()
 		visibility, replication = status.WorstLags(c.host.Map())
 	}
 	keys := 0
@@ -62,7 +61,7 @@ func (c *conn) info(args [][]byte) error {
 	section("Persistence", "loading", bit(c.host == nil))
 	section("Stats", "total_connections_received", accepted, "rejected_connections", rejected,
 		"reads", status.Counters.Reads, "writes", status.Counters.Writes, "forwarded", status.Counters.Forwarded,
-		"round_microseconds", round.Microseconds(), "refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions, "keys", keys, "hedges", status.Counters.Hedges)
+		"round_microseconds", status.Round.Duration().Microseconds(), "refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions, "keys", keys, "hedges", status.Counters.Hedges)
 	section("Replication", "role", "master", "seats", len(status.Seats), "ready", bit(status.Ready),
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
