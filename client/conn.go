@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
@@ -88,7 +89,7 @@ func (c *conn) fail(err error) {
 
 // serve connects, and then reads replies until the connection fails.
 func (c *conn) serve(delay time.Duration) error {
-	sleep(c.life, delay)
+	ctxtime.Sleep(c.life, delay)
 	opts := &c.server.client.opts
 	ctx, cancel := context.WithTimeout(c.life, dialTimeout)
 	socket, err := opts.DialContext(ctx, "tcp", c.server.addr)

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -25,7 +26,7 @@ const (
 )
 
 func (c *Client) keepFresh() {
-	for sleep(c.life, refreshPause) {
+	for ctxtime.Sleep(c.life, refreshPause) {
 		select {
 		case <-c.stale:
 		case <-time.After(refreshEvery/2 + rand.N(refreshEvery)):

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 )
 
 const (
@@ -77,7 +79,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	if c.clock.now()+pause >= b.deadline || b.failFast && round+1 >= len(b.routes.any.servers) {
 		return cause
 	}
-	if !sleep(ctx, pause) {
+	if !ctxtime.Sleep(ctx, pause) {
 		return fmt.Errorf("%w, after: %w", ctx.Err(), cause)
 	}
 	c.counters.retries.Add(uint64(len(failed)))

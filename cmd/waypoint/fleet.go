@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/fleet"
 )
 
@@ -90,7 +91,8 @@ func (c *fleetNodesCmd) await(ctx context.Context) ([]*fleet.Node, error) {
 	if err != nil || len(nodes) == 0 {
 		return nil, err
 	}
-	return nodes, sleepUntil(ctx, c.startTime())
+	ctxtime.Sleep(ctx, time.Until(c.startTime()))
+	return nodes, ctx.Err()
 }
 
 func (c *fleetNodesCmd) startTime() time.Time { return time.UnixMilli(int64(c.Start * 1000)) }
@@ -101,14 +103,6 @@ func (c *fleetNodesCmd) Validate() error {
 		return errors.New("--start must be in Unix seconds, and within a day")
 	}
 	return nil
-}
-
-func sleepUntil(ctx context.Context, at time.Time) error {
-	select {
-	case <-time.After(time.Until(at)):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
 }
 
 // act acts on all the nodes at once.

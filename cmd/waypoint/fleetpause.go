@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/fleet"
 )
 
@@ -37,7 +38,7 @@ func (c *fleetPauseCmd) pause(ctx context.Context, nodes ...*fleet.Node) error {
 	if err := c.act(ctx, "pause", nodes); err != nil || c.For == 0 {
 		return err
 	}
-	_ = sleepUntil(ctx, time.Now().Add(c.For))
+	ctxtime.Sleep(ctx, c.For)
 	return c.act(context.WithoutCancel(ctx), "resume", nodes)
 }
 
@@ -64,7 +65,7 @@ func (c *fleetPauseCmd) takeTurns(ctx context.Context) error {
 		case node == nil:
 		case time.Since(at) > c.Every:
 			fmt.Printf("too late for the turn of %s at %s\n", node.Name, at.UTC().Format(time.RFC3339Nano))
-		case sleepUntil(ctx, at) == nil:
+		case ctxtime.Sleep(ctx, time.Until(at)):
 			all.Go(func() error { return c.pause(ctx, node) })
 		}
 	}

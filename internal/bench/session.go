@@ -12,6 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/bench/truth"
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 )
 
 const (
@@ -205,10 +206,5 @@ func sleep(ctx context.Context, d time.Duration) bool {
 		time.Sleep(d)
 		return ctx.Err() == nil
 	}
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return ctx.Err() == nil
-	}
+	return ctxtime.Sleep(ctx, d)
 }

@@ -11,7 +11,7 @@ func (h *Host) keepSendingBacklog(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		h.mesh.BulkTurn(func() {
+		h.mesh.BacklogTurn(func() {
 			h.with(func() {
 				if h.node.SendBacklog(); h.node.Backlogged() {
 					signal(h.backlogged)

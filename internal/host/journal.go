@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/disk"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -102,7 +103,7 @@ func (h *Host) keepSynced(ctx context.Context) {
 			h.with(func() { h.check(err) })
 		}
 		if urgent {
-			sleep(ctx, min(max(syncPause, restFactor*time.Since(began)), syncEvery/2))
+			ctxtime.Sleep(ctx, min(max(syncPause, restFactor*time.Since(began)), syncEvery/2))
 		}
 	}
 }
@@ -158,7 +159,7 @@ func (h *Host) checkpoint(ctx context.Context) error {
 		} else {
 			err = h.journal.Drain()
 		}
-		if !sleep(ctx, max(checkpointPause, restFactor*took)) {
+		if !ctxtime.Sleep(ctx, max(checkpointPause, restFactor*took)) {
 			return nil
 		}
 	}
@@ -169,14 +170,4 @@ func (h *Host) checkpoint(ctx context.Context) error {
 		h.cfg.Log.Info("journal compacted", "bytes_before", before, "bytes", h.journal.Bytes(), "took", time.Since(began).Round(time.Millisecond))
 	}
 	return err
-}
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -83,10 +83,10 @@ func (m *Mesh) drop(p *peer, cause error) {
 func (m *Mesh) serve(c *connection) {
 	far := c.peer.id.Region() != m.id.Region()
 	m.end(c, c.Serve(func(data []byte) (used int, err error) {
-		if !far || len(data) < bulkBytes {
+		if !far || len(data) < backlogBytes {
 			return m.receive(c, data)
 		}
-		m.BulkTurn(func() { used, err = m.receive(c, data) })
+		m.BacklogTurn(func() { used, err = m.receive(c, data) })
 		return used, err
 	}))
 }

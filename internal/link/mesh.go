@@ -42,8 +42,8 @@ type Mesh struct {
 	boot  uint64
 	// now counts sweeps. It stands still while the process is paused, so a
 	// process that wakes does not take its peers for silent.
-	now  atomic.Int64
-	bulk bulk
+	now   atomic.Int64
+	turns backlogTurns
 
 	cluster *topology.Map
 	peers   map[topology.NodeID]*peer

@@ -12,7 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
-// How an Op is checked and begun. Its later steps are in round.go.
+// How an Op is checked and begun. Its later steps are in progress.go.
 
 const (
 	// idLead is how long before its time a write's ID is good.

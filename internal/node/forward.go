@@ -288,7 +288,7 @@ func (n *Node) overdue(p *part, valueBytes int) bool {
 			to.silent, n.suspects = true, append(n.suspects, to)
 		}
 	case to.silent:
-	case n.strain > n.env.Tuning.Heartbeat/2 || n.flushGap > n.tuned.Heartbeat:
+	case n.strained() || n.flushGap > n.tuned.Heartbeat:
 		// More copies would only deepen an overload.
 		return false
 	case age >= hedgeAfter+3*n.flushGap && n.hedges >= hedgeCost:

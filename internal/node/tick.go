@@ -16,6 +16,9 @@ func (n *Node) busy() bool {
 	return n.inFlight > 0 || n.env.Mono-max(n.busyAt, n.env.WroteAt) < linger
 }
 
+// strained reports whether ticks have been late, for want of a processor.
+func (n *Node) strained() bool { return n.strain > n.env.Tuning.Heartbeat/2 }
+
 // next returns the monotonic time of cluster time's next multiple of period.
 // Nodes that tick together close the same times, and their messages share packets.
 func (n *Node) next(period stamp.Time) stamp.Time {

@@ -122,8 +122,8 @@ func (s *Seat) setWindow() {
 
 func (s *Seat) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
 
-// pace lets a write go, or holds it until there is room.
-func (s *Seat) pace(from topology.NodeID, req *wire.Request) {
+// writeOrHold lets a write go, or holds it until there is room.
+func (s *Seat) writeOrHold(from topology.NodeID, req *wire.Request) {
 	if len(s.heldWrites) == 0 && s.windowOpen() {
 		s.write(from, req)
 		return

@@ -34,7 +34,7 @@ const maxWaiters = 16384
 func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
 	switch {
 	case req.Verb == wire.Write:
-		s.pace(from, req)
+		s.writeOrHold(from, req)
 	case !s.Serving() || len(s.waiters) >= maxWaiters:
 		s.refuse(from, req.ID, wire.Elsewhere)
 	case req.Verb >= wire.Fresh:

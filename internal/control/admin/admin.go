@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 )
 
 const (
@@ -66,10 +67,7 @@ func poll(ctx context.Context, step func() (done bool, err error)) error {
 		} else if done || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(pollEvery):
-		}
+		ctxtime.Sleep(ctx, pollEvery)
 	}
 }
 

@@ -62,7 +62,7 @@ func (n *Node) paceCopies() {
 	} else if env.Mono-p.stepAt > trafficSpan {
 		p.began, p.ordinary = env.Mono, p.traffic.rate
 	}
-	give := p.rate(env.Tuning.CopyRate, env.Mono, n.strain > env.Tuning.Heartbeat/2)
+	give := p.rate(env.Tuning.CopyRate, env.Mono, n.strained())
 	// A copier that has just started knows no ordinary traffic, and leaves most to its sources.
 	take := min(max(2*give, env.Tuning.CopyRate/8), env.Tuning.CopyRate)
 	if n.inFlight > copyYieldsAt {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-func TestBulkWorkGivesWayToInput(t *testing.T) {
+func TestBacklogWorkGivesWayToInput(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	r, w, err := os.Pipe()
 	if err != nil {
@@ -31,8 +31,8 @@ func TestBulkWorkGivesWayToInput(t *testing.T) {
 			if turns > 2 {
 				t.Fatalf("input was left unread for %d slices", turns)
 			}
-			m.BulkTurn(func() {
-				for began := time.Now(); time.Since(began) <= m.bulk.left; {
+			m.BacklogTurn(func() {
+				for began := time.Now(); time.Since(began) <= m.turns.left; {
 					continue
 				}
 			})
