@@ -97,7 +97,7 @@ The ring's runs had the collector off, as had two of the others. With it on, abo
 
 Writing outside the lock was the other option, and was not built: output must wait for the write, so the stall would only move, and each batch would pay a thread switch. The ring has the lifetime of the page cache, which the witnesses already rely on. The next Open finishes the file from it, if the file ends where the ring says; the chain checks the result like any other bytes. Each segment has its own ring, so a rotation waits for nothing.
 
-The price is 2 MiB a node, and that a killed container with a fresh `/dev/shm` loses up to 256 KiB or a second of batches. Such a journal was never whole, but used to replay them all.
+The price is 2 MiB a node. At first a killed container with a fresh `/dev/shm` also lost up to 256 KiB or a second of batches, so the ring is now [used only where shared memory lasts](second-reading.md).
 
 With a seat out, ten nodes syncing 5 ms apart made 1,300 to 1,400 syncs a second and used about 0.2 of a core more than at one a second. At 25 ms they make 360 and use about 0.07. The pause now also grows to four times the last sync's length. Checkpoints rest four times as long as each step took and sync every 4 MiB; their effect on the tail was not measured.
 

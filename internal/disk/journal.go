@@ -39,14 +39,6 @@ var (
 	ErrClosed = errors.New("the journal is closed")
 )
 
-// file is a segment that is open for writing.
-type file interface {
-	Write([]byte) (int, error)
-	Drain() error
-	Sync() error
-	Close() error
-}
-
 // Journal is an open journal.
 type Journal struct {
 	dir     *os.File // holds the lock on the directory
@@ -75,8 +67,8 @@ type Journal struct {
 }
 
 // Append adds a batch. Once it returns, the batch survives the death of the
-// process, though not a loss of power before the next Sync. It makes no system
-// call, unless the disk has fallen behind by all that a spool holds.
+// process, though not a loss of power before the next Sync. Where shared
+// memory lasts, it makes no system call unless the disk is a whole ring behind.
 func (j *Journal) Append(batch []byte) error {
 	if len(batch) > MaxBatchBytes {
 		return j.fail(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(batch), MaxBatchBytes))
@@ -106,7 +98,7 @@ func (j *Journal) writeFrame(batch []byte, chain uint64) error {
 			return err
 		}
 	}
-	return nil
+	return j.current.Commit()
 }
 
 // Drain waits until the system has taken what was appended. A caller with much
@@ -154,7 +146,7 @@ func (j *Journal) RotateWithin(within func(turn func())) (mark uint64, err error
 	if err != nil {
 		return 0, err
 	}
-	f, err := j.openSpool(mark, os.O_CREATE|os.O_EXCL)
+	f, err := j.openSegment(mark, os.O_CREATE|os.O_EXCL)
 	if err != nil {
 		return 0, fmt.Errorf("start a journal segment: %w", err)
 	}
@@ -171,6 +163,9 @@ func (j *Journal) switchTo(f file, number uint64) error {
 		return j.err
 	}
 	n, err := f.Write(seal(segmentMagic, segmentHeader{ID: j.id, Number: number, Start: j.end}))
+	if err == nil {
+		err = f.Commit()
+	}
 	if err != nil {
 		return err
 	}

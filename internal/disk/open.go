@@ -82,7 +82,7 @@ func (j *Journal) recover(m machine, replay func([]byte) error) (r Recovery, err
 		}
 		return r, j.Sync()
 	}
-	j.current, err = j.openSpool(j.number, 0)
+	j.current, err = j.openSegment(j.number, 0)
 	return r, err
 }
 

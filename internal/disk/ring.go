@@ -25,6 +25,7 @@ const (
 	ringBootWord
 	ringIDWord
 	segmentWord
+	mountsWord
 	ringWords
 
 	// ringBytes is half a second of a busy node's appends.
@@ -45,17 +46,17 @@ type ring struct {
 
 func (m machine) ringDir() string { return filepath.Join(m.dir, ringsName) }
 
-func ringPrefix(dir string) string { return pathWitness(dir) + "-" }
+func ringPrefix(id uint64) string { return idWitness(id) + "-" }
 
 func (m machine) newRing(dir string, id, number, size uint64) (r ring, err error) {
 	if err := os.MkdirAll(m.ringDir(), dirMode); err != nil {
 		return r, err
 	}
-	if r.file, err = os.CreateTemp(m.ringDir(), ringPrefix(dir)); err != nil {
+	if r.file, err = os.CreateTemp(m.ringDir(), ringPrefix(id)); err != nil {
 		return r, err
 	}
 	b := make([]byte, 0, ringPathStart+len(dir))
-	for _, v := range [ringWords]uint64{tailWord: size, headWord: size, ringBootWord: m.boot, ringIDWord: id, segmentWord: number} {
+	for _, v := range [ringWords]uint64{tailWord: size, headWord: size, ringBootWord: m.boot, ringIDWord: id, segmentWord: number, mountsWord: m.mounts} {
 		b = binary.NativeEndian.AppendUint64(b, v)
 	}
 	// Writing claims the pages now, so that a put can never fault for want of space.
@@ -63,7 +64,7 @@ func (m machine) newRing(dir string, id, number, size uint64) (r ring, err error
 		err = sysio.WriteAt(r.file, append(b[:ringPathStart], dir...), 0)
 	}
 	if err == nil {
-		err = r.mapFile()
+		err = r.mapFile(unix.MAP_SHARED)
 	}
 	if err != nil {
 		return r, errors.Join(fmt.Errorf("it needs %d MiB of shared memory: %w", ringBytes>>20, err), os.Remove(r.file.Name()), r.file.Close())
@@ -71,8 +72,8 @@ func (m machine) newRing(dir string, id, number, size uint64) (r ring, err error
 	return r, nil
 }
 
-func (r *ring) mapFile() (err error) {
-	r.mem, err = unix.Mmap(int(r.file.Fd()), 0, ringPathStart, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+func (r *ring) mapFile(sharing int) (err error) {
+	r.mem, err = unix.Mmap(int(r.file.Fd()), 0, ringPathStart, unix.PROT_READ|unix.PROT_WRITE, sharing)
 	return err
 }
 
@@ -126,52 +127,69 @@ func removeIfThere(path string) error {
 // drainRings finishes the appends that a dead process left for dir. It also
 // deletes the rings of journals that are gone, which are too large to keep.
 func (m machine) drainRings(dir string) error {
+	var found manifest
+	if err := readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &found); fatal(err) {
+		return err
+	}
 	entries, err := os.ReadDir(m.ringDir())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	for _, e := range entries {
-		own := strings.HasPrefix(e.Name(), ringPrefix(dir))
+		own := strings.HasPrefix(e.Name(), ringPrefix(found.ID))
 		// Another journal's ring that stays is only memory kept until a later Open.
-		if err := m.visitRing(filepath.Join(m.ringDir(), e.Name()), own); own && err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := m.visitRing(filepath.Join(m.ringDir(), e.Name()), dir, own); own && err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-func (m machine) visitRing(path string, own bool) (err error) {
+func (m machine) visitRing(path, dir string, own bool) (err error) {
 	var r ring
 	if r.file, err = os.OpenFile(path, os.O_RDWR, 0); err != nil {
 		return err
 	}
 	defer r.file.Close()
-	// Our own can be locked only by a passing sweep, or by a journal at the same
-	// path in another container.
+	// Our own can be locked only by a passing sweep, or by the original of a copy.
 	inUse := unix.Flock(int(r.file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil
 	if inUse && !own {
 		return nil
 	}
-	dir, err := io.ReadAll(io.NewSectionReader(r.file, ringPathStart, unix.PathMax))
-	if err != nil || len(dir) == 0 && !own {
+	home, err := io.ReadAll(io.NewSectionReader(r.file, ringPathStart, unix.PathMax))
+	if err != nil || len(home) == 0 && !own {
 		return err // its maker may not have locked it yet
 	}
-	if len(dir) == 0 {
+	if len(home) == 0 {
 		return removeIfThere(path)
 	}
-	if err := r.mapFile(); err != nil {
+	if err := r.mapFile(unix.MAP_PRIVATE); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, unix.Munmap(r.mem)) }()
-	switch gone := r.word(ringBootWord).Load() != m.boot || journalGone(string(dir), r.word(ringIDWord).Load()); {
-	case gone && inUse, !gone && !own:
-		return nil
-	case !gone:
-		if err := r.complete(filepath.Join(string(dir), segmentName(r.word(segmentWord).Load()))); err != nil {
+	if r.word(ringBootWord).Load() != m.boot {
+		return removeIfThere(path)
+	}
+	if own {
+		if err := r.complete(filepath.Join(dir, segmentName(r.word(segmentWord).Load()))); err != nil {
 			return err
 		}
 	}
-	return removeIfThere(path)
+	if own && string(home) == dir || m.orphaned(&r, string(home)) {
+		return removeIfThere(path)
+	}
+	return nil
+}
+
+// orphaned reports whether a ring's journal has left home. Under other mounts that
+// path may be another directory, so the ring stays as long as its witness.
+func (m machine) orphaned(r *ring, home string) bool {
+	id := r.word(ringIDWord).Load()
+	if r.word(mountsWord).Load() == m.mounts {
+		return journalGone(home, id)
+	}
+	_, err := os.Stat(filepath.Join(m.dir, idWitness(id)))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // complete drains into a segment, unless that is not as its writer left it. The

@@ -4,16 +4,10 @@ import (
 	"errors"
 	"os"
 	"sync"
-
-	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
-const (
-	// drainBytes is how much gathers before it is written in the background.
-	drainBytes = 256 << 10
-	// uncacheStep keeps the pages that are still being filled.
-	uncacheStep = 1 << 20
-)
+// drainBytes is how much gathers before it is written in the background.
+const drainBytes = 256 << 10
 
 // spool is a segment that is being written, behind a ring in shared memory.
 //
@@ -33,22 +27,14 @@ type spool struct {
 	err error      // once set, the answer to every drain
 }
 
-// openSpool opens a segment to append to it, with extra flags for os.OpenFile.
-func (j *Journal) openSpool(number uint64, flags int) (file, error) {
-	f, err := os.OpenFile(j.path(segmentName(number)), os.O_WRONLY|flags, fileMode)
+func (j *Journal) newSpool(f *os.File, number uint64) (*spool, error) {
+	info, err := f.Stat()
 	if err != nil {
 		return nil, err
 	}
 	s := &spool{file: f, wake: make(chan struct{}, 1)}
-	info, err := f.Stat()
-	if err == nil {
-		s.ring, err = j.machine.newRing(j.dir.Name(), j.id, number, uint64(info.Size()))
-	}
-	if err != nil {
-		if flags&os.O_CREATE != 0 {
-			err = errors.Join(err, os.Remove(f.Name()))
-		}
-		return nil, errors.Join(err, f.Close())
+	if s.ring, err = j.machine.newRing(j.dir.Name(), j.id, number, uint64(info.Size())); err != nil {
+		return nil, err
 	}
 	s.drainer.Go(func() {
 		for range s.wake {
@@ -84,14 +70,13 @@ func (s *spool) Drain() error {
 	return s.err
 }
 
-// Sync also lets the system drop its copy of what is now on disk. The journal is
-// read only at a start, and would otherwise fill the page cache.
+func (s *spool) Commit() error { return nil }
+
 func (s *spool) Sync() error {
 	if err := s.Drain(); err != nil {
 		return err
 	}
-	size := int64(s.ring.word(tailWord).Load())
-	return sysio.Sync(s.file, size-size%uncacheStep)
+	return syncSegment(s.file, int64(s.ring.word(tailWord).Load()))
 }
 
 // Close leaves a ring that still holds anything for the next Open.

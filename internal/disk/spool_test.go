@@ -87,3 +87,59 @@ func TestAnyOpenDeletesTheRingsOfJournalsThatAreGone(t *testing.T) {
 		t.Error("a deleted journal kept its ring")
 	}
 }
+
+// A container that is killed comes back with empty shared memory.
+func TestNothingWaitsInSharedMemoryThatMayNotLast(t *testing.T) {
+	r := newRig(t)
+	r.lasting = false
+	r.expect(Recovery{Empty: true}, 0)
+	r.add(5)
+	r.rotate()
+	r.addBatch(strings.Repeat("large", maxCopyBytes))
+	r.add(5)
+	r.must(r.release())
+	r.expect(Recovery{Whole: true}, 11)
+	r.add(5)
+	r.must(r.release())
+	r.machine.dir = t.TempDir()
+	r.expect(Recovery{Problem: "its container has restarted"}, 16)
+}
+
+func TestRingFollowsItsJournal(t *testing.T) {
+	r := newRig(t)
+	r.add(5)
+	r.must(r.release())
+	original, copied := r.journal, t.TempDir()
+	r.restore(copied, r.read(original))
+	r.journal = copied
+	r.expect(Recovery{Whole: true}, 5)
+	r.journal = original
+	r.expect(Recovery{Whole: true}, 5)
+
+	r.add(5)
+	r.must(r.release())
+	r.journal += "-moved"
+	r.must(os.Rename(original, r.journal))
+	r.expect(Recovery{Whole: true}, 10)
+	if n := r.rings(); n != 1 {
+		t.Errorf("%d rings for one journal", n)
+	}
+}
+
+// Containers that share the host's memory may each have a journal at one path.
+func TestRingOutlastsAnotherJournalAtItsPath(t *testing.T) {
+	r := newRig(t)
+	r.add(5)
+	r.must(r.release())
+	r.must(os.Rename(r.journal, r.journal+"-hidden"))
+	elsewhere := r.machine
+	elsewhere.mounts++
+	other, _, err := elsewhere.open(r.journal, nil)
+	r.must(err)
+	r.must(other.Close())
+	r.must(os.RemoveAll(r.journal))
+	r.must(os.Rename(r.journal+"-hidden", r.journal))
+	if r.reopen(); len(r.batches) != 5 {
+		t.Errorf("%d of 5 batches are left", len(r.batches))
+	}
+}

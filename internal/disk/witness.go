@@ -50,6 +50,10 @@ func pathWitness(dir string) string { return fmt.Sprintf("path-%016x", xxhash.Su
 type machine struct {
 	dir  string
 	boot uint64
+	// lasting says that dir is sure to outlive the process, so batches may wait there.
+	lasting bool
+	// mounts names this process's view of the file systems.
+	mounts uint64
 }
 
 func thisMachine() (machine, error) {
@@ -57,7 +61,10 @@ func thisMachine() (machine, error) {
 	if err != nil {
 		return machine{}, fmt.Errorf("read the boot ID: %w", err)
 	}
-	m := machine{filepath.Join(sharedMemoryDir(), fmt.Sprint("waypoint-", os.Geteuid())), xxhash.Sum64String(boot)}
+	m := machine{
+		dir:  filepath.Join(sharedMemoryDir(), fmt.Sprint("waypoint-", os.Geteuid())),
+		boot: xxhash.Sum64String(boot), lasting: sharedMemoryLasts(), mounts: mountsID(),
+	}
 	if err := os.Mkdir(m.dir, dirMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return m, fmt.Errorf("it needs a few kilobytes of shared memory: %w", err)
 	}
