@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -175,5 +176,21 @@ func TestDialNamesWhatIsWrong(t *testing.T) {
 		}
 		f.pause("n2:1")
 		f.dial(t, client.Options{Addrs: []string{"n1:1", "n2:1", "n3:1"}})
+	})
+}
+
+func TestOOMIsOnlyForAWriteThatCannotHaveLanded(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		var tries atomic.Int32
+		f.answerWith(func(request) string {
+			if tries.Add(1) == 1 {
+				return "-TRYAGAIN it may have taken effect\r\n"
+			}
+			return "-OOM full\r\n"
+		})
+		if err := c.Set(ctx, "k", nil, 0); errors.Is(err, client.ErrOOM) || !errors.Is(err, client.ErrTryAgain) {
+			t.Errorf("got %v", err)
+		}
+		wantError(t, c.Set(ctx, "k", nil, 0), client.ErrOOM)
 	})
 }

@@ -56,6 +56,10 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	again.deadline = b.deadline
 	for _, old := range failed {
 		badID := old.idAt != 0 && errors.Is(old.err, ErrBadID)
+		if old.idAt != 0 && errors.Is(old.err, ErrOOM) && (round > 0 || old.copies.Load() > 0) {
+			// ErrOOM would promise that nothing was written.
+			return fmt.Errorf("%w: one copy of the write may have taken effect, and another was refused: %s", ErrTryAgain, old.err.Error())
+		}
 		if !badID && !Retryable(old.err) {
 			return old.err
 		}

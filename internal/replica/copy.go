@@ -148,6 +148,9 @@ func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int) (left int) 
 		cursor = s.store.Scan(cursor, func(key []byte, r versions.Record) {
 			state.Records = append(state.Records, wire.KeyRecord{Key: key, Record: r})
 			bytes -= wireBytes(key, r.Value)
+			if loser, ok := s.store.Loser(key, r.Version); ok {
+				state.Losers = append(state.Losers, loser)
+			}
 		})
 		if cursor == 0 || bytes <= 0 {
 			state.Cursor = cursor
@@ -177,6 +180,7 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	if s.scope != wholeCopy {
 		step = s.unsettle(m)
 	}
+	step.Losers = m.Losers
 	s.journal(step)
 	s.merge(step)
 
@@ -241,6 +245,9 @@ func (s *Seat) merge(step *wire.State) {
 	}
 	for i := range step.Records {
 		s.store.Put(step.Records[i].Key, step.Records[i].Record)
+	}
+	for i := range step.Losers {
+		s.takeLoser(&step.Losers[i])
 	}
 }
 

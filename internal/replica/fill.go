@@ -18,11 +18,22 @@ type spoilt struct {
 // withdrawSpoilt withdraws the fills that e spoils, now or on taking office.
 func (s *Seat) withdrawSpoilt(e *versions.Entry) {
 	for fill, entry := range s.store.Spoilt(e) {
-		if s.phase == wire.Active {
-			s.withdraw(e.Key, fill.Version, entry)
-		} else {
-			s.spoilt = append(s.spoilt, spoilt{e.Key, fill.Version, entry})
-		}
+		s.withdrawSoon(e.Key, fill.Version, entry)
+	}
+}
+
+// takeLoser is withdrawSpoilt for writes that a copy brings only word of.
+func (s *Seat) takeLoser(loser *versions.Loser) {
+	for fill, entry := range s.store.TakeLoser(loser, &s.watermark) {
+		s.withdrawSoon(slices.Clone(loser.Key), fill, entry)
+	}
+}
+
+func (s *Seat) withdrawSoon(key []byte, fill stamp.Version, e *versions.Entry) {
+	if s.phase == wire.Active {
+		s.withdraw(key, fill, e)
+	} else {
+		s.spoilt = append(s.spoilt, spoilt{key, fill, e})
 	}
 }
 

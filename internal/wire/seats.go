@@ -3,6 +3,7 @@ package wire
 import (
 	"math"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
@@ -206,6 +207,8 @@ type State struct {
 	// logged since in later ones.
 	Entries []*versions.Entry
 	Records []KeyRecord
+	// Losers go with those of the Records that have any.
+	Losers []versions.Loser
 }
 
 func (m *State) walk(c *codec) {
@@ -221,5 +224,11 @@ func (m *State) walk(c *codec) {
 	sized(c, &m.Records)
 	for i := range m.Records {
 		c.record(&m.Records[i].Key, &m.Records[i].Record)
+	}
+	sized(c, &m.Losers)
+	for i := range m.Losers {
+		c.bytes(&m.Losers[i].Key, keyspace.MaxKeyBytes)
+		c.version(&m.Losers[i].Settled)
+		c.vector(&m.Losers[i].Stamps)
 	}
 }

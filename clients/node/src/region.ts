@@ -78,6 +78,9 @@ export class Region {
           if (time) this.#follow(Number(time));
           // Only an ID whose one copy was refused may be replaced: any other copy may yet land.
           if (round === 0) id = this.#newId();
+        } else if (needsId && round > 0 && error.code === "OOM") {
+          // OOM would promise that nothing was written.
+          throw new WaypointError("TRYAGAIN", `one copy of the write may have taken effect, and another was refused: ${error.message}`);
         } else if (!error.retryable) {
           throw error;
         }

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"math"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+	"github.com/waypoint-cache/waypoint/internal/wire"
+)
+
+// A write from region 1 has lost to a delete, so a copy brings only the delete.
+func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
+	key := []byte("fare")
+	entry := func(origin stamp.Region, at stamp.Time, r versions.Record) *versions.Entry {
+		e := &versions.Entry{Record: r, Origin: origin, From: at, Safe: at}
+		e.Own(key, r.Value)
+		return e
+	}
+	settle := func(s *Seat, horizon stamp.Vector) {
+		s.store.Horizon.Merge(&horizon)
+		s.store.Settle(math.MaxInt)
+	}
+	deleted, wroteAt := stamp.Version{Time: start - 10*ms}, start-15*ms
+	source, _ := activeSeat()
+	source.admit(entry(0, deleted.Time, versions.Record{Version: deleted, Flags: versions.Dead}))
+	source.admit(entry(1, wroteAt, versions.Record{Version: stamp.Version{Time: wroteAt}, Value: []byte("455")}))
+	settle(source, stamp.Vector{deleted.Time, wroteAt})
+
+	copyTo := func(s *Seat, scope int) {
+		from := topology.MakeID(0, 2)
+		s.env.CopyCredit = 1
+		s.beginCopy(from, scope)
+		state := source.newState()
+		state.Step, state.Life = s.request.Step, 1
+		source.scanInto(state, 0, math.MaxInt)
+		var w wire.Writer
+		w.Put(0, state)
+		_, m, _, err := new(wire.Reader).Next(w.Take())
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Receive(from, m)
+	}
+	for name, c := range map[string]struct {
+		seen                   stamp.Time
+		early, settled, spoilt bool
+	}{
+		"arriving later":            {spoilt: true},
+		"there already":             {early: true, spoilt: true},
+		"settled already":           {early: true, settled: true, spoilt: true},
+		"whose miss saw the write":  {seen: wroteAt},
+		"that saw it and was there": {seen: wroteAt, early: true},
+	} {
+		for _, scope := range []int{wholeCopy, 1} {
+			s, _ := activeSeat()
+			fill := entry(0, start, versions.Record{Version: versions.FillVersion(deleted, nil, 0), Flags: versions.Filled})
+			fill.Seen = &stamp.Vector{deleted.Time, c.seen}
+			if c.early {
+				s.admit(fill)
+			}
+			if c.settled {
+				settle(s, stamp.Vector{start})
+			}
+			if copyTo(s, scope); !c.early {
+				s.admit(fill)
+			}
+			settle(s, stamp.Vector{start, start})
+			if shown, _ := s.find(keyspace.Hash(key), key, &versions.Everything); versions.Live(&shown, start) == c.spoilt {
+				t.Errorf("a fill %s, with scope %d: a read finds %+v", name, scope, shown)
+			}
+		}
+	}
+}
