@@ -172,3 +172,21 @@ func TestPowerLoss(t *testing.T) {
 		fresh.mustRead("after")
 	})
 }
+
+// Containers come back from a kill with their disks, but with empty shared memory.
+func TestContainersKilled(t *testing.T) {
+	if !isolateWith(t, syscall.CLONE_NEWIPC) {
+		return
+	}
+	r := newRig(t)
+	r.emptySharedMemory()
+	r.boot(1, 3)
+	keys := names("kept", 100)
+	r.session(r.file.Nodes...).mustWrite(history.Set, keys...)
+	r.blackout(nil)
+	time.Sleep(time.Second) // a new session is sure to see writes this old
+	if i := slices.Index(r.session(r.file.Nodes...).mustRead(keys...), ""); i >= 0 {
+		t.Errorf("%s is lost", keys[i])
+	}
+	r.checkAnswers()
+}

@@ -20,6 +20,12 @@ const isolatedVariable = "WAYPOINT_FAULTS_ISOLATED"
 // the machine, and goes with the process.
 func isolate(t *testing.T) bool {
 	t.Helper()
+	return isolateWith(t, 0)
+}
+
+// isolateWith is isolate with further kinds of namespace.
+func isolateWith(t *testing.T, more uintptr) bool {
+	t.Helper()
 	if os.Getenv(isolatedVariable) != "" {
 		command(t, "ip link set lo up")
 		return true
@@ -29,7 +35,7 @@ func isolate(t *testing.T) bool {
 	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", fmt.Sprint("-long=", *long), "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), isolatedVariable+"=1")
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
-	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | more}
 	if err := cmd.Start(); err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("making namespaces needs root: %v", err)
 	} else if err != nil {

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer, type RequestListener } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect, createServer as createRelay } from "node:net";
 import { after, test, type TestContext } from "node:test";
 import { inspect } from "node:util";
 import { Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
@@ -130,4 +130,26 @@ inSession("calls move off a paused server to one learned from the cluster", asyn
     assert.equal(String(await client.get("paused")), String(i));
   }
   assert.ok(client.stats.retries > 0);
+});
+
+inSession("OOM is only for a write that cannot have landed", async (t) => {
+  const refusals = ["-TRYAGAIN it may have taken effect\r\n"];
+  const relay = createRelay((socket) => {
+    const server = connect(Number(setup.west.split(":")[1]), "127.0.0.1").on("error", () => {});
+    server.pipe(socket);
+    socket.on("error", () => {}).on("close", () => server.destroy());
+    socket.on("data", (data) => {
+      if (data.includes("WP.SET")) socket.write(refusals.pop() ?? "-OOM full\r\n");
+      else if (data.includes("CLUSTER")) socket.write("*0\r\n");
+      else server.write(data);
+    });
+  }).listen(0, "127.0.0.1");
+  await once(relay, "listening");
+  const client = await Client.connect({ addrs: [`127.0.0.1:${(relay.address() as AddressInfo).port}`] });
+  t.after(() => {
+    client.close();
+    relay.close();
+  });
+  await assert.rejects(client.set("k", "v"), { code: "TRYAGAIN" });
+  await assert.rejects(client.set("k", "v"), { code: "OOM" });
 });
