@@ -11,7 +11,7 @@ import (
 // the same rounds, so a call that needs several waits only once.
 const (
 	roundStep = time.Millisecond
-	maxRound  = 16 * time.Millisecond
+	maxRound  = 24 * time.Millisecond
 	// minCallers is the fewest calls under way that have anything to share.
 	minCallers = 16
 	// queueingSamples is how many round trips the mean is over.

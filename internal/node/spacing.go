@@ -8,13 +8,13 @@ import "github.com/waypoint-cache/waypoint/internal/stamp"
 const (
 	// The gap is gapGain times the mean wait for a processor beyond calmWait, which
 	// is about what waking takes on an idle machine.
-	gapGain  = 32
+	gapGain  = 40
 	calmWait = 120
 	// maxWait keeps rare stalls out of the mean, which is over waitSamples.
 	maxWait     = ms
 	waitSamples = 64
 
-	minGap, maxGap = ms / 2, 12 * ms
+	minGap, maxGap = ms / 2, 16 * ms
 	// A node with little work has little to save, whoever keeps its machine busy.
 	// Its gap is at most idleGap, and a microsecond for each operation a second,
 	// of which a replicated write counts as half.
