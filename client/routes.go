@@ -24,25 +24,34 @@ type route struct {
 	leftAt    instant // when the first seat stopped being that; belongs to the watcher
 }
 
-// healthy returns the best server other than except that can take a command,
-// or nil. A resting seat comes before a server that would only forward to one.
+// healthy returns the best server other than except that can take a command, or
+// nil. A resting seat comes next after those that are not away.
 func (r *route) healthy(except *server) *server {
 	if s := r.servers[r.favourite.Load()]; s != except && !s.away.Load() {
 		return s
 	}
-	for i, s := range r.servers {
-		if i == r.seats {
-			for _, seat := range r.servers[:i] {
-				if seat != except && seat.answers.Load() {
-					return seat
-				}
-			}
-		}
+	for _, s := range r.candidates() {
 		if s != except && !s.away.Load() {
 			return s
 		}
 	}
+	for _, s := range r.servers[:r.seats] {
+		if s != except && s.answers.Load() {
+			return s
+		}
+	}
 	return nil
+}
+
+// candidates are the seats, unless all are out of reach. Any other server would
+// only forward to them, and add to their load just when they are slow.
+func (r *route) candidates() []*server {
+	for _, s := range r.servers[:r.seats] {
+		if !s.unreachable.Load() {
+			return r.servers[:r.seats]
+		}
+	}
+	return r.servers
 }
 
 // pick returns a server for an attempt, given the one that failed the last.
@@ -54,7 +63,14 @@ func (r *route) pick(failed *server) *server {
 	if failed != nil && !failed.away.Load() {
 		return failed
 	}
-	return r.servers[(slices.Index(r.servers, failed)+1)%len(r.servers)]
+	servers := r.candidates()
+	next := slices.Index(servers, failed) + 1
+	for i := range servers {
+		if s := servers[(next+i)%len(servers)]; !s.unreachable.Load() {
+			return s
+		}
+	}
+	return servers[next%len(servers)]
 }
 
 // routes is the Client's view of its region. It never changes once published.

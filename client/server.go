@@ -49,6 +49,8 @@ type server struct {
 	refusedUntil atomicDuration
 	// answers says that a server that is away only rests.
 	answers atomic.Bool
+	// unreachable says that it broke or was long silent, and has not been ready since.
+	unreachable atomic.Bool
 
 	watch serverWatch // belongs to the watcher
 }
@@ -125,6 +127,7 @@ func (s *server) avoidFor(d time.Duration) {
 // broke records that a connection has failed.
 func (s *server) broke() {
 	s.brokeAt.Store(s.client.clock.now())
+	s.unreachable.Store(true)
 	s.setAside()
 	signal(s.client.stale)
 }

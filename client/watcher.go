@@ -36,6 +36,8 @@ const (
 	// maxCopies is the most hedges of one attempt: enough to try three servers.
 	maxCopies = 2
 
+	// unreachableAfter is the silence that is no longer put down to load.
+	unreachableAfter = 250 * time.Millisecond
 	// probeTimeout is how long a PING may go unanswered before all connections
 	// are made anew, since TCP backs off for seconds after a partition.
 	probeTimeout = time.Second
@@ -202,7 +204,11 @@ func (w *watcher) collectProbe(s *server, now instant) {
 	select {
 	case <-watch.probe.batch.done:
 	default:
-		if now-watch.probedAt > probeTimeout && now-s.heard.Load() > probeTimeout {
+		silence := now - max(watch.probedAt, s.heard.Load())
+		if silence > unreachableAfter {
+			s.unreachable.Store(true)
+		}
+		if silence > probeTimeout {
 			for l := range lanes {
 				if c := s.conns[l].Load(); c != nil {
 					c.cancel(errSilent)
@@ -218,6 +224,7 @@ func (w *watcher) collectProbe(s *server, now instant) {
 		return
 	}
 	watch.silent = false
+	s.unreachable.Store(false)
 	s.answers.Store(now >= s.refusedUntil.Load())
 	if watch.awayAt != 0 && !watch.resting {
 		watch.resting = true

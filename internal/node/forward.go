@@ -234,7 +234,7 @@ func (n *Node) tickForwarding() {
 			n.begin(op)
 		default:
 			for i := range op.parts {
-				if p := &op.parts[i]; !p.done && (p.to == nil || prompt) && n.overdue(p, len(op.Value)) {
+				if p := &op.parts[i]; !p.done && (p.to == nil || prompt) && n.overdue(op, p) {
 					n.ready = append(n.ready, op.partID(i))
 				}
 			}
@@ -265,10 +265,10 @@ func (op *Op) timeout() error {
 }
 
 // overdue reports whether a part should be sent to another seat.
-func (n *Node) overdue(p *part, valueBytes int) bool {
+func (n *Node) overdue(op *Op, p *part) bool {
 	age, to := n.env.Mono-p.sentAt, p.to
 	if to != nil {
-		age = n.env.Mono - max(p.sentAt, p.heldTill) - stamp.Time(valueBytes/slowBytesPerMicro)
+		age = n.env.Mono - max(p.sentAt, p.heldTill) - stamp.Time(len(op.Value)/slowBytesPerMicro)
 	}
 	if to != nil && age < n.patience(to) {
 		return false
@@ -288,6 +288,9 @@ func (n *Node) overdue(p *part, valueBytes int) bool {
 			to.silent, n.suspects = true, append(n.suspects, to)
 		}
 	case to.silent:
+	case to == n.self && op.request.Verb == wire.Write && n.seatOf[p.shard] != nil && n.seatOf[p.shard].HeardSince(n.env.Mono-rescueAfter/2):
+		// The seat waits for the very peers that a copy would go to.
+		return false
 	case n.strained() || n.flushGap > n.tuned.Heartbeat:
 		// More copies would only deepen an overload.
 		return false

@@ -75,6 +75,12 @@ func (s *Seat) LivePeers() (n int) {
 	return n
 }
 
+// HeardSince reports whether one of the other two seats has reported after t.
+func (s *Seat) HeardSince(t stamp.Time) bool {
+	others := s.others()
+	return max(s.peers[others[0]].heard, s.peers[others[1]].heard) > t
+}
+
 func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
 	j := m.Seat
 	member := s.id.Members[j]

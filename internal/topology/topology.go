@@ -5,6 +5,7 @@ package topology
 import (
 	"fmt"
 	"regexp"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -153,23 +154,42 @@ func Trios(nodes []Node) [][Seats]NodeID {
 		zones[index[n.Zone]] = append(zones[index[n.Zone]], n.ID)
 	}
 	var trios [][Seats]NodeID
+	shared := map[[2]int]int{} // how many trios each two zones have in common
 	for {
-		// Drawing on the fullest zones first leaves the fewest nodes over.
 		var trio [Seats]NodeID
-		used := map[int]bool{}
+		var used []int
 		for i := range trio {
-			best := -1
-			for z, ids := range zones {
-				if !used[z] && len(ids) > 0 && (best < 0 || len(ids) > len(zones[best])) {
-					best = z
-				}
-			}
-			if best < 0 {
+			z := nextZone(zones, used, shared)
+			if z < 0 {
 				return trios
 			}
-			used[best] = true
-			trio[i], zones[best] = zones[best][0], zones[best][1:]
+			for _, other := range used {
+				shared[[2]int{z, other}]++
+				shared[[2]int{other, z}]++
+			}
+			used, trio[i], zones[z] = append(used, z), zones[z][0], zones[z][1:]
 		}
 		trios = append(trios, trio)
 	}
+}
+
+// nextZone returns the zone to add to a trio, or -1. Drawing on the fullest first
+// leaves the fewest nodes over. Of those it takes the one that shares least with
+// the used ones, so that the load of a lost zone falls on many others.
+func nextZone(zones [][]NodeID, used []int, shared map[[2]int]int) int {
+	best, least := -1, 0
+	for z, ids := range zones {
+		if len(ids) == 0 || slices.Contains(used, z) {
+			continue
+		}
+		common := 0
+		for _, other := range used {
+			n := shared[[2]int{z, other}]
+			common += n * n
+		}
+		if best < 0 || len(ids) > len(zones[best]) || len(ids) == len(zones[best]) && common < least {
+			best, least = z, common
+		}
+	}
+	return best
 }
