@@ -30,7 +30,9 @@ type fakeRegion struct {
 	sockets map[string][]net.Conn
 	skew    time.Duration
 	delay   time.Duration // before every reply
-	ended   chan struct{}
+	// lag is how long a server's replies take to arrive. It holds up no later request.
+	lag   map[string]time.Duration
+	ended chan struct{}
 	// viewSlack is how far beyond its own token a view holds.
 	viewSlack stamp.Time
 }
@@ -43,7 +45,7 @@ type request struct {
 func newRegion(t *testing.T) *fakeRegion {
 	f := &fakeRegion{
 		paused: map[string]chan struct{}{}, dead: map[string]bool{}, sockets: map[string][]net.Conn{},
-		ended: make(chan struct{}),
+		lag: map[string]time.Duration{}, ended: make(chan struct{}),
 	}
 	t.Cleanup(func() {
 		close(f.ended)
@@ -105,7 +107,7 @@ func (f *fakeRegion) connect(_ context.Context, _, addr string) (net.Conn, error
 	if f.dead[addr] {
 		return nil, errors.New("connection refused")
 	}
-	go f.serve(addr, far)
+	go f.serve(addr, f.lagged(addr, far))
 	return near, nil
 }
 

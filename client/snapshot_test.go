@@ -2,10 +2,13 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 func TestViewsAreJoinedOnlyIfEachCoversTheOthers(t *testing.T) {
@@ -26,4 +29,69 @@ func TestViewsAreJoinedOnlyIfEachCoversTheOthers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSecondTryAtViewsNeedsNoServerToJoinThem(t *testing.T) {
+	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		// The first view of "a" ends before that of "b" begins.
+		early, late, far := tokenAt(0, 100), tokenAt(0, 200), tokenAt(0, 300)
+		f.answerWith(func(r request) string {
+			switch {
+			case r.words[0] != "WP.VIEW":
+				return ""
+			case r.words[2] == late:
+				return string(resp.AppendCommand(nil, late, far, "new "+r.words[1]))
+			case r.words[1] == "a":
+				return string(resp.AppendCommand(nil, early, early, "old a"))
+			}
+			return string(resp.AppendCommand(nil, late, far, "old b"))
+		})
+		values, err := c.MGet(ctx, "a", "b")
+		must(t, err)
+		if got := fmt.Sprintf("%s", values); got != "[new a new b]" {
+			t.Errorf("read %s", got)
+		}
+		if views, mgets := f.received("WP.VIEW"), f.received("WP.MGET"); len(views) != 4 || len(mgets) != 0 {
+			t.Errorf("sent %v and %v, want two views of each group and no WP.MGET", views, mgets)
+		}
+	})
+}
+
+func TestViewsAreNotJoinedIfOneFallsShortInAnyWay(t *testing.T) {
+	past := token.Token{Cluster: 7, Now: 150, Cut: stamp.Vector{100, 100}}
+	for name, c := range map[string]struct {
+		until     token.Token
+		wantMGets int
+	}{
+		"just far enough":         {past, 0},
+		"short in this region":    {token.Token{Cluster: 7, Now: 150, Cut: stamp.Vector{99, 100}}, 1},
+		"short in another region": {token.Token{Cluster: 7, Now: 150, Cut: stamp.Vector{100, 99}}, 1},
+		"short in time":           {token.Token{Cluster: 7, Now: 149, Cut: past.Cut}, 1},
+	} {
+		for _, short := range []string{"a", "b"} {
+			scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, cl *client.Client) {
+				f.answerWith(func(r request) string {
+					if r.words[0] != "WP.VIEW" {
+						return ""
+					} else if r.words[1] == short {
+						return string(resp.AppendCommand(nil, tokenAt(0, 1), c.until.String(), "value"))
+					}
+					return string(resp.AppendCommand(nil, past.String(), past.String(), "value"))
+				})
+				_, err := cl.MGet(ctx, "a", "b")
+				if mgets := len(f.received("WP.MGET")); mgets != c.wantMGets || err != nil {
+					t.Errorf("the view of %s is %s: %d WP.MGETs and error %v, want %d", short, name, mgets, err, c.wantMGets)
+				}
+			})
+		}
+	}
+}
+
+func TestKeysOfOneGroupNeedNoViews(t *testing.T) {
+	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		_, err := c.MGet(ctx, "b", "c")
+		if views, mgets := f.received("WP.VIEW"), f.received("WP.MGET"); len(views) != 0 || len(mgets) != 1 || err != nil {
+			t.Errorf("sent %v and %v, and got error %v", views, mgets, err)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/waypoint-cache/waypoint/internal/disk"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 func (h *Host) Checkpoint(ctx context.Context) error { return h.checkpoint(ctx) }
@@ -15,4 +16,14 @@ const MinInFlight = minInFlight
 func (h *Host) InFlight() (n int) {
 	h.with(func() { n = h.inFlight })
 	return n
+}
+
+// NoteWaits tells the node of a long run of one wait for a processor. It flushes
+// nothing, so that it cannot make up for a lost wake-up.
+func (h *Host) NoteWaits(wait stamp.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for range 1000 {
+		h.noteWait(wait)
+	}
 }

@@ -45,6 +45,7 @@ type machine struct {
 	tickAt           stamp.Time
 	flushDue         bool
 	tick, flush      func()
+	strain
 
 	calls    []*call // submitted and not answered
 	answered []*call // waiting for the journal
@@ -92,7 +93,7 @@ func (m *machine) start() {
 	w.logf("%v starts with %d batches, whole %t, wall clock %+d", m, len(m.disk.batches), m.disk.whole, m.skew)
 	m.boots++
 	m.monoOrigin, m.tickAt, m.disturbed = w.between(0, 1000*second), stamp.Never, w.now
-	m.arena = slab.NewOnHeap()
+	m.arena, m.round = slab.NewOnHeap(), 0
 	m.node = node.New(node.Config{
 		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), MemoryLimit: memoryLimit, Evict: w.evict, Tuning: w.tuning,
 	}, m)
@@ -174,7 +175,7 @@ func (m *machine) leave() {
 		m.springAmbush()
 	}
 	if m.node.Dirty() {
-		if w.Uint32()%4 == 0 {
+		if m.round > 0 || w.Uint32()%4 == 0 {
 			m.flushSoon()
 		} else {
 			m.node.Flush()
@@ -215,6 +216,7 @@ func (m *machine) onTick() {
 	m.tickAt = stamp.Never
 	m.enter()
 	if m.mono() >= m.node.NextTick() {
+		m.noteWaits()
 		m.node.Tick()
 	}
 	m.leave()
@@ -223,7 +225,7 @@ func (m *machine) onTick() {
 func (m *machine) flushSoon() {
 	if !m.flushDue {
 		m.flushDue = true
-		m.w.after(m.w.between(0, 200), m.flush)
+		m.w.after(m.restOfRound()+m.w.between(0, 200), m.flush)
 	}
 }
 
@@ -231,6 +233,7 @@ func (m *machine) onFlush() {
 	m.flushDue = false
 	m.whenRunning(func() {
 		m.enter()
+		m.noteWaits()
 		m.node.SendBacklog()
 		m.node.Flush()
 		m.leave()

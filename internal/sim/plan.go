@@ -65,6 +65,8 @@ type plan struct {
 	squeezes, evict bool
 	// retires says that the last region leaves for good, and gone that it dies first.
 	retires, gone bool
+	// strained says that machines are short of processors now and then.
+	strained bool
 }
 
 // key is a key and what clients do to it. Keys that are never erased let the
@@ -120,6 +122,7 @@ func newPlan(d dice) plan {
 	p.think = p.length * stamp.Time(p.clients) / pick[stamp.Time](d, 100, 300, 800)
 	p.scouts = pick(d, 0, 30, 120)
 	p.chooseKeys(d)
+	p.strained = d.percent(25)
 	return p
 }
 

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// working returns a node that has served so many reads a second for a while.
+func working(tuning Tuning, reads uint64) *Node {
+	n := &Node{}
+	n.tuned, n.env.Tuning, n.env.Mono = tuning, tuning, monoOrigin
+	for range 500 {
+		n.tickedAt, n.env.Mono = n.env.Mono, n.env.Mono+10*ms
+		n.env.Counters.Reads += reads / 100
+		n.paceCopies()
+	}
+	return n
+}
+
+// settle returns the gap after a long run of the same wait.
+func (n *Node) settle(wait stamp.Time) (gap stamp.Time) {
+	for range 5000 {
+		gap = n.NoteWait(wait)
+	}
+	return gap
+}
+
+func TestCalmNodeHasNoRounds(t *testing.T) {
+	for name, waitOf := range map[string]func(sample int) stamp.Time{
+		"early timers":   func(int) stamp.Time { return -ms },
+		"prompt wakings": func(sample int) stamp.Time { return stamp.Time(sample % 60) },
+		"rare stalls": func(sample int) stamp.Time {
+			return map[bool]stamp.Time{false: 20, true: stamp.Second}[sample%200 == 0]
+		},
+	} {
+		n := working(DefaultTuning(), 100_000)
+		for sample := range 5000 {
+			if gap := n.NoteWait(waitOf(sample)); gap != 0 || n.env.Tuning != DefaultTuning() {
+				t.Fatalf("%s: sample %d gave a gap of %v and %+v", name, sample, gap.Duration(), n.env.Tuning)
+			}
+		}
+	}
+}
+
+func TestEarlyTimersDoNotOffsetWaits(t *testing.T) {
+	n, gap := working(DefaultTuning(), 100_000), stamp.Time(0)
+	for range 1000 {
+		n.NoteWait(-ms)
+		gap = n.NoteWait(ms)
+	}
+	if gap == 0 {
+		t.Error("no rounds, though every other waking waits for a millisecond")
+	}
+}
+
+func TestGapGrowsWithTheWaitUpToALimit(t *testing.T) {
+	var last stamp.Time
+	gaps := map[stamp.Time]bool{}
+	for wait := stamp.Time(10); wait < stamp.Second; wait += wait / 10 {
+		gap := working(DefaultTuning(), 1_000_000).settle(wait)
+		// A forwarded write takes several rounds.
+		if gap < last || gap > DefaultTuning().WriteWait/4 {
+			t.Fatalf("a wait of %v gives a gap of %v, after %v", wait.Duration(), gap.Duration(), last.Duration())
+		}
+		last, gaps[gap] = gap, true
+	}
+	if len(gaps) < 4 {
+		t.Errorf("the only gaps are %v", gaps)
+	}
+}
+
+func TestGapIsBoundedByTheNodesWork(t *testing.T) {
+	gapAt := func(reads uint64) stamp.Time { return working(DefaultTuning(), reads).settle(10 * ms) }
+	if idle, light, busy := gapAt(0), gapAt(1000), gapAt(1_000_000); idle >= light || light >= busy || 2*idle > busy {
+		t.Errorf("the gap is %v when idle, %v under light work and %v when busy", idle.Duration(), light.Duration(), busy.Duration())
+	}
+}
+
+func TestHeartbeatStretchesAndReturns(t *testing.T) {
+	quick, slow := DefaultTuning(), DefaultTuning()
+	quick.Heartbeat, quick.Stream = ms, 2*ms
+	slow.Heartbeat, slow.Stream = 50*ms, 200*ms
+	for _, tuned := range []Tuning{DefaultTuning(), quick, slow} {
+		n := working(tuned, 1_000_000)
+		gap := n.settle(10 * ms)
+		got, rest := n.env.Tuning, tuned
+		rest.Heartbeat, rest.Stream = got.Heartbeat, got.Stream
+		if gap == 0 || got.Heartbeat < max(gap, tuned.Heartbeat) || got.Stream < max(got.Heartbeat, tuned.Stream) || got != rest {
+			t.Errorf("a gap of %v turned %+v into %+v", gap.Duration(), tuned, got)
+		}
+		if gap := n.settle(0); gap != 0 || n.env.Tuning != tuned {
+			t.Errorf("calm left a gap of %v, and %+v in place of %+v", gap.Duration(), n.env.Tuning, tuned)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package sim
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// strain is a machine's want of processors. Its node is told of it, and its
+// flushes then wait for the end of a round.
+type strain struct {
+	// wait is how long the node waits for a processor, until waitEnds.
+	wait, waitEnds stamp.Time
+	round          stamp.Time
+}
+
+// noteWaits gives the node many samples at once, so that its heartbeat
+// stretches and shrinks several times within a short run.
+func (m *machine) noteWaits() {
+	w, was := m.w, m.round
+	if !w.strained {
+		return
+	}
+	if w.now >= m.waitEnds {
+		m.wait, m.waitEnds = pick(w.dice, 0, w.spread(100, 2*ms)), w.now+w.spread(20*ms, second)
+	}
+	samples := pick(w.dice, 1, 16, 256)
+	// Like any fault it ends at the healing, unless the network and the tuning are
+	// those of production. A write's shortest deadline has no room for rounds.
+	if w.healed && !w.gentle() {
+		m.wait, samples = 0, 256
+	}
+	for range samples {
+		m.round = m.node.NoteWait(m.wait)
+	}
+	switch {
+	case was == 0 && m.round > 0:
+		w.count("rounds begun")
+		w.logf("%v begins rounds of %v", m, m.round.Duration())
+	case was > 0 && m.round == 0:
+		w.count("rounds ended")
+		w.logf("%v ends its rounds", m)
+	}
+}
+
+func (m *machine) restOfRound() stamp.Time {
+	if m.round == 0 {
+		return 0
+	}
+	return m.round - m.mono()%m.round
+}
