@@ -227,13 +227,16 @@ func TestRestingSeatComesBeforeAServerThatForwards(t *testing.T) {
 		for n := range 3 {
 			time.AfterFunc(900*time.Millisecond, f.pause(fmt.Sprintf("n%d:1", n)))
 		}
+		// The read that finds all three silent has no copy left for a fourth server.
+		short, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+		defer cancel()
+		wantError(t, get(short, c, "b")(), context.DeadlineExceeded)
 		for range 5 {
-			must(t, get(ctx, c, "b")())
+			if within(t, 0, get(ctx, c, "b")); lastRead(f).addr < "n3" {
+				t.Fatalf("with every seat silent, a read went to %s", lastRead(f).addr)
+			}
 		}
-		if lastRead(f).addr < "n3" {
-			t.Fatalf("with every seat silent, a read went to %s", lastRead(f).addr)
-		}
-		time.Sleep(time.Second)
+		time.Sleep(500 * time.Millisecond) // they answer again, and have only begun to rest
 		if must(t, get(ctx, c, "b")()); lastRead(f).addr >= "n3" {
 			t.Errorf("with every seat answering, a read went to %s", lastRead(f).addr)
 		}
