@@ -65,7 +65,7 @@ const quick = 100 * time.Microsecond
 // for silence.
 func creep(setLag func(time.Duration), slow time.Duration) {
 	const steps = 100
-	for step := range time.Duration(steps) {
-		time.AfterFunc(step*time.Second/steps, func() { setLag(quick + (slow-quick)*(step+1)/steps) })
+	for step := range steps {
+		time.AfterFunc(time.Duration(step)*time.Second/steps, func() { setLag(quick + (slow-quick)*time.Duration(step+1)/steps) })
 	}
 }
