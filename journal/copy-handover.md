@@ -18,7 +18,7 @@ One simulated schedule in about a million never converged: with logs capped at 6
 - **Start the stream with the copy, and buffer it at the copier.** The source still has to keep entries until the next message is due, and the copier needs a second set of positions.
 - **Let the source keep what someone in touch has yet to be sent.** Chosen. It needs no new message. It holds a round trip's writes past the cap, and at most 2 s of them if the copier dies. That memory counts towards the limit.
 
-For the rest: `Gone` now says how far the logs reach, and is ignored by a seat that has come that far. An active seat keeps its `life`, since a jump shows in the positions. A helper's `Gone` is ignored while the plane delivers, and a copy names the regions that it is for.
+For the rest: `Gone` now says how far the logs reach, and is ignored by a seat that has come that far. An active seat keeps its `life`, since a jump shows in the positions. A neighbour's `Gone` is ignored while the plane delivers, and a copy names the regions that it is for.
 
 ## Result
 
