@@ -171,7 +171,20 @@ Nodes are made short of memory with ballast, so that no schedule needs large val
 
 The last five rows have nothing to do with retiring. One hole of the last kind remains, by reasoning and not by a schedule: a state copy carries no replaced writes, so the copier shows such a fill until the source's withdrawal reaches it.
 
-Two of the new checks were wrong at first. A last write was refused 110 ms after memory was freed, before the news had crossed regions; it now waits for the one-second deadline. And a value may return after the seal, if the delete that hid it died with its region and the session knew of it only through a later write.
+Two of the new checks were wrong at first. A last write was refused 110 ms after memory was freed, before the news had crossed regions; it now waits for the one-second deadline. And a value may return after the seal, if the delete that hid it died with its region and the session knew of it only through a later write. That excuse first covered every key. It now covers only keys with a destroyed write, and 3,000 schedules, 2,317 of them with a dead region, needed no more.
+
+## Rounds
+
+Rounds change a node's heartbeat in mid-run, which no schedule did. Now a quarter of them tell nodes of waits for a processor, and hold each flush until its round ends. A node's rounds are bounded by its work, so a directed schedule with load reaches the longest.
+
+At first the waits went on after the healing, and 1 of 20,000 schedules failed: with 4 ms between nodes and half the usual deadline, a forwarded plain delete took over its 50 ms. The check was kept. The waits now end at the healing, as other faults do, except in `outage` and `partition` runs, which have the production deadlines. All 20,000 then passed.
+
+| `KeepHidden`, broken on purpose | schedules of 4,000 that fail |
+| --- | --- |
+| does nothing | 174 |
+| ignores entries that only their dependencies hide | 1 |
+
+The second is too rare for the 400 seeds of CI, so `versions` has a test that tries every view up to `until`.
 
 ## Runs since
 

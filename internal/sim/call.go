@@ -246,7 +246,10 @@ func (w *world) judgeRead(c *call) {
 func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
-		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session), Orphans: w.lostRegion != 0 && w.now >= w.sealedAt,
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session),
+	}
+	if w.lostRegion != 0 && w.now >= w.sealedAt {
+		read.Destroyed = w.atRisk
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)

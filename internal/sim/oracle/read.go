@@ -19,8 +19,9 @@ type Read struct {
 	Owed Set
 	// Excused holds writes that it need not reflect, as they may be destroyed.
 	Excused Set
-	// Orphans says that what it gets may depend on destroyed deletes.
-	Orphans bool
+	// Destroyed holds writes that what it gets may depend on, though they are gone.
+	// What they had deleted may return.
+	Destroyed Set
 	// End is when it was answered.
 	End Moment
 }
@@ -53,8 +54,9 @@ func (h *History) Check(r *Read, p *Past) error {
 			}
 		}
 	}
-	if r.Orphans {
-		p.Gone = gone
+	for n := range r.Destroyed.All() {
+		key := h.Writes[n].Key
+		p.Gone = p.Gone.Without(h.ordered[key].Or(h.fills[key]).Without(gone))
 	}
 	for i, key := range r.Keys {
 		var err error
