@@ -33,6 +33,10 @@ const (
 	// Hedges beyond the budget are a debt, and each budget's worth of that adds a
 	// longPatience. So a storm ends itself, and a dead server is still left.
 	maxHedgeDebt = 5 * maxHedgeBudget
+	// From calmAfter the last hedge, each sweep forgives one part in debtFade, so
+	// that a client with few commands gets over it too.
+	calmAfter = 5 * time.Second
+	debtFade  = 50
 	// maxCopies is the most hedges of one attempt: enough to try three servers.
 	maxCopies = 2
 
@@ -56,9 +60,9 @@ type watcher struct {
 	idle   atomic.Bool
 	wake   chan struct{}
 
-	budget             float64
-	commands           uint64 // the count that budget has been credited for
-	sweptAt, steeredAt instant
+	budget                       float64
+	commands                     uint64 // the count that budget has been credited for
+	sweptAt, steeredAt, hedgedAt instant
 }
 
 // serverWatch is the watcher's notes on one server.
@@ -114,6 +118,9 @@ func (w *watcher) look() (busy bool) {
 	sweep := now-w.sweptAt >= min(idleTick, w.client.opts.Timeout/8)
 	if sweep {
 		w.sweptAt = now
+		if w.budget < 0 && now-w.hedgedAt > calmAfter {
+			w.budget -= w.budget / debtFade
+		}
 	}
 	routes := w.client.routes.Load()
 	if now-w.steeredAt >= steerEvery {
@@ -271,7 +278,7 @@ func (w *watcher) copyTo(c *conn, cmd *call, now instant) {
 	cmd.copies.Add(1)
 	// A call settled by now may have had its ID judged the only copy.
 	if !cmd.settled.Load() && c.send(cmd, now) {
-		cmd.hedgedTo = c
+		cmd.hedgedTo, w.hedgedAt = c, now
 		w.budget = max(w.budget-1, -maxHedgeDebt)
 		w.client.counters.hedges.Add(1)
 	}

@@ -66,10 +66,24 @@ func (n *Node) measureMemory() {
 		heap += max(logs, unsettled)
 	}
 	n.used = n.env.Arena.Bytes() + heapOverhead*heap
-	n.env.Full = n.used > n.writeLimit()
-	if n.recent != nil {
+	limit := n.writeLimit()
+	if n.env.Full = n.used > limit; n.recent != nil {
 		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.seats), 1) / 2
+		return
 	}
+	n.lendToLogs(limit - n.env.Arena.Bytes())
+}
+
+// lendToLogs lets logs use half of the room that values have left, since a backlog
+// is repaired in seconds from logs, and in minutes by copies. Seats share it evenly
+// only once it is used up.
+func (n *Node) lendToLogs(room int64) {
+	n.shareLogBytes()
+	budget := min(n.env.Tuning.LogBytes, room/2/heapOverhead)
+	if n.logBytes > budget {
+		budget /= int64(max(len(n.seats), 1))
+	}
+	n.env.LogBytes = max(n.env.LogBytes, budget)
 }
 
 // writeLimit returns the use at which writes are refused. While regions are out
@@ -80,7 +94,7 @@ func (n *Node) writeLimit() int64 {
 	if n.env.Mono-n.marks[0].at >= markEvery {
 		n.marks = [2]mark{{n.env.Mono, n.used, n.env.Cut}, n.marks[0]}
 	}
-	var present, absent int64
+	var present, absent, returning int64
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if !n.env.Map.Live(r) {
 			continue
@@ -90,6 +104,8 @@ func (n *Node) writeLimit() int64 {
 			n.absent &^= 1 << r
 		} else if !slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return s.Hears(r) }) {
 			n.absent |= 1 << r
+		} else if n.absent&(1<<r) != 0 {
+			returning++
 		}
 		if n.absent&(1<<r) == 0 {
 			present++
@@ -107,7 +123,10 @@ func (n *Node) writeLimit() int64 {
 	if absent == 0 || n.base >= full || n.recent != nil {
 		return full
 	}
-	return n.base + (full-n.base)/(present+heapOverhead*absent)*present
+	// The backlog of a region that is back takes up the room that was kept for it.
+	// A quarter of that stays kept, for what has yet to come.
+	share := (full - n.base) / (present + heapOverhead*absent)
+	return n.base + share*present + share*heapOverhead*returning*3/4
 }
 
 func (n *Node) recentBit(hash uint64) (*uint64, uint64) {

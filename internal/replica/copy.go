@@ -33,6 +33,8 @@ const (
 	stepTimeout = 2 * stamp.Second
 	// farSteps is how many steps are asked for at once from another region.
 	farSteps = 8
+	// skipBytes is what a record that is left out counts for, to bound a step's time.
+	skipBytes = 32
 )
 
 // copyFor starts a copy, if one is needed, because node's logs of a region did
@@ -46,8 +48,13 @@ func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
 	if foreign && node.Region() != r && !s.silent(r) {
 		return // the plane delivers, and node was only asked to be quicker
 	}
+	// A seat that has only fallen behind holds every write below its purge line.
+	var since stamp.Time
+	if foreign {
+		since = s.purgeLine()
+	}
 	if node.Region() == s.home {
-		s.beginCopy(node, wholeCopy)
+		s.beginCopySince(node, wholeCopy, since)
 		s.keepsHome = foreign
 		return
 	}
@@ -57,14 +64,16 @@ func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
 		}
 	}
 	if s.phase == wire.Active {
-		s.beginCopy(node, int(r))
+		s.beginCopySince(node, int(r), since)
 	}
 }
 
-func (s *Seat) beginCopy(source topology.NodeID, scope int) {
+func (s *Seat) beginCopy(source topology.NodeID, scope int) { s.beginCopySince(source, scope, 0) }
+
+func (s *Seat) beginCopySince(source topology.NodeID, scope int, since stamp.Time) {
 	if s.source == 0 {
 		s.env.Counters.Copies++
-		s.source, s.scope, s.request, s.askedAt, s.keepsHome = source, scope, wire.Copy{Origins: allOrigins}, 0, false
+		s.source, s.scope, s.request, s.askedAt, s.keepsHome = source, scope, wire.Copy{Origins: allOrigins, Since: since}, 0, false
 		if scope != wholeCopy {
 			s.request.Origins = 1 << scope
 		}
@@ -118,7 +127,7 @@ func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
 		return
 	}
 	state.Life = s.life
-	s.scanInto(state, m.Cursor, m.Bytes)
+	s.scanInto(state, m.Cursor, m.Bytes, m.Since)
 	bytes, cost := stepBytes(state)
 	s.env.SourceCredit -= cost / s.bargain(from)
 	s.env.Counters.SourcedBytes += uint64(bytes)
@@ -141,11 +150,16 @@ func (s *Seat) loggedSince(m *wire.Copy, state *wire.State) bool {
 	return true
 }
 
-// scanInto adds about so many bytes of settled records to state. They alias the
-// store, so state must be encoded before anything changes.
-func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int) (left int) {
+// scanInto adds about so many bytes of settled records to state, but for plain
+// values from before since. They alias the store, so state must be encoded before
+// anything changes.
+func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int, since stamp.Time) (left int) {
 	for {
 		cursor = s.store.Scan(cursor, func(key []byte, r versions.Record) {
+			if r.Flags == 0 && r.Version.Time < since {
+				bytes -= skipBytes
+				return
+			}
 			state.Records = append(state.Records, wire.KeyRecord{Key: key, Record: r})
 			bytes -= wireBytes(key, r.Value)
 			if loser, ok := s.store.Loser(key, r.Version); ok {
@@ -185,7 +199,7 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	s.merge(step)
 
 	if m.Cursor != 0 {
-		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks, Origins: s.request.Origins}, 0
+		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks, Origins: s.request.Origins, Since: s.request.Since}, 0
 		s.tickCopy()
 		return
 	}

@@ -186,7 +186,7 @@ func (s *Seat) BeginCheckpoint() {
 func (s *Seat) ContinueCheckpoint(bytes int) (left int, done bool) {
 	if s.checkpointing {
 		state := &wire.State{Horizon: s.store.Horizon}
-		bytes = s.scanInto(state, s.checkpointAt, bytes)
+		bytes = s.scanInto(state, s.checkpointAt, bytes, 0)
 		if s.checkpointAt = state.Cursor; state.Cursor == 0 {
 			state.Step, s.checkpointing = checkpointEnd, false
 		}

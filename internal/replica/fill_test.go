@@ -35,7 +35,7 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 		s.beginCopy(from, scope)
 		state := source.newState()
 		state.Step, state.Life = s.request.Step, 1
-		source.scanInto(state, 0, math.MaxInt)
+		source.scanInto(state, 0, math.MaxInt, 0)
 		var w wire.Writer
 		w.Put(0, state)
 		_, m, _, err := new(wire.Reader).Next(w.Take())

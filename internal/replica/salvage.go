@@ -62,7 +62,7 @@ func (s *Seat) tickSalvage() {
 		}
 	}
 	var step wire.State
-	s.scanInto(&step, s.orphanAt, int(s.env.Tuning.CopyBytes))
+	s.scanInto(&step, s.orphanAt, int(s.env.Tuning.CopyBytes), 0)
 	for i := range step.Records {
 		if r := &step.Records[i]; suspect(&r.Record) {
 			s.coordinate(unsettled(r, &s.store.Horizon))

@@ -173,6 +173,8 @@ type Copy struct {
 	Bytes  int
 	// Origins has a bit for each region whose entries are wanted.
 	Origins uint8
+	// Since leaves out the plain values of earlier versions, which the asker has.
+	Since stamp.Time
 }
 
 func (m *Copy) walk(c *codec) {
@@ -182,6 +184,7 @@ func (m *Copy) walk(c *codec) {
 	c.marks(&m.Marks)
 	small(c, &m.Bytes, math.MaxInt32)
 	small(c, &m.Origins, 1<<stamp.MaxRegions)
+	c.time(&m.Since)
 }
 
 // KeyRecord is a settled version with its key.
