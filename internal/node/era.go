@@ -28,10 +28,12 @@ func (n *Node) sureOfTime() bool {
 
 // hearEra takes on a later era. It runs before the ping moves the clock.
 func (n *Node) hearEra(m *wire.Ping) {
+	future := n.env.Now + replica.MaxLead
 	switch {
 	case m.Era <= n.env.Era, n.clock.Agreed() && !m.Agreed:
-	case n.clock.Agreed() && n.env.Era != 0 && m.Era > n.env.Now+replica.MaxLead:
-		// This clock is behind, so the loss that it dated may be the later one.
+	case n.clock.Agreed() && n.env.Era != 0 && m.Era > future && (n.env.Era <= future || m.Time > future):
+		// This clock is behind, so the loss that it dated may be the later one. Two
+		// clocks that are both behind their eras must not outbid each other for ever.
 		n.env.Era = m.Era + 1
 	default:
 		n.env.Era = m.Era
