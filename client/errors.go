@@ -21,6 +21,7 @@ var (
 	ErrBadToken = errors.New("waypoint: BADTOKEN")
 	// ErrLost means that the session may depend on writes destroyed by failures
 	// beyond the promise. Only the application can decide to start a new one.
+	// A write may or may not have taken effect.
 	ErrLost = errors.New("waypoint: LOST")
 	// ErrOOM means that the memory limit is reached. Deletes still work.
 	ErrOOM = errors.New("waypoint: OOM")

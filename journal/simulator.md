@@ -169,7 +169,7 @@ Nodes are made short of memory with ballast, so that no schedule needs large val
 | A fill beat a write that its miss had not seen. The write had lost to a delete, so a backlog left it out, and it spoiled nothing there. | A backlog keeps what a delete, a fill or an expiring value replaced. |
 | A group refounded, and gave `LOST`, with no disk lost. A restarted seat had dropped its complete copy as older than the last purge, just as a move fenced the third seat. It had reported a stable time that its journal lacked. | Report only the journalled one. |
 
-The last five rows have nothing to do with retiring. One hole of the last kind remains, by reasoning and not by a schedule: a state copy carries no replaced writes, so the copier shows such a fill until the source's withdrawal reaches it.
+The last five rows have nothing to do with retiring. A state copy had the same hole for fills, [found by reading](second-reading.md).
 
 Two of the new checks were wrong at first. A last write was refused 110 ms after memory was freed, before the news had crossed regions; it now waits for the one-second deadline. And a value may return after the seal, if the delete that hid it died with its region and the session knew of it only through a later write. That excuse first covered every key. It now covers only keys with a destroyed write, and 3,000 schedules, 2,317 of them with a dead region, needed no more.
 

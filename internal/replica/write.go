@@ -30,6 +30,9 @@ func (s *Seat) write(from topology.NodeID, req *wire.Request) {
 	case !s.current || s.LivePeers() == 0:
 		s.refuse(from, req.ID, wire.Elsewhere)
 		return
+	case s.lost(req): // it would be visible without what it depends on
+		s.refuse(from, req.ID, wire.Lost)
+		return
 	case s.unconfirmedBytes > maxUnconfirmedBytes:
 		s.refuse(from, req.ID, wire.Elsewhere)
 		return

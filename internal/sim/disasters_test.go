@@ -195,3 +195,15 @@ func TestFormerHoldersWithOldDisksStartNoSecondGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestASessionThatOnlyWritesIsToldOfItsLoss(t *testing.T) {
+	direct(t, Disaster, []int{4}, asItIs, func(w *world) {
+		w.runFor(2 * second)
+		old := w.set(w.machines[0], 0, newSession())
+		w.destroy(0, 0)
+		w.awaitReady()
+		w.runFor(second)
+		w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, 0, w.machines[0], old, nil)))
+		w.set(w.machines[0], 0, newSession())
+	})
+}
