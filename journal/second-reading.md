@@ -15,6 +15,7 @@ Each fix has a test.
 | A copier showed a spoiled fill until the source withdrew it. After a restart from a checkpoint, so could any seat. | A copy carried each key's winner, but not the stamps of the writes that had lost. | Those stamps go with their key's record. |
 | The clients gave `OOM`, which says that nothing was written, for a write that may have landed. | The refusal came to a retry or a hedge. | They give `TRYAGAIN` then. |
 | Nodes could begin new eras without end, so that every session got `LOST`. A unit test shows it; no schedule has. | With an era ahead of every clock, each node took the other's for older than its own, and outbid it. | A node whose own era is in the future outbids only a sender whose clock is ahead. |
+| A copy that skips old values could leave a seat without some for good. This too is by reasoning. | It skips those below the copier's purge line, which waits neither for a retired region's last writes nor for a group that began again on slow clocks. | A source that knows of a retirement or a loss skips nothing. |
 | A session that only wrote was never told of a loss. | Only reads were checked. | A shard that was lost checks writes too. |
 
 ## Choosing where the ring may be used

@@ -127,7 +127,13 @@ func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
 		return
 	}
 	state.Life = s.life
-	s.scanInto(state, m.Cursor, m.Bytes, m.Since)
+	since := m.Since
+	// The purge line waits neither for a retired region's last writes, nor for those
+	// of a group that began again on slow clocks.
+	if s.env.Retired != 0 || s.lossy != 0 {
+		since = 0
+	}
+	s.scanInto(state, m.Cursor, m.Bytes, since)
 	bytes, cost := stepBytes(state)
 	s.env.SourceCredit -= cost / s.bargain(from)
 	s.env.Counters.SourcedBytes += uint64(bytes)
