@@ -1,5 +1,7 @@
 package bench
 
+import "github.com/waypoint-cache/waypoint/internal/heap"
+
 // A collection stalls the generator for some milliseconds, which would count as
 // the cache's latency. Room for several seconds of garbage makes that rare.
 const (
@@ -12,5 +14,6 @@ const (
 // ballast spaces collections out for as long as the caller keeps it alive. It is
 // never touched, but as much garbage piles up beside it.
 func ballast(rate float64, valueBytes int) []byte {
-	return make([]byte, int(min(rate*float64(valueBytes+garbagePerOpBytes)*secondsOfGarbage, maxBallastBytes)))
+	size := int(min(rate*float64(valueBytes+garbagePerOpBytes)*secondsOfGarbage, maxBallastBytes))
+	return heap.Ballast(size, size)
 }

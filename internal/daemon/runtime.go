@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/waypoint-cache/waypoint/internal/heap"
 )
 
 const (
@@ -26,7 +28,7 @@ func TuneRuntime(cfg Config) {
 		runtime.GOMAXPROCS(MaxProcs)
 	}
 	limit := int64(cfg.MemoryLimit)
-	ballast = make([]byte, min(minHeapBytes, limit/4))
+	ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
 	// A burst of catching up must not leave garbage as large as the limit itself.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(len(ballast)) + runtimeBytes + limit*2/3)

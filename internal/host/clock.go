@@ -47,7 +47,7 @@ func (h *Host) tickIfDue() {
 		h.watchCrowd()
 	}
 	if h.mono >= h.tidyAt {
-		h.arena.Compact(tidyBytes)
+		h.arena.Groom(tidyBytes)
 		if h.tidyAt = h.mono + tidyEvery; h.arena.Packed() {
 			h.tidyAt = h.mono + tidyIdleEvery
 		}

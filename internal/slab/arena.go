@@ -2,16 +2,21 @@
 // them packed.
 //
 // Blocks of one size class form a stack, laid over chunks of address space
-// that the class has to itself. A freed block leaves a hole, which the next
+// that the class has to itself; see pool.go for those of small blocks.
+// A freed block leaves a hole, which the next
 // allocation of that class takes. Compaction moves the top block into a hole,
 // tells its Owner, and returns the pages above the stack to the system. So
 // every hole can be reclaimed, at the price of one move.
 //
-// Blocks move only during Compact and Tidy. Nothing here is safe for
+// Blocks move only during Compact, Groom and Tidy. Nothing here is safe for
 // concurrent use, and the same calls always give the same results.
 package slab
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/waypoint-cache/waypoint/internal/prefetch"
+)
 
 // Ref is a block's address within its Arena. Zero is no block.
 type Ref uint64
@@ -35,7 +40,8 @@ const (
 // Arena is a pool of blocks.
 type Arena struct {
 	onHeap  bool
-	chunks  registry[chunk]
+	spaces  registry[[]byte] // by the top bits of a Ref
+	pool    pool
 	owners  registry[Owner]
 	classes []*class // by class number; nil until first used
 	untidy  []*class // those that may have something to reclaim, in turn
@@ -46,6 +52,7 @@ type Arena struct {
 	slack    int64 // resident bytes above the stacks, in whole pages
 	resident int64
 	churn    int // bytes allocated or freed since the last Tidy
+	calm     int // calls of Groom since the last Alloc
 }
 
 // New returns an Arena that maps its memory from the system.
@@ -58,8 +65,9 @@ func NewOnHeap() *Arena { return &Arena{onHeap: true} }
 // Close unmaps everything. No block, nor any table in the Arena, may be used
 // afterwards.
 func (a *Arena) Close() {
-	for i := range a.chunks.items {
-		a.chunks.items[i].unmap()
+	a.closePool()
+	for id := range a.spaces.items {
+		a.dropSpace(id)
 	}
 	*a = Arena{onHeap: a.onHeap}
 }
@@ -88,7 +96,7 @@ func (a *Arena) Unregister(id OwnerID) { a.owners.remove(int(id)) }
 // Block returns the memory from the start of a block to some point at or past
 // its end.
 func (a *Arena) Block(r Ref) []byte {
-	return a.chunks.items[r>>offsetBits].mem[r&(1<<offsetBits-1)<<alignBits:]
+	return a.spaces.items[r>>offsetBits][r&(1<<offsetBits-1)<<alignBits:]
 }
 
 // Alloc returns a block of Round(size) bytes, with arbitrary contents after
@@ -105,7 +113,22 @@ func (a *Arena) Alloc(owner OwnerID, size int) Ref {
 	binary.LittleEndian.PutUint16(a.Block(r), uint16(owner))
 	a.live += int64(c.size)
 	a.churn += c.size
+	a.calm = 0
 	return r
+}
+
+// Expect fetches into the processor's cache the start of the block that Alloc
+// would now give for size.
+func (a *Arena) Expect(size int) {
+	const mostBytes = 512
+	var next []byte
+	if c := a.class(size); c.firstHole != 0 {
+		next = a.Block(c.firstHole)
+	} else if c.inUse > 0 {
+		ch := &c.chunks[c.inUse-1]
+		next = ch.mem[ch.top:]
+	}
+	prefetch.Bytes(next[:min(len(next), size, mostBytes)])
 }
 
 // Free releases a block that was allocated with a size of the same class.

@@ -21,7 +21,8 @@ func TestClasses(t *testing.T) {
 		}
 		lastNumber, lastRounded = number, rounded
 	}
-	if fewest := int64(maxChunks-1-lastNumber) * (chunkBytes - MaxBlockBytes); fewest < MaxBytes {
+	const poorlyUsed = maxPieces*pieceBytes/chunkBytes + poolFromBytes/ownBytes
+	if fewest := int64(maxChunks-1-lastNumber-poorlyUsed) * (chunkBytes - MaxBlockBytes); fewest < MaxBytes {
 		t.Fatalf("addresses may run out at %d bytes", fewest)
 	}
 }
@@ -60,8 +61,8 @@ func TestCompactPacksAcrossChunksWithinItsBudget(t *testing.T) {
 			}
 			a.Free(refs[i], size)
 		}
-		if a.Compact(math.MaxInt); a.Bytes() != 0 || len(a.chunks.free) != len(a.chunks.items)-1 {
-			t.Fatalf("%d bytes are resident, and %d chunks are free", a.Bytes(), len(a.chunks.free))
+		if a.Compact(math.MaxInt); a.Bytes() != 0 || len(a.spaces.free) != len(a.spaces.items)-1 {
+			t.Fatalf("%d bytes are resident, and %d chunks are free", a.Bytes(), len(a.spaces.free))
 		}
 	}
 }

@@ -10,7 +10,8 @@ import (
 // chunk is a run of address space that belongs to one class.
 type chunk struct {
 	mem      []byte
-	mapped   bool // mem is not on the Go heap
+	start    Ref
+	pooled   bool // it is a piece of the pool, and not a whole space
 	page     int  // the unit in which mem becomes resident; a power of two
 	top      int  // bytes under the class's stack
 	resident int  // bytes touched and not yet returned, in whole pages
@@ -36,29 +37,57 @@ func (a *Arena) resize(ch *chunk, top, resident int) {
 
 // newChunk makes the next chunk for c.
 func (a *Arena) newChunk(c *class) chunk {
-	if a.onHeap {
+	var mem []byte
+	page := os.Getpagesize()
+	switch {
+	case a.onHeap:
 		blocks := min(2<<min(len(c.chunks), offsetBits), chunkBytes/c.size)
-		return chunk{mem: make([]byte, blocks*c.size), page: 1}
+		mem, page = make([]byte, blocks*c.size), 1
+	case !poolable(c.size) || a.pool.inUse == maxPieces:
+		mem = a.mapSpace(chunkBytes)
+	case len(c.chunks) == 0 || a.live < poolFromBytes:
+		mem = a.mapSpace(ownBytes)
+	default:
+		piece := a.takePiece()
+		return chunk{start: piece, mem: a.Block(piece)[:pieceBytes], pooled: true, page: pieceBytes}
 	}
-	mem, err := unix.Mmap(-1, 0, chunkBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	return chunk{start: refAt(a.spaces.add(mem, maxChunks), 0), mem: mem, page: page}
+}
+
+// at returns the address of an offset in the chunk.
+func (ch *chunk) at(offset int) Ref { return ch.start + Ref(offset)>>alignBits }
+
+// shrink gives up the last n resident bytes of a chunk, and with the very last, the chunk.
+func (a *Arena) shrink(ch *chunk, n int) {
+	a.resize(ch, ch.top, ch.resident-n)
+	switch {
+	case ch.pooled:
+		a.givePiece(ch.start)
+	case ch.resident == 0:
+		a.dropSpace(int(ch.start >> offsetBits))
+	case !a.onHeap:
+		release(ch.mem[ch.resident:][:n])
+	}
+}
+
+// mapSpace maps memory on small pages.
+func (a *Arena) mapSpace(size int) []byte {
+	mem, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		panic(fmt.Errorf("slab: out of memory with %d bytes resident: %w", a.resident, err))
 	}
 	forbidHugePages(mem)
-	return chunk{mem: mem, mapped: true, page: os.Getpagesize()}
+	return mem
 }
 
-// release returns the pages of mem[from:to] to the system.
-func (ch *chunk) release(from, to int) {
-	if ch.mapped {
-		// It fails only on locked memory, where the pages are meant to stay.
-		_ = unix.Madvise(ch.mem[from:to], releaseAdvice)
-	}
-}
+// release returns pages to the system. It fails only on locked memory, where
+// they are meant to stay.
+func release(mem []byte) { _ = unix.Madvise(mem, releaseAdvice) }
 
-func (ch *chunk) unmap() {
-	if ch.mapped {
-		// The chunk is forgotten either way; a failure costs address space.
-		_ = unix.Munmap(ch.mem)
+func (a *Arena) dropSpace(id int) {
+	if mem := a.spaces.items[id]; mem != nil && !a.onHeap {
+		// The space is forgotten either way; a failure costs addresses.
+		_ = unix.Munmap(mem)
 	}
+	a.spaces.remove(id)
 }

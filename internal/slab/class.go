@@ -33,7 +33,7 @@ type class struct {
 	firstHole Ref
 	// The first inUse chunks hold the stack, and all but the last of those are
 	// full. Any others are empty and wait to be returned to the system.
-	chunks []int
+	chunks []chunk
 	inUse  int
 	queued bool // it is in Arena.untidy
 }
@@ -52,32 +52,31 @@ func (a *Arena) class(size int) *class {
 	return a.classes[number]
 }
 
-func refAt(chunkID, offset int) Ref { return Ref(chunkID)<<offsetBits | Ref(offset)>>alignBits }
+func refAt(space, offset int) Ref { return Ref(space)<<offsetBits | Ref(offset)>>alignBits }
 
 // push adds a block to the top of the stack.
 func (a *Arena) push(c *class) Ref {
-	if c.inUse == 0 || !a.chunks.items[c.chunks[c.inUse-1]].fits(c.size) {
+	if c.inUse == 0 || !c.chunks[c.inUse-1].fits(c.size) {
 		if c.inUse == len(c.chunks) {
-			c.chunks = append(c.chunks, a.chunks.add(a.newChunk(c), maxChunks))
+			c.chunks = append(c.chunks, a.newChunk(c))
 		}
 		c.inUse++
 	}
-	id := c.chunks[c.inUse-1]
-	ch := &a.chunks.items[id]
-	r := refAt(id, ch.top)
+	ch := &c.chunks[c.inUse-1]
+	r := ch.at(ch.top)
 	a.resize(ch, ch.top+c.size, ch.resident)
 	return r
 }
 
 // top returns the highest block of a stack that is not empty.
 func (a *Arena) top(c *class) Ref {
-	id := c.chunks[c.inUse-1]
-	return refAt(id, a.chunks.items[id].top-c.size)
+	ch := &c.chunks[c.inUse-1]
+	return ch.at(ch.top - c.size)
 }
 
 // pop drops the highest block.
 func (a *Arena) pop(c *class) {
-	ch := &a.chunks.items[c.chunks[c.inUse-1]]
+	ch := &c.chunks[c.inUse-1]
 	a.resize(ch, ch.top-c.size, ch.resident)
 	if ch.top == 0 {
 		c.inUse--

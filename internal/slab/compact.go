@@ -34,16 +34,33 @@ func (a *Arena) Discard(g Garbage) { a.garbage = append(a.garbage, g) }
 func (a *Arena) Compact(budgetBytes int) {
 	a.pack(a.collect(budgetBytes, math.MaxInt), math.MaxInt)
 	a.churn = 0
+	for ; len(a.untidy) == 0 && len(a.pool.idle) > 0 && budgetBytes > 0; budgetBytes -= pieceBytes {
+		a.returnPiece()
+	}
 }
 
+// Groom is Compact for a caller that comes regularly. While blocks are being
+// allocated it leaves a little waste, which they will soon fill: closing a hole
+// costs a move, and a page that is returned costs a fault to get back.
+func (a *Arena) Groom(budgetBytes int) {
+	const calmCalls = 8
+	if a.calm++; a.calm > calmCalls || len(a.garbage) > 0 {
+		a.Compact(budgetBytes)
+	} else if a.wasteful() {
+		a.pack(budgetBytes, math.MaxInt)
+	}
+}
+
+func (a *Arena) wasteful() bool { return a.holes+a.slack > a.live/wasteShare+wasteFloorBytes }
+
 // Packed reports whether Compact has nothing to do.
-func (a *Arena) Packed() bool { return len(a.garbage) == 0 && len(a.untidy) == 0 }
+func (a *Arena) Packed() bool { return len(a.garbage)+len(a.untidy)+len(a.pool.idle) == 0 }
 
 // Tidy keeps waste bounded however seldom Compact runs. Call it after each
 // change, once blocks may move. Its work is in proportion to that change.
 func (a *Arena) Tidy() {
 	a.collect(a.churn, tidySteps)
-	if a.holes+a.slack > a.live/wasteShare+wasteFloorBytes {
+	if a.wasteful() {
 		a.pack(2*a.churn, tidySteps)
 	}
 	a.churn = 0
@@ -79,7 +96,7 @@ func (a *Arena) collect(budget, steps int) int {
 func (a *Arena) pack(budget, steps int) {
 	for ; budget > 0 && steps > 0 && len(a.untidy) > 0; steps-- {
 		c := a.untidy[0]
-		last := &a.chunks.items[c.chunks[len(c.chunks)-1]]
+		last := &c.chunks[len(c.chunks)-1]
 		if c.firstHole != 0 && last.top > 0 && last.spare() < releaseBytes {
 			a.closeHole(c)
 			budget -= c.size
@@ -116,11 +133,8 @@ func (a *Arena) trim(c *class, last *chunk) int {
 	if n == 0 {
 		return 0
 	}
-	last.release(last.resident-n, last.resident)
-	a.resize(last, last.top, last.resident-n)
-	if last.resident == 0 {
-		last.unmap()
-		a.chunks.remove(c.chunks[len(c.chunks)-1])
+	if a.shrink(last, n); last.resident == 0 {
+		*last = chunk{}
 		c.chunks = c.chunks[:len(c.chunks)-1]
 	}
 	return n

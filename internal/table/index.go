@@ -13,11 +13,11 @@ const (
 	slotBytes          = int(unsafe.Sizeof(slot(0)))
 	segmentHeaderBytes = int(unsafe.Sizeof(segmentHeader{}))
 
-	// A segment is rebuilt at newLoad percent full when it leaves the range
+	// A segment is rebuilt at up to newLoad percent full when it leaves the range
 	// from minLoad to maxLoad. The narrow step up bounds the cost of a key at
 	// the worst point of growth, which doubling would not.
 	minLoad = 40
-	newLoad = 74
+	newLoad = 77
 	maxLoad = 87
 	// spareSlots keeps tiny segments from being rebuilt at every change.
 	spareSlots = 4
@@ -112,7 +112,7 @@ func (x *index) build(first tag, depth uint8, sorted []slot) {
 		x.build(middle, depth+1, sorted[n:])
 		return
 	}
-	size := slab.Round(segmentBytes(len(sorted)*100/newLoad + spareSlots))
+	size := slab.RoundForSpeed(segmentBytes(len(sorted)*100/newLoad + spareSlots))
 	slots := (size - segmentHeaderBytes) / slotBytes
 	ref := x.arena.Alloc(x.segmentOwner, size)
 	x.point(first, depth, entry(slots)<<slotsShift|entry(depth)<<slab.RefBits|entry(ref))

@@ -133,7 +133,9 @@ func (t *Table) Scan(cursor uint64, visit func(key []byte, r Record)) (next uint
 	from, steps, size := tag(cursor), 0, 0
 	for ; from < endTag && steps < scanKeys; steps++ {
 		s := t.index.segment(from)
-		for _, slot := range s.slots[s.seek(from):] {
+		slots := s.slots[s.seek(from):]
+		t.warmScan(slots[:min(len(slots), (scanKeys-steps)*100/newLoad)])
+		for _, slot := range slots {
 			if slot == 0 {
 				continue
 			}

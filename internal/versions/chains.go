@@ -2,7 +2,8 @@ package versions
 
 import (
 	"math/rand/v2"
-	"runtime"
+
+	"github.com/waypoint-cache/waypoint/internal/prefetch"
 )
 
 // chains finds a chain by its hash. Every read and every replicated write looks
@@ -36,11 +37,9 @@ func (t *chains) probe(hash uint64) int {
 }
 
 func (t *chains) warm(entries []*Entry) {
-	var sum uint64
 	for i := 0; i < len(entries) && t.slots != nil; i++ {
-		sum += t.slots[home(entries[i].Hash)&(len(t.slots)-1)].hash
+		prefetch.Value(&t.slots[home(entries[i].Hash)&(len(t.slots)-1)])
 	}
-	runtime.KeepAlive(sum)
 }
 
 // get returns the chain, which is good until the next change, or nil.

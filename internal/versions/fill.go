@@ -17,7 +17,7 @@ type fills struct {
 	// losers records, by key hash, the stamps of settled writes that a version
 	// with no value beats, or may yet beat: a fill that is still on its way may not have seen them. The
 	// younger generation comes first.
-	losers [2]map[uint64]stamp.Vector
+	losers [2]*losses
 }
 
 const (
@@ -44,7 +44,7 @@ func FillVersion(seen stamp.Version, value []byte, expires stamp.Time) stamp.Ver
 // is nil if it has settled.
 func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
 	for _, generation := range s.losers {
-		if lost, ok := generation[hash]; ok && e != nil && s.missed(e, lost) {
+		if e != nil && s.missed(e, generation.get(hash)) {
 			return true
 		}
 	}
@@ -154,11 +154,13 @@ func (s *Store) stampBound(r *Record) stamp.Vector {
 
 func (s *Store) noteLoser(hash uint64, at stamp.Vector) {
 	if s.losers[0] == nil {
-		s.losers[0] = map[uint64]stamp.Vector{}
+		s.losers[0] = new(losses)
 	}
-	lost := s.losers[0][hash]
-	lost.Merge(&at)
-	s.losers[0][hash] = lost
+	for r, t := range at {
+		if t != 0 {
+			s.losers[0].add(hash, stamp.Region(r), t)
+		}
+	}
 }
 
 // ForgetLosers ages the record of lost writes. Calls must be at least as far

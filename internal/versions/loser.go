@@ -18,11 +18,11 @@ type Loser struct {
 
 // Loser returns what goes with a settled record, if anything does.
 func (s *Store) Loser(key []byte, settled stamp.Version) (Loser, bool) {
-	if len(s.losers[0])+len(s.losers[1]) == 0 {
+	if s.losers[0] == nil && s.losers[1] == nil {
 		return Loser{}, false
 	}
 	hash := keyspace.Hash(key)
-	stamps, older := s.losers[0][hash], s.losers[1][hash]
+	stamps, older := s.losers[0].get(hash), s.losers[1].get(hash)
 	stamps.Merge(&older)
 	return Loser{key, settled, stamps}, stamps != stamp.Vector{}
 }

@@ -10,6 +10,7 @@ import (
 	"iter"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/slab"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/table"
@@ -178,6 +179,9 @@ func (s *Store) Add(e *Entry) {
 // together is how many entries' waits for memory overlap.
 const together = 16
 
+// warmValueBytes is enough of a value for the processor to fetch the rest unasked.
+const warmValueBytes = 512
+
 // Warm fetches the settled versions of the first few entries' keys into the
 // processor's cache, and returns for how many.
 func (s *Store) Warm(entries []*Entry) int {
@@ -203,9 +207,15 @@ func (s *Store) Settle(budget int) bool {
 			n := 0
 			for ; n < together && len(*q) > 0 && (*q)[0].due <= s.Horizon[r]; n++ {
 				entries[n] = q.pop()
+				prefetch.Value(entries[n])
 			}
 			s.Expect(entries[:n])
 			s.Warm(entries[:n])
+			for _, e := range entries[:n] {
+				prefetch.Bytes(e.Key)
+				prefetch.Bytes(e.Value[:min(len(e.Value), warmValueBytes)])
+				s.settled.Expect(e.Key, &e.Record)
+			}
 			for _, e := range entries[:n] {
 				s.settle(e)
 			}

@@ -1,0 +1,69 @@
+package slab
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+// Pieces pass between classes, and back from the system, without mixing up blocks.
+func TestPiecesChangeHands(t *testing.T) {
+	const blocks = 80_000
+	a, rng := New(), rand.New(rand.NewPCG(1, 1))
+	defer a.Close()
+	refs, sizes, numbers := make([]Ref, blocks), make([]int, blocks), map[Ref]int{}
+	owner := a.Register(func(from, to Ref) {
+		numbers[to], refs[numbers[from]] = numbers[from], to
+		delete(numbers, from)
+	})
+	content := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, sizes[i]-2) }
+	free := func(i int) {
+		if sizes[i] == 0 {
+			return
+		}
+		if !bytes.Equal(a.Block(refs[i])[2:sizes[i]], content(i)) {
+			t.Fatalf("block %d has changed", i)
+		}
+		delete(numbers, refs[i])
+		a.Free(refs[i], sizes[i])
+	}
+	for _, least := range []int{900, 500, 1900} {
+		for _, i := range rng.Perm(blocks) {
+			free(i)
+			sizes[i] = least + rng.IntN(400)
+			refs[i] = a.Alloc(owner, sizes[i])
+			numbers[refs[i]] = i
+			copy(a.Block(refs[i])[2:], content(i))
+			a.Tidy()
+		}
+		if a.pool.inUse == 0 || a.Bytes() < a.live || a.Bytes() > a.live+a.live/10 {
+			t.Fatalf("%d bytes are resident for %d, with %d pieces", a.Bytes(), a.live, a.pool.inUse)
+		}
+	}
+	for i := range blocks {
+		free(i)
+	}
+	if a.Compact(math.MaxInt); a.Bytes() != 0 || !a.Packed() {
+		t.Fatalf("%d bytes are resident", a.Bytes())
+	}
+}
+
+func TestGroomWaitsForCalm(t *testing.T) {
+	const size = 1024
+	a := New()
+	defer a.Close()
+	owner := a.Register(func(_, _ Ref) {})
+	for range 100 {
+		a.Free(a.Alloc(owner, size), size)
+		if a.Groom(math.MaxInt); a.Bytes() == 0 {
+			t.Fatal("a page in steady use was returned")
+		}
+	}
+	for range 100 {
+		a.Groom(math.MaxInt)
+	}
+	if a.Bytes() != 0 {
+		t.Fatalf("%d bytes are resident", a.Bytes())
+	}
+}

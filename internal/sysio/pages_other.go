@@ -1,0 +1,9 @@
+//go:build unix && !(linux && (amd64 || arm64))
+
+package sysio
+
+// PreferHugePages does nothing here.
+func PreferHugePages([]byte) {}
+
+// Populate leaves the work to the first touch.
+func Populate([]byte) {}
