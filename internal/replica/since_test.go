@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
@@ -29,5 +30,24 @@ func TestACopyLeavesOutOnlyOldPlainValues(t *testing.T) {
 	}
 	if slices.Sort(keys); !slices.Equal(keys, []string{"deleted", "filled", "new"}) {
 		t.Errorf("copied %q", keys)
+	}
+}
+
+func TestOldValuesAreLeftOutOnlyWhileEverySeatMustHaveThem(t *testing.T) {
+	for name, c := range map[string]struct {
+		happen func(*Seat)
+		sent   bool
+	}{
+		"nothing":      {func(*Seat) {}, false},
+		"a retirement": {func(s *Seat) { s.env.Seal(1 << 2) }, true},
+		"a loss":       {func(s *Seat) { s.noteLoss(1, wire.Loss{At: start}) }, true},
+	} {
+		s, _ := activeSeat()
+		s.store.Put([]byte("fare"), versions.Record{Version: stamp.Version{Time: start / 2}, Value: []byte("455")})
+		c.happen(s)
+		s.onCopy(topology.MakeID(0, 2), &wire.Copy{Origins: allOrigins, Bytes: 1 << 20, Since: start})
+		if sent := s.env.Counters.SourcedBytes > 0; sent != c.sent {
+			t.Errorf("after %s, an old value was sent: %v", name, sent)
+		}
 	}
 }
