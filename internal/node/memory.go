@@ -100,11 +100,12 @@ func (n *Node) writeLimit() int64 {
 			continue
 		}
 		// A cut that stalls while the region is heard from only shows an overload.
-		if r == n.home || n.env.Cut[r] > n.marks[1].cut[r] {
+		switch {
+		case r == n.home || n.env.Cut[r] > n.marks[1].cut[r]:
 			n.absent &^= 1 << r
-		} else if !slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return s.Hears(r) }) {
+		case !slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return s.Hears(r) }):
 			n.absent |= 1 << r
-		} else if n.absent&(1<<r) != 0 {
+		case n.absent&(1<<r) != 0:
 			returning++
 		}
 		if n.absent&(1<<r) == 0 {
