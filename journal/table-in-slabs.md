@@ -67,7 +67,8 @@ keeping up with the write rate. One write moves at most 64 blocks; otherwise a
 | **without** | 630 ns | 899 ns | 0.2 to 0.3 ms | 37.4 |
 
 The first touch of a huge page stalled a write for 8 ms, which would be under
-the node's lock. The gain is within the noise, so the arena forbids them.
+the node's lock. The gain is within the noise, so the arena forbade them,
+until [nodes with cold caches](cold-caches.md) showed a larger one.
 
 **Overlapping the misses of a batch.** `Warm` touches the slots of many keys,
 then their records. Nanoseconds a key, median of three, `Warm` included:
