@@ -41,3 +41,38 @@ Grants first rose seat by seat. The simulator found that a node's late report on
 ## Not stampeding
 
 A lost machine, 10 nodes of 100, must be rebuilt, and a lost zone should not be. Both are a whole failure domain, so counting domains cannot tell them apart. We count nodes: when over two and over a fifth of the region are silent, rebuilding waits ten times as long. It is a wait and not a ban, because a region of four zones that has lost one for good is better off with three copies.
+
+## Growth on few cores
+
+On five cores, growing from 6 to 12 nodes at 15,000 operations a second took booking p99 from about 20 ms to 240 ms and more. We suspected the handover of seats, and a regression since e82326e, where one run had given 150 ms.
+
+All runs are of `go test ./test/membership -v -run Grow -args -rate 15000 -keys 100000 -calm 5s` at 0b98a52, with throwaway patches. A figure is the worst window of one run. Up to four runs went on at once, on separate cores of one virtual machine, which may have added to the figures for 5 and 8 cores. The 16-core runs had the machine nearly to themselves, and one had `-calm 10s`.
+
+| cores | variant | booking p99 in the story, ms |
+| --- | --- | --- |
+| 16 | as it is | 24, 27, 29 (before: 17, 14, 17) |
+| 8 | as it is | 75 |
+| 5 | as it is, two of them with added logging | 214, 221, 240, 253, 264, 268 (before: 18 to 33) |
+| 5 | e82326e | 177, 240 |
+| 5 | already grown, and nothing moves | 37, 96 |
+| 5 + 5 | the six newcomers on cores of their own | 100, 124 |
+| 5 | nodes keep no rounds | 178, 253 |
+| 5 | nodes' rounds are at most 2 ms | 137 |
+| 5 | the client keeps no rounds | 237, 320 |
+| 5 | neither keeps rounds | 156 |
+| 5 | no huge pages | 197, 222 |
+| 5 | the client reads the map five times a second | 240 |
+| 5 | the slowest rate of copies is a quarter | 208, and the moves take 16 and 31 s |
+
+Only cores cure it. The same handovers cost about 10 ms on 16 cores, so fencing and dialling do not explain 200. No call is stuck: in the worst seconds the slowest read takes about 50 to 70 ms and a booking 300, as a sum of slow calls. Clients of the other region, where nothing moves, queue as long as those of the growing one, up to 12 ms a call. The profile is flat.
+
+The worst seconds come about 3 s apart. We take those for the waves in which seats finish and the next copies begin, but did not match them to the moves.
+
+Wrong guesses:
+
+- **A regression.** e82326e is about as slow. Its moves took 3.3 and 1.4 s, against 12 and 9 to 17 s now, so fewer bookings met them: its median was 18 ms, against 36 to 73. It had no refusals.
+- **A machine with idle time is not starved.** The five cores were 16 to 45% idle in the slow seconds, and nodes still waited long enough for rounds of up to 6 ms.
+- **Huge pages.** First touches of the Go heap by copies do show in the profile, in bursts. Without huge pages the p99 is much the same.
+- **Slower copies.** They prolong the harm, and hardly lessen it.
+
+We changed nothing. Shorter rounds gave the best figure, but in one run, still eight times the p99 before, and rounds are tuned for far larger clusters. The refusals, 0 to 5 a run here, all came in windows that overlapped the shrinking. Runs that logged their text had none, so their cause is open.
