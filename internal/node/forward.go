@@ -291,8 +291,9 @@ func (n *Node) overdue(op *Op, p *part) bool {
 	case to == n.self && op.request.Verb == wire.Write && n.seatOf[p.shard] != nil && n.seatOf[p.shard].HeardSince(n.env.Mono-rescueAfter/2):
 		// The seat waits for the very peers that a copy would go to.
 		return false
-	case n.strained() || n.flushGap > n.tuned.Heartbeat:
-		// More copies would only deepen an overload.
+	case n.strained() || n.flushGap > n.tuned.Heartbeat && age < rescueAfter:
+		// More copies would only deepen an overload. Rounds alone do not rule out
+		// a rescue, since a node that is still heard may not hear.
 		return false
 	case age >= hedgeAfter+3*n.flushGap && n.hedges >= hedgeCost:
 		n.hedges -= hedgeCost

@@ -45,7 +45,7 @@ func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
 		return
 	}
 	foreign := s.phase == wire.Active && r != s.home && m.Epoch == o.epoch
-	if foreign && node.Region() != r && !s.silent(r) {
+	if foreign && node.Region() != r && !s.silent(r) && s.env.Mono-o.standbyAt > silence {
 		return // the plane delivers, and node was only asked to be quicker
 	}
 	// A seat that has only fallen behind holds every write below its purge line.

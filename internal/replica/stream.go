@@ -167,7 +167,6 @@ func (s *Seat) SendBacklog() (visits int) {
 			visits += s.ship(sub, s.env.Tuning.BacklogStep)
 		}
 	}
-	s.dropServed()
 	return visits
 }
 

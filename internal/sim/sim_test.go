@@ -39,3 +39,19 @@ func TestASeedFixesItsRun(t *testing.T) {
 		}
 	}
 }
+
+// These are rarer than TestSchedules can find. A change of timing may make a seed
+// tell another story, and then it only passes.
+func TestSchedulesThatOnceFailed(t *testing.T) {
+	for story, seeds := range map[string][]uint64{
+		"a request for a third seat's entries is dropped unanswered": {5317927, 6015618, 7161804},
+		"a node in rounds never asks a second seat":                  {5300504, 5321750},
+		"a carrier's word that its logs are gone is ignored":         {5028196, 5313466},
+	} {
+		for _, seed := range seeds {
+			if result := Run(seed, Options{}); result.Err != nil {
+				t.Errorf("%s: %v\nreplay: %s", story, result.Err, result.Replay())
+			}
+		}
+	}
+}
