@@ -1,6 +1,6 @@
-# Six hundred nodes on forty-eight machines
+# Six hundred nodes
 
-The figures are in `docs/scale.md`. This is what they taught.
+The first attempt was on 48 machines at f869f7d. It held about 500,000 operations a second with 600 nodes, and 1.5 million with 94. The second, on 60 machines, is in `docs/scale.md`. This is what they taught.
 
 ## What ran out first
 
@@ -16,7 +16,7 @@ The guess was bytes between regions. It was packets, and before any load: idle, 
 
 Slower heartbeats were the obvious cure and bought almost nothing, so they were not kept. Fewer nodes tripled the load that held. That points at the number of links more than at the rate of any one: with 33 trios, each generator's traffic is spread over 33 connections, and nearly every packet carries one operation. The same shows between 18 and 47 machines, where throughput per machine halved as trios per region went from 2 to about 5.
 
-## Not tried
+## Not tried then
 
 - One connection between each pair of machines, shared by their nodes.
 - Clients that send everything to a node on their own machine, which forwards in large batches.
@@ -25,3 +25,17 @@ Slower heartbeats were the obvious cure and bought almost nothing, so they were 
 ## What held
 
 Starting took 7 s where a minute was allowed, and 589 nodes restarted from their journals at once with no command beyond starting them. No answer was wrong in over 250 million operations, through overload, a power loss and a destroyed machine.
+
+## The second attempt
+
+Packets were cured by [rounds](rounds.md), and repair traffic by [repair on demand](repair-on-demand.md) and [back-pressure](back-pressure.md). The 20 million keys then went in unpaced, in under a minute. Next to run out were the processors of the five or six slowest machines, where a replicated write cost its cache misses and page faults; [huge pages](cold-caches.md) took the load that held for 10 s from about 3.6 to 4.4 million. Over two minutes one machine still fell behind. Bytes between regions never ran out, so no alternative to three planes was built.
+
+Faults under load found two collapses that no test on one machine had.
+
+**A wiped machine, with a crowd.** At 2 million a second, 1,002 bookings aborted, and there were 194,000 refusals. Trios had been drawn from neighbouring machines, so four took all the load. Their seats slowed, clients turned to servers that could only forward to the same seats, and those hedged: a million requests were forwarded. Trios now spread over all the other zones, a direct client stays with the seats until all three are out of reach, and a seat does not hedge a write to the peers that it is waiting for. The same run then had 6,055 refusals and no abort. The price of spreading is that any two machines now share some trio, where before under half of the pairs did.
+
+**A cut of 10 s.** At 2 million a second, a hot shard outran its quarter of the node's 40 MB of logs. That meant copying whole shards from five regions, paced, so the region's cut stood still for minutes. The memory rule took the stalled cut for a partition, and every region refused writes with two thirds of its memory free. Logs now borrow half of the free memory, a returning region's backlog may use the room that was kept for it, and a seat that is only behind copies only what is newer than its purge line. The same run then needed no copy and had no `OOM`.
+
+**Wrong answers that were the method's.** Three runs reported 351, 12 and 323 stale reads. In each, the next run or an unfinished preload was writing the same fares with the same seed: the first began 0.03 s after the next run's warm-up did, and the second's keys were the shares of the three hosts that were still loading. The report now says when a value is another run's, and said so of every example in the third.
+
+**A start that joined the dead.** New, empty nodes were once started within seconds of killing the old cluster, took that cluster's map from somewhere that it still ran, and refused every call. That is right, since blank seats must not answer for lost data, but it cost a second run at 4.4 million.
