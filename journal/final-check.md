@@ -1,81 +1,114 @@
-# An independent check of the promises
+# Independent checks of the promises
 
-## The problem
+The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked twice from outside. No failure was run again for a pass, and no limit was widened.
 
-The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. This check ran the suite once more, added a second checker that shares no code with it, and reread those changes.
+## The final check
 
-It covers commit **b5265c7**. Runs 3 and 4 used f869f7d, whose server is the same. Everything ran on 16 shared cores of one AMD EPYC virtual machine, and no failure was run again.
+It began on commit 9d99644, where the simulator showed three faults. They were fixed in **932e01e**, and everything but the long fault suite was then run on that commit too.
 
-**No answer was wrong and no acknowledged write was lost. The 100 ms limit was missed twice, by about 5 ms.**
+**No read missed its token's past, and no acknowledged write was lost. The 100 ms limit is not always kept.**
 
-## The fault suite
-
-| command | cores | result | operations checked | calls timed | excused by a stall |
-| --- | --- | --- | --- | --- | --- |
-| `go test ./test/faults -long` | 14 | all 29 passed, in 814 s | 1,062,978 | 546,828 | 2 |
-| `go test -race ./test/faults` | 2 | 27 passed, **1 failed**, in 356 s | 369,752 | 159,629 | 0 |
-
-The failure was `TestCrowdMovesToARestartingNode`. Of 5,000 reads on a wiped node, 2,600 took between 100 and 104.4 ms, with no stall measured. None was refused or wrong. On 14 cores without the race detector, the slowest took 28 ms.
-
-## The second checker
-
-It was a throwaway program that spoke raw RESP, and is not in the repository. Each of 24 writers wrote its keys in a fixed order, so a vector of 24 steps gave any session's true past. Readers took over writers' tokens and hopped between nodes and regions. Tokens were opaque, except in joining `WP.VIEW` replies. With tokens dropped, it reported thousands of wrong answers in 3 s.
-
-The cluster was `waypoint dev --regions 3 --nodes 6`, with `waypoint bench --verify` beside it. In each round, every region could have a node or a zone killed, restarted, wiped, paused or cut off, for 0.3 to 13 s. A third of rounds also cut regions apart, one way or both. Eight rounds killed all 18 nodes. The next round began once every node was ready and safe to stop.
-
-| run | length | beside it, operations a second | also | calls | fault actions | wrong or lost | slowest read on an unharmed node |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 90 s | 3,000 | | 749,752 | 109 | 0 | 94.4 ms |
-| 2 | 180 s | 3,000 | a disk frozen 9 times | 1,368,100 | 256 | 0 | 97.5 ms |
-| 3 | 120 s | 6,000, routed directly | `--sync=always`, a disk frozen 6 times | 855,574 | 181 | 0 | **105.2 ms** |
-| 4 | 120 s | 10,000, routed directly | | 946,463 | 163 | 0 | 98.9 ms |
-
-The benchmark had no wrong answer and no aborted booking in any run. Of its visibility probes, 90 were not seen within 3 s. Cuts lasted longer than that, but the probes were not matched to them one by one.
-
-## The promises
-
-| promise | verdict | evidence |
+| promise | verdict at 932e01e | evidence |
 | --- | --- | --- |
-| 1. An acknowledged write survives a crash | held | the suite; after each run, every node had every acknowledged write or a later one |
-| 2. A read reflects its token's past | held | the suite; 3.9 million calls |
-| 3. A read is never stale, and never aborts | held | the same; the only errors were `TRYAGAIN` and broken or silent connections |
-| 3. A read waits at most 100 ms | **failed narrowly** | the crowd above; 2 of 1.6 million reads on unharmed nodes, both `TRYAGAIN` across a cut at one instant |
-| 3. A node's fault refuses only its own clients, and a cut never refuses sessions that stay put | held | no such refusal in either checker |
-| 4. Replicas converge within 1 s | held | 20 to 295 ms in the suite, with cuts of up to 120 s; 84 to 248 ms after 35 cuts with 24 contested keys |
-| `WP.MGET` and joined `WP.VIEW`s are snapshots | held | 335,154 joins |
-| `WP.UNORDERED` pairs each reply with its command | held | 178,401 replies came late |
-| A session reads its own write at once on any node | held | 272,114 times |
-| Plain commands are fresh in their region, and pipelined `SET`s appear in order | held | 84,867 reads; 17,168 runs seen part-way |
-| A fill loses to a write that its miss did not see | held | the suite; 7,146 fills |
-| A late copy of a write undoes nothing | held | the suite; 71,885 copies |
-| A token is at most 128 bytes | held | the suite, with six regions |
-| Wrong clocks, full memory, eviction, expiry, spoiled journals, a full disk, destroyed groups, bad input | held | the suite |
-| An ID's window, 1,024 joined tokens, the limits on keys, values and reads, seven refused commands | held | tried once each, the limits from both sides |
-| What survives a loss of power, with either `sync` | **not checked** | no power could be cut, and no test cuts it |
-| Any promise on separate machines | **not checked** | none could be had; network namespaces on one kernel came nearest |
-| Packet loss together with wide-area delay | not checked | no test has both |
-| The backlog bound of promise 4, the speed figures, sizing for 3 TB | not checked | benchmarks or arithmetic, which no test asserts |
-| Growing, draining, regions joining, key rotation under load, stock clients, the Node.js client | not checked here | left to their own tests |
+| 1. A write survives a crash, a wipe, a zone's loss, all processes killed | held | the simulator, every recorded run; the suite |
+| 1. It survives one machine's loss of power, and all machines' with `--sync=always` | held | runs 6 and 7 |
+| 2. A read reflects its token's past; `MGET` is a snapshot; plain reads are fresh | held | the simulator, every recorded run; on several machines, only after [their clocks were aligned](#a-false-alarm) |
+| 2. A token is at most 128 bytes | held | the longest had 71 characters, with six regions |
+| 2. A fill loses to a write that its miss did not see | held | but a rare seed drops a fill that had no rival |
+| 3. Nothing aborts | held | every recorded run |
+| 3. A read waits at most 100 ms | **broken** | 160 reads in runs 3 and 4, up to 146 ms; the simulator, in rounds; at 9d99644, the suite |
+| 3. A fault refuses only its own clients, or sessions that cross a cut | held | every recorded run; broken in the simulator before the fixes |
+| 4. Replicas converge within 1 s | held | at most 553 ms; broken in the simulator before the fixes |
+| 4. The same write wins everywhere | held | every recorded run |
+| Clocks, expiry, eviction, full memory, spoiled, full and blocked disks, destroyed groups, bad input | held at 9d99644 | the suite |
 
-Two things were not in the manual:
+### The fault suite
 
-- **A disk that blocks silences its node**, reads included, even when it syncs in the background. The node behaves as if paused, harms no other, and returns by itself. No test in the repository blocks a disk.
-- **`DBSIZE` counts expired keys until they are swept.** Three regions gave 34,555, 34,807 and 34,764, which looked like divergence. `SCAN` found the same 32,934 keys in each, with the same values, and about 90 s later `DBSIZE` agreed.
+`go test ./test/faults -long -timeout 25m` ran at 9d99644 on 16 of an AMD EPYC virtual machine's 32 cores, while other checks used the rest. It took 856 s, checked 1,085,934 operations and timed 555,676 calls.
 
-## Tests that were changed after failing
+**31 of 32 tests passed**, and none was skipped. In `TestCut/a_region_for_120_s`, one `WP.MGET` inside the cut region was answered rightly after 159 ms, with no stall measured. Its cause is unknown; that test's next slowest read took 18 ms.
 
-| change | as strict? |
+### Recorded runs
+
+Each had 18 nodes, with `waypoint bench` beside the recorders. Runs 1 to 4 had six cores of that machine each.
+
+```sh
+test/witness/one-machine.sh /tmp/1                                             # SEED=9159, then 29405
+REGIONS=6 NODES=3 RATE=500 test/witness/one-machine.sh /tmp/2 --sync=always    # SEED=6208, then 6233
+witness check --skew 100ms --slack 10ms --recovery 5s --faults FILE *.record   # runs 5 to 7
+```
+
+Runs 5 to 7 had 15 four-core virtual machines in three regions, 65 to 120 ms apart, with TLS. Nine served and six recorded.
+
+- In runs 5 and 6, one machine after another was killed, paused, wiped, deprived of power and cut off. Then a region was cut off for 10 s, and another one way for 5 s.
+- In run 7, one machine lost power, and then all nine did, twice. Their nodes were frozen together first, since power could only be cut one machine at a time.
+
+| run | commit | machines | `sync` | faults | calls | acknowledged writes | wrong or lost | reads over the limit | slowest, ms | keys differed after healing, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 9d99644 | 1 | background | 12 | 222,814 | 65,458 | 0 | **1** of 140,711 | 100.2 | 161 |
+| 2 | 9d99644 | 1 | always | 10 | 199,001 | 55,225 | 0 | **104** of 124,536 | 150 | 472 |
+| 3 | 932e01e | 1 | background | 8 | 213,768 | 63,678 | 0 | **2** of 136,948 | 119 | 256 |
+| 4 | 932e01e | 1 | always | 10 | 210,059 | 58,400 | 0 | **158** of 138,253 | 146 | 484 |
+| 5 | 9d99644 | 15 | background | 7 | 644,051 | 187,212 | 0 | **1** of 429,779 | 116 | 433 |
+| 6 | 932e01e | 15 | background | 7 | 563,002 | 164,365 | 0 | 0 of 373,806 | 96 | 553 |
+| 7 | 932e01e | 15 | always | 3 | 336,516 | 95,570 | 0 | 0 of 198,750 | 36 | 0 |
+
+Of the slow reads that were looked at, all but one were refusals that came late. A node gives up after 88 ms, which leaves 12 for the reply. The median refusal took 91 ms in run 1 and 95 in run 2, where 18 nodes synced to one disk before each answer.
+
+The benchmark had no wrong answer in any run. In runs 5 and 6, about 815 of its visibility probes were not seen in time. They were not matched to the cuts one by one.
+
+### A false alarm
+
+As recorded, runs 5 to 7 **failed** promise 2, with 134, 155 and 73 violations. Those that were examined were misses, explained only by a delete that seemed to begin over 100 ms after the read had ended.
+
+`--skew 100ms` had been a guess. Tokens pass between recorders without the cache, and some were used 174 ms before they were received. The quickest token in each direction put the clocks up to 190 ms apart.
+
+Each record was then shifted by its offset, and checked with the same settings. No violation was left, nor with `--skew 15ms`. The table has these figures. `witness check` could work out the offsets itself, and does not.
+
+### The simulator
+
+```sh
+go run ./internal/sim/cmd/simulate -seed 5000000 -n 700500 -failures 100
+```
+
+**At 9d99644, 21 of 700,500 seeds failed**, so the 400 that CI runs would seldom show one. Each of the first three causes was one line.
+
+| seeds | example | what happened | cause |
+| --- | --- | --- | --- |
+| 10 | 5317927 | One node is out, and a healthy one refuses a read. | A seat asks its peer once for the lost node's last entries. `SendBacklog` drops that request as served before `Flush` has answered it. The simulator calls it before every flush, and a real node only while it has a backlog. |
+| 6 | 5300504 | The same, or a write. | In rounds longer than a heartbeat, `overdue` never sends a second copy to replace one that went to a node which is heard from but cannot hear. |
+| 2 | 5028196 | A new session reads an old value, 1 s after the nodes are ready. | While its plane stands by, a seat ignores the peer that says its log is too short (`copyFor`). |
+| 3 | 5046361 | A fill with no rival is withdrawn, so the key is a miss. | Not found. In the two that were read, the fill followed a plain delete whose version was over 60 ms older than its stamp. |
+
+With the fixes, those 18 seeds pass, and so did 300,000 fresh ones from 12,000,000, and 59,717 more of `outage` alone. Of another 100,000, seed 8022356 failed with a read of 100.004 ms. **That seed and the three fills still fail.**
+
+The directed schedule for long rounds runs 3 timings in CI. With `-story-seeds 20`, 2 of its 40 runs failed at 9d99644: one read took 102 ms, and a healthy node refused another. At 932e01e, the slow read remains.
+
+### A test that was changed after failing
+
+Simulated machines that are short of processors once stayed so after healing. Seed 97 then missed a write's deadline of 50 ms, and the shortage was made to end at healing, in `chaos` and `disaster`. The first form was never committed.
+
+**The change hides no fault that could be found, but the test is weaker than it need be.** The reason is sound: 50 ms is a tuning that only the simulator has, and `outage` and `partition` keep the shortage, with the real 88 ms. But recovery from crashes is now never checked in rounds. With the shortage kept on in a copy, seed 97 passed, and so did all but 2 of 34,000 seeds; those two fail without it too. Of 40 long-round timings, one more failed, with a read of 110 ms that began before the healing. So the exception could go. These trials were at 9d99644.
+
+### Not checked
+
+- Packet loss together with wide-area delay, and real hardware: every machine was virtual, and every loss of power simulated.
+- The promises at the load and size of [Scale](../docs/scale.md). The recorded runs had 18 nodes, and under 15,000 operations a second.
+- The long fault suite at 932e01e, and what its second copies cost an overloaded cluster.
+- The backlog bound of promise 4, the speed figures and the sizing.
+- Changes of membership, key rotation, stock clients and the Node.js client, which have their own tests; and the suite under the race detector.
+
+## The earlier check
+
+It covered **b5265c7**, on one machine, with the suite and a throwaway checker that made 3.9 million calls through 709 fault actions. Nothing was wrong or lost, and replicas converged within 295 ms. The 100 ms were missed by about 5 ms twice: by 2 of 1.6 million reads, and by the crowd test on two cores under the race detector.
+
+It could cut no power and had no second machine, which led to [`test/witness`](checking-from-many-hosts.md). It also found that a blocked disk silences its node, and that `DBSIZE` counts expired keys until they are swept.
+
+It reread eleven changes to tests that had failed. Seven were as strict or nearly so. These were not:
+
+| change | outcome |
 | --- | --- |
-| Links: time stops in the test of whole batches | Yes. The assertions are the same, and a ping can no longer hide a lost wake-up. |
-| Client: a waiting read blocks nobody | Stricter: 0 ms in place of 5, and no hedge in place of three. |
-| TLS: a 2 MB value shrunk to 40 KB | No. It is 2 MB again, and passed 8 of 8 runs with the race detector on two cores. |
-| Suite: the foreign token, three emptied replicas, the longer cut before a loss | Yes, as they stand. The earlier forms were never committed. |
-| Suite: a failed dial is timed, and the crowd's parsing is not | Yes. Each read now counts as long as its connection's last. |
-| Suite: a token 5 s ahead may get `TRYAGAIN` | No, but it matches the protocol: only the far future gets `BADTOKEN`. Sent again later, such a write lands. |
-| Simulator: agreement and final reads are judged at the deadline | Yes. That is the promise, and each answer is still checked. |
-| Simulator: the last fill is judged at the deadline | Nearly. A fill that is lost before then is forgiven if a new one lands. |
-| Simulator: `BADID` for an old ticket; a claim names its seat | Yes. |
-| Simulator: no `LOST` is owed once time has turned back | No. The promise was narrowed, and the manual says so. |
-| Simulator: the other direction of a one-way cut ends within 300 ms, not 1 s | **No.** The fault became milder after three seeds failed. If that direction lives longer, moving sessions may be refused beyond the cut's first second. The suite's one-way cuts pass. |
-
-The simulator's delay for a token that crosses a cut link was not reread.
+| TLS: a 2 MB value shrunk to 40 KB | It is 2 MB again, and passes. |
+| A token 5 s ahead may get `TRYAGAIN` | It matches the protocol: only the far future gets `BADTOKEN`. |
+| Simulator: no `LOST` is owed once time has turned back | The promise was narrowed. |
+| Simulator: the other direction of a one-way cut ends within 300 ms, not 1 s | The fault became milder after three seeds failed. If that direction lives longer, moving sessions may be refused beyond the cut's first second. |
