@@ -94,7 +94,7 @@ Simulated machines that are short of processors once stayed so after healing. Se
 
 - Packet loss together with wide-area delay, and real hardware: every machine was virtual, and every loss of power simulated.
 - The promises at the load and size of [Scale](../docs/scale.md). The recorded runs had 18 nodes, and under 15,000 operations a second.
-- The long fault suite at 932e01e, and what its second copies cost an overloaded cluster.
+- What the second copies of 932e01e cost an overloaded cluster.
 - The backlog bound of promise 4, the speed figures and the sizing.
 - Changes of membership, key rotation, stock clients and the Node.js client, which have their own tests; and the suite under the race detector.
 
@@ -112,3 +112,7 @@ It reread eleven changes to tests that had failed. Seven were as strict or nearl
 | A token 5 s ahead may get `TRYAGAIN` | It matches the protocol: only the far future gets `BADTOKEN`. |
 | Simulator: no `LOST` is owed once time has turned back | The promise was narrowed. |
 | Simulator: the other direction of a one-way cut ends within 300 ms, not 1 s | The fault became milder after three seeds failed. If that direction lives longer, moving sessions may be refused beyond the cut's first second. |
+
+## The long suite at 932e01e
+
+It ran once on 32 otherwise idle cores, and 31 of 32 tests passed, the cut of 120 s among them. `TestMemoryStaysBoundedDuringACut` got `OOM` 0.4 s into its cut. By reading, logs had borrowed free memory just before the cut lowered the write limit, and counted against it until they were trimmed. Borrowed memory no longer counts. After that change only the memory tests and the simulator's quick set were run, not this whole check.

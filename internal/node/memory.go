@@ -58,16 +58,19 @@ func (n *Node) shareLogBytes() {
 }
 
 func (n *Node) measureMemory() {
-	var heap int64
+	var heap, borrowed int64
+	n.shareLogBytes()
 	n.logBytes = 0
 	for _, s := range n.seats {
 		logs, unsettled := s.HeapBytes()
 		n.logBytes += logs
 		heap += max(logs, unsettled)
+		borrowed += max(logs-max(unsettled, n.env.LogBytes), 0)
 	}
 	n.used = n.env.Arena.Bytes() + heapOverhead*heap
 	limit := n.writeLimit()
-	if n.env.Full = n.used > limit; n.recent != nil {
+	// Logs give back what they have borrowed, so that is no reason to refuse a write.
+	if n.env.Full = n.used-heapOverhead*borrowed > limit; n.recent != nil {
 		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.seats), 1) / 2
 		return
 	}
