@@ -54,18 +54,23 @@ func (n *Node) setLimit(limit int64, evict bool) {
 
 func (n *Node) shareLogBytes() {
 	n.env.ShareBytes = n.env.Tuning.ShareBytes / int64(max(len(n.seats), 1))
-	n.env.LogBytes = min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.seats), 1))
+	n.env.LogBytes = n.ownLogBytes()
+}
+
+// ownLogBytes is what each seat's logs may hold without borrowing.
+func (n *Node) ownLogBytes() int64 {
+	return min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.seats), 1))
 }
 
 func (n *Node) measureMemory() {
 	var heap, borrowed int64
-	n.shareLogBytes()
+	own := n.ownLogBytes()
 	n.logBytes = 0
 	for _, s := range n.seats {
 		logs, unsettled := s.HeapBytes()
 		n.logBytes += logs
 		heap += max(logs, unsettled)
-		borrowed += max(logs-max(unsettled, n.env.LogBytes), 0)
+		borrowed += max(logs-max(unsettled, own), 0)
 	}
 	n.used = n.env.Arena.Bytes() + heapOverhead*heap
 	limit := n.writeLimit()
@@ -81,12 +86,11 @@ func (n *Node) measureMemory() {
 // is repaired in seconds from logs, and in minutes by copies. Seats share it evenly
 // only once it is used up.
 func (n *Node) lendToLogs(room int64) {
-	n.shareLogBytes()
 	budget := min(n.env.Tuning.LogBytes, room/2/heapOverhead)
 	if n.logBytes > budget {
 		budget /= int64(max(len(n.seats), 1))
 	}
-	n.env.LogBytes = max(n.env.LogBytes, budget)
+	n.env.LogBytes = max(n.ownLogBytes(), budget)
 }
 
 // writeLimit returns the use at which writes are refused. While regions are out
