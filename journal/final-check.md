@@ -88,7 +88,7 @@ The directed schedule for long rounds runs 3 timings in CI. With `-story-seeds 2
 
 Simulated machines that are short of processors once stayed so after healing. Seed 97 then missed a write's deadline of 50 ms, and the shortage was made to end at healing, in `chaos` and `disaster`. The first form was never committed.
 
-**The change hides no fault that could be found, but the test is weaker than it need be.** The reason is sound: 50 ms is a tuning that only the simulator has, and `outage` and `partition` keep the shortage, with the real 88 ms. But recovery from crashes is now never checked in rounds. With the shortage kept on in a copy, seed 97 passed, and so did all but 2 of 34,000 seeds; those two fail without it too. Of 40 long-round timings, one more failed, with a read of 110 ms that began before the healing. So the exception could go. These trials were at 9d99644.
+**The change hides no fault that could be found, but the test is weaker than it need be.** The reason is sound: 50 ms is a tuning that only the simulator has, and `outage` and `partition` keep the shortage, with the real 88 ms. But recovery from crashes is now never checked in rounds. With the shortage kept on in a copy, seed 97 passed, and so did all but 2 of 34,000 seeds; those two fail without it too. Of 40 long-round timings, one more failed, with a read of 110 ms that began before the healing. So the exception could go. These trials were at 9d99644. The exception has since been removed.
 
 ### Not checked
 

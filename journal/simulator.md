@@ -177,7 +177,7 @@ Two of the new checks were wrong at first. A last write was refused 110 ms after
 
 Rounds change a node's heartbeat in mid-run, which no schedule did. Now a quarter of them tell nodes of waits for a processor, and hold each flush until its round ends. A node's rounds are bounded by its work, so a directed schedule with load reaches the longest.
 
-At first the waits went on after the healing, and 1 of 20,000 schedules failed: with 4 ms between nodes and half the usual deadline, a forwarded plain delete took over its 50 ms. The check was kept. The waits now end at the healing, as other faults do, except in `outage` and `partition` runs, which have the production deadlines. All 20,000 then passed.
+At first the waits went on after the healing, and 1 of 20,000 schedules failed: with 4 ms between nodes and half the usual deadline, a forwarded plain delete took over its 50 ms. The check was kept. The waits now end at the healing, as other faults do, except in `outage` and `partition` runs, which have the production deadlines. All 20,000 then passed. That exception has since been removed, and the waits go on after the healing again.
 
 | `KeepHidden`, broken on purpose | schedules of 4,000 that fail |
 | --- | --- |

@@ -21,11 +21,6 @@ func (m *machine) noteWaits() {
 		m.wait, m.waitEnds = pick(w.dice, 0, w.spread(100, 2*ms)), w.now+w.spread(20*ms, second)
 	}
 	samples := pick(w.dice, 1, 16, 256)
-	// Like any fault it ends at the healing, unless the network and the tuning are
-	// those of production. A write's shortest deadline has no room for rounds.
-	if w.healed && !w.gentle() {
-		m.wait, samples = 0, 256
-	}
 	for range samples {
 		m.round = m.node.NoteWait(m.wait)
 	}
