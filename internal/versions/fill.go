@@ -14,10 +14,10 @@ import (
 // write spoils the fill, and the seat that notices withdraws the fill.
 type fills struct {
 	anyFill bool
-	// losers records, by key hash, the stamps of settled writes that a version
-	// with no value beats, or may yet beat: a fill that is still on its way may not have seen them. The
-	// younger generation comes first.
-	losers [2]*losses
+	// losers records the stamps of settled writes that a version with no value
+	// beats, or may yet beat: a fill that is still on its way may not have seen
+	// them. The younger generation comes first.
+	losers [2]*generation
 }
 
 const (
@@ -43,8 +43,8 @@ func FillVersion(seen stamp.Version, value []byte, expires stamp.Time) stamp.Ver
 // Spoiled reports whether a write that the store holds spoils a fill. Its entry
 // is nil if it has settled.
 func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
-	for _, generation := range s.losers {
-		if e != nil && s.missed(e, generation.get(hash)) {
+	for _, g := range s.losers {
+		if e != nil && s.missed(e, g.rivals(hash, fill)) {
 			return true
 		}
 	}
@@ -122,7 +122,7 @@ func (s *Store) noteSettled(e *Entry, old *Record, stored bool, top *Entry) {
 	if stored {
 		winner = &top.Record
 		if s.erasable(&e.Record) && old.Version.Less(e.Version) && old.Version.Time+promptWithin > e.From && isWrite(old) {
-			s.noteLoser(e.Hash, s.stampBound(old))
+			s.noteLoser(e.Hash, old, s.stampBound(old))
 		}
 	}
 	lost := e.Version.Less(winner.Version) && s.erasable(winner) && !follows(winner, e.Version)
@@ -131,7 +131,7 @@ func (s *Store) noteSettled(e *Entry, old *Record, stored bool, top *Entry) {
 	if isWrite(&e.Record) && (lost || late) {
 		var at stamp.Vector
 		at[e.Origin] = e.Safe
-		s.noteLoser(e.Hash, at)
+		s.noteLoser(e.Hash, &e.Record, at)
 	}
 }
 
@@ -152,15 +152,19 @@ func (s *Store) stampBound(r *Record) stamp.Vector {
 	return bound
 }
 
-func (s *Store) noteLoser(hash uint64, at stamp.Vector) {
+func (s *Store) noteLoser(hash uint64, write *Record, at stamp.Vector) {
+	if s.erasable(write) {
+		s.youngest().addErasure(hash, erasure{write.Version, at})
+	} else {
+		s.youngest().add(hash, at)
+	}
+}
+
+func (s *Store) youngest() *generation {
 	if s.losers[0] == nil {
-		s.losers[0] = new(losses)
+		s.losers[0] = &generation{erasures: map[uint64]erasure{}}
 	}
-	for r, t := range at {
-		if t != 0 {
-			s.losers[0].add(hash, stamp.Region(r), t)
-		}
-	}
+	return s.losers[0]
 }
 
 // ForgetLosers ages the record of lost writes. Calls must be at least as far

@@ -22,7 +22,7 @@ func (s *Store) Loser(key []byte, settled stamp.Version) (Loser, bool) {
 		return Loser{}, false
 	}
 	hash := keyspace.Hash(key)
-	stamps, older := s.losers[0].get(hash), s.losers[1].get(hash)
+	stamps, older := s.losers[0].rivals(hash, &Record{}), s.losers[1].rivals(hash, &Record{})
 	stamps.Merge(&older)
 	return Loser{key, settled, stamps}, stamps != stamp.Vector{}
 }
@@ -32,7 +32,7 @@ func (s *Store) Loser(key []byte, settled stamp.Version) (Loser, bool) {
 // writes within it have already spoilt what they could.
 func (s *Store) TakeLoser(l *Loser, held *stamp.Vector) iter.Seq2[stamp.Version, *Entry] {
 	hash := keyspace.Hash(l.Key)
-	s.noteLoser(hash, l.Stamps)
+	s.youngest().add(hash, l.Stamps)
 	return func(yield func(stamp.Version, *Entry) bool) {
 		r, _ := s.settled.Get(hash, l.Key)
 		if r.Flags&Filled != 0 && l.Settled.Less(r.Version) && !held.Covers(&l.Stamps) && !yield(r.Version, nil) {

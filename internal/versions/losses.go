@@ -31,11 +31,8 @@ func (l *losses) add(hash uint64, region stamp.Region, at stamp.Time) {
 	}
 }
 
-// get returns the highest stamps recorded for hash. A nil l has none.
+// get returns the highest stamps recorded for hash.
 func (l *losses) get(hash uint64) stamp.Vector {
-	if l == nil {
-		return stamp.Vector{}
-	}
 	p := &l[hash%lossParts]
 	p.index()
 	return p.indexed[hash/lossParts]

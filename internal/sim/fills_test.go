@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A write whose ID is old is remembered once it has settled, in case a fill's miss
+// has not seen it. The fill here comes after that, with a ticket from before.
+func TestOnlyAWriteThatItsMissDidNotSeeSpoilsAFill(t *testing.T) {
+	for name, story := range map[string]struct{ resent, rival bool }{
+		"the delete that it saw": {},
+		"a copy of that delete":  {resent: true},
+		"an older delete":        {rival: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				m := w.machines[0]
+				w.runFor(second)
+				deleteOf := func(age stamp.Time) node.Op {
+					return node.Op{Kind: node.Del, ID: stamp.Version{Time: w.now + w.offset - age, Rand: w.Uint64()}}
+				}
+				op := deleteOf(100 * ms)
+				del := w.ask(w.issue(op, 0, m, newSession(), nil))
+				miss := &call{m: m, keys: del.keys, session: del.session}
+				w.finalCall(miss)
+				missed := w.moment()
+				if story.resent {
+					w.expect(nil, w.ask(&call{m: w.machines[1], op: op, keys: del.keys, write: del.write, session: newSession(), repeat: true}))
+				}
+				if story.rival {
+					w.expect(nil, w.ask(w.issue(deleteOf(200*ms), 0, m, newSession(), nil)))
+				}
+				w.runFor(200 * ms)
+				fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, m, miss.session, &missed))
+				w.expect(nil, fill)
+				w.runFor(200 * ms)
+				for _, m := range w.machines {
+					if got := w.get(m, 0, fill.session).got[0]; (got == fill.write.number) == story.rival {
+						w.failf("%v gave w%d after the fill w%d", m, got, fill.write.number)
+					}
+				}
+			})
+		})
+	}
+}
