@@ -197,3 +197,17 @@ All on 7 shared cores, with the old exemption for time turned back removed.
 | with both fixed | 200,000 from seed 8000001, and 48.6 million reads | 0 |
 
 At a few failures in a million, a clean 200,000 does not show that none is left.
+
+## Memory that logs have borrowed
+
+A fault test once got `OOM` 0.4 s into a cut, and the fix was made by reading: memory that logs held beyond their own share no longer counted. Three stories with 48 MiB nodes and 16 MB of writes a second then tried it.
+
+| story | before that fix | with it | now |
+| --- | --- | --- | --- |
+| Overwrites during a cut get no `OOM` | 5 of 20 timings fail | 0 | 0 |
+| A copier falls silent, and its source stays within the limit | 0 | **20 fail** | 0 |
+| A node is down when a cut begins, both sides fill up, and all fits after healing | **20 fail** | **20 fail** | 0 |
+
+The reading was right, but the first story passed at first: it needs the fault test's bursts, and a cut at the right point between two of the node's marks.
+
+The fix was too broad. Logs that are kept for a copier cannot be given back for 2 s, and nothing stopped them from growing. So all memory counts against the 80% again, and borrowed memory is left out only where a cut shares out the room. That sharing had a fault of its own. It started from what was used before the cut, borrowed memory included, so each side also spent what its logs gave back.

@@ -25,9 +25,9 @@ type memory struct {
 }
 
 type mark struct {
-	at   stamp.Time
-	used int64
-	cut  stamp.Vector
+	at    stamp.Time
+	owned int64
+	cut   stamp.Vector
 }
 
 const markEvery = 150 * ms
@@ -73,9 +73,11 @@ func (n *Node) measureMemory() {
 		borrowed += max(logs-max(unsettled, own), 0)
 	}
 	n.used = n.env.Arena.Bytes() + heapOverhead*heap
-	limit := n.writeLimit()
-	// Logs give back what they have borrowed, so that is no reason to refuse a write.
-	if n.env.Full = n.used-heapOverhead*borrowed > limit; n.recent != nil {
+	// Logs give back what they have borrowed, so it has no part in sharing out the
+	// room. But that takes up to seconds if a neighbour is being sent those entries.
+	owned := n.used - heapOverhead*borrowed
+	limit := n.writeLimit(owned)
+	if n.env.Full = owned > limit || n.used > n.fullAt(); n.recent != nil {
 		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.seats), 1) / 2
 		return
 	}
@@ -93,13 +95,15 @@ func (n *Node) lendToLogs(room int64) {
 	n.env.LogBytes = max(n.ownLogBytes(), budget)
 }
 
-// writeLimit returns the use at which writes are refused. While regions are out
-// of touch they fill up too, and all of it must fit when they are back. So the
-// room that was left is shared out by region. The absent count double, because
-// their writes wait on the heap until the cut has passed them.
-func (n *Node) writeLimit() int64 {
+func (n *Node) fullAt() int64 { return n.limit * fullShare / 100 }
+
+// writeLimit returns the use, less what logs have borrowed, at which writes are
+// refused. While regions are out of touch they fill up too, and all of it must fit
+// when they are back. So the room that was left is shared out by region. The absent
+// count double, because their writes wait on the heap until the cut has passed them.
+func (n *Node) writeLimit(owned int64) int64 {
 	if n.env.Mono-n.marks[0].at >= markEvery {
-		n.marks = [2]mark{{n.env.Mono, n.used, n.env.Cut}, n.marks[0]}
+		n.marks = [2]mark{{n.env.Mono, owned, n.env.Cut}, n.marks[0]}
 	}
 	var present, absent, returning int64
 	for r := range stamp.Region(stamp.MaxRegions) {
@@ -121,11 +125,11 @@ func (n *Node) writeLimit() int64 {
 			absent++
 		}
 	}
-	full := n.limit * fullShare / 100
+	full := n.fullAt()
 	if absent == 0 {
-		n.base = n.marks[1].used
+		n.base = n.marks[1].owned
 	} else if slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return !s.Current() }) {
-		n.base = n.used // it is only catching up with its group
+		n.base = owned // it is only catching up with its group
 	}
 	// Evicting makes room whenever it is needed.
 	if absent == 0 || n.base >= full || n.recent != nil {

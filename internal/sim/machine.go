@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -95,7 +96,8 @@ func (m *machine) start() {
 	m.monoOrigin, m.tickAt, m.disturbed = w.between(0, 1000*second), stamp.Never, w.now
 	m.arena, m.round = slab.NewOnHeap(), 0
 	m.node = node.New(node.Config{
-		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), MemoryLimit: memoryLimit, Evict: w.evict, Tuning: w.tuning,
+		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), Tuning: w.tuning,
+		MemoryLimit: cmp.Or(w.memory, memoryLimit), Evict: w.evict,
 	}, m)
 	for _, batch := range m.disk.batches {
 		batch = slices.Clone(batch)

@@ -61,6 +61,8 @@ type plan struct {
 	reckless bool
 	// exodus moves a whole group away from nodes that do not hear of it for seconds.
 	exodus bool
+	// memory is each node's limit, if that is not memoryLimit.
+	memory int64
 	// squeezes says that nodes run short of memory, and evict what they do then.
 	squeezes, evict bool
 	// retires says that the last region leaves for good, and gone that it dies first.
