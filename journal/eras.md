@@ -31,3 +31,15 @@ A second disaster gives `LOST` to older sessions on the shards of the first as w
 ## Why `BADTOKEN` still starts at 10 s
 
 A token 5 s ahead gets `TRYAGAIN`. A machine that was suspended for 5 s sees every good token that way until its next ping, and `BADTOKEN` tells the caller never to retry. A forged token is refused either way.
+
+## Writes that depend on a lost one
+
+After a group is destroyed, other shards show writes whose dependencies are gone. We looked for a way to prevent that, and there is none that leaves those shards alone. Such a write can be made at three times.
+
+| when | what would hide or refuse it | why not |
+| --- | --- | --- |
+| Before the disaster | Deleting it | It was acknowledged, on a group that lost nothing. It has also settled, and kept no dependencies, so every later write of every shard would have to go. |
+| While the group is out | Refusing sessions whose past the silent group has not vouched for | Nobody knows yet whether the group is dead or cut off, and that is soon every session. One group's outage would stop all writes. |
+| After the recovery | Spreading the recovered watermark with the era, and giving `LOST` on every shard | A token has times and no shards. Every session that was in use during the outage is past that watermark, whether it touched the lost shard or not. |
+
+Only the third could be built. It would end every long-lived session and plain connection in every region, and leave the first two as they are, so the promise would be no stronger. Naming shards in the token would spare those sessions, but its size would then depend on their number. `TestADisasterTakesNothingFromOtherShards` plays the first case, beside an old session that keeps writing.

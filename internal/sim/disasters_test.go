@@ -41,6 +41,20 @@ func (w *world) destroy(r int, skew stamp.Time) {
 	}
 }
 
+// giveUpAndRecover wipes the holders of one shard of region 0, and has them found it again.
+func (w *world) giveUpAndRecover(shard int, victims []*machine) {
+	group := w.groups(0)[shard]
+	restore(victims)
+	w.destroyed(0, group)
+	w.rebuiltFrom = w.now
+	w.giveUp(0, group, victims)
+	for _, m := range victims {
+		m.view = w.control.current
+		m.start()
+	}
+	w.awaitReady()
+}
+
 func (w *world) expect(want error, c *call) {
 	if !errors.Is(c.op.Err, want) {
 		w.failf("%v gave %v, not %v", c, c.op.Err, want)
@@ -86,17 +100,8 @@ func TestOldSessionsAreLostWhenTimeBeginsAgain(t *testing.T) {
 
 func TestARestartAfterADisasterLosesNoSession(t *testing.T) {
 	direct(t, Disaster, []int{6}, func(p *plan) { p.shards = 2 }, func(w *world) {
-		group := w.groups(0)[1]
 		victims := w.regions[0][3:]
-		restore(victims)
-		w.destroyed(0, group)
-		w.rebuiltFrom = w.now
-		w.giveUp(0, group, victims)
-		for _, m := range victims {
-			m.view = w.control.current
-			m.start()
-		}
-		w.awaitReady()
+		w.giveUpAndRecover(1, victims)
 		w.runFor(second)
 		before := w.set(w.machines[0], 1, newSession())
 		for _, m := range w.machines {
@@ -205,5 +210,25 @@ func TestASessionThatOnlyWritesIsToldOfItsLoss(t *testing.T) {
 		w.runFor(second)
 		w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, 0, w.machines[0], old, nil)))
 		w.set(w.machines[0], 0, newSession())
+	})
+}
+
+// A write that depends on a lost one may be on a sound shard before anything fails.
+// It stays, and so does a session that never needs the lost shard.
+func TestADisasterTakesNothingFromOtherShards(t *testing.T) {
+	direct(t, Disaster, []int{6}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		const spared, doomed = 0, 1
+		others, victims := w.machines[:3], w.machines[3:]
+		w.runFor(second)
+		writer := w.set(others[0], spared, w.set(others[0], doomed, newSession()))
+		dependent := len(w.writes) - 1
+		bystander := w.set(others[1], spared+2, newSession())
+		w.giveUpAndRecover(doomed, victims)
+		w.runFor(second)
+		w.expect(node.ErrLost, w.get(others[0], doomed, writer))
+		w.set(others[1], spared+2, bystander)
+		if read := w.get(others[2], spared, newSession()); !slices.Equal(read.got, []int{dependent}) {
+			w.failf("%v got w%v, not w%d", read, read.got, dependent)
+		}
 	})
 }
