@@ -3,6 +3,7 @@ package dev
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/launch"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
 
@@ -37,19 +39,24 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	probes.SetLimit(probesAtOnce)
 	for _, m := range pending {
 		probes.Go(func() error {
-			for {
+			for why := errors.New("it was not asked"); ; {
 				if err := firstCrash(pending); err != nil {
 					return err
 				}
 				node, _ := m.state()
-				if len(names) == 0 && node.State != clusterfile.Running || c.serves(probing, node) {
+				if len(names) == 0 && node.State != clusterfile.Running {
 					return nil
+				}
+				if err := c.probe(probing, node); err == nil {
+					return nil
+				} else if probing.Err() == nil {
+					why = err
 				}
 				select {
 				case <-probing.Done():
-					return fmt.Errorf("%s does not serve yet (see %s): %w", node.Name, c.LogPath(node.Name), probing.Err())
+					return fmt.Errorf("%w: %s does not serve yet (%w); %s", probing.Err(), node.Name, why, launch.LastWords(c.LogPath(node.Name)))
 				case <-report.C:
-					c.options.Log.Info("waiting for a node to serve", "node", node.Name, "log", c.LogPath(node.Name))
+					c.options.Log.Info("waiting for a node to serve", "node", node.Name, "why", why, "log", c.LogPath(node.Name))
 				case <-time.After(time.Duration(1+min(len(pending), probesAtOnce)/2) * pollEvery):
 				}
 			}
@@ -67,14 +74,14 @@ func firstCrash(members []*member) error {
 	return nil
 }
 
-// serves asks more of a cluster that is starting, since faults would otherwise
-// meet one that is half made.
-func (c *Cluster) serves(ctx context.Context, node clusterfile.Node) bool {
+// probe says why a node does not serve. It asks more of a cluster that is
+// starting, since faults would otherwise meet one that is half made.
+func (c *Cluster) probe(ctx context.Context, node clusterfile.Node) error {
 	c.mu.Lock()
 	started := c.published
 	c.mu.Unlock()
 	if started {
-		return c.asker.Probe(ctx, node.HTTP, survey.ReadyPath) == nil
+		return c.asker.Probe(ctx, node.HTTP, survey.ReadyPath)
 	}
-	return c.asker.Joined(ctx, node.HTTP, node.Region, c.plan.Regions()) == nil
+	return c.asker.Joined(ctx, node.HTTP, node.Region, c.plan.Regions())
 }
