@@ -15,6 +15,28 @@ The fault suite's clients live in one process, and its checker orders their call
 | convergence under load | stop the load at each healing; keys that go quiet by themselves | Every second, all regions write one new key, and new sessions watch the last 40. Recorders then need not know when faults come. A cut of over 40 s leaves its first keys to the final reading. |
 | a loss of power on one machine | kill; truncate files; shut the file system down | ext4's shutdown without a flush, on a loop device. `/dev/shm` must be emptied too, or the journal knows what it lost, which it cannot after a reboot. |
 
+## Comparing the hosts' clocks
+
+The check first took one number, `--skew`, for how far any two clocks differ. A guess of 100 ms on hosts that were 190 ms apart gave [a false alarm](final-check.md#a-false-alarm). Time matters in four places: whether a delete may explain a miss, whether a plain read came after a write, the 1 s of convergence, and whether a call met a fault.
+
+| option | verdict |
+| --- | --- |
+| Shift each record by the middle of its quickest round trip, as NTP does | That guesses that both ways take equally long. With 60 ms one way and 5 ms back it is 27 ms out. |
+| Take the smallest skew that no message contradicts | Never laxer than a true `--skew`, but wrong if the cache is ever quicker than the quickest message, and up to a one-way delay too harsh on the 1 s. |
+| Order calls only by the messages between them | Assumes nothing, but orders nothing during a cut, when convergence is to be timed. |
+| Put times on the tokens that are passed | They go to random recorders, stop with the load, and `--delay` holds them back. |
+| **Bounds from pings** | Chosen. No ping arrives before it left, so each bounds an offset from one side. Records keep their own times, and each comparison takes the end of the range that favours the cluster. |
+
+One bound for a whole run would not survive drift, and slewing moves Linux's monotonic clock too. So a moment gets the quickest of the 10 pings before it and of the 10 after, and the looser of those two. That holds at any rate of change, if the offset moves one way between them. A thousandth of the distance to the nearer ping is added, for an offset that wanders off and back.
+
+**`--skew` stays, but can only narrow.** Pings cannot place a clock closer than the one-way delay. For hosts that are 60 ms apart and keep time to 1 ms, a true `--skew` is stricter than anything that messages prove, so removing it would have lost that. A value that a ping contradicts is refused.
+
+Faults are timed by the wall clock of recorder 0's host. That recorder notes each step of it against its monotonic clock. A time that was shown twice counts for both. At first that included times outside the run, so a clock set back by 30 minutes stretched a fault over everything before it and hid a planted refusal.
+
+The recorders had the same flaw as the check. Each read its keys back 4 s after its own end, when one whose clock was 5 s behind was still writing, and a healthy cluster failed. Each now waits for the slowest clock that its pings show.
+
+Every planted violation and near case is told under 10 settings of clocks and network, from one clock to 20 minutes apart. On one saturated core, with 9 nodes and 3 recorders that shared a clock, the pings put the offsets at 3 and -24 µs, ± 0.25 ms in the median and ± 12 ms at worst. Every count was the same as with `--skew 0s`.
+
 ## Does it catch anything?
 
 - Its tests plant a violation of each kind in written records, beside near cases that must pass.

@@ -7,19 +7,22 @@ import (
 )
 
 type checkCommand struct {
-	Records  []string      `arg:"" help:"The record of every recorder."`
-	Faults   []byte        `type:"filecontent" placeholder:"FILE" help:"A line of 'FROM TO kill|wipe|power|pause|cut VICTIM...' for each fault: when it began and when it was undone, in Unix seconds. A victim is a node, a host, a region or REGION/ZONE."`
-	Skew     time.Duration `default:"0s" help:"The most by which the hosts' clocks differ."`
-	Slack    time.Duration `default:"0s" help:"What a read may take beyond 100 ms, for the way to its node and back."`
-	Recovery time.Duration `default:"3s" help:"How long a victim may still refuse after its fault is undone."`
+	Records  []string       `arg:"" help:"The record of every recorder."`
+	Faults   []byte         `type:"filecontent" placeholder:"FILE" help:"A line of 'FROM TO kill|wipe|power|pause|cut VICTIM...' for each fault: when it began and when it was undone, in Unix seconds by the clock of recorder 0's host. A victim is a node, a host, a region or REGION/ZONE."`
+	Skew     *time.Duration `placeholder:"DURATION" help:"The most by which the hosts' clocks differ, if that is known better than pings can tell. It only narrows what they show, and is refused if they contradict it."`
+	Slack    time.Duration  `default:"0s" help:"What a read may take beyond 100 ms, for the way to its node and back."`
+	Recovery time.Duration  `default:"3s" help:"How long a victim may still refuse after its fault is undone."`
 }
 
 func (c *checkCommand) Run() error {
 	r, err := c.judge()
-	if err == nil && !r.print(os.Stdout) {
+	if err != nil {
+		return err
+	}
+	if r.printClocks(os.Stdout); !r.print(os.Stdout) {
 		return errors.New("not every promise was seen to hold")
 	}
-	return err
+	return nil
 }
 
 func (c *checkCommand) judge() (*run, error) {
@@ -31,7 +34,11 @@ func (c *checkCommand) judge() (*run, error) {
 		}
 		records = append(records, rec)
 	}
-	r, err := newRun(records, inMicros(c.Skew))
+	skew := unbounded
+	if c.Skew != nil {
+		skew = inMicros(*c.Skew)
+	}
+	r, err := newRun(records, skew)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
-// The nodes of a story, by the first of each region. Each region has one recorder.
+// The nodes of a story, by the first of each region. Each region has one recorder,
+// which makes the calls of the sessions that are numbered as its nodes.
 const east, west, south = 0, 3, 6
 
 const ms = second / 1000
@@ -23,6 +24,7 @@ type story struct {
 	now    micros
 	faults string
 	stalls []span
+	setting
 	// final has what the reading back finds, where that is not the key's last write.
 	final map[string][3]*Call
 }
@@ -61,7 +63,7 @@ func (s *story) refuse(node int, after *Call) *Call {
 
 // fault begins now.
 func (s *story) fault(length micros, words string) {
-	s.faults += fmt.Sprintln(float64(s.now)/1e6, float64(s.now+length)/1e6, words)
+	s.faults += fmt.Sprintln(float64(s.wall(s.now))/1e6, float64(s.wall(s.now+length))/1e6, words)
 }
 
 func (s *story) readBack() {
@@ -89,7 +91,7 @@ func (s *story) save(t *testing.T) *checkCommand {
 		region := []string{"east", "west", "south"}[i/3]
 		nodes = append(nodes, clusterfile.Node{Name: fmt.Sprint(region, i%3), Region: region, Zone: fmt.Sprint(i % 3), Addr: fmt.Sprint("host", i, ":1")})
 	}
-	check := &checkCommand{Faults: []byte(s.faults), Skew: 30e6}
+	check := &checkCommand{Faults: []byte(s.faults), Skew: s.skew}
 	for index := range 3 {
 		path := filepath.Join(t.TempDir(), "record")
 		w, err := createRecord(path)
@@ -98,11 +100,11 @@ func (s *story) save(t *testing.T) *checkCommand {
 		}
 		w.add(line{Header: &header{Index: index, Recorders: 3, Nodes: nodes}})
 		for _, c := range s.calls {
-			if c.Tries[0].Node/3 == index {
-				w.add(line{Call: c})
+			if c.Session/3 == index {
+				w.add(line{Call: s.asRecorded(index, c)})
 			}
 		}
-		w.add(line{Trailer: &trailer{s.stalls}})
+		w.add(line{Trailer: s.trailer(index, s.stalls, s.now)})
 		if err := w.close(); err != nil {
 			t.Fatal(err)
 		}
@@ -183,6 +185,10 @@ var stories = []struct {
 		s.get(east, s.add(set, east, nil, "k"), "k", nil)
 		s.add(del, east, nil, "k")
 	}},
+	{"a delete by a recorder whose clock leads explains a miss", nil, func(s *story) { s.missAndDelete(south, west, 0) }},
+	{"as does one by a recorder whose clock lags", nil, func(s *story) { s.missAndDelete(west, south, 0) }},
+	{"but not the first, if it came later", only(causal), func(s *story) { s.missAndDelete(south, west, s.reach()) }},
+	{"nor the second", only(causal), func(s *story) { s.missAndDelete(west, south, s.reach()) }},
 	{"another key's value", only(causal), func(s *story) { s.get(east, nil, "k", s.add(set, east, nil, "j")) }},
 	{"a corrupt value", only(causal), func(s *story) { s.get(east, nil, "k").Got = []ref{corrupt} }},
 	{"a value from the future", only(causal), func(s *story) {
@@ -204,6 +210,16 @@ var stories = []struct {
 	}},
 	{"a plain read that is not fresh", only(fresh), func(s *story) {
 		s.add(set, east, nil, "k")
+		s.get(east+1, nil, "k", nil).Plain = true
+	}},
+	{"nor is one fresh that misses another recorder's write", only(fresh), func(s *story) {
+		s.add(set, east, nil, "k").Session = west
+		s.now += s.reach()
+		s.get(east+1, nil, "k", nil).Plain = true
+	}},
+	{"but it may overlap that write", nil, func(s *story) {
+		w := s.add(set, east, nil, "k")
+		w.Session, w.Tries[0].Took = west, 11*ms
 		s.get(east+1, nil, "k", nil).Plain = true
 	}},
 	{"a plain read need not see other regions", nil, func(s *story) {
@@ -230,6 +246,10 @@ var stories = []struct {
 		s.stalls = []span{{20 * ms, 50 * ms}}
 		s.get(east, nil, "k", nil).Tries[0].Took = 101 * ms
 	}},
+	{"a stall is timed by its own recorder", nil, func(s *story) {
+		s.stalls = []span{{20 * ms, 50 * ms}}
+		s.get(west, nil, "k", nil).Tries[0].Took = 101 * ms
+	}},
 	{"victims may refuse", nil, func(s *story) {
 		s.fault(second, "power host1 west/2")
 		s.refuse(east+1, nil).Tries[0].Took = second
@@ -247,6 +267,24 @@ var stories = []struct {
 		s.fault(second, "pause east1")
 		s.now += 2 * second
 		s.refuse(east+1, nil)
+	}},
+	{"a far victim may refuse from first to last", nil, func(s *story) {
+		s.fault(second, "pause west0 south0")
+		s.refuse(west, nil)
+		s.refuse(south, nil)
+		s.now = second - 30*ms
+		s.refuse(west, nil)
+		s.refuse(south, nil)
+	}},
+	{"but not before", only(served), func(s *story) {
+		s.refuse(west, nil)
+		s.now += s.reach()
+		s.fault(second, "pause west0")
+	}},
+	{"nor after", only(served), func(s *story) {
+		s.fault(second, "pause south0")
+		s.now += second + s.reach()
+		s.refuse(south, nil)
 	}},
 	{"a cut refuses those that cross it", nil, func(s *story) {
 		s.fault(9*second, "cut east")
@@ -268,8 +306,18 @@ var stories = []struct {
 		s.now += 2 * second
 		s.refuse(south, s.add(set, west, nil, "k"))
 	}},
-	{"converging in time", nil, func(s *story) { s.divergeFor(5900 * ms) }},
-	{"converging late", only(converged), func(s *story) { s.divergeFor(6100 * ms) }},
+	{"nor those that crossed long before it", only(served), func(s *story) {
+		w := s.add(set, west, nil, "k")
+		s.now += second + s.reach()
+		s.fault(9*second, "cut east")
+		s.refuse(east, w)
+	}},
+	{"converging in time", nil, func(s *story) { s.divergeFor(east, 5900*ms) }},
+	{"converging late", only(converged), func(s *story) { s.divergeFor(east, 6100*ms) }},
+	{"converging just in time, far from the faults' clock", nil, func(s *story) { s.divergeFor(south, 5989*ms) }},
+	{"converging late there", only(converged), func(s *story) { s.divergeFor(south, 5990*ms+s.reach()) }},
+	{"converging just in time after a write", nil, func(s *story) { s.divergeAfterWrite(second - ms) }},
+	{"converging late after a write", only(converged), func(s *story) { s.divergeAfterWrite(second + s.reach()) }},
 	{"never converging", only(agreed), func(s *story) {
 		a, b := s.add(set, east, nil, "k"), s.add(set, west, nil, "j")
 		c := s.add(set, west, b, "k")
@@ -279,18 +327,38 @@ var stories = []struct {
 }
 
 // divergeFor has regions differ for so long from the start of a cut of 5 s.
-func (s *story) divergeFor(length micros) {
+func (s *story) divergeFor(watcher int, length micros) {
 	s.fault(5*second, "cut east")
 	loser := s.add(set, east, nil, "r0")
 	s.add(set, west, nil, "r0")
 	s.now = length
-	s.get(east, nil, "r0", loser).Kind = watch
+	s.get(watcher, nil, "r0", loser).Kind = watch
+}
+
+// divergeAfterWrite has a region lack another's write for so long after it ended.
+func (s *story) divergeAfterWrite(length micros) {
+	ended := s.add(set, south, nil, "r0").ended()
+	s.get(west, nil, "r0", nil).Kind = watch
+	s.calls[1].Tries[0].At = ended + length
+}
+
+// missAndDelete has a reader miss its own write, and a delete begin so long after that ended.
+func (s *story) missAndDelete(reader, deleter int, gap micros) {
+	read := s.get(reader, s.add(set, reader, nil, "k"), "k", nil)
+	s.add(del, deleter, nil, "k").Tries[0].At = read.ended() + gap
+	s.now += gap
 }
 
 func TestPlantedViolations(t *testing.T) {
+	for name, setting := range settings {
+		t.Run(name, func(t *testing.T) { tellStories(t, setting) })
+	}
+}
+
+func tellStories(t *testing.T, setting setting) {
 	for _, c := range stories {
 		t.Run(c.name, func(t *testing.T) {
-			s := &story{final: map[string][3]*Call{}}
+			s := &story{final: map[string][3]*Call{}, setting: setting}
 			c.tell(s)
 			s.readBack()
 			r, err := s.save(t).judge()

@@ -10,7 +10,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 )
 
-// faults is what was done to the cluster. Every span is widened by the clocks' error.
+// faults is what was done to the cluster. Its times, and those given to its methods,
+// are on recorder 0's clock.
 type faults struct {
 	// out has when each node was a victim, or recovering.
 	out map[string][]span
@@ -50,11 +51,16 @@ func (r *run) addFault(f faults, words []string, recovery micros) error {
 	for i := range times {
 		seconds, err := strconv.ParseFloat(words[i], 64)
 		times[i] = micros((seconds - float64(r.start)) * float64(second))
-		if err != nil || times[i] < max(times[0], -3600*second) {
-			return fmt.Errorf("want two Unix times in order, from about %d", r.start)
+		if err != nil {
+			return fmt.Errorf("%q is no Unix time", words[i])
 		}
 	}
-	s := span{times[0] - r.skew, times[1] + r.skew}
+	var s span
+	s.From, _ = r.records[0].whenWallRead(times[0])
+	_, s.To = r.records[0].whenWallRead(times[1])
+	if s.From < -3600*second || s.To < s.From {
+		return fmt.Errorf("want two Unix times in order, from about %d, that recorder 0's host showed", r.start)
+	}
 	for _, victim := range words[3:] {
 		var found bool
 		for _, n := range r.nodes {
@@ -124,7 +130,8 @@ func crossedCut(e *event, s span, region string, cut span) bool {
 }
 
 // healed returns the end of the last partition that began before s ended.
-func (f faults) healed(s span) (at micros) {
+func (f faults) healed(s span) micros {
+	at := -unbounded
 	for _, apart := range []map[string][]span{f.cut, f.down} {
 		for _, spans := range apart {
 			for _, cut := range spans {

@@ -28,11 +28,25 @@ type header struct {
 }
 
 type trailer struct {
+	Ran span
 	// Stalls are when the recorder's machine kept it from running.
 	Stalls []span
+	// Pings has those that came from each other recorder, in the order that they came.
+	Pings map[int][]ping
+	Steps []step
 }
 
-// micros is a time since the run's start, by one recorder's clock, or a length of time.
+// ping has when a message left by its sender's clock, and came by its receiver's.
+type ping struct{ Sent, Received micros }
+
+// step is a jump of the host's wall clock, which then is Ahead of the recorder's.
+type step struct {
+	Within span
+	Ahead  micros
+}
+
+// micros is a time since the run's start, by one recorder's monotonic clock, or a
+// length of time.
 type micros int64
 
 const second micros = 1e6

@@ -28,7 +28,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 			continue // these come from afar
 		}
 		for _, t := range e.Tries {
-			n, s := r.nodes[t.Node], t.span()
+			n, s := r.nodes[t.Node], r.common(e.from.Index, t.span())
 			// No time is promised for a write, so its silence is no refusal.
 			refused := t.Outcome != "" && t.Outcome != silent
 			slow := e.Kind.reads() && t.Took > readLimit+slack
@@ -41,7 +41,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 			if f.harmed(n, s) {
 				continue
 			}
-			if (slow || refused && !mayRefuse) && during(e.from.Stalls, s) {
+			if (slow || refused && !mayRefuse) && during(e.from.Stalls, t.span()) {
 				inStall++
 				continue
 			}
@@ -102,31 +102,26 @@ func (r *run) checkReadBack() map[string]ref {
 // checkRounds requires that new sessions see a round's final value within the
 // limit, counted from its last write or the healing of the network.
 func (r *run) checkRounds(f faults, final map[string]ref) {
-	quiet := map[string]micros{}
-	for key, writes := range r.writes {
-		for _, w := range writes {
-			if !isRound(key) || !w.answered() { // it may land at any time
-				delete(quiet, key)
-				break
-			}
-			quiet[key] = max(quiet[key], w.ended()+r.skew)
-		}
+	quiet := make([]map[string]micros, len(r.records))
+	for i := range quiet {
+		quiet[i] = r.lastWritten(i)
 	}
 	var afterWrite, afterHealing micros
 	for _, e := range r.events {
-		s := e.last().span()
+		s := r.common(e.from.Index, e.last().span())
 		if e.Kind != watch || f.harmed(r.nodes[e.last().Node], s) {
 			continue
 		}
-		healed := f.healed(s)
+		sinceHealing := s.From - f.healed(s)
 		for i, got := range e.Got {
 			key := e.Keys[i]
-			written, ok := quiet[key]
+			written, ok := quiet[e.from.Index][key]
 			if !ok {
 				continue
 			}
-			age, differs := s.From-max(written, healed), got != final[key]
-			if differs && healed > written {
+			sinceWrite := e.last().At - written
+			age, differs := min(sinceWrite, sinceHealing), got != final[key]
+			if differs && sinceHealing < sinceWrite {
 				afterHealing = max(afterHealing, age)
 			} else if differs {
 				afterWrite = max(afterWrite, age)
@@ -139,4 +134,19 @@ func (r *run) checkRounds(f faults, final map[string]ref) {
 		}
 	}
 	r.note(converged, "keys still differed %v after healing, and %v after a write", afterHealing, afterWrite)
+}
+
+// lastWritten returns when each round's writes had surely ended, on a recorder's clock.
+func (r *run) lastWritten(recorder int) map[string]micros {
+	ended := map[string]micros{}
+	for key, writes := range r.writes {
+		for _, w := range writes {
+			if !isRound(key) || !w.answered() { // it may land at any time
+				delete(ended, key)
+				break
+			}
+			keepLater(ended, key, r.latest(w.from.Index, recorder, w.ended()))
+		}
+	}
+	return ended
 }

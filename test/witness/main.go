@@ -3,7 +3,7 @@
 //
 // It speaks raw RESP, treats tokens as opaque text, and uses none of the
 // protocol's code. Unlike test/faults it causes no faults, and it needs no common
-// clock to find a wrong answer.
+// clock: the recorders' pings bound how far theirs differ.
 package main
 
 import (

@@ -89,5 +89,6 @@ done
 wait "${loads[@]}"
 status=0
 wait "$bench" || { status=1; echo "waypoint bench failed: see $dir/bench.txt"; }
-./witness check --faults faults.txt ./*.record | tee verdict.txt || status=1
+# The recorders and the faults all have this machine's clock.
+./witness check --skew 0s --faults faults.txt ./*.record | tee verdict.txt || status=1
 exit "$status"

@@ -85,11 +85,17 @@ func (t *tracer) resolve(e *event) {
 
 func withVisits(visited map[string]micros, parent *event) map[string]micros {
 	visited = maps.Clone(visited)
-	visited[parent.region] = max(visited[parent.region], parent.ended())
+	keepLater(visited, parent.region, parent.when.To)
 	for region, at := range parent.visited {
-		visited[region] = max(visited[region], at)
+		keepLater(visited, region, at)
 	}
 	return visited
+}
+
+func keepLater(times map[string]micros, key string, at micros) {
+	if old, ok := times[key]; !ok || at > old {
+		times[key] = at
+	}
 }
 
 // seen returns the write that a read saw. A miss names none, but if the reader

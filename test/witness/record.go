@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -18,9 +19,9 @@ import (
 
 type recordCommand struct {
 	Cluster    string        `required:"" placeholder:"FILE" help:"The cluster.json of a dev cluster or a fleet."`
-	Recorders  []string      `required:"" placeholder:"REGION=HOST:PORT" help:"Every recorder of the run, with the region that it uses and the UDP address at which it takes tokens. That port has no authentication."`
+	Recorders  []string      `required:"" placeholder:"REGION=HOST:PORT" help:"Every recorder of the run, with the region that it uses and the UDP address at which it takes tokens and pings. That port has no authentication."`
 	Index      int           `required:"" help:"This recorder's place in that list, from 0."`
-	Start      int64         `required:"" placeholder:"UNIX_SECONDS" help:"When all recorders begin."`
+	Start      int64         `required:"" placeholder:"UNIX_SECONDS" help:"When each recorder begins, by its own host's clock."`
 	Duration   time.Duration `default:"60s" help:"How long the load lasts. The last fault must be undone 10 s before its end."`
 	Out        string        `required:"" placeholder:"FILE" help:"Where the record goes."`
 	Keys       string        `placeholder:"DIR" env:"WAYPOINT_KEYS" help:"What 'waypoint keys' made, for a secure cluster."`
@@ -45,6 +46,7 @@ type recorder struct {
 	pool    rawresp.Pool
 	relay   *relay
 	out     *recordWriter
+	wall    func() time.Time
 	zero    time.Time
 	end     micros
 
@@ -55,10 +57,12 @@ type recorder struct {
 	written map[string]bool // guarded by mu
 }
 
-func (c *recordCommand) Run() (err error) {
-	r := &recorder{recordCommand: *c, end: inMicros(c.Duration), written: map[string]bool{}}
+func (c *recordCommand) Run() error { return c.record(time.Now) }
+
+func (c *recordCommand) record(wall func() time.Time) (err error) {
+	r := &recorder{recordCommand: *c, wall: wall, end: inMicros(c.Duration), written: map[string]bool{}}
 	// Add keeps the monotonic clock, which a step of the wall clock does not move.
-	r.zero = time.Now().Add(time.Until(time.Unix(c.Start, 0)))
+	r.zero = time.Now().Add(time.Unix(c.Start, 0).Sub(wall()))
 	switch {
 	case c.Index < 0 || c.Index >= len(c.Recorders):
 		return fmt.Errorf("--index %d is not among the %d recorders", c.Index, len(c.Recorders))
@@ -82,7 +86,7 @@ func (c *recordCommand) Run() (err error) {
 	if err := r.reachAny(); err != nil {
 		return err
 	}
-	if r.relay, err = listen(c.Recorders, c.Index); err != nil {
+	if r.relay, err = listen(c.Recorders, c.Index, c.Start, r.now); err != nil {
 		return err
 	}
 	defer r.relay.conn.Close()
@@ -109,6 +113,10 @@ func (r *recorder) reachAny() error {
 
 func (r *recorder) run() {
 	r.out.add(line{Header: &header{r.Index, len(r.Recorders), r.Start, r.cluster.Nodes}})
+	began := r.now()
+	ctx, stop := context.WithCancel(context.Background())
+	steps := make(chan []step)
+	go func() { steps <- r.keepTime(ctx) }()
 	r.sleepUntil(0)
 	var work sync.WaitGroup
 	var stalls []span
@@ -127,9 +135,11 @@ func (r *recorder) run() {
 	start(1, func(s *session, _ int) { s.writeRounds() })
 	work.Go(r.watchRounds)
 	work.Wait()
-	r.sleepUntil(r.end + settle)
+	// A recorder whose clock is behind is still writing.
+	r.sleepUntil(r.end + settle + r.relay.lead())
 	r.readBack(writers)
-	r.out.add(line{Trailer: &trailer{stalls}})
+	stop()
+	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps}})
 }
 
 func (r *recorder) now() micros         { return inMicros(time.Since(r.zero)) }

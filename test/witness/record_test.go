@@ -14,8 +14,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/secure"
 )
 
-// recordCluster records a secure cluster of two regions, and judges the records.
-func recordCluster(t *testing.T, dropTokens bool) *run {
+// recordCluster records a secure cluster of two regions, and judges the records. The
+// second recorder's host has a clock that is so far behind. The first one's is set
+// back by an hour during the load.
+func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	t.Helper()
 	dir := t.TempDir()
 	base := recordCommand{
@@ -38,13 +40,22 @@ func recordCluster(t *testing.T, dropTokens bool) *run {
 		free.Close()
 	}
 	base.Start = time.Now().Unix() + 2
+	walls := []func() time.Time{
+		func() time.Time {
+			if time.Now().Unix() > base.Start {
+				return time.Now().Add(-time.Hour)
+			}
+			return time.Now()
+		},
+		func() time.Time { return time.Now().Add(-behind) },
+	}
 	var check checkCommand
 	var recorders errgroup.Group
 	for i, region := range file.Regions() {
 		c := base
 		c.Index, c.Out = i, filepath.Join(dir, region)
 		check.Records = append(check.Records, c.Out)
-		recorders.Go(c.Run)
+		recorders.Go(func() error { return c.record(walls[i]) })
 	}
 	if err := recorders.Wait(); err != nil {
 		t.Fatal(err)
@@ -56,15 +67,33 @@ func recordCluster(t *testing.T, dropTokens bool) *run {
 	return r
 }
 
-// The limits of time are left out, since other tests share the machine.
-func TestHealthyClusterPasses(t *testing.T) {
-	r := recordCluster(t, false)
+// requireRightAnswers leaves out the limits of time, since other tests share the machine.
+func requireRightAnswers(t *testing.T, r *run) {
+	t.Helper()
+	r.printClocks(t.Output())
 	r.print(t.Output())
 	for _, p := range []promise{durable, causal, snapshots, fresh, tokenSize, noAbort, agreed, oneOrder} {
 		if f := r.verdict[p]; f.checked == 0 || f.broken > 0 {
 			t.Errorf("%q: %d checked, %d broken", wording[p][0], f.checked, f.broken)
 		}
 	}
+}
+
+func TestHostsNeedNotAgreeOnTheTime(t *testing.T) {
+	const behind = 5 * time.Second // longer than the first recorder lets its own writes settle
+	r := recordCluster(t, false, behind)
+	requireRightAnswers(t, r)
+	if s := r.common(1, span{}); s.From < inMicros(behind)-second || s.To > inMicros(behind)+second {
+		t.Errorf("the second recorder began %v late, and the pings say %v", behind, s)
+	}
+	if _, last := r.records[0].whenWallRead(3*second - inMicros(time.Hour)); last < 2*second || last > 4*second {
+		t.Errorf("3 s into the run is taken for %v, after the steps %v", last, r.records[0].Steps)
+	}
+}
+
+func TestHealthyClusterPasses(t *testing.T) {
+	r := recordCluster(t, false, 0)
+	requireRightAnswers(t, r)
 	var travelled int
 	for _, e := range r.events {
 		if e.Kind == get && len(e.visited) > 1 {
@@ -77,7 +106,7 @@ func TestHealthyClusterPasses(t *testing.T) {
 }
 
 func TestDroppedTokensAreCaught(t *testing.T) {
-	f := recordCluster(t, true).verdict[causal]
+	f := recordCluster(t, true, 0).verdict[causal]
 	if t.Logf("%d of %d values were wrong", f.broken, f.checked); f.broken == 0 {
 		t.Error("reads without tokens passed")
 	}

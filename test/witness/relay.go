@@ -3,8 +3,10 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net"
 	"strings"
+	"sync"
 )
 
 // baton is a token on its way to another session, with keys that its past holds.
@@ -16,21 +18,38 @@ type baton struct {
 	Resident bool
 }
 
+// message is a baton or, without one, a ping.
+type message struct {
+	Baton *baton `json:",omitempty"`
+	Run   int64
+	From  int
+	Sent  micros
+}
+
 type peer struct {
 	region string
 	addr   *net.UDPAddr
 }
 
-// relay passes batons between recorders. They go by UDP, so that a partition
-// loses them and holds nobody up.
+// relay passes batons and pings between recorders. They go by UDP, so that a
+// partition loses them and holds nobody up.
 type relay struct {
 	conn                        *net.UDPConn
 	peers                       []peer
 	forResidents, forTravellers chan baton
+
+	run   int64
+	index int
+	now   func() micros
+	mu    sync.Mutex
+	pings map[int][]ping // guarded by mu
 }
 
-func listen(recorders []string, index int) (*relay, error) {
-	r := &relay{forResidents: make(chan baton), forTravellers: make(chan baton)}
+func listen(recorders []string, index int, run int64, now func() micros) (*relay, error) {
+	r := &relay{
+		forResidents: make(chan baton), forTravellers: make(chan baton),
+		run: run, index: index, now: now, pings: map[int][]ping{},
+	}
 	for _, text := range recorders {
 		region, host, _ := strings.Cut(text, "=")
 		addr, err := net.ResolveUDPAddr("udp", host)
@@ -51,29 +70,63 @@ func listen(recorders []string, index int) (*relay, error) {
 	return r, nil
 }
 
-func (r *relay) send(b baton, to peer) {
-	data, _ := json.Marshal(b)              // strings and numbers always encode
-	_, _ = r.conn.WriteToUDP(data, to.addr) // a lost baton only means one check fewer
+func (r *relay) send(b *baton, to peer) {
+	data, _ := json.Marshal(message{b, r.run, r.index, r.now()}) // strings and numbers always encode
+	_, _ = r.conn.WriteToUDP(data, to.addr)                      // any message may be lost
 }
 
-// receive drops a baton if no session is idle: one that had waited would test little.
+func (r *relay) ping() {
+	for i, to := range r.peers {
+		if i != r.index {
+			r.send(nil, to)
+		}
+	}
+}
+
+// heard returns the pings so far.
+func (r *relay) heard() map[int][]ping {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.pings)
+}
+
+// lead is the most by which this recorder's clock now leads another's.
+func (r *relay) lead() (most micros) {
+	for _, pings := range r.heard() {
+		last := pings[len(pings)-1]
+		most = max(most, last.Received-last.Sent)
+	}
+	return most
+}
+
 func (r *relay) receive() {
 	for buf := make([]byte, 64<<10); ; {
 		n, err := r.conn.Read(buf)
 		if err != nil {
 			return
 		}
-		var b baton
-		if json.Unmarshal(buf[:n], &b) != nil || len(b.Keys) == 0 {
-			continue
+		received := r.now()
+		var m message
+		switch {
+		case json.Unmarshal(buf[:n], &m) != nil || m.Run != r.run:
+		case m.Baton == nil:
+			r.mu.Lock()
+			r.pings[m.From] = append(r.pings[m.From], ping{m.Sent, received})
+			r.mu.Unlock()
+		case len(m.Baton.Keys) > 0:
+			r.offer(*m.Baton)
 		}
-		inbox := r.forTravellers
-		if b.Resident {
-			inbox = r.forResidents
-		}
-		select {
-		case inbox <- b:
-		default:
-		}
+	}
+}
+
+// offer drops a baton if no session is idle: one that had waited would test little.
+func (r *relay) offer(b baton) {
+	inbox := r.forTravellers
+	if b.Resident {
+		inbox = r.forResidents
+	}
+	select {
+	case inbox <- b:
+	default:
 	}
 }

@@ -14,11 +14,14 @@ type event struct {
 	*Call
 	from         *record
 	node, region string
+	// when holds the whole call, on recorder 0's clock.
+	when span
 
 	resolving bool
 	// past holds the writes that the call's answer depends on, and a write itself.
 	past past
-	// visited has the last time at which the call's token was in each region.
+	// visited has the last time at which the call's token was in each region, on
+	// recorder 0's clock.
 	visited map[string]micros
 	// local is true if the call depends on nothing but writes of its own region.
 	local bool
@@ -38,28 +41,29 @@ func (e *event) String() string {
 	if e.Got != nil {
 		text += fmt.Sprint(" = ", e.Got[:min(most, len(e.Got))])
 	}
-	return fmt.Sprintf("%s, on %s from %v to %v %s", text, e.node, e.began(), e.ended(), e.last().Outcome)
+	return fmt.Sprintf("%s, on %s from %v to %v by recorder %d %s", text, e.node, e.began(), e.ended(), e.from.Index, e.last().Outcome)
 }
 
 // run is the merged records of all recorders.
 type run struct {
-	start  int64
-	nodes  []clusterfile.Node
-	events []*event // by when they began
-	byID   map[ref]*event
-	writes map[string][]*event // by key
-	// skew is the most by which two recorders' clocks, or a fault's time, may be off.
-	skew micros
+	start   int64
+	records []*record // by index
+	nodes   []clusterfile.Node
+	events  []*event // by when they began
+	byID    map[ref]*event
+	writes  map[string][]*event // by key
+	clocks
 	verdict
 }
 
 func newRun(records []*record, skew micros) (*run, error) {
+	slices.SortFunc(records, func(a, b *record) int { return a.Index - b.Index })
 	first := records[0]
-	r := &run{start: first.Start, nodes: first.Nodes, byID: map[ref]*event{}, writes: map[string][]*event{}, skew: skew}
+	r := &run{start: first.Start, records: records, nodes: first.Nodes, byID: map[ref]*event{}, writes: map[string][]*event{}}
 	seen := map[int]bool{}
 	for _, rec := range records {
 		sameNodes := slices.EqualFunc(rec.Nodes, r.nodes, func(a, b clusterfile.Node) bool { return a.Name == b.Name })
-		if rec.Start != first.Start || rec.Recorders != first.Recorders || !sameNodes || seen[rec.Index] {
+		if rec.Start != first.Start || rec.Recorders != first.Recorders || !sameNodes || seen[rec.Index] || rec.Index < 0 || rec.Index >= rec.Recorders {
 			return nil, fmt.Errorf("the record of recorder %d is given twice, or is of another run", rec.Index)
 		}
 		seen[rec.Index] = true
@@ -75,21 +79,23 @@ func newRun(records []*record, skew micros) (*run, error) {
 	if len(records) != first.Recorders {
 		return nil, fmt.Errorf("the run had %d recorders, and %d records are given", first.Recorders, len(records))
 	}
+	var err error
+	if r.clocks, err = newClocks(records, skew); err != nil {
+		return nil, err
+	}
 	for _, e := range r.events {
+		e.when = r.common(e.from.Index, span{e.began(), e.ended()})
 		if slices.ContainsFunc(e.After, func(id ref) bool { return r.byID[id] == nil }) {
 			return nil, fmt.Errorf("no record has the call that came before %v", e)
 		}
 	}
-	slices.SortStableFunc(r.events, func(a, b *event) int { return cmp.Compare(a.began(), b.began()) })
+	slices.SortStableFunc(r.events, func(a, b *event) int { return cmp.Compare(a.when.From, b.when.From) })
 	return r, nil
 }
 
 // surelyBefore reports whether a had ended when b began, whatever the clocks' error.
 func (r *run) surelyBefore(a, b *event) bool {
-	if a.from == b.from {
-		return a.ended() < b.began()
-	}
-	return a.ended()+r.skew < b.began()
+	return r.latest(a.from.Index, b.from.Index, a.ended()) < b.began()
 }
 
 // source returns the write whose value a read got for its i-th key, if there is one.

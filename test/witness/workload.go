@@ -113,7 +113,7 @@ func (t *task) pass(keys ...string) {
 	if t.Delay {
 		delay = t.cluster.RTT(t.region, to.region) / 2
 	}
-	time.AfterFunc(delay, func() { t.relay.send(b, to) })
+	time.AfterFunc(delay, func() { t.relay.send(&b, to) })
 }
 
 // take joins another session's token. Most tasks let go of one that is refused, so
