@@ -304,6 +304,17 @@ func TestSweep(t *testing.T) {
 	witnessesAfter(2*orphanGrace, 0)
 }
 
+// A pipe with no writer blocks whoever opens it, as a frozen disk may.
+func TestOpenWaitsForNoOtherJournal(t *testing.T) {
+	r := newRig(t)
+	r.add(1)
+	r.must(r.release())
+	r.must(errors.Join(os.Remove(r.path(manifestName)), syscall.Mkfifo(r.path(manifestName), fileMode)))
+	r.must(os.RemoveAll(filepath.Join(r.machine.dir, sweptName)))
+	r.journal = t.TempDir()
+	r.expect(Recovery{Empty: true}, 0)
+}
+
 func TestConcurrentUse(t *testing.T) {
 	r := newRig(t)
 	var wg sync.WaitGroup

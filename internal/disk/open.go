@@ -21,6 +21,7 @@ func Open(dir string, replay func(batch []byte) error) (*Journal, Recovery, erro
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
 	}
+	defer func() { go m.sweep(time.Now()) }()
 	return m.open(dir, replay)
 }
 
@@ -41,7 +42,6 @@ func (m machine) open(dir string, replay func([]byte) error) (j *Journal, r Reco
 	if r, err = j.recover(m, replay); err != nil {
 		return nil, r, errors.Join(err, j.release())
 	}
-	m.sweep(time.Now())
 	return j, r, nil
 }
 

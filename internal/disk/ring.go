@@ -124,8 +124,7 @@ func removeIfThere(path string) error {
 	return nil
 }
 
-// drainRings finishes the appends that a dead process left for dir. It also
-// deletes the rings of journals that are gone, which are too large to keep.
+// drainRings finishes the appends that a dead process left for dir.
 func (m machine) drainRings(dir string) error {
 	var found manifest
 	if err := readEnvelope(filepath.Join(dir, manifestName), manifestMagic, &found); fatal(err) {
@@ -136,9 +135,10 @@ func (m machine) drainRings(dir string) error {
 		return err
 	}
 	for _, e := range entries {
-		own := strings.HasPrefix(e.Name(), ringPrefix(found.ID))
-		// Another journal's ring that stays is only memory kept until a later Open.
-		if err := m.visitRing(filepath.Join(m.ringDir(), e.Name()), dir, own); own && err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if !strings.HasPrefix(e.Name(), ringPrefix(found.ID)) {
+			continue
+		}
+		if err := m.visitRing(filepath.Join(m.ringDir(), e.Name()), dir, true); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

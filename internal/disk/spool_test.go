@@ -4,6 +4,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 )
 
 // hang holds up the current segment's drains, as a disk that blocks would.
@@ -69,14 +70,14 @@ func TestRingsThatCannotBeUsed(t *testing.T) {
 	}
 }
 
-func TestAnyOpenDeletesTheRingsOfJournalsThatAreGone(t *testing.T) {
+func TestASweepDeletesTheRingsOfJournalsThatAreGone(t *testing.T) {
 	r := newRig(t)
 	r.add(1)
 	r.must(r.release())
+	now := time.Now()
 	ringsAfterAnother := func() int {
-		other, _, err := r.open(t.TempDir(), nil)
-		r.must(err)
-		r.must(other.Close())
+		now = now.Add(2 * sweepGap)
+		r.sweep(now)
 		return r.rings()
 	}
 	if ringsAfterAnother() != 1 {
@@ -137,6 +138,7 @@ func TestRingOutlastsAnotherJournalAtItsPath(t *testing.T) {
 	other, _, err := elsewhere.open(r.journal, nil)
 	r.must(err)
 	r.must(other.Close())
+	elsewhere.sweep(time.Now())
 	r.must(os.RemoveAll(r.journal))
 	r.must(os.Rename(r.journal+"-hidden", r.journal))
 	if r.reopen(); len(r.batches) != 5 {
