@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -106,11 +109,29 @@ func TestFlippedBits(t *testing.T) {
 		for i := range content {
 			flipped := bytes.Clone(content)
 			flipped[i] ^= 1 << (i % 8)
-			if got := s.checkLoss(name, i, flipped); !got.Damaged || !s.keptAside(name, flipped) {
-				s.Fatalf("byte %d: %+v, kept aside: %v", i, got, s.keptAside(name, flipped))
+			if got := s.checkLoss(name, i, flipped); !got.Damaged || !s.keptAside(name, flipped, i) {
+				s.Fatalf("byte %d: %+v, kept aside: %v", i, got, s.keptAside(name, flipped, i))
 			}
 		}
 	})
+}
+
+func TestDamageDoesNotDoubleTheJournal(t *testing.T) {
+	const size = 8 << 20
+	r := newRig(t)
+	r.addBatch(strings.Repeat("x", size))
+	r.addBatch("last")
+	r.reboot()
+	r.edit(segmentName(1), func(b []byte) []byte { b[len(b)-sumBytes-1]++; return b })
+	r.expect(Recovery{Damaged: true, Problem: "is kept in"}, 1)
+	kept, err := filepath.Glob(r.path("damaged-*/" + segmentName(1)))
+	if r.must(err); len(kept) != 1 {
+		t.Fatalf("kept %q", kept)
+	}
+	var stat syscall.Stat_t
+	if r.must(syscall.Stat(kept[0], &stat)); stat.Blocks*512 > size/2 {
+		t.Errorf("one damaged batch of 4 bytes takes %d to keep", stat.Blocks*512)
+	}
 }
 
 func TestMissingAndMisplacedFiles(t *testing.T) {
@@ -119,7 +140,7 @@ func TestMissingAndMisplacedFiles(t *testing.T) {
 		if name == manifestName {
 			return
 		}
-		if last := segmentName(3); name != last && !s.keptAside(last, s.files[last]) {
+		if last := segmentName(3); name != last && !s.keptAside(last, s.files[last], 0) {
 			s.Fatal("the segment after the gap was not kept")
 		}
 		s.checkLoss(name, 0, newSpecimen(s, stops["closed"]).files[name])

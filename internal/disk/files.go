@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,8 +87,13 @@ func readEnvelope(path, magic string, body any) error {
 	return nil
 }
 
-// copyFile durably copies a file to a new one.
-func copyFile(from, to string) (err error) {
+// copyPast returns a durable copier of files. It leaves a hole for the bytes before
+// offset, since the disk may have no room for a whole journal more.
+func copyPast(offset int64) func(from, to string) error {
+	return func(from, to string) error { return copyFile(from, to, offset) }
+}
+
+func copyFile(from, to string, offset int64) (err error) {
 	src, err := os.Open(from)
 	if err != nil {
 		return err
@@ -97,7 +103,7 @@ func copyFile(from, to string) (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(dst, src)
+	_, err = io.Copy(io.NewOffsetWriter(dst, offset), io.NewSectionReader(src, offset, math.MaxInt64-offset))
 	if err = errors.Join(err, dst.Sync(), dst.Close()); err != nil {
 		return errors.Join(err, os.Remove(to))
 	}

@@ -13,19 +13,21 @@ import (
 )
 
 // Open locks dir, creating it if need be, and gives replay every batch up to
-// the first gap or damage. A batch is valid only during the call. Damaged files
-// are kept in a new subdirectory, and files that are not the journal's are left
-// alone. An error from replay ends Open with nothing lost.
-func Open(dir string, replay func(batch []byte) error) (*Journal, Recovery, error) {
+// the first gap or damage. A batch is valid only during the call. What follows
+// damage is kept in a new subdirectory, and files that are not the journal's are
+// left alone. An error from replay ends Open with nothing lost.
+//
+// Foresee is given the same batches, up to leadBytes sooner.
+func Open(dir string, foresee func(batch []byte), replay func(batch []byte) error) (*Journal, Recovery, error) {
 	m, err := thisMachine()
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
 	}
 	defer func() { go m.sweep(time.Now()) }()
-	return m.open(dir, replay)
+	return m.open(dir, foresee, replay)
 }
 
-func (m machine) open(dir string, replay func([]byte) error) (j *Journal, r Recovery, err error) {
+func (m machine) open(dir string, foresee func([]byte), replay func([]byte) error) (j *Journal, r Recovery, err error) {
 	defer func() {
 		if err != nil {
 			j, r, err = nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
@@ -39,13 +41,13 @@ func (m machine) open(dir string, replay func([]byte) error) (j *Journal, r Reco
 	if j.dir, err = lockDir(absolute); err != nil {
 		return nil, r, err
 	}
-	if r, err = j.recover(m, replay); err != nil {
+	if r, err = j.recover(m, foresee, replay); err != nil {
 		return nil, r, errors.Join(err, j.release())
 	}
 	return j, r, nil
 }
 
-func (j *Journal) recover(m machine, replay func([]byte) error) (r Recovery, err error) {
+func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) error) (r Recovery, err error) {
 	dir := j.dir.Name()
 	if err := m.drainRings(dir); err != nil {
 		return r, err
@@ -60,7 +62,7 @@ func (j *Journal) recover(m machine, replay func([]byte) error) (r Recovery, err
 		return r, err
 	}
 	s.sought = []uint64{byID.appended, byID.synced, byPath.appended, byPath.synced}
-	if err := s.replay(replay); err != nil {
+	if err := s.replayBehind(foresee, replay); err != nil {
 		return r, err
 	}
 	r = s.verdict(m.boot, byID, byPath)
@@ -98,7 +100,7 @@ func (j *Journal) repair(s *survey, boot uint64, r *Recovery) (err error) {
 	}
 	aside := keeper{dir: s.dir}
 	if errors.Is(s.manifestErr, errBadEnvelope) {
-		if err := aside.keep(manifestName, copyFile); err != nil {
+		if err := aside.keep(manifestName, copyPast(0)); err != nil {
 			return err
 		}
 	}
@@ -125,7 +127,7 @@ func (j *Journal) repair(s *survey, boot uint64, r *Recovery) (err error) {
 		return err
 	}
 	if aside.path != "" {
-		r.Problem += "; the files as found are kept in " + aside.path
+		r.Problem += "; what could not be used is kept in " + aside.path
 	}
 	if _, err := removeBefore(s.dir, next.First); err != nil {
 		return err
@@ -159,7 +161,7 @@ func (s *survey) cutOff(aside *keeper) error {
 	}
 	if s.tailCut {
 		if s.ending == damaged {
-			if err := aside.keep(segmentName(s.last()), copyFile); err != nil {
+			if err := aside.keep(segmentName(s.last()), copyPast(s.tailSize)); err != nil {
 				return err
 			}
 		}

@@ -27,6 +27,8 @@ func newRig(tb testing.TB) *rig {
 	return r
 }
 
+func ignore([]byte) {}
+
 func (r *rig) must(err error) {
 	r.Helper()
 	if err != nil {
@@ -75,9 +77,14 @@ func (r *rig) reboot() { r.kill(); r.boot++ }
 func (r *rig) reopen() Recovery {
 	r.Helper()
 	r.kill()
-	var got []string
-	j, recovery, err := r.open(r.journal, func(b []byte) error { got = append(got, string(b)); return nil })
+	var foreseen, got []string
+	j, recovery, err := r.open(r.journal,
+		func(b []byte) { foreseen = append(foreseen, string(b)) },
+		func(b []byte) error { got = append(got, string(b)); return nil })
 	r.must(err)
+	if !slices.Equal(foreseen, got) {
+		r.Fatalf("foresaw %.20q, and replayed %.20q", foreseen, got)
+	}
 	if len(got) > len(r.batches) || !slices.Equal(got, r.batches[:len(got)]) {
 		r.Fatalf("replayed %.20q, which does not start %.20q", got, r.batches)
 	}
@@ -136,10 +143,10 @@ func (r *rig) edit(name string, change func([]byte) []byte) {
 	r.must(os.WriteFile(path, change(b), fileMode))
 }
 
-// keptAside reports whether a subdirectory holds this file.
-func (r *rig) keptAside(name string, content []byte) bool {
+// keptAside reports whether a subdirectory holds this file from a byte on.
+func (r *rig) keptAside(name string, content []byte, from int) bool {
 	for path, b := range r.read(r.journal) {
-		if path != name && filepath.Base(path) == name && bytes.Equal(b, content) {
+		if path != name && filepath.Base(path) == name && len(b) == len(content) && bytes.Equal(b[from:], content[from:]) {
 			return true
 		}
 	}

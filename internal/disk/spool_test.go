@@ -135,7 +135,7 @@ func TestRingOutlastsAnotherJournalAtItsPath(t *testing.T) {
 	r.must(os.Rename(r.journal, r.journal+"-hidden"))
 	elsewhere := r.machine
 	elsewhere.mounts++
-	other, _, err := elsewhere.open(r.journal, nil)
+	other, _, err := elsewhere.open(r.journal, ignore, nil)
 	r.must(err)
 	r.must(other.Close())
 	elsewhere.sweep(time.Now())

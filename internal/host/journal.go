@@ -36,7 +36,7 @@ const (
 
 // recover replays the journal and starts the node.
 func (h *Host) recover() error {
-	journal, found, err := disk.Open(h.cfg.Dir, h.node.Replay)
+	journal, found, err := disk.Open(h.cfg.Dir, h.node.Foresee, h.node.Replay)
 	if err != nil {
 		return err
 	}
@@ -124,7 +124,8 @@ func (h *Host) keepCheckpointed(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if size := h.journal.Bytes(); !point.passed(size, 0) || !point.passed(size, h.Status().MemoryBytes) {
+		due := false
+		if h.with(func() { due = point.passed(h.journal.Bytes(), h.node.CheckpointBytes()) }); !due {
 			continue
 		}
 		point = drawPoint()

@@ -5,7 +5,7 @@
 //
 // The caller's duties, in order:
 //
-//  1. New, then Replay for each batch in the journal, then Start.
+//  1. New, then Foresee and Replay for each batch in the journal, then Start.
 //  2. Advance to the present before each run of Submit, Receive, LinkUp,
 //     LinkDown, SetMap and Tick. Call Tick once NextTick has come.
 //  3. If JournalDue, write what TakeJournal returns before a client sees the

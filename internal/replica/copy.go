@@ -201,7 +201,7 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 		step = s.unsettle(m)
 	}
 	step.Losers = m.Losers
-	s.journal(step)
+	s.journalStep(step)
 	s.merge(step)
 
 	if m.Cursor != 0 {

@@ -27,6 +27,11 @@ type durable struct {
 	// replayed says that the journal has mentioned the seat. Hollow says that it
 	// began with a checkpoint whose end has not been read.
 	replayed, hollow bool
+	// later is what a Meta that is yet to be replayed says.
+	later struct {
+		horizon stamp.Vector
+		purged  stamp.Time
+	}
 
 	checkpointing bool
 	checkpointAt  uint64
@@ -51,6 +56,16 @@ func (s *Seat) note(m wire.Message) {
 	if s.started {
 		s.env.Journal.Put(s.shard, m)
 	}
+}
+
+// journalStep records a step of a copy, but for the records that the store holds,
+// and so the journal too. A seat that copies after a restart has nearly all.
+func (s *Seat) journalStep(step *wire.State) {
+	news := *step
+	news.Records = slices.DeleteFunc(slices.Clone(step.Records), func(r wire.KeyRecord) bool {
+		return s.store.Holds(r.Key, r.Version)
+	})
+	s.journal(&news)
 }
 
 func (s *Seat) logRecord(r stamp.Region, j int, run wire.Run) *wire.Logged {
@@ -88,10 +103,40 @@ func (s *Seat) saveMeta() {
 // Ceiling returns a time that covers all that the seat has closed or copied.
 func (s *Seat) Ceiling() stamp.Time { return max(s.ceiling, s.watermark.Max()) }
 
+// Foresee takes a Meta or a Cleared that Replay will be given later. A horizon
+// from after a Cleared does no harm before it, where all is dropped anyway.
+func (s *Seat) Foresee(m wire.Message) {
+	meta, ok := m.(*wire.Meta)
+	if !ok {
+		meta = new(wire.Meta)
+	}
+	s.later.horizon, s.later.purged = meta.Horizon, meta.Purged
+}
+
+// replayTogether is how many entries are settled at once during replay: enough
+// for their waits for memory to overlap, and few enough to be in the cache.
+const replayTogether = 64
+
+// settleEarly lets go of replayed entries that had settled, and had reached every
+// seat, by a later point of the journal.
+func (s *Seat) settleEarly() {
+	s.store.Horizon.Merge(&s.later.horizon)
+	s.store.Settle(math.MaxInt)
+	var needed stamp.Vector
+	for r := range needed {
+		needed[r] = s.later.purged
+	}
+	s.dropUnneeded(&needed)
+	s.admitted = 0
+}
+
 // Replay applies one message of the journal.
 func (s *Seat) Replay(m wire.Message) error {
 	first := !s.replayed
 	s.replayed = true
+	if s.admitted >= replayTogether {
+		s.settleEarly()
+	}
 	switch m := m.(type) {
 	case *wire.Meta:
 		s.hollow = s.hollow || first && m.Marks[s.home].Epoch != 0
@@ -129,7 +174,7 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.env.Seal(m.Sealed)
 	s.store.Sealed = s.env.Sealed
 	s.store.Horizon.Merge(&m.Horizon)
-	s.store.Settle(math.MaxInt)
+	s.settleEarly()
 	s.capLogs()
 }
 

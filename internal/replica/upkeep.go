@@ -86,6 +86,12 @@ func (s *Seat) trimLogs() {
 	if s.beingCopied() {
 		needed = stamp.Vector{}
 	}
+	s.dropUnneeded(&needed)
+	s.capLogs()
+}
+
+// dropUnneeded drops the committed entries that lie well before needed.
+func (s *Seat) dropUnneeded(needed *stamp.Vector) {
 	for r := range s.origins {
 		for j := range s.origins[r].logs {
 			l := &s.origins[r].logs[j]
@@ -94,7 +100,6 @@ func (s *Seat) trimLogs() {
 			}
 		}
 	}
-	s.capLogs()
 }
 
 // capLogs drops the oldest entries until the logs fit their cap, but for those

@@ -99,7 +99,11 @@ func (m *machine) start() {
 		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), Tuning: w.tuning,
 		MemoryLimit: cmp.Or(w.memory, memoryLimit), Evict: w.evict,
 	}, m)
-	for _, batch := range m.disk.batches {
+	foreseen, lead := 0, 1<<(m.boots%5*3)
+	for i, batch := range m.disk.batches {
+		for ; foreseen < min(i+lead, len(m.disk.batches)); foreseen++ {
+			m.node.Foresee(m.disk.batches[foreseen])
+		}
 		batch = slices.Clone(batch)
 		if err := m.node.Replay(batch); err != nil {
 			w.failf("bad journal: %v: %v", m, err)

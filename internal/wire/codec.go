@@ -79,12 +79,9 @@ type Reader struct {
 // message, and bytes that it points to, are good until the next call; entries
 // are the caller's to keep.
 func (r *Reader) Next(batch []byte) (shard keyspace.Shard, m Message, rest []byte, err error) {
-	if len(batch) < headerBytes {
-		return 0, nil, nil, ErrMalformed
-	}
-	k, size := kind(batch[0]), int(binary.LittleEndian.Uint32(batch[3:]))
-	if k >= kinds || size > len(batch)-headerBytes {
-		return 0, nil, nil, fmt.Errorf("%w: kind %d, %d bytes", ErrMalformed, k, size)
+	k, size, err := header(batch)
+	if err != nil {
+		return 0, nil, nil, err
 	}
 	if r.messages[k] == nil {
 		r.messages[k] = makers[k]()
@@ -95,6 +92,30 @@ func (r *Reader) Next(batch []byte) (shard keyspace.Shard, m Message, rest []byt
 		return 0, nil, nil, fmt.Errorf("%w: %T", ErrMalformed, m)
 	}
 	return keyspace.Shard(binary.LittleEndian.Uint16(batch[1:])), m, batch[headerBytes+size:], nil
+}
+
+// header reads the start of a frame, which must lie wholly within batch.
+func header(batch []byte) (k kind, size int, err error) {
+	if len(batch) < headerBytes {
+		return 0, 0, ErrMalformed
+	}
+	k, size = kind(batch[0]), int(binary.LittleEndian.Uint32(batch[3:]))
+	if k >= kinds || size > len(batch)-headerBytes {
+		return 0, 0, fmt.Errorf("%w: kind %d, %d bytes", ErrMalformed, k, size)
+	}
+	return k, size, nil
+}
+
+// SkipData returns a journal's batch from its first Meta, Cleared or malformed
+// frame on. It decodes nothing.
+func SkipData(batch []byte) []byte {
+	for {
+		k, size, err := header(batch)
+		if err != nil || k == kindMeta || k == kindCleared {
+			return batch
+		}
+		batch = batch[headerBytes+size:]
+	}
 }
 
 // codec appends each value that it is shown to buf or, if reading, fills it in
