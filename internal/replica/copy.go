@@ -233,9 +233,9 @@ func (s *Seat) unsettle(m *wire.State) *wire.State {
 			step.Entries = append(step.Entries, e)
 		}
 	}
-	for i := range m.Records {
-		if record := &m.Records[i]; s.store.Needs(record.Key, record.Version) {
-			e, at := unsettled(record, &m.Horizon), max(m.Horizon[r], 1)
+	for record, bound := range s.stampBounds(m, r) {
+		if s.store.Needs(record.Key, record.Version) {
+			e, at := unsettled(record, &m.Horizon), max(bound, 1)
 			e.From, e.Safe, e.Origin = at, at, r
 			step.Entries = append(step.Entries, e)
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+	"iter"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -28,6 +30,29 @@ func (s *Seat) takeLoser(loser *versions.Loser) {
 		s.withdrawSoon(slices.Clone(loser.Key), fill, entry)
 	}
 }
+
+// stampBounds yields each record of a copy with a time that covers its stamp, if
+// region r wrote it. The source's horizon alone would spoil fills that missed nothing.
+// A write was stamped soon after its version's time, unless it is among the losers,
+// which come in the records' order, or is so old that the source has forgotten.
+func (s *Seat) stampBounds(m *wire.State, r stamp.Region) iter.Seq2[*wire.KeyRecord, stamp.Time] {
+	return func(yield func(*wire.KeyRecord, stamp.Time) bool) {
+		losers, forgotten := m.Losers, s.env.Now-s.losersLife()
+		for i := range m.Records {
+			record := &m.Records[i]
+			bound := max(record.Version.Time+versions.PromptWithin, forgotten)
+			if len(losers) > 0 && bytes.Equal(losers[0].Key, record.Key) {
+				bound, losers = max(bound, losers[0].Stamps[r]), losers[1:]
+			}
+			if !yield(record, min(bound, m.Horizon[r])) {
+				return
+			}
+		}
+	}
+}
+
+// losersLife is the least time for which a store remembers a loser.
+func (s *Seat) losersLife() stamp.Time { return s.env.Tuning.Grace + stamp.Second }
 
 func (s *Seat) withdrawSoon(key []byte, fill stamp.Version, e *versions.Entry) {
 	if s.phase == wire.Active {

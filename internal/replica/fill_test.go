@@ -74,3 +74,35 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 		}
 	}
 }
+
+// A copy from region 1 brings a value that a delete here has beaten, and does not
+// say when it was stamped. The fill's miss had seen that region up to seen.
+func TestACopiedValueSpoilsAFillOnlyIfItsMissMayNotHaveSeenIt(t *testing.T) {
+	key, deleted := []byte("fare"), stamp.Version{Time: start - 10*ms}
+	for name, c := range map[string]struct {
+		version, late, seen stamp.Time
+		spoilt              bool
+	}{
+		"older than the miss":     {version: start - 900*ms, seen: start - 500*ms},
+		"newer":                   {version: start - 400*ms, seen: start - 500*ms, spoilt: true},
+		"stamped late":            {version: start - 900*ms, late: start - 400*ms, seen: start - 500*ms, spoilt: true},
+		"perhaps late, forgotten": {version: start - 9*stamp.Second, seen: start - 5*stamp.Second, spoilt: true},
+	} {
+		s, _ := activeSeat()
+		fill := &versions.Entry{From: start, Safe: start, Seen: &stamp.Vector{start, c.seen}}
+		fill.Version, fill.Flags = versions.FillVersion(deleted, nil, 0), versions.Filled
+		fill.Own(key, nil)
+		s.admit(fill)
+		value := versions.Record{Version: stamp.Version{Time: c.version}}
+		step := &wire.State{Horizon: stamp.Vector{0, start - 100*ms}, Records: []wire.KeyRecord{{Key: key, Record: value}}}
+		if c.late != 0 {
+			step.Losers = []versions.Loser{{Key: key, Settled: value.Version, Stamps: stamp.Vector{0, c.late}}}
+		}
+		// The entry must tell by itself, since a copy of this seat would carry nothing else.
+		s.scope = 1
+		s.merge(s.unsettle(step))
+		if shown, _ := s.find(keyspace.Hash(key), key, &versions.Everything); versions.Live(&shown, start) == c.spoilt {
+			t.Errorf("with a value that is %s, a read finds %+v", name, shown)
+		}
+	}
+}

@@ -135,7 +135,7 @@ func (s *Seat) groupStable() stamp.Time {
 }
 
 func (s *Seat) advancePurge() {
-	if s.env.Mono-s.agedAt > s.env.Tuning.Grace+stamp.Second {
+	if s.env.Mono-s.agedAt > s.losersLife() {
 		s.agedAt = s.env.Mono
 		s.store.ForgetLosers()
 	}

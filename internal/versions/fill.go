@@ -21,9 +21,9 @@ type fills struct {
 }
 
 const (
-	// promptWithin is how far a write's stamp may trail its version before the
+	// PromptWithin is how far a write's stamp may trail its version before the
 	// write is remembered. For the rest, the version tells the stamp well enough.
-	promptWithin = 20 * stamp.Millisecond
+	PromptWithin = 20 * stamp.Millisecond
 	// versionLead is the most that a version can lead its write's stamp.
 	versionLead = 300 * stamp.Millisecond
 )
@@ -50,7 +50,7 @@ func (s *Store) Spoiled(hash uint64, key []byte, fill *Record, e *Entry) bool {
 	}
 	// A write can settle before the delete that the miss saw arrives from afar.
 	if r, ok := s.settled.Get(hash, key); ok && e != nil && isWrite(&r) && r.Version.Less(fill.Version) &&
-		r.Version.Time+promptWithin > fill.Version.Time-versionLead && !follows(fill, r.Version) {
+		r.Version.Time+PromptWithin > fill.Version.Time-versionLead && !follows(fill, r.Version) {
 		if s.missed(e, s.stampBound(&r)) {
 			return true
 		}
@@ -121,13 +121,13 @@ func (s *Store) noteSettled(e *Entry, old *Record, stored bool, top *Entry) {
 	winner := old
 	if stored {
 		winner = &top.Record
-		if s.erasable(&e.Record) && old.Version.Less(e.Version) && old.Version.Time+promptWithin > e.From && isWrite(old) {
+		if s.erasable(&e.Record) && old.Version.Less(e.Version) && old.Version.Time+PromptWithin > e.From && isWrite(old) {
 			s.noteLoser(e.Hash, old, s.stampBound(old))
 		}
 	}
 	lost := e.Version.Less(winner.Version) && s.erasable(winner) && !follows(winner, e.Version)
 	// An entry made from a copied record has a stamp that is not its own.
-	late := e.Safe > e.Version.Time+promptWithin && e.Deps[e.Origin] < e.From
+	late := e.Safe > e.Version.Time+PromptWithin && e.Deps[e.Origin] < e.From
 	if isWrite(&e.Record) && (lost || late) {
 		var at stamp.Vector
 		at[e.Origin] = e.Safe
@@ -147,7 +147,7 @@ func (s *Store) erasable(r *Record) bool {
 func (s *Store) stampBound(r *Record) stamp.Vector {
 	bound := s.Horizon
 	for region, t := range bound {
-		bound[region] = min(t, r.Version.Time+promptWithin)
+		bound[region] = min(t, r.Version.Time+PromptWithin)
 	}
 	return bound
 }
