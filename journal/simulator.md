@@ -211,3 +211,12 @@ A fault test once got `OOM` 0.4 s into a cut, and the fix was made by reading: m
 The reading was right, but the first story passed at first: it needs the fault test's bursts, and a cut at the right point between two of the node's marks.
 
 The fix was too broad. Logs that are kept for a copier cannot be given back for 2 s, and nothing stopped them from growing. So all memory counts against the 80% again, and borrowed memory is left out only where a cut shares out the room. That sharing had a fault of its own. It started from what was used before the cut, borrowed memory included, so each side also spent what its logs gave back.
+
+## Failures that the checks asked for
+
+Of 420,000 schedules from seed 20,000,000, five failed. One was [a dropped fill](safe-fill.md#fills-that-were-dropped-with-no-rival). The other four broke no promise, and their checks were left as they are.
+
+| seeds | what happened | why |
+| --- | --- | --- |
+| 20124652 and 20134055 at 4fe9c32; one more later | A forwarded plain delete got `TRYAGAIN` after healing. | All three had 4 ms links and the 50 ms write deadline that only the simulator uses. In the one that was read, nothing was stuck: asking for the key's version and then writing take eight one-way hops of 4 to 6 ms, and in rounds each waits up to a few more. A deadline for each of the two steps would let a plain write take over 100 ms to fail. |
+| one | A new session read an old value, 0.4 s after the healing. | The last reads begin early once every seat that serves has caught up. One seat was too far behind to serve, and began to just then, as it may when it is under a second behind. It had until the one-second deadline. |
