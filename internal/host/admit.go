@@ -8,7 +8,7 @@ import (
 
 // A node takes on only as many calls as it finished in the last admitSpan, so
 // that is about how long one takes however many are offered. The rest wait
-// their turn before their deadline starts, and their clients are not read.
+// their turn, and their clients are not read.
 const (
 	admitSpan   = 20 * stamp.Millisecond
 	minInFlight = 1024
@@ -26,6 +26,7 @@ type admission struct {
 
 type waiter struct {
 	calls   []*Call
+	since   stamp.Time
 	started chan struct{}
 }
 
@@ -44,7 +45,7 @@ func (h *Host) Submit(calls []*Call, more bool) {
 		}
 		return
 	}
-	w := waiter{calls, make(chan struct{})}
+	w := waiter{calls, h.mono, make(chan struct{})}
 	h.queue = append(h.queue, w)
 	h.unlock()
 	<-w.started
@@ -64,6 +65,9 @@ func (h *Host) admit(room int) {
 	for room > 0 && len(h.queue) > 0 {
 		w := h.queue[0]
 		h.queue[0], h.queue = waiter{}, h.queue[1:]
+		for _, c := range w.calls {
+			c.Waited = h.mono - w.since
+		}
 		h.start(w.calls)
 		room -= len(w.calls)
 		close(w.started)

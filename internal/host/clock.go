@@ -75,6 +75,8 @@ func (h *Host) keepTime(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		refusals := h.takeRefusals()
 		h.unlockInHaste()
+		refusals.answer()
 	}
 }

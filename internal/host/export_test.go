@@ -27,3 +27,13 @@ func (h *Host) NoteWaits(wait stamp.Time) {
 		h.noteWait(wait)
 	}
 }
+
+// HoldSyncs makes flushes wait for the disk until thawed is closed.
+func (h *Host) HoldSyncs(thawed <-chan struct{}) {
+	h.with(func() {
+		h.syncJournal = func() error {
+			<-thawed
+			return h.journal.Sync()
+		}
+	})
+}

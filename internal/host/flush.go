@@ -102,6 +102,11 @@ func (h *Host) release(out *output) {
 	for _, c := range out.links {
 		c.Flush()
 	}
+	out.answer()
+}
+
+// answer, without the lock, makes the calls Ready and tells their callers.
+func (out *output) answer() {
 	for _, c := range out.calls {
 		if n := len(out.callers); n == 0 || out.callers[n-1] != c.Caller {
 			out.callers = append(out.callers, c.Caller)

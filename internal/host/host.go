@@ -62,7 +62,10 @@ type Host struct {
 	tidyAt  stamp.Time
 	admission
 	crowding
-	finished []*Call
+	// finished are the calls that wait for a flush, and syncing those whose flush
+	// waits for the disk.
+	finished, syncing []*Call
+	syncJournal       func() error
 	// flushing means that a goroutine will flush after it next takes the lock.
 	flushing      bool
 	flushingSince stamp.Time

@@ -44,7 +44,7 @@ func (h *Host) recover() error {
 		h.cfg.Log.Warn("the journal was not as it was left", "problem", found.Problem, "whole", found.Whole)
 	}
 	h.cfg.Log.Info("journal replayed", "bytes", journal.Bytes(), "whole", found.Whole, "took", time.Since(h.born).Round(time.Millisecond))
-	h.journal = journal
+	h.journal, h.syncJournal = journal, journal.Sync
 	mono, wall := h.readClocks()
 	h.node.Start(mono, wall, found.Whole)
 	if batch := h.node.TakeJournal(); len(batch) > 0 {

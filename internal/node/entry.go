@@ -27,6 +27,7 @@ var (
 	errStarting = fmt.Errorf("%w the node is starting", ErrTryAgain)
 	errAhead    = fmt.Errorf("%w the token is ahead of this server's clock", ErrTryAgain)
 	errReadLate = fmt.Errorf("%w no replica could cover the token within 100 ms", ErrTryAgain)
+	errDiskLate = fmt.Errorf("%w this node could not sync its journal within 100 ms", ErrTryAgain)
 	errUnacked  = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
 	errBusy     = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
 	errBehind   = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
@@ -79,10 +80,9 @@ func (n *Node) Submit(op *Op) {
 		op.Done(op)
 		return
 	}
-	// The deadline is noticed at a tick, which must still be within 100 ms.
-	op.deadline, op.started = n.env.Mono+min(replica.ReadWait, 100*ms-3*n.env.Tuning.Heartbeat/2), false
+	op.since, op.deadline, op.started = n.env.Mono-op.Waited, n.env.Mono+n.readWait(op), false
 	if op.writes() {
-		op.deadline = n.env.Mono + n.env.Tuning.WriteWait + stamp.Time(len(op.Value)/slowBytesPerMicro)
+		op.deadline = n.env.Mono + n.writeWait(op)
 		n.env.Counters.Writes++
 	} else {
 		n.env.Counters.Reads += uint64(len(op.Keys))
@@ -128,7 +128,7 @@ func (n *Node) begin(op *Op) {
 	t := &op.Token
 	if op.Kind == Fill && t.Now > n.env.Now+n.env.Tuning.Heartbeat {
 		// It waits, or its stamp would lead the clock. Admit bounds how long.
-		op.started, op.deadline = false, n.env.Mono+n.env.Tuning.WriteWait
+		op.started, op.deadline = false, n.env.Mono+n.writeWait(op)
 		return
 	}
 	if op.reads() || op.Plain && op.Kind == Del {

@@ -17,10 +17,8 @@ type forwarding struct {
 	// ready holds the IDs of parts to be sent, or whose round has ended. Seats
 	// answer from inside their own methods, so the next step has to wait.
 	ready []uint64
-	// hedges is the budget for asking a second seat when the first is merely slow.
-	hedges int
-	// suspects are the nodes that are silent.
-	suspects []*peer
+	hedging
+	deadlines
 	glancing
 }
 
@@ -46,17 +44,6 @@ const (
 	partBits    = 15
 	slotBits    = 18
 	maxInFlight = 1 << 16
-
-	// One request in hedgeCost may be hedged, in bursts of maxHedges.
-	hedgeCost = 10
-	maxHedges = 256
-	// hedgeAfter is the least time that a seat which is heard from gets to answer.
-	hedgeAfter = 8 * ms
-	// rescueAfter is when a request is hedged whatever the budget, while there
-	// is still time for another seat to answer.
-	rescueAfter = 40 * ms
-	// slowBytesPerMicro is the least speed expected of a value's way to two seats.
-	slowBytesPerMicro = 10
 )
 
 func (op *Op) partID(i int) uint64 {
@@ -82,7 +69,7 @@ func (n *Node) track(op *Op) {
 		op.slot, n.ops = len(n.ops), append(n.ops, op)
 	}
 	n.inFlight++
-	n.hedges = min(n.hedges+1, maxHedges*hedgeCost)
+	n.earnHedge()
 }
 
 func (n *Node) finish(op *Op, err error) {
@@ -162,7 +149,7 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 		}
 	case wire.Held:
 		p.heldTill = n.env.Mono + replica.MaxHold
-		op.deadline = max(op.deadline, p.heldTill+n.env.Tuning.WriteWait)
+		op.deadline = max(op.deadline, p.heldTill+n.writeWait(op))
 	case wire.Behind:
 		if p.out--; p.out == 0 {
 			n.env.Counters.Refusals++
@@ -205,31 +192,21 @@ func (n *Node) resend(waitingOn *peer) {
 }
 
 func (n *Node) tickForwarding() {
-	suspects := n.suspects[:0]
-	for _, p := range n.suspects {
-		if p.silent {
-			if suspects = append(suspects, p); n.env.Mono-p.pingedAt > shunFor {
-				n.ping(p)
-			}
-		}
-	}
-	n.suspects = suspects
-	if n.inFlight == 0 {
-		n.ops, n.free = n.ops[:0], n.free[:0]
-		return
-	}
+	n.tickSuspects()
 	// A node that was itself held up has not read its links yet, and blames nobody.
 	late := n.env.Mono - n.tickAt
 	prompt := late < 2*n.env.Tuning.Heartbeat
+	n.noteLateness(late)
+	if !prompt {
+		n.excuse(late)
+	}
+	n.expire()
+	if n.inFlight == 0 {
+		n.ops, n.free = n.ops[:0], n.free[:0]
+	}
 	for _, op := range n.ops {
-		if op != nil && !prompt {
-			n.excuse(op, late)
-		}
 		switch {
 		case op == nil:
-		case n.env.Mono >= op.deadline:
-			n.env.Counters.Refusals++
-			n.finish(op, op.timeout())
 		case !op.started:
 			n.begin(op)
 		default:
@@ -240,66 +217,4 @@ func (n *Node) tickForwarding() {
 			}
 		}
 	}
-}
-
-// excuse moves a deadline after the node itself was held up, since the answer may
-// be waiting unread. A read gets more time only once it has missed its promise
-// anyway, and only once.
-func (n *Node) excuse(op *Op, late stamp.Time) {
-	switch {
-	case op.writes():
-		op.deadline += late
-	case !op.excused && n.env.Mono-op.deadline > 100*ms-replica.ReadWait:
-		op.deadline, op.excused = n.env.Mono+rescueAfter, true
-	}
-}
-
-func (op *Op) timeout() error {
-	switch {
-	case !op.started:
-		return errStarting
-	case op.request.Verb == wire.Write:
-		return errUnacked
-	}
-	return errReadLate
-}
-
-// overdue reports whether a part should be sent to another seat.
-func (n *Node) overdue(op *Op, p *part) bool {
-	age, to := n.env.Mono-p.sentAt, p.to
-	if to != nil {
-		age = n.env.Mono - max(p.sentAt, p.heldTill) - stamp.Time(len(op.Value)/slowBytesPerMicro)
-	}
-	if to != nil && age < n.patience(to) {
-		return false
-	}
-	if next, _ := n.choose(p.shard, p.tried); next == nil {
-		// Every seat has been asked. One that refused may serve by now.
-		if to != nil || age < hedgeAfter {
-			return false
-		}
-		p.tried = 0
-	}
-	switch {
-	case to == nil:
-		return true
-	case to != n.self && to.heardAt <= p.sentAt:
-		if !to.silent {
-			to.silent, n.suspects = true, append(n.suspects, to)
-		}
-	case to.silent:
-	case to == n.self && op.request.Verb == wire.Write && n.seatOf[p.shard] != nil && n.seatOf[p.shard].HeardSince(n.env.Mono-rescueAfter/2):
-		// The seat waits for the very peers that a copy would go to.
-		return false
-	case n.strained() || n.flushGap > n.tuned.Heartbeat && age < rescueAfter:
-		// More copies would only deepen an overload. Rounds alone do not rule out
-		// a rescue, since a node that is still heard may not hear.
-		return false
-	case age >= hedgeAfter+3*n.flushGap && n.hedges >= hedgeCost:
-		n.hedges -= hedgeCost
-	case age < rescueAfter:
-		return false
-	}
-	n.env.Counters.Hedges++
-	return true
 }

@@ -9,7 +9,8 @@
 //  2. Advance to the present before each run of Submit, Receive, LinkUp,
 //     LinkDown, SetMap and Tick. Call Tick once NextTick has come.
 //  3. If JournalDue, write what TakeJournal returns before a client sees the
-//     outcome of any Op, and before the frames of a Flush leave.
+//     outcome of any Op that was not Refused, and before the frames of a
+//     Flush leave.
 //  4. Call Flush when Dirty, and when a link that had no room has drained.
 //     Waiting until all input at hand has been fed in makes larger batches.
 //  5. While Backlogged, call SendBacklog between other work.

@@ -59,9 +59,11 @@ type Op struct {
 	// Cursor is where a Scan starts, and then where the next should; zero is
 	// both the start and the end.
 	Cursor uint64
+	// Waited is how long the Op was kept before Submit. It comes out of a read's time.
+	Waited stamp.Time
 	// Done is called once, from inside some call on the Node, perhaps Submit
 	// itself. It must not call the Node. Nothing about the outcome may reach a
-	// client before the Node's pending journal has been written.
+	// client before the Node's pending journal has been written, unless Refused.
 	Done func(*Op)
 
 	// Err is nil, or wraps one of this package's errors.

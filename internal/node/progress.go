@@ -12,8 +12,9 @@ import (
 // progress is an Op's way through the entry server. An Op takes one or more
 // rounds, and a round asks one seat of each shard involved.
 type progress struct {
-	slot     int
-	deadline stamp.Time
+	slot int
+	// since is when the Op came, and deadline when it will be refused.
+	since, deadline stamp.Time
 	// started is false while the Op waits for the node's clock.
 	started bool
 	// excused says that the deadline has been moved for a stall of the node.

@@ -141,5 +141,8 @@ func (n *Node) hear(p *peer) {
 }
 
 // patience is how long a node may say nothing after it was asked something,
-// before everything outstanding is sent elsewhere.
-func (n *Node) patience(p *peer) stamp.Time { return min(2*ms+4*max(p.trip, n.flushGap), 20*ms) }
+// before everything outstanding is sent elsewhere. It is never less than a
+// round at each end, or an overload would look like silence.
+func (n *Node) patience(p *peer) stamp.Time {
+	return min(2*ms+4*max(p.trip, n.flushGap), max(20*ms, 4*ms+2*n.flushGap))
+}

@@ -35,12 +35,16 @@ func (n *Node) NextTick() stamp.Time {
 	if beat := n.env.Tuning.Heartbeat; n.tickAt > n.env.Mono+2*beat && n.busy() {
 		n.tickAt, n.streamAt = n.next(beat), min(n.streamAt, n.next(n.env.Tuning.Stream))
 	}
-	return n.tickAt - monoOrigin
+	return min(n.tickAt, n.expireAt) - monoOrigin
 }
 
 // Tick does the work that time brings.
 func (n *Node) Tick() {
 	env := &n.env
+	if env.Mono < n.tickAt {
+		n.expire()
+		return
+	}
 	n.strain += (min(env.Mono-n.tickAt, 4*env.Tuning.Heartbeat) - n.strain) / 16
 	env.TickDueAt = min(n.tickAt, env.Mono)
 	n.tickClock()

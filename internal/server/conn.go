@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/host"
+	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/socket"
@@ -25,8 +26,10 @@ type conn struct {
 	id     int64
 	addr   string
 	// wake tells the connection's goroutine that what it awaits may have come.
-	wake             chan struct{}
-	authenticated    atomic.Bool
+	wake          chan struct{}
+	authenticated atomic.Bool
+	// refusing says that a refusal is among the replies that have not been sent.
+	refusing         atomic.Bool
 	commands         atomic.Uint64
 	unread, unparsed share
 
@@ -162,7 +165,11 @@ func (c *conn) handle(data []byte) (used int, err error) {
 func (c *conn) fail(message string) { c.out = c.appendError(c.out, message) }
 
 func (c *conn) appendError(dst []byte, message string) []byte {
-	if prefix, _, _ := strings.Cut(message, " "); c.server.Attached() {
+	prefix, _, _ := strings.Cut(message, " ")
+	if prefix == node.ErrTryAgain.Error() {
+		c.refusing.Store(true)
+	}
+	if c.server.Attached() {
 		c.server.observer.Refused(strings.TrimSuffix(prefix, ":"))
 	}
 	return resp.AppendError(dst, message)

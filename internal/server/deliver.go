@@ -40,10 +40,19 @@ func (c *conn) Deliver() {
 	c.queueReplies()
 	waiting := c.waiting
 	c.mu.Unlock()
-	c.host.Send(c.sock)
+	c.send()
 	c.backedUp()
 	if waiting {
 		c.nudge()
+	}
+}
+
+// send lets the queued replies go. A refusal has used up its time, and waits for no round.
+func (c *conn) send() {
+	if c.refusing.Swap(false) {
+		c.sock.Flush()
+	} else {
+		c.host.Send(c.sock)
 	}
 }
 

@@ -52,7 +52,7 @@ func (c *conn) feed(more bool) {
 	if c.host == nil || c.sock.Queued() >= smallBytes {
 		c.sock.Flush()
 	} else if !more {
-		c.host.Send(c.sock)
+		c.send()
 	}
 	if c.backedUp() {
 		c.room = 0

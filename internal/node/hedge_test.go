@@ -1,0 +1,42 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+func TestWhenARequestIsHedged(t *testing.T) {
+	const budget = maxHedges * hedgeCost
+	for name, c := range map[string]struct {
+		heard       bool
+		budget      int
+		gap, strain stamp.Time
+		want        stamp.Time
+	}{
+		"a silent seat":                  {want: 2 * ms},
+		"a silent seat, under strain":    {strain: 4 * ms, want: 2 * ms},
+		"a silent seat, in long rounds":  {gap: maxGap, want: 4*ms + 2*maxGap},
+		"a slow seat":                    {heard: true, budget: budget, want: hedgeAfter},
+		"a slow seat, in short rounds":   {heard: true, budget: budget, gap: ms, want: hedgeAfter + hedgeRounds*ms},
+		"a slow seat, in long rounds":    {heard: true, budget: budget, gap: maxGap, want: rescueAfter},
+		"a slow seat, beyond the budget": {heard: true, want: rescueAfter},
+		"a slow seat, under strain":      {heard: true, budget: budget, strain: 4 * ms, want: readLimit},
+	} {
+		n := newLonely(t)
+		n.hedges, n.flushGap, n.strain = c.budget, c.gap, c.strain
+		for _, p := range n.routes[0] {
+			p.up = true
+		}
+		to, place := n.choose(0, 0)
+		p := &part{to: to, tried: 1 << place, sentAt: n.env.Mono}
+		for n.env.Mono-p.sentAt < readLimit && !n.overdue(&Op{}, p) {
+			if n.env.Mono += ms; c.heard {
+				n.hear(to)
+			}
+		}
+		if got := n.env.Mono - p.sentAt; got != c.want {
+			t.Errorf("%s was left after %v, want %v", name, got.Duration(), c.want.Duration())
+		}
+	}
+}
