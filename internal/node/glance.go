@@ -2,8 +2,8 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
@@ -28,8 +28,8 @@ type Spot struct {
 }
 
 type glancing struct {
-	lookups []table.Lookup
-	request wire.Request
+	expected versions.Reads
+	request  wire.Request
 }
 
 // minWarm is the fewest lookups that repay warming.
@@ -38,15 +38,15 @@ const minWarm = 3
 // Warm says that some keys are about to be read, so that their waits for memory
 // can overlap.
 func (n *Node) Warm(spots []Spot) {
-	n.lookups = n.lookups[:0]
+	if len(spots) < minWarm {
+		return
+	}
 	for _, spot := range spots {
 		if s := n.seatOf[spot.Shard]; s != nil {
-			n.lookups = append(n.lookups, s.Lookup(spot.Hash))
+			s.ExpectRead(&n.expected, spot.Hash)
 		}
 	}
-	if len(n.lookups) >= minWarm {
-		table.Warm(n.lookups)
-	}
+	n.expected.Warm()
 }
 
 // Glance reports whether it answered g. If not, g.Token is spoilt, and the read

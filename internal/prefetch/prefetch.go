@@ -4,10 +4,10 @@ package prefetch
 
 import "unsafe"
 
-// Bytes fetches b.
-func Bytes(b []byte) {
-	if len(b) > 0 {
-		lines(unsafe.Pointer(&b[0]), uintptr(len(b)))
+// Slice fetches the elements of s.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
 

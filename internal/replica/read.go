@@ -6,7 +6,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/table"
 	"github.com/waypoint-cache/waypoint/internal/topology"
 	"github.com/waypoint-cache/waypoint/internal/versions"
 	"github.com/waypoint-cache/waypoint/internal/wire"
@@ -246,5 +245,5 @@ func (s *Seat) find(hash uint64, key []byte, view *versions.View) (versions.Reco
 	return record, e
 }
 
-// Lookup names a key, by its hash, for table.Warm.
-func (s *Seat) Lookup(hash uint64) table.Lookup { return s.store.Lookup(hash) }
+// ExpectRead adds a key, by its hash, to those that are about to be read.
+func (s *Seat) ExpectRead(reads *versions.Reads, hash uint64) { reads.Add(s.store, hash) }

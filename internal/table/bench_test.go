@@ -184,7 +184,7 @@ func BenchmarkUniform(b *testing.B) {
 			var lookups []Lookup
 			run(fmt.Sprint("hit-warmed-", size), func(i int) bool {
 				t, hash, _ := n.locate(i)
-				batch, lookups = append(batch, i), append(lookups, Lookup{t, hash})
+				batch, lookups = append(batch, i), append(lookups, Lookup{Table: t, Hash: hash})
 				if len(batch) < size {
 					return true
 				}

@@ -47,7 +47,9 @@ func same(a, b Record) bool {
 }
 
 func (p *pair) get(key string) {
-	Warm([]Lookup{{p.table, keyspace.Hash([]byte(key))}})
+	lookups := []Lookup{{Table: p.table, Hash: keyspace.Hash([]byte(key))}}
+	Warm(lookups)
+	WarmValues(lookups)
 	got, found := p.table.Get(keyspace.Hash([]byte(key)), []byte(key))
 	if want, has := p.model[key]; found != has || !same(got, want) || p.table.Len() != len(p.model) {
 		p.t.Fatalf("Get(%q) = %v, %v with %d keys; want %v, %v with %d", key, got.Version, found, p.table.Len(), want.Version, has, len(p.model))

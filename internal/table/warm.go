@@ -1,34 +1,57 @@
 package table
 
-import "github.com/waypoint-cache/waypoint/internal/prefetch"
+import (
+	"github.com/waypoint-cache/waypoint/internal/prefetch"
+	"github.com/waypoint-cache/waypoint/internal/slab"
+)
 
 // Lookup names a key that is about to be read or written.
 type Lookup struct {
 	Table *Table
 	Hash  uint64
+	// record is what Warm found, for WarmValues.
+	record slab.Ref
 }
 
-// warmBytes is how much of a record is fetched before its size is known.
-const warmBytes = 160
+const (
+	// warmBytes is how much of a record is fetched before its size is known.
+	warmBytes = 64
+	// WarmValueBytes is enough of a value for the processor to fetch the rest unasked.
+	WarmValueBytes = 1024
+)
 
-// Warm pulls the slots and records of some keys into the processor's cache. It
-// changes no answer. A lone Get waits for memory two or three times in a row,
-// whereas here the waits of all the keys overlap. It pays from about four keys,
-// up to a few hundred.
+// Warm pulls the slots of some keys, and the start of their records, into the
+// processor's cache. It changes no answer. A lone Get waits for memory two or
+// three times in a row, whereas here the waits of all the keys overlap. It pays
+// from about four keys, up to a few hundred.
 func Warm(lookups []Lookup) {
-	for _, l := range lookups {
-		if x, tag := l.Table.index, tagOf(l.Hash); x != nil {
+	const reach = 4 // most slots are this near their home
+	for i := range lookups {
+		if x, tag := lookups[i].Table.index, tagOf(lookups[i].Hash); x != nil {
 			s := x.segment(tag)
-			prefetch.Value(&s.slots[s.home(tag)])
+			home := s.home(tag)
+			prefetch.Slice(s.slots[max(home-reach, 0):min(home+reach, len(s.slots))])
 		}
 	}
-	for _, l := range lookups {
+	for i := range lookups {
+		l := &lookups[i]
 		if x, tag := l.Table.index, tagOf(l.Hash); x != nil {
 			s := x.segment(tag)
 			if at := s.seek(tag); s.holds(at, tag) {
-				b := x.arena.Block(s.slots[at].ref())
-				prefetch.Bytes(b[:min(len(b), warmBytes)])
+				l.record = s.slots[at].ref()
+				b := x.arena.Block(l.record)
+				prefetch.Slice(b[:min(len(b), warmBytes)])
 			}
+		}
+	}
+}
+
+// WarmValues fetches the rest of the records that Warm has just found.
+func WarmValues(lookups []Lookup) {
+	for i := range lookups {
+		if l := &lookups[i]; l.record != 0 {
+			b := block(l.Table.arena.Block(l.record))
+			prefetch.Slice(b[:min(b.size(), WarmValueBytes)])
 		}
 	}
 }
@@ -40,13 +63,13 @@ func (t *Table) Expect(key []byte, r *Record) { t.arena.Expect(blockBytes(key, r
 func (t *Table) warmScan(slots []slot) {
 	for _, s := range slots {
 		if s != 0 {
-			prefetch.Bytes(t.arena.Block(s.ref())[:headerBytes])
+			prefetch.Slice(t.arena.Block(s.ref())[:headerBytes])
 		}
 	}
 	for _, s := range slots {
 		if s != 0 {
 			b := block(t.arena.Block(s.ref()))
-			prefetch.Bytes(b[b.valueEnd():b.size()])
+			prefetch.Slice(b[b.valueEnd():b.size()])
 		}
 	}
 }

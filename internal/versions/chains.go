@@ -36,9 +36,9 @@ func (t *chains) probe(hash uint64) int {
 	return i
 }
 
-func (t *chains) warm(entries []*Entry) {
-	for i := 0; i < len(entries) && t.slots != nil; i++ {
-		prefetch.Value(&t.slots[home(entries[i].Hash)&(len(t.slots)-1)])
+func (t *chains) warm(hash uint64) {
+	if t.slots != nil {
+		prefetch.Value(&t.slots[home(hash)&(len(t.slots)-1)])
 	}
 }
 

@@ -103,9 +103,6 @@ func (s *Store) KeepHidden(hash uint64, shown stamp.Version, view *View, until *
 	}
 }
 
-// Lookup names a key, by its hash, for table.Warm.
-func (s *Store) Lookup(hash uint64) table.Lookup { return table.Lookup{Table: s.settled, Hash: hash} }
-
 // Hides reports whether an entry of the view's Region beats what the view shows
 // of key, and depends on no more than deps.
 func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) bool {
@@ -162,10 +159,6 @@ func (s *Store) Has(e *Entry) bool {
 	return false
 }
 
-// Expect says that entries are about to be added or settled, so that their
-// waits for memory can overlap.
-func (s *Store) Expect(entries []*Entry) { s.chains.warm(entries) }
-
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
 	s.countNewcomer(e)
@@ -174,24 +167,6 @@ func (s *Store) Add(e *Entry) {
 	s.unsettled++
 	s.unsettledBytes += e.Bytes()
 	s.anyFill = s.anyFill || e.Flags&Filled != 0
-}
-
-// together is how many entries' waits for memory overlap.
-const together = 16
-
-// warmValueBytes is enough of a value for the processor to fetch the rest unasked.
-const warmValueBytes = 512
-
-// Warm fetches the settled versions of the first few entries' keys into the
-// processor's cache, and returns for how many.
-func (s *Store) Warm(entries []*Entry) int {
-	var lookups [together]table.Lookup
-	n := min(len(entries), together)
-	for i, e := range entries[:n] {
-		lookups[i] = s.Lookup(e.Hash)
-	}
-	table.Warm(lookups[:n])
-	return n
 }
 
 // Settle collapses up to budget entries that the horizon covers, and reports
@@ -210,10 +185,11 @@ func (s *Store) Settle(budget int) bool {
 				prefetch.Value(entries[n])
 			}
 			s.Expect(entries[:n])
+			for _, e := range entries[:n] {
+				e.warmData()
+			}
 			s.Warm(entries[:n])
 			for _, e := range entries[:n] {
-				prefetch.Bytes(e.Key)
-				prefetch.Bytes(e.Value[:min(len(e.Value), warmValueBytes)])
 				s.settled.Expect(e.Key, &e.Record)
 			}
 			for _, e := range entries[:n] {
