@@ -23,8 +23,9 @@ const (
 	tokenTicket              // the new token, the value, and a ticket if that is missing
 )
 
-// maxKeptBytes is the most that a pooled request keeps in buffers.
-const maxKeptBytes = 64 << 10
+// maxKeptBytes is the most that a pooled request keeps in buffers. A text
+// is sealed only once it has passed smallBytes.
+const maxKeptBytes = 2 * smallBytes
 
 // request is one place in a connection's line of replies.
 type request struct {
@@ -41,10 +42,22 @@ type request struct {
 	laterAs int64
 }
 
-var requestPool = sync.Pool{New: func() any { return new(request) }}
+// Texts have a pool of their own, since their buffers grow to hold a whole run
+// of replies. Mixed with the others, nearly every one would have to grow again.
+var (
+	requestPool = sync.Pool{New: func() any { return new(request) }}
+	textPool    = sync.Pool{New: requestPool.New}
+)
+
+func (s shape) pool() *sync.Pool {
+	if s == text {
+		return &textPool
+	}
+	return &requestPool
+}
 
 func newRequest(s shape) *request {
-	r := requestPool.Get().(*request)
+	r := s.pool().Get().(*request)
 	r.shape, r.weight = s, 1
 	return r
 }
@@ -59,7 +72,7 @@ func (r *request) free() {
 	}
 	r.Reset()
 	r.buf, r.next = r.buf[:0], nil
-	requestPool.Put(r)
+	r.shape.pool().Put(r)
 }
 
 // keep copies b out of the connection's input. Earlier copies stay good if buf moves.

@@ -128,7 +128,7 @@ func (a *Arena) Expect(size int) {
 		ch := &c.chunks[c.inUse-1]
 		next = ch.mem[ch.top:]
 	}
-	prefetch.Bytes(next[:min(len(next), size, mostBytes)])
+	prefetch.Slice(next[:min(len(next), size, mostBytes)])
 }
 
 // Free releases a block that was allocated with a size of the same class.
