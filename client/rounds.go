@@ -14,6 +14,8 @@ const (
 	maxRound  = 24 * time.Millisecond
 	// minCallers is the fewest calls under way that have anything to share.
 	minCallers = 16
+	// fullWrite is so many commands that waiting for more would save next to nothing.
+	fullWrite = 48
 	// queueingSamples is how many round trips the mean is over.
 	queueingSamples = 64
 )

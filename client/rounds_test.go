@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -118,5 +119,21 @@ func TestLoneCallerIsNeverHeld(t *testing.T) {
 				within(t, lag, get(ctx, c, "b"))
 			}
 		}
+	})
+}
+
+func TestFullWriteDoesNotWaitForItsRound(t *testing.T) {
+	slowRegion(t, quick, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		keys := slices.Repeat([]string{"b"}, 64)
+		var callers sync.WaitGroup
+		callers.Go(func() { crowd(ctx, t, f, c, time.Second) })
+		for i := range 20 {
+			time.Sleep(time.Duration(i) * time.Millisecond)
+			within(t, slowReply+slowReply/4, func() error {
+				_, err := c.GetEach(ctx, keys...)
+				return err
+			})
+		}
+		callers.Wait()
 	})
 }

@@ -11,7 +11,7 @@ import (
 // a wake-up and a round of replication, however little it carries.
 const (
 	minInHand = 4
-	minGap    = 300 * time.Microsecond
+	minGap    = 150 * time.Microsecond
 	maxGap    = 2 * time.Millisecond
 )
 
@@ -40,10 +40,13 @@ func (c *conn) inHand() int { return len(c.queue) - c.next + len(c.later) - c.un
 
 // hold returns how long what is unsent must wait, if that is positive.
 func (c *conn) hold(now instant) time.Duration {
-	if c.roundAt == 0 && c.inHand() >= minInHand {
+	switch {
+	case c.roundAt != 0 && c.unsent < fullWrite:
+		return c.roundAt - now
+	case c.inHand() >= minInHand:
 		return c.dueAt - now
 	}
-	return c.roundAt - now
+	return 0
 }
 
 // wakeIfDue lets callers and replies end a hold, since an idle Go runtime fires

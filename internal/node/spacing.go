@@ -19,6 +19,10 @@ const (
 	// Its gap is at most idleGap, and a microsecond for each operation a second,
 	// of which a replicated write counts as half.
 	idleGap = 4 * ms
+	// A round with this much work has repaid its wake-up. A longer one would only
+	// make the node's neighbours wait longer, and so lengthen their rounds too.
+	// Each write in the node's groups counts as writeWork reads.
+	fullRound, writeWork = 384, 8
 	// The heartbeat is a multiple of beatStep, at least half a step above the gap.
 	beatStep = 4 * ms
 )
@@ -29,6 +33,9 @@ type spacing struct {
 	// waits is waitSamples times the mean wait.
 	waits    stamp.Time
 	flushGap stamp.Time
+	// commits counts the writes in the node's groups, up to commitsAt.
+	commits   meter
+	commitsAt stamp.Time
 }
 
 // NoteWait takes a sample of how long the node had to wait for a processor. It
@@ -36,7 +43,7 @@ type spacing struct {
 func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
 	n.waits += min(max(wait, 0), maxWait) - n.waits/waitSamples
 	work := stamp.Time(n.pacing.ops.rate + n.pacing.taken.rate/2)
-	if gap = min(gapGain*(n.waits/waitSamples-calmWait), idleGap+work, maxGap); gap < minGap {
+	if gap = min(gapGain*(n.waits/waitSamples-calmWait), idleGap+work, n.timeToFill(), maxGap); gap < minGap {
 		gap = 0
 	}
 	n.flushGap, n.env.Tuning = gap, n.tuned
@@ -44,4 +51,15 @@ func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
 		n.env.Tuning.Heartbeat, n.env.Tuning.Stream = beat, max(3*beat, n.tuned.Stream)
 	}
 	return gap
+}
+
+// timeToFill returns how long a fullRound of work takes to come in.
+func (n *Node) timeToFill() stamp.Time {
+	count := n.commits.count
+	for _, s := range n.seats {
+		count += s.TakeCommits()
+	}
+	n.commits.note(count, n.env.Mono-n.commitsAt, opsSpan)
+	n.commitsAt = n.env.Mono
+	return fullRound * stamp.Second / stamp.Time(max(n.pacing.ops.rate+writeWork*n.commits.rate, 1))
 }

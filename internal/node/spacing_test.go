@@ -58,7 +58,7 @@ func TestGapGrowsWithTheWaitUpToALimit(t *testing.T) {
 	var last stamp.Time
 	gaps := map[stamp.Time]bool{}
 	for wait := stamp.Time(10); wait < stamp.Second; wait += wait / 10 {
-		gap := working(DefaultTuning(), 1_000_000).settle(wait)
+		gap := working(DefaultTuning(), 20_000).settle(wait)
 		// A forwarded write takes several rounds.
 		if gap < last || gap > DefaultTuning().WriteWait/4 {
 			t.Fatalf("a wait of %v gives a gap of %v, after %v", wait.Duration(), gap.Duration(), last.Duration())
@@ -72,7 +72,7 @@ func TestGapGrowsWithTheWaitUpToALimit(t *testing.T) {
 
 func TestGapIsBoundedByTheNodesWork(t *testing.T) {
 	gapAt := func(reads uint64) stamp.Time { return working(DefaultTuning(), reads).settle(10 * ms) }
-	if idle, light, busy := gapAt(0), gapAt(1000), gapAt(1_000_000); idle >= light || light >= busy || 2*idle > busy {
+	if idle, light, busy := gapAt(0), gapAt(1000), gapAt(20_000); idle >= light || light >= busy || 2*idle > busy {
 		t.Errorf("the gap is %v when idle, %v under light work and %v when busy", idle.Duration(), light.Duration(), busy.Duration())
 	}
 }
@@ -82,7 +82,7 @@ func TestHeartbeatStretchesAndReturns(t *testing.T) {
 	quick.Heartbeat, quick.Stream = ms, 2*ms
 	slow.Heartbeat, slow.Stream = 50*ms, 200*ms
 	for _, tuned := range []Tuning{DefaultTuning(), quick, slow} {
-		n := working(tuned, 1_000_000)
+		n := working(tuned, 20_000)
 		gap := n.settle(10 * ms)
 		got, rest := n.env.Tuning, tuned
 		rest.Heartbeat, rest.Stream = got.Heartbeat, got.Stream
@@ -92,5 +92,17 @@ func TestHeartbeatStretchesAndReturns(t *testing.T) {
 		if gap := n.settle(0); gap != 0 || n.env.Tuning != tuned {
 			t.Errorf("calm left a gap of %v, and %+v in place of %+v", gap.Duration(), n.env.Tuning, tuned)
 		}
+	}
+}
+
+func TestRoundIsNoLongerThanItTakesToFill(t *testing.T) {
+	for _, reads := range []uint64{50_000, 200_000} {
+		gap := working(DefaultTuning(), reads).settle(10 * ms)
+		if work := reads * uint64(gap) / uint64(stamp.Second); work < fullRound*9/10 || work > fullRound*11/10 {
+			t.Errorf("at %d reads a second a round takes %v, and holds %d of them", reads, gap.Duration(), work)
+		}
+	}
+	if gap := working(DefaultTuning(), 1_000_000).settle(10 * ms); gap != 0 {
+		t.Errorf("work that fills a round at once waits for %v", gap.Duration())
 	}
 }

@@ -25,6 +25,8 @@ type group struct {
 	inherited uint64
 	// unconfirmedBytes is the size of the own entries that no peer has yet.
 	unconfirmedBytes int64
+	// commits is what TakeCommits will return.
+	commits uint64
 }
 
 type peer struct {

@@ -81,5 +81,15 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 func (s *Seat) admit(e *versions.Entry) {
 	s.store.Add(e)
 	s.admitted++
+	if e.Origin == s.home {
+		s.commits++
+	}
 	s.withdrawSpoilt(e)
+}
+
+// TakeCommits returns how many of its own group's writes the seat has admitted
+// since the last call.
+func (s *Seat) TakeCommits() (n uint64) {
+	n, s.commits = s.commits, 0
+	return n
 }
