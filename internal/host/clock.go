@@ -40,6 +40,7 @@ func (h *Host) tickIfDue() {
 			h.noteWait(late - timerSlack)
 		}
 		h.node.Tick()
+		h.maySettle.Store(true)
 		h.timerAt = stamp.Never
 		if h.node.Backlogged() {
 			signal(h.backlogged)
@@ -58,6 +59,15 @@ func (h *Host) setTimer() {
 	if at := min(h.node.NextTick(), h.mono+tidyIdleEvery); at < h.timerAt {
 		h.timerAt = at
 		h.timer.Reset((at - h.mono).Duration())
+	}
+}
+
+// Lull says that the caller has sent its output, and has no input at hand. The
+// node uses the moment for work that would otherwise hold up calls later.
+func (h *Host) Lull() {
+	if h.maySettle.Load() && h.Round() == 0 && h.mu.TryLock() {
+		defer h.mu.Unlock()
+		h.maySettle.Store(!h.stopped && h.node.SettleAhead())
 	}
 }
 

@@ -46,6 +46,8 @@ type Host struct {
 	cluster atomic.Pointer[topology.Map]
 	// held says which shards the node has seats of.
 	held atomic.Pointer[[]bool]
+	// maySettle says that a Lull may find work.
+	maySettle atomic.Bool
 	// Each of these wakes one goroutine of Run.
 	nudged, backlogged, mustSync, roundDue, mayCheckpoint chan struct{}
 	failure                                               chan error
@@ -199,8 +201,15 @@ func (o *meshOwner) Drained() {
 	signal(o.backlogged)
 }
 
-// Unlock does not send a link's reader to the back of a crowd.
-func (o *meshOwner) Unlock() { (*Host)(o).unlockInHaste() }
+// Unlock does not send a link's reader to the back of a crowd. A node that has
+// calls of its own finds its lulls after their input, since more may be waiting.
+func (o *meshOwner) Unlock() {
+	h := (*Host)(o)
+	onlyReplicates := h.inFlight+len(h.finished) == 0
+	if h.unlockInHaste(); onlyReplicates {
+		h.Lull()
+	}
+}
 
 func (o *meshOwner) Receive(from topology.NodeID, frames []byte) error {
 	if o.stopped {

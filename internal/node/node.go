@@ -14,6 +14,7 @@
 //  4. Call Flush when Dirty, and when a link that had no room has drained.
 //     Waiting until all input at hand has been fed in makes larger batches.
 //  5. While Backlogged, call SendBacklog between other work.
+//  6. Call SettleAhead, if it likes, just after output has left.
 package node
 
 import (
@@ -142,6 +143,19 @@ func (n *Node) Advance(mono, wall stamp.Time) {
 
 // Now returns cluster time, and whether it has been agreed with other nodes yet.
 func (n *Node) Now() (stamp.Time, bool) { return n.env.Now, n.clock.Agreed() }
+
+// settleStep is how many entries SettleAhead takes: some 30 µs of work.
+const settleStep = 16
+
+// SettleAhead does a little of the next Tick's work, and reports whether more may
+// be left. Nodes tick together, so what they do then holds up every call at once.
+func (n *Node) SettleAhead() (more bool) {
+	settled := 0
+	for i := 0; i < len(n.seats) && settled < settleStep; i++ {
+		settled += n.seats[i].SettleAhead(settleStep)
+	}
+	return settled >= settleStep
+}
 
 // SetMap adopts a newer map.
 func (n *Node) SetMap(m *topology.Map) {

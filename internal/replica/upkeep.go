@@ -13,6 +13,8 @@ type upkeep struct {
 	steppedAt stamp.Time
 	// admitted counts the entries that came since the last tick.
 	admitted int
+	// toSettle is how many entries the next tick settles, unless SettleAhead does.
+	toSettle int
 
 	// stable is a time up to which every region's writes have settled here.
 	stable stamp.Time
@@ -51,9 +53,29 @@ func (s *Seat) tickUpkeep() {
 		s.sweep()
 	}
 	s.coverWatermark()
-	_, unsettled, _ := s.store.Sizes()
-	s.store.Settle(min(minSettle+unsettled/settleShare, settleGain+2*s.admitted))
+	s.store.Settle(s.toSettle)
+	s.toSettle = min(minSettle+s.unsettled()/settleShare, settleGain+2*s.admitted)
 	s.admitted = 0
+}
+
+func (s *Seat) unsettled() int {
+	_, n, _ := s.store.Sizes()
+	return n
+}
+
+// SettleAhead settles about so many of the entries that the next tick would, and
+// returns how many it did.
+func (s *Seat) SettleAhead(most int) (settled int) {
+	if s.toSettle <= 0 {
+		return 0
+	}
+	before := s.unsettled()
+	all := s.store.Settle(min(most, s.toSettle))
+	settled = before - s.unsettled()
+	if s.toSettle -= most; all {
+		s.toSettle = 0
+	}
+	return settled
 }
 
 // closeGap forgets the gap once every view lies beyond it.

@@ -158,6 +158,9 @@ func (c *conn) handle(data []byte) (used int, err error) {
 	if c.submit(); c.backedUp() {
 		c.makeRoom()
 	}
+	if c.host != nil {
+		c.host.Lull()
+	}
 	return used, c.ending
 }
 

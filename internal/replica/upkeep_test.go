@@ -1,0 +1,39 @@
+package replica
+
+import "testing"
+
+func TestSettlingAheadTakesWorkOffTheNextTick(t *testing.T) {
+	const entries, step = 1000, 16
+	var afterTick [2]int
+	for ahead := range afterTick {
+		s, _ := activeSeat()
+		for seq := range uint64(entries) {
+			e := loggedAt(seq + 1).Run.Entries[0]
+			s.admit(e)
+			s.store.Horizon.Raise(e.Origin, e.Safe)
+		}
+		s.Tick(false)
+		for more := ahead > 0; more; {
+			more = s.SettleAhead(step) > 0
+		}
+		before := s.unsettled()
+		if s.Tick(false); (s.unsettled() == before) != (ahead > 0) {
+			t.Errorf("the tick took %d unsettled entries to %d; ahead is %d", before, s.unsettled(), ahead)
+		}
+		afterTick[ahead] = s.unsettled()
+	}
+	if afterTick[0] != afterTick[1] {
+		t.Errorf("ticks alone leave %d entries, and with settling ahead %d", afterTick[0], afterTick[1])
+	}
+}
+
+func TestOnlyTheGroupsOwnWritesCountAsCommits(t *testing.T) {
+	s, _ := activeSeat()
+	local, remote := loggedAt(1).Run.Entries[0], loggedAt(2).Run.Entries[0]
+	remote.Origin = 1
+	s.admit(local)
+	s.admit(remote)
+	if first, second := s.TakeCommits(), s.TakeCommits(); first != 1 || second != 0 {
+		t.Errorf("took %d commits, and then %d", first, second)
+	}
+}
