@@ -41,6 +41,7 @@ func (h *Host) tickIfDue() {
 		}
 		h.node.Tick()
 		h.maySettle.Store(true)
+		h.linked.Store(h.node.Linked())
 		h.timerAt = stamp.Never
 		if h.node.Backlogged() {
 			signal(h.backlogged)

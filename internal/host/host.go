@@ -48,6 +48,8 @@ type Host struct {
 	held atomic.Pointer[[]bool]
 	// maySettle says that a Lull may find work.
 	maySettle atomic.Bool
+	// linked copies the node's, for connections to read without the lock.
+	linked atomic.Bool
 	// Each of these wakes one goroutine of Run.
 	nudged, backlogged, mustSync, roundDue, mayCheckpoint chan struct{}
 	failure                                               chan error
@@ -97,6 +99,7 @@ func Open(cfg Config) (*Host, error) {
 		h.arena.Close()
 		return nil, fmt.Errorf("journal in %s: %w", cfg.Dir, err)
 	}
+	h.linked.Store(h.node.Linked())
 	return h, nil
 }
 
@@ -171,6 +174,9 @@ func (h *Host) Links() (links []link.Status) {
 	h.with(func() { links = h.mesh.Status() })
 	return links
 }
+
+// Linked reports whether the node should take clients yet.
+func (h *Host) Linked() bool { return h.linked.Load() }
 
 // ID returns the node's ID.
 func (h *Host) ID() topology.NodeID { return h.cfg.Node.ID }

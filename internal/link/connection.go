@@ -26,7 +26,8 @@ type connection struct {
 	// answered is false while our hello has had no answer.
 	answered bool
 
-	lastSent sweeps
+	// lastSent counts pings, and lastUsed only the node's batches.
+	lastSent, lastUsed sweeps
 	// lastHeard is when bytes last came. Asked is when we first sent something
 	// after that, and owed when we first got something after lastSent; either
 	// is zero if there is no such time.
@@ -47,7 +48,7 @@ func (c *connection) queued() int {
 func (m *Mesh) adopt(p *peer, sock *socket.Conn, first []byte, answered bool) *connection {
 	m.drop(p, nil)
 	p.endDials()
-	c := &connection{Conn: sock, peer: p, answered: answered}
+	c := &connection{Conn: sock, peer: p, answered: answered, lastUsed: m.sweeps()}
 	c.lastHeard.Store(m.now.Load())
 	c.sent(m.sweeps(), !answered)
 	sock.Start(m.owner.Drained)
@@ -76,6 +77,8 @@ func (m *Mesh) drop(p *peer, cause error) {
 	}
 	c.Abort()
 	p.conn, p.askedUntil = nil, 0
+	// The node asks again if it still needs the link.
+	p.wanted = p.wanted && !c.answered
 	m.owner.LinkDown(p.id)
 }
 
@@ -94,11 +97,8 @@ func (m *Mesh) serve(c *connection) {
 func (m *Mesh) end(c *connection, cause error) {
 	m.owner.Lock()
 	defer m.owner.Unlock()
-	if p := c.peer; p.conn == c {
-		m.drop(p, cause)
-		if p.wanted && c.answered && m.sweeps() >= p.nextDial {
-			m.dial(p)
-		}
+	if c.peer.conn == c {
+		m.drop(c.peer, cause)
 	}
 }
 

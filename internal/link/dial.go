@@ -21,7 +21,10 @@ const (
 	pauseRefused  = sweeps(time.Second / sweepEvery)
 )
 
-var errDeclined = errors.New("the peer keeps another connection")
+var (
+	errDeclined = errors.New("the peer keeps another connection")
+	errStarting = errors.New("the peer is starting")
+)
 
 func (p *peer) endDials() {
 	if p.dials != nil {
@@ -73,12 +76,14 @@ func (m *Mesh) attempt(dials context.Context, p *peer, addr string) {
 	if dials.Err() == nil {
 		p.connectedUntil, p.askedUntil = 0, 0
 	}
+	// A handshake with every caller, ten times a second, would keep a peer from
+	// starting. Once it has, it dials those that it needs.
 	refused := !abandoned(err) && !errors.Is(err, errDeclined)
 	if refused {
 		p.nextDial = m.sweeps() + pauseRefused
 	}
 	m.owner.Unlock()
-	if refused {
+	if refused && !errors.Is(err, errStarting) {
 		m.port.warn("cannot link to a peer", addr, err)
 	}
 }
@@ -113,9 +118,12 @@ func (m *Mesh) introduce(dials context.Context, p *peer, sock *socket.Conn) (c *
 		sock.Flush()
 		theirs, err = readHello(sock) // the sweep ends a silent wait
 	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return c, err
-	} else if theirs.Declined {
+	case theirs.Starting:
+		return c, errStarting
+	case theirs.Declined:
 		return c, errDeclined
 	}
 

@@ -43,6 +43,8 @@ type hello struct {
 	Attempt  uint64          `json:"attempt,omitempty"`
 	Standby  bool            `json:"standby,omitempty"`
 	Declined bool            `json:"declined,omitempty"`
+	// Starting, in an answer, says that the node takes no links yet.
+	Starting bool `json:"starting,omitempty"`
 }
 
 const (

@@ -77,6 +77,9 @@ func (e *end) open() {
 
 func (e *end) send(frames []byte) {
 	e.Lock()
+	if !e.up {
+		e.mesh.Open(e.peer) // as a node does
+	}
 	e.mesh.Send(e.peer, frames)
 	conns := e.mesh.Release(nil)
 	e.Unlock()
@@ -286,6 +289,33 @@ func TestLinkWaitsForAStartingPeer(t *testing.T) {
 	a.open()
 	eventually(t, "a has tried twice", func() bool { return a.holds(func() bool { return a.ups >= 2 }) })
 	go b.mesh.Run(t.Context())
+	exchangeOnce(t, a, b)
+}
+
+func TestStartingPeerIsLeftAlone(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t, pairOptions{asleep: true})
+	began := time.Now()
+	a.open()
+	eventually(t, "a has tried three times", func() bool { return a.holds(func() bool { return a.ups >= 3 }) })
+	if took := time.Since(began); took < time.Second {
+		t.Errorf("three handshakes came within %v", took)
+	}
+}
+
+func TestBrokenLinkWaitsUntilItIsNeeded(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, pairOptions{})
+	a.open()
+	eventually(t, "both are linked", func() bool { return a.linked() && b.linked() })
+	b.Lock()
+	b.mesh.drop(b.mesh.peers[b.peer], nil)
+	ups := b.ups
+	b.Unlock()
+	time.Sleep(time.Second)
+	if b.holds(func() bool { return b.ups > ups }) {
+		t.Error("the link was dialled again, with nothing to send")
+	}
 	exchangeOnce(t, a, b)
 }
 

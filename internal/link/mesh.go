@@ -127,7 +127,7 @@ func (m *Mesh) peer(id topology.NodeID) *peer {
 func (m *Mesh) Open(to topology.NodeID) {
 	if p := m.peer(to); !p.wanted && to != m.id {
 		p.wanted = true
-		if p.conn == nil {
+		if p.conn == nil && m.sweeps() >= p.nextDial {
 			m.dial(p)
 		}
 	}
@@ -150,7 +150,8 @@ func (m *Mesh) Send(to topology.NodeID, frames []byte) {
 		m.staged = append(m.staged, c)
 	}
 	c.staged.B = append(binary.LittleEndian.AppendUint32(c.staged.B, uint32(len(frames))), frames...)
-	c.sent(m.sweeps(), true)
+	c.lastUsed = m.sweeps()
+	c.sent(c.lastUsed, true)
 }
 
 // Queued implements node.Links.
@@ -190,7 +191,7 @@ type Status struct {
 	// Up is true if the link is connected and the peer answers.
 	Up          bool `json:"up"`
 	QueuedBytes int  `json:"queued_bytes"`
-	// SilentFor is the time since the peer was last heard. Idle links ping every 2 s.
+	// SilentFor is the time since the peer was last heard. Idle links ping every 10 s.
 	SilentFor time.Duration `json:"silent_for"`
 	// Connects counts the connections that the link has had.
 	Connects uint64 `json:"connects"`

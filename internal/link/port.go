@@ -121,7 +121,7 @@ func (p *Port) greet(c *socket.Conn) {
 		m.accept(c, ours, theirs)
 		return
 	} else if theirs.Kind == kindLink {
-		ours.Declined = true // still starting
+		ours.Starting = true
 		p.soughtAt.Store(new(time.Now()))
 	} else {
 		ours.Refusal = fmt.Sprintf("%q takes no %q streams now", ours.Name, theirs.Kind)

@@ -16,7 +16,7 @@ const sweepEvery = 50 * time.Millisecond
 // Whoever gets bytes sends some back within answerWithin, so silence after a
 // send means trouble, and an idle link needs only a rare ping.
 //
-// A suspect connection is kept while another is dialled. If the peer was only
+// A suspect connection in use is kept while another is dialled. If the peer was only
 // paused it speaks on the old one again, and nothing is lost or sent twice. If
 // packets were dropped, the new one spares us TCP's back-off.
 const (
@@ -24,7 +24,7 @@ const (
 	quietAfter   = sweeps(250 * time.Millisecond / sweepEvery)
 	suspectAfter = sweeps(450 * time.Millisecond / sweepEvery)
 	dropAfter    = sweeps(3 * time.Second / sweepEvery)
-	pingEvery    = sweeps(2 * time.Second / sweepEvery)
+	pingEvery    = sweeps(10 * time.Second / sweepEvery)
 )
 
 var errSilent = errors.New("the peer is silent")
@@ -64,7 +64,7 @@ func (m *Mesh) sweep() {
 		}
 		if p.conn != nil && p.conn.overdue(now) < suspectAfter {
 			p.endDials()
-		} else if p.wanted && now >= p.nextDial && now >= p.connectedUntil {
+		} else if p.needed(now) && now >= p.nextDial && now >= p.connectedUntil {
 			m.dial(p)
 		}
 	}
@@ -72,6 +72,14 @@ func (m *Mesh) sweep() {
 	for _, c := range signalled {
 		c.Flush()
 	}
+}
+
+// needed reports whether the link is worth another handshake.
+func (p *peer) needed(now sweeps) bool {
+	if p.conn == nil {
+		return p.wanted
+	}
+	return now-p.conn.lastUsed < dropAfter
 }
 
 // keepAlive queues a ping or a pong if one is due.

@@ -82,6 +82,7 @@ type Node struct {
 	pings
 	outbox
 	routing
+	linking
 	forwarding
 	regionalCut
 	spacing
@@ -129,6 +130,7 @@ func (n *Node) Start(mono, wall stamp.Time, whole bool) {
 		s.Start(whole)
 	}
 	n.SetMap(n.env.Map)
+	n.beginLinking()
 }
 
 // monoOrigin is added to the caller's monotonic clock, so that a zero time in

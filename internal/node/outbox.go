@@ -17,7 +17,9 @@ import (
 // LinkDown, and LinkUp once there is a new one. Batches of the old connection
 // are not delivered after LinkUp.
 type Links interface {
-	// Open asks for a link to be made and kept. LinkUp follows when it is.
+	// Open asks for a link to be made. LinkUp follows when it is. One that breaks
+	// must be asked for again, so a restart is not met by every node that once
+	// forwarded a request.
 	Open(to topology.NodeID)
 	// Send queues a batch. It copies frames, and never blocks.
 	Send(to topology.NodeID, frames []byte)
@@ -111,7 +113,7 @@ func (n *Node) LinkUp(id topology.NodeID) {
 // LinkDown reports a broken connection.
 func (n *Node) LinkDown(id topology.NodeID) {
 	p := n.peer(id)
-	p.up = false
+	p.up, p.opened = false, false
 	p.out.Take()
 	n.resend(p)
 	n.proceed()

@@ -9,7 +9,7 @@ import (
 // Status is a Node's state at one moment.
 type Status struct {
 	Now stamp.Time `json:"now"`
-	// Ready is true once the clock is agreed and every seat held is serving.
+	// Ready is true once the node is linked, its clock is agreed and every seat held is serving.
 	Ready bool `json:"ready"`
 	// Cut is the regional cut: other regions' writes are visible up to it.
 	Cut   stamp.Vector `json:"cut"`
@@ -34,7 +34,7 @@ type Counters = replica.Counters
 func (n *Node) Status() Status {
 	status := Status{
 		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Full: n.env.Full, Counters: n.env.Counters,
-		Ready: n.clock.Agreed() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
+		Ready: n.clock.Agreed() && n.Linked() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
 	}
 	for _, s := range n.seats {
 		seat := s.Status()

@@ -48,6 +48,7 @@ func (n *Node) Tick() {
 	n.strain += (min(env.Mono-n.tickAt, 4*env.Tuning.Heartbeat) - n.strain) / 16
 	env.TickDueAt = min(n.tickAt, env.Mono)
 	n.tickClock()
+	n.tickLinking()
 	beat, stream := env.Tuning.Heartbeat, env.Tuning.Stream
 	if !n.busy() {
 		beat, stream = max(beat, replica.IdleBeat), max(stream, replica.IdleBeat)

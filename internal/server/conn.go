@@ -121,8 +121,8 @@ func (c *conn) secure(config *tls.Config) bool {
 // handle runs every whole command in data.
 func (c *conn) handle(data []byte) (used int, err error) {
 	if c.host == nil {
-		if c.host = c.server.host.Load(); c.host != nil {
-			c.meter = c.server.observer.Meter()
+		if h := c.server.host.Load(); h != nil && h.Linked() {
+			c.host, c.meter = h, c.server.observer.Meter()
 		}
 	}
 	var count uint64

@@ -165,7 +165,7 @@ func (p *pipe) hand(it item) {
 		p.back.known = it.connection
 		m.node.LinkUp(p.from.id)
 	default:
-		p.back.known = 0
+		p.back.known, p.back.wanted = 0, false
 		m.node.LinkDown(p.from.id)
 	}
 	m.leave()

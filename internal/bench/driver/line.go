@@ -14,7 +14,7 @@ import (
 
 // Line is a connection that carries no load, for asking one server, Waypoint or
 // Valkey, about itself. It costs nothing between questions, and connects again
-// after a failure. It is for one goroutine.
+// once it has broken. It is for one goroutine.
 type Line struct {
 	Access
 	Addr string
@@ -73,10 +73,10 @@ func (l *Line) ask(ctx context.Context, words ...string) (text []byte, took time
 	if _, err = l.conn.Write(resp.AppendCommand(nil, words...)); err == nil {
 		reply, err = l.in.Read()
 	}
-	if err = errors.Join(err, reply.Err()); err != nil {
+	if err != nil {
 		l.Close()
 	}
-	return reply.Text, time.Since(began), err
+	return reply.Text, time.Since(began), errors.Join(err, reply.Err())
 }
 
 func (l *Line) connect(ctx context.Context) (err error) {
@@ -88,7 +88,9 @@ func (l *Line) connect(ctx context.Context) (err error) {
 		return err
 	}
 	if l.in = resp.NewReader(l.conn); l.Password != "" {
-		_, _, err = l.ask(ctx, "AUTH", l.Password)
+		if _, _, err = l.ask(ctx, "AUTH", l.Password); err != nil {
+			l.Close()
+		}
 	}
 	return err
 }

@@ -1,0 +1,43 @@
+package node
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// linking connects a starting node to the rest of its region, a little at a time.
+// Left until requests need them, all those handshakes would come together, and at
+// many nodes, just when a failure has moved the clients.
+type linking struct {
+	unlinked []*peer
+	// The next link is due at linkAt, and each linkGap after that.
+	linkAt, linkGap stamp.Time
+}
+
+const (
+	maxLinkGap = 20 * ms
+	linkWithin = 2 * stamp.Second
+)
+
+func (n *Node) beginLinking() {
+	if region := n.env.Map.Regions[n.home]; region != nil {
+		for _, node := range region.Nodes {
+			if p := n.peer(node.ID); p != n.self && !p.opened {
+				n.unlinked = append(n.unlinked, p)
+			}
+		}
+	}
+	// Nodes that start together should not all call the same one first.
+	n.env.Rand.Shuffle(len(n.unlinked), func(i, j int) { n.unlinked[i], n.unlinked[j] = n.unlinked[j], n.unlinked[i] })
+	n.linkAt, n.linkGap = n.env.Mono, min(maxLinkGap, linkWithin/stamp.Time(len(n.unlinked)+1))
+}
+
+func (n *Node) tickLinking() {
+	for ; len(n.unlinked) > 0 && n.env.Mono >= n.linkAt; n.unlinked = n.unlinked[1:] {
+		if p := n.unlinked[0]; !p.up {
+			n.open(p)
+			n.linkAt += n.linkGap
+		}
+	}
+}
+
+// Linked reports whether the node has called every other of its region. It should
+// take no clients before.
+func (n *Node) Linked() bool { return len(n.unlinked) == 0 }

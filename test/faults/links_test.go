@@ -1,0 +1,32 @@
+package faults
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/link"
+)
+
+func TestRestartedNodeCallsItsRegionAndFewCallIt(t *testing.T) {
+	t.Parallel()
+	r := start(t, 1, 12)
+	// The group of the first shard is called by every node.
+	first := r.holders()("3560")
+	victim := r.file.Nodes[slices.IndexFunc(r.file.Nodes, func(n node) bool { return !slices.Contains(first, n.Name) })]
+	id := r.status(victim).ID
+	r.fault("kill", victim.Name)
+	r.eventually("only its two partners call it", func() bool {
+		callers := 0
+		for _, n := range r.file.Nodes {
+			if n != victim && slices.ContainsFunc(r.status(n).Links, func(l link.Status) bool { return l.Peer == id }) {
+				callers++
+			}
+		}
+		return callers == 2
+	})
+	r.fault("restart", victim.Name)
+	r.ready(victim.Name)
+	if links := r.status(victim).Links; len(links) != len(r.file.Nodes)-1 {
+		t.Errorf("it serves with these links: %+v", links)
+	}
+}
