@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/dev/wan"
@@ -33,8 +34,13 @@ func Attach(dir, name string, listenAddrs ...string) (*wan.Network, error) {
 	if err != nil {
 		return nil, err
 	}
+	// Go 1.26 can miss a thread that blocks just as a collection stops the world,
+	// and then waits a minute for it. So this read waits in the poller.
+	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+		return nil, err
+	}
 	go func() {
-		_, _ = io.Copy(io.Discard, os.Stdin)
+		_, _ = io.Copy(io.Discard, os.NewFile(uintptr(syscall.Stdin), "lifeline"))
 		os.Exit(1)
 	}()
 	return wan.New(&p.File, conditions, self), nil

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/link"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 func TestRestartedNodeCallsItsRegionAndFewCallIt(t *testing.T) {
@@ -13,7 +15,10 @@ func TestRestartedNodeCallsItsRegionAndFewCallIt(t *testing.T) {
 	// The group of the first shard is called by every node.
 	first := r.holders()("3560")
 	victim := r.file.Nodes[slices.IndexFunc(r.file.Nodes, func(n node) bool { return !slices.Contains(first, n.Name) })]
-	id := r.status(victim).ID
+	var m topology.Map
+	r.eventually("it gives its map", func() bool { return r.get(victim, survey.MapPath, &m) })
+	members := m.Regions[0].Nodes
+	id := members[slices.IndexFunc(members, func(n topology.Node) bool { return n.Name == victim.Name })].ID
 	r.fault("kill", victim.Name)
 	r.eventually("only its two partners call it", func() bool {
 		callers := 0
