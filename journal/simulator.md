@@ -150,7 +150,14 @@ Three former holders with an old map and old disks knew of no later grant, and r
 2. **Wait for every node of the region.** One dead spare would block it for good.
 3. **Ask every node for its map's version, and wait for most.** Chosen. Any later version stops the refounding. A trio that is cut off is no majority of six, and in a region of five it needs a fourth.
 
-It is skipped while the map says `Founding`, since an operator may recover a region that has lost most of its nodes. So a map from such a moment, or one so old that it lists only the three, can still mislead them if they are also cut off from everyone who knows better.
+It was at first skipped while the map said `Founding`, since an operator may recover a region that has lost most of its nodes. A story then put a trio back to such a map and cut it off, and all 40 timings started a second group that acknowledged writes. Under the region's first map it also gave false misses, since a first start records no loss.
+
+| the map says `Founding` | who must answer | why not most nodes |
+| --- | --- | --- |
+| for a first start | most of the first seven nodes | Links stay open, so every node of a large region would keep one to every other. |
+| after a recovery | the holders of most seats | Most nodes may be gone. A recovery leaves two seats of every group with living nodes, so this never holds it up. |
+
+A map in which the trio is nearly the whole region, or holds most seats after a recovery, can still mislead it. It must be restored to that moment on all three disks, and be cut off from everyone who knows better. From inside, that is the same as the real event.
 
 ## Memory and retired regions
 

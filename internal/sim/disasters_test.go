@@ -41,18 +41,21 @@ func (w *world) destroy(r int, skew stamp.Time) {
 	}
 }
 
-// giveUpAndRecover wipes the holders of one shard of region 0, and has them found it again.
-func (w *world) giveUpAndRecover(shard int, victims []*machine) {
+// giveUpAndRecover wipes the holders of one shard of region 0, and returns the map
+// under which they have founded it again.
+func (w *world) giveUpAndRecover(shard int, victims []*machine) *topology.Map {
 	group := w.groups(0)[shard]
 	restore(victims)
 	w.destroyed(0, group)
 	w.rebuiltFrom = w.now
 	w.giveUp(0, group, victims)
+	founding := w.control.current
 	for _, m := range victims {
-		m.view = w.control.current
+		m.view = founding
 		m.start()
 	}
 	w.awaitReady()
+	return founding
 }
 
 func (w *world) expect(want error, c *call) {
@@ -176,12 +179,7 @@ func TestFormerHoldersWithOldDisksStartNoSecondGroup(t *testing.T) {
 				for _, m := range former {
 					m.mapsFrom = stamp.Never / 2
 				}
-				for seat, m := range present {
-					w.edit(0, func(region *topology.Region) { region.Groups[0][seat].Next = topology.Claim{Node: m.id, Grant: 2} })
-					if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(0)[0][seat].Holder.Node == m.id }) {
-						w.failf("seat %d has not moved", seat)
-					}
-				}
+				w.moveGroup(present)
 				wrote := w.set(present[0], 0, newSession())
 				if restore(former); cutOff {
 					defer w.cutBetween(former, present)()
