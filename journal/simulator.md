@@ -221,9 +221,9 @@ The fix was too broad. Logs that are kept for a copier cannot be given back for 
 
 ## Failures that the checks asked for
 
-Of 420,000 schedules from seed 20,000,000, five failed. One was [a dropped fill](safe-fill.md#fills-that-were-dropped-with-no-rival). The other four broke no promise, and their checks were left as they are.
+Of 420,000 schedules from seed 20,000,000, five failed. One was [a dropped fill](safe-fill.md#fills-that-were-dropped-with-no-rival). The other four broke no promise. The check of the write's deadline was left as it is.
 
 | seeds | what happened | why |
 | --- | --- | --- |
 | 20124652 and 20134055 at 4fe9c32; one more later | A forwarded plain delete got `TRYAGAIN` after healing. | All three had 4 ms links and the 50 ms write deadline that only the simulator uses. In the one that was read, nothing was stuck: asking for the key's version and then writing take eight one-way hops of 4 to 6 ms, and in rounds each waits up to a few more. A deadline for each of the two steps would let a plain write take over 100 ms to fail. |
-| one | A new session read an old value, 0.4 s after the healing. | The last reads begin early once every seat that serves has caught up. One seat was too far behind to serve, and began to just then, as it may when it is under a second behind. It had until the one-second deadline. |
+| one | A new session read an old value, 0.4 s after the healing. | The last reads began early once every seat that served had caught up. One seat was too far behind to serve, and began to just then, as it may when it is under a second behind. It had until the one-second deadline. They now wait for every active seat, and never past that deadline. |

@@ -97,7 +97,9 @@ func (w *world) awaitSpread(deadline stamp.Time) {
 			status := m.node.Status()
 			status.Cut[m.region] = stamp.Never
 			return !status.Cut.Covers(&goal) ||
-				slices.ContainsFunc(status.Seats, func(s node.SeatStatus) bool { return s.Serving && (s.Unsettled > 0 || !s.Watermark.Covers(&goal)) })
+				slices.ContainsFunc(status.Seats, func(s node.SeatStatus) bool {
+					return s.State == "active" && (s.Unsettled > 0 || !s.Watermark.Covers(&goal))
+				})
 		})
 	})
 }
