@@ -241,6 +241,7 @@ func (m *machine) onFlush() {
 		m.enter()
 		m.noteWaits()
 		m.node.SendBacklog()
+		m.node.SettleAhead()
 		m.node.Flush()
 		m.leave()
 	})
