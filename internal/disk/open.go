@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -37,7 +38,7 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 	if err != nil {
 		return nil, r, err
 	}
-	j = &Journal{machine: m}
+	j = &Journal{buffer: bufio.NewWriterSize(nil, maxCopyBytes)}
 	if j.dir, err = lockDir(absolute); err != nil {
 		return nil, r, err
 	}
@@ -49,9 +50,6 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 
 func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) error) (r Recovery, err error) {
 	dir := j.dir.Name()
-	if err := m.drainRings(dir); err != nil {
-		return r, err
-	}
 	s, err := newSurvey(dir)
 	if err != nil {
 		return r, err
