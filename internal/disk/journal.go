@@ -15,7 +15,6 @@
 package disk
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"os"
@@ -26,9 +25,6 @@ import (
 
 // MaxBatchBytes is the largest batch.
 const MaxBatchBytes = 1 << 30
-
-// maxCopyBytes is where copying a batch costs more than two further system calls.
-const maxCopyBytes = 128 << 10
 
 var (
 	// ErrLocked means that the directory's journal is already open.
@@ -45,13 +41,14 @@ var (
 
 // Journal is an open journal.
 type Journal struct {
-	dir   *os.File // holds the lock on the directory
-	id    uint64
-	bytes atomic.Int64
+	dir     *os.File // holds the lock on the directory
+	id      uint64
+	machine machine
+	bytes   atomic.Int64
 
 	// The locks are taken in the order in which they stand here.
 	dropMu   sync.Mutex // held through DropBefore
-	rotateMu sync.Mutex // held through Rotate
+	rotateMu sync.Mutex // held through Rotate and Drain
 
 	// syncMu is held while waiting for the disk.
 	syncMu       sync.Mutex
@@ -67,11 +64,11 @@ type Journal struct {
 	unsealed  []file // earlier segments that await a sync
 	witnesses witnesses
 	frame     []byte
-	buffer    *bufio.Writer // makes a frame one write
 }
 
 // Append adds a batch. Once it returns, the batch survives the death of the
-// process, though not a loss of power before the next Sync.
+// process, though not a loss of power before the next Sync. Where shared
+// memory lasts, it makes no system call unless the disk is a whole ring behind.
 func (j *Journal) Append(batch []byte) error {
 	if len(batch) > MaxBatchBytes {
 		return j.fail(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(batch), MaxBatchBytes))
@@ -96,13 +93,28 @@ func (j *Journal) Append(batch []byte) error {
 
 func (j *Journal) writeFrame(batch []byte, chain uint64) error {
 	j.frame = order.AppendUint64(appendFrameHead(j.frame[:0], len(batch)), chain)
-	j.buffer.Reset(j.current)
 	for _, part := range [...][]byte{j.frame[:frameHeadBytes], batch, j.frame[frameHeadBytes:]} {
-		if _, err := j.buffer.Write(part); err != nil {
+		if _, err := j.current.Write(part); err != nil {
 			return err
 		}
 	}
-	return j.buffer.Flush()
+	return j.current.Commit()
+}
+
+// Drain waits until the system has taken what was appended. A caller with much
+// to append drains between batches, so that no Append has to wait for room.
+func (j *Journal) Drain() error {
+	j.rotateMu.Lock() // keeps the segment open
+	defer j.rotateMu.Unlock()
+	j.mu.Lock()
+	current, err := j.current, j.err
+	j.mu.Unlock()
+	if err == nil {
+		if err = current.Drain(); err != nil {
+			err = j.fail(err)
+		}
+	}
+	return err
 }
 
 // Sync makes every batch appended before the call survive a loss of power. It
@@ -151,6 +163,9 @@ func (j *Journal) switchTo(f file, number uint64) error {
 		return j.err
 	}
 	n, err := f.Write(seal(segmentMagic, segmentHeader{ID: j.id, Number: number, Start: j.end}))
+	if err == nil {
+		err = f.Commit()
+	}
 	if err != nil {
 		return err
 	}
@@ -207,6 +222,7 @@ func (j *Journal) Close() error {
 	}
 	if err != nil {
 		err = j.markFailed(err)
+		_ = j.current.Drain() // what the disk still takes can be replayed after a reboot
 	}
 	return errors.Join(err, j.release())
 }

@@ -58,17 +58,6 @@ func TestDeathOfTheProcess(t *testing.T) {
 	r.expect(whole, 5)
 }
 
-// A container that is killed comes back with empty shared memory.
-func TestNoBatchWaitsInSharedMemory(t *testing.T) {
-	r := newRig(t)
-	r.add(5)
-	r.rotate()
-	r.addBatch(strings.Repeat("large", maxCopyBytes))
-	r.add(5)
-	r.restore(r.machine.dir, nil)
-	r.expect(Recovery{Problem: "its container has restarted"}, 11)
-}
-
 func TestLossStandsUntilTheNextBatch(t *testing.T) {
 	r := newRig(t)
 	r.must(r.Close())

@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -38,7 +37,7 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 	if err != nil {
 		return nil, r, err
 	}
-	j = &Journal{buffer: bufio.NewWriterSize(nil, maxCopyBytes)}
+	j = &Journal{machine: m}
 	if j.dir, err = lockDir(absolute); err != nil {
 		return nil, r, err
 	}
@@ -50,6 +49,9 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 
 func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) error) (r Recovery, err error) {
 	dir := j.dir.Name()
+	if err := m.drainRings(dir); err != nil {
+		return r, err
+	}
 	s, err := newSurvey(dir)
 	if err != nil {
 		return r, err

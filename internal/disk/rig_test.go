@@ -21,7 +21,7 @@ type rig struct {
 }
 
 func newRig(tb testing.TB) *rig {
-	r := &rig{TB: tb, machine: machine{dir: tb.TempDir(), boot: 1}, journal: filepath.Join(tb.TempDir(), "node", "journal")}
+	r := &rig{TB: tb, machine: machine{dir: tb.TempDir(), boot: 1, lasting: true}, journal: filepath.Join(tb.TempDir(), "node", "journal")}
 	r.expect(Recovery{Empty: true}, 0)
 	tb.Cleanup(r.kill)
 	return r
@@ -56,10 +56,18 @@ func (r *rig) rotate() uint64 {
 	return mark
 }
 
-// kill stops the journal as the death of its process would.
+// kill stops the journal as the death of its process would, at a moment when
+// the spools are empty, so that a test can edit any batch in the files.
 func (r *rig) kill() {
 	if r.Journal != nil && !r.released {
+		r.drain()
 		r.must(r.release())
+	}
+}
+
+func (r *rig) drain() {
+	for _, f := range append(r.unsealed, r.current) {
+		_ = f.Drain() // some tests break the file
 	}
 }
 
@@ -103,8 +111,14 @@ func (r *rig) expect(want Recovery, batches int) {
 type files map[string][]byte
 
 func (r *rig) read(dir string) files {
+	if r.Journal != nil && !r.released {
+		r.drain()
+	}
 	all := files{}
 	r.must(fs.WalkDir(os.DirFS(dir), ".", func(path string, e fs.DirEntry, err error) error {
+		if path == ringsName {
+			return fs.SkipDir
+		}
 		if err == nil && !e.IsDir() {
 			all[path], err = os.ReadFile(filepath.Join(dir, path))
 		}

@@ -21,9 +21,9 @@ const (
 	sweptName = "swept"
 )
 
-// sweep deletes the witnesses of journals that are long gone. It reads other
-// journals' disks, so nothing may wait for it. Errors are dropped: the worst
-// outcome is a page of memory kept until a later sweep.
+// sweep deletes the rings of journals that are gone, and their witnesses once they
+// are long gone. It reads other journals' disks, so nothing may wait for it. Errors
+// are dropped: the worst outcome is memory kept until a later sweep.
 func (m machine) sweep(now time.Time) {
 	swept := filepath.Join(m.dir, sweptName)
 	if info, err := os.Stat(swept); err == nil && now.Sub(info.ModTime()).Abs() < sweepGap {
@@ -32,9 +32,13 @@ func (m machine) sweep(now time.Time) {
 	_ = os.WriteFile(swept, nil, fileMode)
 	entries, _ := os.ReadDir(m.dir)
 	for _, e := range entries {
-		if e.Name() != sweptName {
+		if e.Name() != sweptName && e.Name() != ringsName {
 			_ = sweepWitness(filepath.Join(m.dir, e.Name()), now)
 		}
+	}
+	entries, _ = os.ReadDir(m.ringDir())
+	for _, e := range entries {
+		_ = m.visitRing(filepath.Join(m.ringDir(), e.Name()), "", false)
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 
 // A witness is a small file in shared memory that says how far a journal has
 // got. It outlives the process and the directory, but not the boot, just like
-// the page cache that holds the unsynced batches.
+// the rings and the page cache that hold the unsynced batches.
 //
 // Each journal has two. One is named for its ID, and follows it wherever it is
 // copied. The other is named for its path, and knows when the directory was
@@ -50,6 +50,10 @@ func pathWitness(dir string) string { return fmt.Sprintf("path-%016x", xxhash.Su
 type machine struct {
 	dir  string
 	boot uint64
+	// lasting says that dir is sure to outlive the process, so batches may wait there.
+	lasting bool
+	// mounts names this process's view of the file systems.
+	mounts uint64
 }
 
 func thisMachine() (machine, error) {
@@ -59,7 +63,7 @@ func thisMachine() (machine, error) {
 	}
 	m := machine{
 		dir:  filepath.Join(sharedMemoryDir(), fmt.Sprint("waypoint-", os.Geteuid())),
-		boot: xxhash.Sum64String(boot),
+		boot: xxhash.Sum64String(boot), lasting: sharedMemoryLasts(), mounts: mountsID(),
 	}
 	if err := os.Mkdir(m.dir, dirMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return m, fmt.Errorf("it needs a few kilobytes of shared memory: %w", err)

@@ -1,50 +1,48 @@
 package disk
 
 import (
-	"io"
+	"errors"
 	"os"
 
 	"github.com/waypoint-cache/waypoint/internal/sysio"
 )
 
-// file is a segment that is open for writing. Tests put a failing one in its place.
+// file is a segment that is open for writing: a spool or an appender.
 type file interface {
-	// Write hands bytes to the system, so that they outlive the process.
-	io.WriteCloser
+	Write([]byte) (int, error)
+	// Commit makes what was written outlive the process.
+	Commit() error
+	// Drain hands what was committed to the file system.
+	Drain() error
 	Sync() error
+	Close() error
 }
 
 // openSegment opens a segment to append to it, with extra flags for os.OpenFile.
 func (j *Journal) openSegment(number uint64, flags int) (file, error) {
-	f, err := os.OpenFile(j.path(segmentName(number)), os.O_WRONLY|os.O_APPEND|flags, fileMode)
+	if !j.machine.lasting {
+		flags |= os.O_APPEND
+	}
+	f, err := os.OpenFile(j.path(segmentName(number)), os.O_WRONLY|flags, fileMode)
 	if err != nil {
 		return nil, err
 	}
-	return segmentFile{f, f.Fd()}, nil
-}
-
-type segmentFile struct {
-	*os.File
-	fd uintptr
-}
-
-// Write leaves whatever the first call did not take, and any error, to os.File.
-func (f segmentFile) Write(p []byte) (int, error) {
-	n, _ := sysio.Write(f.fd, p)
-	if n = max(n, 0); n == len(p) {
-		return n, nil
+	if !j.machine.lasting {
+		return newAppender(f), nil
 	}
-	more, err := f.File.Write(p[n:])
-	return n + more, err
-}
-
-// Sync also lets the system drop its copy of what is now on disk. The journal is
-// read only at a start, and would otherwise fill the page cache.
-func (f segmentFile) Sync() error {
-	const step = 1 << 20 // keeps the pages that are still being filled
-	size, err := f.Seek(0, io.SeekCurrent)
+	s, err := j.newSpool(f, number)
 	if err != nil {
-		return err
+		if flags&os.O_CREATE != 0 {
+			err = errors.Join(err, os.Remove(f.Name()))
+		}
+		return nil, errors.Join(err, f.Close())
 	}
-	return sysio.Sync(f.File, size-size%step)
+	return s, nil
+}
+
+// syncSegment also lets the system drop its copy of what is now on disk. The
+// journal is read only at a start, and would otherwise fill the page cache.
+func syncSegment(f *os.File, size int64) error {
+	const step = 1 << 20 // keeps the pages that are still being filled
+	return sysio.Sync(f, size-size%step)
 }

@@ -157,6 +157,8 @@ func (h *Host) checkpoint(ctx context.Context) error {
 		})
 		if step%checkpointSyncSteps == 0 {
 			err = h.journal.Sync()
+		} else {
+			err = h.journal.Drain()
 		}
 		if !ctxtime.Sleep(ctx, max(checkpointPause, restFactor*took)) {
 			return nil
