@@ -101,6 +101,34 @@ The price is 2 MiB a node. At first a killed container with a fresh `/dev/shm` a
 
 With a seat out, ten nodes syncing 5 ms apart made 1,300 to 1,400 syncs a second and used about 0.2 of a core more than at one a second. At 25 ms they make 360 and use about 0.07. The pause now also grows to four times the last sync's length. Checkpoints rest four times as long as each step took and sync every 4 MiB; their effect on the tail was not measured.
 
+## Why there are still two paths
+
+A ring on hosts and a `write` elsewhere, chosen by detection, is one path too many. We looked for a single one that loses nothing when every container is killed.
+
+Appends were timed as above, two runs each. Bookings ran for 8 s on six nodes that shared two cores of a busy machine: six runs each for the first two rows, and three for the others. Those cells are the median and the range.
+
+| | mean append | longest sleep | booking p99 at 30,000 a second, ms | at 90,000 | thousand operations per CPU-second at 30,000 | at 90,000 | `TestBlockedDisk` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **the ring** | 2.5, 2.7 µs | none | 19 (13–29) | 46 (32–57) | 42 (39–46) | 84 (77–94) | passes |
+| `write` | 17, 18 µs | 1.4, 3.1 ms | 18 (14–37) | 39 (16–42) | 40 (35–43) | 80 (77–83) | fails |
+| `write`, after `fallocate` | 14, 16 µs | 0.1, 0.4 ms | 15 (15–22) | 38 (28–46) | 40 (40–48) | 78 (78–82) | not run |
+| the segment mapped, with 2 MiB zeroed and touched ahead | 2.6, 2.8 µs | none, 4.5 ms | 14 (13–16) | 27 (22–36) | 44 (41–49) | 84 (78–86) | fails |
+| another thread writes each batch at once, and nothing waits for it | | | 19 (15–43) | 56 (41–65) | 31 (31–35) | 64 (62–65) | not run |
+
+The ring does nothing for the booking's p99 that these runs can show, although that is what it was built for. It saves a few percent of the CPU: in a profile `Append` is 4% with `write`, and 0.6% with the ring before its draining.
+
+What it does buy is a node that goes on answering while its disk is blocked. `TestBlockedDisk` freezes a file system for a second and excuses nobody, so the node must acknowledge bytes that are in no file. `TestContainersKilled` keeps nothing but files. No way of appending can do both, and each test passes today on a different path.
+
+- Plain writes alone are in the history as "Append to the journal with plain writes alone". That is 587 lines fewer, and passes the other tests of disks and restarts. About 30 reads were late in the freeze. We reverted it rather than ask less of a node.
+- A mapping does not help, because a freeze protects its pages. It would also need a format that tells unused zeros from lost writes.
+- The last row is the least that a writer thread would cost: a quarter of the work per CPU-second. To pass the test, a seat would also have to hold back acknowledgements while its reports go on, and they are one message.
+
+If a blocked disk may ever count as a pause, take that commit.
+
+## Other journals
+
+`Open` used to sweep the machine's witnesses and rings, which reads every other journal's manifest. With 30,000 left over, an empty journal took 4 to 21 s to open, and a neighbour's frozen disk could have held it for good. The sweep now runs in the background.
+
 ## Names
 
 Key files, the cached map, `--dir` and its `control` directory were created or renamed with no sync of the directory above. The journal synced its own, but a lost `--dir` would have taken it along. All now go through `durable`. The files of `dev` and `fleet` do not, since no promise rests on them.

@@ -20,3 +20,37 @@ What makes 2 dangerous is a disk that looks whole and is old. So it is the last 
 - **Copy first, fence second.** A newcomer copies the bulk while the old holder still works, and fences it only when it has caught up. So there is no separate hand-over protocol for planned moves. For the few milliseconds between the fence and the newcomer's first report the group has two seats, and a pause just then stalls it for the length of the pause.
 - **A copy carries its own log tail.** The first sketch copied the table and then replayed the log from where the copy began. A 90 GB copy outlasts any log cap, and would restart for ever. Each step now also brings what was logged since the last, and positions move only at the end.
 - **A first start is a refounding** with nothing to gather. It is told from a recovery by the grants in the map, so that a group that was wiped whole answers `LOST`, and not a false miss.
+
+## A restart filled a disk
+
+On 60 machines, one that had lost power replayed for 34 s and then filled its 8 GiB. Its ten nodes held about 2.4 GB, so ordinary running could already take nearly all of that disk. We did not look at that machine's files, but found three ways in which a restart adds more, and reproduced the first two: three nodes held 170 MiB each, and one was killed twice while 700,000 writes went to 5,000 keys.
+
+| cause | fix | before | after |
+| --- | --- | --- | --- |
+| A seat that the logs no longer reach copies everything, and journalled every record again. | It journals only those that it lacks. | 161, 320, 479 MiB | 161, 163, 165 MiB |
+| The point of compaction followed the memory in use, which logs tripled while a seat was out. | It follows values and unsettled entries alone. | a peer's journal reached 651 MiB, with the point at 1,500 | compacted to 312, with the point at 570 |
+| A damaged segment was copied aside whole, and one segment is usually the whole journal. | The copy has a hole for the part that was replayed. | | |
+
+A journal now peaks at about 4.6 times the state. A checkpoint that a crash cuts short is not resumed, and so adds up to one state more each time until one finishes.
+
+## Replay
+
+In a profile of 4 million writes, the table took about a quarter of the time. The rest was spread over decoding, the unsettled index, the logs and the collector, nearly all of it waiting for memory. The horizon is journalled every 400 ms, so entries had left the cache before they settled. Logs filled to their cap of 1 GiB, since nothing said that the neighbours had them.
+
+Both facts are further on in the journal. So a second reader runs 64 MiB ahead and decodes only each seat's `Meta`. The seat takes that later horizon at once, settles every 64 entries, and drops those from before the later purge time. Settling early is what a seat does anyway when a write arrives late. At worst it withdraws a fill that was sound.
+
+| values of 100 B, each written twice; one core of a busy machine | before | after |
+| --- | --- | --- |
+| replay of 2 million keys, runs in turn | 5.2 to 9.2 s | 2.9 to 6.0 s; 1.3 to 2.2 times as fast in each pair |
+| replay of 10 million | 34, 39 s | 24 to 33 s |
+| Go heap during that | 2.0, 2.3 GiB | 151 to 187 MiB |
+| `bench/wide.sh footprint`, restart with 1 and 10 million keys | 4.8, 48 s | 3.7, 38 s |
+| the same, from an empty disk | 1.7, 14 s | 1.6, 14 s |
+
+We guessed that the unsettled index was most of the cost, and took the gain at 2 million keys for the gain at any size. At 10 million, the table's cache misses and page faults are over half of what is left, and decoding a quarter. A copy brings half as many records, in the table's own order, and is still nearly three times as quick.
+
+Not built:
+
+- A first pass over the whole journal would read a slow disk twice.
+- Compacting at twice the state would nearly halve the longest replay of single writes, and double the number of checkpoints.
+- A seat whose peers are both active could copy and skip its journal. But then it has no data at all meanwhile, and the copy is paced when they are busy.
