@@ -19,10 +19,12 @@ const (
 	// Its gap is at most idleGap, and a microsecond for each operation a second,
 	// of which a replicated write counts as half.
 	idleGap = 4 * ms
-	// A round with this much work has repaid its wake-up. A longer one would only
-	// make the node's neighbours wait longer, and so lengthen their rounds too.
-	// Each write in the node's groups counts as writeWork reads.
-	fullRound, writeWork = 384, 8
+	// Work that comes fast comes in batches already. A round would then only make
+	// the node's neighbours wait longer, and so lengthen their rounds too. The gap
+	// is at most the time that fullRound reads take to come, less batchedGap. Each
+	// write in the node's groups counts as writeWork reads.
+	fullRound, writeWork = 512, 8
+	batchedGap           = 4 * ms
 	// The heartbeat is a multiple of beatStep, at least half a step above the gap.
 	beatStep = 4 * ms
 )
@@ -43,7 +45,7 @@ type spacing struct {
 func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
 	n.waits += min(max(wait, 0), maxWait) - n.waits/waitSamples
 	work := stamp.Time(n.pacing.ops.rate + n.pacing.taken.rate/2)
-	if gap = min(gapGain*(n.waits/waitSamples-calmWait), idleGap+work, n.timeToFill(), maxGap); gap < minGap {
+	if gap = min(gapGain*(n.waits/waitSamples-calmWait), idleGap+work, n.timeToFill()-batchedGap, maxGap); gap < minGap {
 		gap = 0
 	}
 	n.flushGap, n.env.Tuning = gap, n.tuned

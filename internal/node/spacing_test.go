@@ -34,7 +34,7 @@ func TestCalmNodeHasNoRounds(t *testing.T) {
 			return map[bool]stamp.Time{false: 20, true: stamp.Second}[sample%200 == 0]
 		},
 	} {
-		n := working(DefaultTuning(), 100_000)
+		n := working(DefaultTuning(), 20_000)
 		for sample := range 5000 {
 			if gap := n.NoteWait(waitOf(sample)); gap != 0 || n.env.Tuning != DefaultTuning() {
 				t.Fatalf("%s: sample %d gave a gap of %v and %+v", name, sample, gap.Duration(), n.env.Tuning)
@@ -44,7 +44,7 @@ func TestCalmNodeHasNoRounds(t *testing.T) {
 }
 
 func TestEarlyTimersDoNotOffsetWaits(t *testing.T) {
-	n, gap := working(DefaultTuning(), 100_000), stamp.Time(0)
+	n, gap := working(DefaultTuning(), 20_000), stamp.Time(0)
 	for range 1000 {
 		n.NoteWait(-ms)
 		gap = n.NoteWait(ms)
@@ -95,14 +95,9 @@ func TestHeartbeatStretchesAndReturns(t *testing.T) {
 	}
 }
 
-func TestRoundIsNoLongerThanItTakesToFill(t *testing.T) {
-	for _, reads := range []uint64{50_000, 200_000} {
-		gap := working(DefaultTuning(), reads).settle(10 * ms)
-		if work := reads * uint64(gap) / uint64(stamp.Second); work < fullRound*9/10 || work > fullRound*11/10 {
-			t.Errorf("at %d reads a second a round takes %v, and holds %d of them", reads, gap.Duration(), work)
-		}
-	}
-	if gap := working(DefaultTuning(), 1_000_000).settle(10 * ms); gap != 0 {
-		t.Errorf("work that fills a round at once waits for %v", gap.Duration())
+func TestRoundsShortenAndEndAsWorkComesFaster(t *testing.T) {
+	gapAt := func(reads uint64) stamp.Time { return working(DefaultTuning(), reads).settle(10 * ms) }
+	if busy, fast, faster := gapAt(20_000), gapAt(60_000), gapAt(130_000); busy != maxGap || fast == 0 || fast > busy/2 || faster != 0 {
+		t.Errorf("as work comes faster the gap is %v, %v and %v", busy.Duration(), fast.Duration(), faster.Duration())
 	}
 }
