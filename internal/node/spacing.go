@@ -21,10 +21,10 @@ const (
 	idleGap = 4 * ms
 	// Work that comes fast comes in batches already. A round would then only make
 	// the node's neighbours wait longer, and so lengthen their rounds too. The gap
-	// is at most the time that fullRound reads take to come, less batchedGap. Each
-	// write in the node's groups counts as writeWork reads.
-	fullRound, writeWork = 512, 8
-	batchedGap           = 4 * ms
+	// is at most the time that Tuning.FullRound reads take to come, less batchedGap.
+	// Each write in the node's groups counts as writeWork reads.
+	writeWork  = 8
+	batchedGap = 4 * ms
 	// The heartbeat is a multiple of beatStep, at least half a step above the gap.
 	beatStep = 4 * ms
 )
@@ -55,7 +55,7 @@ func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
 	return gap
 }
 
-// timeToFill returns how long a fullRound of work takes to come in.
+// timeToFill returns how long a full round of work takes to come in.
 func (n *Node) timeToFill() stamp.Time {
 	count := n.commits.count
 	for _, s := range n.seats {
@@ -63,5 +63,5 @@ func (n *Node) timeToFill() stamp.Time {
 	}
 	n.commits.note(count, n.env.Mono-n.commitsAt, opsSpan)
 	n.commitsAt = n.env.Mono
-	return fullRound * stamp.Second / stamp.Time(max(n.pacing.ops.rate+writeWork*n.commits.rate, 1))
+	return stamp.Time(n.tuned.FullRound) * stamp.Second / stamp.Time(max(n.pacing.ops.rate+writeWork*n.commits.rate, 1))
 }

@@ -113,6 +113,8 @@ type Tuning struct {
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
 	// bytes a second that the node asks for, or gives its neighbours.
 	CopyBytes, CopyRate int64
+	// FullRound is the work, counted in reads, that a round need not exceed.
+	FullRound int64
 }
 
 // Counters only rise.

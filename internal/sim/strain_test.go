@@ -7,7 +7,10 @@ import "testing"
 func TestBusyNodesInLongRounds(t *testing.T) {
 	for _, scenario := range []Scenario{Chaos, Outage} {
 		t.Run(string(scenario), func(t *testing.T) {
-			adjust := func(p *plan) { p.strained, p.shards, p.hops, p.faultGap = true, 2, 25, 200*ms }
+			adjust := func(p *plan) {
+				p.strained, p.shards, p.hops, p.faultGap = true, 2, 25, 200*ms
+				p.tuning.FullRound = 1 << 20 // or so much work would shorten the rounds again
+			}
 			direct(t, scenario, []int{4, 3}, adjust, func(w *world) {
 				for _, m := range w.regions[0] {
 					w.load(m, 100, 250)
