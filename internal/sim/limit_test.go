@@ -8,7 +8,8 @@ import (
 
 // The heartbeat stretches while the read waits, so no tick falls near its deadline.
 func TestAReadIsRefusedInTimeThoughRoundsBeginMeanwhile(t *testing.T) {
-	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+	longRounds := func(p *plan) { p.tuning.FullRound = 1 << 20 } // however much work the node has
+	direct(t, Chaos, []int{3}, longRounds, func(w *world) {
 		m := w.machines[0]
 		w.load(m, 100, 50)
 		w.runFor(second)
