@@ -54,3 +54,15 @@ Not built:
 - A first pass over the whole journal would read a slow disk twice.
 - Compacting at twice the state would nearly halve the longest replay of single writes, and double the number of checkpoints.
 - A seat whose peers are both active could copy and skip its journal. But then it has no data at all meanwhile, and the copy is paced when they are busy.
+
+## Writes that a seat's positions do not show
+
+After a refounding, a seat that holds more of the old epoch than the founders did commits those writes again, so that all replicas agree. It judged "more" by its log positions. Simulator seed 30008892 (at 963c81e) diverged for good: a node lost power inside its only checkpoint, kept the data but dropped its positions, looked blank, and so kept one value to itself. A copy that is broken off leaves the same state, since positions move only at its end.
+
+| option | verdict |
+| --- | --- |
+| Clear any seat that joins a later epoch | It agrees, but throws away acknowledged writes that could be saved, and does nothing for an active seat in another region. |
+| Always search the table when the epoch changes | A loss stays on record, so every later newcomer would write most of its shard again. |
+| **Remember the oldest epoch of any broken copy or checkpoint** | Chosen. It is 8 bytes in each record of the seat's standing, and searches only when that epoch has since ended. |
+
+The seed passes with it. One seed in several million had shown this, because disasters are a small share of the schedules.

@@ -203,13 +203,17 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	step.Losers = m.Losers
 	s.journalStep(step)
 	s.merge(step)
+	if s.request.Life == 0 {
+		s.expectStrays(&m.Marks)
+		s.saveMeta()
+	}
 
 	if m.Cursor != 0 {
 		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks, Origins: s.request.Origins, Since: s.request.Since}, 0
 		s.tickCopy()
 		return
 	}
-	s.source, s.copied = 0, from
+	s.source, s.copied, s.arriving = 0, from, wire.Epochs{}
 	s.adopt(m)
 	s.saveMeta()
 	s.handOver(from)
@@ -300,7 +304,7 @@ func (s *Seat) adopt(m *wire.State) {
 			}
 		}
 		if mark.Epoch > o.epoch {
-			s.salvage(o, &mark.Loss)
+			s.salvage(region, &mark)
 		}
 		s.setMark(region, &mark)
 	}

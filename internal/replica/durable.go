@@ -96,7 +96,7 @@ func (s *Seat) saveMeta() {
 	s.journal(&wire.Meta{
 		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
 		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom,
-		Era: s.env.Era, Sealed: s.env.Sealed,
+		Strays: s.allStrays(), Era: s.env.Era, Sealed: s.env.Sealed,
 	})
 }
 
@@ -170,7 +170,7 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.id = m.Identity
 	s.id.Earlier = slices.Clone(m.Earlier)
 	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
-	s.orphansFrom, s.env.Era = m.Orphans, max(s.env.Era, m.Era)
+	s.orphansFrom, s.strays, s.env.Era = m.Orphans, m.Strays, max(s.env.Era, m.Era)
 	s.env.Seal(m.Sealed)
 	s.store.Sealed = s.env.Sealed
 	s.store.Horizon.Merge(&m.Horizon)
@@ -201,6 +201,7 @@ func (s *Seat) replayRun(m *wire.Logged) error {
 // distrust drops the claims of a journal that was cut off inside its only
 // checkpoint. What data it gave is still valid.
 func (s *Seat) distrust() {
+	s.expectStrays(new(s.marks()))
 	for r := range s.origins {
 		s.origins[r].logs = [len(s.peers)]log{}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -14,12 +15,42 @@ type salvaging struct {
 	// orphansFrom, if set, says that any version from then on may be one.
 	orphansFrom stamp.Time
 	orphanAt    uint64
+	// A copy or a checkpoint that is broken off leaves writes that the seat's
+	// positions do not show. strays has the oldest epochs that those may be of,
+	// and arriving those of the last copy, until it ends.
+	strays, arriving wire.Epochs
 }
 
-// salvage looks for lost writes among what the seat holds of o's last epoch.
-func (s *Seat) salvage(o *origin, loss *wire.Loss) {
-	known := loss.Epoch == o.epoch
-	if loss.At == 0 || known && loss.Held.Covers(o.held()) || o.held() == (wire.Positions{}) && o.loss.At == 0 {
+// allStrays is strays, if the copy under way should go no further.
+func (s *Seat) allStrays() wire.Epochs {
+	strays := s.strays
+	for r, epoch := range s.arriving {
+		if epoch != 0 {
+			strays[r] = min(cmp.Or(strays[r], epoch), epoch)
+		}
+	}
+	return strays
+}
+
+// expectStrays notes that the seat holds writes from ahead of its positions.
+func (s *Seat) expectStrays(from *wire.Marks) {
+	s.strays = s.allStrays()
+	for r := range from {
+		s.arriving[r] = from[r].Epoch
+	}
+}
+
+// salvage looks for lost writes among what the seat holds of region r, before
+// it moves to a mark of a later epoch.
+func (s *Seat) salvage(r stamp.Region, mark *wire.Mark) {
+	o, loss := &s.origins[r], &mark.Loss
+	stray := s.strays[r] != 0 && s.strays[r] < mark.Epoch
+	if stray {
+		s.strays[r] = mark.Epoch
+	}
+	known := loss.Epoch == o.epoch && !stray
+	blank := o.held() == wire.Positions{} && o.loss.At == 0 && !stray
+	if loss.At == 0 || known && loss.Held.Covers(o.held()) || blank {
 		return
 	}
 	for j := range o.logs {

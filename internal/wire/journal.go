@@ -44,10 +44,15 @@ type Meta struct {
 	Stable, Purged stamp.Time
 	// Orphans is the time from which versions are yet to be salvaged, or zero.
 	Orphans stamp.Time
+	// Strays are the epochs of writes that the seat may hold beyond its Marks.
+	Strays Epochs
 	// Era and Sealed are the node's.
 	Era    stamp.Time
 	Sealed uint8
 }
+
+// Epochs has an epoch of each region's logs, or zero.
+type Epochs [stamp.MaxRegions]uint64
 
 func (m *Meta) walk(c *codec) {
 	c.identity(&m.Identity)
@@ -59,6 +64,9 @@ func (m *Meta) walk(c *codec) {
 	c.time(&m.Stable)
 	c.time(&m.Purged)
 	c.time(&m.Orphans)
+	for r := range m.Strays {
+		c.uint(&m.Strays[r])
+	}
 	c.time(&m.Era)
 	small(c, &m.Sealed, 1<<stamp.MaxRegions)
 }
