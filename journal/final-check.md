@@ -63,7 +63,7 @@ As recorded, runs 5 to 7 **failed** promise 2, with 134, 155 and 73 violations. 
 
 `--skew 100ms` had been a guess. Tokens pass between recorders without the cache, and some were used 174 ms before they were received. The quickest token in each direction put the clocks up to 190 ms apart.
 
-Each record was then shifted by its offset, and checked with the same settings. No violation was left, nor with `--skew 15ms`. The table has these figures. `witness check` could work out the offsets itself, and does not.
+Each record was then shifted by its offset, and checked with the same settings. No violation was left, nor with `--skew 15ms`. The table has these figures. `witness check` now [works out the offsets itself](checking-from-many-hosts.md#comparing-the-hosts-clocks).
 
 ### The simulator
 

@@ -22,7 +22,7 @@ Only the last was built. The others were dropped on paper.
 
 ## How it works
 
-Whoever receives bytes sends some back within about 100 ms. So silence counts only after a send, and an idle link needs one ping in 2 s. After 450 ms of it a standby connection is dialled every 100 ms. The peer takes that only if it too has heard nothing lately. It counts time in sweeps, which stand still while it is paused, so one that has just woken declines, and the old connection carries on.
+Whoever receives bytes sends some back within about 100 ms. So silence counts only after a send, and an idle link needs only a rare ping. After 450 ms of it, [a link in use](restart-storm.md) dials a standby connection every 100 ms. The peer takes that only if it too has heard nothing lately. It counts time in sweeps, which stand still while it is paused, so one that has just woken declines, and the old connection carries on.
 
 After 3 s the old connection is dropped. A dialler with no connection sends data straight behind its hello. When hellos cross, both ends keep the one from the lower node ID, and attempt numbers let a late hello be recognised and ignored.
 
