@@ -167,6 +167,12 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 		if reply.Until = s.watermark; s.gap.Open() {
 			reply.Until = req.Cut
 		}
+		// Further on, an older session would be lost.
+		for r := range regionsIn(s.lossy) {
+			if loss := &s.origins[r].loss; req.Era < loss.At {
+				reply.Until[r] = min(reply.Until[r], loss.Recovered)
+			}
+		}
 	}
 	for _, key := range req.Keys {
 		hash := req.Hash
