@@ -62,9 +62,11 @@ func agree(views []call) bool {
 	var past token.Token
 	for i := range views {
 		t, err := token.Parse(views[i].head)
-		if err != nil {
+		// A new session's views may come from both sides of a loss.
+		if err != nil || i > 0 && t.Era != past.Era {
 			return false
 		}
+		past.Era = t.Era
 		past.Saw(&t.Cut, t.Now)
 	}
 	for i := range views {

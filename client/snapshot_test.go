@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 
@@ -85,6 +86,26 @@ func TestViewsAreNotJoinedIfOneFallsShortInAnyWay(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestViewsFromBothSidesOfALossAreNotJoined(t *testing.T) {
+	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		before, after := token.Token{Cluster: 7, Now: 100, Cut: stamp.Vector{100}}, token.Token{Cluster: 7, Era: 200}
+		f.answerWith(func(r request) string {
+			switch {
+			case r.words[0] != "WP.VIEW":
+				return ""
+			case r.words[2] != token.New:
+				return "-LOST the token may depend on writes that were destroyed\r\n"
+			case r.words[1] == "a":
+				return string(resp.AppendCommand(nil, before.String(), before.String(), "value"))
+			}
+			return string(resp.AppendCommand(nil, after.String(), tokenAt(0, 300), "value"))
+		})
+		if values, err := c.MGet(ctx, "a", "b"); !errors.Is(err, client.ErrLost) {
+			t.Errorf("read %q with error %v, want LOST", values, err)
+		}
+	})
 }
 
 func TestKeysOfOneGroupNeedNoViews(t *testing.T) {

@@ -24,6 +24,10 @@ A token that is ahead of the clock gets `BADTOKEN` only from a node that can be 
 
 We rebuilt a region, cut off, on clocks 8 hours slow, after an earlier loss that only the other region remembered. On healing, the earlier loss outranked the later, and old sessions passed again. So a node that hears of an era from its own future begins another. The group's epoch was too low as well, and the other region ignored its writes for good. A group that hears of a higher epoch of its own now refounds once more.
 
+## Snapshots that a client joins
+
+One random schedule joined two views of a new session: one from before a disaster, and one from after, which lacked a write that the first depended on. Each was right alone, and the second said that it held far enough. The client now joins only views of one era. Reading that showed a second way in, for a session that is old in both views: a view that ended within what was recovered said that it held beyond. It now ends there.
+
 ## The cost
 
 A second disaster gives `LOST` to older sessions on the shards of the first as well. Sessions that begin behind a partition, before the news of a loss has crossed it, count as older than the loss.

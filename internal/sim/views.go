@@ -32,9 +32,10 @@ func (w *world) joinViews(whole *call) {
 	}
 }
 
-// fit is the client's rule: each view must hold as far as both tokens reach.
+// fit is the client's rule: the views must be of one era, and each must hold as far
+// as both tokens reach.
 func fit(a, b *call) bool {
-	if a.op.Err != nil || b.op.Err != nil {
+	if a.op.Err != nil || b.op.Err != nil || a.op.Token.Era != b.op.Token.Era {
 		return false
 	}
 	past := a.op.Token
