@@ -23,4 +23,4 @@ That is from reading the runtime, and it fits the dump and the 60 s. Three small
 
 ## The fix
 
-Standard input is made non-blocking, so the read waits in the poller and holds no thread. A timer that keeps the monitor awake would only have shortened the stall. `waypoint serve` reads no standard input, and a running node always has a timer due within 24 ms.
+Standard input is made non-blocking, so the read waits in the poller and holds no thread. The first form of that ended every dev node that restarted in place: the new image found its input non-blocking, gave it to the poller itself, and the second registration failed. The membership tests caught it, and the read now has a descriptor of its own. A timer that keeps the monitor awake would only have shortened the stall. `waypoint serve` reads no standard input, and a running node always has a timer due within 24 ms.

@@ -7,7 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/dev/wan"
@@ -36,11 +37,16 @@ func Attach(dir, name string, listenAddrs ...string) (*wan.Network, error) {
 	}
 	// Go 1.26 can miss a thread that blocks just as a collection stops the world,
 	// and then waits a minute for it. So this read waits in the poller.
-	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+	// It needs a descriptor of its own, since after a restart os.Stdin is there too.
+	lifeline, err := unix.FcntlInt(uintptr(unix.Stdin), unix.F_DUPFD_CLOEXEC, 0)
+	if err == nil {
+		err = unix.SetNonblock(lifeline, true)
+	}
+	if err != nil {
 		return nil, err
 	}
 	go func() {
-		_, _ = io.Copy(io.Discard, os.NewFile(uintptr(syscall.Stdin), "lifeline"))
+		_, _ = io.Copy(io.Discard, os.NewFile(uintptr(lifeline), "lifeline"))
 		os.Exit(1)
 	}()
 	return wan.New(&p.File, conditions, self), nil
