@@ -69,6 +69,7 @@ func (m *Mesh) drop(p *peer, cause error) {
 	}
 	if c.answered {
 		p.lastHeard = sweeps(c.lastHeard.Load())
+		p.wantedUntil = 0 // the node asks again if it still needs the link
 	}
 	if cause != nil && c.answered {
 		n, _ := m.cluster.Node(p.id)
@@ -77,8 +78,6 @@ func (m *Mesh) drop(p *peer, cause error) {
 	}
 	c.Abort()
 	p.conn, p.askedUntil = nil, 0
-	// The node asks again if it still needs the link.
-	p.wanted = p.wanted && !c.answered
 	m.owner.LinkDown(p.id)
 }
 

@@ -296,10 +296,28 @@ func TestStartingPeerIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	a, _, _ := newPair(t, pairOptions{asleep: true})
 	began := time.Now()
-	a.open()
-	eventually(t, "a has tried three times", func() bool { return a.holds(func() bool { return a.ups >= 3 }) })
+	eventually(t, "a has tried three times", func() bool {
+		a.open()
+		return a.holds(func() bool { return a.ups >= 3 })
+	})
 	if took := time.Since(began); took < time.Second {
 		t.Errorf("three handshakes came within %v", took)
+	}
+}
+
+func TestOneWishForALinkLapses(t *testing.T) {
+	t.Parallel()
+	a, _, _ := newPair(t, pairOptions{asleep: true})
+	a.open()
+	calling := func() bool { return a.holds(func() bool { return len(a.mesh.Status()) > 0 }) }
+	if !calling() {
+		t.Fatal("the peer was not called")
+	}
+	eventually(t, "a gives up", func() bool { return !calling() })
+	for range 40 {
+		if time.Sleep(sweepEvery); calling() {
+			t.Fatal("the peer was called again, with nothing to send")
+		}
 	}
 }
 

@@ -53,9 +53,10 @@ type Mesh struct {
 
 // peer is the link to one node.
 type peer struct {
-	id     topology.NodeID
-	wanted bool
-	conn   *connection
+	id   topology.NodeID
+	conn *connection
+	// wantedUntil is when the node's last wish for a connection lapses.
+	wantedUntil sweeps
 	// attempts counts our hellos. Theirs is their count, within their boot.
 	attempts, boot, theirs uint64
 	// dials ends the attempts under way, and nextDial is when another may start.
@@ -125,12 +126,14 @@ func (m *Mesh) peer(id topology.NodeID) *peer {
 
 // Open implements node.Links.
 func (m *Mesh) Open(to topology.NodeID) {
-	if p := m.peer(to); !p.wanted && to != m.id {
-		p.wanted = true
-		if p.conn == nil && m.sweeps() >= p.nextDial {
-			m.dial(p)
-		}
+	if to == m.id {
+		return
 	}
+	p, now := m.peer(to), m.sweeps()
+	if p.conn == nil && !p.needed(now) && now >= p.nextDial {
+		m.dial(p)
+	}
+	p.wantedUntil = now + dropAfter
 }
 
 // Send implements node.Links. The batch stays here until Release.
@@ -201,7 +204,7 @@ type Status struct {
 func (m *Mesh) Status() []Status {
 	var all []Status
 	for id, p := range m.peers {
-		if p.conn != nil || p.wanted && m.isMember(id) {
+		if p.conn != nil || p.needed(m.sweeps()) && m.isMember(id) {
 			c, heard := p.conn, p.lastHeard
 			if c != nil && c.answered {
 				heard = sweeps(c.lastHeard.Load())

@@ -77,7 +77,7 @@ func (m *Mesh) sweep() {
 // needed reports whether the link is worth another handshake.
 func (p *peer) needed(now sweeps) bool {
 	if p.conn == nil {
-		return p.wanted
+		return now < p.wantedUntil
 	}
 	return now-p.conn.lastUsed < dropAfter
 }

@@ -1,6 +1,10 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
 
 // linking connects a starting node to the rest of its region, a little at a time.
 // Left until requests need them, all those handshakes would come together, and at
@@ -19,7 +23,7 @@ const (
 func (n *Node) beginLinking() {
 	if region := n.env.Map.Regions[n.home]; region != nil {
 		for _, node := range region.Nodes {
-			if p := n.peer(node.ID); p != n.self && !p.opened {
+			if p := n.peer(node.ID); p != n.self && !slices.Contains(n.neighbours, p) {
 				n.unlinked = append(n.unlinked, p)
 			}
 		}

@@ -17,9 +17,9 @@ import (
 // LinkDown, and LinkUp once there is a new one. Batches of the old connection
 // are not delivered after LinkUp.
 type Links interface {
-	// Open asks for a link to be made. LinkUp follows when it is. One that breaks
-	// must be asked for again, so a restart is not met by every node that once
-	// forwarded a request.
+	// Open asks for a link to be made. LinkUp follows when it is. The wish ends
+	// when the link breaks, or after a few seconds without another Open, so a
+	// restart is not met by every node that once forwarded a request.
 	Open(to topology.NodeID)
 	// Send queues a batch. It copies frames, and never blocks.
 	Send(to topology.NodeID, frames []byte)
@@ -44,9 +44,9 @@ type outbox struct {
 
 // peer is another node.
 type peer struct {
-	id         topology.NodeID
-	opened, up bool
-	out        wire.Writer
+	id  topology.NodeID
+	up  bool
+	out wire.Writer
 	// blocked says that the peer is in outbox.blocked.
 	blocked bool
 
@@ -70,8 +70,7 @@ func (n *Node) peer(id topology.NodeID) *peer {
 }
 
 func (n *Node) open(p *peer) {
-	if !p.opened && p.id != 0 && p.id != n.env.Self {
-		p.opened = true
+	if !p.up && p.id != 0 && p.id != n.env.Self {
 		n.links.Open(p.id)
 	}
 }
@@ -113,7 +112,7 @@ func (n *Node) LinkUp(id topology.NodeID) {
 // LinkDown reports a broken connection.
 func (n *Node) LinkDown(id topology.NodeID) {
 	p := n.peer(id)
-	p.up, p.opened = false, false
+	p.up = false
 	p.out.Take()
 	n.resend(p)
 	n.proceed()

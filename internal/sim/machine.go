@@ -127,7 +127,7 @@ func (m *machine) stop(notice stamp.Time) {
 	m.addCounters()
 	m.node, m.paused, m.disturbed, m.disk.checkpointing = nil, false, stamp.Never, false
 	for _, p := range m.links() {
-		p.wanted, p.known = false, 0
+		p.wantedUntil, p.known = 0, 0
 		p.back.items, p.back.bytes = nil, 0
 		p.sever(notice)
 		p.back.wake()

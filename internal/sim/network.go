@@ -11,6 +11,10 @@ import (
 // backlogBytes is what Queued says of a link that has no room.
 const backlogBytes = 1 << 30
 
+// wishLife is how long a link is tried for. A real mesh tries for 3 s, which few
+// simulated faults would outlast.
+const wishLife = 600 * ms
+
 // pipe is one direction between two machines. It carries, in order, the news of
 // each connection, its batches, and the news of its end.
 type pipe struct {
@@ -23,8 +27,8 @@ type pipe struct {
 	due      bool // an event will deliver the first item
 	deliver  func()
 
-	// wanted says that from has asked for the link.
-	wanted bool
+	// wantedUntil is when from's last wish for the link lapses.
+	wantedUntil stamp.Time
 	// known is the connection that from was last told of, or zero.
 	known int
 	delay stamp.Time
@@ -76,7 +80,7 @@ func (m *machine) pipeTo(id topology.NodeID) *pipe {
 // Open implements node.Links.
 func (m *machine) Open(to topology.NodeID) {
 	p := m.pipeTo(to)
-	p.wanted = true
+	p.wantedUntil = m.w.now + wishLife
 	p.dial()
 }
 
@@ -165,7 +169,7 @@ func (p *pipe) hand(it item) {
 		p.back.known = it.connection
 		m.node.LinkUp(p.from.id)
 	default:
-		p.back.known, p.back.wanted = 0, false
+		p.back.known, p.back.wantedUntil = 0, 0
 		m.node.LinkDown(p.from.id)
 	}
 	m.leave()
@@ -175,7 +179,7 @@ func (p *pipe) hand(it item) {
 func (p *pipe) dial() {
 	w, l := p.w, p.link
 	possible := func() bool {
-		return !l.up && (p.wanted || p.back.wanted) && p.cuts+p.back.cuts == 0 && p.from.running() && p.to.running()
+		return !l.up && w.now < max(p.wantedUntil, p.back.wantedUntil) && p.cuts+p.back.cuts == 0 && p.from.running() && p.to.running()
 	}
 	if l.dialing || !possible() {
 		return
