@@ -48,11 +48,12 @@ func (c *conn) Deliver() {
 }
 
 // send lets the queued replies go. A refusal has used up its time, and waits for no round.
+// Any goroutine may call it, even before there is a node.
 func (c *conn) send() {
-	if c.refusing.Swap(false) {
+	if h := c.server.host.Load(); c.refusing.Swap(false) || h == nil {
 		c.sock.Flush()
 	} else {
-		c.host.Send(c.sock)
+		h.Send(c.sock)
 	}
 }
 
