@@ -121,6 +121,7 @@ const replayTogether = 64
 // seat, by a later point of the journal.
 func (s *Seat) settleEarly() {
 	s.store.Horizon.Merge(&s.later.horizon)
+	s.store.HoldFills = true
 	s.store.Settle(math.MaxInt)
 	var needed stamp.Vector
 	for r := range needed {
@@ -175,6 +176,7 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.store.Sealed = s.env.Sealed
 	s.store.Horizon.Merge(&m.Horizon)
 	s.settleEarly()
+	s.store.SettleFills(&m.Horizon)
 	s.capLogs()
 }
 

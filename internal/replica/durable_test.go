@@ -98,3 +98,27 @@ func TestACopyJournalsOnlyWhatTheSeatLacks(t *testing.T) {
 		}
 	}
 }
+
+// The fill came before a write that its miss had seen, and did not settle until after.
+func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
+	for _, foresee := range []bool{false, true} {
+		s, meta := restartedSeat(), metaAt(1000, 0)
+		meta.Horizon[2], meta.Marks[2].Epoch = meta.Horizon[1], firstEpoch
+		write := loggedAt(1)
+		seen := write.Run.Entries[0]
+		at := seen.Safe + stamp.Second
+		fill := &versions.Entry{From: at, Safe: at, Origin: 2, Seq: 1, Deps: stamp.Vector{1: at}, Seen: &stamp.Vector{1: at}}
+		fill.Version, fill.Flags = versions.FillVersion(stamp.Version{Time: at - ms}, nil, 0), versions.Filled
+		fill.Own(seen.Key, nil)
+		seen.Origin = 1
+		if foresee {
+			s.Foresee(meta)
+		}
+		replay(t, s, &wire.Logged{Origin: 2, Run: wire.Run{Last: 1, Entries: []*versions.Entry{fill}}})
+		replay(t, s, metaAt(0, 0))
+		replay(t, s, write)
+		if replay(t, s, meta); len(s.spoilt) > 0 {
+			t.Errorf("with foresight %v, the fill is to be withdrawn", foresee)
+		}
+	}
+}

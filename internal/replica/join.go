@@ -49,6 +49,8 @@ const (
 // Start lets the seat act under the claim that the map gives this node. Whole
 // says that the journal provably lacks nothing.
 func (s *Seat) Start(whole bool) {
+	s.store.SettleFills(&s.store.Horizon)
+	s.store.HoldFills = false
 	s.started = true
 	if s.hollow {
 		s.distrust()

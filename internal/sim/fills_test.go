@@ -46,3 +46,36 @@ func TestOnlyAWriteThatItsMissDidNotSeeSpoilsAFill(t *testing.T) {
 		})
 	}
 }
+
+// A region gets a fill before the writes that its miss saw, and so keeps it
+// unsettled until they have come. A replay must not take them for rivals.
+func TestARestartWithdrawsNoFill(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+		filler, writer, late := w.regions[0][0], w.regions[1][0], w.regions[2]
+		w.runFor(second)
+		mendWriter, mendFiller := w.cutBetween(late, w.regions[1]), w.cutBetween(late, w.regions[0])
+		wrote := w.set(writer, 0, newSession())
+		w.runFor(200 * ms)
+		del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, writer, wrote, nil))
+		w.runFor(200 * ms)
+		miss := &call{m: filler, keys: del.keys, session: del.session}
+		w.finalCall(miss)
+		missed := w.moment()
+		fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, filler, miss.session, &missed))
+		w.expect(nil, fill)
+		for range 200 {
+			w.set(filler, 1, newSession())
+		}
+		w.runFor(second)
+		mendFiller()
+		mendWriter()
+		for restarts := range 10 {
+			w.runFor(second)
+			w.awaitReady()
+			if got := w.get(filler, 0, fill.session).got[0]; got != fill.write.number {
+				w.failf("after %d restarts, a read gave w%d and not the fill w%d", restarts, got, fill.write.number)
+			}
+			w.crashFor(late[restarts%len(late)], 100*ms)
+		}
+	})
+}

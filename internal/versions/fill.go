@@ -2,6 +2,7 @@ package versions
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +19,22 @@ type fills struct {
 	// beats, or may yet beat: a fill that is still on its way may not have seen
 	// them. The younger generation comes first.
 	losers [2]*generation
+	// HoldFills keeps fills from settling but by SettleFills, and held are those
+	// that are due. It is for a horizon that runs ahead of the entries: a settled
+	// fill takes any lower write that comes for a rival, even one that its miss saw.
+	HoldFills bool
+	held      []*Entry
+}
+
+// SettleFills settles the fills that were held and that horizon covers.
+func (s *Store) SettleFills(horizon *stamp.Vector) {
+	s.held = slices.DeleteFunc(s.held, func(e *Entry) bool {
+		covered := e.Safe <= horizon[e.Origin] && horizon.Covers(&e.Deps)
+		if covered {
+			s.collapse(e)
+		}
+		return covered
+	})
 }
 
 const (

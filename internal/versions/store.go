@@ -208,6 +208,14 @@ func (s *Store) settle(e *Entry) {
 			return
 		}
 	}
+	if s.HoldFills && e.Flags&Filled != 0 {
+		s.held = append(s.held, e)
+	} else {
+		s.collapse(e)
+	}
+}
+
+func (s *Store) collapse(e *Entry) {
 	old, stored := s.put(e.Hash, e.Key, e.Record)
 	s.noteSettled(e, &old, stored, s.chains.get(e.Hash).top)
 	s.chains.remove(e)
