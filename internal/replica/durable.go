@@ -32,6 +32,8 @@ type durable struct {
 		horizon stamp.Vector
 		purged  stamp.Time
 	}
+	// newest has the highest stamp that the seat has admitted from each region.
+	newest stamp.Vector
 
 	checkpointing bool
 	checkpointAt  uint64
@@ -120,7 +122,11 @@ const replayTogether = 64
 // settleEarly lets go of replayed entries that had settled, and had reached every
 // seat, by a later point of the journal.
 func (s *Seat) settleEarly() {
-	s.store.Horizon.Merge(&s.later.horizon)
+	// The horizon also bounds the stamps of settled writes. Running ahead of a region
+	// that was silent, it would make them rivals of fills that had not heard from it.
+	horizon := s.later.horizon
+	horizon.Limit(&s.newest)
+	s.store.Horizon.Merge(&horizon)
 	s.store.HoldFills = true
 	s.store.Settle(math.MaxInt)
 	var needed stamp.Vector

@@ -58,24 +58,51 @@ func TestARestartWithdrawsNoFill(t *testing.T) {
 		w.runFor(200 * ms)
 		del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, writer, wrote, nil))
 		w.runFor(200 * ms)
-		miss := &call{m: filler, keys: del.keys, session: del.session}
-		w.finalCall(miss)
-		missed := w.moment()
-		fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, filler, miss.session, &missed))
-		w.expect(nil, fill)
+		fill := w.missAndFill(filler, del)
 		for range 200 {
 			w.set(filler, 1, newSession())
 		}
 		w.runFor(second)
 		mendFiller()
 		mendWriter()
-		for restarts := range 10 {
-			w.runFor(second)
-			w.awaitReady()
-			if got := w.get(filler, 0, fill.session).got[0]; got != fill.write.number {
-				w.failf("after %d restarts, a read gave w%d and not the fill w%d", restarts, got, fill.write.number)
-			}
-			w.crashFor(late[restarts%len(late)], 100*ms)
-		}
+		w.expectFillThroughRestarts(fill, late)
 	})
+}
+
+// The delete came so soon after the value that the seats keep only a bound on that
+// value's stamp. In a replay the bound must not reach into the region that was cut off.
+func TestARestartWithdrawsNoFillMadeDuringACut(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		m := w.regions[0][0]
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		w.runFor(second)
+		del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, m, w.set(m, 0, newSession()), nil))
+		w.runFor(500 * ms)
+		fill := w.missAndFill(m, del)
+		w.runFor(500 * ms)
+		mend()
+		w.expectFillThroughRestarts(fill, w.regions[0][1:])
+	})
+}
+
+func (w *world) missAndFill(m *machine, del *call) *call {
+	miss := &call{m: m, keys: del.keys, session: del.session}
+	w.finalCall(miss)
+	missed := w.moment()
+	fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, m, miss.session, &missed))
+	w.expect(nil, fill)
+	return fill
+}
+
+// expectFillThroughRestarts restarts often enough for every lead of Foresee.
+func (w *world) expectFillThroughRestarts(fill *call, victims []*machine) {
+	for restarts := range 10 {
+		w.runFor(second)
+		w.awaitReady()
+		if got := w.get(fill.m, 0, fill.session).got[0]; got != fill.write.number {
+			w.failf("after %d restarts, a read gave w%d and not the fill w%d", restarts, got, fill.write.number)
+		}
+		w.crashFor(victims[restarts%len(victims)], 100*ms)
+	}
 }
