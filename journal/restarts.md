@@ -66,3 +66,5 @@ After a refounding, a seat that holds more of the old epoch than the founders di
 | **Remember the oldest epoch of any broken copy or checkpoint** | Chosen. It is 8 bytes in each record of the seat's standing, and searches only when that epoch has since ended. |
 
 The seed passes with it. One seed in several million had shown this, because disasters are a small share of the schedules.
+
+The same state mattered in a second place, which seed 50036468 (at 27bc820) found. A region that is gone for good never sends its last writes again, and the others glean them from each other by position. So a seat with such writes now searches when a region is retired, too. It does not for a copy that broke after the seal, or every broken copy from then on would write most of a shard again.

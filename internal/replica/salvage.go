@@ -10,7 +10,7 @@ import (
 )
 
 // salvaging commits again the writes that this seat holds and that their own
-// region lost in refounding, so that every replica comes to agree on them.
+// region lost in refounding or took with it, so that every replica comes to agree on them.
 type salvaging struct {
 	// orphansFrom, if set, says that any version from then on may be one.
 	orphansFrom stamp.Time
@@ -38,6 +38,9 @@ func (s *Seat) expectStrays(from *wire.Marks) {
 	for r := range from {
 		s.arriving[r] = from[r].Epoch
 	}
+	for r := range regionsIn(s.env.Sealed) {
+		s.arriving[r] = 0 // its last writes have spread
+	}
 }
 
 // salvage looks for lost writes among what the seat holds of region r, before
@@ -57,11 +60,7 @@ func (s *Seat) salvage(r stamp.Region, mark *wire.Mark) {
 		known = known && loss.Held[j] >= max(o.logs[j].base, o.logs[j].holes)
 	}
 	if !known || s.phase != wire.Active {
-		from := max(loss.Recovered-s.env.Tuning.Grace, 1)
-		if s.orphansFrom == 0 || from < s.orphansFrom {
-			s.orphansFrom = from
-		}
-		s.orphanAt = 0
+		s.seekOrphans(loss.Recovered)
 		return
 	}
 	for j := range o.logs {
@@ -69,6 +68,14 @@ func (s *Seat) salvage(r stamp.Region, mark *wire.Mark) {
 			s.commitAgain(e)
 		}
 	}
+}
+
+// seekOrphans starts a search for the writes that may be stamped after t.
+func (s *Seat) seekOrphans(t stamp.Time) {
+	if from := max(t-s.env.Tuning.Grace, 1); s.orphansFrom == 0 || from < s.orphansFrom {
+		s.orphansFrom = from
+	}
+	s.orphanAt = 0
 }
 
 func (s *Seat) commitAgain(e *versions.Entry) {
@@ -79,6 +86,13 @@ func (s *Seat) commitAgain(e *versions.Entry) {
 
 // tickSalvage takes a step of the search that is left when the logs are gone.
 func (s *Seat) tickSalvage() {
+	// A retired region will not send strays again, and gleaning goes by positions.
+	for r := range regionsIn(s.env.Retired) {
+		if s.source == 0 && s.allStrays()[r] != 0 {
+			s.strays[r], s.arriving[r] = 0, 0
+			s.seekOrphans(s.watermark[r])
+		}
+	}
 	if s.orphansFrom == 0 || s.unconfirmedBytes > s.env.Tuning.CopyBytes {
 		return
 	}

@@ -59,3 +59,20 @@ func TestWritesBeyondASeatsPositionsAreSalvaged(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiredRegionsStraysAreSoughtOnce(t *testing.T) {
+	const gone = 1 << 1
+	for sealed, want := range map[uint8]int{0: 1, gone: 0} {
+		s, _ := activeSeat()
+		s.env.Tuning.CopyBytes, s.env.Retired, s.env.Sealed = 1<<10, gone, sealed
+		fare := wire.KeyRecord{Key: []byte("fare"), Record: versions.Record{Version: stamp.Version{Time: start}}}
+		copyStep(s, wire.State{Marks: wire.Marks{1: {Epoch: firstEpoch}}, Records: []wire.KeyRecord{fare}, Cursor: 1})
+		s.source = 0
+		before := s.own().last
+		s.tickSalvage()
+		s.tickSalvage()
+		if again := int(s.own().last - before); again != want {
+			t.Errorf("with the regions %b sealed, it committed %d writes again, want %d", sealed, again, want)
+		}
+	}
+}

@@ -47,6 +47,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		"a request for a third seat's entries is dropped unanswered": {5317927, 6015618, 7161804},
 		"a node in rounds never asks a second seat":                  {5300504, 5321750},
 		"a carrier's word that its logs are gone is ignored":         {5028196, 5313466},
+		"a broken checkpoint holds a retired region's last write":    {50036468},
 	} {
 		for _, seed := range seeds {
 			if result := Run(seed, Options{}); result.Err != nil {
