@@ -175,6 +175,13 @@ func (h *Host) Links() (links []link.Status) {
 	return links
 }
 
+// Absent returns the nodes of the region that have no working link. It calls
+// them, since a link that broke while nobody needed it is not dialled again.
+func (h *Host) Absent() (absent map[topology.NodeID]bool) {
+	h.with(func() { absent = h.mesh.CallAbsent() })
+	return absent
+}
+
 // Linked reports whether the node should take clients yet.
 func (h *Host) Linked() bool { return h.linked.Load() }
 

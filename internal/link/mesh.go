@@ -188,6 +188,20 @@ func (m *Mesh) Near() (conns []*socket.Conn) {
 	return conns
 }
 
+// CallAbsent opens links to this region's nodes that have no working one, and returns those.
+func (m *Mesh) CallAbsent() map[topology.NodeID]bool {
+	absent := map[topology.NodeID]bool{}
+	if region := m.cluster.Regions[m.id.Region()]; region != nil {
+		for _, n := range region.Nodes {
+			if n.ID != m.id && !m.peer(n.ID).up(m.sweeps()) {
+				absent[n.ID] = true
+				m.Open(n.ID)
+			}
+		}
+	}
+	return absent
+}
+
 // Status describes one link.
 type Status struct {
 	Peer topology.NodeID `json:"peer"`
@@ -210,7 +224,7 @@ func (m *Mesh) Status() []Status {
 				heard = sweeps(c.lastHeard.Load())
 			}
 			all = append(all, Status{
-				Peer: id, Up: c != nil && c.answered && c.overdue(m.sweeps()) < suspectAfter,
+				Peer: id, Up: p.up(m.sweeps()),
 				QueuedBytes: m.Queued(id), SilentFor: time.Duration(m.sweeps()-heard) * sweepEvery, Connects: p.connects,
 			})
 		}

@@ -74,6 +74,11 @@ func (m *Mesh) sweep() {
 	}
 }
 
+// up reports whether the link is connected and the peer answers.
+func (p *peer) up(now sweeps) bool {
+	return p.conn != nil && p.conn.answered && p.conn.overdue(now) < suspectAfter
+}
+
 // needed reports whether the link is worth another handshake.
 func (p *peer) needed(now sweeps) bool {
 	if p.conn == nil {

@@ -84,10 +84,7 @@ func (c *conn) cluster(args [][]byte) error {
 		c.out = resp.AppendInt(c.out, int64(keyspace.Slot(args[2])))
 		return nil
 	}
-	r := &region{Map: c.host.Map(), self: c.host.ID(), down: map[topology.NodeID]bool{}}
-	for _, l := range c.host.Links() {
-		r.down[l.Peer] = !l.Up
-	}
+	r := &region{Map: c.host.Map(), self: c.host.ID(), down: c.host.Absent()}
 	r.ranges = slotRanges(r.Map, r.self, r.down)
 	var nodes []topology.Node
 	if own := r.Regions[r.self.Region()]; own != nil {

@@ -2,11 +2,15 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/link"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 func TestRestartedNodeCallsItsRegionAndFewCallIt(t *testing.T) {
@@ -29,6 +33,18 @@ func TestRestartedNodeCallsItsRegionAndFewCallIt(t *testing.T) {
 		}
 		return callers == 2
 	})
+	var conns rawresp.Pool
+	defer conns.Close()
+	for _, n := range slices.DeleteFunc(slices.Clone(r.file.Nodes), func(n node) bool { return n == victim }) {
+		var nodes resp.Value
+		c, err := conns.Dial(n.Addr, time.Second)
+		if err == nil {
+			nodes, err = c.Do(5*time.Second, "CLUSTER", "NODES")
+		}
+		if err != nil || !strings.Contains(string(nodes.Text), victim.Addr+"@0 master,fail?") {
+			t.Errorf("%s does not tell cluster clients that it is down: %s, error %v", n.Name, nodes.Text, err)
+		}
+	}
 	r.fault("restart", victim.Name)
 	r.ready(victim.Name)
 	if links := r.status(victim).Links; len(links) != len(r.file.Nodes)-1 {
