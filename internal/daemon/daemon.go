@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"os"
 	"path/filepath"
 	"time"
@@ -101,6 +102,7 @@ func (d *daemon) run(ctx context.Context) error {
 	}
 	defer members.Close()
 	d.mux.Handle("POST "+control.AdminPath, members)
+	d.mux.HandleFunc("POST /admin/profile", pprof.Profile)
 	d.log.Info("starting", "version", version.String(), "region", d.cfg.Region, "zone", d.cfg.Zone, "addr", d.self.Addr,
 		"peer_addr", d.self.PeerAddr, "http_addr", d.self.HTTPAddr, "memory_limit", d.cfg.MemoryLimit.String(), "secure", d.keys != nil)
 	id, cluster, err := members.Join(ctx)

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -187,6 +188,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 		{keys, secure.ClientPasswordFile, "GET", "/metrics", false},
 		{keys, secure.ClientPasswordFile, "GET", "/admin/anything", true},
 		{keys, secure.ClientPasswordFile, "POST", "/anything", true},
+		{keys, secure.ClientPasswordFile, "POST", "/admin/profile", true},
 		{keys, secure.AdminPasswordFile, "POST", "/admin/anything", false},
 	} {
 		if got := httpStatus(must(secure.HTTPClient(c.keys, c.password)), c.method, nodes[0].HTTPAddr, c.path); got == 0 || (got == http.StatusUnauthorized) != c.refused {
@@ -228,6 +230,16 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 			t.Error("a password is in the log")
 		}
 	}
+}
+
+func TestProfile(t *testing.T) {
+	url := "http://" + startNode(t, baseConfig(t)).HTTPAddr + "/admin/profile?seconds=1"
+	hosttest.Eventually(t, "the node gives a profile", func() bool {
+		reply := must(http.Post(url, "", nil))
+		defer reply.Body.Close()
+		profile, err := gzip.NewReader(reply.Body)
+		return err == nil && bytes.Contains(must(io.ReadAll(profile)), []byte("nanoseconds"))
+	})
 }
 
 func TestKeylessNodeRefusesWebPages(t *testing.T) {
