@@ -68,3 +68,12 @@ After a refounding, a seat that holds more of the old epoch than the founders di
 The seed passes with it. One seed in several million had shown this, because disasters are a small share of the schedules.
 
 The same state mattered in a second place, which seed 50036468 (at 27bc820) found. A region that is gone for good never sends its last writes again, and the others glean them from each other by position. So a seat with such writes now searches when a region is retired, too. It does not for a copy that broke after the seal, or every broken copy from then on would write most of a shard again.
+
+### A copy passed on the writes, but not the duty
+
+A seat that copied from one with strays, or from one in mid-search, got its writes and its positions, and so saw nothing to salvage. `TestASalvageOutlastsTheSeatsThatBeganIt` destroys a region and moves all three seats of another while they search 20,000 keys: 9 of 10 timings diverged for good. Each step of a copy now carries both facts, and 40 of 40 agree.
+
+- A seat in office takes the strays, but not a search under way, nor a retired region's strays, which start one. A search fills the logs and so causes copies, and two seats could hand it back and forth for ever.
+- Strays from before the source's own epoch are left out. A founder has those, and every later newcomer would search for them.
+
+By reading, two cases remain, in which the source alone owes the salvage and must be destroyed before it is done: a seat in office copies from one in mid-search, or a seat copies from one that has yet to hear of an epoch that it knows.

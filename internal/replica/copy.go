@@ -110,7 +110,10 @@ func (s *Seat) marks() (marks wire.Marks) {
 }
 
 func (s *Seat) newState() *wire.State {
-	return &wire.State{Marks: s.marks(), Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged}
+	return &wire.State{
+		Marks: s.marks(), Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged,
+		Orphans: s.orphansFrom, Strays: s.allStrays(),
+	}
 }
 
 func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
@@ -201,6 +204,7 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 		step = s.unsettle(m)
 	}
 	step.Losers = m.Losers
+	s.inheritSalvage(m)
 	s.journalStep(step)
 	s.merge(step)
 	if s.request.Life == 0 {

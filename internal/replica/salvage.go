@@ -25,12 +25,13 @@ type salvaging struct {
 func (s *Seat) allStrays() wire.Epochs {
 	strays := s.strays
 	for r, epoch := range s.arriving {
-		if epoch != 0 {
-			strays[r] = min(cmp.Or(strays[r], epoch), epoch)
-		}
+		strays[r] = earliest(strays[r], epoch)
 	}
 	return strays
 }
+
+// earliest is min, where zero means none.
+func earliest[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // expectStrays notes that the seat holds writes from ahead of its positions.
 func (s *Seat) expectStrays(from *wire.Marks) {
@@ -40,6 +41,27 @@ func (s *Seat) expectStrays(from *wire.Marks) {
 	}
 	for r := range regionsIn(s.env.Sealed) {
 		s.arriving[r] = 0 // its last writes have spread
+	}
+}
+
+// inheritSalvage takes on what the source of a copy has yet to salvage, since the
+// source may be gone before it has.
+func (s *Seat) inheritSalvage(m *wire.State) {
+	strays, orphansFrom := s.strays, s.orphansFrom
+	// A search fills the logs, and so causes copies. Seats in office could hand it
+	// back and forth for ever. A retired region's strays start one at once.
+	maySearch := s.phase != wire.Active
+	for r, epoch := range m.Strays {
+		// A founder's older ones are part of what its epoch began with.
+		if epoch >= m.Marks[r].Epoch && (maySearch || s.env.Retired&(1<<r) == 0) {
+			s.strays[r] = earliest(s.strays[r], epoch)
+		}
+	}
+	if m.Orphans != 0 && maySearch {
+		s.orphansFrom, s.orphanAt = earliest(s.orphansFrom, m.Orphans), 0
+	}
+	if s.strays != strays || s.orphansFrom != orphansFrom {
+		s.saveMeta()
 	}
 }
 
@@ -72,10 +94,7 @@ func (s *Seat) salvage(r stamp.Region, mark *wire.Mark) {
 
 // seekOrphans starts a search for the writes that may be stamped after t.
 func (s *Seat) seekOrphans(t stamp.Time) {
-	if from := max(t-s.env.Tuning.Grace, 1); s.orphansFrom == 0 || from < s.orphansFrom {
-		s.orphansFrom = from
-	}
-	s.orphanAt = 0
+	s.orphansFrom, s.orphanAt = earliest(s.orphansFrom, max(t-s.env.Tuning.Grace, 1)), 0
 }
 
 func (s *Seat) commitAgain(e *versions.Entry) {

@@ -38,12 +38,26 @@ func TestWritesBeyondASeatsPositionsAreSalvaged(t *testing.T) {
 		}
 		return next
 	}
+	// heir copies all that s holds.
+	heir := func(s *Seat) *Seat {
+		next, _ := activeSeat()
+		next.leaveOffice()
+		next.Clear()
+		state := s.newState()
+		s.scanInto(state, 0, 1<<10, 0)
+		copyStep(next, *state)
+		return next
+	}
+	broken := func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 1)); return s }
 	for name, c := range map[string]struct {
 		before  func(*Seat) *Seat
 		salvage bool
 	}{
-		"a broken copy":              {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 1)); return s }, true},
-		"a broken copy, a restart":   {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 1)); return restarted(s) }, true},
+		"a broken copy":              {broken, true},
+		"a copy of a broken copy":    {func(s *Seat) *Seat { return heir(broken(s)) }, true},
+		"a copy of that, a restart":  {func(s *Seat) *Seat { return restarted(heir(broken(s))) }, true},
+		"a copy of a whole copy":     {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 0)); return heir(s) }, false},
+		"a broken copy, a restart":   {func(s *Seat) *Seat { return restarted(broken(s)) }, true},
 		"a broken checkpoint":        {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 0)); s.distrust(); return restarted(s) }, true},
 		"a whole copy, a restart":    {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 0)); return restarted(s) }, false},
 		"a broken copy of the heirs": {func(s *Seat) *Seat { copyStep(s, part(nextEpoch, 1)); return s }, false},

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -228,5 +229,32 @@ func TestADisasterTakesNothingFromOtherShards(t *testing.T) {
 		if read := w.get(others[2], spared, newSession()); !slices.Equal(read.got, []int{dependent}) {
 			w.failf("%v got w%v, not w%d", read, read.got, dependent)
 		}
+	})
+}
+
+// Region 1 alone holds what region 0 lost, and searches its table for that. All
+// three of its seats move before they have finished.
+func TestASalvageOutlastsTheSeatsThatBeganIt(t *testing.T) {
+	direct(t, Disaster, []int{3, 6}, func(p *plan) { p.tuning.CopyBytes = 1 }, func(w *world) {
+		writer := w.regions[0][0]
+		w.runFor(second)
+		for i := range 20_000 {
+			writer.enter()
+			key := fmt.Appendf(nil, "load:%d", i)
+			writer.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: key, Done: func(*node.Op) {}})
+			writer.leave()
+			w.runFor(50)
+		}
+		for key := range w.keys {
+			w.set(writer, key, newSession())
+		}
+		w.runFor(second)
+		mend := w.isolateRegion(0)
+		w.destroy(0, 0)
+		w.runFor(3 * second)
+		mend()
+		w.runFor(300 * ms)
+		w.moveGroup(w.regions[1][3:])
+		w.runFor(10 * second)
 	})
 }

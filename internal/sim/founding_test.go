@@ -73,9 +73,9 @@ func (c *control) firstMap() *topology.Map {
 // moveGroup moves the seats of the first shard to other machines, one at a time.
 func (w *world) moveGroup(to []*machine) {
 	for seat, m := range to {
-		claim := topology.Claim{Node: m.id, Grant: w.groups(0)[0][seat].Holder.Grant + 1}
-		w.edit(0, func(region *topology.Region) { region.Groups[0][seat].Next = claim })
-		if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(0)[0][seat].Holder.Node == m.id }) {
+		claim := topology.Claim{Node: m.id, Grant: w.groups(m.region)[0][seat].Holder.Grant + 1}
+		w.edit(m.region, func(region *topology.Region) { region.Groups[0][seat].Next = claim })
+		if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(m.region)[0][seat].Holder.Node == m.id }) {
 			w.failf("seat %d has not moved", seat)
 		}
 	}

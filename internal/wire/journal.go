@@ -54,6 +54,12 @@ type Meta struct {
 // Epochs has an epoch of each region's logs, or zero.
 type Epochs [stamp.MaxRegions]uint64
 
+func (c *codec) epochs(e *Epochs) {
+	for r := range e {
+		c.uint(&e[r])
+	}
+}
+
 func (m *Meta) walk(c *codec) {
 	c.identity(&m.Identity)
 	c.time(&m.Ceiling)
@@ -64,9 +70,7 @@ func (m *Meta) walk(c *codec) {
 	c.time(&m.Stable)
 	c.time(&m.Purged)
 	c.time(&m.Orphans)
-	for r := range m.Strays {
-		c.uint(&m.Strays[r])
-	}
+	c.epochs(&m.Strays)
 	c.time(&m.Era)
 	small(c, &m.Sealed, 1<<stamp.MaxRegions)
 }

@@ -206,6 +206,9 @@ type State struct {
 	Horizon        stamp.Vector
 	Gap            Gap
 	Stable, Purged stamp.Time
+	// Orphans and Strays are as in the sender's Meta.
+	Orphans stamp.Time
+	Strays  Epochs
 	// Entries are all that are unsettled in the first step, and what has been
 	// logged since in later ones.
 	Entries []*versions.Entry
@@ -223,6 +226,8 @@ func (m *State) walk(c *codec) {
 	c.gap(&m.Gap)
 	c.time(&m.Stable)
 	c.time(&m.Purged)
+	c.time(&m.Orphans)
+	c.epochs(&m.Strays)
 	c.entries(&m.Entries, 0, false)
 	sized(c, &m.Records)
 	for i := range m.Records {
