@@ -61,6 +61,20 @@ func (s specimen) batchesBefore(name string, offset int) int {
 	return first
 }
 
+// damageStart returns where the batch that holds a byte of a file begins, or zero
+// for a byte of a header or of the manifest.
+func (s specimen) damageStart(name string, offset int) int {
+	if number, isSegment := segmentNumber(name); isSegment {
+		start := len(s.files[name])
+		for _, batch := range slices.Backward(s.all[2*(number-1) : 2*number]) {
+			if start -= frameBytes + len(batch); start <= offset {
+				return start
+			}
+		}
+	}
+	return 0
+}
+
 // checkLoss damages a file from offset on. Exactly the batches before that
 // must come back, the journal must not be Whole, and it must work afterwards.
 func (s specimen) checkLoss(name string, offset int, content []byte) Recovery {
@@ -109,8 +123,9 @@ func TestFlippedBits(t *testing.T) {
 		for i := range content {
 			flipped := bytes.Clone(content)
 			flipped[i] ^= 1 << (i % 8)
-			if got := s.checkLoss(name, i, flipped); !got.Damaged || !s.keptAside(name, flipped, i) {
-				s.Fatalf("byte %d: %+v, kept aside: %v", i, got, s.keptAside(name, flipped, i))
+			got := s.checkLoss(name, i, flipped)
+			if kept := s.keptAside(name, flipped, s.damageStart(name, i)); !got.Damaged || !kept {
+				s.Fatalf("byte %d: %+v, kept aside: %v", i, got, kept)
 			}
 		}
 	})

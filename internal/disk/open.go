@@ -12,6 +12,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/durable"
 )
 
+// findMachine is a variable so that a test can give Open a machine of its own.
+var findMachine = thisMachine
+
 // Open locks dir, creating it if need be, and gives replay every batch up to
 // the first gap or damage. A batch is valid only during the call. What follows
 // damage is kept in a new subdirectory, and files that are not the journal's are
@@ -19,7 +22,7 @@ import (
 //
 // Foresee is given the same batches, up to leadBytes sooner.
 func Open(dir string, foresee func(batch []byte), replay func(batch []byte) error) (*Journal, Recovery, error) {
-	m, err := thisMachine()
+	m, err := findMachine()
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
 	}

@@ -143,10 +143,11 @@ func (r *rig) edit(name string, change func([]byte) []byte) {
 	r.must(os.WriteFile(path, change(b), fileMode))
 }
 
-// keptAside reports whether a subdirectory holds this file from a byte on.
+// keptAside reports whether a subdirectory holds this file from a byte on, and a hole before.
 func (r *rig) keptAside(name string, content []byte, from int) bool {
+	want := append(make([]byte, from), content[from:]...)
 	for path, b := range r.read(r.journal) {
-		if path != name && filepath.Base(path) == name && len(b) == len(content) && bytes.Equal(b[from:], content[from:]) {
+		if path != name && filepath.Base(path) == name && bytes.Equal(b, want) {
 			return true
 		}
 	}

@@ -89,6 +89,23 @@ func TestASweepDeletesTheRingsOfJournalsThatAreGone(t *testing.T) {
 	}
 }
 
+func TestOpenSweeps(t *testing.T) {
+	r := newRig(t)
+	r.add(1)
+	r.must(r.release())
+	r.must(os.RemoveAll(r.journal))
+	findMachine = func() (machine, error) { return r.machine, nil }
+	defer func() { findMachine = thisMachine }()
+	j, _, err := Open(t.TempDir(), ignore, nil)
+	r.must(err)
+	r.must(j.Close())
+	for began := time.Now(); r.rings() > 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("a deleted journal kept its ring")
+		}
+	}
+}
+
 // A container that is killed comes back with empty shared memory.
 func TestNothingWaitsInSharedMemoryThatMayNotLast(t *testing.T) {
 	r := newRig(t)

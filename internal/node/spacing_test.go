@@ -3,7 +3,11 @@ package node
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/slab"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/versions"
+	"github.com/waypoint-cache/waypoint/internal/wire"
 )
 
 // working returns a node that has served so many reads a second for a while.
@@ -95,9 +99,46 @@ func TestHeartbeatStretchesAndReturns(t *testing.T) {
 	}
 }
 
+// gapUnder returns the gap of a starved node that has served so many reads a second,
+// and whose group has committed so many writes.
+func gapUnder(t *testing.T, reads, writes uint64) (gap stamp.Time) {
+	n := New(Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arena: slab.NewOnHeap(), Tuning: DefaultTuning()}, nil)
+	var journal wire.Writer
+	for step := range uint64(300) {
+		run := wire.Run{Prev: step * writes / 100, Last: (step + 1) * writes / 100}
+		for seq := run.Prev; seq < run.Last; seq++ {
+			run.Entries = append(run.Entries, &versions.Entry{From: 1, Safe: 1, Seq: seq + 1, Key: []byte("fare")})
+		}
+		journal.Put(0, &wire.Logged{Log: 1, Run: run})
+		if err := n.Replay(journal.Take()); err != nil {
+			t.Fatal(err)
+		}
+		n.tickedAt, n.env.Mono = n.env.Mono, n.env.Mono+10*ms
+		n.env.Counters.Reads += reads / 100
+		n.paceCopies()
+		gap = n.NoteWait(10 * ms)
+	}
+	return gap
+}
+
+// A round ends 4 ms before 512 reads have come, and a write counts as 8.
 func TestRoundsShortenAndEndAsWorkComesFaster(t *testing.T) {
-	gapAt := func(reads uint64) stamp.Time { return working(DefaultTuning(), reads).settle(10 * ms) }
-	if busy, fast, faster := gapAt(20_000), gapAt(60_000), gapAt(130_000); busy != maxGap || fast == 0 || fast > busy/2 || faster != 0 {
-		t.Errorf("as work comes faster the gap is %v, %v and %v", busy.Duration(), fast.Duration(), faster.Duration())
+	for _, c := range []struct {
+		reads, writes uint64
+		want          stamp.Time
+	}{
+		{20_000, 0, maxGap},
+		{32_000, 0, 12 * ms},
+		{64_000, 0, 4 * ms},
+		{102_400, 0, ms},
+		{120_000, 0, 0},
+		{24_000, 1000, 12 * ms},
+		{24_000, 5000, 4 * ms},
+		{24_000, 12_000, 0},
+	} {
+		// The rates are rounded down a little.
+		if gap := gapUnder(t, c.reads, c.writes); gap < c.want || gap > c.want+c.want/100 {
+			t.Errorf("%d reads and %d writes a second give a gap of %v, not %v", c.reads, c.writes, gap.Duration(), c.want.Duration())
+		}
 	}
 }
