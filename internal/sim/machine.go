@@ -241,10 +241,17 @@ func (m *machine) onFlush() {
 		m.enter()
 		m.noteWaits()
 		m.node.SendBacklog()
-		m.node.SettleAhead()
 		m.node.Flush()
 		m.leave()
+		m.lull()
 	})
+}
+
+// lull is host.Lull: it comes once the output has left, and never during rounds.
+func (m *machine) lull() {
+	if m.running() && m.round == 0 {
+		m.node.SettleAhead()
+	}
 }
 
 func (m *machine) logState() {
