@@ -57,23 +57,19 @@ func (c *Client) joinViews(ctx context.Context, keys []string) (values [][]byte,
 	return values, true, nil
 }
 
-// agree reports whether every view holds as far as all their tokens reach.
-func agree(views []call) bool {
-	var past token.Token
-	for i := range views {
-		t, err := token.Parse(views[i].head)
-		// A new session's views may come from both sides of a loss.
-		if err != nil || i > 0 && t.Era != past.Era {
+// agree reports whether the replies to WP.VIEW are one snapshot.
+func agree(calls []call) bool {
+	var views token.Views
+	for i := range calls {
+		t, err := token.Parse(calls[i].head)
+		if err != nil {
 			return false
 		}
-		past.Era = t.Era
-		past.Saw(&t.Cut, t.Now)
-	}
-	for i := range views {
-		until, err := token.Parse(views[i].rest[0].Text)
-		if err != nil || !until.Cut.Covers(&past.Cut) || until.Now < past.Now {
+		until, err := token.Parse(calls[i].rest[0].Text)
+		if err != nil {
 			return false
 		}
+		views.Add(&t, &until)
 	}
-	return true
+	return views.Agree()
 }

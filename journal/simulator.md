@@ -154,7 +154,7 @@ It was at first skipped while the map said `Founding`, since an operator may rec
 
 | the map says `Founding` | who must answer | why not most nodes |
 | --- | --- | --- |
-| for a first start | most of the first seven nodes | Links stay open, so every node of a large region would keep one to every other. |
+| for a first start | most of the first seven nodes | A trio is no majority of seven either, and a large region need not wait for most of its nodes. The first reason, to save links, went when regions became full meshes. |
 | after a recovery | the holders of most seats | Most nodes may be gone. A recovery leaves two seats of every group with living nodes, so this never holds it up. |
 
 A map in which the trio is nearly the whole region, or holds most seats after a recovery, can still mislead it. It must be restored to that moment on all three disks, and be cut off from everyone who knows better. From inside, that is the same as the real event.

@@ -16,7 +16,7 @@ func (s *survey) replayBehind(foresee func([]byte), replay func([]byte) error) e
 	scout.sought = nil
 	lead := 0
 	advance, stop := iter.Pull(func(yield func(struct{}) bool) {
-		// Whatever stops this reader stops the other too, which reports it.
+		// An error only ends the foresight. Reporting one is left to the other reader.
 		_ = scout.replay(func(batch []byte) error {
 			foresee(batch)
 			if lead += frameBytes + len(batch); lead >= leadBytes && !yield(struct{}{}) {

@@ -63,15 +63,6 @@ func (h *Host) setTimer() {
 	}
 }
 
-// Lull says that the caller has sent its output, and has no input at hand. The
-// node uses the moment for work that would otherwise hold up calls later.
-func (h *Host) Lull() {
-	if h.maySettle.Load() && h.Round() == 0 && h.mu.TryLock() {
-		defer h.mu.Unlock()
-		h.maySettle.Store(!h.stopped && h.node.SettleAhead())
-	}
-}
-
 func (h *Host) keepTime(ctx context.Context) {
 	defer h.timer.Stop()
 	for {

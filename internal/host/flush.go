@@ -105,6 +105,15 @@ func (h *Host) release(out *output) {
 	out.answer()
 }
 
+// Lull says that the caller has sent its output, and has no input at hand. The
+// node uses the moment for work that would otherwise hold up calls later.
+func (h *Host) Lull() {
+	if h.maySettle.Load() && h.Round() == 0 && h.mu.TryLock() {
+		defer h.mu.Unlock()
+		h.maySettle.Store(!h.stopped && h.node.SettleAhead())
+	}
+}
+
 // answer, without the lock, makes the calls Ready and tells their callers.
 func (out *output) answer() {
 	for _, c := range out.calls {

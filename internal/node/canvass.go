@@ -25,7 +25,7 @@ const (
 	// canvassLife is how long a node's word on its map counts.
 	canvassLife = 500 * ms
 	// firstElectors is how many nodes are asked at a region's first start. A trio is
-	// no majority of them, and a large region does not link every node to every other.
+	// no majority of them, and a large region need not wait for most of its nodes.
 	firstElectors = 2*topology.Seats + 1
 )
 

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-	"math"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -24,27 +22,11 @@ type durable struct {
 	lastFrom stamp.Time
 	// started is false during replay, when nothing is journalled.
 	started bool
-	// replayed says that the journal has mentioned the seat. Hollow says that it
-	// began with a checkpoint whose end has not been read.
-	replayed, hollow bool
-	// later is what a Meta that is yet to be replayed says.
-	later struct {
-		horizon stamp.Vector
-		purged  stamp.Time
-	}
-	// newest has the highest stamp that the seat has admitted from each region.
-	newest stamp.Vector
-
-	checkpointing bool
-	checkpointAt  uint64
 }
 
 // CeilingLead is how far ahead of closed the ceiling is set. A seat that
 // resumes waits for the clock to pass it.
 const CeilingLead = 400 * ms
-
-// checkpointEnd is the Step of a checkpoint's last State.
-const checkpointEnd = 2
 
 // journal records something that the seat is about to vouch for.
 func (s *Seat) journal(m wire.Message) {
@@ -104,147 +86,3 @@ func (s *Seat) saveMeta() {
 
 // Ceiling returns a time that covers all that the seat has closed or copied.
 func (s *Seat) Ceiling() stamp.Time { return max(s.ceiling, s.watermark.Max()) }
-
-// Foresee takes a Meta or a Cleared that Replay will be given later. A horizon
-// from after a Cleared does no harm before it, where all is dropped anyway.
-func (s *Seat) Foresee(m wire.Message) {
-	meta, ok := m.(*wire.Meta)
-	if !ok {
-		meta = new(wire.Meta)
-	}
-	s.later.horizon, s.later.purged = meta.Horizon, meta.Purged
-}
-
-// replayTogether is how many entries are settled at once during replay: enough
-// for their waits for memory to overlap, and few enough to be in the cache.
-const replayTogether = 64
-
-// settleEarly lets go of replayed entries that had settled, and had reached every
-// seat, by a later point of the journal.
-func (s *Seat) settleEarly() {
-	// The horizon also bounds the stamps of settled writes. Running ahead of a region
-	// that was silent, it would make them rivals of fills that had not heard from it.
-	horizon := s.later.horizon
-	horizon.Limit(&s.newest)
-	s.store.Horizon.Merge(&horizon)
-	s.store.HoldFills = true
-	s.store.Settle(math.MaxInt)
-	var needed stamp.Vector
-	for r := range needed {
-		needed[r] = s.later.purged
-	}
-	s.dropUnneeded(&needed)
-	s.admitted = 0
-}
-
-// Replay applies one message of the journal.
-func (s *Seat) Replay(m wire.Message) error {
-	first := !s.replayed
-	s.replayed = true
-	if s.admitted >= replayTogether {
-		s.settleEarly()
-	}
-	switch m := m.(type) {
-	case *wire.Meta:
-		s.hollow = s.hollow || first && m.Marks[s.home].Epoch != 0
-		s.replayMeta(m)
-	case *wire.Logged:
-		return s.replayRun(m)
-	case *wire.Acked:
-		s.commit(min(m.Through, s.own().last), m.Late)
-	case *wire.State:
-		s.merge(m)
-		s.hollow = s.hollow && m.Step != checkpointEnd
-	case *wire.Cleared:
-		s.forget()
-	default:
-		return fmt.Errorf("%w: a journal holds no %T", wire.ErrMalformed, m)
-	}
-	return nil
-}
-
-func (s *Seat) replayMeta(m *wire.Meta) {
-	if m.Seat != s.id.Seat {
-		s.own().dropUncommitted()
-	}
-	s.id.Seat = m.Seat
-	for r := range m.Marks {
-		s.setMark(stamp.Region(r), &m.Marks[r])
-	}
-	if own := s.own(); own.last > m.OwnLast {
-		own.dropUncommitted()
-	}
-	s.id = m.Identity
-	s.id.Earlier = slices.Clone(m.Earlier)
-	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
-	s.orphansFrom, s.strays, s.env.Era = m.Orphans, m.Strays, max(s.env.Era, m.Era)
-	s.env.Seal(m.Sealed)
-	s.store.Sealed = s.env.Sealed
-	s.store.Horizon.Merge(&m.Horizon)
-	s.settleEarly()
-	s.store.SettleFills(&m.Horizon)
-	s.capLogs()
-}
-
-func (s *Seat) replayRun(m *wire.Logged) error {
-	if committed(&m.Run) {
-		if !s.take(m.Origin, m.Log, &m.Run) {
-			return fmt.Errorf("%w: shard %d has a gap in a log", wire.ErrMalformed, s.shard)
-		}
-		return nil
-	}
-	own := s.own()
-	for _, e := range m.Run.Entries {
-		if m.Origin != s.home || m.Log != s.id.Seat || e.Seq > own.last+1 {
-			return fmt.Errorf("%w: shard %d has a stray uncommitted entry", wire.ErrMalformed, s.shard)
-		}
-		if e.Seq > own.last {
-			own.put(e)
-			s.lastFrom = max(s.lastFrom, e.From)
-		}
-	}
-	return nil
-}
-
-// distrust drops the claims of a journal that was cut off inside its only
-// checkpoint. What data it gave is still valid.
-func (s *Seat) distrust() {
-	s.expectStrays(new(s.marks()))
-	for r := range s.origins {
-		s.origins[r].logs = [len(s.peers)]log{}
-	}
-	s.watermark, s.id.Complete, s.hollow = stamp.Vector{}, false, false
-	s.journal(&wire.Cleared{})
-	s.BeginCheckpoint()
-	for s.checkpointing {
-		s.ContinueCheckpoint(int(s.env.Tuning.CopyBytes))
-	}
-}
-
-// BeginCheckpoint journals all of the seat's state but its settled versions.
-func (s *Seat) BeginCheckpoint() {
-	s.saveMeta()
-	state := &wire.State{}
-	for e := range s.store.Unsettled() {
-		state.Entries = append(state.Entries, e)
-	}
-	s.journal(state)
-	if own := s.own(); own.last > own.firm {
-		s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)}))
-	}
-	s.checkpointing, s.checkpointAt = true, 0
-}
-
-// ContinueCheckpoint journals about so many bytes of settled versions. It
-// returns how many of them are unused, and whether the seat has finished.
-func (s *Seat) ContinueCheckpoint(bytes int) (left int, done bool) {
-	if s.checkpointing {
-		state := &wire.State{Horizon: s.store.Horizon}
-		bytes = s.scanInto(state, s.checkpointAt, bytes, 0)
-		if s.checkpointAt = state.Cursor; state.Cursor == 0 {
-			state.Step, s.checkpointing = checkpointEnd, false
-		}
-		s.journal(state)
-	}
-	return bytes, !s.checkpointing
-}

@@ -41,10 +41,19 @@ func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
 	}
 }
 
+// intactFor returns how far region r has lost no write that a session of this era
+// may depend on.
+func (s *Seat) intactFor(era stamp.Time, r stamp.Region) stamp.Time {
+	if loss := &s.origins[r].loss; era < loss.At {
+		return loss.Recovered
+	}
+	return stamp.Never
+}
+
 // lost reports whether the token may depend on a write that no longer exists.
 func (s *Seat) lost(req *wire.Request) bool {
 	for r := range regionsIn(s.lossy) {
-		if loss := &s.origins[r].loss; req.Era < loss.At && req.Cut[r] > loss.Recovered {
+		if req.Cut[r] > s.intactFor(req.Era, r) {
 			return true
 		}
 	}
@@ -169,9 +178,7 @@ func (s *Seat) showKeys(req *wire.Request, view *versions.View, now stamp.Time, 
 		}
 		// Further on, an older session would be lost.
 		for r := range regionsIn(s.lossy) {
-			if loss := &s.origins[r].loss; req.Era < loss.At {
-				reply.Until[r] = min(reply.Until[r], loss.Recovered)
-			}
+			reply.Until[r] = min(reply.Until[r], s.intactFor(req.Era, r))
 		}
 	}
 	for _, key := range req.Keys {

@@ -53,6 +53,8 @@ type Seat struct {
 	salvaging
 	upkeep
 	durable
+	replaying
+	checkpoint
 
 	origins [stamp.MaxRegions]origin
 }

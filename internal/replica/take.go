@@ -81,6 +81,7 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 func (s *Seat) admit(e *versions.Entry) {
 	s.store.Add(e)
 	s.admitted++
+	s.batch++
 	s.newest.Raise(e.Origin, e.Safe)
 	if e.Origin == s.home {
 		s.commits++

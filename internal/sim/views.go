@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // joinViews reads a snapshot as the Go client does: in parts, from different
@@ -21,7 +22,7 @@ func (w *world) joinViews(whole *call) {
 			if answered++; answered < len(parts) {
 				return
 			}
-			if fit(parts[0], parts[1]) {
+			if fit(parts) {
 				w.judgeJoined(whole, parts[0], parts[1])
 			} else {
 				w.send(whole, 0)
@@ -32,21 +33,20 @@ func (w *world) joinViews(whole *call) {
 	}
 }
 
-// fit is the client's rule: the views must be of one era, and each must hold as far
-// as both tokens reach.
-func fit(a, b *call) bool {
-	if a.op.Err != nil || b.op.Err != nil || a.op.Token.Era != b.op.Token.Era {
-		return false
-	}
-	past := a.op.Token
-	past.Saw(&b.op.Token.Cut, b.op.Token.Now)
-	return !slices.ContainsFunc([]*call{a, b}, func(part *call) bool {
+// fit reports whether the parts were all answered, and are one snapshot.
+func fit(parts []*call) bool {
+	var views token.Views
+	for _, part := range parts {
+		if part.op.Err != nil {
+			return false
+		}
 		until := part.op.Until()
 		if part.glanced != nil {
 			until = part.glanced.Until
 		}
-		return !until.Cut.Covers(&past.Cut) || until.Now < past.Now
-	})
+		views.Add(&part.op.Token, &until)
+	}
+	return views.Agree()
 }
 
 func (w *world) judgeJoined(whole, a, b *call) {
