@@ -34,7 +34,32 @@ About 4 simulated schedules in a million ended with a fill withdrawn that nothin
 
 **A copy from another region gave an old value a new stamp.** A settled record has none, and took the source's horizon, which a miss had not reached. Our first guess was that tickets claim too little, since they stop at the view and not at the watermark. Raising them did not help: the copy's entries arrive before its watermark. The entry now gets the lowest stamp that is sure to cover the true one.
 
-Seats still err towards withdrawing where they have no stamp to go by. By reading, that leaves two cases:
+## Fills that are still dropped with no rival
 
-- The key was written in the 20 ms before the delete, and the miss came within those 20 ms.
-- A copy between seats brings an older version of a key whose fill has settled, or word of a late delete, which travels without its version.
+A settled version keeps no stamp and no history, so a seat cannot always tell a write that the miss saw from one that it did not. It then withdraws the fill. The next miss gets a new ticket.
+
+### A value that was deleted at once
+
+A seat takes a settled value to have been stamped up to 20 ms after its version's time, in any region. If the delete came within 20 ms, that bound is remembered. If it came within 320 ms, the bound counts while the fill is there and the delete has not settled. A miss hears from each region a one-way delay late, and from one that is cut off not at all. So that region finds its own time in the bound, and withdraws the fill.
+
+We had thought that the miss too must come within 20 ms. With three regions, the furthest 70 ms away, and a `SET` and a `DEL` at once:
+
+| the miss, after the delete | the fill, after the miss | dropped, of 40 timings |
+| --- | --- | --- |
+| at once | at once | 0 |
+| 50 ms | at once | 4 |
+| 0 to 70 ms | 200 ms | 40 |
+| 200 ms | 0 to 200 ms | 0 |
+| 500 ms, during a cut | 1 s after the heal | 40 |
+
+| option | why not |
+| --- | --- |
+| Keep the value's origin, or its exact stamp | The bound also stands for the lower writes that the value beat, which leave no trace. One of those, from another region, may be a real rival: see `TestADeletedValueStandsForTheWritesThatItBeat`. |
+| Keep the exact stamps of all that settles while the key has other entries | It would spare most of these fills. But a compacted backlog and a copy leave out replaced writes, and only the bound covers those. Not built. |
+| Compare the bound with the time of the miss | It lets a rival through when its region's clock is behind. |
+
+### An earlier write that comes again
+
+Seed 50186621 (at 27bc820): after a disaster, a seat of the other region salvaged a value that every replica had. That gave it a new stamp, 10 ms before the delete's, which the miss had not reached. A salvaged write may as well be one that the miss's region never had, and once the delete has settled nothing tells the two apart. A late retry of an earlier write is the same case. The simulator still reports this one as `fill lost`.
+
+By reading, a copy between seats does it too, if it brings an older version of a key whose fill has settled, or word of a late delete, which travels without its version.

@@ -86,10 +86,46 @@ func TestARestartWithdrawsNoFillMadeDuringACut(t *testing.T) {
 	})
 }
 
+// The fill comes once the value and its delete have settled everywhere.
+func TestAFillLandsIfItsMissOrItsDeleteIsClearOfTheLastValue(t *testing.T) {
+	for name, story := range map[string]struct {
+		toDelete, toMiss stamp.Time
+		cut              bool
+	}{
+		"a later miss":            {toMiss: 150 * ms},
+		"a later delete":          {toDelete: 320 * ms},
+		"a later delete in a cut": {toDelete: 320 * ms, cut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+				m, mend := w.regions[0][0], func() {}
+				if w.runFor(second); story.cut {
+					mend = w.isolateRegion(1)
+				}
+				w.runFor(second)
+				wrote := w.set(m, 0, newSession())
+				w.runFor(story.toDelete)
+				del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, m, wrote, nil))
+				w.runFor(story.toMiss)
+				fill := w.missAndFillAfter(m, del, func() { mend(); w.runFor(second) })
+				w.runFor(second)
+				if got := w.get(m, 0, fill.session).got[0]; got != fill.write.number {
+					w.failf("a read gave w%d and not the fill w%d", got, fill.write.number)
+				}
+			})
+		})
+	}
+}
+
 func (w *world) missAndFill(m *machine, del *call) *call {
+	return w.missAndFillAfter(m, del, func() {})
+}
+
+func (w *world) missAndFillAfter(m *machine, del *call, meanwhile func()) *call {
 	miss := &call{m: m, keys: del.keys, session: del.session}
 	w.finalCall(miss)
 	missed := w.moment()
+	meanwhile()
 	fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, m, miss.session, &missed))
 	w.expect(nil, fill)
 	return fill
