@@ -235,7 +235,10 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 func TestProfile(t *testing.T) {
 	url := "http://" + startNode(t, baseConfig(t)).HTTPAddr + "/admin/profile?seconds=1"
 	hosttest.Eventually(t, "the node gives a profile", func() bool {
-		reply := must(http.Post(url, "", nil))
+		reply, err := http.Post(url, "", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
 		defer reply.Body.Close()
 		profile, err := gzip.NewReader(reply.Body)
 		return err == nil && bytes.Contains(must(io.ReadAll(profile)), []byte("nanoseconds"))
