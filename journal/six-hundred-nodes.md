@@ -39,3 +39,13 @@ Faults under load found two collapses that no test on one machine had.
 **Wrong answers that were the method's.** Three runs reported 351, 12 and 323 stale reads. In each, the next run or an unfinished preload was writing the same fares with the same seed: the first began 0.03 s after the next run's warm-up did, and the second's keys were the shares of the three hosts that were still loading. The report now says when a value is another run's, and said so of every example in the third.
 
 **A start that joined the dead.** New, empty nodes were once started within seconds of killing the old cluster, took that cluster's map from somewhere that it still ran, and refused every call. That is right, since blank seats must not answer for lost data, but it cost a second run at 4.4 million.
+
+## The third attempt
+
+The machines were faster this time, by an unknown amount, and the code had gained [shorter rounds and profile-guided builds](shorter-rounds.md). With a generator on each machine, 4.4 million failed exactly as before: one machine, 1.4 times slower than the median at a checksum, saturated. We had read that as the cache running out. Its generator's record alone held the whole tail, while the other 59 generators, which used the same machine's nodes, stayed under 0.9 s. With no generator on the two slowest machines the load held, twice, and one of those runs lost a machine on the way. Half an hour's drift of the hosts took that margin away again, so `docs/scale.md` shows both.
+
+Wrong guesses:
+
+- **That an aggregator had dropped out of rounds.** The report gave one node 24,500 messages a second. The starved generator had taken two samples a few milliseconds apart, and divided by that.
+- **That a rebuild begins with a stall.** A region that had lost a machine had 9,000 refusals in one second. But the rebuild had begun 10 s earlier, and a kill and rebuild on ten machines at 900,000 a second had none.
+- **That deleting an old journal stalls the disk.** A compaction had ended in that same second. Unlinking 900 MB took about 0.1 s on ten idle machines, delayed no write, and held a sync for at most 30 ms. The cause is still unknown.
