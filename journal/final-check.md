@@ -1,104 +1,144 @@
 # Independent checks of the promises
 
-The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked twice from outside. No failure was run again for a pass, and no limit was widened.
+The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside. No failure was run again for a pass, and no limit was widened.
 
-## The final check
+## The latest check
 
-It began on commit 9d99644, where the simulator showed three faults. They were fixed in **932e01e**, and everything but the long fault suite was then run on that commit too.
+It covered **17ac1ed**, on one machine and on 24.
 
-**No read missed its token's past, and no acknowledged write was lost. The 100 ms limit is not always kept.**
+**No read missed its token's past, and no acknowledged write was lost. Over real TCP with a round trip of 215 ms, replicas took 1.4 to 2.3 s to converge, not 1 s.**
 
-| promise | verdict at 932e01e | evidence |
+| promise | verdict | evidence |
 | --- | --- | --- |
-| 1. A write survives a crash, a wipe, a zone's loss, all processes killed | held | the simulator, every recorded run; the suite |
-| 1. It survives one machine's loss of power, and all machines' with `--sync=always` | held | runs 6 and 7 |
-| 2. A read reflects its token's past; `MGET` is a snapshot; plain reads are fresh | held | the simulator, every recorded run; on several machines, only after [their clocks were aligned](#a-false-alarm) |
+| 1. A write survives a crash, a wipe, a zone's loss, all processes killed | held | 716,117 acknowledged writes read back in every region; the suite; the simulator |
+| 1. It survives one machine's loss of power, and all machines' with `--sync=always` | held | runs 5 and 6; the suite |
+| 1. A node with an empty or old disk catches up before it counts or answers | held | wipes in runs 1 to 6; old disks in the suite and the simulator |
+| 2. A read reflects its token's past; `MGET` is a snapshot; plain reads are fresh | held | 2,491,714 recorded calls; 143 million simulated reads |
 | 2. A token is at most 128 bytes | held | the longest had 71 characters, with six regions |
-| 2. A fill loses to a write that its miss did not see | held | but a rare seed drops a fill that had no rival |
+| 2. A fill loses to a write that its miss did not see | held | the suite; the simulator; every recorded run |
 | 3. Nothing aborts | held | every recorded run |
-| 3. A read waits at most 100 ms | **broken** | 160 reads in runs 3 and 4, up to 146 ms; the simulator, in rounds; at 9d99644, the suite |
-| 3. A fault refuses only its own clients, or sessions that cross a cut | held | every recorded run; broken in the simulator before the fixes |
-| 4. Replicas converge within 1 s | held | at most 553 ms; broken in the simulator before the fixes |
+| 3. A read waits at most 100 ms | **broken, rarely** | 4 of 1,655,698 recorded reads, up to 118 ms |
+| 3. A paused or dead node stalls only its own clients; a restart causes no storm | held | runs 1 to 6 for the first; the suite's crowd for the second |
+| 3. A cut refuses only sessions that cross it | **broken** | [one session that stayed in its region](#a-refusal-within-one-region); 380 refusals of crossing sessions, over 1 s after healing |
+| 4. Replicas converge within 1 s | **broken** on 24 machines | [all 11 healings](#slow-start-after-healing) with default TCP settings; 1 simulated schedule; held on one machine |
 | 4. The same write wins everywhere | held | every recorded run |
-| Clocks, expiry, eviction, full memory, spoiled, full and blocked disks, destroyed groups, bad input | held at 9d99644 | the suite |
-
-### The fault suite
-
-`go test ./test/faults -long -timeout 25m` ran at 9d99644 on 16 of an AMD EPYC virtual machine's 32 cores, while other checks used the rest. It took 856 s, checked 1,085,934 operations and timed 555,676 calls.
-
-**31 of 32 tests passed**, and none was skipped. In `TestCut/a_region_for_120_s`, one `WP.MGET` inside the cut region was answered rightly after 159 ms, with no stall measured. Its cause is unknown; that test's next slowest read took 18 ms.
+| Clocks, expiry, eviction, full memory, spoiled, full and blocked disks, destroyed groups, bad input | held | the suite |
 
 ### Recorded runs
 
-Each had 18 nodes, with `waypoint bench` beside the recorders. Runs 1 to 4 had six cores of that machine each.
+Each had 18 nodes, with `waypoint bench` beside the recorders. The benchmark had no wrong answer and no aborted booking in any run.
 
 ```sh
-test/witness/one-machine.sh /tmp/1                                             # SEED=9159, then 29405
-REGIONS=6 NODES=3 RATE=500 test/witness/one-machine.sh /tmp/2 --sync=always    # SEED=6208, then 6233
-witness check --skew 100ms --slack 10ms --recovery 5s --faults FILE *.record   # runs 5 to 7
+test/witness/one-machine.sh /tmp/1                                             # SEED=15196, 22490, 21029
+REGIONS=6 NODES=3 RATE=500 test/witness/one-machine.sh /tmp/4 --sync=always    # SEED=27536
+witness check --faults FILE *.record                                           # runs 5 to 9, with no slack
 ```
 
-Runs 5 to 7 had 15 four-core virtual machines in three regions, 65 to 120 ms apart, with TLS. Nine served and six recorded.
+Runs 1 to 4 had 6 of an AMD EPYC virtual machine's 32 cores. During runs 1 to 3, the suite had 15 others and shared the disk, and the simulator had 10. Run 4 had the machine nearly to itself.
 
-- In runs 5 and 6, one machine after another was killed, paused, wiped, deprived of power and cut off. Then a region was cut off for 10 s, and another one way for 5 s.
-- In run 7, one machine lost power, and then all nine did, twice. Their nodes were frozen together first, since power could only be cut one machine at a time.
+Runs 5 to 9 had 24 two-core virtual machines in the [six regions of a dev cluster](../docs/dev.md#the-network), with TLS. In each region three served, and one made 500 recorded calls and 2,000 of the benchmark's operations a second. They ran Linux with BBR. Their traffic went through tunnels that used their own cores, and in runs 5 and 6 the median machine was 49 and 61% busy.
 
-| run | commit | machines | `sync` | faults | calls | acknowledged writes | wrong or lost | reads over the limit | slowest, ms | keys differed after healing, ms |
+- In run 5, one machine was killed, two were paused, two wiped, two deprived of power and one cut off. Between those, `ap-southeast` was cut off for 10 s five times.
+- In run 6, one machine lost power, one was wiped, and all 18 were frozen and then lost power. `/dev/shm` was emptied after each loss of power.
+- Runs 6 to 9 had three such cuts each. Runs 7 to 9 were made to find why run 5 failed, and differ in the network's settings.
+
+| run | commit | machines | settings | faults | calls | acknowledged writes | wrong or lost | reads over the limit | slowest, ms | keys differed after healing, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | 9d99644 | 1 | background | 12 | 222,814 | 65,458 | 0 | **1** of 140,711 | 100.2 | 161 |
-| 2 | 9d99644 | 1 | always | 10 | 199,001 | 55,225 | 0 | **104** of 124,536 | 150 | 472 |
-| 3 | 932e01e | 1 | background | 8 | 213,768 | 63,678 | 0 | **2** of 136,948 | 119 | 256 |
-| 4 | 932e01e | 1 | always | 10 | 210,059 | 58,400 | 0 | **158** of 138,253 | 146 | 484 |
-| 5 | 9d99644 | 15 | background | 7 | 644,051 | 187,212 | 0 | **1** of 429,779 | 116 | 433 |
-| 6 | 932e01e | 15 | background | 7 | 563,002 | 164,365 | 0 | 0 of 373,806 | 96 | 553 |
-| 7 | 932e01e | 15 | always | 3 | 336,516 | 95,570 | 0 | 0 of 198,750 | 36 | 0 |
+| 1 | 17ac1ed | 1 | | 10 | 220,783 | 65,095 | 0 | **1** of 134,354 | 104 | 249 |
+| 2 | 17ac1ed | 1 | | 10 | 227,511 | 66,798 | 0 | 0 of 145,642 | 96 | 239 |
+| 3 | 17ac1ed | 1 | | 11 | 229,486 | 67,269 | 0 | 0 of 147,042 | 92 | 262 |
+| 4 | 17ac1ed | 1 | `--sync=always` | 10 | 230,691 | 65,019 | 0 | 0 of 152,150 | 95 | 404 |
+| 5 | 17ac1ed | 24 | MTU 60,000 | 13 | 633,527 | 180,061 | 0 | 0 of 432,596 | 94 | **1,833, 1,663, 1,681, 2,332, 2,080** |
+| 6 | 17ac1ed | 24 | MTU 60,000, `--sync=always` | 6 | 350,253 | 98,953 | 0 | 0 of 235,120 | 93 | **2,019, 1,421, 1,935** |
+| 7 | 17ac1ed | 24 | MTU 60,000, 8 MiB receive buffers | 3 | 203,025 | 58,536 | 0 | 0 of 138,292 | 92 | 765, 824, 896 |
+| 8 | 17ac1ed | 24 | MTU 1,500 | 3 | 198,034 | 57,136 | 0 | **3** of 135,065 | 118 | **1,660, 1,457, 1,701** |
+| 9 | 17ac1ed | 24 | MTU 1,500, 8 MiB receive buffers | 3 | 198,404 | 57,250 | 0 | 0 of 135,437 | 92 | **1,580, 1,484, 1,488** |
 
-Of the slow reads that were looked at, all but one were refusals that came late. A node gives up after 88 ms, which leaves 12 for the reply. The median refusal took 91 ms in run 1 and 95 in run 2, where 18 nodes synced to one disk before each answer.
+All four slow reads were refusals that came late, while a healed region caught up. The slowest was on a machine whose sockets were being sampled just then.
 
-The benchmark had no wrong answer in any run. In runs 5 and 6, about 815 of its visibility probes were not seen in time. They were not matched to the cuts one by one.
+The checker can fail. One call in run 1's record was changed in each of four ways: a write lost, a stale value, a read of 101 ms and a key that did not converge. Each broke the right promise.
 
-### A false alarm
+### Slow start after healing
 
-As recorded, runs 5 to 7 **failed** promise 2, with 134, 155 and 73 violations. Those that were examined were misses, explained only by a delete that seemed to begin over 100 ms after the read had ended.
+A cut of over 3 s ends the links, so its backlog crosses new connections. Here that was about 770 KB on each. `ss -ti` on the links between `ap-southeast` and `us-east` showed where the time went.
 
-`--skew 100ms` had been a guess. Tokens pass between recorders without the cache, and some were used 174 ms before they were received. The quickest token in each direction put the clocks up to 190 ms apart.
+| step | ends, after healing | evidence |
+| --- | --- | --- |
+| the next dial, and the handshakes of TCP and TLS | about 0.5 s | the backlog is queued by then |
+| the backlog, with an MTU of 1,500 | about 1.8 s | The congestion window starts at 10 packets, and at most doubles in a round trip. |
+| the backlog, with an MTU of 60,000 | about 1.8 s | The receive window stays at 83 KB for three round trips. |
 
-Each record was then shifted by its offset, and checked with the same settings. No violation was left, nor with `--skew 15ms`. The table has these figures. `witness check` now [works out the offsets itself](checking-from-many-hosts.md#comparing-the-hosts-clocks).
+The first guess was the receive window alone. A default of 8 MiB in `net.ipv4.tcp_rmem` did pass with huge packets (run 7), but **hardly helps with ordinary ones** (run 9). The time followed the distance: `ap-northeast`, 70 ms away, last differed within 0.75 s, and `eu-central`, 155 ms away, at 0.9 to 1.5 s.
+
+No test on one machine shows this. The dev cluster's network has no slow start, and `PacketsDropped` has no delay. So the stated bound of 14 MB holds only there; these backlogs were about 2.3 MB from one trio to another. Sessions that crossed the cut were refused until it had converged.
+
+### The moment of healing
+
+Each server in `ap-southeast` exchanged a UDP probe with one in every other region, every 10 ms. The first probes to pass on those 30 paths were sent within 34 to 71 ms of each other, and once within 223 ms. The table counts from the last of them to the start of the last read that differed, so its figures are lower bounds. Clocks were aligned by the middle of the quickest round trips.
+
+A new session read one node of each region every 50 ms. In every run, all nodes had been seen to agree within 2.7 s of the first probe, and in run 7 within 1.3 s. `witness check` gives all doubt to the cluster, and so reported 2,171, 1,743, 715, 1,646 and 1,423 ms for runs 5 to 9.
+
+**The witness's alignment by pings works on separate hosts.** In run 5 it put the clocks up to 19 ms apart, within 0.1 ms of what the probes gave. For run 6 one recorder's clock was set back by 700 ms, and both put it 709 ms behind. Its doubt is the one-way delay, ± 107 ms at the farthest. It raised no false alarm.
+
+### A refusal within one region
+
+In run 5, 1.6 s after the third healing, a session that had never left `ap-southeast` got `TRYAGAIN` for a `WP.MGET` after 89 ms. Another node answered its retry. The benchmark had one refusal there in the same tenth of a second.
+
+For about 110 ms, most of such sessions' reads of several keys waited, on all three nodes, as did a new session's. Their single reads and writes took under 8 ms, so the nodes were running. **The cause was not found.** It may be that a snapshot's view is raised to a time that another shard's seat, still taking its backlog, has not reached.
+
+### The fault suite
+
+`go test ./test/faults -long -timeout 25m` took 820 s, and **all 33 tests passed**, with none skipped. It checked 1,095,950 operations and timed 562,263 calls, and excused none for a stall. The slowest read took 78 ms, and the slowest convergence 475 ms.
 
 ### The simulator
 
 ```sh
-go run ./internal/sim/cmd/simulate -seed 5000000 -n 700500 -failures 100
+go run ./internal/sim/cmd/simulate -seed 70000000 -n 600000 -failures 50
 ```
 
-**At 9d99644, 21 of 700,500 seeds failed**, so the 400 that CI runs would seldom show one. Each of the first three causes was one line.
+**4 of 600,000 schedules failed.**
 
-| seeds | example | what happened | cause |
-| --- | --- | --- | --- |
-| 10 | 5317927 | One node is out, and a healthy one refuses a read. | A seat asks its peer once for the lost node's last entries. `SendBacklog` drops that request as served before `Flush` has answered it. The simulator calls it before every flush, and a real node only while it has a backlog. |
-| 6 | 5300504 | The same, or a write. | In rounds longer than a heartbeat, `overdue` never sends a second copy to replace one that went to a node which is heard from but cannot hear. |
-| 2 | 5028196 | A new session reads an old value, 1 s after the nodes are ready. | While its plane stands by, a seat ignores the peer that says its log is too short (`copyFor`). |
-| 3 | 5046361 | A fill with no rival is withdrawn, so the key is a miss. | Not found. In the two that were read, the fill followed a plain delete whose version was over 60 ms older than its stamp. |
-
-With the fixes, those 18 seeds pass, and so did 300,000 fresh ones from 12,000,000, and 59,717 more of `outage` alone. Of another 100,000, seed 8022356 failed with a read of 100.004 ms. **That seed and the three fills still fail.**
-
-The directed schedule for long rounds runs 3 timings in CI. With `-story-seeds 20`, 2 of its 40 runs failed at 9d99644: one read took 102 ms, and a healthy node refused another. At 932e01e, the slow read remains.
-
-### A test that was changed after failing
-
-Simulated machines that are short of processors once stayed so after healing. Seed 97 then missed a write's deadline of 50 ms, and the shortage was made to end at healing, in `chaos` and `disaster`. The first form was never committed.
-
-**The change hides no fault that could be found, but the test is weaker than it need be.** The reason is sound: 50 ms is a tuning that only the simulator has, and `outage` and `partition` keep the shortage, with the real 88 ms. But recovery from crashes is now never checked in rounds. With the shortage kept on in a copy, seed 97 passed, and so did all but 2 of 34,000 seeds; those two fail without it too. Of 40 long-round timings, one more failed, with a read of 110 ms that began before the healing. So the exception could go. These trials were at 9d99644. The exception has since been removed.
+| seeds | what happened | cause |
+| --- | --- | --- |
+| 70576303 | A new session missed an acknowledged write of another region, at the 1 s deadline. It is reported as a false miss, but is late convergence: a copy of the simulator that reads 100 ms later passes. | Logs of one byte force copies. The seat whose plane carries the backlog left its copy to a peer that was ahead, and asked that peer only 400 ms later. The peer was stale too, since its own plane stood by, so a second copy had to cross the 205 ms round trip. Promise 4 allows longer for copies. |
+| 70002659, 70113091, 70163075 | A plain delete got `TRYAGAIN` after healing. | All have 4 ms links and the 50 ms write deadline that only the simulator uses, like [three earlier seeds](simulator.md#failures-that-the-checks-asked-for). They were not traced further. |
 
 ### Not checked
 
-- Packet loss together with wide-area delay, and real hardware: every machine was virtual, and every loss of power simulated.
-- The promises at the load and size of [Scale](../docs/scale.md). The recorded runs had 18 nodes, and under 15,000 operations a second.
-- What the second copies of 932e01e cost an overloaded cluster.
-- The backlog bound of promise 4, the speed figures and the sizing.
+- Packet loss together with wide-area delay, congestion control other than BBR, and real hardware. Every machine was virtual, and every loss of power simulated, without a reboot.
+- On several machines: cuts in one direction, cuts of over 10 s, a node that is out at a healing, old disks, and the backlog below which 1 s does hold.
+- The promises at the load and size of [Scale](../docs/scale.md). The recorded runs had 18 nodes, and about 15,000 operations a second at most.
+- The backlog table of promise 4, the speed figures and the sizing.
 - Changes of membership, key rotation, stock clients and the Node.js client, which have their own tests; and the suite under the race detector.
 
-## The earlier check
+## The second check
+
+It began on 9d99644, where the simulator showed three faults, and was repeated on **932e01e**, which fixed them. Seven recorded runs, on one machine and on 15, made 2.4 million calls, and nothing was wrong or lost. Keys differed for at most 553 ms after healing, with regions at most 120 ms apart on the 15 machines.
+
+The 100 ms were often missed, mostly by late refusals. At 932e01e, 2 reads in 137,000 took up to 119 ms, and with `--sync=always` on one disk, 158 in 138,000 took up to 146 ms. On 15 machines, none of 573,000 took over 97 ms.
+
+The long suite passed 31 of 32 tests on each commit. At 9d99644, one `WP.MGET` in the 120 s cut took 159 ms, for no known cause. At 932e01e, `TestMemoryStaysBoundedDuringACut` got `OOM`, since [memory that logs had borrowed](simulator.md#memory-that-logs-have-borrowed) counted against the write limit.
+
+At 9d99644, 21 of 700,500 simulated schedules failed, so the 400 that CI runs would seldom show one.
+
+| seeds | what happened | cause |
+| --- | --- | --- |
+| 10 | One node is out, and a healthy one refuses a read. | `SendBacklog` dropped a request for the lost node's last entries before `Flush` had answered it. |
+| 6 | The same, or a write. | In long rounds, no second copy replaced one that went to a node which is heard from but cannot hear. |
+| 2 | A new session reads an old value, 1 s after the nodes are ready. | While its plane stood by, a seat ignored the peer that said its log was too short. |
+| 3 | A fill with no rival is withdrawn. | [Found later](safe-fill.md#fills-that-were-dropped-with-no-rival). |
+
+With the first three fixed, about 460,000 more gave one failure, a read of 100.004 ms. A directed schedule for long rounds had one of 102 ms.
+
+One test had been changed after failing: simulated shortages of processors were made to end at healing. That hid no fault that could be found in 34,000 seeds, but left recovery unchecked in rounds, and has been undone.
+
+### A false alarm
+
+As recorded, the three runs on 15 machines **failed** promise 2, with 134, 155 and 73 violations. Those that were examined were misses, explained only by a delete that seemed to begin over 100 ms after the read had ended.
+
+`--skew 100ms` had been a guess. Tokens pass between recorders without the cache, and the quickest in each direction put the clocks up to 190 ms apart. With each record shifted by its offset, no violation was left, nor with `--skew 15ms`. `witness check` now [works out the offsets itself](checking-from-many-hosts.md#comparing-the-hosts-clocks).
+
+## The first check
 
 It covered **b5265c7**, on one machine, with the suite and a throwaway checker that made 3.9 million calls through 709 fault actions. Nothing was wrong or lost, and replicas converged within 295 ms. The 100 ms were missed by about 5 ms twice: by 2 of 1.6 million reads, and by the crowd test on two cores under the race detector.
 
@@ -110,9 +150,5 @@ It reread eleven changes to tests that had failed. Seven were as strict or nearl
 | --- | --- |
 | TLS: a 2 MB value shrunk to 40 KB | It is 2 MB again, and passes. |
 | A token 5 s ahead may get `TRYAGAIN` | It matches the protocol: only the far future gets `BADTOKEN`. |
-| Simulator: no `LOST` is owed once time has turned back | The promise was narrowed. |
-| Simulator: the other direction of a one-way cut ends within 300 ms, not 1 s | The fault became milder after three seeds failed. If that direction lives longer, moving sessions may be refused beyond the cut's first second. |
-
-## The long suite at 932e01e
-
-It ran once on 32 otherwise idle cores, and 31 of 32 tests passed, the cut of 120 s among them. `TestMemoryStaysBoundedDuringACut` got `OOM` 0.4 s into its cut. By reading, logs had borrowed free memory just before the cut lowered the write limit, and counted against it until they were trimmed. Borrowed memory no longer counts. After that change only the memory tests and the simulator's quick set were run, not this whole check.
+| Simulator: no `LOST` is owed once time has turned back | The promise was narrowed, until [eras](eras.md) removed the exemption. |
+| Simulator: the other direction of a one-way cut ends within 300 ms, not 1 s | The fault became milder after three seeds failed. That was [later taken back](simulator.md#a-second-long-run). |
