@@ -95,7 +95,11 @@ func (g *generator) writeStripes(ctx context.Context, stripes []stripe, atOnce i
 	group, ctx := errgroup.WithContext(ctx) // ctx ends with group.Wait
 	group.SetLimit(atOnce)
 	var watchers sync.WaitGroup
-	watchers.Go(func() { p.window.steer(ctx) })
+	if store, _ := g.driver.Names(); store == "valkey" {
+		p.window.size = maxWriters // its writes cross regions, so their time says nothing of its load
+	} else {
+		watchers.Go(func() { p.window.steer(ctx) })
+	}
 	watchers.Go(func() {
 		for sleep(ctx, 10*time.Second) {
 			showProgress()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -120,6 +121,31 @@ func TestGeneratorsShareAPreloadEvenly(t *testing.T) {
 			if want := 100 * (cfg.Index + 1); len(store.keys) != want || store.landed != want {
 				t.Fatalf("%d writes of %d keys after generator %d, want %d", store.landed, len(store.keys), cfg.Index, want)
 			}
+		}
+	})
+}
+
+// farValkey takes writes that must cross regions.
+type farValkey struct{ *fake }
+
+func (farValkey) Names() (string, string) { return "valkey", "fake" }
+
+func (f farValkey) Connect([]clusterfile.Node) ([]driver.Cache, error) { return []driver.Cache{f}, nil }
+
+func (f farValkey) Put(ctx context.Context, s *driver.Session, key string, value []byte, ttl time.Duration) error {
+	time.Sleep(150 * time.Millisecond)
+	return f.fake.Put(ctx, s, key, value, ttl)
+}
+
+func TestDistanceDoesNotThrottleValkeysPreload(t *testing.T) {
+	cfg, store := testConfig(), farValkey{&fake{}}
+	cfg.Duration, cfg.Keys, cfg.Preload = 0, 10000, -1
+	target := testTarget(nil)
+	target.Dial = func() (driver.Driver, error) { return store, nil }
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if _, err := Run(t.Context(), cfg, target, io.Discard); err != nil || store.landed != cfg.Keys || time.Since(began) > 5*time.Second {
+			t.Errorf("%d writes took %v, error %v", store.landed, time.Since(began), err)
 		}
 	})
 }
