@@ -52,3 +52,19 @@ The ten cores are now over 80% busy throughout, so CPU is the limit.
 Half of what is left is settling, which waits for memory. Sharing one buffer among all of a batch's frames was rejected on paper: in a long cut, a cold shard's log would pin a hot one's entries, and no limit would count them.
 
 Profiles of whole nodes misled here. Ticks come every 4 ms and so does the kernel's sampling, so settling showed as anything from 2 to 20%.
+
+## Slow start, which is not solved
+
+Everything above was measured on one machine, where a delayed link carries a backlog at once. We took the bound to be CPU. On separate machines 215 ms apart, a backlog a sixth of that bound [took 1.4 to 2.3 s](final-check.md#slow-start-after-healing). By arithmetic, the handshakes leave time for two flights within the second, which a new connection fills with about 43 KB.
+
+None of these has been built:
+
+| option | what speaks against it |
+| --- | --- |
+| Keep the old connection | TCP's back-off delays its first packet by seconds, and it then starts from one packet. |
+| Ask for larger socket buffers | Tried as a system setting: it helps only with huge packets. |
+| Send the backlog over many new connections | It takes about 18 for 770 KB, each with a handshake, and a link's batches must stay in order. |
+| Send it to the nearest region, which passes it on | The short link is through slow start in time, but must then carry every region's backlog, and the onward links' windows are only as large as their ordinary traffic. |
+| QUIC, with a resumed session and a larger first window | It saves up to two round trips and most of slow start, but replaces the transport, and costs more CPU for each byte. It looks the most likely to work. |
+
+The dev cluster's network should model slow start before any of them is tried, or no test on one machine will see the difference.
