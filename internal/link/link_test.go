@@ -294,14 +294,19 @@ func TestLinkWaitsForAStartingPeer(t *testing.T) {
 
 func TestStartingPeerIsLeftAlone(t *testing.T) {
 	t.Parallel()
-	a, _, _ := newPair(t, pairOptions{asleep: true})
-	began := time.Now()
-	eventually(t, "a has tried three times", func() bool {
+	for _, keepAsking := range []bool{false, true} {
+		a, _, _ := newPair(t, pairOptions{asleep: true})
+		began := time.Now()
 		a.open()
-		return a.holds(func() bool { return a.ups >= 3 })
-	})
-	if took := time.Since(began); took < time.Second {
-		t.Errorf("three handshakes came within %v", took)
+		eventually(t, "a has tried three times", func() bool {
+			if keepAsking {
+				a.open()
+			}
+			return a.holds(func() bool { return a.ups >= 3 })
+		})
+		if took := time.Since(began); took < time.Second {
+			t.Errorf("asking again is %v, and three handshakes came within %v", keepAsking, took)
+		}
 	}
 }
 
