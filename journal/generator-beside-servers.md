@@ -43,6 +43,8 @@ Its writers used to follow `--rate` and the feeds, so at the default rate 24 gen
 
 At 1,024 single seats fell up to 2 s behind and clients retried. Waiting for the regional cut's lag alone did not prevent that. The steered run was of 1.5 million fares, and the others of 200,000.
 
+Steering takes a write's time for queueing, but Valkey's writes cross regions. It stayed at 32 in flight, and 100,000 fares did not load in 400 s. Valkey now gets the full window. Steering by the excess over the quickest write would need no such exception, but would deepen an overloaded Waypoint's queue too, and was not tried.
+
 ## The crowd
 
 "Move when the node answers `PING`" would move onto the old process whenever the wipe came a few milliseconds late, so the crowd waits for a new process ID. It connects anew, because an older client would have set the node aside and gone elsewhere. Its sessions keep writing until they move, since a past from before a slow restart would be easy to cover.

@@ -42,6 +42,6 @@ So the storm is about halved, and the targets of 100 ms and twice the p99 are st
 
 A node has a link to every node of its region, where one with only direct clients had five. Any load with failures in it ended at the full mesh anyway. Idle links now ping every 10 s in place of 2, and only a link in use gets a standby connection. A node of a region of 100 takes clients 2 s after its journal is read; its seats serve other nodes meanwhile.
 
-"On demand" at first meant until the link came up, so one ping to a dead node had it called ten times a second for ever. The fault suite showed that when a kill fell within a founding's canvass. A wish for a link now lapses after 3 s.
+"On demand" at first meant until the link came up, so one ping to a dead node had it called ten times a second for ever. The fault suite showed that when a kill fell within a founding's canvass. A wish for a link now lapses after 3 s. `CLUSTER SLOTS` had judged a node by its link, and so showed a dead one as up wherever nobody was calling it. It now takes any node without a working link for down, and calls it: to be wrongly down for one answer costs a client less than to be wrongly up.
 
 Cheaper handshakes were not tried. Dropping the post-quantum key exchange would save about a fifth, and a restarted node has no session to resume.

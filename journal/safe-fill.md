@@ -63,3 +63,14 @@ We had thought that the miss too must come within 20 ms. With three regions, the
 Seed 50186621 (at 27bc820): after a disaster, a seat of the other region salvaged a value that every replica had. That gave it a new stamp, 10 ms before the delete's, which the miss had not reached. A salvaged write may as well be one that the miss's region never had, and once the delete has settled nothing tells the two apart. A late retry of an earlier write is the same case. The simulator still reports this one as `fill lost`.
 
 By reading, a copy between seats does it too, if it brings an older version of a key whose fill has settled, or word of a late delete, which travels without its version.
+
+## Fills that a restart withdrew
+
+A replay [settles early](restarts.md), under a horizon from later in the journal. We had taken that to change no answer. A reading found two ways in which it withdrew a fill that had no rival, and each has a story of 40 timings.
+
+| how | failed before early settling | with it | now |
+| --- | --- | --- | --- |
+| The fill settled before a write that its miss had seen was replayed. | 0 | 37 | 0 |
+| A horizon from after a cut made a deleted value's bound reach into the silent region. | 0 | 40 | 0 |
+
+Giving up early settling also passes both, but loses its speed. So fills are held until a replayed horizon covers them, and the early horizon stops at the stamps that have been read. A restart with 10 million keys then took 31 s, against 38 s on a busier machine before.

@@ -42,7 +42,7 @@ Faults under load found two collapses that no test on one machine had.
 
 ## The third attempt
 
-The machines were faster this time, by an unknown amount, and the code had gained [shorter rounds and profile-guided builds](shorter-rounds.md). With a generator on each machine, 4.4 million failed exactly as before: one machine, 1.4 times slower than the median at a checksum, saturated. We had read that as the cache running out. Its generator's record alone held the whole tail, while the other 59 generators, which used the same machine's nodes, stayed under 0.9 s. With no generator on the two slowest machines the load held, twice, and one of those runs lost a machine on the way. Half an hour's drift of the hosts took that margin away again, so `docs/scale.md` shows both.
+The machines were faster this time, by an unknown amount, and the code had gained [shorter rounds and profile-guided builds](shorter-rounds.md). With a generator on each machine, 4.4 million failed exactly as before: one machine, 1.4 times slower than the median at a checksum, saturated. We had read that as the cache running out. Its generator's record alone held the whole tail, while the other 59 generators, which used the same machine's nodes, stayed under 0.9 s. With no generator on the two slowest machines the load held, twice, and one of those runs lost a machine on the way. Half an hour's drift of the hosts took that margin away again, so `docs/scale.md` shows both. Runs at 5.6 and 6.2 million overlapped, since generators were still draining the run before, and are left out.
 
 Wrong guesses:
 
