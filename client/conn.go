@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/sysio"
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 

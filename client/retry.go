@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/secure"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 func TestNodePackage(t *testing.T) {

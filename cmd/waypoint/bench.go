@@ -12,12 +12,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/bench"
-	"github.com/waypoint-cache/waypoint/internal/bench/driver"
-	"github.com/waypoint-cache/waypoint/internal/bench/report"
-	"github.com/waypoint-cache/waypoint/internal/bench/wide"
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/secure"
+	"github.com/waypoint-cache/waypoint/internal/lab/bench"
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/wide"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 type benchCmd struct {

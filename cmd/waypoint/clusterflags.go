@@ -10,11 +10,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/secure"
+	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 // clusterFlags say which cluster a command looks at or acts on.

@@ -6,8 +6,8 @@ import (
 	"log/slog"
 	"os"
 
-	"github.com/waypoint-cache/waypoint/internal/dev"
-	"github.com/waypoint-cache/waypoint/internal/dev/demo"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/demo"
 )
 
 type demoCmd struct {

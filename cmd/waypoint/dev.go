@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/dev"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 )
 
 // devDir is where "waypoint dev" keeps a cluster, and where other commands

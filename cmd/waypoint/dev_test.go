@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
 // waypoint runs the command outside the checkout, and returns all that it printed.

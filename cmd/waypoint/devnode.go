@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
-	"github.com/waypoint-cache/waypoint/internal/daemon"
-	"github.com/waypoint-cache/waypoint/internal/dev"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev"
+	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
 )
 
 // devNodeCmd is "serve" with a dev cluster's delays, cuts and clock. It is a

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/dev"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 )
 
 type faultCmd struct {

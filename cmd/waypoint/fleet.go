@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/waypoint-cache/waypoint/internal/ctxtime"
-	"github.com/waypoint-cache/waypoint/internal/fleet"
+	"github.com/waypoint-cache/waypoint/internal/lab/fleet"
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
 )
 
 type fleetCmd struct {

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
 func writeHosts(t *testing.T, text string) string {

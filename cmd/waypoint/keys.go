@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/secure"
+	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 type keysCmd struct {

@@ -11,8 +11,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/daemon"
-	"github.com/waypoint-cache/waypoint/internal/settings"
+	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
+	"github.com/waypoint-cache/waypoint/internal/runtime/settings"
 )
 
 type serveCmd struct {

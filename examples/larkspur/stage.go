@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
 // stage is what the services run on: the cluster, its clients and the Node.js

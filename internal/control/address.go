@@ -5,7 +5,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // address says where to call, and whom to expect. A seed has only a PeerAddr.

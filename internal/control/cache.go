@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/durable"
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
 // cacheFormat numbers the layout of the cached files.

@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // sameAs reports whether a draft has no change.

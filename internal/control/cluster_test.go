@@ -18,8 +18,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/node"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Verb says what a Command does. Doing it twice does no more than once.

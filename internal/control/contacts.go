@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // contact is a node that is in no map yet, or perhaps under an old address.

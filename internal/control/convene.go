@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // A council that has lost its quorum is never repaired. The members convene a

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/link"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
 const (

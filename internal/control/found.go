@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // A region's first State, its charter, already places every shard. It has no

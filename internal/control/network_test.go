@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/link"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
 // network joins agents by pipes, so that tests can run on synctest's clock.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // Report is what a node says of itself.

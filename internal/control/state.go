@@ -8,8 +8,8 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // State is all that a region's council decides. It is immutable once shared.

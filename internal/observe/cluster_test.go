@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
 const (

@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/waypoint-cache/waypoint/internal/link"
-	"github.com/waypoint-cache/waypoint/internal/node"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/topology"
-	"github.com/waypoint-cache/waypoint/internal/version"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/runtime/version"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
 // Source is the node that is observed. Its functions must be safe for

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"

@@ -4,7 +4,7 @@ import (
 	"strconv"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/socket"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 // overtaken lets replies pass a WP.* command that is still waiting, once the

@@ -2,7 +2,7 @@ package server
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )

@@ -1,7 +1,7 @@
 package server
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 

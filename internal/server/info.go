@@ -12,9 +12,9 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/runtime/version"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/version"
 )
 
 // info answers INFO, with Redis's names for what Redis also has.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 )
 
 func TestReadyIsRefusedBeforeThereIsANode(t *testing.T) {

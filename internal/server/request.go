@@ -4,9 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/waypoint-cache/waypoint/internal/host"
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 

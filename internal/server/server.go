@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/host"
 	"github.com/waypoint-cache/waypoint/internal/observe"
-	"github.com/waypoint-cache/waypoint/internal/socket"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 // Config is what a Server is made from.

@@ -12,14 +12,14 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/observe"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 type rig struct {

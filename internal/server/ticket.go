@@ -6,7 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 )
 
 // script is run on both servers, which must give the same replies. After "~"

@@ -6,7 +6,7 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 )
 
 // aborts says which of the benchmark's bookings a fault may abort.

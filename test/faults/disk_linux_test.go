@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
 const isolatedVariable = "WAYPOINT_FAULTS_ISOLATED"

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/link"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 

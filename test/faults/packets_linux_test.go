@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
 // startRouted starts three regions of "waypoint serve" with keys. Each region has

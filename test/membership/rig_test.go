@@ -15,12 +15,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/bench/report"
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
-	"github.com/waypoint-cache/waypoint/internal/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/launch"
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/launch"
 )
 
 var (

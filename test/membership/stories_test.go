@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 func TestGrowAndShrink(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
 // The nodes of a story, by the first of each region. Each region has one recorder,

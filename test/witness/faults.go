@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
 // faults is what was done to the cluster. Its times, and those given to its methods,

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
 // A record is gzipped lines of JSON: a header, the calls in the order that they

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/secure"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 

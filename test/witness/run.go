@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
 // event is a call, with what the checks have worked out about it.

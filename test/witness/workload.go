@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
 // Every region writes the hot and the warm keys. A round's key is written once by

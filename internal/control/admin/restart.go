@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // SafeToStop returns nil if the named nodes can all be stopped now, and leave

@@ -11,7 +11,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Health is what is known of whether a node runs.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 const seatBytes = 1 << 20

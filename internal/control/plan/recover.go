@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Down returns the shards whose groups have fewer than two seats serving. No

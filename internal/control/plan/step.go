@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // CopiesPerNode is the most seats that one node is asked to copy at a time.

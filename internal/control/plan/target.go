@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Retarget takes dead and draining nodes out of a Target. If grow is set it

@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // Problem is something that an operator should look at.

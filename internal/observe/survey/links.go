@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // linkQueueBytes is a backlog that no healthy link builds up.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/link"
-	"github.com/waypoint-cache/waypoint/internal/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
 // The paths at which a node serves its health, its readiness, its Report and its topology.Map.

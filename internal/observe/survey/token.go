@@ -6,9 +6,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
-	"github.com/waypoint-cache/waypoint/internal/topology"
 )
 
 // TokenBytes returns the size, before text encoding, of a token of so many characters.

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+// ambush makes two takeovers of one group cross, which chance almost never does.
+// When a newcomer sends its fences, one is held up. The other peer answers, and
+// then restarts and takes its own seat again with the help of the old holder.
+func (w *world) ambush(m *machine) {
+	m.mapsFrom = w.now + w.length
+	w.moveSeats(m)
+	for _, other := range w.regions[m.region] {
+		other.ambushed = other != m && !other.damaged
+	}
+}
+
+// springAmbush runs before the node's frames leave.
+func (m *machine) springAmbush() {
+	for _, s := range m.node.Status().Seats {
+		if s.State == "taking" {
+			m.ambushed = false
+			m.crossTakeover(s.Shard, s.Seat)
+			return
+		}
+	}
+}
+
+func (m *machine) crossTakeover(shard keyspace.Shard, seat int) {
+	w := m.w
+	g, turn := w.groups(m.region)[shard], 1+w.IntN(2)
+	late := w.machine(g[(seat+turn)%topology.Seats].Holder.Node)
+	restarted := w.machine(g[(seat+2*turn)%topology.Seats].Holder.Node)
+	if late == m || restarted == m {
+		return
+	}
+	w.strike("crossed takeovers", m, late, restarted)
+	held := w.between(40*ms, 200*ms)
+	w.cutPipes(held, m.pipes[late.index])
+	w.after(4*w.lan, func() {
+		if !w.healed {
+			w.crashFor(restarted, ms)
+			w.cutPipes(held+200*ms, m.pipes[restarted.index])
+		}
+	})
+	w.after(held, func() { w.strikeWith([]fault{(*world).cutLink, (*world).storm}, late) })
+}

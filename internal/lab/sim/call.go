@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// session is a token, and the truth about what it stands for.
+type session struct {
+	token string
+	past  oracle.Past
+	// visited has a bit for each region that the token has been through.
+	visited uint8
+	// began is when it got its first answer.
+	began stamp.Time
+	// outbid holds writes that its own must beat, though it has not seen them.
+	outbid oracle.Set
+}
+
+func newSession() session { return session{token: token.New, began: stamp.Never} }
+
+func (s *session) merge(o *session) {
+	s.token += "." + o.token
+	s.past.Merge(&o.past)
+	s.visited |= o.visited
+	s.began, s.outbid = min(s.began, o.began), s.outbid.Or(o.outbid)
+}
+
+// write is a write as its client knows it.
+type write struct {
+	oracle.Write
+	number  int
+	visited uint8
+	ackedAt stamp.Time
+	expires stamp.Time // as reads have reported it
+	// open counts its copies that reached a node and did not get OOM.
+	open int
+	read bool
+}
+
+// call is one request to one node.
+type call struct {
+	number int
+	m      *machine
+	op     node.Op
+	keys   []int
+	write  *write // nil for a read
+	// session is the caller's as it was sent, and after success as it is then.
+	session session
+	// repeat marks a retry or a late copy, and final a call after recovery.
+	repeat, final bool
+	// then, if set, is told of the answer once that has been judged.
+	then func(*call)
+
+	start stamp.Time
+	clock stamp.Time // the node's at the start, if agreed
+	owed  oracle.Set
+	got   []int
+	// glanced is set if the node answered on the spot.
+	glanced *node.Glance
+}
+
+func (c *call) String() string {
+	text := fmt.Sprintf("op%d at %v: ", c.number, c.m)
+	if c.op.Plain {
+		text += "plain "
+	}
+	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.View: "view", node.Outbid: "outbid"}[c.op.Kind], c.keys)
+	if c.write != nil {
+		text += fmt.Sprintf(" w%d", c.write.number)
+	}
+	if c.op.TTL != 0 {
+		text += fmt.Sprintf(" ttl %v", c.op.TTL.Duration())
+	}
+	if c.op.ID.Time != 0 {
+		text += fmt.Sprintf(" id %d", c.op.ID.Time-epoch)
+	}
+	return text
+}
+
+// send has the call reach its node after a delay. A node that is down never answers.
+func (w *world) send(c *call, delay stamp.Time) {
+	w.ops++
+	c.number = w.ops
+	w.after(delay, func() {
+		c.m.whenRunning(func() {
+			if !w.healed || c.final {
+				w.submit(c)
+			}
+		})
+	})
+}
+
+func (w *world) submit(c *call) {
+	m := c.m
+	var err error
+	if c.op.Token, err = token.Parse([]byte(c.session.token)); err != nil {
+		w.failf("bad token: %v: %v", c, err)
+	}
+	for _, k := range c.keys {
+		c.op.Keys = append(c.op.Keys, slices.Clone(w.keys[k].name))
+	}
+	if wr := c.write; wr == nil {
+		c.start = w.now
+		c.owed = w.owed(c)
+	} else if wr.visited |= 1 << m.region; !wr.Delete {
+		c.op.Value = append(strconv.AppendInt(nil, int64(wr.number), 10), padding[:wr.number*7%len(padding)]...)
+	}
+	if c.write != nil {
+		c.write.open++
+	}
+	c.op.Done = func(*node.Op) {
+		i := slices.Index(m.calls, c)
+		if i < 0 {
+			w.failf("answered twice: %v", c)
+		}
+		m.calls, m.answered = slices.Delete(m.calls, i, i+1), append(m.answered, c)
+		w.pending--
+	}
+	m.enter()
+	c.clock = m.clock()
+	if w.tracing() {
+		w.logf("%v, token %s", c, w.describeToken(&c.op.Token))
+	}
+	c.start, m.calls = w.now, append(m.calls, c)
+	w.pending++
+	if !w.glance(c) {
+		m.node.Submit(&c.op)
+	}
+	m.leave()
+}
+
+// glance sometimes tries to have a read answered on the spot, as the server does
+// first.
+func (w *world) glance(c *call) bool {
+	view := c.op.Kind == node.View
+	if !view && (c.op.Kind != node.Get || c.op.Plain || len(c.keys) > 1) || c.final || w.percent(40) {
+		return false
+	}
+	g := &node.Glance{View: view, Keys: c.op.Keys, Token: c.op.Token}
+	for _, k := range c.keys {
+		g.Spots = append(g.Spots, node.Spot{Hash: keyspace.Hash(w.keys[k].name), Shard: w.keys[k].shard})
+	}
+	if c.m.node.Warm(g.Spots); !c.m.node.Glance(g) {
+		return false
+	}
+	w.count("reads answered at a glance")
+	c.op.Token, c.glanced = g.Token, g
+	for _, v := range g.Values {
+		c.op.Results = append(c.op.Results, node.Result{Found: v.Found, Value: slices.Clone(v.Bytes), Expires: v.Expires})
+	}
+	c.op.Done(&c.op)
+	return true
+}
+
+// padding makes values differ in size.
+const padding = "                                        "
+
+// answer judges what a node said.
+func (w *world) answer(c *call) {
+	if c.write == nil && w.now-c.start > readWithin && c.m.disturbed <= c.start {
+		w.failf("slow read: %v took %v", c, (w.now - c.start).Duration())
+	}
+	// The buffers are the caller's again, so a node that kept them must show.
+	clear(c.op.Value)
+	for _, key := range c.op.Keys {
+		clear(key)
+	}
+	if c.op.Err != nil {
+		w.logf("op%d refused: %v", c.number, c.op.Err)
+		if c.final && c.start < w.convergeBy && errors.Is(c.op.Err, node.ErrTryAgain) && c.write == nil {
+			// It was sent early to save time, and the cluster has until then.
+			c.op = node.Op{}
+			w.send(c, max(w.convergeBy-w.now, 0))
+			return
+		}
+		w.judgeRefusal(c)
+	} else {
+		s := &c.session
+		s.token, s.began = c.op.Token.String(), min(s.began, w.now)
+		s.visited |= 1 << c.m.region
+		s.past.Regions |= s.visited
+		if len(s.token) > maxTokenChars {
+			w.failf("long token: %v gave %d characters", c, len(s.token))
+		}
+		switch {
+		case c.write != nil:
+			w.acknowledge(c)
+		case c.op.Kind != node.Outbid:
+			w.judgeRead(c)
+		}
+	}
+	if c.then != nil {
+		c.then(c)
+	}
+}
+
+func (w *world) acknowledge(c *call) {
+	wr := c.write
+	w.count("writes acknowledged")
+	if w.tracing() {
+		w.logf("op%d acknowledged w%d, token %s", c.number, wr.number, w.describeToken(&c.op.Token))
+	}
+	// A fill is acknowledged even if it has lost, and so promises nothing.
+	if wr.Fill == nil {
+		wr.ackedAt, wr.Latest = min(wr.ackedAt, w.now), min(wr.Latest, w.moment().Clock)
+		w.acked[c.m.region].Add(wr.number)
+		w.history.Follow(&c.session.past, wr.number)
+	}
+}
+
+func (w *world) judgeRead(c *call) {
+	w.count("reads checked")
+	if len(c.op.Results) != len(c.keys) {
+		w.failf("wrong count: %v gave %d results", c, len(c.op.Results))
+	}
+	for _, r := range c.op.Results {
+		n := oracle.Miss
+		if r.Found {
+			var err error
+			digits := bytes.TrimRight(r.Value, " ")
+			if n, err = strconv.Atoi(string(digits)); err != nil || n >= len(w.writes) || len(r.Value)-len(digits) != n*7%len(padding) {
+				w.failf("invented: %v gave %q", c, r.Value)
+			}
+			w.writes[n].read = true
+			w.judgeDeadline(c, w.writes[n], r.Expires)
+		}
+		c.got = append(c.got, n)
+	}
+	if w.tracing() {
+		w.logf("op%d got w%v, token %s", c.number, c.got, w.describeToken(&c.op.Token))
+	}
+	w.check(c, c.owed)
+}
+
+// check asks the oracle about a read, and adds what it got to its session's past.
+func (w *world) check(c *call, owed oracle.Set) {
+	read := oracle.Read{
+		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session),
+	}
+	if w.lostRegion != 0 && w.now >= w.sealedAt {
+		read.Destroyed = w.atRisk
+	}
+	if err := w.history.Check(&read, &c.session.past); err != nil {
+		w.failf("%v: %v", err, c)
+	}
+}
+
+// describeToken is for the trace alone: no check looks inside a token.
+func (w *world) describeToken(t *token.Token) string {
+	if t.Cluster == 0 {
+		return token.New
+	}
+	text := fmt.Appendf(nil, "{now %d cut %v", t.Now-epoch, w.relative(t.Cut))
+	for _, recent := range t.Recent() {
+		text = fmt.Appendf(text, " %c@%d", 'A'+recent.Region, recent.Safe-epoch)
+	}
+	return string(text) + "}"
+}

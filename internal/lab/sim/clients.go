@@ -1,0 +1,283 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// finalWrites is how many writes are kept back for the checks after recovery.
+const finalWrites = 16
+
+// client runs one session after another, an operation at a time.
+type client struct {
+	w *world
+	session
+	at      *machine
+	lastKey int
+	// turn rises when the client moves on, so that late answers are not adopted.
+	turn int
+}
+
+func (w *world) startClients() {
+	w.clientsFrom, w.firstOffset = w.now, w.offset
+	for range w.clients {
+		c := &client{w: w, session: newSession(), at: pick(w.dice, w.machines...)}
+		w.users = append(w.users, c)
+		c.rest()
+	}
+	for range w.scouts {
+		w.after(w.between(0, w.length), func() { w.scout(pick(w.dice, w.machines...)) })
+	}
+}
+
+// rest ends the client's turn, and begins the next soon or after a while.
+func (c *client) rest() {
+	w := c.w
+	c.turn++
+	w.after(pick(w.dice, w.between(0, 100), w.between(0, 4*w.think)), c.travel)
+}
+
+// travel may change the client's session and node before its next operation.
+func (c *client) travel() {
+	w := c.w
+	if w.healed {
+		return
+	}
+	from := []int{c.at.region}
+	if w.percent(w.hops) {
+		c.at = pick(w.dice, w.machines...)
+	} else if w.percent(60) {
+		c.at = pick(w.dice, w.regions[c.at.region]...)
+	}
+	other := pick(w.dice, w.users...)
+	switch {
+	case w.percent(6):
+		c.session = newSession()
+	case !w.percent(w.merges) || w.hops == 0 && other.at.region != c.at.region:
+	case w.percent(50) || strings.Count(c.token+other.token, ".") > 8:
+		c.session, c.lastKey, from = other.session, other.lastKey, append(from, other.at.region)
+	default:
+		c.merge(&other.session)
+		from = append(from, other.at.region)
+	}
+	// A token crosses the same network as the writes. Only a run that allows
+	// refusals lets it overtake them.
+	var delay stamp.Time
+	if w.gentle() || w.percent(50) {
+		for r := range w.regions {
+			if slices.Contains(from, r) || c.visited>>r&1 != 0 && w.gentle() {
+				delay = max(delay, w.journey(r, c.at.region))
+			}
+		}
+	}
+	w.after(delay, c.act)
+}
+
+// journey returns how long a token takes between two regions. While a Partition
+// run's cut lasts, it may have to go round by the third.
+func (w *world) journey(from, to int) stamp.Time {
+	// A cut in either direction ends the connection.
+	if p := w.regions[from][0].pipes[w.regions[to][0].index]; from == to || p.cuts+p.back.cuts == 0 || !w.gentle() {
+		return w.wan[from][to]
+	}
+	via := maxRegions - from - to // the indexes add up to their number
+	return max(w.wan[from][to], w.wan[from][via]+w.wan[via][to])
+}
+
+func (c *client) act() {
+	w := c.w
+	switch {
+	case w.healed:
+	case c.at.node == nil:
+		c.rest()
+	case w.percent(w.updates) && w.mayWrite():
+		c.update()
+	default:
+		c.read()
+	}
+}
+
+func (w *world) mayWrite() bool { return !w.healed && len(w.writes) < oracle.MaxWrites-finalWrites }
+
+func (c *client) someKey() int {
+	if !c.w.percent(25) {
+		c.lastKey = c.w.IntN(len(c.w.keys))
+	}
+	return c.lastKey
+}
+
+// await returns a call's continuation. It adopts the answer and goes on with
+// next, unless the client has moved on.
+func (c *client) await(next func(*call)) func(*call) {
+	turn := c.turn
+	return func(call *call) {
+		if c.turn != turn {
+			return
+		}
+		if call.op.Err == nil {
+			c.session = call.session
+		} else if errors.Is(call.op.Err, node.ErrLost) && c.w.percent(30) {
+			c.session = newSession()
+		}
+		next(call)
+	}
+}
+
+// unlessAnswered does something after d if the client is still in this turn.
+func (c *client) unlessAnswered(d stamp.Time, do func()) {
+	turn := c.turn
+	c.w.after(d, func() {
+		if c.turn == turn {
+			do()
+		}
+	})
+}
+
+func (c *client) read() {
+	w := c.w
+	call := &call{m: c.at, keys: w.someKeys(c.someKey()), session: c.session, op: node.Op{Plain: w.percent(w.plain)}}
+	call.then = c.await(c.afterRead)
+	w.sendRead(call, w.between(0, 100))
+	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)
+}
+
+// afterRead answers a miss with a fill. The filler reads the database at once
+// and may be slow to write, so any write issued from now on stands for an update
+// of the database that the fill's value predates.
+func (c *client) afterRead(read *call) {
+	w := c.w
+	i := slices.Index(read.got, oracle.Miss)
+	if i < 0 || !w.keys[read.keys[i]].fills || read.op.Results[i].Ticket.At == 0 || w.percent(10) {
+		c.rest()
+		return
+	}
+	c.turn++
+	missed := w.moment()
+	w.after(w.spread(100, 60*ms), func() {
+		if !w.mayWrite() {
+			c.rest()
+			return
+		}
+		c.write(node.Op{Kind: node.Fill, Ticket: read.op.Results[i].Ticket}, read.keys[i], &missed)
+	})
+}
+
+func (c *client) update() {
+	w, key := c.w, c.someKey()
+	op := node.Op{Kind: node.Set, Plain: w.percent(w.plain)}
+	if w.keys[key].deletes && w.percent(40) {
+		op.Kind = node.Del
+	}
+	if op.Plain && op.Kind == node.Set && w.percent(30) {
+		c.outbidAndSet(key)
+		return
+	}
+	c.write(op, key, nil)
+}
+
+// outbidAndSet is how the server runs plain SETs that were pipelined.
+func (c *client) outbidAndSet(key int) {
+	w := c.w
+	acked := w.acked[c.at.region]
+	ask := &call{m: c.at, keys: []int{key}, session: c.session, op: node.Op{Kind: node.Outbid}}
+	ask.then = c.await(func(*call) {
+		if ask.op.Err != nil || !w.mayWrite() {
+			c.rest()
+			return
+		}
+		for n := range acked.All() {
+			if w.writes[n].Key == key {
+				c.outbid.Add(n)
+			}
+		}
+		c.turn++
+		c.write(node.Op{Kind: node.Set}, key, nil)
+	})
+	w.send(ask, 0)
+	c.unlessAnswered(readWithin, c.rest)
+}
+
+func (c *client) write(op node.Op, key int, missed *oracle.Moment) {
+	w := c.w
+	if op.Kind != node.Del && w.keys[key].ttls && w.percent(60) {
+		op.TTL = w.spread(2*ms, w.length)
+	}
+	if !op.Plain && w.percent(90) {
+		op.ID = stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()}
+		if w.percent(w.oddIDs) {
+			op.ID.Time += pick(w.dice, -w.spread(ms, 300*ms), w.spread(ms, 300*ms))
+		}
+	}
+	first := w.issue(op, key, c.at, c.session, missed)
+	tries := 0
+	var try func()
+	copyTo := func(m *machine) *call {
+		first.write.Past.Regions |= 1 << m.region
+		return &call{m: m, op: op, keys: first.keys, write: first.write, session: first.session, repeat: tries > 0}
+	}
+	elsewhere := func() *machine {
+		if !w.gentle() && w.percent(w.hops) {
+			return pick(w.dice, w.machines...)
+		}
+		return pick(w.dice, w.regions[c.at.region]...)
+	}
+	try = func() {
+		// Without an ID, sending it again would be another write.
+		if tries == 3 || tries > 0 && op.ID.Time == 0 {
+			c.rest()
+			return
+		}
+		if tries > 0 {
+			c.at = elsewhere()
+		}
+		attempt := copyTo(c.at)
+		attempt.then = c.await(c.afterWrite)
+		tries++
+		w.send(attempt, w.between(0, 100))
+		c.unlessAnswered(w.spread(5*ms, 150*ms), try)
+	}
+	try()
+	if op.ID.Time != 0 && w.percent(8) {
+		w.count("late copies")
+		w.send(copyTo(elsewhere()), w.spread(100, w.length))
+	}
+}
+
+// afterWrite is where a fault or a reader is most likely to find a weak spot.
+func (c *client) afterWrite(done *call) {
+	w := c.w
+	if done.op.Err != nil {
+		return
+	}
+	if w.percent(3) {
+		w.after(0, func() { w.hit(done.m) })
+	}
+	if !w.gentle() && w.percent(30) {
+		w.send(&call{m: pick(w.dice, w.regions[done.m.region]...), keys: done.keys, session: done.session}, 0)
+	}
+	c.rest()
+}
+
+// issue tells the oracle of a new write, and returns a call that makes it.
+func (w *world) issue(op node.Op, key int, at *machine, s session, missed *oracle.Moment) *call {
+	wr := &write{visited: s.visited, ackedAt: stamp.Never}
+	wr.Write = oracle.Write{Key: key, Delete: op.Kind == node.Del, TTL: op.TTL, Fill: missed, Past: s.past, Latest: stamp.Never}
+	wr.Past.Regions |= 1 << at.region
+	if op.ID.Time != 0 && missed == nil {
+		w.highest = max(w.highest, op.ID.Time)
+		wr.Earliest, wr.Latest = op.ID.Time, w.moment().Clock
+	}
+	mustBeat := s.outbid
+	if op.Plain {
+		mustBeat = mustBeat.Or(w.acked[at.region])
+	}
+	wr.number = w.history.Issue(&wr.Write, mustBeat.Without(w.atRisk))
+	w.writes = append(w.writes, wr)
+	w.noteRisk(wr)
+	return &call{m: at, op: op, keys: []int{key}, write: wr, session: s}
+}

@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// control stands in for the control plane: it publishes maps, and learns what
+// came of them from the nodes' Status.
+type control struct {
+	current *topology.Map
+	serial  map[*topology.Map]int
+}
+
+// edit publishes a change to one region. Each node learns of it in its own time.
+func (w *world) edit(r int, change func(*topology.Region)) {
+	c := &w.control
+	if c.current == nil {
+		c.current, c.serial = &topology.Map{Cluster: 7, Shards: w.shards}, map[*topology.Map]int{}
+	}
+	next := *c.current
+	var region topology.Region
+	if old := next.Regions[r]; old != nil {
+		region = *old
+		region.Groups = slices.Clone(old.Groups)
+	}
+	region.Version++
+	change(&region)
+	next.Regions[r], c.current = &region, &next
+	c.serial[c.current] = len(c.serial) + 1
+	w.logf("map %d: region %c has %v, founding %t", len(c.serial), 'A'+r, region.Groups, region.Founding)
+	for _, m := range w.machines {
+		m.offerMap()
+	}
+}
+
+func (m *machine) offerMap() {
+	w, offered := m.w, m.w.control.current
+	if m.node == nil || m.view == offered {
+		return
+	}
+	delay := w.spread(200, 30*ms)
+	if !w.healed {
+		delay += max(m.mapsFrom-w.now, 0)
+	}
+	w.after(delay, func() { m.whenRunning(func() { m.learn(offered) }) })
+}
+
+// learn hands the node a map, unless it has a later one.
+func (m *machine) learn(offered *topology.Map) {
+	if serial := m.w.control.serial; serial[offered] > serial[m.view] {
+		m.w.logf("%v gets map %d", m, serial[offered])
+		m.view = offered
+		m.enter()
+		m.node.SetMap(offered)
+		m.leave()
+	}
+}
+
+func (w *world) addRegion(r int) {
+	w.edit(r, func(region *topology.Region) {
+		region.Name, region.Founding = string(rune('A'+r)), true
+		for _, m := range w.regions[r] {
+			region.Nodes = append(region.Nodes, topology.Node{ID: m.id, Name: m.String(), Zone: string(rune('a' + m.zone))})
+		}
+		var err error
+		if region.Groups, err = topology.Place(region.Nodes, w.shards); err != nil {
+			w.failf("placement: %v", err)
+		}
+	})
+	if w.now > 0 {
+		w.count("fault: region added")
+	}
+	for _, m := range w.regions[r] {
+		w.after(w.between(0, 5*ms), func() {
+			m.view = w.control.current
+			m.start()
+		})
+	}
+}
+
+func (w *world) machine(id topology.NodeID) *machine {
+	return w.regions[id.Region()][id/stamp.MaxRegions-1]
+}
+
+// groups returns a region's groups, or none if it has not been added or is retired.
+func (w *world) groups(r int) []topology.Group {
+	if m := w.control.current; m.Live(stamp.Region(r)) {
+		return m.Regions[r].Groups
+	}
+	return nil
+}
+
+// serves reports whether a claim's node says that it serves the seat under it.
+// Grants count by seat, and a node with an old map may still sit in another.
+func (w *world) serves(c topology.Claim, shard, seat int) bool {
+	if m := w.machine(c.Node); m.running() {
+		for _, s := range m.node.Status().Seats {
+			if s.Shard == keyspace.Shard(shard) && s.Seat == seat && s.Grant == c.Grant && s.Serving {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *machine) ready() bool {
+	return m.running() && m.view == m.w.control.current && m.node.Status().Ready
+}
+
+// watch completes moves and foundings, and notes who has recovered.
+func (w *world) watch() {
+	for r := range w.regions {
+		founded := len(w.groups(r)) > 0 && w.control.current.Regions[r].Founding
+		for shard, g := range w.groups(r) {
+			served := false
+			for i, seat := range g {
+				served = served || founded && w.serves(seat.Holder, shard, i)
+				if seat.Next.Node != 0 && w.serves(seat.Next, shard, i) {
+					w.count("moves completed")
+					w.scoutAround(w.machine(seat.Next.Node))
+					w.edit(r, func(region *topology.Region) { region.Groups[shard][i] = topology.Seat{Holder: seat.Next} })
+				}
+			}
+			founded = founded && served
+		}
+		if founded {
+			w.edit(r, func(region *topology.Region) { region.Founding = false })
+		}
+	}
+	for _, m := range w.machines {
+		if m.damaged && m.ready() {
+			m.damaged = false
+			w.scoutAround(m)
+		}
+	}
+	w.noteRecovery()
+	w.after(w.between(ms, 15*ms), w.watch)
+}
+
+// othersSound reports whether the seats of g but one have all their data.
+func (w *world) othersSound(g topology.Group, but int) bool {
+	for i, s := range g {
+		if i != but && (s.Next.Node != 0 || w.machine(s.Holder.Node).damaged) {
+			return false
+		}
+	}
+	return true
+}
+
+// expendable reports whether m may lose its data within the fault budget.
+func (w *world) expendable(m *machine) bool {
+	for _, g := range w.groups(m.region) {
+		if seat, _, ok := g.Find(m.id); ok && !w.othersSound(g, seat) {
+			return false
+		}
+	}
+	return true
+}
+
+// moveSeats gives some of m's seats, or seats that m is taking, to others. If a
+// move is under way, this abandons it.
+func (w *world) moveSeats(m *machine) {
+	all := w.percent(50)
+	for shard, g := range w.groups(m.region) {
+		i, _, ok := g.Find(m.id)
+		if !ok || !w.othersSound(g, i) || !all && w.percent(50) {
+			continue
+		}
+		to := pick(w.dice, w.regions[m.region]...)
+		if seat, _, in := g.Find(to.id); in && seat != i {
+			to = w.machine(g[i].Holder.Node)
+		}
+		if g[i].Next.Node != 0 {
+			w.strike("move abandoned", m)
+		} else {
+			w.strike("move", m)
+		}
+		claim := topology.Claim{Node: to.id, Grant: max(g[i].Holder.Grant, g[i].Next.Grant) + 1}
+		w.edit(m.region, func(region *topology.Region) { region.Groups[shard][i].Next = claim })
+	}
+}
+
+// settled reports whether the map is at rest and every node is ready under it.
+func (w *world) settled() bool {
+	for r, machines := range w.regions {
+		region := w.control.current.Regions[r]
+		if region == nil || region.Retired {
+			continue
+		}
+		if region.Founding || slices.ContainsFunc(machines, func(m *machine) bool { return !m.ready() }) {
+			return false
+		}
+		for _, g := range region.Groups {
+			if slices.ContainsFunc(g[:], func(s topology.Seat) bool { return s.Next.Node != 0 }) {
+				return false
+			}
+		}
+	}
+	return true
+}

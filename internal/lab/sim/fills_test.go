@@ -1,0 +1,144 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A write whose ID is old is remembered once it has settled, in case a fill's miss
+// has not seen it. The fill here comes after that, with a ticket from before.
+func TestOnlyAWriteThatItsMissDidNotSeeSpoilsAFill(t *testing.T) {
+	for name, story := range map[string]struct{ resent, rival bool }{
+		"the delete that it saw": {},
+		"a copy of that delete":  {resent: true},
+		"an older delete":        {rival: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				m := w.machines[0]
+				w.runFor(second)
+				deleteOf := func(age stamp.Time) node.Op {
+					return node.Op{Kind: node.Del, ID: stamp.Version{Time: w.now + w.offset - age, Rand: w.Uint64()}}
+				}
+				op := deleteOf(100 * ms)
+				del := w.ask(w.issue(op, 0, m, newSession(), nil))
+				miss := &call{m: m, keys: del.keys, session: del.session}
+				w.finalCall(miss)
+				missed := w.moment()
+				if story.resent {
+					w.expect(nil, w.ask(&call{m: w.machines[1], op: op, keys: del.keys, write: del.write, session: newSession(), repeat: true}))
+				}
+				if story.rival {
+					w.expect(nil, w.ask(w.issue(deleteOf(200*ms), 0, m, newSession(), nil)))
+				}
+				w.runFor(200 * ms)
+				fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, m, miss.session, &missed))
+				w.expect(nil, fill)
+				w.runFor(200 * ms)
+				for _, m := range w.machines {
+					if got := w.get(m, 0, fill.session).got[0]; (got == fill.write.number) == story.rival {
+						w.failf("%v gave w%d after the fill w%d", m, got, fill.write.number)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A region gets a fill before the writes that its miss saw, and so keeps it
+// unsettled until they have come. A replay must not take them for rivals.
+func TestARestartWithdrawsNoFill(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+		filler, writer, late := w.regions[0][0], w.regions[1][0], w.regions[2]
+		w.runFor(second)
+		mendWriter, mendFiller := w.cutBetween(late, w.regions[1]), w.cutBetween(late, w.regions[0])
+		wrote := w.set(writer, 0, newSession())
+		w.runFor(200 * ms)
+		del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, writer, wrote, nil))
+		w.runFor(200 * ms)
+		fill := w.missAndFill(filler, del)
+		for range 200 {
+			w.set(filler, 1, newSession())
+		}
+		w.runFor(second)
+		mendFiller()
+		mendWriter()
+		w.expectFillThroughRestarts(fill, late)
+	})
+}
+
+// The delete came so soon after the value that the seats keep only a bound on that
+// value's stamp. In a replay the bound must not reach into the region that was cut off.
+func TestARestartWithdrawsNoFillMadeDuringACut(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		m := w.regions[0][0]
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		w.runFor(second)
+		del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, m, w.set(m, 0, newSession()), nil))
+		w.runFor(500 * ms)
+		fill := w.missAndFill(m, del)
+		w.runFor(500 * ms)
+		mend()
+		w.expectFillThroughRestarts(fill, w.regions[0][1:])
+	})
+}
+
+// The fill comes once the value and its delete have settled everywhere.
+func TestAFillLandsIfItsMissOrItsDeleteIsClearOfTheLastValue(t *testing.T) {
+	for name, story := range map[string]struct {
+		toDelete, toMiss stamp.Time
+		cut              bool
+	}{
+		"a later miss":            {toMiss: 150 * ms},
+		"a later delete":          {toDelete: 320 * ms},
+		"a later delete in a cut": {toDelete: 320 * ms, cut: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+				m, mend := w.regions[0][0], func() {}
+				if w.runFor(second); story.cut {
+					mend = w.isolateRegion(1)
+				}
+				w.runFor(second)
+				wrote := w.set(m, 0, newSession())
+				w.runFor(story.toDelete)
+				del := w.ask(w.issue(node.Op{Kind: node.Del}, 0, m, wrote, nil))
+				w.runFor(story.toMiss)
+				fill := w.missAndFillAfter(m, del, func() { mend(); w.runFor(second) })
+				w.runFor(second)
+				if got := w.get(m, 0, fill.session).got[0]; got != fill.write.number {
+					w.failf("a read gave w%d and not the fill w%d", got, fill.write.number)
+				}
+			})
+		})
+	}
+}
+
+func (w *world) missAndFill(m *machine, del *call) *call {
+	return w.missAndFillAfter(m, del, func() {})
+}
+
+func (w *world) missAndFillAfter(m *machine, del *call, meanwhile func()) *call {
+	miss := &call{m: m, keys: del.keys, session: del.session}
+	w.finalCall(miss)
+	missed := w.moment()
+	meanwhile()
+	fill := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 0, m, miss.session, &missed))
+	w.expect(nil, fill)
+	return fill
+}
+
+// expectFillThroughRestarts restarts often enough for every lead of Foresee.
+func (w *world) expectFillThroughRestarts(fill *call, victims []*machine) {
+	for restarts := range 10 {
+		w.runFor(second)
+		w.awaitReady()
+		if got := w.get(fill.m, 0, fill.session).got[0]; got != fill.write.number {
+			w.failf("after %d restarts, a read gave w%d and not the fill w%d", restarts, got, fill.write.number)
+		}
+		w.crashFor(victims[restarts%len(victims)], 100*ms)
+	}
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+// A trio is put back to a moment when its map said Founding, and hears from nobody
+// who knows that its seats have moved since.
+func TestAStaleMapThatSaysFoundingStartsNoSecondGroup(t *testing.T) {
+	for name, recovered := range map[string]bool{"the first map": false, "a map from a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{6}, func(p *plan) { p.shards = 2 }, func(w *world) {
+				former, present := w.machines[:3], w.machines[3:]
+				stale := w.control.firstMap()
+				if recovered {
+					stale = w.giveUpAndRecover(0, former)
+				}
+				w.moveGroup(present)
+				wrote := w.set(present[0], 0, newSession())
+				w.runFor(100 * ms) // no map is on its way any more
+				restore(former)
+				defer w.cutBetween(former, present)()
+				for _, m := range former {
+					m.view, m.mapsFrom = stale, w.now+hour
+					m.start()
+				}
+				for range 15 {
+					w.runFor(200 * ms)
+					w.get(pick(w.dice, former...), 0, wrote)
+					w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, pick(w.dice, former...), newSession(), nil)))
+				}
+			})
+		})
+	}
+}
+
+func TestARecoveryNeedsNoMajorityOfNodes(t *testing.T) {
+	direct(t, Disaster, []int{9}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		heirs, gone := w.machines[:3], w.machines[3:]
+		w.destroyed(0, w.groups(0)[1])
+		restore(gone)
+		w.rebuiltFrom = w.now
+		w.edit(0, func(region *topology.Region) {
+			region.Founding = true
+			for seat, m := range heirs {
+				region.Groups[1][seat].Holder = topology.Claim{Node: m.id, Grant: 2}
+			}
+		})
+		if !w.runUntil(w.now+recoverWithin, func() bool { return !slices.ContainsFunc(heirs, (*machine).rebuilding) }) {
+			w.failf("the group has not been founded again")
+		}
+		w.set(heirs[0], 1, newSession())
+		for _, m := range gone {
+			m.view = w.control.current
+			m.start()
+		}
+	})
+}
+
+func (c *control) firstMap() *topology.Map {
+	for m, serial := range c.serial {
+		if serial == 1 {
+			return m
+		}
+	}
+	return nil
+}
+
+// moveGroup moves the seats of the first shard to other machines, one at a time.
+func (w *world) moveGroup(to []*machine) {
+	for seat, m := range to {
+		claim := topology.Claim{Node: m.id, Grant: w.groups(m.region)[0][seat].Holder.Grant + 1}
+		w.edit(m.region, func(region *topology.Region) { region.Groups[0][seat].Next = claim })
+		if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(m.region)[0][seat].Holder.Node == m.id }) {
+			w.failf("seat %d has not moved", seat)
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// The heartbeat stretches while the read waits, so no tick falls near its deadline.
+func TestAReadIsRefusedInTimeThoughRoundsBeginMeanwhile(t *testing.T) {
+	longRounds := func(p *plan) { p.tuning.FullRound = 1 << 20 } // however much work the node has
+	direct(t, Chaos, []int{3}, longRounds, func(w *world) {
+		m := w.machines[0]
+		w.load(m, 100, 50)
+		w.runFor(second)
+		for _, other := range w.machines[1:] {
+			other.pause()
+		}
+		for range 20 {
+			m.wait, m.waitEnds, w.strained = 0, w.now+second, true
+			w.runFor(100 * ms)
+			w.after(w.between(0, 20*ms), func() { m.wait = ms })
+			c := w.ask(&call{m: m, op: node.Op{Plain: true}, keys: []int{0}, session: newSession()})
+			if !c.op.Refused() || m.round == 0 {
+				w.failf("%v gave %v in rounds of %v", c, c.op.Err, m.round.Duration())
+			}
+		}
+		for _, other := range w.machines[1:] {
+			other.resume()
+		}
+	})
+}

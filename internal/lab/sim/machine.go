@@ -1,0 +1,281 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+// epoch is the true time at which every run begins.
+const epoch = 1_800_000_000 * second
+
+// machine hosts one node, as the server does.
+type machine struct {
+	w      *world
+	id     topology.NodeID
+	index  int
+	region int
+	zone   int
+	pipes  []*pipe // by the index of the other end
+
+	node     *node.Node // nil while it is down
+	arena    *slab.Arena
+	boots    int
+	view     *topology.Map // nil until its region is added
+	disk     disk
+	paused   bool
+	keptDown bool
+	held     []func() // what came while it was paused
+	// damaged says that it may have lost data, and has not been ready since.
+	damaged bool
+	// disturbed is when it was last down, paused or cut off; Never while it is.
+	disturbed stamp.Time
+	// ambushed says that its next takeover will be interfered with.
+	ambushed bool
+	// mapsFrom is the time before which no new map reaches it.
+	mapsFrom stamp.Time
+	state    string // as last traced
+
+	monoOrigin, skew stamp.Time
+	driftPPM         stamp.Time
+	tickAt           stamp.Time
+	flushDue         bool
+	tick, flush      func()
+	strain
+
+	calls    []*call // submitted and not answered
+	answered []*call // waiting for the journal
+}
+
+func (m *machine) String() string { return fmt.Sprintf("%c%d", 'A'+m.region, m.id/stamp.MaxRegions) }
+
+func (w *world) buildMachines() {
+	for r, n := range w.nodes {
+		for i := range n {
+			m := &machine{w: w, id: topology.MakeID(stamp.Region(r), i+1), index: len(w.machines), region: r, zone: i % topology.Seats}
+			m.tick, m.flush = m.onTick, m.onFlush
+			m.damaged, m.driftPPM = true, w.between(-200, 200)
+			if w.percent(50) {
+				m.skew = w.between(-w.skew, w.skew)
+			}
+			w.machines = append(w.machines, m)
+		}
+		w.regions = append(w.regions, w.machines[len(w.machines)-n:])
+	}
+	for i, a := range w.machines {
+		a.pipes = make([]*pipe, len(w.machines))
+		for _, b := range w.machines[:i] {
+			w.wire(a, b)
+		}
+	}
+}
+
+// links returns the pipes from m.
+func (m *machine) links() []*pipe {
+	return slices.Concat(m.pipes[:m.index], m.pipes[m.index+1:])
+}
+
+func (m *machine) running() bool { return m.node != nil && !m.paused }
+
+func (m *machine) mono() stamp.Time { return m.monoOrigin + m.w.now + m.w.now*m.driftPPM/1e6 }
+
+func (m *machine) wall() stamp.Time { return epoch + m.w.now + m.skew }
+
+func (m *machine) start() {
+	w := m.w
+	if m.node != nil || m.keptDown {
+		return
+	}
+	w.logf("%v starts with %d batches, whole %t, wall clock %+d", m, len(m.disk.batches), m.disk.whole, m.skew)
+	m.boots++
+	m.monoOrigin, m.tickAt, m.disturbed = w.between(0, 1000*second), stamp.Never, w.now
+	m.arena, m.round = slab.NewOnHeap(), 0
+	m.node = node.New(node.Config{
+		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), Tuning: w.tuning,
+		MemoryLimit: cmp.Or(w.memory, memoryLimit), Evict: w.evict,
+	}, m)
+	foreseen, lead := 0, 1<<(m.boots%5*3)
+	for i, batch := range m.disk.batches {
+		for ; foreseen < min(i+lead, len(m.disk.batches)); foreseen++ {
+			m.node.Foresee(m.disk.batches[foreseen])
+		}
+		batch = slices.Clone(batch)
+		if err := m.node.Replay(batch); err != nil {
+			w.failf("bad journal: %v: %v", m, err)
+		}
+		clear(batch) // shows up a node that keeps it
+	}
+	m.node.Start(m.mono(), m.wall(), m.disk.whole)
+	m.disk.whole = true
+	m.leave()
+	m.offerMap()
+	for _, p := range m.links() {
+		p.dial()
+	}
+}
+
+// stop kills the process. Its peers notice within notice.
+func (m *machine) stop(notice stamp.Time) {
+	if m.node == nil {
+		return
+	}
+	m.addCounters()
+	m.node, m.paused, m.disturbed, m.disk.checkpointing = nil, false, stamp.Never, false
+	for _, p := range m.links() {
+		p.wantedUntil, p.known = 0, 0
+		p.back.items, p.back.bytes = nil, 0
+		p.sever(notice)
+		p.back.wake()
+	}
+	m.w.pending -= len(m.calls)
+	m.calls, m.held = nil, nil
+}
+
+func (m *machine) pause() {
+	m.paused, m.disturbed = true, stamp.Never
+	for _, p := range m.links() {
+		p.timeOutIf(func() bool { return m.paused })
+	}
+}
+
+func (m *machine) resume() {
+	if !m.paused {
+		return
+	}
+	m.w.logf("%v resumes", m)
+	m.paused, m.disturbed = false, m.w.now
+	// Timers, clients and links all compete to be first.
+	for _, do := range m.held {
+		m.w.after(m.w.between(0, 200), func() { m.whenRunning(do) })
+	}
+	m.held = nil
+	for _, p := range m.links() {
+		m.w.after(m.w.between(0, 200), p.back.wake)
+		p.dial()
+	}
+}
+
+// whenRunning does something now, or after a pause, or never if the node is down.
+func (m *machine) whenRunning(do func()) {
+	if m.paused {
+		m.held = append(m.held, do)
+	} else if m.node != nil {
+		do()
+	}
+}
+
+// enter and leave go around every use of the node.
+func (m *machine) enter() {
+	m.node.Advance(m.mono(), m.wall())
+	m.w.observeClock(m)
+}
+
+func (m *machine) leave() {
+	w := m.w
+	if m.ambushed {
+		m.springAmbush()
+	}
+	if m.node.Dirty() {
+		if m.round > 0 || w.Uint32()%4 == 0 {
+			m.flushSoon()
+		} else {
+			m.node.Flush()
+		}
+	}
+	if m.node.Backlogged() {
+		m.flushSoon()
+	}
+	if m.node.JournalDue() {
+		m.writeJournal()
+	}
+	w.observeClock(m)
+	if at := w.now + max(m.node.NextTick()-m.mono(), 0); at < m.tickAt-timerSlack {
+		m.tickAt = at + w.between(1, timerSlack)
+		w.queue.push(m.tickAt, m.tick)
+	}
+	answered := m.answered
+	m.answered = nil
+	for _, c := range answered {
+		w.answer(c)
+	}
+	if w.tracing() {
+		m.logState()
+	}
+}
+
+// timerSlack is how late a timer may fire.
+const timerSlack = 200
+
+func (m *machine) onTick() {
+	if m.w.now < m.tickAt || m.node == nil {
+		return
+	}
+	if m.paused {
+		m.held = append(m.held, m.tick)
+		return
+	}
+	m.tickAt = stamp.Never
+	m.enter()
+	if m.mono() >= m.node.NextTick() {
+		m.noteWaits()
+		m.node.Tick()
+	}
+	m.leave()
+}
+
+func (m *machine) flushSoon() {
+	if !m.flushDue {
+		m.flushDue = true
+		m.w.after(m.restOfRound()+m.w.between(0, 200), m.flush)
+	}
+}
+
+func (m *machine) onFlush() {
+	m.flushDue = false
+	m.whenRunning(func() {
+		m.enter()
+		m.noteWaits()
+		m.node.SendBacklog()
+		m.node.Flush()
+		m.leave()
+		m.lull()
+	})
+}
+
+// lull is host.Lull: it comes once the output has left, and never during rounds.
+func (m *machine) lull() {
+	if m.running() && m.round == 0 {
+		m.node.SettleAhead()
+	}
+}
+
+func (m *machine) logState() {
+	status := m.node.Status()
+	state := fmt.Appendf(nil, "ready %t", status.Ready)
+	for _, s := range status.Seats {
+		state = fmt.Appendf(state, "; shard %d seat %d grant %d %s", s.Shard, s.Seat, s.Grant, s.State)
+		if s.Serving {
+			state = append(state, " serving"...)
+		}
+	}
+	if string(state) != m.state {
+		m.state = string(state)
+		m.w.logf("%v is %s", m, state)
+	}
+}
+
+// addCounters records which of its rarer paths the node took.
+func (m *machine) addCounters() {
+	c, counts := m.node.Status().Counters, m.w.result.Counts
+	counts["node: repairs"] += int64(c.Repairs)
+	counts["node: state copies"] += int64(c.Copies)
+	counts["node: recommits"] += int64(c.Recommits)
+	counts["node: evictions"] += int64(c.Evictions)
+	counts["node: hedges"] += int64(c.Hedges)
+	counts["node: snapshot retries"] += int64(c.SnapshotRetries)
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"fmt"
+	"iter"
+	"sync"
+	"sync/atomic"
+)
+
+// Many runs n seeds from first on, on so many goroutines, and yields the results
+// as they come.
+func Many(first, n uint64, workers int, opts Options) iter.Seq[Result] {
+	return func(yield func(Result) bool) {
+		var taken atomic.Uint64
+		var wg sync.WaitGroup
+		results := make(chan Result, workers)
+		for range workers {
+			wg.Go(func() {
+				for i := taken.Add(1); i <= n; i = taken.Add(1) {
+					results <- Run(first+i-1, opts)
+				}
+			})
+		}
+		go func() {
+			wg.Wait()
+			close(results)
+		}()
+		wanted := true
+		for result := range results {
+			if wanted = wanted && yield(result); !wanted {
+				taken.Store(n)
+			}
+		}
+	}
+}
+
+// Replay returns the command that runs the schedule again and prints its trace.
+func (r Result) Replay() string {
+	return fmt.Sprintf("go run ./internal/lab/sim/cmd/simulate -seed %d -trace", r.Seed)
+}

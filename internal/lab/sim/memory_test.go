@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A seat takes a write, and leaves office before it hears the outcome. The other
+// two are full by then.
+func TestAWriteThatMayHaveLandedGetsNoOOM(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		leaver, peers, entry := w.machines[0], w.machines[1:3], w.machines[3]
+		w.set(entry, 0, newSession())
+		w.runFor(200 * ms)
+		w.squeezed = true
+		for _, m := range peers {
+			m.pipes[leaver.index].lag = 150 * ms
+			m.arena.Charge(memoryLimit)
+			defer m.arena.Charge(-memoryLimit)
+		}
+		w.runFor(50 * ms)
+		w.after(ms, func() {
+			w.edit(0, func(region *topology.Region) { region.Groups[0][0].Next = topology.Claim{Node: leaver.id, Grant: 2} })
+			leaver.learn(w.control.current)
+		})
+		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, entry, newSession(), nil)))
+		for _, m := range peers {
+			m.pipes[leaver.index].lag = 0
+		}
+	})
+}
+
+func littleMemory(p *plan) { p.memory = 48 << 20 }
+
+// pour has m write 16 MB a second in ten bursts, over so many keys, and returns how
+// many writes got OOM. No node may pass its limit meanwhile.
+func (w *world) pour(m *machine, keys int, span stamp.Time) (refused int) {
+	value := make([]byte, 16<<10)
+	done := func(op *node.Op) {
+		if errors.Is(op.Err, node.ErrOOM) {
+			refused++
+		}
+	}
+	began := w.now
+	w.watchMemory(span, func() {
+		for i := 0; i < 5 && (w.now-began)%(100*ms) < 20*ms; i++ {
+			m.enter()
+			m.node.Submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Appendf(nil, "%v:%d", m, w.IntN(keys))}, Value: value, Done: done})
+			m.leave()
+		}
+	})
+	return refused
+}
+
+// watchMemory does something every millisecond, and fails if a node passes its limit.
+func (w *world) watchMemory(span stamp.Time, do func()) {
+	for end := w.now + span; w.now < end; w.runFor(ms) {
+		do()
+		for _, m := range w.machines {
+			if m.node != nil && m.node.Status().MemoryBytes > w.memory {
+				w.failf("%v uses %d bytes of %d", m, m.node.Status().MemoryBytes, w.memory)
+			}
+		}
+	}
+}
+
+// The cut lowers the write limit just when the logs have borrowed the most. When that
+// is depends on where it falls between two of a node's marks.
+func TestOverwritesDuringACutGetNoOOM(t *testing.T) {
+	for delay := stamp.Time(0); delay < 170*ms; delay += 35 * ms {
+		t.Run(delay.Duration().String(), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, littleMemory, func(w *world) {
+				w.runFor(second + delay)
+				defer w.isolateRegion(1)()
+				if refused := w.pour(w.machines[0], 100, 700*ms); refused > 0 {
+					w.failf("%d writes got OOM", refused)
+				}
+			})
+		})
+	}
+}
+
+// A source keeps its logs for a copier, past their cap, until it gives up on it.
+func TestLogsKeptForASilentCopierCountAsMemory(t *testing.T) {
+	direct(t, Chaos, []int{3}, littleMemory, func(w *world) {
+		copier := w.machines[2]
+		w.pour(w.machines[0], 300, 500*ms)
+		restore([]*machine{copier})
+		copier.start()
+		for copier.node.Status().Counters.CopiedBytes == 0 {
+			w.runFor(100)
+		}
+		w.pauseFor(copier, 2*second)
+		w.pour(w.machines[0], 300, 2*second)
+	})
+}
+
+// Logs have borrowed memory for a node that is down when the cut begins. What they
+// give back is no room of this side's own: both sides must fit after the healing.
+func TestBothSidesOfACutFitThoughLogsHadBorrowed(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, littleMemory, func(w *world) {
+		for _, region := range w.regions {
+			w.pauseFor(region[2], recoverWithin)
+		}
+		w.pour(w.machines[0], 10, second)
+		mend := w.isolateRegion(1)
+		w.runFor(second)
+		for _, region := range w.regions {
+			if w.pour(region[0], 1<<30, 2*second) == 0 {
+				w.failf("%v has not filled up", region[0])
+			}
+		}
+		mend()
+		w.watchMemory(2*second, func() {})
+	})
+}

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The limits that runs are held to.
+const (
+	readWithin     = 100 * ms
+	convergeWithin = second
+	recoverWithin  = 10 * second
+	// visibleWithin is how soon new sessions must see a write while a node is
+	// out or a link is cut. A seat may serve a view that is up to a second old.
+	visibleWithin = 1300 * ms
+	// rerouteWithin is how long a cut may refuse sessions that change region.
+	rerouteWithin = second
+	maxTTLShift   = 250 * ms
+	maxTokenChars = 171
+	// stampSlack is how far versions may run ahead of every clock and ID by
+	// being one above each other.
+	stampSlack = ms
+)
+
+// promises is what the run knows of what the cluster owes its clients, beyond
+// their causal past.
+type promises struct {
+	// highest is at least every agreed clock reading and every ID so far.
+	highest stamp.Time
+	// offset is how far cluster time was from the run's time when last read,
+	// and firstOffset when the clients began.
+	offset, firstOffset stamp.Time
+
+	// acked holds the acknowledged writes, fills aside, by region.
+	acked [maxRegions]oracle.Set
+
+	// convergeBy is when a healed cluster must answer everything, and agree.
+	convergeBy stamp.Time
+
+	// cutAt is when a Partition run's cut began. cutOff has a bit for the
+	// region, if any, that reaches no other.
+	cutAt  stamp.Time
+	cutOff uint8
+
+	// doomed has a bit for each shard that a disaster destroyed. Its nodes came
+	// back from rebuiltFrom on, and all were ready by rebuiltBy. atRisk holds
+	// the writes to those shards that were issued before then.
+	doomed                 uint
+	rebuiltFrom, rebuiltBy stamp.Time
+	atRisk                 oracle.Set
+
+	// squeezed says that some node has been short of memory.
+	squeezed bool
+	// lostRegion has a bit for the region, if any, that died with its last writes.
+	// Retired says that a region has left the map, and sealedAt is when the others
+	// had stopped waiting for its writes.
+	lostRegion uint8
+	retired    bool
+	sealedAt   stamp.Time
+}
+
+func newPromises() promises {
+	return promises{offset: epoch, cutAt: stamp.Never, rebuiltFrom: stamp.Never, rebuiltBy: stamp.Never, sealedAt: stamp.Never}
+}
+
+func (w *world) observeClock(m *machine) {
+	if now := m.clock(); now != 0 {
+		w.highest, w.offset = max(w.highest, now), now-w.now
+		if shift := w.offset - w.firstOffset; w.gentle() && w.users != nil && max(shift, -shift) > maxTTLShift {
+			w.failf("TTLs moved: the clock of %v is off by %v", m, shift.Duration())
+		}
+	}
+}
+
+func (w *world) moment() oracle.Moment {
+	return oracle.Moment{Writes: len(w.writes), Clock: w.highest + stampSlack}
+}
+
+// destroyed notes a disaster in the shards of region r that group held.
+func (w *world) destroyed(r int, group topology.Group) {
+	for shard, g := range w.groups(r) {
+		if g == group {
+			w.doomed |= 1 << shard
+		}
+	}
+	for _, wr := range w.writes {
+		w.noteRisk(wr)
+	}
+}
+
+func (w *world) noteRisk(wr *write) {
+	if w.doomed>>w.keys[wr.Key].shard&1 != 0 && w.now <= w.rebuiltBy {
+		w.atRisk.Add(wr.number)
+	}
+}
+
+func (w *world) noteRecovery() {
+	if w.now > w.rebuiltFrom && w.rebuiltBy == stamp.Never && (w.healed || !w.reckless) && w.settled() {
+		w.logf("recovered from the disaster")
+		w.rebuiltBy = w.now
+	}
+}
+
+// owed returns the writes that a read must reflect, whatever its token.
+func (w *world) owed(c *call) (owed oracle.Set) {
+	here := uint8(1) << c.m.region
+	if c.op.Plain {
+		// A write that may depend on another region shows once that has arrived.
+		for n := range w.acked[c.m.region].All() {
+			if w.writes[n].Past.Regions == here {
+				owed.Add(n)
+			}
+		}
+	}
+	if c.final {
+		for _, acked := range w.acked {
+			owed = owed.Or(acked)
+		}
+	}
+	if w.gentle() && w.undisturbed(c) {
+		for _, wr := range w.writes {
+			if wr.Fill == nil && wr.ackedAt+visibleWithin < w.now && w.connected(wr.visited|here) {
+				owed.Add(wr.number)
+			}
+		}
+	}
+	return owed.Without(w.atRisk)
+}
+
+// excused returns the writes of a session's past that it may fail to see.
+func (w *world) excused(s *session) oracle.Set {
+	if w.now >= w.sealedAt {
+		// What depends on a lost write shows from now on.
+		return w.atRisk.Without(s.past.Writes)
+	}
+	if s.began < w.rebuiltFrom || w.lostRegion != 0 {
+		return oracle.Set{}
+	}
+	return w.atRisk
+}
+
+// connected reports whether a set of regions can all reach each other.
+func (w *world) connected(regions uint8) bool { return regions&w.cutOff == 0 || regions == w.cutOff }
+
+// undisturbed reports whether a call's node has been sound since well before it.
+func (w *world) undisturbed(c *call) bool {
+	return c.m.disturbed < w.clientsFrom || c.m.disturbed+convergeWithin < c.start
+}
+
+// mustSucceed reports whether a call had all that it needed.
+func (w *world) mustSucceed(c *call) bool {
+	if c.final {
+		return true
+	}
+	if !w.gentle() || c.repeat || !w.undisturbed(c) {
+		return false
+	}
+	here := uint8(1) << c.m.region
+	regions := c.session.visited | here
+	return regions == here || w.now < w.cutAt || c.start > w.cutAt+rerouteWithin && w.connected(regions)
+}
+
+// lapsed reports whether some clock is more than Grace past a write's ticket, or
+// past the clock of the node that took it.
+func (w *world) lapsed(c *call) bool {
+	return c.write != nil && w.highest-cmp.Or(c.op.Ticket.At, c.clock) > w.tuning.Grace
+}
+
+// clock returns the node's last reading, if that is agreed.
+func (m *machine) clock() stamp.Time {
+	if now, agreed := m.node.Now(); agreed {
+		return now
+	}
+	return 0
+}
+
+// judgeRefusal fails the run unless the call may be refused in this way.
+func (w *world) judgeRefusal(c *call) {
+	switch err := c.op.Err; {
+	case errors.Is(err, node.ErrLost):
+		w.count("refused: LOST")
+		if w.lostRegion != 0 && c.session.began < w.sealedAt {
+			return
+		}
+		if w.doomed == 0 || min(c.session.began, c.start) > w.rebuiltBy+convergeWithin {
+			w.failf("needless LOST: %v", c)
+		}
+	case errors.Is(err, node.ErrBadID) && w.lapsed(c):
+		w.count("refused: BADID")
+	case w.mustSucceed(c):
+		w.failf("refused: %v: %v", c, err)
+	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
+		w.count("refused: OOM")
+		c.write.open--
+	case errors.Is(err, node.ErrTryAgain):
+		w.count("refused: TRYAGAIN")
+	case errors.Is(err, node.ErrBadID) && c.write != nil:
+		w.count("refused: BADID")
+	default:
+		w.failf("wrong error: %v: %v", c, err)
+	}
+}
+
+// judgeDeadline checks the expiry time that a read gave for a value.
+func (w *world) judgeDeadline(c *call, wr *write, expires stamp.Time) {
+	switch {
+	case wr.TTL == 0 && expires == 0:
+	case wr.TTL == 0 || expires < wr.Earliest+wr.TTL || expires > min(wr.Latest, w.moment().Clock)+wr.TTL:
+		w.failf("wrong deadline: %v: w%d expires at %d", c, wr.number, expires-epoch)
+	case wr.Fill == nil && wr.expires != 0 && wr.expires != expires:
+		w.failf("two deadlines: %v: w%d expires at %d and %d", c, wr.number, expires-epoch, wr.expires-epoch)
+	case expires < c.clock-maxTTLShift:
+		w.failf("outlived its TTL: %v: w%d expired at %d", c, wr.number, expires-epoch)
+	}
+	wr.expires = expires
+}

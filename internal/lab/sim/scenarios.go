@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// outage is the one fault of an Outage run.
+func (w *world) outage() {
+	m := pick(w.dice, w.machines...)
+	victims := []*machine{m}
+	if w.percent(30) {
+		victims = slices.DeleteFunc(slices.Clone(w.regions[m.region]), func(o *machine) bool { return o.zone != m.zone })
+	}
+	d, kind := pick(w.dice, w.length, w.faultSpan()), w.IntN(6)
+	for _, m := range victims {
+		switch kind {
+		case 0:
+			w.pauseFor(m, d)
+		case 1:
+			w.crashFor(m, d)
+		case 2:
+			m.damage()
+			w.restartAfter(m, d)
+		case 3:
+			m.disturbed = stamp.Never
+			w.separate("node cut off", []*machine{m}, w.machines, d)
+			w.undoAfter(d, func() { m.disturbed = w.now })
+		case 4:
+			w.stepClock(m)
+		default:
+			w.moveSeats(m)
+		}
+	}
+}
+
+// partition is the one fault of a Partition run. It lasts until the run heals.
+func (w *world) partition() {
+	r := w.IntN(len(w.regions))
+	w.cutAt = w.now
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.region == r })
+	if len(w.regions) > 2 && w.percent(50) {
+		w.separate("regions cut", w.regions[r], w.regions[(r+1)%len(w.regions)], w.length)
+	} else {
+		w.cutOff = 1 << r
+		w.separate("region cut off", w.regions[r], others, w.length)
+	}
+}
+
+// disaster destroys two or three seats of a group at once. The nodes come back
+// with what is left of their disks, or an operator replaces them.
+func (w *world) disaster() {
+	r := w.IntN(len(w.regions))
+	group := pick(w.dice, w.groups(r)...)
+	spared := pick(w.dice, 0, 1, 2, -1, -1)
+	var victims []*machine
+	for i, seat := range group {
+		if i != spared {
+			victims = append(victims, w.machine(seat.Holder.Node))
+		}
+	}
+	w.strike("disaster", victims)
+	operator := w.percent(30)
+	if w.percent(20) {
+		// Time may then begin again in the past.
+		skew := -pick(w.dice, second, 5*second, 8*3600*second)
+		w.strike("slow clocks after a disaster", skew.Duration())
+		for _, m := range w.machines {
+			m.skew = skew
+		}
+	}
+	empty := 0
+	for _, m := range victims {
+		if m.damage(); operator {
+			m.disk.batches = nil
+		}
+		// A journal cut before the founding is as good as empty.
+		if len(m.disk.batches) <= m.disk.unfounded {
+			empty++
+		}
+	}
+	w.destroyed(r, group)
+	d := w.spread(ms, w.length/2)
+	for _, m := range victims {
+		m.keptDown = true
+	}
+	w.undoAfter(d, func() {
+		w.rebuiltFrom = w.now
+		if operator || empty == topology.Seats {
+			w.giveUp(r, group, victims)
+		}
+		for _, m := range victims {
+			m.view, m.keptDown = w.control.current, false
+			w.after(w.spread(100, 30*ms), m.start)
+		}
+	})
+}
+
+// giveUp is the operator's command: it replaces the victims' claims outright.
+func (w *world) giveUp(r int, group topology.Group, victims []*machine) {
+	w.strike("group given up", victims)
+	w.edit(r, func(region *topology.Region) {
+		region.Founding = true
+		for shard, g := range region.Groups {
+			for i, seat := range g {
+				if g == group && slices.Contains(victims, w.machine(seat.Holder.Node)) {
+					seat.Holder.Grant = max(seat.Holder.Grant, seat.Next.Grant) + 1
+					region.Groups[shard][i] = topology.Seat{Holder: seat.Holder}
+				}
+			}
+		}
+	})
+}
+
+// giveUpEmptied gives up the groups whose holders have no data left to start from.
+func (w *world) giveUpEmptied() {
+	for r := range w.regions {
+		for shard, g := range w.groups(r) {
+			if !slices.ContainsFunc(g[:], func(s topology.Seat) bool { return w.machine(s.Holder.Node).holds(shard) }) {
+				w.giveUp(r, g, w.regions[r])
+			}
+		}
+	}
+}
+
+func (m *machine) holds(shard int) bool {
+	return slices.ContainsFunc(m.node.Status().Seats, func(s node.SeatStatus) bool {
+		return int(s.Shard) == shard && s.Watermark[m.region] != 0
+	})
+}
+
+// moveInTurn moves a group's seats from seat on, each once the last has ended.
+// The old holders keep their old map, and so might form a group of their own.
+func (w *world) moveInTurn(seat int) {
+	if w.healed || seat == topology.Seats {
+		return
+	}
+	if g := w.groups(0)[0]; w.othersSound(g, seat) {
+		if seat == 0 {
+			for _, s := range g {
+				w.machine(s.Holder.Node).mapsFrom = w.now + w.between(second, 5*second)
+			}
+		}
+		w.strike("move of a whole group", seat)
+		moved, claim := seat, topology.Claim{Node: w.regions[0][topology.Seats+seat].id, Grant: 2}
+		w.edit(0, func(region *topology.Region) { region.Groups[0][moved].Next = claim })
+		seat++
+	}
+	w.after(20*ms, func() { w.moveInTurn(seat) })
+}

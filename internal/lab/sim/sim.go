@@ -1,0 +1,213 @@
+// Package sim runs whole clusters of real nodes on one goroutine, with a
+// simulated network, disks, clocks, control plane and clients, and checks every
+// answer against package oracle. A seed fixes a run completely.
+//
+// A run boots the cluster, lets clients work while faults strike, heals
+// everything, and then checks that the cluster recovers and its replicas agree.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// maxEvents ends a run in which nodes keep each other busy without end.
+const maxEvents = 5_000_000
+
+// Options says how to run schedules.
+type Options struct {
+	// Only, if set, skips the seeds of other scenarios.
+	Only Scenario
+	// Trace, if set, gets a line for each operation, fault and change of state.
+	Trace io.Writer
+	// Traffic adds a line for each batch between nodes.
+	Traffic bool
+	// OnFrames and OnJournal, if set, see each batch that a node sends or
+	// writes. They may change it, but not keep it.
+	OnFrames, OnJournal func(batch []byte)
+}
+
+// Result is the outcome of one schedule.
+type Result struct {
+	Seed     uint64
+	Scenario Scenario
+	// Err is the first broken promise, or nil.
+	Err error
+	// Counts says how often each thing happened.
+	Counts map[string]int64
+	// Digest sums up all traffic. It is the same whenever the seed is.
+	Digest uint32
+}
+
+// world is one run.
+type world struct {
+	dice
+	plan
+	opts   Options
+	now    stamp.Time
+	queue  queue
+	events int
+	result Result
+
+	machines []*machine
+	regions  [][]*machine
+	control  control
+	spare    [][]byte // buffers of delivered batches
+
+	history     *oracle.History
+	writes      []*write
+	users       []*client
+	clientsFrom stamp.Time
+	ops         int
+	pending     int // operations that nodes have yet to answer
+	promises
+
+	// faults are those that this run draws from, and mild the harmless ones among them.
+	faults, mild []fault
+	undo         []func()
+	// healed is set once faults and clients have stopped.
+	healed bool
+}
+
+// violation is the panic that ends a run at its first broken promise.
+type violation struct{ error }
+
+// Run runs the schedule of one seed.
+func Run(seed uint64, opts Options) Result {
+	w := newWorld(seed, opts)
+	if opts.Only != "" && opts.Only != w.scenario {
+		return w.result
+	}
+	return w.run(func() {
+		w.startClients()
+		w.startFaults()
+		w.runFor(w.length)
+	})
+}
+
+// run boots the cluster, plays a script on it, heals it, and checks it.
+func (w *world) run(script func()) (result Result) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			w.result.Err = cause.error
+			w.logf("FAILED: %v", cause.error)
+			w.logStatus()
+		default:
+			w.result.Err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+		w.result.Counts["events"] = int64(w.events)
+		w.result.Counts["simulated ms"] = int64(w.now / ms)
+		result = w.result
+	}()
+	w.count("schedules")
+	w.count("schedules: " + string(w.scenario))
+	w.logf("%v", &w.plan)
+	w.boot()
+	script()
+	w.finish()
+	if w.retires && !w.gone {
+		w.awaitSpread(w.now + convergeWithin)
+		w.retire()
+		w.finish()
+	}
+	for _, m := range w.machines {
+		m.addCounters()
+	}
+	return w.result
+}
+
+func newWorld(seed uint64, opts Options) *world {
+	w := &world{dice: dice{rand.New(rand.NewPCG(seed, 0))}, opts: opts}
+	w.plan = newPlan(w.dice)
+	w.result = Result{Seed: seed, Scenario: w.scenario, Counts: map[string]int64{}}
+	return w
+}
+
+func (w *world) boot() {
+	w.history = oracle.New(len(w.keys))
+	w.promises = newPromises()
+	w.buildMachines()
+	for r := range w.regions {
+		if w.lateRegion && r == len(w.regions)-1 {
+			w.after(w.between(0, w.length), func() { w.addRegion(r) })
+		} else {
+			w.addRegion(r)
+		}
+	}
+	w.watch()
+	if w.gentle() || w.scenario == Disaster || w.percent(90) {
+		w.awaitReady()
+	}
+	if w.gentle() {
+		w.awaitSpread(w.now + recoverWithin)
+	}
+}
+
+func (w *world) after(d stamp.Time, do func()) { w.queue.push(w.now+d, do) }
+
+func (w *world) runFor(d stamp.Time) {
+	end := w.now + d
+	for len(w.queue.events) > 0 && w.queue.events[0].at <= end {
+		e := w.queue.pop()
+		w.now = e.at
+		if w.events++; w.events > maxEvents {
+			w.failf("livelock: over %d events", maxEvents)
+		}
+		e.do()
+	}
+	w.now = end
+}
+
+// runUntil reports whether done came true by the deadline.
+func (w *world) runUntil(deadline stamp.Time, done func() bool) bool {
+	for !done() {
+		if w.now >= deadline {
+			return false
+		}
+		w.runFor(min(10*ms, deadline-w.now))
+	}
+	return true
+}
+
+func (w *world) count(what string) { w.result.Counts[what]++ }
+
+func (w *world) failf(format string, args ...any) { panic(violation{fmt.Errorf(format, args...)}) }
+
+func (w *world) tracing() bool { return w.opts.Trace != nil }
+
+func (w *world) logf(format string, args ...any) {
+	if w.tracing() {
+		_, _ = fmt.Fprintf(w.opts.Trace, "%10.3f %s\n", float64(w.now)/float64(ms), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) logStatus() {
+	for _, m := range w.machines {
+		if m.node == nil || !w.tracing() {
+			continue
+		}
+		status := m.node.Status()
+		w.logf("%v: ready %t, clock %d, cut %v", m, status.Ready, status.Now-epoch, w.relative(status.Cut))
+		for _, s := range status.Seats {
+			w.logf("    shard %d seat %d grant %d: %s, serving %t, %d peers, watermark %v, %d keys, %d unsettled",
+				s.Shard, s.Seat, s.Grant, s.State, s.Serving, s.Peers, w.relative(s.Watermark), s.Keys, s.Unsettled)
+		}
+	}
+}
+
+// relative shortens a vector for the trace.
+func (w *world) relative(v stamp.Vector) []stamp.Time {
+	for r, t := range v {
+		if t != 0 {
+			v[r] = t - epoch
+		}
+	}
+	return v[:len(w.regions)]
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// canvass checks the map with the region's other nodes before a group is
+// founded. Three former holders that have an old map and old disks would
+// otherwise start a second group. It does not ask the council, which the same
+// disaster may have taken.
+type canvass struct {
+	maps map[topology.NodeID]heardMap
+}
+
+type heardMap struct {
+	version uint64
+	at      stamp.Time
+}
+
+const (
+	// canvassLife is how long a node's word on its map counts.
+	canvassLife = 500 * ms
+	// firstElectors is how many nodes are asked at a region's first start. A trio is
+	// no majority of them, and a large region need not wait for most of its nodes.
+	firstElectors = 2*topology.Seats + 1
+)
+
+func (n *Node) mapVersion() uint64 {
+	if region := n.env.Map.Regions[n.home]; region != nil {
+		return region.Version
+	}
+	return 0
+}
+
+func (n *Node) hearMap(from topology.NodeID, version uint64) {
+	if n.maps == nil {
+		n.maps = map[topology.NodeID]heardMap{}
+	}
+	n.maps[from] = heardMap{version, n.env.Mono}
+}
+
+func (n *Node) tickCanvass() {
+	region := n.env.Map.Regions[n.home]
+	if n.env.MapCurrent = false; region == nil || n.env.Mono-n.env.StuckAt > canvassLife {
+		return
+	}
+	for _, heard := range n.maps {
+		if heard.version > region.Version && n.env.Mono-heard.at < inTouch {
+			return
+		}
+	}
+	switch {
+	case !region.Founding:
+		n.env.MapCurrent = n.enoughAnswer(region.Nodes)
+	case slices.ContainsFunc(region.Groups, regranted):
+		n.env.MapCurrent = n.mostSeatsAnswer(region.Groups)
+	default:
+		n.env.MapCurrent = n.enoughAnswer(region.Nodes[:min(len(region.Nodes), firstElectors)])
+	}
+}
+
+// regranted reports whether a seat has changed hands since the region's first map.
+func regranted(g topology.Group) bool {
+	return slices.ContainsFunc(g[:], func(s topology.Seat) bool { return s.Holder.Grant > 1 })
+}
+
+// enoughAnswer reports whether most of the nodes have answered. Where two seats
+// could have moved elsewhere, the group's own three are not enough.
+func (n *Node) enoughAnswer(nodes []topology.Node) bool {
+	heard := 0
+	for i := range nodes {
+		if n.answers(nodes[i].ID) {
+			heard++
+		}
+	}
+	return heard > len(nodes)/2 && (heard > topology.Seats || len(nodes) <= topology.Seats+1)
+}
+
+// mostSeatsAnswer is the test for an operator's recovery. Most of the region's
+// nodes may be gone, but it leaves two seats of every group with living ones.
+func (n *Node) mostSeatsAnswer(groups []topology.Group) bool {
+	heard := 0
+	for _, g := range groups {
+		for _, seat := range g {
+			if n.answers(seat.Holder.Node) {
+				heard++
+			}
+		}
+	}
+	return heard > len(groups)*topology.Seats/2
+}
+
+// answers asks a node for its map's version, and reports whether it has told it lately.
+func (n *Node) answers(id topology.NodeID) bool {
+	p := n.peer(id)
+	if p != n.self && n.env.Mono-p.pingedAt > 4*replica.IdleBeat {
+		n.ping(p)
+	}
+	return p == n.self || n.env.Mono-n.maps[id].at < canvassLife
+}

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// State copies go at Tuning.CopyRate between idle nodes. As either end gets
+// busy they slow down, to a share of what it ordinarily sends.
+const (
+	// busyOps is the rate of reads and writes at which copies are slowest.
+	busyOps = 2000
+	// The slowest rate is this percentage of the node's other traffic, and at
+	// least CopyRate divided by slowestDivisor.
+	sharePercent   = 50
+	slowestDivisor = 64
+	// Load is averaged over a short span, so that a crowd is noticed as it
+	// arrives, and traffic over a longer one.
+	opsSpan     = 250 * ms
+	trafficSpan = 2 * stamp.Second
+	// A group has a copy too few while a seat is copied, so large copies must not
+	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
+	hurryAfter = 120 * stamp.Second
+	// copyYieldsAt is the number of operations in hand from which a node asks for
+	// less still, since forwarded reads share their links with the steps.
+	copyYieldsAt = 256
+)
+
+// pacing gives the seats their credit for copies.
+type pacing struct {
+	// served counts the requests of other nodes.
+	served              uint64
+	ops, taken, traffic meter
+	steps               uint64 // bytes copied either way, at the last tick
+	began, stepAt       stamp.Time
+	// ordinary is the traffic before copying began. A copier's forwarded reads add
+	// to it afterwards, and should not earn it more.
+	ordinary int64
+}
+
+// meter is the recent rate of a counter, a second.
+type meter struct {
+	count uint64
+	rate  int64
+}
+
+func (m *meter) note(count uint64, elapsed, span stamp.Time) {
+	// A step is counted just before it is sent, so count may fall back a little.
+	added := max(int64(count-m.count), 0)
+	m.count += uint64(added)
+	m.rate += (added*int64(stamp.Second) - m.rate*int64(min(elapsed, span))) / int64(span)
+}
+
+func (n *Node) paceCopies() {
+	p, env, c := &n.pacing, &n.env, &n.env.Counters
+	elapsed := env.Mono - n.tickedAt
+	p.ops.note(c.Reads+c.Writes+p.served, elapsed, opsSpan)
+	p.taken.note(c.Taken, elapsed, opsSpan)
+	p.traffic.note(c.BytesSent-c.SourcedBytes, elapsed, trafficSpan)
+	if steps := c.CopiedBytes + c.SourcedBytes; steps != p.steps {
+		p.steps, p.stepAt = steps, env.Mono
+	} else if env.Mono-p.stepAt > trafficSpan {
+		p.began, p.ordinary = env.Mono, p.traffic.rate
+	}
+	give := p.rate(env.Tuning.CopyRate, env.Mono, n.strained())
+	// A copier that has just started knows no ordinary traffic, and leaves most to its sources.
+	take := min(max(2*give, env.Tuning.CopyRate/8), env.Tuning.CopyRate)
+	if n.inFlight > copyYieldsAt {
+		take /= 8
+	}
+	elapsed = min(elapsed, replica.IdleBeat)
+	env.SourceCredit, env.CopyCredit = refill(env.SourceCredit, give, elapsed), refill(env.CopyCredit, take, elapsed)
+	env.ServeCopies()
+}
+
+// rate returns the bytes a second that the node can spare for copies. One that is
+// strained, for want of a processor, is busy however little it is asked.
+func (p *pacing) rate(full int64, now stamp.Time, strained bool) int64 {
+	slowest := max(p.ordinary*sharePercent/100, full/slowestDivisor) << min((now-p.began)/hurryAfter, 8)
+	idle := max(busyOps-p.ops.rate, 0)
+	if strained {
+		idle = 0
+	}
+	return min(max(full*idle/busyOps*idle/busyOps*idle/busyOps, slowest), full)
+}
+
+// refill saves up no more than an idle beat's worth, and forgives debts of over a second's.
+func refill(credit, rate int64, elapsed stamp.Time) int64 {
+	earned := func(span stamp.Time) int64 { return rate*int64(span)/int64(stamp.Second) + 1 }
+	return min(max(credit, -rate)+earned(elapsed), earned(replica.IdleBeat))
+}

@@ -1,0 +1,135 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// regionalCut is the node's part in computing the cut. The three seats of shard
+// 0 are the aggregators. Seat i of every group reports to aggregators i and
+// i+1, so each aggregator hears of each group while any one seat is out. Nodes
+// take the highest cut that they hear, and pass it to their partners.
+type regionalCut struct {
+	aggregator *cut.Aggregator
+	listeners  []*peer
+	// cutDue says that a report has come since the cut was last computed.
+	cutDue                  bool
+	published               stamp.Vector
+	publishedAt, reportedAt stamp.Time
+	reach                   wire.Reach
+	cutMessage              wire.Cut
+}
+
+// reportSpacing limits an aggregator to one report in this time from each node
+// of its region, taken together.
+const reportSpacing = 200
+
+func (n *Node) reportReach() {
+	m := n.env.Map
+	regions := 0
+	for _, region := range &m.Regions {
+		if region != nil {
+			regions++
+		}
+	}
+	if regions < 2 || m.Regions[n.home] == nil {
+		return
+	}
+	n.cutMessage.Cut = n.env.Cut
+	for _, p := range n.partners {
+		n.send(p, 0, &n.cutMessage)
+	}
+	if n.env.Mono-n.reportedAt < reportSpacing*stamp.Time(len(m.Regions[n.home].Nodes)) {
+		return
+	}
+	n.reportedAt = n.env.Mono
+	aggregators, reported := m.Group(n.home, 0), false
+	for i := range topology.Seats {
+		if n.gatherReach(i) {
+			reported = true
+			n.tell(aggregators[i], true)
+			n.tell(aggregators[(i+1)%topology.Seats], false)
+		}
+	}
+	if !reported { // and so with no partner to rely on
+		i := int(n.env.Self / stamp.MaxRegions)
+		n.tell(aggregators[i%topology.Seats], true)
+		n.tell(aggregators[(i+1)%topology.Seats], true)
+	}
+}
+
+// gatherReach sums up the groups in which this node has seat i, if any.
+func (n *Node) gatherReach(i int) bool {
+	m := &n.reach
+	*m = wire.Reach{Shards: m.Shards[:0]}
+	for _, s := range n.seats {
+		if s.Index() != i || !s.Current() {
+			continue
+		}
+		reach, gap := s.Reach()
+		if len(m.Shards) == 0 {
+			m.Watermark = reach
+		}
+		m.Shards = append(m.Shards, s.Shard())
+		m.Watermark.Limit(&reach)
+		m.Gap.Merge(&gap)
+	}
+	return len(m.Shards) > 0
+}
+
+func (n *Node) tell(aggregator topology.Seat, listen bool) {
+	n.reach.Listen = listen
+	for _, id := range [...]topology.NodeID{aggregator.Holder.Node, aggregator.Next.Node} {
+		if id == n.env.Self {
+			n.onReach(n.self, &n.reach)
+		} else if id != 0 {
+			n.send(n.peer(id), 0, &n.reach)
+		}
+	}
+}
+
+func (n *Node) onReach(from *peer, m *wire.Reach) {
+	if from.id.Region() != n.home {
+		return
+	}
+	if n.aggregator == nil {
+		n.aggregator = cut.NewAggregator(len(n.seatOf))
+	}
+	n.aggregator.Add(m)
+	n.cutDue = true
+	if m.Listen && from != n.self {
+		if from.listenedAt == 0 {
+			n.listeners = append(n.listeners, from)
+			n.published = stamp.Vector{}
+		}
+		from.listenedAt = n.env.Mono
+	}
+}
+
+// publishCut sends the cut to the listeners once a round of reports has raised it.
+func (n *Node) publishCut() {
+	if !n.cutDue {
+		return
+	}
+	n.cutDue = false
+	latest := n.aggregator.Cut(n.home, n.env.Sealed)
+	n.env.Cut.Merge(&latest)
+	since := n.env.Mono - n.publishedAt
+	if since < n.env.Tuning.Stream/2 || n.env.Cut == n.published && since < shunFor {
+		return
+	}
+	n.published, n.publishedAt, n.cutMessage.Cut = n.env.Cut, n.env.Mono, n.env.Cut
+	n.listeners = slices.DeleteFunc(n.listeners, func(p *peer) bool {
+		if n.env.Mono-p.listenedAt > stamp.Second {
+			p.listenedAt = 0
+		}
+		return p.listenedAt == 0
+	})
+	for _, p := range n.listeners {
+		n.send(p, 0, &n.cutMessage)
+	}
+}

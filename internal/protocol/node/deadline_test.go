@@ -1,0 +1,100 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+type noLinks struct{}
+
+func (noLinks) Open(topology.NodeID)         {}
+func (noLinks) Send(topology.NodeID, []byte) {}
+func (noLinks) Queued(topology.NodeID) int   { return 0 }
+
+// lonely is a node that reaches no other, and so refuses every Op in the end.
+type lonely struct {
+	*Node
+	mono stamp.Time
+}
+
+func newLonely(t *testing.T) *lonely {
+	region := &topology.Region{Name: "test", Version: 1}
+	for i, zone := range []string{"a", "b", "c"} {
+		region.Nodes = append(region.Nodes, topology.Node{ID: topology.MakeID(0, i+1), Zone: zone})
+	}
+	var err error
+	if region.Groups, err = topology.Place(region.Nodes, 1); err != nil {
+		t.Fatal(err)
+	}
+	m := &topology.Map{Cluster: 1, Shards: 1}
+	m.Regions[0] = region
+	l := &lonely{Node: New(Config{ID: region.Nodes[0].ID, Map: m, Arena: slab.NewOnHeap(), MemoryLimit: 1 << 20}, noLinks{})}
+	l.Start(0, stamp.Second, false)
+	l.tick(0)
+	return l
+}
+
+// tick ticks when that is next due, and late more.
+func (l *lonely) tick(late stamp.Time) {
+	l.mono = max(l.mono, l.NextTick()) + late
+	l.Advance(l.mono, stamp.Second+l.mono)
+	l.Tick()
+}
+
+func TestWhenAnOpIsRefused(t *testing.T) {
+	const wait = replica.ReadWait
+	inRounds := func(l *lonely) { l.flushGap, l.env.Tuning.Heartbeat = 16*ms, 20*ms }
+	for name, c := range map[string]struct {
+		op            Op
+		before, after func(*lonely)
+		// stallUntil is when the first tick comes.
+		stallUntil, want stamp.Time
+	}{
+		"a read":                         {want: wait},
+		"a read that queued":             {op: Op{Waited: 10 * ms}, want: wait - 10*ms},
+		"a read that queued for long":    {op: Op{Waited: stamp.Second}, want: leastReadWait},
+		"a read in rounds":               {before: inRounds, want: wait - 16*ms},
+		"a read before rounds begin":     {after: inRounds, want: wait},
+		"a read after a late tick":       {before: func(l *lonely) { l.tick(15 * ms) }, want: wait - 15*ms},
+		"a read stalled past its time":   {before: func(l *lonely) { l.tick(stamp.Second) }, stallUntil: 70 * ms, want: 74 * ms},
+		"a read stalled up to its limit": {stallUntil: 96 * ms, want: 96 * ms},
+		"a read that is late already":    {stallUntil: 200 * ms, want: 200*ms + rescueAfter},
+		"a write":                        {op: Op{Kind: Set}, want: wait},
+		"a write in rounds":              {op: Op{Kind: Set}, before: inRounds, want: wait + writeRounds*16*ms},
+		"a stalled write":                {op: Op{Kind: Set}, after: func(l *lonely) { l.tick(200 * ms) }, want: wait + 200*ms},
+	} {
+		l, op := newLonely(t), &c.op
+		if c.before != nil {
+			c.before(l)
+		}
+		began := l.mono
+		op.Keys, op.Done = [][]byte{[]byte("key")}, func(*Op) {}
+		if l.Submit(op); c.after != nil {
+			c.after(l)
+		}
+		if c.stallUntil > 0 {
+			l.tick(began + c.stallUntil - l.NextTick())
+		}
+		for op.Err == nil {
+			l.tick(0)
+		}
+		// A deadline just after a tick is put off a little.
+		if took := l.mono - began; !op.Refused() || took < c.want || took >= c.want+expireEvery {
+			t.Errorf("%s ended after %v with %v, want a refusal after %v", name, took.Duration(), op.Err, c.want.Duration())
+		}
+	}
+}
+
+func TestLatenessIsForgotten(t *testing.T) {
+	l := newLonely(t)
+	for l.tick(stamp.Second); l.mono < 30*stamp.Second; {
+		l.tick(0)
+	}
+	if got := l.readWait(&Op{}); got < replica.ReadWait-ms {
+		t.Errorf("long after a stall, a read still gets only %v", got.Duration())
+	}
+}

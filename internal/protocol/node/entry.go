@@ -1,0 +1,163 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// How an Op is checked and begun. Its later steps are in progress.go.
+
+const (
+	// idLead is how long before its time a write's ID is good.
+	idLead = 250 * ms
+	// farFuture is the lead from which a token cannot be of this cluster's making.
+	farFuture = 10 * stamp.Second
+	// scanShardShift puts the shard above a seat's cursor in an Op's.
+	scanShardShift = 40
+)
+
+var (
+	errStarting = fmt.Errorf("%w the node is starting", ErrTryAgain)
+	errAhead    = fmt.Errorf("%w the token is ahead of this server's clock", ErrTryAgain)
+	errReadLate = fmt.Errorf("%w no replica could cover the token within 100 ms", ErrTryAgain)
+	errDiskLate = fmt.Errorf("%w this node could not sync its journal within 100 ms", ErrTryAgain)
+	errUnacked  = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
+	errBusy     = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
+	errBehind   = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
+	errForeign  = fmt.Errorf("%w %w", ErrBadToken, token.ErrForeign)
+	errFuture   = fmt.Errorf("%w the token is from the far future", ErrBadToken)
+	errLost     = fmt.Errorf("%w the token may depend on writes that were destroyed with their replicas", ErrLost)
+	errFull     = fmt.Errorf("%w a replica of this key is near its memory limit; nothing was written, and deletes still work", ErrOOM)
+	errKeys     = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)
+	errKeySize  = fmt.Errorf("ERR the key is over the limit of %d bytes", keyspace.MaxKeyBytes)
+	errValue    = fmt.Errorf("ERR the value is over the limit of %d bytes", keyspace.MaxValueBytes)
+	errCrowded  = errors.New("ERR too many keys of this shard have nearly the same hash as this one; nothing was written")
+	errTTL      = errors.New("ERR invalid expire time")
+	errCursor   = errors.New("ERR invalid cursor")
+)
+
+// Admit checks a token as Submit would, and begins its session if it is new.
+func (n *Node) Admit(t *token.Token) error {
+	switch lead := t.Now - n.env.Now; {
+	case t.Cluster != 0 && t.Cluster != n.env.Map.Cluster:
+		return errForeign
+	case !n.clock.Agreed():
+		return errStarting
+	case lead > replica.MaxLead:
+		return n.whyAhead(t)
+	case t.Cluster == 0:
+		t.Cluster, t.Era = n.env.Map.Cluster, n.env.Era
+	}
+	return nil
+}
+
+// whyAhead refuses a token that is ahead of the clock. After a disaster it may
+// be the clock that is wrong, having begun again from slow wall clocks.
+func (n *Node) whyAhead(t *token.Token) error {
+	switch {
+	case !n.sureOfTime():
+		return errAhead
+	case n.env.Era != 0 && t.Era != n.env.Era:
+		return errLost
+	case t.Now-n.env.Now > farFuture:
+		return errFuture
+	}
+	return errAhead
+}
+
+// Submit starts an operation.
+func (n *Node) Submit(op *Op) {
+	n.busyAt = n.env.Mono
+	op.Err = n.validate(op)
+	if op.Err != nil {
+		op.Done(op)
+		return
+	}
+	op.since, op.deadline, op.started = n.env.Mono-op.Waited, n.env.Mono+n.readWait(op), false
+	if op.writes() {
+		op.deadline = n.env.Mono + n.writeWait(op)
+		n.env.Counters.Writes++
+	} else {
+		n.env.Counters.Reads += uint64(len(op.Keys))
+	}
+	n.track(op)
+	n.begin(op)
+	n.proceed()
+}
+
+func (op *Op) reads() bool { return op.Kind == Get || op.Kind == View }
+
+func (op *Op) writes() bool { return op.Kind == Set || op.Kind == Del || op.Kind == Fill }
+
+func (n *Node) validate(op *Op) error {
+	switch {
+	case (op.reads() || op.Kind == Outbid) && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
+		return errKeys
+	case slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) > keyspace.MaxKeyBytes }):
+		return errKeySize
+	case len(op.Value) > keyspace.MaxValueBytes:
+		return errValue
+	case op.TTL < 0 || op.TTL > stamp.Never/2:
+		return errTTL
+	case op.Kind == Scan && op.Cursor>>scanShardShift >= uint64(len(n.seatOf)):
+		return errCursor
+	case n.inFlight >= maxInFlight:
+		n.env.Counters.Refusals++
+		return errBusy
+	}
+	return nil
+}
+
+// begin starts the Op's first round, once the node has a clock to judge it by.
+func (n *Node) begin(op *Op) {
+	if !n.clock.Agreed() {
+		return
+	}
+	op.started = true
+	if err := n.Admit(&op.Token); err != nil {
+		n.finish(op, err)
+		return
+	}
+	t := &op.Token
+	if op.Kind == Fill && t.Now > n.env.Now+n.env.Tuning.Heartbeat {
+		// It waits, or its stamp would lead the clock. Admit bounds how long.
+		op.started, op.deadline = false, n.env.Mono+n.writeWait(op)
+		return
+	}
+	if op.reads() || op.Plain && op.Kind == Del {
+		n.requestFor(t, op.Keys, &op.request)
+	} else {
+		n.requestFor(t, nil, &op.request)
+	}
+	n.split(op)
+	switch {
+	case op.Kind == Scan:
+		op.request.Cursor = op.Cursor % (1 << scanShardShift)
+		n.startRound(op, wire.List)
+	case op.Kind == Count:
+		op.Cursor = 0
+		n.startRound(op, wire.Count)
+	case op.Kind == Fill:
+		n.startFill(op)
+	case op.Kind == Outbid || op.Plain && op.Kind == Set:
+		op.request.Cut = stamp.Vector{}
+		n.startRound(op, wire.Peek)
+	case op.Plain && (op.Kind == Del || len(op.Keys) > 1):
+		n.startRound(op, wire.Peek)
+	case op.Plain:
+		n.startRound(op, wire.Fresh)
+	case op.writes():
+		n.startWrite(op, 0)
+	case len(op.Keys) > 1 || op.Kind == View:
+		n.startSnapshot(op)
+	default:
+		n.startRound(op, wire.Read)
+	}
+}

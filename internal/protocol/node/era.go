@@ -1,0 +1,58 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// An era is the time since the cluster last lost data. Pings spread it, together
+// with the regions that are sealed and whether a clock can be trusted.
+
+func (n *Node) serving() bool { return slices.ContainsFunc(n.seats, (*replica.Seat).Current) }
+
+// sureOfTime reports whether no part of the cluster can be far ahead of this
+// clock unless a loss is on record: a group serves by it, which waits for all
+// times in its journals or else refounds, and every other region is in touch.
+func (n *Node) sureOfTime() bool {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if r != n.home && n.env.Map.Live(r) && n.env.Cut[r] < n.env.Now-inTouch {
+			return false
+		}
+	}
+	return n.serving() || n.env.Mono-n.servingAt < inTouch
+}
+
+// hearEra takes on a later era. It runs before the ping moves the clock.
+func (n *Node) hearEra(m *wire.Ping) {
+	future := n.env.Now + replica.MaxLead
+	switch {
+	case m.Era <= n.env.Era, n.clock.Agreed() && !m.Agreed:
+	case n.clock.Agreed() && n.env.Era != 0 && m.Era > future && (n.env.Era <= future || m.Time > future):
+		// This clock is behind, so the loss that it dated may be the later one. Two
+		// clocks that are both behind their eras must not outbid each other for ever.
+		n.env.Era = m.Era + 1
+	default:
+		n.env.Era = m.Era
+	}
+}
+
+// announceNews spreads a new era at once, since sessions that begin in the old
+// one get LOST, and a seal ahead of any horizon that it has lifted.
+func (n *Node) announceNews() {
+	if (n.toldEra != n.env.Era || n.toldSealed != n.env.Sealed) && n.clock.Agreed() {
+		n.announce()
+	}
+}
+
+func (n *Node) announce() {
+	n.toldEra, n.toldSealed = n.env.Era, n.env.Sealed
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		if p := n.peers[id]; p.up {
+			n.send(p, 0, n.pong(0))
+		}
+	}
+}

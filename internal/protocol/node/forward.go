@@ -1,0 +1,220 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// forwarding holds the Ops in flight, and gets each part of them to a seat that answers.
+type forwarding struct {
+	// ops is indexed by an Op's slot; free lists the nil ones.
+	ops      []*Op
+	free     []int
+	inFlight int
+	round    uint32
+	// ready holds the IDs of parts to be sent, or whose round has ended. Seats
+	// answer from inside their own methods, so the next step has to wait.
+	ready []uint64
+	hedging
+	deadlines
+	glancing
+}
+
+// part is one shard's share of a round.
+type part struct {
+	shard keyspace.Shard
+	// first and end bound its keys in the Op's.
+	first, end int
+	done       bool
+	// tried has a bit for each place in the route that has been asked lately.
+	tried uint8
+	// out counts the copies that were sent and not refused.
+	out int
+	// to is the node last asked, at sentAt; nil if none could be.
+	to     *peer
+	sentAt stamp.Time
+	// heldTill is when a seat that holds the write back will have answered.
+	heldTill stamp.Time
+}
+
+// A request's ID is its round (31 bits), its Op's slot (18) and its part (15).
+const (
+	partBits    = 15
+	slotBits    = 18
+	maxInFlight = 1 << 16
+)
+
+func (op *Op) partID(i int) uint64 {
+	return (uint64(op.round)<<slotBits|uint64(op.slot))<<partBits | uint64(i)
+}
+
+// lookUp returns the Op and part that a request's ID names, if its round is still on.
+func (n *Node) lookUp(id uint64) (*Op, int) {
+	i, slot := int(id%(1<<partBits)), int(id>>partBits%(1<<slotBits))
+	if slot < len(n.ops) {
+		if op := n.ops[slot]; op != nil && op.started && i < len(op.parts) && op.partID(i) == id {
+			return op, i
+		}
+	}
+	return nil, 0
+}
+
+func (n *Node) track(op *Op) {
+	if last := len(n.free) - 1; last >= 0 {
+		op.slot, n.free = n.free[last], n.free[:last]
+		n.ops[op.slot] = op
+	} else {
+		op.slot, n.ops = len(n.ops), append(n.ops, op)
+	}
+	n.inFlight++
+	n.earnHedge()
+}
+
+func (n *Node) finish(op *Op, err error) {
+	n.ops[op.slot], n.free = nil, append(n.free, op.slot)
+	n.inFlight--
+	op.Err = err
+	op.Done(op)
+}
+
+func (n *Node) startRound(op *Op, verb wire.Verb) {
+	n.round++
+	op.round, op.request.Verb, op.open = n.round, verb, len(op.parts)
+	op.past, op.now, op.retake, op.readBytes = stamp.Vector{}, 0, false, 0
+	for i := range op.parts {
+		p := &op.parts[i]
+		p.done, p.tried, p.out, p.to, p.heldTill = false, 0, 0, nil, 0
+		n.ready = append(n.ready, op.partID(i))
+	}
+}
+
+// proceed takes the steps that were put off.
+func (n *Node) proceed() {
+	for next := 0; next < len(n.ready); next++ {
+		switch op, i := n.lookUp(n.ready[next]); {
+		case op == nil:
+		case op.open == 0:
+			n.endRound(op)
+		case !op.parts[i].done:
+			n.dispatch(op, i)
+		}
+	}
+	n.ready = n.ready[:0]
+}
+
+// dispatch asks the best seat that the part has not tried, if there is one.
+func (n *Node) dispatch(op *Op, i int) {
+	p := &op.parts[i]
+	to, place := n.choose(p.shard, p.tried)
+	if to == nil {
+		return
+	}
+	p.tried, p.to, p.sentAt = p.tried|1<<place, to, n.env.Mono
+	p.out++
+	req := &op.request
+	req.ID, req.Keys = op.partID(i), op.keys[p.first:p.end]
+	if to == n.self {
+		n.seatOf[p.shard].Serve(to.id, req)
+	} else {
+		n.env.Counters.Forwarded++
+		n.send(to, p.shard, req)
+	}
+}
+
+func (n *Node) onReply(from *peer, m *wire.Reply) {
+	op, i := n.lookUp(m.ID)
+	if op == nil || op.parts[i].done {
+		return
+	}
+	p := &op.parts[i]
+	switch m.Outcome {
+	case wire.OK, wire.Raise:
+		if from == p.to && from != n.self {
+			from.trip += (min(n.env.Mono-p.sentAt, 2*n.patience(from)) - from.trip) / 16
+		}
+		p.done = true
+		n.absorb(op, p, m)
+		if op.readBytes > keyspace.MaxReadBytes {
+			n.finish(op, ErrTooLarge)
+		} else if op.open--; op.open == 0 {
+			n.ready = append(n.ready, m.ID)
+		}
+	case wire.TooLarge:
+		n.finish(op, ErrTooLarge)
+	case wire.Crowded:
+		if p.out--; p.out == 0 {
+			n.finish(op, errCrowded)
+		}
+	case wire.Held:
+		p.heldTill = n.env.Mono + replica.MaxHold
+		op.deadline = max(op.deadline, p.heldTill+n.writeWait(op))
+	case wire.Behind:
+		if p.out--; p.out == 0 {
+			n.env.Counters.Refusals++
+			n.finish(op, errBehind)
+		}
+	case wire.Lost:
+		n.finish(op, errLost)
+	case wire.TooOld:
+		n.finish(op, n.badID("ID or ticket is too old"))
+	case wire.Full:
+		// OOM promises that nothing was written, so no other copy may be out.
+		if p.out--; p.out == 0 {
+			n.finish(op, errFull)
+		}
+	default:
+		from.shunnedUntil = n.env.Mono + shunFor
+		if m.Outcome != wire.Undecided {
+			p.out--
+		}
+		if from == p.to {
+			p.to = nil
+			n.ready = append(n.ready, m.ID)
+		}
+	}
+}
+
+// resend puts up again the parts that wait on a node, or with nil on none.
+func (n *Node) resend(waitingOn *peer) {
+	if n.inFlight == 0 {
+		return
+	}
+	for _, op := range n.ops {
+		for i := 0; op != nil && i < len(op.parts); i++ {
+			if p := &op.parts[i]; !p.done && p.to == waitingOn {
+				p.to = nil
+				n.ready = append(n.ready, op.partID(i))
+			}
+		}
+	}
+}
+
+func (n *Node) tickForwarding() {
+	n.tickSuspects()
+	// A node that was itself held up has not read its links yet, and blames nobody.
+	late := n.env.Mono - n.tickAt
+	prompt := late < 2*n.env.Tuning.Heartbeat
+	n.noteLateness(late)
+	if !prompt {
+		n.excuse(late)
+	}
+	n.expire()
+	if n.inFlight == 0 {
+		n.ops, n.free = n.ops[:0], n.free[:0]
+	}
+	for _, op := range n.ops {
+		switch {
+		case op == nil:
+		case !op.started:
+			n.begin(op)
+		default:
+			for i := range op.parts {
+				if p := &op.parts[i]; !p.done && (p.to == nil || prompt) && n.overdue(op, p) {
+					n.ready = append(n.ready, op.partID(i))
+				}
+			}
+		}
+	}
+}

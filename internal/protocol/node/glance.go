@@ -1,0 +1,84 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// Glance is a read that this node's own seats answer on the spot. Most reads
+// of a client that knows the map are such, and need none of an Op's tracking.
+type Glance struct {
+	// View asks for a snapshot and its Until, as that Kind does. Otherwise
+	// there is one key.
+	View  bool
+	Keys  [][]byte
+	Spots []Spot
+	// Token is the session's token, and after success its new token.
+	Token, Until token.Token
+	// Values are good until the next call on the Node, but for Glance.
+	Values []wire.Value
+}
+
+// Spot is where a key lives.
+type Spot struct {
+	Hash  uint64
+	Shard keyspace.Shard
+}
+
+type glancing struct {
+	expected mvcc.Reads
+	request  wire.Request
+}
+
+// minWarm is the fewest lookups that repay warming.
+const minWarm = 3
+
+// Warm says that some keys are about to be read, so that their waits for memory
+// can overlap.
+func (n *Node) Warm(spots []Spot) {
+	if len(spots) < minWarm {
+		return
+	}
+	for _, spot := range spots {
+		if s := n.seatOf[spot.Shard]; s != nil {
+			s.ExpectRead(&n.expected, spot.Hash)
+		}
+	}
+	n.expected.Warm()
+}
+
+// Glance reports whether it answered g. If not, g.Token is spoilt, and the read
+// should be submitted as an Op.
+func (n *Node) Glance(g *Glance) bool {
+	t, req := &g.Token, &n.request
+	if n.Admit(t) != nil {
+		return false
+	}
+	n.busyAt = n.env.Mono
+	n.requestFor(t, g.Keys, req)
+	if req.Verb = wire.Read; g.View {
+		until := n.pickView(t, req)
+		req.Verb, g.Until = wire.Snapshot, untilToken(t, &until, req.Now)
+	}
+	g.Values = g.Values[:0]
+	for i, spot := range g.Spots {
+		s := n.seatOf[spot.Shard]
+		if s == nil {
+			return false
+		}
+		req.Keys, req.Hash = g.Keys[i:i+1], spot.Hash
+		reply := s.Glance(req)
+		if reply == nil || reply.Outcome != wire.OK {
+			return false
+		}
+		if t.Saw(&reply.Past, reply.Now); g.View {
+			g.Until.Cut.Limit(&reply.Until)
+			endBefore(&g.Until, reply.Values[0].Expires)
+		}
+		g.Values = append(g.Values, reply.Values[0])
+	}
+	n.env.Counters.Reads += uint64(len(g.Keys))
+	return true
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// hedging decides when a part that has no answer goes to another seat too.
+type hedging struct {
+	// hedges is the budget for asking a second seat when the first is merely slow.
+	hedges int
+	// suspects are the nodes that are silent.
+	suspects []*peer
+}
+
+const (
+	// One request in hedgeCost may be hedged, in bursts of maxHedges.
+	hedgeCost = 10
+	maxHedges = 256
+	// hedgeAfter and hedgeRounds are the least that a seat which is heard from
+	// gets to answer.
+	hedgeAfter  = 8 * ms
+	hedgeRounds = 8
+	// rescueAfter is when a request is hedged whatever the budget, while there
+	// is still time for another seat to answer. A node that is heard may not hear.
+	rescueAfter = 40 * ms
+)
+
+func (n *Node) earnHedge() { n.hedges = min(n.hedges+1, maxHedges*hedgeCost) }
+
+func (n *Node) tickSuspects() {
+	suspects := n.suspects[:0]
+	for _, p := range n.suspects {
+		if p.silent {
+			if suspects = append(suspects, p); n.env.Mono-p.pingedAt > shunFor {
+				n.ping(p)
+			}
+		}
+	}
+	n.suspects = suspects
+}
+
+// overdue reports whether a part should be sent to another seat.
+func (n *Node) overdue(op *Op, p *part) bool {
+	if p.to == nil {
+		return n.mayAskAgain(p)
+	}
+	age := n.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime()
+	if age < n.patience(p.to) || !n.hasUntried(p) || !n.worthACopy(op, p, age) {
+		return false
+	}
+	n.env.Counters.Hedges++
+	return true
+}
+
+func (n *Node) hasUntried(p *part) bool {
+	next, _ := n.choose(p.shard, p.tried)
+	return next != nil
+}
+
+// mayAskAgain is for a part that waits on nobody. Once every seat has been
+// asked it starts over, since one that refused may serve by now.
+func (n *Node) mayAskAgain(p *part) bool {
+	if n.hasUntried(p) {
+		return true
+	}
+	if n.env.Mono-p.sentAt < hedgeAfter {
+		return false
+	}
+	p.tried = 0
+	return true
+}
+
+// worthACopy is the rule for hedges. A silent seat is left at once. A slow one
+// is left early if the budget has room, and otherwise late, unless the delay is
+// this node's own or a copy would meet it too.
+func (n *Node) worthACopy(op *Op, p *part, age stamp.Time) bool {
+	switch to := p.to; {
+	case to != n.self && (to.silent || to.heardAt <= p.sentAt):
+		n.suspect(to)
+		return true
+	case n.strained() || n.waitsForPeers(op, p):
+		return false
+	case age >= hedgeAfter+hedgeRounds*n.flushGap && n.hedges >= hedgeCost:
+		n.hedges -= hedgeCost
+		return true
+	}
+	return age >= rescueAfter
+}
+
+func (n *Node) suspect(p *peer) {
+	if !p.silent {
+		p.silent, n.suspects = true, append(n.suspects, p)
+	}
+}
+
+// waitsForPeers reports whether the node's own seat has the write, and waits for
+// the very peers that a copy would go to.
+func (n *Node) waitsForPeers(op *Op, p *part) bool {
+	seat := n.seatOf[p.shard]
+	return p.to == n.self && op.request.Verb == wire.Write && seat != nil && seat.HeardSince(n.env.Mono-rescueAfter/2)
+}

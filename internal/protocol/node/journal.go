@@ -1,0 +1,93 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+)
+
+// Foresee must be shown each batch, in order, before Replay is. The further ahead
+// it is, the quicker Replay goes.
+func (n *Node) Foresee(batch []byte) {
+	for batch = wire.SkipData(batch); len(batch) > 0; batch = wire.SkipData(batch) {
+		s, m, rest, err := n.nextJournalled(batch)
+		if err != nil {
+			return // Replay will say so
+		}
+		s.Foresee(m)
+		batch = rest
+	}
+}
+
+// Replay applies one batch of the journal.
+func (n *Node) Replay(batch []byte) error {
+	for len(batch) > 0 {
+		s, m, rest, err := n.nextJournalled(batch)
+		if err != nil {
+			return err
+		}
+		if err := s.Replay(m); err != nil {
+			return err
+		}
+		batch = rest
+	}
+	return nil
+}
+
+// nextJournalled decodes the first frame of batch, and adds its seat if need be.
+func (n *Node) nextJournalled(batch []byte) (s *replica.Seat, m wire.Message, rest []byte, err error) {
+	shard, m, rest, err := n.reader.Next(batch)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	if int(shard) >= len(n.seatOf) {
+		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.seatOf))
+	}
+	if s = n.seatOf[shard]; s == nil {
+		s = n.addSeat(shard)
+	}
+	return s, m, rest, nil
+}
+
+// TakeJournal returns the next batch for the journal, or nothing. The bytes are
+// good until the next call on the Node.
+func (n *Node) TakeJournal() []byte {
+	n.env.Promised = false
+	return n.env.Journal.Take()
+}
+
+// idleJournalBytes is the most that is held back for a later write.
+const idleJournalBytes = 64 << 10
+
+// JournalDue reports whether TakeJournal must be called before output leaves.
+func (n *Node) JournalDue() bool { return n.env.Promised || n.env.Journal.Len() > idleJournalBytes }
+
+// CheckpointBytes returns about the size of a checkpoint. It has none of the logs.
+func (n *Node) CheckpointBytes() int64 {
+	bytes := n.env.Arena.Bytes()
+	for _, s := range n.seats {
+		_, unsettled := s.HeapBytes()
+		bytes += unsettled
+	}
+	return bytes
+}
+
+// BeginCheckpoint starts to write the node's whole state to the journal again.
+// Take the journal, start a new segment, and call this, with nothing between.
+func (n *Node) BeginCheckpoint() {
+	for _, s := range n.seats {
+		s.BeginCheckpoint()
+	}
+}
+
+// ContinueCheckpoint adds about so many bytes of state to the journal. Once it
+// returns true and the journal is synced, the older segments may go.
+func (n *Node) ContinueCheckpoint(bytes int) (done bool) {
+	for _, s := range n.seats {
+		if bytes, done = s.ContinueCheckpoint(bytes); !done {
+			return false
+		}
+	}
+	return true
+}

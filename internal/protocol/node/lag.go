@@ -1,0 +1,38 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// VisibilityLag is the age from which a region's writes are visible here to any
+// session, if that is known yet.
+func (s *Status) VisibilityLag(origin stamp.Region) (lag stamp.Time, known bool) {
+	if s.Cut[origin] == 0 {
+		return 0, false
+	}
+	return max(0, s.Now-s.Cut[origin]), true
+}
+
+// ReplicationLag is how far the slowest seat is behind a region's writes, if any
+// seat has heard from that region.
+func (s *Status) ReplicationLag(origin stamp.Region) (lag stamp.Time, known bool) {
+	for i := range s.Seats {
+		if at := s.Seats[i].Watermark[origin]; at != 0 {
+			lag, known = max(lag, s.Now-at), true
+		}
+	}
+	return lag, known
+}
+
+// WorstLags returns the highest of each lag, over the live regions of m.
+func (s *Status) WorstLags(m *topology.Map) (visibility, replication stamp.Time) {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if m.Live(r) {
+			v, _ := s.VisibilityLag(r)
+			w, _ := s.ReplicationLag(r)
+			visibility, replication = max(visibility, v), max(replication, w)
+		}
+	}
+	return visibility, replication
+}

@@ -1,0 +1,159 @@
+package node
+
+import (
+	"math"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// memory keeps the node within its limit.
+//
+// Writes are refused, in every region, from 80% of the limit at any replica.
+// The rest is for writes that other seats have already taken, and for logs.
+type memory struct {
+	limit, used, logBytes int64
+	// marks are taken every markEvery, the latest first. Base is what was used
+	// before the cut last stopped for some region.
+	marks [2]mark
+	base  int64
+	// absent has a bit for each region that fell silent, until its cut moves again.
+	absent uint8
+	// recent has a bit for each hash that was read lately, if eviction is on.
+	recent []uint64
+}
+
+type mark struct {
+	at    stamp.Time
+	owned int64
+	cut   stamp.Vector
+}
+
+const markEvery = 150 * ms
+
+const (
+	// The shares of the limit, in percent.
+	fullShare      = 80
+	evictShare     = 70
+	logShare       = 10
+	heapOverhead   = 2 // the collector lets garbage grow as large as what is live
+	maxRecentWords = 1 << 17
+)
+
+func (n *Node) setLimit(limit int64, evict bool) {
+	if n.limit = limit; limit <= 0 {
+		n.limit = math.MaxInt64 / 100
+	}
+	n.shareLogBytes()
+	if evict {
+		n.recent = make([]uint64, min(n.limit/4096+1, maxRecentWords))
+		n.env.Touched, n.env.Evict = n.touch, n.cold
+	}
+}
+
+func (n *Node) shareLogBytes() {
+	n.env.ShareBytes = n.env.Tuning.ShareBytes / int64(max(len(n.seats), 1))
+	n.env.LogBytes = n.ownLogBytes()
+}
+
+// ownLogBytes is what each seat's logs may hold without borrowing.
+func (n *Node) ownLogBytes() int64 {
+	return min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.seats), 1))
+}
+
+func (n *Node) measureMemory() {
+	var heap, borrowed int64
+	own := n.ownLogBytes()
+	n.logBytes = 0
+	for _, s := range n.seats {
+		logs, unsettled := s.HeapBytes()
+		n.logBytes += logs
+		heap += max(logs, unsettled)
+		borrowed += max(logs-max(unsettled, own), 0)
+	}
+	n.used = n.env.Arena.Bytes() + heapOverhead*heap
+	// Logs give back what they have borrowed, so it has no part in sharing out the
+	// room. But that takes up to seconds if a neighbour is being sent those entries.
+	owned := n.used - heapOverhead*borrowed
+	limit := n.writeLimit(owned)
+	if n.env.Full = owned > limit || n.used > n.fullAt(); n.recent != nil {
+		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.seats), 1) / 2
+		return
+	}
+	n.lendToLogs(limit - n.env.Arena.Bytes())
+}
+
+// lendToLogs lets logs use half of the room that values have left, since a backlog
+// is repaired in seconds from logs, and in minutes by copies. Seats share it evenly
+// only once it is used up.
+func (n *Node) lendToLogs(room int64) {
+	budget := min(n.env.Tuning.LogBytes, room/2/heapOverhead)
+	if n.logBytes > budget {
+		budget /= int64(max(len(n.seats), 1))
+	}
+	n.env.LogBytes = max(n.ownLogBytes(), budget)
+}
+
+func (n *Node) fullAt() int64 { return n.limit * fullShare / 100 }
+
+// writeLimit returns the use, less what logs have borrowed, at which writes are
+// refused. While regions are out of touch they fill up too, and all of it must fit
+// when they are back. So the room that was left is shared out by region. The absent
+// count double, because their writes wait on the heap until the cut has passed them.
+func (n *Node) writeLimit(owned int64) int64 {
+	if n.env.Mono-n.marks[0].at >= markEvery {
+		n.marks = [2]mark{{n.env.Mono, owned, n.env.Cut}, n.marks[0]}
+	}
+	var present, absent, returning int64
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if !n.env.Map.Live(r) {
+			continue
+		}
+		// A cut that stalls while the region is heard from only shows an overload.
+		switch {
+		case r == n.home || n.env.Cut[r] > n.marks[1].cut[r]:
+			n.absent &^= 1 << r
+		case !slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return s.Hears(r) }):
+			n.absent |= 1 << r
+		case n.absent&(1<<r) != 0:
+			returning++
+		}
+		if n.absent&(1<<r) == 0 {
+			present++
+		} else {
+			absent++
+		}
+	}
+	full := n.fullAt()
+	if absent == 0 {
+		n.base = n.marks[1].owned
+	} else if slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return !s.Current() }) {
+		n.base = owned // it is only catching up with its group
+	}
+	// Evicting makes room whenever it is needed.
+	if absent == 0 || n.base >= full || n.recent != nil {
+		return full
+	}
+	// The backlog of a region that is back takes up the room that was kept for it.
+	// A quarter of that stays kept, for what has yet to come.
+	share := (full - n.base) / (present + heapOverhead*absent)
+	return n.base + share*present + share*heapOverhead*returning*3/4
+}
+
+func (n *Node) recentBit(hash uint64) (*uint64, uint64) {
+	return &n.recent[hash/64%uint64(len(n.recent))], 1 << (hash % 64)
+}
+
+func (n *Node) touch(hash uint64) {
+	word, bit := n.recentBit(hash)
+	*word |= bit
+}
+
+// cold gives a key that was read since the sweep last passed a second chance.
+func (n *Node) cold(hash uint64) bool {
+	word, bit := n.recentBit(hash)
+	read := *word&bit != 0
+	*word &^= bit
+	return !read
+}

@@ -1,0 +1,237 @@
+// Package node is everything that one server does, as a state machine: its
+// seats, its work as an entry server, its clock and its share of the regional
+// cut. It does no I/O and reads no clock, so that the server and the simulator
+// drive the same code. It is not safe for concurrent use.
+//
+// The caller's duties, in order:
+//
+//  1. New, then Foresee and Replay for each batch in the journal, then Start.
+//  2. Advance to the present before each run of Submit, Receive, LinkUp,
+//     LinkDown, SetMap and Tick. Call Tick once NextTick has come.
+//  3. If JournalDue, write what TakeJournal returns before a client sees the
+//     outcome of any Op that was not Refused, and before the frames of a
+//     Flush leave.
+//  4. Call Flush when Dirty, and when a link that had no room has drained.
+//     Waiting until all input at hand has been fed in makes larger batches.
+//  5. While Backlogged, call SendBacklog between other work.
+//  6. Call SettleAhead, if it likes, just after output has left.
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+const ms = stamp.Millisecond
+
+// Config is what a Node is made from.
+type Config struct {
+	ID    topology.NodeID
+	Map   *topology.Map
+	Arena *slab.Arena
+	// Seed must differ each time the node starts.
+	Seed uint64
+	// MemoryLimit bounds values, unsettled versions and logs, in bytes.
+	MemoryLimit int64
+	// Evict drops values near the limit, in place of refusing writes.
+	Evict bool
+	// Tuning may be left zero for DefaultTuning.
+	Tuning Tuning
+}
+
+// Tuning holds the protocol's intervals and caps. None affects safety.
+type Tuning = replica.Tuning
+
+// DefaultTuning returns the production values.
+func DefaultTuning() Tuning {
+	return Tuning{
+		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
+		LogBytes: 1 << 30, CompactAfter: stamp.Second, BacklogStep: 128, ShareBytes: 8 << 20,
+		CopyBytes: 128 << 10, CopyRate: 128 << 20, FullRound: 512,
+	}
+}
+
+// Node is one server's state.
+type Node struct {
+	env   replica.Env
+	home  stamp.Region
+	clock clock.Clock
+	// seatOf is indexed by shard; seats lists those that exist, in shard order.
+	seatOf []*replica.Seat
+	seats  []*replica.Seat
+	reader wire.Reader
+	// running says that Start has been called.
+	running bool
+
+	tickAt, streamAt, pingAt, tickedAt stamp.Time
+	// strain is how late ticks have come lately.
+	strain stamp.Time
+	// busyAt is when the node last had a client's work in hand.
+	busyAt    stamp.Time
+	retiredAt [stamp.MaxRegions]stamp.Time
+
+	pings
+	outbox
+	routing
+	linking
+	forwarding
+	regionalCut
+	spacing
+	memory
+	pacing pacing
+}
+
+// New returns a Node that holds nothing yet.
+func New(cfg Config, links Links) *Node {
+	if cfg.Tuning == (Tuning{}) {
+		cfg.Tuning = DefaultTuning()
+	}
+	n := &Node{home: cfg.ID.Region(), seatOf: make([]*replica.Seat, cfg.Map.Shards)}
+	n.env = replica.Env{
+		Self: cfg.ID, Map: cfg.Map, Tuning: cfg.Tuning, Arena: cfg.Arena,
+		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*seatOutbox)(n), //nolint:gosec // the simulator needs a seeded source
+	}
+	n.tuned = cfg.Tuning
+	n.links, n.peers = links, map[topology.NodeID]*peer{}
+	n.round = n.env.Rand.Uint32()
+	n.setLimit(cfg.MemoryLimit, cfg.Evict)
+	return n
+}
+
+func (n *Node) addSeat(shard keyspace.Shard) *replica.Seat {
+	s := replica.New(&n.env, shard)
+	n.seatOf[shard] = s
+	at, _ := slices.BinarySearchFunc(n.seats, shard, func(s *replica.Seat, shard keyspace.Shard) int { return int(s.Shard()) - int(shard) })
+	n.seats = slices.Insert(n.seats, at, s)
+	n.shareLogBytes()
+	return s
+}
+
+// Start begins to take seats. Whole says that the journal provably holds every
+// batch that was written to it.
+func (n *Node) Start(mono, wall stamp.Time, whole bool) {
+	var ceiling stamp.Time
+	for _, s := range n.seats {
+		ceiling = max(ceiling, s.Ceiling())
+	}
+	n.clock.Start(mono+monoOrigin, wall, ceiling-replica.CeilingLead)
+	n.Advance(mono, wall)
+	n.running, n.tickAt, n.tickedAt = true, n.env.Mono, n.env.Mono
+	for _, s := range n.seats {
+		s.Start(whole)
+	}
+	n.SetMap(n.env.Map)
+	n.beginLinking()
+}
+
+// monoOrigin is added to the caller's monotonic clock, so that a zero time in
+// the node's state means long ago.
+const monoOrigin = 1000 * stamp.Second
+
+// Advance tells the time: a monotonic reading from any origin, and the wall clock.
+func (n *Node) Advance(mono, wall stamp.Time) {
+	n.env.Mono = max(n.env.Mono, mono+monoOrigin)
+	n.env.Now = n.clock.Advance(n.env.Mono, wall)
+}
+
+// Now returns cluster time, and whether it has been agreed with other nodes yet.
+func (n *Node) Now() (stamp.Time, bool) { return n.env.Now, n.clock.Agreed() }
+
+// settleStep is how many entries SettleAhead takes: some 30 µs of work.
+const settleStep = 16
+
+// SettleAhead does a little of the next Tick's work, and reports whether more may
+// be left. Nodes tick together, so what they do then holds up every call at once.
+func (n *Node) SettleAhead() (more bool) {
+	settled := 0
+	for i := 0; i < len(n.seats) && settled < settleStep; i++ {
+		settled += n.seats[i].SettleAhead(settleStep)
+	}
+	return settled >= settleStep
+}
+
+// SetMap adopts a newer map.
+func (n *Node) SetMap(m *topology.Map) {
+	if n.env.Map = m; !n.running {
+		return
+	}
+	for i, s := range n.seatOf {
+		shard := keyspace.Shard(i)
+		switch _, _, mine := m.Group(n.home, shard).Find(n.env.Self); {
+		case mine && s == nil:
+			n.addSeat(shard).Start(false)
+		case mine:
+			s.Reclaim()
+		case s != nil:
+			s.Close()
+			n.seatOf[i] = nil
+			n.seats = slices.DeleteFunc(n.seats, func(other *replica.Seat) bool { return other == s })
+		}
+	}
+	for r, region := range m.Regions {
+		if region != nil && region.Retired && n.retiredAt[r] == 0 && stamp.Region(r) != n.home {
+			n.retiredAt[r] = n.env.Mono
+			n.env.Retired |= 1 << r
+		}
+	}
+	n.shareLogBytes()
+	n.reroute()
+	n.proceed()
+}
+
+// Receive handles a batch of frames, which it does not keep. After an error
+// the caller drops the connection.
+func (n *Node) Receive(from topology.NodeID, frames []byte) error {
+	p := n.peer(from)
+	n.hear(p)
+	defer n.proceed()
+	for len(frames) > 0 {
+		shard, m, rest, err := n.reader.Next(frames)
+		if err != nil {
+			return err
+		}
+		if frames = rest; int(shard) >= len(n.seatOf) {
+			return fmt.Errorf("%w: shard %d of %d", wire.ErrMalformed, shard, len(n.seatOf))
+		}
+		switch m := m.(type) {
+		case *wire.Request:
+			n.serve(from, shard, m)
+		case *wire.Reply:
+			n.onReply(p, m)
+		case *wire.Ping:
+			n.onPing(from, m)
+		case *wire.Reach:
+			n.onReach(p, m)
+		case *wire.Cut:
+			if from.Region() == n.home {
+				n.env.Cut.Merge(&m.Cut)
+			}
+		default:
+			if s := n.seatOf[shard]; s != nil && n.clock.Agreed() {
+				s.Receive(from, m)
+			} else if asked, ok := m.(*wire.Copy); ok {
+				n.send(p, shard, &wire.State{Step: asked.Step}) // so that it turns elsewhere at once
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Request) {
+	n.busyAt = n.env.Mono
+	n.pacing.served++
+	if s := n.seatOf[shard]; s != nil {
+		s.Serve(from, req)
+	} else {
+		n.env.Out.Reply(from, &wire.Reply{ID: req.ID, Outcome: wire.Elsewhere})
+	}
+}

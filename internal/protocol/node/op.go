@@ -1,0 +1,143 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// Kind is what an Op does.
+type Kind uint8
+
+// The kinds of Op.
+const (
+	// Get reads Keys, all from one causal snapshot.
+	Get Kind = iota
+	// Set writes Value to the one key.
+	Set
+	// Del deletes the one key.
+	Del
+	// Fill writes Value to the one key, unless a write that Ticket's miss did
+	// not see exists or comes to exist anywhere.
+	Fill
+	// Scan lists some keys as Results' values, from Cursor on.
+	Scan
+	// Count adds up the region's live keys in Cursor.
+	Count
+	// View is a Get that also says, by Until, how far its results hold. A client
+	// can join Views from several nodes into one snapshot.
+	View
+	// Outbid raises Token.Now to the highest version that Keys have in the
+	// region. Writes with that token then beat every write acknowledged before
+	// it began, as Plain ones do, without each asking first.
+	Outbid
+)
+
+// Op is one client operation. The caller fills in the request, hands it to
+// Submit, and leaves it and the bytes it points to alone until Done is called.
+// An Op may then be reused after Reset, which keeps its buffers.
+type Op struct {
+	Kind Kind
+	// Plain asks for the guarantees of tokenless commands: a Get sees, and a
+	// write beats, every write acknowledged in the region before it began. A
+	// plain write also reports in Results what it replaced.
+	Plain bool
+	Keys  [][]byte
+	Value []byte
+	// TTL is how long a written value lives; zero is for ever.
+	TTL stamp.Time
+	// ID identifies a write across retries. Zero lets this node choose.
+	ID stamp.Version
+	// Ticket comes from the Result of the miss that a Fill answers.
+	Ticket Ticket
+	// Token is the session's token, and after success its new token.
+	Token token.Token
+	// Cursor is where a Scan starts, and then where the next should; zero is
+	// both the start and the end.
+	Cursor uint64
+	// Waited is how long the Op was kept before Submit. It comes out of a read's time.
+	Waited stamp.Time
+	// Done is called once, from inside some call on the Node, perhaps Submit
+	// itself. It must not call the Node. Nothing about the outcome may reach a
+	// client before the Node's pending journal has been written, unless Refused.
+	Done func(*Op)
+
+	// Err is nil, or wraps one of this package's errors.
+	Err error
+	// Results has an element for each key of a Get. The Op owns their bytes.
+	Results []Result
+
+	progress
+}
+
+// Result is what a read found for one key.
+type Result struct {
+	Found bool
+	Value []byte
+	// Expires is when the value lapses; zero is never.
+	Expires stamp.Time
+	// Ticket lets a Fill follow a miss.
+	Ticket Ticket
+}
+
+// Ticket records what a miss saw.
+type Ticket struct {
+	// Beat is the version that a fill must beat.
+	Beat stamp.Version
+	// At is when the miss happened.
+	At stamp.Time
+	// Seen covers the writes that the miss reflected.
+	Seen stamp.Vector
+}
+
+// Until returns, after a View, the greatest token that its results would also
+// have been right for.
+func (op *Op) Until() token.Token {
+	until := untilToken(&op.Token, &op.until, op.request.Now)
+	for i := range op.Results {
+		endBefore(&until, op.Results[i].Expires)
+	}
+	return until
+}
+
+// untilToken reaches past now, since the other parts of a snapshot are read a
+// little later, and time alone changes a value only by ending it.
+func untilToken(t *token.Token, cut *stamp.Vector, now stamp.Time) token.Token {
+	return token.Token{Cluster: t.Cluster, Era: t.Era, Now: now + replica.MaxLead, Cut: *cut}
+}
+
+// endBefore keeps until short of the time at which a value that was shown lapses.
+func endBefore(until *token.Token, expires stamp.Time) {
+	if expires != 0 {
+		until.Now = min(until.Now, expires-1)
+	}
+}
+
+// Reset clears the Op for reuse, but for Done.
+func (op *Op) Reset() {
+	*op = Op{Keys: op.Keys[:0], Results: op.Results[:0], Done: op.Done, progress: op.recycled()}
+}
+
+// The ways an Op fails. Their texts begin with the prefix that clients see.
+var (
+	// ErrTryAgain means that no right answer could be had in time. A write may
+	// or may not have taken effect; sending it again with its ID is safe.
+	ErrTryAgain = errors.New("TRYAGAIN")
+	// ErrBusy means that the node has too much in hand. Nothing was done.
+	ErrBusy = errors.New("BUSY")
+	// ErrBadID means that a write's ID or ticket is too old or too new. The
+	// text ends with the server's time.
+	ErrBadID = errors.New("BADID")
+	// ErrBadToken means that the token is of another cluster or the far future.
+	ErrBadToken = errors.New("BADTOKEN")
+	// ErrLost means that the token may depend on destroyed writes.
+	ErrLost = errors.New("LOST")
+	// ErrOOM means that a replica is near its memory limit. Nothing was written.
+	ErrOOM = errors.New("OOM")
+	// ErrTooLarge means that a read's values are over keyspace.MaxReadBytes.
+	ErrTooLarge = fmt.Errorf("ERR the values add up to over the limit of %d bytes for one read; ask for fewer keys", keyspace.MaxReadBytes)
+)

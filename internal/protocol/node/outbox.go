@@ -1,0 +1,217 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Links is the node's view of its connections to other nodes.
+//
+// Each link delivers whole batches of frames in order. When a connection
+// breaks, any of the last batches may be lost; the caller then reports
+// LinkDown, and LinkUp once there is a new one. Batches of the old connection
+// are not delivered after LinkUp.
+type Links interface {
+	// Open asks for a link to be made. LinkUp follows when it is. The wish ends
+	// when the link breaks, or after a few seconds without another Open, so a
+	// restart is not met by every node that once forwarded a request.
+	Open(to topology.NodeID)
+	// Send queues a batch. It copies frames, and never blocks.
+	Send(to topology.NodeID, frames []byte)
+	// Queued returns the bytes that were sent but not yet handed to the network.
+	Queued(to topology.NodeID) int
+}
+
+// outbox gathers frames until Flush, so that all shards share one message a link.
+type outbox struct {
+	links Links
+	peers map[topology.NodeID]*peer
+	// woken seats and loaded peers have something for the next Flush.
+	woken, spare []*replica.Seat
+	loaded       []*peer
+	// stalled seats have entries that a link had no room for, and blocked lists
+	// those links.
+	stalled []*replica.Seat
+	blocked []*peer
+	// backlogTurn is the seat that last sent some of a backlog.
+	backlogTurn int
+}
+
+// peer is another node.
+type peer struct {
+	id  topology.NodeID
+	up  bool
+	out wire.Writer
+	// blocked says that the peer is in outbox.blocked.
+	blocked bool
+
+	heardAt, pingedAt stamp.Time
+	// listenedAt is when it last asked to be sent the cut.
+	listenedAt stamp.Time
+	health
+}
+
+// window is how many bytes of entries may wait on a link. It is small, so that
+// a backlog does not delay reports and replies for long.
+const window = 256 << 10
+
+func (n *Node) peer(id topology.NodeID) *peer {
+	p := n.peers[id]
+	if p == nil {
+		p = &peer{id: id}
+		n.peers[id] = p
+	}
+	return p
+}
+
+func (n *Node) open(p *peer) {
+	if !p.up && p.id != 0 && p.id != n.env.Self {
+		n.links.Open(p.id)
+	}
+}
+
+func (n *Node) send(p *peer, shard keyspace.Shard, m wire.Message) {
+	if !p.up {
+		n.open(p)
+		return
+	}
+	if p.out.Len() == 0 {
+		n.loaded = append(n.loaded, p)
+	}
+	p.out.Put(shard, m)
+}
+
+func (n *Node) room(p *peer) int {
+	if !p.up {
+		n.open(p)
+		return -1
+	}
+	return max(window-p.out.Len()-n.links.Queued(p.id), 0)
+}
+
+// LinkUp reports a new connection, whichever side made it.
+func (n *Node) LinkUp(id topology.NodeID) {
+	p := n.peer(id)
+	if p.up {
+		n.LinkDown(id)
+	}
+	p.up, p.heardAt = true, n.env.Mono
+	n.ping(p)
+	for _, s := range n.seats {
+		s.LinkUp(id)
+	}
+	n.resend(nil)
+	n.proceed()
+}
+
+// LinkDown reports a broken connection.
+func (n *Node) LinkDown(id topology.NodeID) {
+	p := n.peer(id)
+	p.up = false
+	p.out.Take()
+	n.resend(p)
+	n.proceed()
+}
+
+// Dirty reports whether Flush has something to send.
+func (n *Node) Dirty() bool {
+	if len(n.woken) > 0 || len(n.loaded) > 0 || n.cutDue {
+		return true
+	}
+	for _, p := range n.blocked {
+		if len(n.stalled) > 0 && n.room(p) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Flush passes pending frames to Links.Send. It may add to the journal.
+func (n *Node) Flush() {
+	n.announceNews()
+	for _, p := range n.blocked {
+		p.blocked = false
+	}
+	// The seat that has waited longest for room goes first.
+	if len(n.stalled) > 1 {
+		n.stalled = append(n.stalled[1:], n.stalled[0])
+	}
+	due := append(append(n.spare[:0], n.stalled...), n.woken...)
+	n.stalled, n.woken, n.blocked = n.stalled[:0], n.woken[:0], n.blocked[:0]
+	for _, s := range due {
+		if s.Flush() && !slices.Contains(n.stalled, s) {
+			n.stalled = append(n.stalled, s)
+		}
+	}
+	n.spare = due
+	n.publishCut()
+	for _, p := range n.loaded {
+		if len(n.stalled) > 0 && n.room(p) == 0 {
+			n.block(p)
+		}
+		if frames := p.out.Take(); len(frames) > 0 {
+			n.env.Counters.MessagesSent++
+			n.env.Counters.BytesSent += uint64(len(frames))
+			n.links.Send(p.id, frames)
+		}
+	}
+	n.loaded = n.loaded[:0]
+}
+
+// Backlogged reports whether a seat that is behind could be sent more now.
+func (n *Node) Backlogged() bool { return slices.ContainsFunc(n.seats, (*replica.Seat).Backlogged) }
+
+// SendBacklog adds a little of the backlogs to what the next Flush sends. It
+// takes well under a millisecond.
+func (n *Node) SendBacklog() {
+	visits := 0
+	for i := 0; i < len(n.seats) && visits < 2*n.env.Tuning.BacklogStep; i++ {
+		n.backlogTurn = (n.backlogTurn + 1) % len(n.seats)
+		visits += n.seats[n.backlogTurn].SendBacklog()
+	}
+}
+
+func (n *Node) block(p *peer) {
+	if !p.blocked {
+		p.blocked, n.blocked = true, append(n.blocked, p)
+	}
+}
+
+// seatOutbox is the Node as its seats see it.
+type seatOutbox Node
+
+func (o *seatOutbox) Send(to topology.NodeID, shard keyspace.Shard, m wire.Message) {
+	n := (*Node)(o)
+	n.send(n.peer(to), shard, m)
+}
+
+func (o *seatOutbox) Reply(to topology.NodeID, m *wire.Reply) {
+	n := (*Node)(o)
+	if to == n.env.Self {
+		n.onReply(n.self, m)
+		return
+	}
+	// One read can ask each of many seats for all that a read may take.
+	p := n.peer(to)
+	if len(m.Values) > 0 && p.out.Len() > keyspace.MaxReadBytes {
+		m = &wire.Reply{ID: m.ID, Outcome: wire.Elsewhere}
+	}
+	n.send(p, 0, m)
+}
+
+func (o *seatOutbox) Room(to topology.NodeID) int {
+	n := (*Node)(o)
+	p := n.peer(to)
+	room := n.room(p)
+	if room == 0 {
+		n.block(p)
+	}
+	return room
+}
+
+func (o *seatOutbox) Wake(s *replica.Seat) { o.woken = append(o.woken, s) }

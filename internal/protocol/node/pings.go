@@ -1,0 +1,84 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// pings is how the node keeps its clock with its neighbours, and what else it
+// learns on the way.
+type pings struct {
+	// servingAt is when a node of this region last said that it serves by this clock.
+	servingAt stamp.Time
+	// toldEra and toldSealed are what other nodes were last told of.
+	toldEra    stamp.Time
+	toldSealed uint8
+	canvass
+}
+
+// inTouch is how old the last word from a neighbour or another region may be.
+const inTouch = 4 * clock.Interval
+
+func (n *Node) tickClock() {
+	_, _, reference := n.env.Map.Group(n.home, 0).Find(n.env.Self)
+	n.clock.Steer(n.home, n.near, reference)
+	n.followClock()
+	n.tickCanvass()
+	if n.env.Mono < n.pingAt {
+		return
+	}
+	if n.pingAt = n.env.Mono + clock.Interval; !n.clock.Agreed() {
+		n.pingAt = n.env.Mono + 2*replica.IdleBeat
+	}
+	for _, p := range n.neighbours {
+		n.ping(p)
+	}
+}
+
+func (n *Node) ping(p *peer) {
+	p.pingedAt = n.env.Mono
+	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono)})
+}
+
+func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
+	if m.Time == 0 {
+		n.send(n.peer(from), 0, n.pong(m.Sent))
+		return
+	}
+	n.hearEra(m)
+	n.env.Seal(m.Sealed)
+	if from.Region() == n.home {
+		n.hearMap(from, m.MapVersion)
+		if m.Serving {
+			n.servingAt = n.env.Mono
+		}
+	}
+	if n.clock.NotBefore(m.Least); m.Agreed {
+		n.clock.Adopt(m.Time)
+	}
+	n.clock.Observe(from, stamp.Time(m.Sent), m.Time, m.Agreed)
+	if n.followClock() {
+		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
+	}
+	n.announceNews()
+}
+
+func (n *Node) pong(sent uint64) *wire.Ping {
+	return &wire.Ping{
+		Sent: sent, Time: n.env.Now, Agreed: n.clock.Agreed(), Least: n.clock.Least(),
+		Era: n.env.Era, Sealed: n.env.Sealed, Serving: n.serving(), MapVersion: n.mapVersion(),
+	}
+}
+
+// followClock takes up a correction of the clock, and reports whether it leapt.
+func (n *Node) followClock() (leapt bool) {
+	n.env.Now = n.clock.Now()
+	if !n.clock.Leapt() {
+		return false
+	}
+	n.announce()
+	return true
+}

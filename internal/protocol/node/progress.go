@@ -1,0 +1,154 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// progress is an Op's way through the entry server. An Op takes one or more
+// rounds, and a round asks one seat of each shard involved.
+type progress struct {
+	slot int
+	// since is when the Op came, and deadline when it will be refused.
+	since, deadline stamp.Time
+	// started is false while the Op waits for the node's clock.
+	started bool
+	// excused says that the deadline has been moved for a stall of the node.
+	excused bool
+	// request is what the round asks, but for each part's ID and keys.
+	request wire.Request
+	round   uint32
+	parts   []part
+	open    int
+	// keys are grouped by shard, and order gives each one's place in Op.Keys.
+	keys  [][]byte
+	order []keyPlace
+
+	// What the round's replies add up to. Retake says that a seat refused the view.
+	past   stamp.Vector
+	until  stamp.Vector
+	now    stamp.Time
+	wrote  token.Write
+	top    stamp.Time
+	retake bool
+	values []byte
+	// readBytes is the size of the round's values.
+	readBytes int
+}
+
+// keyPlace is a shard in its high half and an index in its low, so that it sorts by shard.
+type keyPlace uint32
+
+// keptValueBytes is the largest buffer that an Op keeps for reuse.
+const keptValueBytes = 64 << 10
+
+func (p *progress) recycled() progress {
+	if cap(p.values) > keptValueBytes {
+		p.values = nil
+	}
+	clear(p.keys)
+	return progress{parts: p.parts[:0], keys: p.keys[:0], order: p.order[:0], values: p.values[:0]}
+}
+
+// split makes a part for each shard that the Op needs.
+func (n *Node) split(op *Op) {
+	shards := len(n.seatOf)
+	switch op.Kind {
+	case Scan:
+		op.parts = append(op.parts, part{shard: keyspace.Shard(op.Cursor >> scanShardShift)})
+		return
+	case Count:
+		for shard := range shards {
+			op.parts = append(op.parts, part{shard: keyspace.Shard(shard)})
+		}
+		return
+	default:
+	}
+	for i, key := range op.Keys {
+		op.order = append(op.order, keyPlace(keyspace.ShardOf(key, shards))<<16|keyPlace(i))
+	}
+	slices.Sort(op.order)
+	for i, place := range op.order {
+		op.keys = append(op.keys, op.Keys[uint16(place)])
+		if shard := keyspace.Shard(place >> 16); i == 0 || shard != op.parts[len(op.parts)-1].shard {
+			op.parts = append(op.parts, part{shard: shard, first: i})
+		}
+		op.parts[len(op.parts)-1].end = i + 1
+	}
+	op.Results = append(op.Results[:0], make([]Result, len(op.Keys))...)
+}
+
+// absorb adds one part's reply to its Op.
+func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
+	op.past.Merge(&m.Past)
+	op.until.Limit(&m.Until)
+	op.now, op.wrote = max(op.now, m.Now), token.Write{Safe: m.Safe, Seat: m.Seat, Region: n.home}
+	switch verb := op.request.Verb; {
+	case m.Outcome == wire.Raise:
+		op.retake = true
+	case verb == wire.Count:
+		op.Cursor += m.Cursor
+	case verb == wire.List:
+		for i := range m.Values {
+			op.Results = append(op.Results, Result{Found: true, Value: op.keep(m.Values[i].Bytes)})
+		}
+		if op.Cursor = uint64(part.shard)<<scanShardShift | m.Cursor; m.Cursor == 0 {
+			op.Cursor = uint64((int(part.shard)+1)%len(n.seatOf)) << scanShardShift
+		}
+	default:
+		for i := range min(len(m.Values), part.end-part.first) {
+			v, result := &m.Values[i], &op.Results[uint16(op.order[part.first+i])]
+			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, max(op.top, v.Version.Time)
+			if op.readBytes += len(v.Bytes); !v.Found {
+				result.Ticket = Ticket{Beat: v.Version, At: n.env.Now, Seen: m.Seen}
+			}
+		}
+	}
+}
+
+// keep copies b into the Op's buffer.
+func (op *Op) keep(b []byte) []byte {
+	if len(b) > cap(op.values)-len(op.values) {
+		// Earlier values stay where they are.
+		op.values = make([]byte, 0, max(len(b), min(2*cap(op.values), keptValueBytes), 512))
+	}
+	start := len(op.values)
+	op.values = append(op.values, b...)
+	return op.values[start:len(op.values):len(op.values)]
+}
+
+// endRound takes an Op whose parts have all answered to its next round, or its end.
+func (n *Node) endRound(op *Op) {
+	t, req := &op.Token, &op.request
+	switch {
+	case op.retake:
+		n.env.Counters.SnapshotRetries++
+		req.Cut.Merge(&op.past)
+		req.Now = max(req.Now, op.now)
+		n.startSnapshot(op)
+	case req.Verb == wire.Write:
+		if t.Now = max(t.Now, req.Record.Version.Time); op.wrote.Safe != 0 {
+			op.wrote.Tag = token.TagOf(keyspace.Hash(op.Keys[0]))
+			t.Wrote(op.wrote)
+		}
+		n.finish(op, nil)
+	case req.Verb != wire.Peek:
+		t.Saw(&op.past, op.now)
+		n.finish(op, nil)
+	case op.Kind == Outbid:
+		t.Now = max(t.Now, op.top)
+		n.finish(op, nil)
+	case op.Kind == Get:
+		t.Saw(&op.past, op.now)
+		n.startSnapshot(op)
+	default:
+		if op.Kind == Del {
+			t.Saw(&op.past, op.now)
+		}
+		n.startWrite(op, op.top)
+	}
+}

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// routing is what the node derives from the map.
+type routing struct {
+	self *peer
+	// routes lists, for each shard, the nodes to ask, best first.
+	routes [][]*peer
+	// neighbours are the nodes that this one keeps its clock with; near counts
+	// those in its region, and partners those that share a group with it.
+	neighbours, partners []*peer
+	near                 int
+}
+
+// health is what an entry server has learnt of a node by asking it.
+type health struct {
+	// trip is the smoothed time that its answers take.
+	trip stamp.Time
+	// silent says that it left a request unanswered, and has sent nothing since.
+	silent bool
+	// shunnedUntil keeps requests away while its seats catch up.
+	shunnedUntil stamp.Time
+}
+
+// shunFor is how long a node is avoided after it was silent or could not serve.
+const shunFor = 100 * ms
+
+func (n *Node) reroute() {
+	m, self := n.env.Map, n.env.Self
+	n.self = n.peer(self)
+	zones := map[topology.NodeID]string{}
+	if region := m.Regions[n.home]; region != nil {
+		for _, node := range region.Nodes {
+			zones[node.ID] = node.Zone
+		}
+	}
+	n.routes = make([][]*peer, m.Shards)
+	swap := false
+	for shard := range n.routes {
+		route := n.route(m.Group(n.home, keyspace.Shard(shard)), zones)
+		// While its own seats catch up, the node's two peers share their work.
+		if n.routes[shard] = route; len(route) >= topology.Seats && route[0] == n.self {
+			if swap = !swap; swap {
+				route[1], route[2] = route[2], route[1]
+			}
+		}
+	}
+
+	n.partners, n.neighbours = nil, nil
+	add := func(list *[]*peer, seats ...topology.Seat) {
+		for _, seat := range seats {
+			for _, id := range []topology.NodeID{seat.Holder.Node, seat.Next.Node} {
+				if id != 0 && id != self && !slices.Contains(*list, n.peer(id)) {
+					*list = append(*list, n.peer(id))
+					n.open(n.peer(id))
+				}
+			}
+		}
+	}
+	for _, s := range n.seats {
+		group := m.Group(n.home, s.Shard())
+		add(&n.partners, group[:]...)
+	}
+	aggregators := m.Group(n.home, 0)
+	n.neighbours = slices.Clone(n.partners)
+	add(&n.neighbours, aggregators[:]...)
+	n.near = len(n.neighbours)
+	for _, s := range n.seats {
+		for r := range stamp.Region(stamp.MaxRegions) {
+			if r != n.home {
+				add(&n.neighbours, m.Group(r, s.Shard())[s.Index()])
+			}
+		}
+	}
+}
+
+// route orders a group: this node, then its zone, then the rest, starting from
+// a seat that differs from node to node. Newcomers come last.
+func (n *Node) route(group topology.Group, zones map[topology.NodeID]string) (route []*peer) {
+	self := n.env.Self
+	for i := range group {
+		if id := group[(i+int(self/stamp.MaxRegions))%topology.Seats].Holder.Node; id != 0 {
+			route = append(route, n.peer(id))
+		}
+	}
+	rank := func(p *peer) int {
+		switch {
+		case p.id == self:
+			return 0
+		case zones[p.id] == zones[self]:
+			return 1
+		}
+		return 2
+	}
+	slices.SortStableFunc(route, func(a, b *peer) int { return rank(a) - rank(b) })
+	for _, seat := range group {
+		if id := seat.Next.Node; id != 0 && !slices.Contains(route, n.peer(id)) {
+			route = append(route, n.peer(id))
+		}
+	}
+	return route
+}
+
+// choose returns the best node of a shard's route that is not in the tried mask,
+// and its place in the route. It returns nil if none can be reached.
+func (n *Node) choose(shard keyspace.Shard, tried uint8) (best *peer, place int) {
+	route := n.routes[shard]
+	for i, p := range route {
+		switch {
+		case tried&(1<<i) != 0:
+		case p == n.self:
+			if s := n.seatOf[shard]; s != nil && s.Serving() && n.env.Mono >= p.shunnedUntil {
+				return p, i
+			} else if s != nil && s.Serving() && best == nil {
+				best, place = p, i
+			}
+		case !p.up:
+			n.open(p)
+		case !p.silent && n.env.Mono >= p.shunnedUntil:
+			// A hedge should not have to wait for a connection.
+			n.open(route[(i+1)%len(route)])
+			return p, i
+		case best == nil || best.silent && !p.silent:
+			best, place = p, i
+		}
+	}
+	return best, place
+}
+
+func (n *Node) hear(p *peer) {
+	if p.heardAt = n.env.Mono; p.silent {
+		p.silent, p.shunnedUntil = false, n.env.Mono+shunFor
+	}
+}
+
+// patience is how long a node may say nothing after it was asked something,
+// before everything outstanding is sent elsewhere. It is never less than a
+// round at each end, or an overload would look like silence.
+func (n *Node) patience(p *peer) stamp.Time {
+	return min(2*ms+4*max(p.trip, n.flushGap), max(20*ms, 4*ms+2*n.flushGap))
+}

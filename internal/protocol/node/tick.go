@@ -1,0 +1,78 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+const (
+	// linger is how long a node keeps its quick heartbeat after its last work.
+	linger = 150 * ms
+	// sealAfter is how long a retired region's last writes get to be relayed.
+	sealAfter = 10 * stamp.Second
+)
+
+func (n *Node) busy() bool {
+	return n.inFlight > 0 || n.env.Mono-max(n.busyAt, n.env.WroteAt) < linger
+}
+
+// strained reports whether ticks have been late, for want of a processor.
+func (n *Node) strained() bool { return n.strain > n.env.Tuning.Heartbeat/2 }
+
+// next returns the monotonic time of cluster time's next multiple of period.
+// Nodes that tick together close the same times, and their messages share packets.
+func (n *Node) next(period stamp.Time) stamp.Time {
+	wait := period - n.env.Now%period
+	if wait < period/4 {
+		wait += period
+	}
+	return n.env.Mono + wait
+}
+
+// NextTick returns the monotonic time at which Tick is due. Submit and Receive
+// can bring it forward.
+func (n *Node) NextTick() stamp.Time {
+	if beat := n.env.Tuning.Heartbeat; n.tickAt > n.env.Mono+2*beat && n.busy() {
+		n.tickAt, n.streamAt = n.next(beat), min(n.streamAt, n.next(n.env.Tuning.Stream))
+	}
+	return min(n.tickAt, n.expireAt) - monoOrigin
+}
+
+// Tick does the work that time brings.
+func (n *Node) Tick() {
+	env := &n.env
+	if env.Mono < n.tickAt {
+		n.expire()
+		return
+	}
+	n.strain += (min(env.Mono-n.tickAt, 4*env.Tuning.Heartbeat) - n.strain) / 16
+	env.TickDueAt = min(n.tickAt, env.Mono)
+	n.tickClock()
+	n.tickLinking()
+	beat, stream := env.Tuning.Heartbeat, env.Tuning.Stream
+	if !n.busy() {
+		beat, stream = max(beat, replica.IdleBeat), max(stream, replica.IdleBeat)
+	}
+	streaming := env.Mono >= n.streamAt-env.Tuning.Heartbeat/2
+	if streaming {
+		n.streamAt = n.next(stream)
+		n.measureMemory()
+	}
+	n.paceCopies()
+	for r, at := range n.retiredAt {
+		if at != 0 && env.Mono-at > sealAfter {
+			env.Sealed |= 1 << r
+		}
+	}
+	if n.clock.Agreed() {
+		for _, s := range n.seats {
+			s.Tick(streaming)
+		}
+		if streaming {
+			n.reportReach()
+		}
+	}
+	n.tickForwarding()
+	n.tickedAt, n.tickAt = env.Mono, n.next(beat)
+	n.proceed()
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"math/bits"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// How the entry server chooses what a read asks of its seats.
+
+// requestFor folds what the token need no longer list, and its writes of keys
+// that are about to be read, and starts req from it.
+func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
+	t.Visited |= 1 << n.home
+	if len(t.Recent()) > 0 {
+		floor := n.floor()
+		t.FoldPassed(&floor)
+	}
+	req.Own = wire.Own{}
+	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
+		before := t.Cut[n.home]
+		if w, only := t.FoldKey(keyspace.Hash(keys[i])); only && w.Region == n.home {
+			req.Own = wire.Own{Before: before, Log: w.Seat + 1}
+		}
+	}
+	req.Cut, req.Now, req.Era, req.Homebound = t.Cut, t.Now, 0, t.Visited == 1<<n.home
+	if t.Era == n.env.Era {
+		req.Era = t.Era
+	}
+}
+
+// floor is a view that every shard has probably reached.
+func (n *Node) floor() stamp.Vector {
+	floor := n.env.Cut
+	for sealed := n.env.Sealed; sealed != 0; sealed &= sealed - 1 {
+		floor[bits.TrailingZeros8(sealed)] = 0
+	}
+	if len(n.seats) > 0 && n.seats[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
+		floor[n.home] = n.seats[0].LocalFloor()
+	} else { // with no seat to go by, allow for idle groups
+		floor[n.home] = n.env.Now - replica.IdleBeat - 2*n.env.Tuning.Heartbeat
+	}
+	return floor
+}
+
+// pickView sets req to one view and one time for every shard of a snapshot, and
+// returns the furthest that such a snapshot can hold.
+func (n *Node) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) {
+	floor := n.floor()
+	req.Cut.Merge(&floor)
+	req.Cut.Merge(&t.Cut)
+	req.Now = max(req.Now, t.Now, n.env.Now, req.Cut.Max())
+	for r := range until {
+		until[r] = req.Now
+	}
+	return until
+}
+
+func (n *Node) startSnapshot(op *Op) {
+	op.until = n.pickView(&op.Token, &op.request)
+	n.startRound(op, wire.Snapshot)
+}

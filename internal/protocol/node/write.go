@@ -1,0 +1,67 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// How the entry server fixes the version of a write or a fill.
+
+// startWrite fixes the version, above floor, before any copy of the write is sent.
+func (n *Node) startWrite(op *Op, floor stamp.Time) {
+	id := op.ID
+	if id == (stamp.Version{}) {
+		id = stamp.Version{Time: n.env.Now, Rand: n.env.Rand.Uint64()}
+	} else if err := n.checkAge("ID", id.Time); err != nil {
+		n.finish(op, err)
+		return
+	}
+	record := mvcc.Record{Version: stamp.Version{Time: max(id.Time, op.Token.Now+1, floor+1), Rand: id.Rand}}
+	if op.Kind == Del {
+		record.Flags = mvcc.Dead
+	} else if record.Value = op.Value; op.TTL != 0 {
+		record.Expires = record.Version.Time + op.TTL
+	}
+	op.request.Record, op.request.Cut = record, op.Token.Past()
+	n.startRound(op, wire.Write)
+}
+
+func (n *Node) startFill(op *Op) {
+	ticket := &op.Ticket
+	if err := n.checkAge("ticket", ticket.At); err != nil {
+		n.finish(op, err)
+		return
+	}
+	if latest := max(ticket.Beat.Time, ticket.Seen.Max()); latest > n.env.Now+replica.MaxLead {
+		n.finish(op, n.checkAge("ticket", latest))
+		return
+	}
+	record := mvcc.Record{Flags: mvcc.Filled, Value: op.Value}
+	if op.TTL != 0 {
+		record.Expires = ticket.At + op.TTL
+	}
+	record.Version = mvcc.FillVersion(ticket.Beat, op.Value, record.Expires)
+	op.request.Record, op.request.Cut, op.request.Now, op.request.Seen = record, op.Token.Past(), ticket.At, ticket.Seen
+	// A fill's version is low, so it is its stamp that must lift readers above
+	// every version in its past.
+	op.request.Cut.Raise(n.home, op.Token.Now)
+	n.startRound(op, wire.Write)
+}
+
+func (n *Node) checkAge(what string, at stamp.Time) error {
+	switch {
+	case at > n.env.Now+idLead:
+		return n.badID(what + " is from the future")
+	case at < n.env.Now-n.env.Tuning.Grace:
+		return n.badID(what + " is too old")
+	}
+	return nil
+}
+
+func (n *Node) badID(reason string) error {
+	return fmt.Errorf("%w the %s; server time %d", ErrBadID, reason, n.env.Now)
+}

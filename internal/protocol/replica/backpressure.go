@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// backPressure slows a seat's writers to the pace at which other regions apply
+// their writes. A write is acknowledged by two replicas and then costs all the
+// others, so nothing else would stop a bulk load from outrunning them.
+//
+// Each region grants a window: what it applies in windowSpan.
+// A region that stands still, being cut off or copying, is left out, and the
+// backlog that it gathers meanwhile is excused. And a region is as far as two of
+// its seats are, so one slow node slows nobody.
+type backPressure struct {
+	// windowEnd is how far the own log may grow, or zero for no limit.
+	windowEnd  uint64
+	heldWrites []*waiter
+}
+
+// follower is how another region keeps up with the seat's own log.
+type follower struct {
+	// reach is the last watermark that it reported, and movedAt when that rose.
+	reach, movedAt stamp.Time
+	// strained says that it lagged by over strainedAt then.
+	strained bool
+	// applied is the position that reach covers, and rate how many entries a
+	// second it can take.
+	applied uint64
+	rate    float64
+	// excused entries take no room in the window. All are until excusedTill.
+	excused     uint64
+	excusedTill stamp.Time
+}
+
+const (
+	// maxTrip is about the longest round trip. A region that lags by strainedAt
+	// shows what it can take, and writers are held so that it lags by windowSpan.
+	maxTrip, strainedAt, windowSpan = 300 * ms, 500 * ms, 800 * ms
+	// A region stands still if its reach does not move for stillAfter. One that
+	// is strained moves in fits, and gets longer.
+	stillAfter, strainedStillAfter = 300 * ms, 2 * stamp.Second
+	// restartSpan is how long a link takes to get going again.
+	restartSpan = 2 * maxTrip
+	// One in drainShare of the entries that a region applies goes to its backlog.
+	drainShare = 4
+	// firstRate is assumed until more is known, and rateMemory smooths the rate.
+	firstRate  = 1000
+	rateMemory = stamp.Second
+	// leastWindow lets a seat with few writes go on beside one with a flood.
+	leastWindow = 16
+
+	// MaxHold is how long a write waits for room before it is refused.
+	MaxHold = 500 * ms
+)
+
+func (f *follower) still(mono stamp.Time) bool {
+	if f.strained {
+		return mono-f.movedAt > strainedStillAfter
+	}
+	return mono-f.movedAt > stillAfter
+}
+
+// noteReach takes a region's report of how far two of its seats hold this one's writes.
+func (s *Seat) noteReach(f *follower, reach stamp.Time) {
+	if reach <= f.reach || s.phase != wire.Active {
+		return
+	}
+	own := s.own()
+	applied := own.last
+	if i := sort.Search(len(own.entries), func(i int) bool { return own.entries[i].From > reach }); i < len(own.entries) {
+		applied = own.entries[i].Seq - 1
+	}
+	if f.movedAt == 0 {
+		f.rate = firstRate
+	}
+	if f.still(s.env.Mono) {
+		f.excusedTill = s.env.Mono + restartSpan
+	}
+	f.strained = s.watermark[s.home]-reach > strainedAt
+	taken := applied - min(f.applied, applied)
+	if s.env.Mono < f.excusedTill {
+		f.excused = own.last - applied
+	} else {
+		f.excused = min(f.excused-min(f.excused, (taken+drainShare-1)/drainShare), own.last-applied)
+		f.noteRate(taken, s.env.Mono-f.movedAt)
+	}
+	f.reach, f.movedAt, f.applied = reach, s.env.Mono, applied
+	s.setWindow()
+}
+
+// noteRate takes how many entries were applied in some time. Unless the region
+// is strained, that only shows the least that it can take.
+func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {
+	rate := float64(taken) * float64(stamp.Second) / float64(max(elapsed, renewEvery))
+	if f.strained {
+		f.rate = (f.rate*float64(rateMemory) + float64(taken)*float64(stamp.Second)) / float64(rateMemory+elapsed)
+	} else {
+		f.rate = max(f.rate+max(firstRate-f.rate, 0)/64, rate)
+	}
+}
+
+// setWindow goes by the region that leaves the least room.
+func (s *Seat) setWindow() {
+	s.windowEnd = 0
+	for r := range s.remotes {
+		f := &s.origins[r].follower
+		if f.still(s.env.Mono) || s.env.Mono < f.excusedTill || !s.env.Map.Live(r) {
+			continue
+		}
+		end := f.applied + f.excused + leastWindow + uint64(f.rate*float64(windowSpan)/float64(stamp.Second))
+		if s.windowEnd == 0 || end < s.windowEnd {
+			s.windowEnd = end
+		}
+	}
+}
+
+func (s *Seat) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
+
+// writeOrHold lets a write go, or holds it until there is room.
+func (s *Seat) writeOrHold(from topology.NodeID, req *wire.Request) {
+	if len(s.heldWrites) == 0 && s.windowOpen() {
+		s.write(from, req)
+		return
+	}
+	if len(s.heldWrites) >= maxWaiters {
+		s.refuse(from, req.ID, wire.Behind)
+		return
+	}
+	w := s.newWaiter(from, req)
+	w.req.Record.Value = bytes.Clone(req.Record.Value)
+	s.heldWrites = append(s.heldWrites, w)
+	s.env.Counters.Paced++
+	s.refuse(from, req.ID, wire.Held)
+}
+
+// releaseHeld makes the writes that there is room for, and refuses those that have
+// waited too long.
+func (s *Seat) releaseHeld() {
+	for len(s.heldWrites) > 0 {
+		switch w := s.heldWrites[0]; {
+		case s.windowOpen():
+			s.write(w.node, &w.req)
+		case s.env.Mono-w.since >= MaxHold:
+			s.refuse(w.node, w.req.ID, wire.Behind)
+		default:
+			return
+		}
+		s.heldWrites[0], s.heldWrites = nil, s.heldWrites[1:]
+	}
+}
+
+// Held returns how many writes wait for room.
+func (s *Seat) Held() int { return len(s.heldWrites) }

@@ -1,0 +1,347 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// copying is repair when the logs are gone: the seat pulls another's state in
+// paced steps. Each step also brings what was logged since the last, so a copy
+// may take far longer than logs are kept. The seat's own positions move only at
+// the end, so a copy that is broken off leaves it as trustworthy as before.
+type copying struct {
+	source topology.NodeID
+	// scope is wholeCopy, or the one region that the copy is for.
+	scope   int
+	request wire.Copy
+	// askedAt is zero while the next step waits for credit, or for its turn.
+	askedAt stamp.Time
+	// copied is the last source that was copied to the end.
+	copied topology.NodeID
+	// keepsHome says that the seat lacks nothing of its own region's logs.
+	keepsHome bool
+	// copiers are the seats that this one has lately given a step.
+	copiers []copier
+}
+
+const (
+	wholeCopy  = -1
+	allOrigins = 1<<stamp.MaxRegions - 1
+	// stepTimeout ends a copy whose source has fallen silent.
+	stepTimeout = 2 * stamp.Second
+	// farSteps is how many steps are asked for at once from another region.
+	farSteps = 8
+	// skipBytes is what a record that is left out counts for, to bound a step's time.
+	skipBytes = 32
+)
+
+// copyFor starts a copy, if one is needed, because node's logs of a region did
+// not reach back far enough.
+func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
+	r, o := m.Origin, &s.origins[m.Origin]
+	if s.source != 0 || o.follows(m) {
+		return
+	}
+	foreign := s.phase == wire.Active && r != s.home && m.Epoch == o.epoch
+	if foreign && node.Region() != r && !s.silent(r) && s.env.Mono-o.standbyAt > silence {
+		return // the plane delivers, and node was only asked to be quicker
+	}
+	// A seat that has only fallen behind holds every write below its purge line.
+	var since stamp.Time
+	if foreign {
+		since = s.purgeLine()
+	}
+	if node.Region() == s.home {
+		s.beginCopySince(node, wholeCopy, since)
+		s.keepsHome = foreign
+		return
+	}
+	for _, j := range s.others() {
+		if p := &s.peers[j]; p.progress.Watermark[r] > s.watermark[r]+stamp.Second && s.env.Mono-p.heard < silence {
+			return // a peer will do it more cheaply
+		}
+	}
+	if s.phase == wire.Active {
+		s.beginCopySince(node, int(r), since)
+	}
+}
+
+func (s *Seat) beginCopy(source topology.NodeID, scope int) { s.beginCopySince(source, scope, 0) }
+
+func (s *Seat) beginCopySince(source topology.NodeID, scope int, since stamp.Time) {
+	if s.source == 0 {
+		s.env.Counters.Copies++
+		s.source, s.scope, s.request, s.askedAt, s.keepsHome = source, scope, wire.Copy{Origins: allOrigins, Since: since}, 0, false
+		if scope != wholeCopy {
+			s.request.Origins = 1 << scope
+		}
+		s.lineUp()
+		s.tickCopy()
+	}
+}
+
+func (s *Seat) tickCopy() {
+	switch {
+	case s.source == 0:
+	case s.askedAt != 0:
+		if s.env.Mono-s.askedAt > stepTimeout || s.env.Out.Room(s.source) < 0 {
+			s.env.turns.giveUpOn(s.source)
+			s.source = 0
+		}
+	case s.env.CopyCredit > 0 && s.hasTurn():
+		s.request.Step, s.request.Bytes = s.env.Rand.Uint64()|1, int(s.env.Tuning.CopyBytes)
+		if s.source.Region() != s.home {
+			s.request.Bytes *= farSteps
+		}
+		s.askedAt = s.env.Mono
+		s.env.CopyCredit -= int64(s.request.Bytes)
+		s.send(s.source, &s.request)
+	}
+}
+
+func (s *Seat) marks() (marks wire.Marks) {
+	for r := range s.origins {
+		o := &s.origins[r]
+		marks[r] = wire.Mark{Epoch: o.epoch, Held: o.held(), Watermark: s.watermark[r], Loss: o.loss}
+	}
+	return marks
+}
+
+func (s *Seat) newState() *wire.State {
+	return &wire.State{
+		Marks: s.marks(), Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged,
+		Orphans: s.orphansFrom, Strays: s.allStrays(),
+	}
+}
+
+func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
+	state := s.newState()
+	state.Step = m.Step
+	if m.Life == 0 {
+		for e := range s.store.Unsettled() {
+			if m.Origins&(1<<e.Origin) != 0 {
+				state.Entries = append(state.Entries, e)
+			}
+		}
+	} else if m.Life != s.life || !s.loggedSince(m, state) {
+		s.send(from, &wire.State{Step: m.Step})
+		return
+	}
+	state.Life = s.life
+	since := m.Since
+	// The purge line waits neither for a retired region's last writes, nor for those
+	// of a group that began again on slow clocks.
+	if s.env.Retired != 0 || s.lossy != 0 {
+		since = 0
+	}
+	s.scanInto(state, m.Cursor, m.Bytes, since)
+	bytes, cost := stepBytes(state)
+	s.env.SourceCredit -= cost / s.bargain(from)
+	s.env.Counters.SourcedBytes += uint64(bytes)
+	s.noteCopier(from, m.Origins, state)
+	s.send(from, state)
+}
+
+// loggedSince adds the entries past the last step to state, if they are all still there.
+func (s *Seat) loggedSince(m *wire.Copy, state *wire.State) bool {
+	marks := &m.Marks
+	for r := range regionsIn(m.Origins) {
+		o := &s.origins[r]
+		for j := range o.logs {
+			if marks[r].Epoch != o.epoch || marks[r].Held[j] < o.logs[j].base {
+				return false
+			}
+			state.Entries = append(state.Entries, o.logs[j].committed(marks[r].Held[j])...)
+		}
+	}
+	return true
+}
+
+// scanInto adds about so many bytes of settled records to state, but for plain
+// values from before since. They alias the store, so state must be encoded before
+// anything changes.
+func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int, since stamp.Time) (left int) {
+	for {
+		cursor = s.store.Scan(cursor, func(key []byte, r mvcc.Record) {
+			if r.Flags == 0 && r.Version.Time < since {
+				bytes -= skipBytes
+				return
+			}
+			state.Records = append(state.Records, wire.KeyRecord{Key: key, Record: r})
+			bytes -= wireBytes(key, r.Value)
+			if loser, ok := s.store.Loser(key, r.Version); ok {
+				state.Losers = append(state.Losers, loser)
+			}
+		})
+		if cursor == 0 || bytes <= 0 {
+			state.Cursor = cursor
+			return bytes
+		}
+	}
+}
+
+func (s *Seat) onState(from topology.NodeID, m *wire.State) {
+	if from != s.source || m.Step != s.request.Step || s.askedAt == 0 {
+		return
+	}
+	if m.Life == 0 {
+		s.source = 0
+		return
+	}
+	if s.request.Life == 0 && s.phase != wire.Active && s.stable < m.Purged && s.holdsData() {
+		// Its deleted keys would come back, now that their tombstones are gone.
+		s.Clear()
+		s.saveMeta()
+	}
+	bytes, cost := stepBytes(m)
+	s.env.CopyCredit += int64(s.request.Bytes) - cost
+	s.env.Counters.CopiedBytes += uint64(bytes)
+
+	step := &wire.State{Horizon: m.Horizon, Stable: m.Stable, Purged: m.Purged, Entries: m.Entries, Records: m.Records}
+	if s.scope != wholeCopy {
+		step = s.unsettle(m)
+	}
+	step.Losers = m.Losers
+	s.inheritSalvage(m)
+	s.journalStep(step)
+	s.merge(step)
+	if s.request.Life == 0 {
+		s.expectStrays(&m.Marks)
+		s.saveMeta()
+	}
+
+	if m.Cursor != 0 {
+		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks, Origins: s.request.Origins, Since: s.request.Since}, 0
+		s.tickCopy()
+		return
+	}
+	s.source, s.copied, s.arriving = 0, from, wire.Epochs{}
+	s.adopt(m)
+	s.saveMeta()
+	s.handOver(from)
+	s.progressed()
+	if next := s.env.turns.first(from); next != nil {
+		next.tickCopy()
+	}
+}
+
+func (s *Seat) holdsData() bool {
+	keys, unsettled, _ := s.store.Sizes()
+	return keys+unsettled > 0 || s.local().epoch != 0
+}
+
+// unsettle turns another region's settled records into entries that depend on
+// its horizon. Taking on that horizon here would lift sessions past the cut.
+func (s *Seat) unsettle(m *wire.State) *wire.State {
+	step, r := &wire.State{}, stamp.Region(s.scope)
+	for _, e := range m.Entries {
+		if s.store.Needs(e.Key, e.Version) {
+			step.Entries = append(step.Entries, e)
+		}
+	}
+	for record, bound := range s.stampBounds(m, r) {
+		if s.store.Needs(record.Key, record.Version) {
+			e, at := unsettled(record, &m.Horizon), max(bound, 1)
+			e.From, e.Safe, e.Origin = at, at, r
+			step.Entries = append(step.Entries, e)
+		}
+	}
+	return step
+}
+
+// unsettled returns an entry, yet to be stamped, for a record that horizon covers.
+func unsettled(r *wire.KeyRecord, horizon *stamp.Vector) *mvcc.Entry {
+	e := &mvcc.Entry{Deps: *horizon, Record: r.Record}
+	if e.Flags&mvcc.Filled != 0 {
+		e.Seen = new(*horizon)
+	}
+	e.Own(r.Key, r.Value)
+	return e
+}
+
+// merge adds one step of a copy or of a checkpoint to the store.
+func (s *Seat) merge(step *wire.State) {
+	s.store.Horizon.Merge(&step.Horizon)
+	s.stable, s.purged = max(s.stable, step.Purged), max(s.purged, step.Purged)
+	for _, e := range step.Entries {
+		// Seats that copy from each other would otherwise double these each time.
+		if !s.store.Has(e) {
+			s.admit(e)
+		}
+	}
+	for i := range step.Records {
+		s.store.Put(step.Records[i].Key, step.Records[i].Record)
+	}
+	for i := range step.Losers {
+		s.takeLoser(&step.Losers[i])
+	}
+}
+
+// adopt takes on the positions and watermarks of a finished copy.
+func (s *Seat) adopt(m *wire.State) {
+	for r := range s.origins {
+		region, mark := stamp.Region(r), m.Marks[r]
+		o := &s.origins[r]
+		// Skipping ahead in its own region's logs would make other regions copy too.
+		if s.request.Origins&(1<<r) == 0 || mark.Epoch < o.epoch || region == s.home && s.keepsHome {
+			continue
+		}
+		if s.scope != wholeCopy {
+			high := m.Horizon
+			high.Merge(&m.Gap.High)
+			s.openGap(region, &high)
+		} else if low := m.Gap.Low[r]; low != 0 {
+			gap := wire.Gap{High: m.Gap.High}
+			gap.Low[r] = low
+			s.gap.Merge(&gap)
+		}
+		if region == s.home && s.phase == wire.Active {
+			if mark.Epoch != o.epoch {
+				continue
+			}
+			// An active seat works out its own watermark, and commits its own log.
+			mark.Watermark, mark.Held[s.id.Seat] = 0, 0
+			for _, j := range s.others() {
+				s.peers[j].late = s.closed + 1
+			}
+		}
+		if mark.Epoch > o.epoch {
+			s.salvage(region, &mark)
+		}
+		s.setMark(region, &mark)
+	}
+	// Copies of an active seat go on, unless one of the logs that they follow has jumped.
+	if s.phase != wire.Active {
+		s.life = s.env.Rand.Uint64() | 1
+	}
+}
+
+// setMark moves to a mark whose writes the store holds.
+func (s *Seat) setMark(r stamp.Region, mark *wire.Mark) {
+	o := &s.origins[r]
+	if mark.Epoch != o.epoch {
+		o.epoch, o.logs = mark.Epoch, [topology.Seats]log{}
+		s.subs = dropOrigin(s.subs, r)
+		if r == s.home {
+			s.id.Complete = false
+		}
+	}
+	for j := range o.logs {
+		o.logs[j].jump(mark.Held[j])
+	}
+	if mark.Loss.At > o.loss.At {
+		s.noteLoss(r, mark.Loss)
+	}
+	s.watermark.Raise(r, mark.Watermark)
+}
+
+func dropOrigin(subs []subscription, r stamp.Region) (kept []subscription) {
+	for _, sub := range subs {
+		if sub.origin != r {
+			kept = append(kept, sub)
+		}
+	}
+	return kept
+}

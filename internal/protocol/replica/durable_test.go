@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// restartedSeat returns a seat that is ready for Replay.
+func restartedSeat() *Seat {
+	s, _ := activeSeat()
+	s.env.LogBytes = 1 << 30
+	return New(s.env, 0)
+}
+
+// loggedAt returns position seq of a log of region 1, stamped seq seconds after the start.
+func loggedAt(seq uint64) *wire.Logged {
+	at := start + stamp.Time(seq)*stamp.Second
+	e := &mvcc.Entry{From: at, Safe: at, Seq: seq, Record: mvcc.Record{Version: stamp.Version{Time: at}}}
+	e.Own(fmt.Append(nil, "fare:", seq), []byte("455"))
+	return &wire.Logged{Origin: 1, Run: wire.Run{Prev: seq - 1, Last: seq, Entries: []*mvcc.Entry{e}}}
+}
+
+func metaAt(horizon, purged stamp.Time) *wire.Meta {
+	m := &wire.Meta{Purged: start + purged*stamp.Second}
+	m.Horizon[1], m.Marks[1].Epoch = start+horizon*stamp.Second, firstEpoch
+	return m
+}
+
+func replay(t *testing.T, s *Seat, m wire.Message) {
+	t.Helper()
+	if err := s.Replay(m); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReplayHoldsOnlyWhatALaterMetaStillNeeds(t *testing.T) {
+	const entries, horizon, purged = 1000, 990, 980
+	s, meta := restartedSeat(), metaAt(horizon, purged)
+	s.Foresee(meta)
+	l := &s.origins[1].logs[0]
+	for seq := range uint64(entries) {
+		replay(t, s, loggedAt(seq+1))
+		if _, unsettled, _ := s.store.Sizes(); max(unsettled, len(l.entries)) > 2*replayTogether {
+			t.Fatalf("%d entries are unsettled, and %d in the log", unsettled, len(l.entries))
+		}
+	}
+	replay(t, s, meta)
+	if keys, unsettled, _ := s.store.Sizes(); keys != horizon || unsettled != entries-horizon || l.base != purged-1 {
+		t.Errorf("%d keys have settled, %d have not, and the log starts after %d", keys, unsettled, l.base)
+	}
+}
+
+func TestAHorizonDoesNotOutliveItsData(t *testing.T) {
+	s := restartedSeat()
+	journal := []wire.Message{metaAt(1000, 1000), &wire.Cleared{}}
+	for _, m := range journal {
+		s.Foresee(m)
+	}
+	for seq := range uint64(2 * replayTogether) {
+		journal = append(journal, loggedAt(seq+1))
+	}
+	for _, m := range journal {
+		replay(t, s, m)
+	}
+	if keys, _, _ := s.store.Sizes(); keys != 0 || s.store.Horizon != (stamp.Vector{}) {
+		t.Errorf("%d keys have settled, under %v", keys, s.store.Horizon)
+	}
+}
+
+func TestACopyJournalsOnlyWhatTheSeatLacks(t *testing.T) {
+	s, _ := activeSeat()
+	record := func(at stamp.Time) mvcc.Record { return mvcc.Record{Version: stamp.Version{Time: at}} }
+	step := &wire.State{Life: 1, Cursor: 1}
+	for key, held := range map[string]stamp.Time{"older": 1, "same": 2, "newer": 3, "absent": 0} {
+		if held != 0 {
+			s.store.Put([]byte(key), record(held))
+		}
+		step.Records = append(step.Records, wire.KeyRecord{Key: []byte(key), Record: record(2)})
+	}
+	peer := s.id.Members[1].Node
+	s.source, s.scope, s.askedAt = peer, wholeCopy, start
+	s.env.Journal.Take()
+	s.Receive(peer, step)
+
+	after := restartedSeat()
+	_, m, _, err := new(wire.Reader).Next(s.env.Journal.Take())
+	if err != nil {
+		t.Fatal(err)
+	}
+	replay(t, after, m)
+	for key, want := range map[string]bool{"older": true, "same": false, "newer": false, "absent": true} {
+		if got := after.store.Holds([]byte(key), record(2).Version); got != want {
+			t.Errorf("%s was journalled: %v", key, got)
+		}
+	}
+}
+
+// The fill came before a write that its miss had seen, and did not settle until after.
+func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
+	for _, foresee := range []bool{false, true} {
+		s, meta := restartedSeat(), metaAt(1000, 0)
+		meta.Horizon[2], meta.Marks[2].Epoch = meta.Horizon[1], firstEpoch
+		write := loggedAt(1)
+		seen := write.Run.Entries[0]
+		at := seen.Safe + stamp.Second
+		fill := &mvcc.Entry{From: at, Safe: at, Origin: 2, Seq: 1, Deps: stamp.Vector{1: at}, Seen: &stamp.Vector{1: at}}
+		fill.Version, fill.Flags = mvcc.FillVersion(stamp.Version{Time: at - ms}, nil, 0), mvcc.Filled
+		fill.Own(seen.Key, nil)
+		seen.Origin = 1
+		if foresee {
+			s.Foresee(meta)
+		}
+		replay(t, s, &wire.Logged{Origin: 2, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{fill}}})
+		replay(t, s, metaAt(0, 0))
+		replay(t, s, write)
+		if replay(t, s, meta); len(s.spoilt) > 0 {
+			t.Errorf("with foresight %v, the fill is to be withdrawn", foresee)
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package replica
+
+import (
+	"math/rand/v2"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+// Env is what the seats of one node share. The node keeps it current.
+type Env struct {
+	Self   topology.NodeID
+	Map    *topology.Map
+	Tuning Tuning
+	Arena  *slab.Arena
+	Rand   *rand.Rand
+	Out    Outbox
+
+	// Now is cluster time, and Mono the monotonic clock that timeouts use.
+	Now, Mono stamp.Time
+	// TickDueAt is when the last tick was due. Silence is judged as of then, since
+	// a node that was itself held up has not read its links yet.
+	TickDueAt stamp.Time
+	// Era is the At of the latest loss that the node has heard of, in any shard.
+	Era stamp.Time
+	// StuckAt is when a seat last saw no way back but refounding. MapCurrent then
+	// says whether the region's other nodes bear out the map.
+	StuckAt    stamp.Time
+	MapCurrent bool
+	// Cut is the regional cut.
+	Cut stamp.Vector
+	// Retired has a bit for each region that is gone for good, and Sealed for
+	// those whose last writes have had time to spread.
+	Retired, Sealed uint8
+	// Full says that the node is too short of memory to take more values.
+	Full bool
+	// LogBytes caps each seat's logs, and CopyCredit is how many bytes of state
+	// the seats may ask for now. SourceCredit is how many they may give.
+	LogBytes, CopyCredit, SourceCredit int64
+	// ShareBytes is each seat's part of Tuning.ShareBytes.
+	ShareBytes int64
+	// Evict, if set, picks values to drop, and EvictBytes says how much of them
+	// each seat should. Touched is then told of each key that is read.
+	Evict      func(hash uint64) bool
+	EvictBytes int
+	Touched    func(hash uint64)
+
+	// WroteAt is when a seat last logged an entry.
+	WroteAt stamp.Time
+	// Lagging is the last peer that was slow to acknowledge.
+	Lagging topology.NodeID
+	// Journal holds what is yet to be written. Promised says that some of it
+	// must be written before the node's next output leaves.
+	Journal  wire.Writer
+	Promised bool
+	Counters Counters
+
+	turns turns
+
+	// Messages of the hot path are built here, so that they are not allocated.
+	sync     wire.Sync
+	ship     wire.Ship
+	logged   wire.Logged
+	acked    wire.Acked
+	reply    wire.Reply
+	progress wire.Progress
+	want     wire.Want
+	frozen   wire.Frozen
+}
+
+// Seal takes on the regions that another node, or the journal, says are sealed.
+// A horizon that has passed a region's end must meet no node that thinks otherwise.
+func (e *Env) Seal(regions uint8) {
+	e.Sealed |= regions &^ (1 << e.Self.Region())
+	e.Retired |= e.Sealed
+}
+
+// Outbox carries a seat's output. No method may call back into a seat.
+type Outbox interface {
+	// Send queues a message, or drops it if there is no link.
+	Send(to topology.NodeID, shard keyspace.Shard, m wire.Message)
+	// Reply answers a request, which may be this node's own. It keeps nothing.
+	Reply(to topology.NodeID, m *wire.Reply)
+	// Room returns how many bytes of entries the link will take now. It is
+	// negative if there is no link.
+	Room(to topology.NodeID) int
+	// Wake asks for the seat's Flush to be called.
+	Wake(s *Seat)
+}
+
+// Tuning holds the protocol's intervals and caps. None affects safety.
+type Tuning struct {
+	// Heartbeat is the time between reports to local peers while there is
+	// work, and Stream the time between messages to other regions.
+	Heartbeat, Stream stamp.Time
+	// WriteWait is how long a write may wait for its second replica.
+	WriteWait stamp.Time
+	// Grace is how long a write's ID stays good, and so the least time that a
+	// tombstone is kept.
+	Grace stamp.Time
+	// LogBytes caps what the node's logs keep for seats that are behind.
+	LogBytes int64
+	// CompactAfter is the absence after which replaced entries are skipped.
+	CompactAfter stamp.Time
+	// BacklogStep is how many entries of a backlog are looked at in one go.
+	BacklogStep int
+	// ShareBytes is the size of a node's backlog for one region, in memory, from
+	// which the three planes share it.
+	ShareBytes int64
+	// CopyBytes is the size of one step of a state copy, and CopyRate the most
+	// bytes a second that the node asks for, or gives its neighbours.
+	CopyBytes, CopyRate int64
+	// FullRound is the work, counted in reads, that a round need not exceed.
+	FullRound int64
+}
+
+// Counters only rise.
+type Counters struct {
+	Reads, Writes, Forwarded, Hedges, SnapshotRetries, Refusals uint64
+	// Waits counts reads that waited for their token: up to 0.25 ms, 0.5 ms,
+	// 1 ms and so on, doubling. WaitMicros is their sum.
+	Waits      [10]uint64
+	WaitMicros uint64
+	// Repairs counts requests for missing entries, and Copies state copies begun.
+	Repairs, Copies, CopiedBytes, Recommits, Evictions uint64
+	// SourcedBytes is the part of BytesSent that went to copies of this node.
+	SourcedBytes            uint64
+	MessagesSent, BytesSent uint64
+	// Taken counts the entries that came from other seats, and Repeated those
+	// that came again. Paced counts the writes that waited for other regions.
+	Taken, Repeated, Paced uint64
+}
+
+const (
+	ms = stamp.Millisecond
+
+	// ReadWait is how long a read may wait. The rest of the promised 100 ms is
+	// left for noticing, and for the reply's way back.
+	ReadWait = 88 * ms
+	// MaxLead is how far ahead of the clock an honest time can be: a write's ID
+	// may lead by 250 ms, and clocks differ a little.
+	MaxLead = 300 * ms
+	// IdleBeat is the time between reports and streams when nothing is written.
+	IdleBeat = 24 * ms
+	// silence is how long a peer may say nothing before it counts as out.
+	silence = 250 * ms
+	// staleAfter is the age of a watermark at which a seat stops serving reads,
+	// rather than give new sessions old data.
+	staleAfter = stamp.Second
+)

@@ -1,0 +1,198 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// feed is the receiving side of one other region's writes. They come from the
+// counterpart there, or else by repair.go.
+type feed struct {
+	// far is the counterpart's last Progress.
+	far                 wire.Progress
+	farNode             topology.NodeID
+	farAt               stamp.Time
+	wantedAt, gleanedAt stamp.Time
+	// missed is the sender of a run that did not follow what is held.
+	missed topology.NodeID
+
+	repairing
+	follower
+}
+
+// renewEvery is how often a plane's subscription is renewed, which also tells
+// the sender where to resume.
+const renewEvery = 100 * ms
+
+func (s *Seat) want(node topology.NodeID, r stamp.Region) {
+	s.wantUntil(node, r, wire.AllLogs, stamp.Never)
+}
+
+func (s *Seat) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
+	o, m := &s.origins[r], &s.env.want
+	*m = wire.Want{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
+	if m.Rewind {
+		o.missed = 0
+	}
+	s.send(node, m)
+}
+
+// counterparts yields the nodes that may be sitting in this seat in region r.
+func (s *Seat) counterparts(r stamp.Region) func(yield func(topology.NodeID) bool) {
+	return claimants(s.env.Map.Group(r, s.shard)[s.id.Seat])
+}
+
+func claimants(seat topology.Seat) func(yield func(topology.NodeID) bool) {
+	return func(yield func(topology.NodeID) bool) {
+		if seat.Holder.Node != 0 && !yield(seat.Holder.Node) {
+			return
+		}
+		if seat.Next.Node != 0 && seat.Next.Node != seat.Holder.Node {
+			yield(seat.Next.Node)
+		}
+	}
+}
+
+func (s *Seat) tickFeeds(stream bool) {
+	for r := range s.remotes {
+		s.repair(r)
+	}
+	s.releaseHeld()
+	if !stream {
+		return
+	}
+	s.setWindow()
+	s.farDue = true
+	s.dropLapsed()
+	s.glean()
+	m := &s.env.progress
+	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full}
+	var silent uint8
+	for r := range s.remotes {
+		if s.silent(r) {
+			silent |= 1 << r
+		}
+		if s.failing(r) {
+			m.Silent |= 1 << r
+		}
+	}
+	for _, j := range s.others() {
+		s.send(s.id.Members[j].Node, m)
+	}
+	m.Stable, m.Full, m.Silent = s.groupStable(), s.groupFull(), silent
+	for r := range s.remotes {
+		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
+			f.wantedAt, m.Reach = s.env.Mono, s.reach(r)
+			for node := range s.counterparts(r) {
+				s.send(node, m)
+				s.want(node, r)
+			}
+		}
+	}
+}
+
+func (s *Seat) onProgress(from topology.NodeID, m *wire.Progress) {
+	if r := from.Region(); r != s.home && m.Seat == s.id.Seat {
+		f := &s.origins[r].feed
+		f.far, f.farNode, f.farAt = *m, from, s.env.Mono
+		s.noteReach(&f.follower, m.Reach)
+	} else if m.Seat != s.id.Seat && s.id.Members[m.Seat].Node == from {
+		s.peers[m.Seat].progress = *m
+	}
+}
+
+func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
+	r, o := m.Origin, &s.origins[m.Origin]
+	near := from.Region() == s.home
+	if m.Epoch < o.epoch || r == s.home && !near {
+		return
+	}
+	if m.Gone || m.Epoch > o.epoch {
+		s.copyFor(from, m)
+		return
+	}
+	if m.Standby {
+		o.standbyAt, o.directAt = s.env.Mono, s.env.Mono
+		return
+	}
+	if m.Skipped != (stamp.Vector{}) {
+		s.openGap(r, &m.Skipped)
+	}
+	whole := true
+	for j := range m.Runs {
+		run := &m.Runs[j]
+		if r == s.home && j == s.id.Seat && s.phase == wire.Active || !committed(run) {
+			whole = false
+			continue
+		}
+		if r == s.home && run.Last > o.logs[j].firm {
+			// Holding these counts as acknowledging them, and it starts now.
+			s.peers[j].late, s.env.Promised = s.closed+1, true
+		}
+		if !s.take(r, j, run) {
+			whole, o.missed = false, from
+		}
+	}
+	if from.Region() == r && !near {
+		o.delivered(m.Watermark, s.env)
+	}
+	if whole && m.Watermark > s.watermark[r] {
+		if s.watermark[r] = m.Watermark; near {
+			o.peerFedAt = s.env.Mono
+		}
+	}
+	s.progressed()
+}
+
+func committed(run *wire.Run) bool {
+	for _, e := range run.Entries {
+		if e.Safe == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// progressed acts on whatever the seat has just come to hold.
+func (s *Seat) progressed() {
+	if s.phase == wire.Active {
+		s.advance()
+		s.wakeIfOwing()
+	} else {
+		s.finishTaking()
+	}
+}
+
+// openGap notes that some of region r's writes past the watermark are left out,
+// because versions within high replaced them.
+func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
+	before, gap := s.gap, wire.Gap{High: *high}
+	gap.Low[r] = max(s.watermark[r], 1)
+	if s.gap.Merge(&gap); s.gap != before {
+		s.saveMeta()
+	}
+}
+
+// Hears reports whether region r's plane delivers.
+func (s *Seat) Hears(r stamp.Region) bool { return s.phase == wire.Active && !s.silent(r) }
+
+// Reach returns how far two seats of the group hold each region's writes, and
+// the gaps that any of the three has.
+func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
+	for r := range reach {
+		reach[r] = s.reach(stamp.Region(r))
+	}
+	gap = s.gap
+	for _, j := range s.others() {
+		gap.Merge(&s.peers[j].progress.Gap)
+	}
+	return reach, gap
+}
+
+// reach returns the middle one of the group's three watermarks for region r.
+func (s *Seat) reach(r stamp.Region) stamp.Time {
+	others := s.others()
+	mine, x, y := s.watermark[r], s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r]
+	return max(min(mine, x), min(max(mine, x), y))
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"math"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A write from region 1 has lost to a delete, so a copy brings only the delete.
+func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
+	key := []byte("fare")
+	entry := func(origin stamp.Region, at stamp.Time, r mvcc.Record) *mvcc.Entry {
+		e := &mvcc.Entry{Record: r, Origin: origin, From: at, Safe: at}
+		e.Own(key, r.Value)
+		return e
+	}
+	settle := func(s *Seat, horizon stamp.Vector) {
+		s.store.Horizon.Merge(&horizon)
+		s.store.Settle(math.MaxInt)
+	}
+	deleted, wroteAt := stamp.Version{Time: start - 10*ms}, start-15*ms
+	source, _ := activeSeat()
+	source.admit(entry(0, deleted.Time, mvcc.Record{Version: deleted, Flags: mvcc.Dead}))
+	source.admit(entry(1, wroteAt, mvcc.Record{Version: stamp.Version{Time: wroteAt}, Value: []byte("455")}))
+	settle(source, stamp.Vector{deleted.Time, wroteAt})
+
+	copyTo := func(s *Seat, scope int) {
+		from := topology.MakeID(0, 2)
+		s.env.CopyCredit = 1
+		s.beginCopy(from, scope)
+		state := source.newState()
+		state.Step, state.Life = s.request.Step, 1
+		source.scanInto(state, 0, math.MaxInt, 0)
+		var w wire.Writer
+		w.Put(0, state)
+		_, m, _, err := new(wire.Reader).Next(w.Take())
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Receive(from, m)
+	}
+	for name, c := range map[string]struct {
+		seen                   stamp.Time
+		early, settled, spoilt bool
+	}{
+		"arriving later":            {spoilt: true},
+		"there already":             {early: true, spoilt: true},
+		"settled already":           {early: true, settled: true, spoilt: true},
+		"whose miss saw the write":  {seen: wroteAt},
+		"that saw it and was there": {seen: wroteAt, early: true},
+	} {
+		for _, scope := range []int{wholeCopy, 1} {
+			s, _ := activeSeat()
+			fill := entry(0, start, mvcc.Record{Version: mvcc.FillVersion(deleted, nil, 0), Flags: mvcc.Filled})
+			fill.Seen = &stamp.Vector{deleted.Time, c.seen}
+			if c.early {
+				s.admit(fill)
+			}
+			if c.settled {
+				settle(s, stamp.Vector{start})
+			}
+			if copyTo(s, scope); !c.early {
+				s.admit(fill)
+			}
+			settle(s, stamp.Vector{start, start})
+			if shown, _ := s.find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
+				t.Errorf("a fill %s, with scope %d: a read finds %+v", name, scope, shown)
+			}
+		}
+	}
+}
+
+// A copy from region 1 brings a value that a delete here has beaten, and does not
+// say when it was stamped. The fill's miss had seen that region up to seen.
+func TestACopiedValueSpoilsAFillOnlyIfItsMissMayNotHaveSeenIt(t *testing.T) {
+	key, deleted := []byte("fare"), stamp.Version{Time: start - 10*ms}
+	for name, c := range map[string]struct {
+		version, late, seen stamp.Time
+		spoilt              bool
+	}{
+		"older than the miss":     {version: start - 900*ms, seen: start - 500*ms},
+		"newer":                   {version: start - 400*ms, seen: start - 500*ms, spoilt: true},
+		"stamped late":            {version: start - 900*ms, late: start - 400*ms, seen: start - 500*ms, spoilt: true},
+		"perhaps late, forgotten": {version: start - 9*stamp.Second, seen: start - 5*stamp.Second, spoilt: true},
+	} {
+		s, _ := activeSeat()
+		fill := &mvcc.Entry{From: start, Safe: start, Seen: &stamp.Vector{start, c.seen}}
+		fill.Version, fill.Flags = mvcc.FillVersion(deleted, nil, 0), mvcc.Filled
+		fill.Own(key, nil)
+		s.admit(fill)
+		value := mvcc.Record{Version: stamp.Version{Time: c.version}}
+		step := &wire.State{Horizon: stamp.Vector{0, start - 100*ms}, Records: []wire.KeyRecord{{Key: key, Record: value}}}
+		if c.late != 0 {
+			step.Losers = []mvcc.Loser{{Key: key, Settled: value.Version, Stamps: stamp.Vector{0, c.late}}}
+		}
+		// The entry must tell by itself, since a copy of this seat would carry nothing else.
+		s.scope = 1
+		s.merge(s.unsettle(step))
+		if shown, _ := s.find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
+			t.Errorf("with a value that is %s, a read finds %+v", name, shown)
+		}
+	}
+}

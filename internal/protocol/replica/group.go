@@ -1,0 +1,226 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// group is a seat's dealings with the other two of its region.
+type group struct {
+	peers [topology.Seats]peer
+	// closed is the promise that all the seat stores from now on gets a later stamp.
+	closed stamp.Time
+	// trail is how far closed stays behind the clock, beyond its minimum. It
+	// follows the delay of entries, so that few are stamped later than From.
+	trail stamp.Time
+	// close is the latest time that a waiting read needs closed.
+	close stamp.Time
+	// asked counts requests for a fresh report, and echoed those answered.
+	asked, echoed uint64
+	askDue        bool
+	// inherited is where the own log ended when the seat took office. Writers
+	// may have been told of commits that the journal had yet to note, so the
+	// seat serves nothing until it has had those acknowledgements again.
+	inherited uint64
+	// unconfirmedBytes is the size of the own entries that no peer has yet.
+	unconfirmedBytes int64
+	// commits is what TakeCommits will return.
+	commits uint64
+}
+
+type peer struct {
+	// sent and acked are positions in this seat's own log.
+	sent, acked uint64
+	// late bounds the stamps that this seat gave the peer's entries.
+	late stamp.Time
+	// closed is from the peer's last report whose entries are all held. Of the
+	// reports after it, the first is kept so that a steady lag still makes
+	// progress, and the last so that catching up skips the rest.
+	closed      stamp.Time
+	first, last report
+	// told is the closed time last reported to the peer, and ask its last Ask.
+	told     stamp.Time
+	ask      uint64
+	owed     bool // a Sync is due
+	behind   bool // its link had no room for all entries
+	rewind   bool // a run from the peer was missed
+	heard    stamp.Time
+	rewound  stamp.Time
+	probed   stamp.Time
+	wanted   stamp.Time
+	confirms bool // the peer knows this seat's present incarnation
+	progress wire.Progress
+}
+
+type report struct {
+	closed stamp.Time
+	held   wire.Positions
+	echo   uint64
+	at     stamp.Time
+}
+
+// logged returns how far the seat holds the group's logs, committed or not.
+func (s *Seat) logged() wire.Positions {
+	held := s.local().held()
+	held[s.id.Seat] = s.own().last
+	return held
+}
+
+// LivePeers returns how many of the other two seats have reported lately.
+func (s *Seat) LivePeers() (n int) {
+	for _, j := range s.others() {
+		if heard := s.peers[j].heard; s.phase == wire.Active && heard != 0 && s.env.Mono-heard < silence {
+			n++
+		}
+	}
+	return n
+}
+
+// HeardSince reports whether one of the other two seats has reported after t.
+func (s *Seat) HeardSince(t stamp.Time) bool {
+	others := s.others()
+	return max(s.peers[others[0]].heard, s.peers[others[1]].heard) > t
+}
+
+func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
+	j := m.Seat
+	member := s.id.Members[j]
+	if !s.seated() || j == s.id.Seat || member.Node != from || member.Inc != m.Inc || m.ToInc != s.inc() {
+		return
+	}
+	p := &s.peers[j]
+	s.storeRun(j, &m.Run)
+	if m.Gone {
+		s.beginCopy(from, wholeCopy)
+	}
+	if s.phase != wire.Active {
+		s.finishTaking()
+		return
+	}
+	p.heard, p.confirms = s.env.Mono, true
+	if s.id.Served != m.ToInc {
+		s.id.Served = m.ToInc
+		s.saveMeta()
+	}
+	own := s.own()
+	p.acked = min(m.Held[s.id.Seat], own.last)
+	if p.sent < p.acked || m.Rewind {
+		p.owed = p.owed || p.acked < own.last
+		p.sent = p.acked
+	}
+	if first := s.firstAsked(); p.acked > own.firm && j != first && s.peers[first].sent > own.firm &&
+		s.env.Now-own.after(own.firm)[0].From > s.env.Tuning.Heartbeat/2 {
+		s.env.Lagging = s.id.Members[first].Node
+	}
+	s.commit(p.acked, m.Late)
+
+	s.raiseClosed(min(max(m.Closed, m.Close), s.env.Now+MaxLead))
+	if m.Close > p.told || m.Ask != p.ask {
+		p.ask, p.owed = m.Ask, true
+	}
+	p.last = report{closed: m.Closed, held: m.Held, echo: m.Echo, at: s.env.Mono}
+	if p.first.at == 0 {
+		p.first = p.last
+	}
+	s.advance()
+	s.wakeIfOwing()
+}
+
+// wakeIfOwing asks for a Flush only if that could send something.
+func (s *Seat) wakeIfOwing() {
+	owing := false
+	for _, j := range s.others() {
+		owing = owing || s.peers[j].owed
+	}
+	for i := range s.subs {
+		owing = owing || s.subs[i].node.Region() == s.home
+	}
+	if owing {
+		s.wake()
+	}
+}
+
+// firstAsked returns the peer that gets new entries at once. The other gets them
+// with the next report, which halves the messages that a write costs, and still
+// commits the write within a heartbeat if the first has stopped.
+func (s *Seat) firstAsked() int {
+	others := s.others()
+	a, b := others[0], others[1]
+	lag := s.peers[b].heard - s.peers[a].heard
+	if lag > 2*IdleBeat || lag > -2*IdleBeat && s.id.Members[a].Node == s.env.Lagging {
+		return b
+	}
+	return a
+}
+
+func (s *Seat) tickGroup() {
+	s.trail -= (s.trail + 255) / 256
+	others := s.others()
+	for i, j := range others {
+		p := &s.peers[j]
+		p.owed = true
+		// The peer's own entries come before its report, so what is missing
+		// is the third seat's.
+		third := others[1-i]
+		overdue := p.first.at != 0 && s.env.Mono-p.first.at >= s.env.Tuning.Heartbeat+s.trail
+		// While the third is heard from, its entries are on their way.
+		if s.env.Mono-s.peers[third].heard < s.env.Tuning.Heartbeat+s.trail {
+			overdue = false
+		}
+		if overdue && p.first.held[third] > s.local().logs[third].firm {
+			s.repairThird(j, third)
+		}
+		if s.env.Mono-max(p.heard, p.probed) > 2*IdleBeat {
+			p.probed = s.env.Mono
+			s.probe(j, wire.Resume, 0)
+		}
+	}
+	if s.id.Earlier != nil && s.peers[others[0]].confirms && s.peers[others[1]].confirms {
+		s.id.Earlier = nil
+	}
+}
+
+func (s *Seat) flushGroup() (backlog bool) {
+	own := s.own()
+	if s.askDue {
+		s.asked++
+	}
+	first := s.firstAsked()
+	eager := true
+	for _, j := range [2]int{first, topology.Seats - first - s.id.Seat} {
+		p, to := &s.peers[j], s.id.Members[j].Node
+		gone := p.sent < own.base
+		if !p.owed && !s.askDue && (gone || p.sent == own.last || !eager && !p.behind) {
+			eager = eager && gone
+			continue
+		}
+		room := s.env.Out.Room(to)
+		if eager = eager && (room <= 0 || gone); room < 0 {
+			continue
+		}
+		run := wire.Run{Prev: p.sent, Last: p.sent}
+		if !gone {
+			run.Entries = fitting(own.after(p.sent), &room)
+			run.Last += uint64(len(run.Entries))
+			p.behind = run.Last < own.last
+			backlog = backlog || p.behind
+		}
+		if len(run.Entries) == 0 && !p.owed && !s.askDue {
+			continue
+		}
+		s.followClock()
+		s.env.sync = wire.Sync{
+			Seat: s.id.Seat, Inc: s.inc(), ToInc: s.id.Members[j].Inc, Run: run,
+			Closed: s.closed, Held: s.logged(), Late: p.late, Ask: s.asked, Echo: p.ask,
+			Rewind: p.rewind, Gone: gone && p.heard != 0,
+		}
+		if s.close > s.watermark[s.home] {
+			s.env.sync.Close = s.close
+		}
+		s.send(to, &s.env.sync)
+		p.sent, p.told, p.owed, p.rewind = run.Last, s.closed, false, false
+	}
+	s.askDue = false
+	return backlog
+}

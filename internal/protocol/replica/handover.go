@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// How a copy hands over to a stream, however small the logs are.
+//
+// Each step of a copy, and then the stream, goes on from where the last step
+// ended. So the source keeps what it has logged since, even past the cap. That is
+// a round trip's worth of writes, and never more than stepTimeout's.
+
+// copier is a seat that is copying this one, or has just done so.
+type copier struct {
+	node     topology.NodeID
+	origins  uint8
+	held     [stamp.MaxRegions]wire.Positions
+	finished bool
+	servedAt stamp.Time
+}
+
+// noteCopier remembers where the step that node is being sent ends.
+func (s *Seat) noteCopier(node topology.NodeID, origins uint8, step *wire.State) {
+	c := copier{node: node, origins: origins, finished: step.Cursor == 0, servedAt: s.env.Mono}
+	for r := range c.held {
+		c.held[r] = step.Marks[r].Held
+	}
+	s.copiers = append(slices.DeleteFunc(s.copiers, func(old copier) bool { return old.node == node && old.origins == origins }), c)
+}
+
+func (s *Seat) dropSilentCopiers() {
+	s.copiers = slices.DeleteFunc(s.copiers, func(c copier) bool {
+		// A neighbour that needs the stream asks for it within a lease.
+		age := s.env.Mono - c.servedAt
+		return age >= stepTimeout || age >= lease && c.finished && c.node.Region() == s.home
+	})
+}
+
+func (s *Seat) beingCopied() bool { return len(s.copiers) > 0 }
+
+// spareThrough returns how far each log may be dropped without cutting off a
+// seat that is in touch and keeps up.
+func (s *Seat) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
+	for r := range s.origins {
+		spare[r] = s.origins[r].held()
+	}
+	keep := func(r stamp.Region, j int, sent uint64) {
+		if sent >= s.origins[r].logs[j].base {
+			spare[r][j] = min(spare[r][j], sent)
+		}
+	}
+	keepRecent := func(r stamp.Region, j int, sent uint64) {
+		if unsent := s.origins[r].logs[j].after(sent); len(unsent) > 0 && s.env.Now-unsent[0].From < stepTimeout {
+			keep(r, j, sent)
+		}
+	}
+	for i := range s.copiers {
+		c := &s.copiers[i]
+		for r := range regionsIn(c.origins) {
+			streaming := c.finished && slices.ContainsFunc(s.subs, func(sub subscription) bool {
+				return sub.node == c.node && sub.origin == r && sub.acked.Covers(c.held[r])
+			})
+			for j := 0; j < topology.Seats && !streaming; j++ {
+				keep(r, j, c.held[r][j])
+			}
+		}
+	}
+	for i := range s.subs {
+		sub := &s.subs[i]
+		for j, sent := range sub.sent {
+			if sub.logs&(1<<j) != 0 && s.env.Mono-sub.renewed < lease {
+				keepRecent(sub.origin, j, sent)
+			}
+		}
+	}
+	for _, j := range s.others() {
+		if p := &s.peers[j]; s.phase == wire.Active && s.env.Mono-p.heard < silence {
+			keepRecent(s.home, s.id.Seat, p.sent)
+		}
+	}
+	return spare
+}
+
+// handOver subscribes to the source of a copy from another region, which has just ended.
+func (s *Seat) handOver(source topology.NodeID) {
+	if s.scope != wholeCopy {
+		s.want(source, stamp.Region(s.scope))
+	}
+}
+
+// goneShip answers a Want that the logs cannot serve.
+func (o *origin) goneShip(m *wire.Want) *wire.Ship {
+	ship := &wire.Ship{Origin: m.Origin, Epoch: o.epoch, Gone: true}
+	for j := range o.logs {
+		if base := o.logs[j].base; m.Logs&(1<<j) != 0 {
+			ship.Runs[j] = wire.Run{Prev: base, Last: base}
+		}
+	}
+	return ship
+}
+
+// follows reports whether the seat has by now come as far as the logs that were
+// too short. The Wants that it sent during a copy are answered after its end.
+func (o *origin) follows(gone *wire.Ship) bool {
+	return gone.Epoch == o.epoch && o.held().Covers(wire.Positions{gone.Runs[0].Prev, gone.Runs[1].Prev, gone.Runs[2].Prev})
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// An incarnation is the claim's grant (16 bits), a count (24) and random bits
+// (24). So a later grant fences all that an earlier one can choose, and two
+// attempts that know nothing of each other still differ.
+const (
+	countShift = 24
+	grantShift = 48
+	maxEarlier = 32
+)
+
+func (s *Seat) inc() uint64 { return s.id.Members[s.id.Seat].Inc }
+
+// reincarnate takes an incarnation above known and above its own last.
+func (s *Seat) reincarnate(known uint64) {
+	if old := s.inc(); s.id.Complete {
+		s.id.Earlier = append(s.id.Earlier, old)
+		if len(s.id.Earlier) > maxEarlier {
+			s.id.Earlier = slices.Delete(s.id.Earlier, maxEarlier/2, maxEarlier/2+1)
+		}
+	} else {
+		s.id.Earlier = nil
+	}
+	floor := uint64(s.grant) << grantShift
+	for _, inc := range []uint64{known, s.inc()} {
+		if inc>>grantShift == uint64(s.grant) {
+			floor = max(floor, inc)
+		}
+	}
+	inc := (floor>>countShift+1)<<countShift | s.env.Rand.Uint64N(1<<countShift)
+	s.id.Members[s.id.Seat] = wire.Member{Node: s.env.Self, Inc: inc}
+	s.saveMeta()
+}
+
+// continues reports whether id's copy goes on, unbroken, from incarnation inc.
+func continues(id *wire.Identity, inc uint64) bool {
+	return id.Complete && (id.Members[id.Seat].Inc == inc || inc <= id.Served || slices.Contains(id.Earlier, inc))
+}
+
+func (s *Seat) probe(j int, purpose wire.Purpose, target uint64) {
+	m := &wire.Probe{Purpose: purpose, Round: s.round, Epoch: s.local().epoch, Identity: s.id, Held: s.local().held(), Target: target}
+	seat := s.env.Map.Group(s.home, s.shard)[j]
+	for node := range claimants(seat) {
+		s.send(node, m)
+	}
+	// This node's map may be older than the last takeover.
+	if known := s.id.Members[j].Node; known != 0 && known != seat.Holder.Node && known != seat.Next.Node && s.seated() {
+		s.send(known, m)
+	}
+}
+
+func (s *Seat) onProbe(from topology.NodeID, m *wire.Probe) {
+	if !s.started {
+		return
+	}
+	j, inc := m.Seat, m.Members[m.Seat].Inc
+	known := s.id.Members[j]
+	peer := from.Region() == s.home && j != s.id.Seat
+	inOffice := peer && s.phase == wire.Active && m.Epoch == s.local().epoch
+	switch {
+	case inOffice && inc > known.Inc && admissible(m, known.Inc):
+		s.fence(j, wire.Member{Node: from, Inc: inc})
+		fallthrough
+	case inOffice && inc == known.Inc && m.Purpose == wire.Fence:
+		p := &s.peers[j]
+		p.acked = min(m.Held[s.id.Seat], s.own().last)
+		p.sent, p.owed = p.acked, true
+		s.wake()
+	case peer && m.Purpose == wire.StepDown && m.Target == s.inc() && s.id.Complete && s.LivePeers() == 0:
+		s.stepDown()
+	}
+	s.send(from, s.describe(m.Round))
+}
+
+// admissible reports whether a probe may replace incarnation known. A copy that
+// calls itself complete could later resume on this seat's word alone, so it must
+// continue known or else give up that claim first.
+func admissible(m *wire.Probe, known uint64) bool {
+	if m.Complete {
+		return (m.Purpose == wire.Fence || m.Purpose == wire.Resume) && continues(&m.Identity, known)
+	}
+	return m.Purpose == wire.Fence
+}
+
+// fence replaces who sits in seat j. The old incarnation's unused reports are
+// dropped, and it is neither heard nor sent anything again.
+func (s *Seat) fence(j int, member wire.Member) {
+	s.id.Members[j] = member
+	s.peers[j] = peer{late: s.peers[j].late, progress: s.peers[j].progress}
+	s.saveMeta()
+}
+
+func (s *Seat) describe(round uint64) *wire.Answer {
+	closed := s.closed
+	if s.phase != wire.Active {
+		closed = s.ceiling
+	}
+	return &wire.Answer{
+		Round: round, Phase: s.phase, Identity: s.id, Closed: closed,
+		Logged: s.logged(), Marks: s.marks(), Stable: s.stable, Purged: s.purged,
+	}
+}
+
+// stepDown makes the seat a mere copy, which vouches for nothing.
+func (s *Seat) stepDown() {
+	s.id.Complete = false
+	s.own().dropUncommitted()
+	s.leaveOffice()
+	s.reincarnate(0)
+}
+
+// leaveOffice returns to waiting, and sends the requests in hand elsewhere.
+func (s *Seat) leaveOffice() {
+	for _, w := range s.writers {
+		s.refuse(w.node, w.id, wire.Undecided)
+	}
+	for _, w := range slices.Concat(s.waiters, s.heldWrites) {
+		s.refuse(w.node, w.req.ID, wire.Elsewhere)
+	}
+	s.phase, s.current, s.source = wire.Waiting, false, 0
+	s.reads, s.streams = reads{}, streams{}
+	s.joining = joining{round: s.env.Rand.Uint64(), since: s.env.Mono}
+}
+
+// activate takes office, having closed at least closed.
+func (s *Seat) activate(closed stamp.Time) {
+	s.raiseClosed(closed)
+	s.group = group{closed: s.closed, inherited: s.own().last}
+	for _, j := range s.others() {
+		// All that is held counts as stored just now.
+		s.peers[j] = peer{late: s.closed + 1, sent: s.own().firm, acked: s.own().firm}
+	}
+	for e := range s.store.Unsettled() {
+		if e.Origin == s.home {
+			s.lastFrom = max(s.lastFrom, e.From)
+		}
+	}
+	s.phase, s.id.Complete, s.source = wire.Active, true, 0
+	s.joining = joining{round: s.env.Rand.Uint64()}
+	for r := range s.origins {
+		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
+	}
+	s.saveMeta()
+	s.catchUpWithdrawals()
+	s.Tick(true)
+}
+
+// interrupted reports whether incarnation known came since this copy began, and
+// is not of it. A peer that knows only of an older one has itself been replaced.
+func (s *Seat) interrupted(known uint64) bool {
+	began := s.inc()
+	if len(s.id.Earlier) > 0 {
+		began = s.id.Earlier[0]
+	}
+	return known > began && !continues(&s.id, known)
+}

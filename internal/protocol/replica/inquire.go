@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// How a seat that is out of office learns how the others stand.
+
+type answer struct {
+	wire.Answer
+	node    topology.NodeID
+	askedAt stamp.Time
+	heardAt stamp.Time
+}
+
+// ask starts a round of probes.
+func (s *Seat) ask() {
+	s.round++
+	s.roundAt[s.round%keptRounds], s.probedAt = s.env.Mono, s.env.Mono
+	purpose := wire.Inquire
+	if s.phase == wire.Taking {
+		purpose = wire.Fence
+	}
+	for _, j := range s.others() {
+		s.probe(j, purpose, 0)
+	}
+	s.askOtherRegions()
+}
+
+func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
+	near := from.Region() == s.home
+	if near && m.Seat == s.id.Seat {
+		return
+	}
+	for j := range m.Members {
+		if near {
+			s.heardGrants[j] = max(s.heardGrants[j], m.Members[j].Inc>>grantShift)
+		}
+	}
+	mine, epoch := m.Members[s.id.Seat].Inc, m.Marks[s.home].Epoch
+	if s.phase == wire.Active {
+		replaced := epoch == s.local().epoch && s.interrupted(mine) || epoch > s.local().epoch
+		if near && m.Round == s.round && m.Phase == wire.Active && replaced {
+			s.stepDown()
+		}
+		return
+	}
+	age := s.round - m.Round
+	if age >= keptRounds || s.roundAt[m.Round%keptRounds] == 0 {
+		return
+	}
+	i := slices.IndexFunc(s.answers, func(a answer) bool { return a.node == from })
+	if i < 0 {
+		i, s.answers = len(s.answers), append(s.answers, answer{})
+	} else if last := &s.answers[i]; near && last.Phase == wire.Active && s.env.Mono-last.heardAt < answerLife {
+		s.caughtUp = s.caughtUp || s.holds(&last.Marks)
+	}
+	s.answers[i] = answer{Answer: *m, node: from, askedAt: s.roundAt[m.Round%keptRounds], heardAt: s.env.Mono}
+	s.answers[i].Earlier = slices.Clone(m.Earlier)
+	s.decide()
+}
+
+// heard returns the best recent answer for seat j of this region, or nil.
+func (s *Seat) heard(j int) *answer {
+	var best *answer
+	for i := range s.answers {
+		a := &s.answers[i]
+		if a.node.Region() != s.home || a.Seat != j || s.env.Mono-a.heardAt > answerLife {
+			continue
+		}
+		if best == nil || outranks(a, best, s.env.Map.Group(s.home, s.shard)[j].Holder.Node) {
+			best = a
+		}
+	}
+	return best
+}
+
+// outranks chooses between two nodes that answer for one seat.
+func outranks(a, b *answer, holder topology.NodeID) bool {
+	switch {
+	case (a.Phase == wire.Active) != (b.Phase == wire.Active):
+		return a.Phase == wire.Active
+	case a.Complete != b.Complete:
+		return a.Complete
+	case a.Complete:
+		return a.Members[a.Seat].Inc > b.Members[b.Seat].Inc
+	}
+	return a.node == holder
+}
+
+func active(a *answer) bool { return a != nil && a.Phase == wire.Active }

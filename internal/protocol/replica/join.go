@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// joining is how a seat comes into office, after a restart or on a new node.
+// It keeps asking the other two how they stand, and then does one of these:
+//
+//   - Both are active: it catches up, has both fence its last incarnation,
+//     closes above what they had closed, and copies all that they then held.
+//   - It and another have provably complete copies: it resumes.
+//   - Another has just founded an epoch that names it: it copies and starts.
+//   - None of those can happen: the three refound the group.
+type joining struct {
+	// round rises with each round of probes; the last few are remembered.
+	round    uint64
+	roundAt  [keptRounds]stamp.Time
+	probedAt stamp.Time
+	since    stamp.Time
+	answers  []answer
+	// caughtUp says that the seat held all that some recent answer listed.
+	caughtUp   bool
+	superseded bool
+	wantedAt   stamp.Time
+
+	// fencers are the peers that were active when taking began.
+	fencers [2]topology.NodeID
+	// fenced says that both peers have fenced the last incarnation, and goal is
+	// what must be held before this one acts.
+	fenced bool
+	goal   wire.Marks
+
+	refounding
+}
+
+const (
+	probeEvery = 20 * ms
+	keptRounds = 64
+	// answerLife is how long an answer is acted on.
+	answerLife = 300 * ms
+	// preferTaking is how long a seat that could resume waits to hear from both
+	// peers. With both active it does not rely on its disk.
+	preferTaking = 150 * ms
+)
+
+// Start lets the seat act under the claim that the map gives this node. Whole
+// says that the journal provably lacks nothing.
+func (s *Seat) Start(whole bool) {
+	s.store.SettleFills(&s.store.Horizon)
+	s.store.HoldFills = false
+	s.started = true
+	if s.hollow {
+		s.distrust()
+		whole = false
+	}
+	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
+	if whole && !s.id.Complete && index == s.id.Seat && s.inc()>>grantShift == uint64(claim.Grant) {
+		// It has promised nothing, and a founder may have named it.
+		s.grant = claim.Grant
+		s.leaveOffice()
+		return
+	}
+	s.id.Complete = s.id.Complete && whole
+	s.grant = 0
+	s.Reclaim()
+}
+
+// Reclaim starts over if the map has changed this node's claim to the seat.
+func (s *Seat) Reclaim() {
+	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
+	if index == s.id.Seat {
+		// The map may be old, or may have dropped a later claim that this node
+		// had made as the holder. The seat is its own until it is fenced.
+		if claim.Grant = max(claim.Grant, uint16(s.inc()>>grantShift)); claim.Grant == s.grant {
+			return
+		}
+	}
+	s.leaveOffice()
+	if index != s.id.Seat {
+		s.own().dropUncommitted()
+		s.id = wire.Identity{Seat: index}
+	}
+	s.grant = claim.Grant
+	s.reincarnate(0)
+}
+
+// seated reports whether the seat stores what its peers send.
+func (s *Seat) seated() bool { return s.phase == wire.Active || s.fenced }
+
+// holds reports whether the seat has come as far as marks.
+func (s *Seat) holds(marks *wire.Marks) bool {
+	for r := range s.origins {
+		o, mark := &s.origins[r], &marks[r]
+		if stamp.Region(r) == s.home {
+			if o.epoch != mark.Epoch || !o.held().Covers(mark.Held) {
+				return false
+			}
+		} else if s.watermark[r] < mark.Watermark {
+			return false
+		}
+	}
+	return s.source == 0
+}
+
+func (s *Seat) tickJoin() {
+	if s.env.Mono-s.probedAt >= probeEvery {
+		s.ask()
+	}
+	s.decide()
+}
+
+func (s *Seat) decide() {
+	others := s.others()
+	a, b := s.heard(others[0]), s.heard(others[1])
+	// A holder is needed again if the group is refounded before the move ends.
+	replaced := func(x *answer) bool {
+		return x != nil && x.Complete && x.Members[s.id.Seat].Inc>>grantShift > uint64(s.grant)
+	}
+	if s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil); s.superseded {
+		s.phase, s.fenced = wire.Waiting, false
+		return
+	}
+	both := active(a) && active(b) && a.Marks[s.home].Epoch == b.Marks[s.home].Epoch
+	me := s.describe(0)
+	switch {
+	case s.phase == wire.Taking:
+		s.continueTaking(a, b, both)
+	case both:
+		s.refounding = refounding{}
+		s.prepareTaking(a, b)
+	case s.canResume(me, a, b) || s.canResume(me, b, a):
+		s.refounding = refounding{}
+		if (a != nil && b != nil || s.env.Mono-s.since > preferTaking) && s.env.Now > s.ceiling {
+			s.activate(s.ceiling)
+		}
+	case namedBy(me, a):
+		s.joinFounder(a)
+	case namedBy(me, b):
+		s.joinFounder(b)
+	default:
+		s.considerRefounding(me, a, b)
+	}
+}
+
+// pair reports whether two copies are complete, each by the other's word.
+func (s *Seat) pair(x, y *wire.Answer) bool {
+	return x.Marks[s.home].Epoch == y.Marks[s.home].Epoch &&
+		continues(&x.Identity, y.Members[x.Seat].Inc) && continues(&y.Identity, x.Members[y.Seat].Inc)
+}
+
+// canResume reports whether partner vouches for this seat's copy, and the third
+// seat, if it has answered, knows of no later one.
+func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
+	if partner == nil || !s.pair(me, &partner.Answer) && (!me.Complete || !named(&partner.Answer, me)) {
+		return false
+	}
+	if third == nil || !third.Complete {
+		return true
+	}
+	theirs, ours := third.Marks[s.home].Epoch, s.local().epoch
+	known := third.Members[s.id.Seat].Inc
+	return theirs < ours || theirs == ours && (known <= partner.Members[s.id.Seat].Inc || continues(&s.id, known))
+}
+
+// namedBy reports whether founder's epoch began with this incarnation in it.
+func namedBy(me *wire.Answer, founder *answer) bool {
+	return active(founder) && named(me, &founder.Answer)
+}
+
+// named reports whether x is an incarnation that by's epoch began with, and
+// that has yet to take office.
+func named(x, by *wire.Answer) bool {
+	member := by.Members[x.Seat]
+	return !x.Complete && member.Founder && member.Inc == x.Members[x.Seat].Inc
+}
+
+// joinFounder starts an incarnation that has promised nothing yet, and so has
+// nothing to fence. It needs only what the epoch began with.
+func (s *Seat) joinFounder(founder *answer) {
+	s.refounding = refounding{}
+	if s.local().epoch != founder.Marks[s.home].Epoch {
+		s.beginCopy(founder.node, wholeCopy)
+		return
+	}
+	s.id.Members = founder.Members
+	s.activate(founder.Closed)
+}

@@ -1,0 +1,262 @@
+package replica
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// What a read shows, and whether it may yet. Those that must wait are kept by
+// serve.go.
+
+// LocalFloor returns a time that the region's other shards have probably
+// reached too. It is the local entry of the floor.
+func (s *Seat) LocalFloor() stamp.Time {
+	return max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0)
+}
+
+// floor returns how far a read looks when its token asks for less. It plays no
+// part in safety: it keeps a session from picking up a dependency that other
+// shards cannot cover yet.
+func (s *Seat) floor() stamp.Vector {
+	floor := s.env.Cut
+	floor[s.home] = s.LocalFloor()
+	for r := range regionsIn(s.env.Sealed) {
+		floor[r] = s.env.Now
+	}
+	floor.Merge(&s.store.Horizon)
+	return floor
+}
+
+func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
+	return func(yield func(stamp.Region) bool) {
+		for mask != 0 && yield(stamp.Region(bits.TrailingZeros8(mask))) {
+			mask &= mask - 1
+		}
+	}
+}
+
+// intactFor returns how far region r has lost no write that a session of this era
+// may depend on.
+func (s *Seat) intactFor(era stamp.Time, r stamp.Region) stamp.Time {
+	if loss := &s.origins[r].loss; era < loss.At {
+		return loss.Recovered
+	}
+	return stamp.Never
+}
+
+// lost reports whether the token may depend on a write that no longer exists.
+func (s *Seat) lost(req *wire.Request) bool {
+	for r := range regionsIn(s.lossy) {
+		if req.Cut[r] > s.intactFor(req.Era, r) {
+			return true
+		}
+	}
+	for r := range regionsIn(s.env.Sealed) {
+		if req.Cut[r] > s.furthest(r) {
+			return true
+		}
+	}
+	return false
+}
+
+// needs returns what the watermark must cover before a token's cut can be read at.
+func (s *Seat) needs(cut *stamp.Vector) stamp.Vector {
+	need := *cut
+	if s.gap.Entered(cut) {
+		need.Merge(&s.gap.High)
+		for r := range regionsIn(s.env.Sealed) {
+			need[r] = cut[r]
+		}
+	}
+	return need
+}
+
+// holdsOwn reports whether the seat has the session's own latest write of the
+// key, so that reading it back need not wait for its time to close. A log's
+// stamps only rise, so any entry stamped at or after the write proves it.
+func (s *Seat) holdsOwn(req *wire.Request) bool {
+	if req.Own.Log == 0 || req.Own.Log > topology.Seats || s.gap.Open() {
+		return false
+	}
+	l := &s.local().logs[req.Own.Log-1]
+	last := l.committed(max(l.firm, 1) - 1)
+	return len(last) > 0 && last[0].From >= req.Cut[s.home]
+}
+
+// Glance returns the reply to a Read or a Snapshot, if it needs no wait. That is
+// good until the next call on any seat, and its values until a store changes.
+func (s *Seat) Glance(req *wire.Request) *wire.Reply {
+	if !s.Serving() {
+		return nil
+	}
+	return s.look(req, 0)
+}
+
+// look returns the reply to a read, or nil if it must wait.
+func (s *Seat) look(req *wire.Request, waited stamp.Time) *wire.Reply {
+	if s.lost(req) {
+		return s.newReply(req.ID, wire.Lost)
+	}
+	need, floor := s.needs(&req.Cut), s.floor()
+	view, now := mvcc.View{At: need}, req.Now
+	if req.Verb == wire.Snapshot {
+		view.At = req.Cut
+		for r := range regionsIn(s.env.Sealed) {
+			view.At[r] = floor[r]
+		}
+		if !view.At.Covers(&need) || !view.At.Covers(&s.store.Horizon) {
+			reply := s.newReply(req.ID, wire.Raise)
+			reply.Past = floor
+			reply.Past.Merge(&need)
+			return s.unseal(reply)
+		}
+	} else {
+		view.At.Merge(&floor)
+		now = max(now, s.env.Now)
+	}
+	if req.Verb == wire.Read && s.holdsOwn(req) {
+		need[s.home] = req.Own.Before
+	}
+	for r := range regionsIn(s.env.Sealed) {
+		need[r] = s.furthest(r) // the token no longer says what its session saw of r
+	}
+	if !s.watermark.Covers(&need) {
+		s.needed.Merge(&need)
+		if need[s.home] > s.watermark[s.home] {
+			s.closeNow(min(need[s.home], s.env.Now+MaxLead))
+		}
+		return nil
+	}
+	if req.Verb >= wire.Fresh {
+		view.At[s.home] = stamp.Never
+		view.Fresh, view.Region = true, s.home
+		if waited < cutWait && s.cutHides(req.Keys, &view) {
+			return nil
+		}
+	}
+	reply := s.newReply(req.ID, wire.OK)
+	switch req.Verb {
+	case wire.List:
+		s.list(req.Cursor, &view, now, reply)
+	case wire.Count:
+		reply.Cursor = uint64(s.store.Count(&view))
+	default:
+		if !s.showKeys(req, &view, now, reply) {
+			return nil
+		}
+	}
+	return s.unseal(reply)
+}
+
+// cutWait is how long a fresh read waits for the cut to pass what a local write
+// depends on. Showing the write sooner could give the session a dependency that
+// another shard never covers while a partition lasts.
+const cutWait = 50 * ms
+
+// cutHides reports whether view hides a local write of one of the keys, though
+// its dependencies have reached this seat.
+func (s *Seat) cutHides(keys [][]byte, view *mvcc.View) bool {
+	arrived := view.At
+	if arrived.Merge(&s.watermark); arrived == view.At {
+		return false
+	}
+	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
+}
+
+// showKeys fills in the reply, unless a stand-in has yet to commit.
+func (s *Seat) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) bool {
+	ready, settled, size := true, false, 0
+	if req.Verb == wire.Snapshot {
+		if reply.Until = s.watermark; s.gap.Open() {
+			reply.Until = req.Cut
+		}
+		// Further on, an older session would be lost.
+		for r := range regionsIn(s.lossy) {
+			reply.Until[r] = min(reply.Until[r], s.intactFor(req.Era, r))
+		}
+	}
+	for _, key := range req.Keys {
+		hash := req.Hash
+		if hash == 0 {
+			hash = keyspace.Hash(key)
+		}
+		record, e := s.find(hash, key, view)
+		if e == nil {
+			settled = true
+		} else {
+			ready = ready && e.Safe != 0
+			reply.Past.Merge(&e.Deps)
+			reply.Past.Raise(e.Origin, e.Safe)
+		}
+		reply.Now = max(reply.Now, record.Version.Time)
+		if req.Verb == wire.Snapshot {
+			s.store.KeepHidden(hash, record.Version, view, &reply.Until)
+		}
+		value := wire.Value{Found: mvcc.Live(&record, now)}
+		if value.Found {
+			value.Bytes, value.Expires = record.Value, record.Expires
+			if s.env.Touched != nil {
+				s.env.Touched(hash)
+			}
+		} else {
+			// A key that was seen to have expired never comes back.
+			reply.Now = max(reply.Now, min(record.Expires, now))
+			value.Version = record.Version
+			if record.Version == (stamp.Version{}) {
+				value.Version.Time = s.purgeLine()
+			}
+			seen := view.At
+			seen.Limit(&s.watermark)
+			reply.Seen.Merge(&seen)
+		}
+		if req.Verb == wire.Peek {
+			top, _ := s.store.Find(hash, key, &mvcc.Everything)
+			value.Bytes, value.Version = nil, top.Version
+		}
+		if size += len(value.Bytes); size > keyspace.MaxReadBytes {
+			reply.Outcome, reply.Values = wire.TooLarge, reply.Values[:0]
+			return true
+		}
+		reply.Values = append(reply.Values, value)
+	}
+	if settled {
+		reply.Past.Merge(&s.store.Horizon)
+	}
+	if req.Verb == wire.Snapshot && reply.Now > now {
+		// Its writer may have seen another key expire by then.
+		reply.Outcome, reply.Past, reply.Values = wire.Raise, stamp.Vector{}, reply.Values[:0]
+	}
+	return ready
+}
+
+// find returns the version that a read shows, which may be a stand-in.
+func (s *Seat) find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry) {
+	record, e := s.store.Find(hash, key, view)
+	// A copy may have brought the fill after the write that spoils it.
+	if record.Flags&mvcc.Filled != 0 && (s.standInFor(key, record.Version.Next()) != nil || s.store.Spoiled(hash, key, &record, e)) {
+		withdrawal := s.withdraw(key, record.Version, e)
+		return withdrawal.Record, withdrawal
+	}
+	// An entry that was stored late can have From inside the view and Safe
+	// beyond it. Taking on that Safe would leave the session waiting at other
+	// shards for as long as its origin is cut off, so the same version is
+	// committed again here.
+	if e != nil && e.Origin != s.home && e.Safe > view.At[e.Origin] {
+		again := s.standInFor(key, e.Version)
+		if again == nil {
+			s.env.Counters.Recommits++
+			again = s.standIn(key, e.Record, e.Deps, e.Seen)
+		}
+		e = again
+	}
+	return record, e
+}
+
+// ExpectRead adds a key, by its hash, to those that are about to be read.
+func (s *Seat) ExpectRead(reads *mvcc.Reads, hash uint64) { reads.Add(s.store, hash) }

@@ -1,0 +1,23 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Another shard may show a write from after what region 1 recovered. A view of
+// this one must not be joined with that, in a session that would get LOST there.
+func TestAnOlderSessionsViewHoldsOnlyAsFarAsWasRecovered(t *testing.T) {
+	loss := wire.Loss{At: start - 100*ms, Recovered: start - 500*ms}
+	s, _ := activeSeat()
+	s.watermark = stamp.Vector{start, start}
+	s.noteLoss(1, loss)
+	for era, want := range map[stamp.Time]stamp.Time{0: loss.Recovered, loss.At: start} {
+		req := &wire.Request{Verb: wire.Snapshot, Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{start, loss.Recovered - ms}, Now: start, Era: era}
+		if reply := s.look(req, 0); reply.Outcome != wire.OK || reply.Until[1] != want {
+			t.Errorf("in era %d, the outcome is %v and the view holds until %d, want %d", era, reply.Outcome, reply.Until[1], want)
+		}
+	}
+}

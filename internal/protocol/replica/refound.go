@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// refounding starts a group afresh when all three seats are back but no two can
+// vouch for their copies. Every seat steps down; seat 0 gathers what is left,
+// here and in another region, and begins a new epoch that names the other two.
+// A group's first start is the same, with nothing to gather or to lose.
+type refounding struct {
+	// stuckSince is since when no other way back has been open.
+	stuckSince stamp.Time
+	urgedAt    stamp.Time
+	// hadData says that some seat of the group had an epoch at that time.
+	hadData bool
+	// gathered lists the nodes whose state has been merged.
+	gathered []topology.NodeID
+}
+
+const (
+	// patience is how long a group that has had data waits before it gives some up.
+	patience = stamp.Second
+	// farPatience is how long other regions get to answer.
+	farPatience = 700 * ms
+)
+
+func (s *Seat) considerRefounding(me *wire.Answer, a, b *answer) {
+	if !s.stuck(me, a, b) {
+		s.refounding = refounding{}
+		return
+	}
+	if s.stuckSince == 0 {
+		s.stuckSince, s.copied, s.hadData = s.env.Mono, 0, !s.blank(me, a, b)
+	}
+	s.hadData, s.env.StuckAt = s.hadData || a.Complete || b.Complete, s.env.Mono
+	if s.hadData && s.env.Mono-s.stuckSince < patience || !s.env.MapCurrent {
+		return
+	}
+	ready := true
+	for _, x := range []*answer{a, b} {
+		if x.Complete {
+			ready = false
+			if s.env.Mono-s.urgedAt >= probeEvery {
+				s.urgedAt = s.env.Mono
+				s.probe(x.Seat, wire.StepDown, x.Members[x.Seat].Inc)
+			}
+		}
+	}
+	if me.Complete {
+		s.stepDown()
+	} else if ready && s.id.Seat == 0 && s.gather(a, b) {
+		s.found(a, b)
+	}
+}
+
+func (s *Seat) blank(me *wire.Answer, a, b *answer) bool {
+	return me.Marks[s.home].Epoch == 0 && a.Marks[s.home].Epoch == 0 && b.Marks[s.home].Epoch == 0
+}
+
+// stuck reports whether the three holders are all here, and none can start.
+func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
+	group := s.env.Map.Group(s.home, s.shard)
+	if a == nil || b == nil || group[s.id.Seat].Holder.Node != s.env.Self {
+		return false
+	}
+	// With an old map, three former holders would take themselves for the group.
+	// One of them has seen a later grant, since it takes two seats to fence one.
+	// That is remembered, in case those two lose their disks. If all three do,
+	// only other nodes can tell: see Env.MapCurrent.
+	for j, seat := range group {
+		if max(s.heardGrants[j], me.Members[j].Inc>>grantShift) > uint64(max(seat.Holder.Grant, seat.Next.Grant)) {
+			return false
+		}
+	}
+	for _, p := range [][2]*answer{{a, b}, {b, a}} {
+		x, y := p[0], p[1]
+		inOffice := x.node == group[x.Seat].Holder.Node || x.Complete
+		if !inOffice || x.Phase == wire.Taking || y.Complete && (named(&x.Answer, &y.Answer) || named(me, &y.Answer)) {
+			return false
+		}
+	}
+	if s.pair(&a.Answer, &b.Answer) {
+		return false
+	}
+	return !s.blank(me, a, b) || s.gathered != nil || s.env.Map.Regions[s.home].Founding
+}
+
+func (s *Seat) askOtherRegions() {
+	if s.stuckSince == 0 || s.id.Seat != 0 {
+		return
+	}
+	m := &wire.Probe{Round: s.round, Identity: s.id}
+	for r := range s.remotes {
+		for _, seat := range s.env.Map.Group(r, s.shard) {
+			for node := range claimants(seat) {
+				s.send(node, m)
+			}
+		}
+	}
+}
+
+// bestFar returns the seat of another region that holds the most of this
+// region's writes, if any has data, and whether there has been time to hear.
+func (s *Seat) bestFar() (best *answer, known bool) {
+	heard, expected := 0, 0
+	for r := range s.remotes {
+		if s.env.Map.Group(r, s.shard) != (topology.Group{}) {
+			expected += topology.Seats
+		}
+	}
+	for i := range s.answers {
+		a := &s.answers[i]
+		if a.node.Region() == s.home || s.env.Mono-a.heardAt > 2*answerLife {
+			continue
+		}
+		heard++
+		mark := &a.Marks[s.home]
+		if a.Marks[a.node.Region()].Epoch != 0 && (best == nil || mark.Watermark > best.Marks[s.home].Watermark) {
+			best = a
+		}
+	}
+	return best, heard >= expected || s.env.Mono-s.stuckSince > farPatience
+}
+
+// gather copies from one source after another, and reports when none is left.
+func (s *Seat) gather(a, b *answer) bool {
+	if s.source != 0 {
+		return false
+	}
+	if s.copied != 0 {
+		s.gathered, s.copied = append(s.gathered, s.copied), 0
+	}
+	far, known := s.bestFar()
+	if !known {
+		return false
+	}
+	purged := max(s.purged, a.Purged, b.Purged)
+	var sources []*answer
+	if far != nil && !slices.ContainsFunc(s.gathered, func(n topology.NodeID) bool { return n.Region() != s.home }) {
+		sources, purged = append(sources, far), max(purged, far.Purged)
+	}
+	for _, x := range append(sources, a, b) {
+		// A copy from before the last purge would bring deleted keys back.
+		if x.Marks[x.node.Region()].Epoch != 0 && x.Stable >= purged && !slices.Contains(s.gathered, x.node) {
+			s.beginCopy(x.node, wholeCopy)
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Seat) noteLoss(r stamp.Region, loss wire.Loss) {
+	s.origins[r].loss, s.lossy, s.env.Era = loss, s.lossy|1<<r, max(s.env.Era, loss.At)
+}
+
+// found begins the new epoch.
+func (s *Seat) found(a, b *answer) {
+	o := s.local()
+	closed := max(s.ceiling, a.Closed, b.Closed, s.watermark[s.home])
+	if s.env.Now <= closed {
+		return
+	}
+	first := s.env.Map.Regions[s.home].Founding && s.watermark[s.home] == 0 && o.epoch <= firstEpoch && o.held() == wire.Positions{} &&
+		a.Marks[s.home].Epoch == 0 && b.Marks[s.home].Epoch == 0 && s.ceiling == 0
+	for _, seat := range s.env.Map.Group(s.home, s.shard) {
+		first = first && seat.Holder.Grant == 1
+	}
+	epoch := uint64(firstEpoch)
+	if !first {
+		epoch = max(uint64(s.env.Now), o.epoch+1, a.Marks[s.home].Epoch+1, b.Marks[s.home].Epoch+1)
+		recovered := s.watermark[s.home]
+		if o.loss.At != 0 {
+			recovered = min(recovered, o.loss.Recovered)
+		}
+		s.noteLoss(s.home, wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()})
+	}
+	o.epoch, o.logs = epoch, [topology.Seats]log{}
+	s.id.Earlier = nil
+	s.id.Members[s.id.Seat].Founder = true
+	for _, x := range []*answer{a, b} {
+		s.id.Members[x.Seat] = wire.Member{Node: x.node, Inc: x.Members[x.Seat].Inc, Founder: true}
+	}
+	s.life = s.env.Rand.Uint64() | 1
+	s.activate(s.env.Now)
+}

@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// repairing is how a seat gets a region's writes when its plane fails it: from
+// a local peer, or from a counterpart in a third region.
+//
+// Whatever it asks for while the plane is only slow arrives twice, and planes
+// are slow when there is no room for that. So it asks only once somebody is
+// held up, and only as far as they need.
+type repairing struct {
+	// direct is the last watermark that the counterpart vouched for.
+	direct   stamp.Time
+	directAt stamp.Time
+	// spacing follows the longer of the recent waits between its messages, and
+	// patience is how long the next may take.
+	spacing, patience stamp.Time
+	// near and relay are the peer and the third region last asked.
+	near, relay help
+	// peerFedAt is when a local peer last moved the watermark.
+	peerFedAt stamp.Time
+	// relayed is the highest watermark that a third region was asked at.
+	relayed stamp.Time
+	// standbyAt is when the plane last said that it stands by, if it still does.
+	standbyAt stamp.Time
+	// outdoneAt is since when a neighbour is ahead of this seat, which is far behind.
+	outdoneAt stamp.Time
+}
+
+type help struct {
+	node           topology.NodeID
+	askedAt, until stamp.Time
+}
+
+const (
+	// A plane is late after its patience, and silent after twice that.
+	minPatience, maxPatience = 30 * ms, 400 * ms
+	silentAfter              = 120 * ms
+	spacingMemory            = stamp.Second
+	// backlogGrace is a little over the longest round trip: a plane takes that
+	// to come back, and may deliver a backlog in bursts so far apart.
+	backlogGrace = 400 * ms
+	// overtakeEvery spaces out the requests of a seat that is far behind though
+	// its plane delivers. They help if the link is slow, and not if the seat is.
+	overtakeEvery = 2 * stamp.Second
+)
+
+// delivered notes a message from the counterpart.
+func (f *repairing) delivered(watermark stamp.Time, env *Env) {
+	// One pause must not be taken for the usual wait.
+	if wait := min(env.Mono-f.directAt, 4*f.patience, maxPatience); wait > f.spacing {
+		f.spacing += (wait - f.spacing) / 4
+	} else {
+		f.spacing -= (f.spacing - wait) * wait / spacingMemory
+	}
+	f.direct, f.directAt, f.standbyAt = max(f.direct, watermark), env.Mono, 0
+	// A plane that had a queue when it last spoke has probably not died.
+	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
+}
+
+// silent reports whether region r's plane has stopped delivering.
+func (s *Seat) silent(r stamp.Region) bool {
+	f := &s.origins[r].repairing
+	return s.env.TickDueAt-f.directAt > max(2*f.patience, silentAfter)
+}
+
+// failing reports whether region r's plane has stopped, or soon will: a counterpart
+// that hears nothing from here is on a link that is about to time out. One that
+// is delivering an old backlog has only just come back.
+func (s *Seat) failing(r stamp.Region) bool {
+	f := &s.origins[r].feed
+	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && s.env.Now-f.direct < staleAfter
+}
+
+// repair asks neighbours for region r's writes, if its plane holds anybody up.
+func (s *Seat) repair(r stamp.Region) {
+	if s.takeFromCarrier(r) {
+		return
+	}
+	f, mine := &s.origins[r].repairing, s.watermark[r]
+	patience := f.patience
+	late, waiting, failing := s.env.TickDueAt-f.directAt > patience, s.needed[r] > mine, s.failing(r)
+	old := s.env.Now-mine > staleAfter
+	if !old {
+		f.outdoneAt = 0
+	}
+	if !late && !waiting && !failing && !old {
+		if f.direct >= mine-patience {
+			s.dismiss(&f.near, r)
+			s.dismiss(&f.relay, r)
+		}
+		return
+	}
+	helper, best := s.bestPeer(r)
+	relay, relayed := s.bestRelay(r, failing)
+	if old && s.awaitsBacklog(r, max(best, relayed)) {
+		// Its plane delivers, and yet the other two leave it behind.
+		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2 && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
+			s.askHelp(&f.near, helper, r, best, 0)
+		}
+		return
+	}
+	switch {
+	case s.silent(r) && (best > mine || s.env.Mono-f.peerFedAt < 2*patience && best >= mine-2*patience):
+		// A peer that is only level is still needed while it is the one feeding us.
+		s.askHelp(&f.near, helper, r, max(best, mine)+lease/4, lease/2)
+	case waiting && (best > mine || late && best+patience > mine):
+		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
+	case late && best > mine+patience && s.reach(r) <= mine:
+		// The regional cut waits for this seat, since the third is no further.
+		s.askHelp(&f.near, helper, r, best, patience)
+	}
+	if s.askHelp(&f.relay, relay, r, stamp.Never, 0) {
+		f.relayed = relayed
+	}
+}
+
+// awaitsBacklog reports whether a seat that is far behind should leave it to its
+// plane. After a partition or a pause, a neighbour is often seen to be ahead just
+// before the plane is back, and both would send the whole backlog.
+func (s *Seat) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
+	f := &s.origins[r].repairing
+	if best <= s.watermark[r] {
+		f.outdoneAt = 0
+		return true
+	}
+	f.outdoneAt = cmp.Or(f.outdoneAt, s.env.Mono)
+	return s.env.Mono-max(f.outdoneAt, f.directAt) < backlogGrace || f.directAt > f.outdoneAt && !s.silent(r)
+}
+
+// bestPeer returns the live peer that holds most of region r's writes, and how
+// far. The last one asked is kept while it is nearly as good, or both would send.
+func (s *Seat) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
+	f := &s.origins[r].repairing
+	var top stamp.Time
+	for _, j := range s.others() {
+		node, watermark := s.id.Members[j].Node, s.peers[j].progress.Watermark[r]
+		score := watermark
+		if node == f.near.node && f.near.until > s.watermark[r] && s.env.Mono-f.near.askedAt < lease {
+			score += f.patience / 2
+		}
+		if s.env.Mono-s.peers[j].heard < silence && watermark != 0 && score > top {
+			helper, best, top = node, watermark, score
+		}
+	}
+	return helper, best
+}
+
+// bestRelay returns the counterpart in a third region that holds most of region
+// r's writes, and how far, if no seat of the group has a working plane.
+func (s *Seat) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
+	if !failing {
+		return 0, 0
+	}
+	f := &s.origins[r].repairing
+	for _, j := range s.others() {
+		// Peers that all hang on a relay would each wait for another to renew it.
+		if p := &s.peers[j]; s.env.Mono-p.heard < f.patience+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
+			return 0, 0
+		}
+	}
+	// A region that is cut off from everyone leaves no subscription standing,
+	// which would bring its whole backlog a second time. While the plane still
+	// delivers, the way round is slower, and is only kept ready.
+	if s.silent(r) {
+		best = max(f.direct, min(f.relayed, s.watermark[r]))
+	}
+	for q := range s.remotes {
+		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {
+			helper, best = via.farNode, via.far.Watermark[r]
+		}
+	}
+	if helper == 0 {
+		return 0, 0
+	}
+	return helper, best
+}
+
+// askHelp has node send region r's writes at least as far as need. It asks for
+// a margin more, so that it need not ask again at once.
+func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
+	age := s.env.Mono - h.askedAt
+	covered := node == h.node && need <= h.until && age <= lease/4 && s.origins[r].missed != node
+	spacing := s.env.Tuning.Heartbeat
+	if node.Region() != s.home {
+		spacing = IdleBeat
+	}
+	if node == 0 || covered || age < spacing {
+		return false
+	}
+	*h = help{node, s.env.Mono, need + margin}
+	s.env.Counters.Repairs++
+	s.wantUntil(node, r, wire.AllLogs, h.until)
+	return true
+}
+
+// dismiss ends a subscription that the plane has made needless.
+func (s *Seat) dismiss(h *help, r stamp.Region) {
+	if h.until > s.watermark[r] && s.env.Mono-h.askedAt < lease {
+		h.until = 0
+		s.wantUntil(h.node, r, 0, 0)
+	}
+}
+
+// repairThird asks peer j for the third seat's entries, which its report needs.
+// A third seat that has only been held up will send the rest itself.
+func (s *Seat) repairThird(j, third int) {
+	p, until, spacing := &s.peers[j], stamp.Time(0), s.env.Tuning.Heartbeat+s.trail
+	if s.env.Mono-s.peers[third].heard > silentAfter {
+		until, spacing = stamp.Never, lease/4
+	}
+	if s.env.Mono-p.wanted > spacing {
+		p.wanted = s.env.Mono
+		s.env.Counters.Repairs++
+		s.wantUntil(s.id.Members[j].Node, s.home, 1<<third, until)
+	}
+}

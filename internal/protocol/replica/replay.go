@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// replaying rebuilds a seat from its journal.
+type replaying struct {
+	// replayed says that the journal has mentioned the seat. Hollow says that it
+	// began with a checkpoint whose end has not been read.
+	replayed, hollow bool
+	// later is what a Meta that is yet to be replayed says.
+	later struct {
+		horizon stamp.Vector
+		purged  stamp.Time
+	}
+	// newest has the highest stamp that the seat has admitted from each region.
+	newest stamp.Vector
+	// batch counts the entries that it has admitted since it last settled early.
+	batch int
+}
+
+// Foresee takes a Meta or a Cleared that Replay will be given later. A horizon
+// from after a Cleared does no harm before it, where all is dropped anyway.
+func (s *Seat) Foresee(m wire.Message) {
+	meta, ok := m.(*wire.Meta)
+	if !ok {
+		meta = new(wire.Meta)
+	}
+	s.later.horizon, s.later.purged = meta.Horizon, meta.Purged
+}
+
+// replayTogether is how many entries are settled at once during replay: enough
+// for their waits for memory to overlap, and few enough to be in the cache.
+const replayTogether = 64
+
+// settleEarly lets go of replayed entries that had settled, and had reached every
+// seat, by a later point of the journal.
+func (s *Seat) settleEarly() {
+	// The horizon also bounds the stamps of settled writes. Running ahead of a region
+	// that was silent, it would make them rivals of fills that had not heard from it.
+	horizon := s.later.horizon
+	horizon.Limit(&s.newest)
+	s.store.Horizon.Merge(&horizon)
+	s.store.HoldFills = true
+	s.store.Settle(math.MaxInt)
+	var needed stamp.Vector
+	for r := range needed {
+		needed[r] = s.later.purged
+	}
+	s.dropUnneeded(&needed)
+	s.batch = 0
+}
+
+// Replay applies one message of the journal.
+func (s *Seat) Replay(m wire.Message) error {
+	first := !s.replayed
+	s.replayed = true
+	if s.batch >= replayTogether {
+		s.settleEarly()
+	}
+	switch m := m.(type) {
+	case *wire.Meta:
+		s.hollow = s.hollow || first && m.Marks[s.home].Epoch != 0
+		s.replayMeta(m)
+	case *wire.Logged:
+		return s.replayRun(m)
+	case *wire.Acked:
+		s.commit(min(m.Through, s.own().last), m.Late)
+	case *wire.State:
+		s.merge(m)
+		s.hollow = s.hollow && m.Step != checkpointEnd
+	case *wire.Cleared:
+		s.forget()
+	default:
+		return fmt.Errorf("%w: a journal holds no %T", wire.ErrMalformed, m)
+	}
+	return nil
+}
+
+func (s *Seat) replayMeta(m *wire.Meta) {
+	if m.Seat != s.id.Seat {
+		s.own().dropUncommitted()
+	}
+	s.id.Seat = m.Seat
+	for r := range m.Marks {
+		s.setMark(stamp.Region(r), &m.Marks[r])
+	}
+	if own := s.own(); own.last > m.OwnLast {
+		own.dropUncommitted()
+	}
+	s.id = m.Identity
+	s.id.Earlier = slices.Clone(m.Earlier)
+	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
+	s.orphansFrom, s.strays, s.env.Era = m.Orphans, m.Strays, max(s.env.Era, m.Era)
+	s.env.Seal(m.Sealed)
+	s.store.Sealed = s.env.Sealed
+	s.store.Horizon.Merge(&m.Horizon)
+	s.settleEarly()
+	s.store.SettleFills(&m.Horizon)
+	s.capLogs()
+}
+
+func (s *Seat) replayRun(m *wire.Logged) error {
+	if committed(&m.Run) {
+		if !s.take(m.Origin, m.Log, &m.Run) {
+			return fmt.Errorf("%w: shard %d has a gap in a log", wire.ErrMalformed, s.shard)
+		}
+		return nil
+	}
+	own := s.own()
+	for _, e := range m.Run.Entries {
+		if m.Origin != s.home || m.Log != s.id.Seat || e.Seq > own.last+1 {
+			return fmt.Errorf("%w: shard %d has a stray uncommitted entry", wire.ErrMalformed, s.shard)
+		}
+		if e.Seq > own.last {
+			own.put(e)
+			s.lastFrom = max(s.lastFrom, e.From)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,225 @@
+// Package replica is one seat: one of the three replicas that a region has of
+// a shard. It is a state machine, driven by the node that holds it.
+//
+// There is no leader. Any seat appends a write to its own log and sends it to
+// the other two; the first to store it commits it.
+//
+// Invariant: whatever anyone has seen is on two seats at its origin, and both
+// stored it with a stamp at or below the Safe that anyone was told.
+//
+// Invariant: a seat whose watermark for a region is t holds every write from
+// that region that anyone may know by a Safe <= t, or a higher version of its
+// key. So a read is safe once this one seat's watermark covers its token.
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Seat is one replica of one shard.
+type Seat struct {
+	env   *Env
+	shard keyspace.Shard
+	home  stamp.Region
+
+	// id.Seat is this seat's index in its group.
+	id    wire.Identity
+	grant uint16
+	// heardGrants are the highest that any peer has known of each seat.
+	heardGrants [topology.Seats]uint64
+	phase       wire.Phase
+	// life changes whenever a copy of this seat must start over.
+	life uint64
+
+	store     *mvcc.Store
+	watermark stamp.Vector
+	gap       wire.Gap
+	// lossy has a bit for each origin that may have a loss on record.
+	lossy uint8
+	// current says that the local watermark has moved since the seat became active.
+	current bool
+	dirty   bool
+	spoilt  []spoilt
+
+	group
+	streams
+	reads
+	joining
+	copying
+	salvaging
+	upkeep
+	durable
+	replaying
+	checkpoint
+
+	origins [stamp.MaxRegions]origin
+}
+
+// origin is what a seat holds of one region's logs.
+type origin struct {
+	epoch uint64
+	logs  [topology.Seats]log
+	loss  wire.Loss
+	feed
+}
+
+func (o *origin) held() (p wire.Positions) {
+	for j := range o.logs {
+		p[j] = o.logs[j].firm
+	}
+	return p
+}
+
+// firstEpoch is that of a group that has never been refounded. It starts with
+// no writes of its own, so other regions can follow its logs from zero.
+const firstEpoch = 1
+
+// New returns an empty seat. Replay may fill it; it does nothing until Start.
+func New(env *Env, shard keyspace.Shard) *Seat {
+	s := &Seat{env: env, shard: shard, home: env.Self.Region(), store: mvcc.New(env.Arena)}
+	s.forget()
+	return s
+}
+
+// forget drops all data, and the standing that came with it.
+func (s *Seat) forget() {
+	s.store.Clear()
+	s.spoilt, s.salvaging = nil, salvaging{}
+	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
+	for r := range s.origins {
+		if stamp.Region(r) != s.home {
+			s.origins[r].epoch = firstEpoch
+		}
+	}
+	s.id.Complete, s.id.Earlier, s.hollow = false, nil, false
+	s.life = s.env.Rand.Uint64() | 1
+}
+
+// Clear drops all data, in the journal too.
+func (s *Seat) Clear() {
+	s.forget()
+	s.journal(&wire.Cleared{})
+}
+
+// Close gives up the seat, which has moved to another node.
+func (s *Seat) Close() {
+	s.dropHeldCopies()
+	s.leaveOffice()
+	s.Clear()
+}
+
+// Shard returns the shard that this is a seat of.
+func (s *Seat) Shard() keyspace.Shard { return s.shard }
+
+// Index returns which of its group's seats this is.
+func (s *Seat) Index() int { return s.id.Seat }
+
+func (s *Seat) local() *origin { return &s.origins[s.home] }
+func (s *Seat) own() *log      { return &s.origins[s.home].logs[s.id.Seat] }
+
+// others returns the indexes of the other two seats.
+func (s *Seat) others() [2]int {
+	return [2]int{(s.id.Seat + 1) % topology.Seats, (s.id.Seat + 2) % topology.Seats}
+}
+
+// remotes yields every other region that the cluster has or had.
+func (s *Seat) remotes(yield func(stamp.Region) bool) {
+	for r, region := range &s.env.Map.Regions {
+		if region != nil && stamp.Region(r) != s.home && !yield(stamp.Region(r)) {
+			return
+		}
+	}
+}
+
+func (s *Seat) send(to topology.NodeID, m wire.Message) { s.env.Out.Send(to, s.shard, m) }
+
+func (s *Seat) wake() {
+	if !s.dirty {
+		s.dirty = true
+		s.env.Out.Wake(s)
+	}
+}
+
+// Receive handles a message from another node.
+func (s *Seat) Receive(from topology.NodeID, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Sync:
+		s.onSync(from, m)
+	case *wire.Ship:
+		s.onShip(from, m)
+	case *wire.Want:
+		s.onWant(from, m)
+	case *wire.Progress:
+		s.onProgress(from, m)
+	case *wire.Probe:
+		s.onProbe(from, m)
+	case *wire.Answer:
+		s.onAnswer(from, m)
+	case *wire.Copy:
+		s.holdCopy(from, m)
+	case *wire.State:
+		s.onState(from, m)
+	}
+}
+
+// LinkUp resumes from what node last confirmed, without waiting to be asked.
+func (s *Seat) LinkUp(node topology.NodeID) {
+	for _, j := range s.others() {
+		if p := &s.peers[j]; s.id.Members[j].Node == node {
+			p.sent, p.owed = p.acked, true
+		}
+	}
+	if s.source == node {
+		s.source = 0 // the step that was asked for may be lost
+	}
+	s.resumeStreams(node)
+	s.wake()
+}
+
+// Tick does the work that time brings. Every few ticks, stream says that other
+// regions are due their messages.
+func (s *Seat) Tick(stream bool) {
+	if s.phase == wire.Active {
+		s.tickGroup()
+		s.tickFeeds(stream)
+		s.expireReads()
+		s.tickSalvage()
+	} else {
+		s.tickJoin()
+	}
+	s.tickCopy()
+	s.tickUpkeep()
+	s.wake()
+}
+
+// Flush sends what has built up, and reports whether a link left some unsent.
+func (s *Seat) Flush() (backlog bool) {
+	s.dirty = false
+	if s.phase != wire.Active {
+		return false
+	}
+	backlog = s.flushGroup()
+	s.flushStreams()
+	return backlog
+}
+
+// Serving reports whether the seat is active, has caught up and is current.
+func (s *Seat) Serving() bool {
+	if !s.current || s.watermark[s.home] < s.env.Now-staleAfter {
+		return false
+	}
+	var short stamp.Time
+	for r := range s.watermark {
+		if s.env.Sealed&(1<<r) == 0 {
+			short |= s.watermark[r] + staleAfter - s.env.Cut[r]
+		}
+	}
+	return short >= 0
+}
+
+// Current reports whether the seat is active, and has worked out a watermark since.
+func (s *Seat) Current() bool { return s.current }

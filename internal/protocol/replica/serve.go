@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"bytes"
+	"math/bits"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// reads holds the requests that a seat has not answered yet.
+type reads struct {
+	waiters []*waiter
+	writers []writer
+	// needed is the most that a waiting read needs of each region.
+	needed   stamp.Vector
+	standIns map[string][]*mvcc.Entry
+	backPressure
+}
+
+type waiter struct {
+	req   wire.Request
+	node  topology.NodeID
+	since stamp.Time
+	// fresh is what echoed must reach.
+	fresh uint64
+}
+
+const maxWaiters = 16384
+
+// Serve answers a request through the Outbox, now or later. It keeps nothing of req.
+func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
+	switch {
+	case req.Verb == wire.Write:
+		s.writeOrHold(from, req)
+	case !s.Serving() || len(s.waiters) >= maxWaiters:
+		s.refuse(from, req.ID, wire.Elsewhere)
+	case req.Verb >= wire.Fresh:
+		s.wait(from, req, s.askFresh())
+		s.closeNow(min(req.Cut[s.home], s.env.Now+MaxLead))
+	case !s.answer(from, req, 0):
+		s.wait(from, req, 0)
+	}
+}
+
+func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
+	w := s.newWaiter(from, req)
+	w.fresh, s.waiters = fresh, append(s.waiters, w)
+	for r := range s.remotes {
+		if s.needed[r] > s.watermark[r] {
+			s.repair(r)
+		}
+	}
+}
+
+func (s *Seat) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
+	w := &waiter{req: *req, node: from, since: s.env.Mono}
+	w.req.Keys = make([][]byte, len(req.Keys))
+	for i, key := range req.Keys {
+		w.req.Keys[i] = bytes.Clone(key)
+	}
+	return w
+}
+
+// answer replies to a read, or reports that it must wait.
+func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
+	reply := s.look(req, waited)
+	if reply != nil {
+		s.env.Out.Reply(to, reply)
+	}
+	return reply != nil
+}
+
+func (s *Seat) retryReads() {
+	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
+}
+
+// expireReads drops reads that their entry servers have given up on.
+func (s *Seat) expireReads() {
+	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
+	if len(s.waiters) == 0 {
+		s.needed = stamp.Vector{}
+	}
+}
+
+func (s *Seat) keepWaiters(keep func(*waiter) bool) {
+	kept := s.waiters[:0]
+	for _, w := range s.waiters {
+		if keep(w) {
+			kept = append(kept, w)
+		} else if w.fresh == 0 {
+			waited, counters := uint64(s.env.Mono-w.since), &s.env.Counters
+			counters.Waits[min(bits.Len64(waited/250), len(counters.Waits)-1)]++
+			counters.WaitMicros += waited
+		}
+	}
+	clear(s.waiters[len(kept):])
+	s.waiters = kept
+}
+
+func (s *Seat) newReply(id uint64, outcome wire.Outcome) *wire.Reply {
+	s.env.reply = wire.Reply{ID: id, Outcome: outcome, Values: s.env.reply.Values[:0]}
+	return &s.env.reply
+}
+
+func (s *Seat) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
+	s.env.Out.Reply(to, s.newReply(id, outcome))
+}

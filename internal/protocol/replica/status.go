@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Status describes a seat.
+type Status struct {
+	Shard keyspace.Shard `json:"shard"`
+	Seat  int            `json:"seat"`
+	// Grant is that of the claim under which the seat is held.
+	Grant uint16 `json:"grant"`
+	// State is waiting, taking, active or superseded.
+	State string `json:"state"`
+	// Serving is true if the seat is active, has caught up and is current.
+	Serving bool `json:"serving"`
+	// Peers is how many of the other two seats have reported lately.
+	Peers     int          `json:"peers"`
+	Watermark stamp.Vector `json:"watermark"`
+	Keys      int          `json:"keys"`
+	Unsettled int          `json:"unsettled"`
+}
+
+// Status describes the seat.
+func (s *Seat) Status() Status {
+	state := [...]string{wire.Waiting: "waiting", wire.Taking: "taking", wire.Active: "active"}[s.phase]
+	if s.superseded {
+		state = "superseded"
+	}
+	keys, unsettled, _ := s.store.Sizes()
+	return Status{
+		Shard: s.shard, Seat: s.id.Seat, Grant: s.grant, State: state, Serving: s.Serving(),
+		Peers: s.LivePeers(), Watermark: s.watermark, Keys: keys, Unsettled: unsettled,
+	}
+}
+
+// HeapBytes returns the memory that the seat's logs hold, and that its
+// unsettled entries do. Most entries are in both.
+func (s *Seat) HeapBytes() (logs, unsettled int64) {
+	for r := range s.origins {
+		for j := range s.origins[r].logs {
+			logs += s.origins[r].logs[j].bytes
+		}
+	}
+	_, _, unsettled = s.store.Sizes()
+	return logs, unsettled
+}

@@ -1,0 +1,268 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// streams is the sending side of replication between regions, and of repair.
+// Both are subscriptions: entries, with the watermark that vouches for them,
+// are valid whoever delivers them.
+type streams struct {
+	subs []subscription
+	// farDue says that subscribers in other regions are due a message.
+	farDue bool
+}
+
+type subscription struct {
+	node   topology.NodeID
+	origin stamp.Region
+	logs   uint8
+	// acked is what the subscriber last said it holds.
+	sent, acked wire.Positions
+	vouched     stamp.Time
+	renewed     stamp.Time
+	// until is the watermark at which the subscriber wants no more.
+	until stamp.Time
+	// missedTill is how far the logs had come when it was last out of touch.
+	missedTill stamp.Time
+	// Until standbyTill it may be left to another plane, and standing says it is.
+	standbyTill stamp.Time
+	standing    bool
+	// compacting says that the backlog was old enough to skip replaced entries.
+	backlog, compacting bool
+}
+
+// lease is how long a subscription for repair lasts unless it is renewed.
+const lease = 400 * ms
+
+// direct reports whether sub is a plane: this region's writes going to the
+// same seat of another. A plane outlives a partition, so that it resumes
+// without a round trip.
+func (s *Seat) direct(sub *subscription) bool {
+	if sub.origin != s.home || sub.node.Region() == s.home {
+		return false
+	}
+	seat := s.env.Map.Group(sub.node.Region(), s.shard)[s.id.Seat]
+	return seat.Holder.Node == sub.node || seat.Next.Node == sub.node
+}
+
+func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
+	o := &s.origins[m.Origin]
+	if s.phase == wire.Active && m.Origin == s.home && from.Region() != s.home && m.Epoch > o.epoch {
+		s.stepDown() // this epoch is over, or slow clocks dated it before the last
+	}
+	if s.phase != wire.Active || m.Epoch > o.epoch {
+		return
+	}
+	i := slices.IndexFunc(s.subs, func(sub subscription) bool { return sub.node == from && sub.origin == m.Origin })
+	if i < 0 {
+		i, s.subs = len(s.subs), append(s.subs, subscription{node: from, origin: m.Origin})
+	}
+	sub := &s.subs[i]
+	if m.Rewind || sub.logs != m.Logs {
+		sub.sent, sub.vouched = m.Held, 0
+	}
+	for j, held := range m.Held {
+		sub.sent[j] = max(sub.sent[j], held)
+	}
+	if m.Origin != s.home {
+		sub.vouched = 0 // it may have missed a watermark that will not rise again
+	}
+	if s.noteAbsence(sub); sub.standing && m.Held != sub.acked {
+		sub.standbyTill = s.env.Mono + standbyFor
+	}
+	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
+	if m.Epoch < o.epoch || s.gone(sub) {
+		s.subs = slices.Delete(s.subs, i, i+1)
+		s.send(from, o.goneShip(m))
+	}
+	s.wake()
+}
+
+func (s *Seat) noteAbsence(sub *subscription) {
+	absence := s.env.Mono - sub.renewed
+	if absence > s.env.Tuning.CompactAfter {
+		sub.missedTill = s.watermark[sub.origin]
+	}
+	if absence > lease {
+		sub.standbyTill = s.env.Mono + standbyFor
+	}
+}
+
+func (s *Seat) gone(sub *subscription) bool {
+	for j, sent := range sub.sent {
+		if sub.logs&(1<<j) != 0 && sent < s.origins[sub.origin].logs[j].base {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Seat) resumeStreams(node topology.NodeID) {
+	for i := range s.subs {
+		if sub := &s.subs[i]; sub.node == node {
+			sub.sent, sub.vouched, sub.backlog = sub.acked, 0, true
+		}
+	}
+	if node.Region() != s.home {
+		s.origins[node.Region()].wantedAt = 0
+	}
+}
+
+// dropLapsed ends subscriptions that were not renewed, or can no longer be served.
+func (s *Seat) dropLapsed() {
+	kept := s.subs[:0]
+	for i := range s.subs {
+		if sub := &s.subs[i]; (s.env.Mono-sub.renewed < lease || s.direct(sub)) && !s.gone(sub) {
+			kept = append(kept, *sub)
+		}
+	}
+	s.subs = kept
+}
+
+// flushStreams serves the subscribers that keep up. Those with a backlog are
+// left to SendBacklog, so that no client waits for them.
+func (s *Seat) flushStreams() {
+	const stepsAtOnce = 4
+	// Planes are nearly always level, and get the same message.
+	var model *subscription
+	var from wire.Positions
+	for i := range s.subs {
+		switch sub := &s.subs[i]; {
+		case sub.backlog || !s.farDue && sub.node.Region() != s.home:
+		case model != nil && sub.sent == from && sub.origin == model.origin && sub.logs == model.logs && s.env.Out.Room(sub.node) > 0:
+			sub.sent, sub.vouched = model.sent, max(sub.vouched, s.env.ship.Watermark)
+			s.send(sub.node, &s.env.frozen)
+		default:
+			model, from = nil, sub.sent
+			if s.ship(sub, stepsAtOnce*s.env.Tuning.BacklogStep) > 0 && !sub.backlog && s.env.ship.Skipped == (stamp.Vector{}) {
+				model = sub
+			}
+		}
+	}
+	s.farDue = false
+	s.dropServed()
+}
+
+// Backlogged reports whether SendBacklog has something to do.
+func (s *Seat) Backlogged() bool {
+	for i := range s.subs {
+		if sub := &s.subs[i]; sub.backlog && s.env.Out.Room(sub.node) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// SendBacklog takes one step for each subscriber that is behind, and returns
+// how many entries that looked at.
+func (s *Seat) SendBacklog() (visits int) {
+	for i := range s.subs {
+		if sub := &s.subs[i]; sub.backlog {
+			visits += s.ship(sub, s.env.Tuning.BacklogStep)
+		}
+	}
+	return visits
+}
+
+// dropServed ends the subscriptions that have had all they asked for.
+func (s *Seat) dropServed() {
+	for i := len(s.subs) - 1; i >= 0; i-- {
+		if sub := &s.subs[i]; sub.vouched >= sub.until && (sub.until != 0 || !sub.backlog) {
+			s.subs = slices.Delete(s.subs, i, i+1)
+		}
+	}
+}
+
+// ship sends a subscriber what it lacks, as far as its link has room. It looks
+// at no more than limit entries, and returns at how many.
+//
+// The three logs go out merged, oldest first. Each one's stamps only rise, so a
+// part of a backlog vouches for the time before the first entry that is left.
+func (s *Seat) ship(sub *subscription, limit int) (visits int) {
+	o := &s.origins[sub.origin]
+	room := s.env.Out.Room(sub.node)
+	if sub.backlog = room == 0; room <= 0 || s.gone(sub) {
+		return 0
+	}
+	m := &s.env.ship
+	m.Origin, m.Epoch, m.Watermark, m.Skipped = sub.origin, o.epoch, s.watermark[sub.origin], stamp.Vector{}
+	var lacking [topology.Seats][]*mvcc.Entry
+	for j := range o.logs {
+		l, run := &o.logs[j], &m.Runs[j]
+		if run.Prev, run.Last = 0, 0; sub.logs&(1<<j) != 0 {
+			run.Prev, run.Last, lacking[j] = min(sub.sent[j], l.firm), l.firm, l.committed(sub.sent[j])
+		}
+	}
+	s.noteAbsence(sub)
+	if sub.standing = s.standsBy(sub, &lacking); sub.standing {
+		s.send(sub.node, &wire.Ship{Origin: sub.origin, Epoch: o.epoch, Standby: true})
+		return 0
+	}
+	visits = s.load(sub, &lacking, room, limit)
+	moved := false
+	for j := range m.Runs {
+		run := &m.Runs[j]
+		if left := lacking[j]; len(left) > 0 {
+			sub.backlog, run.Last, m.Watermark = true, left[0].Seq-1, min(m.Watermark, left[0].From-1)
+		}
+		if uint64(len(run.Entries)) != run.Last-run.Prev {
+			m.Skipped.Merge(&s.store.Horizon)
+			m.Skipped.Merge(&s.gap.High)
+		}
+		moved = moved || run.Last > run.Prev
+		sub.sent[j] = max(sub.sent[j], run.Last)
+	}
+	if sub.compacting = sub.compacting && sub.backlog; sub.logs != wire.AllLogs {
+		m.Watermark = 0
+	}
+	if moved || m.Watermark > sub.vouched {
+		sub.vouched = max(sub.vouched, m.Watermark)
+		s.env.frozen.Freeze(m)
+		s.send(sub.node, &s.env.frozen)
+	}
+	for j := range m.Runs {
+		clear(m.Runs[j].Entries)
+		m.Runs[j].Entries = m.Runs[j].Entries[:0]
+	}
+	return visits
+}
+
+// load moves entries from lacking to the message, until room or limit is used up.
+//
+// Of what another region missed in a long absence, it leaves out those that a
+// settled version has replaced. It does not for a seat that is merely slow: the
+// regional cut waits out every gap, and would stand still while that lasted.
+func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*mvcc.Entry, room, limit int) (visits int) {
+	far, old := sub.node.Region() != s.home, s.watermark[sub.origin]-s.env.Tuning.CompactAfter
+	var warm [topology.Seats]int
+	for ; room > 0 && visits < limit; visits++ {
+		j := -1
+		for i, entries := range lacking {
+			if len(entries) > 0 && (j < 0 || entries[0].From < lacking[j][0].From) {
+				j = i
+			}
+		}
+		if j < 0 {
+			break
+		}
+		e := lacking[j][0]
+		if sub.compacting = far && e.From <= sub.missedTill && (sub.compacting || e.From < old); sub.compacting {
+			if warm[j] == 0 {
+				warm[j] = s.store.Warm(lacking[j])
+			}
+			warm[j]--
+		}
+		if lacking[j] = lacking[j][1:]; !sub.compacting || !s.store.Replaced(e) {
+			run := &s.env.ship.Runs[j]
+			run.Entries = append(run.Entries, e)
+			room -= wireBytes(e.Key, e.Value)
+		}
+	}
+	return visits
+}

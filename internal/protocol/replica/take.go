@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// How entries from other seats get into the logs and the store.
+
+// storeRun stamps and stores entries that seat j sent from its own log.
+func (s *Seat) storeRun(j int, run *wire.Run) {
+	p, l := &s.peers[j], &s.local().logs[j]
+	if run.Prev > l.firm {
+		if s.env.Mono-p.rewound > 20*ms {
+			p.rewind, p.owed, p.rewound = true, true, s.env.Mono
+		}
+		return
+	}
+	if uint64(len(run.Entries)) != run.Last-run.Prev {
+		return
+	}
+	for _, e := range run.Entries {
+		if e.Seq <= l.firm {
+			continue
+		}
+		if e.From <= s.closed {
+			p.late = s.closed + 1
+		}
+		if e.Safe != 0 {
+			continue
+		}
+		p.owed, s.env.Promised, run.Encoded = true, true, nil
+		if e.Safe = max(e.From, s.closed+1); e.Safe > e.From {
+			if delay := s.env.Now - e.From; delay < 2*maxTrail {
+				s.trail = min(s.trail+max(delay-s.trail, 0)/16, maxTrail)
+			}
+		}
+	}
+	s.take(s.home, j, run)
+}
+
+// take adds a run of committed entries to a log, unless it would leave a gap.
+func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
+	l := &s.origins[r].logs[j]
+	if run.Prev > l.firm {
+		return false
+	}
+	fresh := run.Entries
+	for len(fresh) > 0 && fresh[0].Seq <= l.firm {
+		fresh = fresh[1:]
+	}
+	s.env.Counters.Taken += uint64(len(fresh))
+	s.env.Counters.Repeated += uint64(len(run.Entries) - len(fresh))
+	if run.Last <= l.firm {
+		return true
+	}
+	if uint64(len(fresh)) != run.Last-l.firm {
+		l.dropUncommitted()
+		l.holes = run.Last
+	}
+	logged := wire.Run{Prev: l.firm, Last: run.Last, Entries: fresh}
+	if run.Prev == l.firm {
+		logged.Encoded = run.Encoded
+	}
+	s.note(s.logRecord(r, j, logged))
+	s.store.Expect(fresh)
+	for _, e := range fresh {
+		e.Origin = r
+		l.put(e)
+	}
+	l.firm, l.last = run.Last, max(l.last, run.Last)
+	for _, e := range fresh {
+		s.admit(e)
+	}
+	s.env.WroteAt = s.env.Mono
+	return true
+}
+
+// admit makes a committed entry known to reads.
+func (s *Seat) admit(e *mvcc.Entry) {
+	s.store.Add(e)
+	s.admitted++
+	s.batch++
+	s.newest.Raise(e.Origin, e.Safe)
+	if e.Origin == s.home {
+		s.commits++
+	}
+	s.withdrawSpoilt(e)
+}
+
+// TakeCommits returns how many of its own group's writes the seat has admitted
+// since the last call.
+func (s *Seat) TakeCommits() (n uint64) {
+	n, s.commits = s.commits, 0
+	return n
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The way into office while both other seats are active; see joining.
+
+// follow subscribes to all that a peer holds.
+func (s *Seat) follow(node topology.NodeID) {
+	s.want(node, s.home)
+	for r := range s.remotes {
+		s.want(node, r)
+	}
+}
+
+// prepareTaking copies the bulk before anything is fenced, so that a seat that
+// is only being moved keeps working meanwhile.
+func (s *Seat) prepareTaking(a, b *answer) {
+	if s.local().epoch > a.Marks[s.home].Epoch {
+		s.Clear()
+		s.saveMeta()
+	}
+	if s.source == 0 && s.env.Mono-s.wantedAt >= 2*probeEvery {
+		s.wantedAt = s.env.Mono
+		// Shards split between the two peers, and swap if one does not deliver.
+		s.follow([]*answer{a, b}[(int(s.shard)+int((s.env.Mono-s.since)/stepTimeout))%2].node)
+	}
+	if !s.caughtUp && !s.holds(&a.Marks) && !s.holds(&b.Marks) || s.source != 0 {
+		return
+	}
+	s.doubt(a)
+	s.doubt(b)
+	// Peers may know the present incarnation from an attempt that was given up.
+	s.reincarnate(max(a.Members[s.id.Seat].Inc, b.Members[s.id.Seat].Inc))
+	s.phase, s.since, s.fencers, s.answers = wire.Taking, s.env.Mono, [2]topology.NodeID{a.node, b.node}, nil
+	s.ask()
+}
+
+func (s *Seat) continueTaking(a, b *answer, both bool) {
+	outbid := func(x *answer) bool {
+		if x == nil || x.askedAt < s.since {
+			return false
+		}
+		if !active(x) { // it may only be waiting to take over that seat
+			return slices.Contains(s.fencers[:], x.node)
+		}
+		return x.Members[s.id.Seat].Inc > s.inc()
+	}
+	if outbid(a) || outbid(b) || s.env.Mono-s.since > stamp.Second && s.source == 0 {
+		s.leaveOffice()
+		return
+	}
+	s.doubt(a)
+	s.doubt(b)
+	if !s.fenced && both && s.agree(a, b) && s.agree(b, a) {
+		s.afterFence(a, b)
+	}
+	if s.fenced && s.source == 0 && s.env.Mono-s.wantedAt >= probeEvery {
+		s.wantedAt = s.env.Mono
+		for _, j := range s.others() {
+			s.follow(s.id.Members[j].Node)
+		}
+	}
+	s.finishTaking()
+}
+
+// doubt gives up being complete if x knows of an incarnation that came between.
+func (s *Seat) doubt(x *answer) {
+	if s.id.Complete && active(x) && s.interrupted(x.Members[s.id.Seat].Inc) {
+		s.id.Complete, s.id.Earlier = false, nil
+		s.saveMeta()
+	}
+}
+
+// agree reports whether x has fenced for this incarnation, and knows y by the
+// incarnation that answered. If not, y may have been replaced since.
+func (s *Seat) agree(x, y *answer) bool {
+	return x.Marks[s.home].Epoch == s.local().epoch &&
+		x.Members[s.id.Seat].Inc == s.inc() && x.Members[y.Seat].Inc == y.Members[y.Seat].Inc
+}
+
+// afterFence closes first and copies second: an entry that is still waiting for
+// its acknowledgement must get a stamp above every watermark.
+func (s *Seat) afterFence(a, b *answer) {
+	s.raiseClosed(max(a.Closed, b.Closed) + 1)
+	s.goal = a.Marks
+	for r := range s.goal {
+		s.goal[r].Watermark = min(a.Marks[r].Watermark, b.Marks[r].Watermark)
+	}
+	for j := range s.goal[s.home].Held {
+		s.goal[s.home].Held[j] = max(a.Logged[j], b.Logged[j])
+	}
+	for _, x := range []*answer{a, b} {
+		s.id.Members[x.Seat] = wire.Member{Node: x.node, Inc: x.Members[x.Seat].Inc}
+	}
+	s.fenced, s.wantedAt = true, 0
+	s.saveMeta()
+	s.ask() // has both peers send their logs from what is held
+}
+
+func (s *Seat) finishTaking() {
+	if s.fenced && s.holds(&s.goal) {
+		// Neither peer has these. Until now they kept a complete copy complete.
+		s.own().dropUncommitted()
+		s.activate(s.closed)
+	}
+}

@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// upkeep gives memory back: it settles entries, trims logs and purges tombstones.
+type upkeep struct {
+	// floors are the floor at the last two steps. The horizon is the one before.
+	floors    [2]stamp.Vector
+	steppedAt stamp.Time
+	// admitted counts the entries that came since the last tick.
+	admitted int
+	// toSettle is how many entries the next tick settles, unless SettleAhead does.
+	toSettle int
+
+	// stable is a time up to which every region's writes have settled here.
+	stable stamp.Time
+	// purged is a time that every seat everywhere had made stable by candidateAt
+	// or earlier, with all that they had logged by then since stable too.
+	purged                 stamp.Time
+	candidate, candidateAt stamp.Time
+	agedAt                 stamp.Time
+}
+
+const (
+	// step is how often the horizon moves. It trails the floor by two or three
+	// steps, which is the time a snapshot has to reach its seats.
+	step = 24 * ms
+	// A tick settles this share of the unsettled entries, and minSettle more.
+	// That spreads a step's entries over its ticks, and no request waits for all.
+	// It gains on the entries that come in by about settleGain at most.
+	settleShare, minSettle, settleGain = 20, 16, 128
+	// sweepEvery is how long the sweep takes to visit every key.
+	sweepEvery = 60 * stamp.Second
+	// logSlack is how long entries are kept after every neighbour has them,
+	// for a seat that restarts from its journal.
+	logSlack = 100 * ms
+)
+
+func (s *Seat) tickUpkeep() {
+	if s.env.Mono-s.steppedAt >= step {
+		s.steppedAt, s.store.Sealed = s.env.Mono, s.env.Sealed
+		s.store.Horizon.Merge(&s.floors[1])
+		s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
+		s.closeGap()
+		s.retireStandIns()
+		s.dropSilentCopiers()
+		s.trimLogs()
+		s.advancePurge()
+		s.sweep()
+	}
+	s.coverWatermark()
+	s.store.Settle(s.toSettle)
+	s.toSettle = min(minSettle+s.unsettled()/settleShare, settleGain+2*s.admitted)
+	s.admitted = 0
+}
+
+func (s *Seat) unsettled() int {
+	_, n, _ := s.store.Sizes()
+	return n
+}
+
+// SettleAhead settles about so many of the entries that the next tick would, and
+// returns how many it did.
+func (s *Seat) SettleAhead(most int) (settled int) {
+	if s.toSettle <= 0 {
+		return 0
+	}
+	before := s.unsettled()
+	all := s.store.Settle(min(most, s.toSettle))
+	settled = before - s.unsettled()
+	if s.toSettle -= most; all {
+		s.toSettle = 0
+	}
+	return settled
+}
+
+// closeGap forgets the gap once every view lies beyond it.
+func (s *Seat) closeGap() {
+	high := s.gap.High
+	for r := range regionsIn(s.env.Sealed) {
+		high[r] = 0
+	}
+	if s.store.Horizon.Covers(&high) && s.watermark.Covers(&high) {
+		s.gap = wire.Gap{}
+	}
+}
+
+// trimLogs drops the entries that every neighbour has, and any over the cap.
+func (s *Seat) trimLogs() {
+	needed := s.watermark
+	if s.phase == wire.Active {
+		for _, j := range s.others() {
+			needed.Limit(&s.peers[j].progress.Watermark)
+		}
+		for r := range s.remotes {
+			if s.env.Map.Live(r) {
+				needed.Limit(&s.origins[r].far.Watermark)
+				needed[s.home] = min(needed[s.home], s.origins[r].far.Reach)
+			}
+		}
+	} else {
+		needed = stamp.Vector{}
+	}
+	if s.beingCopied() {
+		needed = stamp.Vector{}
+	}
+	s.dropUnneeded(&needed)
+	s.capLogs()
+}
+
+// dropUnneeded drops the committed entries that lie well before needed.
+func (s *Seat) dropUnneeded(needed *stamp.Vector) {
+	for r := range s.origins {
+		for j := range s.origins[r].logs {
+			l := &s.origins[r].logs[j]
+			for len(l.entries) > 0 && l.entries[0].Seq <= l.firm && l.entries[0].Safe <= needed[r]-logSlack {
+				l.dropFirst()
+			}
+		}
+	}
+}
+
+// capLogs drops the oldest entries until the logs fit their cap, but for those
+// that are about to be sent.
+func (s *Seat) capLogs() {
+	bytes, _ := s.HeapBytes()
+	if bytes <= s.env.LogBytes {
+		return
+	}
+	spare := s.spareThrough()
+	for bytes > s.env.LogBytes {
+		var oldest *log
+		for r := range s.origins {
+			for j := range s.origins[r].logs {
+				l := &s.origins[r].logs[j]
+				if l.base < l.firm && len(l.entries) > 0 && l.entries[0].Seq <= spare[r][j] &&
+					(oldest == nil || l.entries[0].From < oldest.entries[0].From) {
+					oldest = l
+				}
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		bytes -= oldest.entries[0].Bytes()
+		oldest.dropFirst()
+	}
+}
+
+func (s *Seat) groupStable() stamp.Time {
+	others := s.others()
+	return min(s.savedStable, s.peers[others[0]].progress.Stable, s.peers[others[1]].progress.Stable)
+}
+
+func (s *Seat) advancePurge() {
+	if s.env.Mono-s.agedAt > s.losersLife() {
+		s.agedAt = s.env.Mono
+		s.store.ForgetLosers()
+	}
+	if s.phase != wire.Active {
+		return
+	}
+	stable, everywhere := s.store.Horizon[s.home], s.groupStable()
+	for r := range s.remotes {
+		if s.env.Map.Live(r) {
+			stable = min(stable, s.store.Horizon[r], s.watermark[r])
+			everywhere = min(everywhere, s.origins[r].far.Stable)
+		} else if s.env.Sealed&(1<<r) == 0 {
+			stable = min(stable, s.store.Horizon[r])
+		}
+	}
+	s.stable = max(s.stable, stable)
+	if everywhere > s.candidateAt+MaxLead {
+		if !s.beingCopied() {
+			s.purged = max(s.purged, s.candidate)
+		}
+		s.candidate, s.candidateAt = everywhere, s.env.Now
+	}
+}
+
+// purgeLine is the time below which no write can arrive any more, anywhere: a
+// coordinator refuses one that is Grace older than what it has closed.
+func (s *Seat) purgeLine() stamp.Time { return max(s.purged-s.env.Tuning.Grace, 0) }
+
+func (s *Seat) sweep() {
+	sweep := mvcc.Sweep{
+		Steps: int(min(sweepEvery, s.env.Tuning.Grace)/step) + 1, Expired: s.store.Horizon[s.home],
+		Evict: s.env.Evict, EvictBytes: s.env.EvictBytes,
+	}
+	if s.env.Full {
+		sweep.Steps = int(stamp.Second / step)
+	}
+	// A copy may hold a lower version that only the tombstone would beat.
+	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing {
+		sweep.Purge = s.purgeLine()
+	}
+	s.env.Counters.Evictions += uint64(s.store.Sweep(sweep))
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// writer is a request whose entry waits for its acknowledgement.
+type writer struct {
+	seq  uint64
+	node topology.NodeID
+	id   uint64
+}
+
+// maxUnconfirmedBytes bounds the own entries that no peer has yet. Beyond it a
+// write would only time out, be sent again, and lengthen the queue.
+const maxUnconfirmedBytes = 8 << 20
+
+func (s *Seat) write(from topology.NodeID, req *wire.Request) {
+	record, key := req.Record, req.Keys[0]
+	fill := record.Flags&mvcc.Filled != 0
+	born := record.Version.Time
+	if fill {
+		born = req.Now
+	}
+	switch {
+	case !s.current || s.LivePeers() == 0:
+		s.refuse(from, req.ID, wire.Elsewhere)
+		return
+	case s.lost(req): // it would be visible without what it depends on
+		s.refuse(from, req.ID, wire.Lost)
+		return
+	case s.unconfirmedBytes > maxUnconfirmedBytes:
+		s.refuse(from, req.ID, wire.Elsewhere)
+		return
+	case born < s.closed-s.env.Tuning.Grace:
+		s.refuse(from, req.ID, wire.TooOld)
+		return
+	case record.Flags&mvcc.Dead == 0 && s.anyFull():
+		s.refuse(from, req.ID, wire.Full)
+		return
+	case s.store.Crowded(key):
+		s.refuse(from, req.ID, wire.Crowded)
+		return
+	}
+	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
+	if fill {
+		if top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything); record.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0 {
+			s.refuse(from, req.ID, wire.OK)
+			return
+		}
+		e.Seen = new(req.Seen)
+	}
+	e.Own(key, record.Value)
+	s.coordinate(e)
+	s.writers = append(s.writers, writer{seq: e.Seq, node: from, id: req.ID})
+}
+
+// coordinate appends e to the seat's own log. Nobody sees it until a peer has it.
+func (s *Seat) coordinate(e *mvcc.Entry) {
+	own := s.own()
+	e.From = max(s.env.Now, s.closed+1, s.lastFrom+1, e.Deps.Max()+1)
+	e.Seq, e.Origin, s.lastFrom = own.last+1, s.home, e.From
+	if e.Flags&mvcc.Dead != 0 {
+		e.Expires = max(e.Expires, s.env.Now)
+	}
+	own.put(e)
+	s.unconfirmedBytes += e.Bytes()
+	s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
+	s.env.WroteAt = s.env.Mono
+	s.wake()
+}
+
+// commit takes a peer's acknowledgement of the own log up to position through.
+func (s *Seat) commit(through uint64, late stamp.Time) {
+	own := s.own()
+	if through <= own.firm {
+		return
+	}
+	s.env.acked = wire.Acked{Through: through, Late: late}
+	s.note(&s.env.acked)
+	entries := own.after(own.firm)[:through-own.firm]
+	own.firm = through
+	answered := 0
+	for _, e := range entries {
+		e.Safe = max(e.From, late)
+		s.unconfirmedBytes = max(s.unconfirmedBytes-e.Bytes(), 0)
+		s.admit(e)
+		if answered < len(s.writers) && s.writers[answered].seq == e.Seq {
+			w := s.writers[answered]
+			answered++
+			reply := s.newReply(w.id, wire.OK)
+			reply.Safe, reply.Seat = e.Safe, uint8(s.id.Seat)
+			s.env.Out.Reply(w.node, reply)
+		}
+	}
+	s.writers = s.writers[:copy(s.writers, s.writers[answered:])]
+}
+
+// standIn commits a version in the seat's own name, for reads of its key to
+// show in place of one that they must not.
+func (s *Seat) standIn(key []byte, record mvcc.Record, deps stamp.Vector, seen *stamp.Vector) *mvcc.Entry {
+	e := &mvcc.Entry{Deps: deps, Record: record, Seen: seen}
+	e.Own(key, record.Value)
+	s.coordinate(e)
+	if s.standIns == nil {
+		s.standIns = map[string][]*mvcc.Entry{}
+	}
+	s.standIns[string(key)] = append(s.standIns[string(key)], e)
+	return e
+}
+
+// standInFor returns the key's stand-in of a version, if there is one.
+func (s *Seat) standInFor(key []byte, version stamp.Version) *mvcc.Entry {
+	for _, e := range s.standIns[string(key)] {
+		if e.Version == version {
+			return e
+		}
+	}
+	return nil
+}
+
+// retireStandIns forgets those that every read now finds by itself.
+func (s *Seat) retireStandIns() {
+	for key, entries := range s.standIns {
+		for len(entries) > 0 && entries[0].Safe != 0 && entries[0].Safe <= s.store.Horizon[s.home] {
+			entries = entries[1:]
+		}
+		if s.standIns[key] = entries; len(entries) == 0 {
+			delete(s.standIns, key)
+		}
+	}
+}
+
+// anyFull reports whether any replica of the shard, in any region that is in
+// touch, is short of memory.
+func (s *Seat) anyFull() bool {
+	if s.groupFull() {
+		return true
+	}
+	for r := range s.remotes {
+		if f := &s.origins[r].feed; f.far.Full && s.env.Mono-f.farAt < stamp.Second {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Seat) groupFull() bool {
+	for _, j := range s.others() {
+		if p := &s.peers[j]; p.progress.Full && s.env.Mono-p.heard < stamp.Second {
+			return true
+		}
+	}
+	return s.env.Full
+}

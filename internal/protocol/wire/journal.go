@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A journal holds the messages of this file, and State.
+
+// Logged records entries that were added to a log.
+type Logged struct {
+	Origin stamp.Region
+	Log    int
+	Run    Run
+}
+
+func (m *Logged) walk(c *codec) {
+	small(c, &m.Origin, stamp.MaxRegions)
+	small(c, &m.Log, topology.Seats)
+	c.run(&m.Run)
+}
+
+// Acked records that the seat's own log was committed up to Through.
+type Acked struct {
+	Through uint64
+	Late    stamp.Time
+}
+
+func (m *Acked) walk(c *codec) {
+	c.uint(&m.Through)
+	c.time(&m.Late)
+}
+
+// Meta records all of a seat's state but its data.
+type Meta struct {
+	Identity
+	// Ceiling is a time that the seat will not close without writing another Meta.
+	Ceiling stamp.Time
+	Marks   Marks
+	// OwnLast is the end of the seat's own log, committed or not.
+	OwnLast        uint64
+	Horizon        stamp.Vector
+	Gap            Gap
+	Stable, Purged stamp.Time
+	// Orphans is the time from which versions are yet to be salvaged, or zero.
+	Orphans stamp.Time
+	// Strays are the epochs of writes that the seat may hold beyond its Marks.
+	Strays Epochs
+	// Era and Sealed are the node's.
+	Era    stamp.Time
+	Sealed uint8
+}
+
+// Epochs has an epoch of each region's logs, or zero.
+type Epochs [stamp.MaxRegions]uint64
+
+func (c *codec) epochs(e *Epochs) {
+	for r := range e {
+		c.uint(&e[r])
+	}
+}
+
+func (m *Meta) walk(c *codec) {
+	c.identity(&m.Identity)
+	c.time(&m.Ceiling)
+	c.marks(&m.Marks)
+	c.uint(&m.OwnLast)
+	c.vector(&m.Horizon)
+	c.gap(&m.Gap)
+	c.time(&m.Stable)
+	c.time(&m.Purged)
+	c.time(&m.Orphans)
+	c.epochs(&m.Strays)
+	c.time(&m.Era)
+	small(c, &m.Sealed, 1<<stamp.MaxRegions)
+}
+
+// Cleared records that the seat dropped everything.
+type Cleared struct{}
+
+func (*Cleared) walk(*codec) {}

@@ -1,0 +1,264 @@
+package wire
+
+import (
+	"bytes"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Positions says how far each of a group's logs is held.
+type Positions [topology.Seats]uint64
+
+// Covers reports whether p is at least o in every log.
+func (p Positions) Covers(o Positions) bool { return p[0] >= o[0] && p[1] >= o[1] && p[2] >= o[2] }
+
+func (c *codec) positions(p *Positions) {
+	for i := range p {
+		c.uint(&p[i])
+	}
+}
+
+func (c *codec) record(key *[]byte, r *mvcc.Record) {
+	c.version(&r.Version)
+	c.time(&r.Expires)
+	small(c, &r.Flags, int(2*mvcc.Withdrawal))
+	c.bytes(key, keyspace.MaxKeyBytes)
+	c.bytes(&r.Value, keyspace.MaxValueBytes)
+}
+
+// entries walks a list of entries. In a run, each one's position is given from
+// the last, and the first one's from prev.
+//
+// Entries of one frame are kept for about as long, so they are allocated a few
+// at a time, and share one copy of the frame unless that is large.
+func (c *codec) entries(list *[]*mvcc.Entry, prev uint64, run bool) {
+	const together, maxSharedBytes = 16, 64 << 10
+	if sized(c, list); c.reading && len(*list) > 0 && !c.shared && len(c.buf) <= maxSharedBytes {
+		c.buf, c.shared = bytes.Clone(c.buf), true
+	}
+	var spare []mvcc.Entry
+	for i := 0; i < len(*list) && !c.bad; i++ {
+		if c.reading {
+			if len(spare) == 0 {
+				spare = make([]mvcc.Entry, min(len(*list)-i, together))
+			}
+			(*list)[i], spare = &spare[0], spare[1:]
+		}
+		e := (*list)[i]
+		if c.entry(e, prev); run {
+			c.require(e.Seq > prev)
+			prev = e.Seq
+		} else {
+			c.require(e.Safe != 0)
+		}
+	}
+}
+
+// entry walks an entry that follows position prev of its log.
+func (c *codec) entry(e *mvcc.Entry, prev uint64) {
+	step := e.Seq - prev
+	c.uint(&step)
+	small(c, &e.Origin, stamp.MaxRegions)
+	c.flags(&e.Homebound)
+	c.time(&e.From)
+	c.time(&e.Safe)
+	c.vector(&e.Deps)
+	c.record(&e.Key, &e.Record)
+	if e.Flags&mvcc.Filled != 0 {
+		if c.reading {
+			e.Seen = new(stamp.Vector)
+		}
+		c.vector(e.Seen)
+	}
+	if !c.reading {
+		return
+	}
+	if e.Seq = prev + step; c.shared {
+		e.Hash = keyspace.Hash(e.Key)
+	} else {
+		e.Own(e.Key, e.Value)
+	}
+}
+
+// Run is the part of one log after position Prev, up to and including Last.
+// Entries that a later version replaced may be left out.
+type Run struct {
+	Prev, Last uint64
+	Entries    []*mvcc.Entry
+	// Encoded is the run as it was read, and is good as long as its message. If
+	// it is set, it is written in place of the rest.
+	Encoded []byte `json:"-"`
+}
+
+func (c *codec) run(r *Run) {
+	if !c.reading && r.Encoded != nil {
+		c.buf = append(c.buf, r.Encoded...)
+		return
+	}
+	// Its times are not relative to others, so that it can be copied elsewhere.
+	whole, outer := c.buf, c.last
+	c.last = 0
+	c.uint(&r.Prev)
+	span := r.Last - r.Prev
+	c.uint(&span)
+	r.Last = r.Prev + span
+	c.require(r.Last >= r.Prev)
+	c.entries(&r.Entries, r.Prev, true)
+	if c.last = outer; c.reading && !c.bad {
+		r.Encoded = whole[:len(whole)-len(c.buf)]
+		c.require(len(r.Entries) == 0 || r.Entries[len(r.Entries)-1].Seq <= r.Last)
+	}
+}
+
+// Sync is what an active seat sends the other two of its group: new entries of
+// its log, its report, and its acknowledgement of theirs.
+type Sync struct {
+	Seat int
+	// Inc and ToInc are the sender's and the receiver's incarnations.
+	Inc, ToInc uint64
+	Run        Run
+
+	// Closed and Held are the report.
+	Closed stamp.Time
+	Held   Positions
+	// Late acknowledges the receiver's log up to Held: each entry was stored
+	// with a stamp no later than this or than its own From.
+	Late stamp.Time
+
+	// Close asks for that time to be closed now. Ask, when it rises, asks for a
+	// fresh report, which repeats it as Echo.
+	Close     stamp.Time
+	Ask, Echo uint64
+	// Rewind says that a run was missed. Gone says that the sender's log no
+	// longer reaches back to what the receiver holds.
+	Rewind, Gone bool
+}
+
+func (m *Sync) walk(c *codec) {
+	small(c, &m.Seat, topology.Seats)
+	c.fixed(&m.Inc)
+	c.fixed(&m.ToInc)
+	c.time(&m.Closed)
+	c.positions(&m.Held)
+	c.time(&m.Late)
+	c.time(&m.Close)
+	c.uint(&m.Ask)
+	c.uint(&m.Echo)
+	c.flags(&m.Rewind, &m.Gone)
+	c.run(&m.Run)
+}
+
+// Want subscribes to one region's committed entries, or renews the subscription.
+type Want struct {
+	Origin stamp.Region
+	Epoch  uint64
+	Held   Positions
+	// Logs has a bit for each log that is wanted.
+	Logs uint8
+	// Until ends the subscription once that watermark has been sent. Zero asks
+	// only for what is there now.
+	Until stamp.Time
+	// Rewind says that a run was missed.
+	Rewind bool
+}
+
+// AllLogs is Want.Logs for all three.
+const AllLogs = 1<<topology.Seats - 1
+
+func (m *Want) walk(c *codec) {
+	small(c, &m.Origin, stamp.MaxRegions)
+	c.uint(&m.Epoch)
+	c.positions(&m.Held)
+	small(c, &m.Logs, AllLogs+1)
+	c.time(&m.Until)
+	c.flags(&m.Rewind)
+}
+
+// Ship answers a Want. It is valid whoever delivers it.
+type Ship struct {
+	Origin stamp.Region
+	Epoch  uint64
+	Runs   [topology.Seats]Run
+	// Watermark, if set, holds for whoever has every run up to its Last.
+	Watermark stamp.Time
+	// Skipped, if entries were left out, covers the versions that replaced them.
+	Skipped stamp.Vector
+	// Gone says that the logs do not reach back far enough: copy state instead.
+	// Each run's Prev is then as far as they do reach.
+	Gone bool
+	// Standby says that the backlog comes to a peer, and is to be taken from there.
+	Standby bool
+}
+
+func (m *Ship) walk(c *codec) {
+	small(c, &m.Origin, stamp.MaxRegions)
+	c.uint(&m.Epoch)
+	c.time(&m.Watermark)
+	c.vector(&m.Skipped)
+	c.flags(&m.Gone, &m.Standby)
+	for i := range m.Runs {
+		c.run(&m.Runs[i])
+	}
+}
+
+// Gap is a stretch of history that a seat took in compacted form. A view that
+// passes a non-zero entry of Low must also cover High.
+type Gap struct{ Low, High stamp.Vector }
+
+// Open reports whether there is a gap.
+func (g *Gap) Open() bool { return g.Low != stamp.Vector{} }
+
+// Merge widens g to include o.
+func (g *Gap) Merge(o *Gap) {
+	for r, low := range o.Low {
+		if low != 0 && (g.Low[r] == 0 || low < g.Low[r]) {
+			g.Low[r] = low
+		}
+	}
+	g.High.Merge(&o.High)
+}
+
+// Entered reports whether v passes the start of the gap.
+func (g *Gap) Entered(v *stamp.Vector) bool {
+	for r, low := range &g.Low {
+		if low != 0 && v[r] > low {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *codec) gap(g *Gap) {
+	c.vector(&g.Low)
+	c.vector(&g.High)
+}
+
+// Progress tells a seat's peers, and its counterparts in other regions, how far
+// it has come.
+type Progress struct {
+	Seat      int
+	Watermark stamp.Vector
+	Gap       Gap
+	// Stable is a time up to which every region's writes have settled, and Full
+	// says that memory is short. To another region they speak for the group.
+	Stable stamp.Time
+	Full   bool
+	// Silent has a bit for each region whose plane to this seat has stopped. To
+	// a local peer it includes those that are about to.
+	Silent uint8
+	// Reach, to another region, is how far two seats hold that region's writes.
+	Reach stamp.Time
+}
+
+func (m *Progress) walk(c *codec) {
+	small(c, &m.Seat, topology.Seats)
+	c.vector(&m.Watermark)
+	c.gap(&m.Gap)
+	c.time(&m.Stable)
+	c.flags(&m.Full)
+	small(c, &m.Silent, 1<<stamp.MaxRegions)
+	c.time(&m.Reach)
+}

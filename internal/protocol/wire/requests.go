@@ -1,0 +1,167 @@
+package wire
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Verb is what an entry server asks of a seat.
+type Verb uint8
+
+// The verbs from Fresh on first wait for a fresh report from a peer.
+const (
+	// Write commits Record to the one key, depending on Cut.
+	Write Verb = iota
+	// Read shows the one key at Cut or later.
+	Read
+	// Snapshot shows the keys at exactly Cut and Now.
+	Snapshot
+	// Fresh is Read with every write that the region has acknowledged.
+	Fresh
+	// Peek is Fresh without the values, and with each key's highest version,
+	// shown or not.
+	Peek
+	// List returns some keys as values, from Cursor on.
+	List
+	// Count returns the number of keys as Cursor.
+	Count
+	verbs
+)
+
+// Request is one shard's part of a client's operation.
+type Request struct {
+	ID   uint64
+	Verb Verb
+	// Cut and Now are from the token. So is Era, if the entry server is in it too.
+	Cut      stamp.Vector
+	Now, Era stamp.Time
+	Keys     [][]byte
+	// Hash, which is not sent, may be that of the only key.
+	Hash   uint64
+	Cursor uint64
+	// Own is set for a Read whose Cut was raised only to cover the session's
+	// own write of the key.
+	Own    Own
+	Record mvcc.Record
+	// Seen is set for a fill, whose Now is the time of its miss.
+	Seen stamp.Vector
+	// Homebound is as in an entry.
+	Homebound bool
+}
+
+// Own names a session's latest write by the log that has it. Without that write,
+// the session's cut for the region would be Before.
+type Own struct {
+	Before stamp.Time
+	// Log is the seat's index plus one, or zero.
+	Log uint8
+}
+
+func (m *Request) walk(c *codec) {
+	c.fixed(&m.ID)
+	small(c, &m.Verb, int(verbs))
+	c.time(&m.Now)
+	c.time(&m.Era)
+	c.vector(&m.Cut)
+	sized(c, &m.Keys)
+	switch m.Verb {
+	case Write:
+		if c.require(len(m.Keys) == 1); !c.bad {
+			c.record(&m.Keys[0], &m.Record)
+			c.vector(&m.Seen)
+			c.flags(&m.Homebound)
+		}
+	case List:
+		c.uint(&m.Cursor)
+	default:
+		if small(c, &m.Own.Log, topology.Seats+2); m.Own.Log != 0 {
+			c.time(&m.Own.Before)
+		}
+		for i := range m.Keys {
+			c.bytes(&m.Keys[i], keyspace.MaxKeyBytes)
+		}
+	}
+}
+
+// Outcome is how a Request ended.
+type Outcome uint8
+
+// The outcomes.
+const (
+	OK Outcome = iota
+	// Elsewhere means that this seat cannot serve now, and another may.
+	Elsewhere
+	// Raise means that a snapshot must be taken again, covering Past and Now.
+	Raise
+	// Lost means that the token may depend on destroyed writes.
+	Lost
+	// TooOld means that the write's ID or ticket has lapsed.
+	TooOld
+	// Full means that some replica is short of memory.
+	Full
+	// TooLarge means that the values add up to over keyspace.MaxReadBytes.
+	TooLarge
+	// Crowded means that the key is new, and too many have hashes like its own.
+	Crowded
+	// Held is not the last reply: the write waits for other regions to keep up.
+	Held
+	// Behind means that it waited too long, and was not made.
+	Behind
+	// Undecided is Elsewhere for a write that the seat has logged, and that may commit.
+	Undecided
+	outcomes
+)
+
+// Value is what a read found for one key.
+type Value struct {
+	Found   bool
+	Bytes   []byte
+	Expires stamp.Time
+	// Version is set for a miss, and by Peek.
+	Version stamp.Version
+}
+
+// Reply answers a Request.
+type Reply struct {
+	ID      uint64
+	Outcome Outcome
+	// Past and Now are what the token must be raised to.
+	Past stamp.Vector
+	Now  stamp.Time
+	// Safe is the stamp of a write, or zero for a fill that had already lost.
+	Safe stamp.Time
+	// Seat is the one that logged the write.
+	Seat   uint8
+	Values []Value
+	// Seen, if a key was missing, covers writes that the read reflected.
+	Seen stamp.Vector
+	// Until, from a Snapshot, is the greatest view that would show the same.
+	Until  stamp.Vector
+	Cursor uint64
+}
+
+func (m *Reply) walk(c *codec) {
+	c.fixed(&m.ID)
+	small(c, &m.Outcome, int(outcomes))
+	c.time(&m.Now)
+	c.time(&m.Safe)
+	small(c, &m.Seat, topology.Seats)
+	c.vector(&m.Past)
+	c.vector(&m.Seen)
+	c.vector(&m.Until)
+	c.uint(&m.Cursor)
+	sized(c, &m.Values)
+	for i := range m.Values {
+		v := &m.Values[i]
+		versioned := v.Version != stamp.Version{}
+		if c.flags(&v.Found, &versioned); v.Found {
+			c.bytes(&v.Bytes, keyspace.MaxValueBytes)
+			c.time(&v.Expires)
+		}
+		if versioned {
+			c.version(&v.Version)
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Mark is how much a seat holds of one region's writes.
+type Mark struct {
+	// Epoch names the logs; it rises when the region's group is refounded.
+	Epoch uint64
+	// Held counts committed entries only.
+	Held      Positions
+	Watermark stamp.Time
+	Loss      Loss
+}
+
+// Loss records that a group was refounded from less than it had held.
+type Loss struct {
+	// At begins an era. A session of another that is past Recovered may depend
+	// on a lost write.
+	At, Recovered stamp.Time
+	// Epoch and Held say what was recovered of the logs before.
+	Epoch uint64
+	Held  Positions
+}
+
+// Marks has a Mark for each region.
+type Marks [stamp.MaxRegions]Mark
+
+func (c *codec) marks(marks *Marks) {
+	for r := range marks {
+		m := &marks[r]
+		c.uint(&m.Epoch)
+		c.positions(&m.Held)
+		c.time(&m.Watermark)
+		if c.time(&m.Loss.At); m.Loss.At == 0 {
+			m.Loss = Loss{}
+			continue
+		}
+		c.time(&m.Loss.Recovered)
+		c.uint(&m.Loss.Epoch)
+		c.positions(&m.Loss.Held)
+	}
+}
+
+// Member is who a seat takes to be sitting in another.
+type Member struct {
+	Node topology.NodeID
+	Inc  uint64
+	// Founder says that Inc was named when the epoch began, not by a fence.
+	Founder bool
+}
+
+// Identity is a seat's standing in its group.
+type Identity struct {
+	Seat int
+	// Members includes the seat itself.
+	Members [topology.Seats]Member
+	// Earlier lists incarnations that this copy continues without a break, and
+	// that a peer may still know it by.
+	Earlier []uint64
+	// Served is the last incarnation of this copy that a peer took reports from.
+	// Any lower one that had acted by then, the copy has made up for.
+	Served uint64
+	// Complete says that the copy holds all that it ever vouched for.
+	Complete bool
+}
+
+func (c *codec) identity(id *Identity) {
+	small(c, &id.Seat, topology.Seats)
+	for i := range id.Members {
+		small(c, &id.Members[i].Node, math.MaxInt32)
+		c.fixed(&id.Members[i].Inc)
+		c.flags(&id.Members[i].Founder)
+	}
+	sized(c, &id.Earlier)
+	for i := range id.Earlier {
+		c.fixed(&id.Earlier[i])
+	}
+	c.uint(&id.Served)
+	c.flags(&id.Complete)
+}
+
+// Purpose is what a Probe is for.
+type Purpose uint8
+
+// Every Probe gets an Answer, after its purpose has been served.
+const (
+	// Inquire changes nothing.
+	Inquire Purpose = iota
+	// Fence replaces the seat's last incarnation with the sender's.
+	Fence
+	// Resume does so only if the sender's copy continues that incarnation.
+	Resume
+	// StepDown asks the receiver to give up its epoch, so that all can refound.
+	StepDown
+	purposes
+)
+
+// Probe comes from a seat that is being taken, or has lost touch with a peer.
+type Probe struct {
+	Purpose Purpose
+	Round   uint64
+	Epoch   uint64
+	Identity
+	Held Positions
+	// Target is the incarnation that is asked to step down.
+	Target uint64
+}
+
+func (m *Probe) walk(c *codec) {
+	small(c, &m.Purpose, int(purposes))
+	c.fixed(&m.Round)
+	c.uint(&m.Epoch)
+	c.identity(&m.Identity)
+	c.positions(&m.Held)
+	c.fixed(&m.Target)
+}
+
+// Phase is where a seat is in being taken.
+type Phase uint8
+
+// The phases, in order.
+const (
+	// Waiting seats hold no office: they only copy.
+	Waiting Phase = iota
+	// Taking seats have asked their peers to fence the last incarnation.
+	Taking
+	// Active seats acknowledge, report and serve.
+	Active
+	phases
+)
+
+// Answer describes a seat to one that probed it.
+type Answer struct {
+	Round uint64
+	Phase Phase
+	Identity
+	// Closed is at least every time that the seat has closed.
+	Closed stamp.Time
+	// Logged is how far the seat holds its group's logs, committed or not.
+	Logged Positions
+	Marks  Marks
+	// Stable is as in Progress. Purged is the Stable that a copy needs, if it is
+	// not to bring back keys whose tombstones are gone.
+	Stable, Purged stamp.Time
+}
+
+func (m *Answer) walk(c *codec) {
+	c.fixed(&m.Round)
+	small(c, &m.Phase, int(phases))
+	c.identity(&m.Identity)
+	c.time(&m.Closed)
+	c.positions(&m.Logged)
+	c.marks(&m.Marks)
+	c.time(&m.Stable)
+	c.time(&m.Purged)
+}
+
+// Copy asks for one step of a seat's state. The sender keeps no record of a
+// copy: each request says where the last step ended.
+type Copy struct {
+	Step uint64
+	// Life is zero at first, and then the State's.
+	Life   uint64
+	Cursor uint64
+	Marks  Marks
+	Bytes  int
+	// Origins has a bit for each region whose entries are wanted.
+	Origins uint8
+	// Since leaves out the plain values of earlier versions, which the asker has.
+	Since stamp.Time
+}
+
+func (m *Copy) walk(c *codec) {
+	c.fixed(&m.Step)
+	c.fixed(&m.Life)
+	c.uint(&m.Cursor)
+	c.marks(&m.Marks)
+	small(c, &m.Bytes, math.MaxInt32)
+	small(c, &m.Origins, 1<<stamp.MaxRegions)
+	c.time(&m.Since)
+}
+
+// KeyRecord is a settled version with its key.
+type KeyRecord struct {
+	Key []byte
+	mvcc.Record
+}
+
+// State is one step of a copy, or of a checkpoint. After the step whose Cursor
+// is zero, the receiver holds all that Marks lists.
+type State struct {
+	Step uint64
+	// Life changes when the sender restarts or drops data; it is zero if the
+	// copy must start over.
+	Life   uint64
+	Cursor uint64
+	Marks  Marks
+	// Horizon covers Records.
+	Horizon        stamp.Vector
+	Gap            Gap
+	Stable, Purged stamp.Time
+	// Orphans and Strays are as in the sender's Meta.
+	Orphans stamp.Time
+	Strays  Epochs
+	// Entries are all that are unsettled in the first step, and what has been
+	// logged since in later ones.
+	Entries []*mvcc.Entry
+	Records []KeyRecord
+	// Losers go with those of the Records that have any.
+	Losers []mvcc.Loser
+}
+
+func (m *State) walk(c *codec) {
+	c.fixed(&m.Step)
+	c.fixed(&m.Life)
+	c.uint(&m.Cursor)
+	c.marks(&m.Marks)
+	c.vector(&m.Horizon)
+	c.gap(&m.Gap)
+	c.time(&m.Stable)
+	c.time(&m.Purged)
+	c.time(&m.Orphans)
+	c.epochs(&m.Strays)
+	c.entries(&m.Entries, 0, false)
+	sized(c, &m.Records)
+	for i := range m.Records {
+		c.record(&m.Records[i].Key, &m.Records[i].Record)
+	}
+	sized(c, &m.Losers)
+	for i := range m.Losers {
+		c.bytes(&m.Losers[i].Key, keyspace.MaxKeyBytes)
+		c.version(&m.Losers[i].Settled)
+		c.vector(&m.Losers[i].Stamps)
+	}
+}

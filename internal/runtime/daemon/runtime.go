@@ -1,0 +1,36 @@
+package daemon
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/waypoint-cache/waypoint/internal/runtime/heap"
+)
+
+const (
+	// MaxProcs is the most cores that a node uses unless GOMAXPROCS says more.
+	// One lock serialises the protocol, so further cores mostly wake each other.
+	MaxProcs = 4
+	// minHeapBytes spaces out collections, which the small heap would otherwise
+	// bring after every few megabytes of garbage.
+	minHeapBytes = 32 << 20
+	// runtimeBytes is what the program needs of the heap with no data at all.
+	runtimeBytes = 32 << 20
+)
+
+// ballast counts as live heap. It is never touched, so it takes no memory.
+var ballast []byte
+
+// TuneRuntime sets up the Go runtime for a process that is one node.
+func TuneRuntime(cfg Config) {
+	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > MaxProcs {
+		runtime.GOMAXPROCS(MaxProcs)
+	}
+	limit := int64(cfg.MemoryLimit)
+	ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
+	// A burst of catching up must not leave garbage as large as the limit itself.
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(len(ballast)) + runtimeBytes + limit*2/3)
+	}
+}

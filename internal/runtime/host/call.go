@@ -1,0 +1,36 @@
+package host
+
+import (
+	"sync/atomic"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// Call is an Op on its way through a Host. The Host owns the Op's Done.
+type Call struct {
+	node.Op
+	Caller Caller
+
+	host  *Host
+	ready atomic.Bool
+}
+
+// Caller is told, without the Host's lock, when some of its Calls have become
+// Ready. It must not block.
+type Caller interface{ Deliver() }
+
+// Ready reports whether the outcome may be shown to a client.
+func (c *Call) Ready() bool { return c.ready.Load() }
+
+// Reset clears the Call for reuse.
+func (c *Call) Reset() {
+	c.Op.Reset()
+	c.Caller = nil
+	c.ready.Store(false)
+}
+
+func (c *Call) finish(*node.Op) {
+	c.host.finished = append(c.host.finished, c)
+	c.host.inFlight--
+	c.host.spanDone++
+}

@@ -1,0 +1,41 @@
+package host
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// Spot returns where key lives, and whether a Glance at it is worth trying.
+func (h *Host) Spot(key []byte) (node.Spot, bool) {
+	held := *h.held.Load()
+	shard := keyspace.ShardOf(key, len(held))
+	if !held[shard] {
+		return node.Spot{}, false
+	}
+	return node.Spot{Hash: keyspace.Hash(key), Shard: shard}, true
+}
+
+// noteSeats follows the map. Under SyncAlways every read waits for the journal.
+func (h *Host) noteSeats() {
+	m := h.Map()
+	held := make([]bool, m.Shards)
+	for shard := range held {
+		_, _, mine := m.Group(h.ID().Region(), keyspace.Shard(shard)).Find(h.ID())
+		held[shard] = mine && !h.cfg.SyncAlways
+	}
+	h.held.Store(&held)
+}
+
+// Glance lends the node to read, for calls of its Glance and Warm alone, unless
+// it has stopped. What read finds may be shown to a client at once.
+func (h *Host) Glance(read func(*node.Node)) {
+	h.lock()
+	defer h.mu.Unlock()
+	if !h.stopped && h.node.JournalDue() {
+		h.writeJournal()
+	}
+	if !h.stopped {
+		read(h.node)
+		h.setTimer()
+	}
+}

@@ -1,0 +1,251 @@
+// Package host runs a node.Node in a real process: it gives it a lock, a clock,
+// a timer, a journal on disk and links to other nodes.
+//
+// There is no event loop. Whichever goroutine has input takes the lock and
+// feeds it in, and the one that finds output pending sends it; see flush.go.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+	"github.com/waypoint-cache/waypoint/internal/storage/wal"
+	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
+)
+
+// Config is what a Host is made from.
+type Config struct {
+	// Node needs no Arena.
+	Node node.Config
+	// Dir holds the journal.
+	Dir string
+	// SyncAlways lets nothing leave before the journal is synced.
+	SyncAlways bool
+	Port       *link.Port
+	// WallClock may be nil for the system's.
+	WallClock func() time.Time
+	Log       *slog.Logger
+}
+
+// Host is a running node. It is safe for concurrent use.
+type Host struct {
+	cfg     Config
+	born    time.Time
+	journal *wal.Journal
+	cluster atomic.Pointer[topology.Map]
+	// held says which shards the node has seats of.
+	held atomic.Pointer[[]bool]
+	// maySettle says that a Lull may find work.
+	maySettle atomic.Bool
+	// linked copies the node's, for connections to read without the lock.
+	linked atomic.Bool
+	// Each of these wakes one goroutine of Run.
+	nudged, backlogged, mustSync, roundDue, mayCheckpoint chan struct{}
+	failure                                               chan error
+
+	rounds
+
+	mu      sync.Mutex // guards the rest
+	node    *node.Node
+	mesh    *link.Mesh
+	arena   *slab.Arena
+	mono    stamp.Time // when the node was last told the time
+	timer   *time.Timer
+	timerAt stamp.Time
+	tidyAt  stamp.Time
+	admission
+	crowding
+	// finished are the calls that wait for a flush, and syncing those whose flush
+	// waits for the disk.
+	finished, syncing []*Call
+	syncJournal       func() error
+	// flushing means that a goroutine will flush after it next takes the lock.
+	flushing      bool
+	flushingSince stamp.Time
+	// stopped means that the node is not to be called again.
+	stopped bool
+}
+
+// Open replays the journal and starts the node. Call Run next.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{
+		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
+		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), roundDue: make(chan struct{}, 1),
+		mayCheckpoint: make(chan struct{}, 1), backlogged: make(chan struct{}, 1), failure: make(chan error, 1),
+	}
+	h.cluster.Store(cfg.Node.Map)
+	h.noteSeats()
+	if cfg.Node.Arena = h.arena; cfg.SyncAlways {
+		cfg.Node.Tuning = node.DefaultTuning()
+		cfg.Node.Tuning.WriteWait = max(cfg.Node.Tuning.WriteWait, syncedWriteWait)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.mesh = link.NewMesh(cfg.Port, (*meshOwner)(h), cfg.Node.ID, cfg.Node.Map)
+	h.node = node.New(cfg.Node, h.mesh)
+	if err := h.recover(); err != nil {
+		h.stopped = true
+		h.arena.Close()
+		return nil, fmt.Errorf("journal in %s: %w", cfg.Dir, err)
+	}
+	h.linked.Store(h.node.Linked())
+	return h, nil
+}
+
+// Run works until ctx ends or the journal fails, and then closes the journal.
+// Calls that are unfinished then never finish.
+func (h *Host) Run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	for _, work := range []func(context.Context){h.mesh.Run, h.keepTime, h.keepSendingBacklog, h.keepSynced, h.keepRounds, h.keepCheckpointed} {
+		workers.Go(func() { work(ctx) })
+	}
+	select {
+	case err = <-h.failure:
+	case <-ctx.Done():
+	}
+	cancel()
+	workers.Wait()
+
+	h.mu.Lock()
+	h.writeJournal()
+	h.stop()
+	h.arena.Close()
+	h.mu.Unlock()
+	if closeErr := h.journal.Close(); err == nil {
+		err = closeErr
+	}
+	if err != nil {
+		return fmt.Errorf("the node stopped rather than answer without its journal in %s; mend or free the disk, and start it again: %w", h.cfg.Dir, err)
+	}
+	return nil
+}
+
+// stop needs the lock.
+func (h *Host) stop() {
+	h.stopped = true
+	h.admit(math.MaxInt)
+}
+
+// with runs f under the lock, unless the node has stopped.
+func (h *Host) with(f func()) {
+	h.lock()
+	defer h.unlock()
+	if !h.stopped {
+		f()
+	}
+}
+
+// ErrStopped is the outcome of asking a node that has stopped.
+var ErrStopped = errors.New("TRYAGAIN this node has stopped; use another")
+
+// Admit checks a token, and begins its session if it is new.
+func (h *Host) Admit(t *token.Token) error {
+	err := ErrStopped
+	h.with(func() { err = h.node.Admit(t) })
+	return err
+}
+
+// Now returns cluster time.
+func (h *Host) Now() (now stamp.Time) {
+	h.with(func() { now, _ = h.node.Now() })
+	return now
+}
+
+// Status describes the node. It is zero once that has stopped.
+func (h *Host) Status() (s node.Status) {
+	h.with(func() { s = h.node.Status() })
+	return s
+}
+
+// Links describes the node's links.
+func (h *Host) Links() (links []link.Status) {
+	h.with(func() { links = h.mesh.Status() })
+	return links
+}
+
+// Absent returns the nodes of the region that have no working link. It calls
+// them, since a link that broke while nobody needed it is not dialled again.
+func (h *Host) Absent() (absent map[topology.NodeID]bool) {
+	h.with(func() { absent = h.mesh.CallAbsent() })
+	return absent
+}
+
+// Linked reports whether the node should take clients yet.
+func (h *Host) Linked() bool { return h.linked.Load() }
+
+// ID returns the node's ID.
+func (h *Host) ID() topology.NodeID { return h.cfg.Node.ID }
+
+// MemoryLimit returns the node's memory limit in bytes.
+func (h *Host) MemoryLimit() int64 { return h.cfg.Node.MemoryLimit }
+
+// Map returns the latest map.
+func (h *Host) Map() *topology.Map { return h.cluster.Load() }
+
+// SetMap adopts a newer map.
+func (h *Host) SetMap(m *topology.Map) {
+	h.with(func() {
+		h.cluster.Store(m)
+		h.noteSeats()
+		h.mesh.SetMap(m)
+		h.node.SetMap(m)
+	})
+}
+
+// meshOwner is the Host as a link.Owner.
+type meshOwner Host
+
+func (o *meshOwner) Lock() { (*Host)(o).lock() }
+
+func (o *meshOwner) Drained() {
+	signal(o.nudged)
+	signal(o.backlogged)
+}
+
+// Unlock does not send a link's reader to the back of a crowd. A node that has
+// calls of its own finds its lulls after their input, since more may be waiting.
+func (o *meshOwner) Unlock() {
+	h := (*Host)(o)
+	onlyReplicates := h.inFlight+len(h.finished) == 0
+	if h.unlockInHaste(); onlyReplicates {
+		h.Lull()
+	}
+}
+
+func (o *meshOwner) Receive(from topology.NodeID, frames []byte) error {
+	if o.stopped {
+		return ErrStopped
+	}
+	return o.node.Receive(from, frames)
+}
+
+func (o *meshOwner) LinkUp(peer topology.NodeID) {
+	if !o.stopped {
+		o.node.LinkUp(peer)
+	}
+}
+
+func (o *meshOwner) LinkDown(peer topology.NodeID) {
+	if !o.stopped {
+		o.node.LinkDown(peer)
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

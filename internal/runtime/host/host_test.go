@@ -1,0 +1,130 @@
+package host_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+)
+
+type caller func()
+
+func (c *caller) Deliver() { (*c)() }
+
+func submit(h *host.Host, kind node.Kind, key, value string) (*host.Call, chan struct{}) {
+	done := make(chan struct{})
+	once := caller(sync.OnceFunc(func() { close(done) }))
+	call := &host.Call{Op: node.Op{Kind: kind, Plain: true, Keys: [][]byte{[]byte(key)}, Value: []byte(value)}, Caller: &once}
+	h.Submit([]*host.Call{call}, false)
+	if call.Ready() {
+		once()
+	}
+	return call, done
+}
+
+func do(t *testing.T, h *host.Host, kind node.Kind, key, value string) (call *host.Call) {
+	t.Helper()
+	hosttest.Eventually(t, "the call succeeds", func() bool {
+		var done chan struct{}
+		call, done = submit(h, kind, key, value)
+		<-done
+		return !errors.Is(call.Err, node.ErrTryAgain)
+	})
+	if call.Err != nil {
+		t.Fatal(call.Err)
+	}
+	return call
+}
+
+func TestWritesSurviveACheckpointAndARestart(t *testing.T) {
+	for _, syncAlways := range []bool{false, true} {
+		t.Run(fmt.Sprint("syncAlways=", syncAlways), func(t *testing.T) {
+			t.Parallel()
+			trio := hosttest.Start(t, syncAlways)
+			want := map[string]string{}
+			write := func(i int) {
+				key, value := fmt.Sprint("key", i%50), strings.Repeat(fmt.Sprint(i), 2000)
+				do(t, trio.Hosts[i%3], node.Set, key, value)
+				want[key] = value
+			}
+			for i := range 100 {
+				write(i)
+			}
+			checkpointed := make(chan error)
+			for _, h := range trio.Hosts {
+				go func() { checkpointed <- h.Checkpoint(t.Context()) }()
+			}
+			for i := range 20 {
+				write(100 + i)
+			}
+			for range trio.Hosts {
+				if err := <-checkpointed; err != nil {
+					t.Fatal(err)
+				}
+			}
+			for _, stop := range trio.Stop {
+				if err := stop(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			trio.StartAgain()
+			for key, value := range want {
+				if got := do(t, trio.Hosts[0], node.Get, key, "").Results[0].Value; string(got) != value {
+					t.Errorf("%s is %.12q; want %.12q", key, got, value)
+				}
+			}
+		})
+	}
+}
+
+func TestFailedJournalStopsTheNodeBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	trio := hosttest.Start(t, false)
+	failing := trio.Hosts[0]
+	do(t, failing, node.Set, "key", "old")
+	if err := failing.Journal().Close(); err != nil {
+		t.Fatal(err)
+	}
+	hosttest.Eventually(t, "the node stops", func() bool {
+		submit(failing, node.Set, "other", "value")
+		return failing.Now() == 0
+	})
+	call, _ := submit(failing, node.Set, "key", "new")
+	if err := trio.Stop[0](); err == nil || !strings.Contains(err.Error(), "journal") {
+		t.Errorf("Run returned %v", err)
+	}
+	if call.Ready() {
+		t.Error("a write was answered without a journal")
+	}
+	if got := do(t, trio.Hosts[1], node.Get, "key", "").Results[0].Value; string(got) != "old" {
+		t.Errorf("the other two read %q", got)
+	}
+}
+
+func TestFloodWaitsItsTurnAndAllFinishes(t *testing.T) {
+	t.Parallel()
+	trio := hosttest.Start(t, false)
+	h := trio.Hosts[0]
+	// Without peers every write takes its whole deadline, so they pile up.
+	if err := errors.Join(trio.Stop[1](), trio.Stop[2]()); err != nil {
+		t.Fatal(err)
+	}
+	var clients sync.WaitGroup
+	for i := range 3 * host.MinInFlight {
+		clients.Go(func() {
+			call, done := submit(h, node.Set, fmt.Sprint(i), "value")
+			if inFlight := h.InFlight(); inFlight > 2*host.MinInFlight {
+				t.Errorf("%d calls are in hand", inFlight)
+			}
+			if <-done; !errors.Is(call.Err, node.ErrTryAgain) {
+				t.Errorf("a write without replicas gave %v", call.Err)
+			}
+		})
+	}
+	clients.Wait()
+}

@@ -1,0 +1,174 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/wal"
+)
+
+const (
+	syncEvery = time.Second
+	// While a seat is out, syncs follow the writes. They are at least syncPause
+	// apart, and further on a slow disk: there is no core or disk to spare then.
+	syncPause = 25 * time.Millisecond
+	// restFactor is how many times longer than it took to rest after a sync, or
+	// after a step of a checkpoint.
+	restFactor = 4
+	// syncedWriteWait leaves a write time for a sync on each of two disks.
+	syncedWriteWait = stamp.Second
+
+	// A checkpoint starts when the journal is about growth times the node's state
+	// plus slackBytes. Each node draws its own point, within spread of that, since
+	// neighbours on one disk fill their journals at the same pace.
+	growth     = 3
+	slackBytes = 64 << 20
+	spread     = 0.2
+	// It goes in steps, and syncs as it goes, so that it keeps to the disk's pace.
+	checkpointStepBytes = 256 << 10
+	checkpointSyncSteps = 16
+	checkpointPause     = time.Millisecond
+)
+
+// recover replays the journal and starts the node.
+func (h *Host) recover() error {
+	journal, found, err := wal.Open(h.cfg.Dir, h.node.Foresee, h.node.Replay)
+	if err != nil {
+		return err
+	}
+	if found.Problem != "" {
+		h.cfg.Log.Warn("the journal was not as it was left", "problem", found.Problem, "whole", found.Whole)
+	}
+	h.cfg.Log.Info("journal replayed", "bytes", journal.Bytes(), "whole", found.Whole, "took", time.Since(h.born).Round(time.Millisecond))
+	h.journal, h.syncJournal = journal, journal.Sync
+	mono, wall := h.readClocks()
+	h.node.Start(mono, wall, found.Whole)
+	if batch := h.node.TakeJournal(); len(batch) > 0 {
+		err = journal.Append(batch)
+	}
+	if err == nil && h.cfg.SyncAlways {
+		err = journal.SetAlwaysSynced(true)
+	}
+	if err != nil {
+		return errors.Join(err, journal.Close())
+	}
+	return nil
+}
+
+// writeJournal needs the lock.
+func (h *Host) writeJournal() {
+	for wrote := false; !h.stopped; wrote = true {
+		batch := h.node.TakeJournal()
+		if len(batch) == 0 {
+			if wrote && !h.cfg.SyncAlways && h.node.Degraded() {
+				signal(h.mustSync)
+			}
+			return
+		}
+		h.check(h.journal.Append(batch))
+	}
+}
+
+// check stops the node if the journal has failed. To its peers and clients that
+// is a crash, which they survive. It needs the lock.
+func (h *Host) check(err error) {
+	if err != nil && !h.stopped {
+		h.stop()
+		h.failure <- err
+	}
+}
+
+func (h *Host) keepSynced(ctx context.Context) {
+	// Nodes that were started together should not all sync together.
+	timer := time.NewTimer(rand.N(syncEvery))
+	defer timer.Stop()
+	for {
+		urgent := false
+		select {
+		case <-timer.C:
+			timer.Reset(syncEvery)
+			h.with(h.writeJournal)
+			signal(h.mayCheckpoint)
+		case <-h.mustSync:
+			urgent = true
+		case <-ctx.Done():
+			return
+		}
+		began := time.Now()
+		if err := h.journal.Sync(); err != nil {
+			h.with(func() { h.check(err) })
+		}
+		if urgent {
+			ctxtime.Sleep(ctx, min(max(syncPause, restFactor*time.Since(began)), syncEvery/2))
+		}
+	}
+}
+
+// point scales the size at which the next checkpoint starts.
+type point float64
+
+func drawPoint() point { return point(1 - spread + 2*spread*rand.Float64()) }
+
+func (p point) passed(journalBytes, stateBytes int64) bool {
+	return point(journalBytes) > p*point(growth*stateBytes+slackBytes)
+}
+
+func (h *Host) keepCheckpointed(ctx context.Context) {
+	for point := drawPoint(); ; {
+		select {
+		case <-h.mayCheckpoint:
+		case <-ctx.Done():
+			return
+		}
+		due := false
+		if h.with(func() { due = point.passed(h.journal.Bytes(), h.node.CheckpointBytes()) }); !due {
+			continue
+		}
+		point = drawPoint()
+		if err := h.checkpoint(ctx); errors.Is(err, wal.ErrFailed) {
+			h.with(func() { h.check(err) })
+		} else if err != nil {
+			h.cfg.Log.Warn("cannot compact the journal", "error", err)
+		}
+	}
+}
+
+func (h *Host) checkpoint(ctx context.Context) error {
+	began, before := time.Now(), h.journal.Bytes()
+	mark, err := h.journal.RotateWithin(func(turn func()) {
+		h.lock()
+		defer h.unlock()
+		h.writeJournal()
+		if turn(); !h.stopped {
+			h.node.BeginCheckpoint()
+		}
+	})
+	for step, done := 1, false; err == nil && !done; step++ {
+		var took time.Duration
+		h.with(func() {
+			stepBegan := time.Now()
+			done = h.node.ContinueCheckpoint(checkpointStepBytes)
+			h.writeJournal()
+			done, took = done && !h.stopped, time.Since(stepBegan)
+		})
+		if step%checkpointSyncSteps == 0 {
+			err = h.journal.Sync()
+		} else {
+			err = h.journal.Drain()
+		}
+		if !ctxtime.Sleep(ctx, max(checkpointPause, restFactor*took)) {
+			return nil
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err = h.journal.DropBefore(mark); err == nil {
+		h.cfg.Log.Info("journal compacted", "bytes_before", before, "bytes", h.journal.Bytes(), "took", time.Since(began).Round(time.Millisecond))
+	}
+	return err
+}

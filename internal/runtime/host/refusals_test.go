@@ -1,0 +1,49 @@
+package host_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+func expectRefusal(t *testing.T, s *served, command string) {
+	t.Helper()
+	c, p := resptest.Dial(t, s.addr), &pipeline{}
+	p.add(command, "")
+	c.Send(string(p.text))
+	if v := c.Reply(); !resptest.Retryable(v) {
+		t.Errorf("%s gave %s", command, resptest.Text(v))
+	}
+}
+
+func TestReadsAreRefusedWhileASyncIsStuck(t *testing.T) {
+	for name, wait := range map[string]stamp.Time{"calm": calm, "in rounds": strained} {
+		t.Run(name, func(t *testing.T) {
+			s := serveInRounds(t, true, wait)
+			do(t, s.Hosts[0], node.Set, "key", "old")
+			thawed := make(chan struct{})
+			thaw := sync.OnceFunc(func() { close(thawed) })
+			defer thaw()
+			s.Hosts[0].HoldSyncs(thawed)
+			expectRefusal(t, s, "WP.GET key new") // its answer waits for the disk
+			expectRefusal(t, s, "GET key")        // its question to a peer does
+			thaw()
+			if got := do(t, s.Hosts[0], node.Get, "key", "").Results[0].Value; string(got) != "old" {
+				t.Errorf("after the sync, the key is %q", got)
+			}
+		})
+	}
+}
+
+func TestARefusalWaitsForNoRound(t *testing.T) {
+	s := serveInRounds(t, false, strained)
+	// A node that has stopped never ends its round.
+	if err := s.Stop[0](); err != nil {
+		t.Fatal(err)
+	}
+	s.Hosts[0].NoteWaits(strained)
+	expectRefusal(t, s, "WP.MERGE new")
+}

@@ -1,0 +1,119 @@
+package host
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+)
+
+// On a machine that is short of processors the node works in rounds: it reads all
+// its input, writes once to each connection, and sleeps out the rest of the round.
+// The node sets their length, from how long it waits for a processor on waking.
+
+// timerSlack is how late Go fires a timer on an idle machine.
+const timerSlack = 1100
+
+type rounds struct {
+	// round is the length of a round, or zero.
+	round atomic.Int64
+
+	unsentMu sync.Mutex
+	// unsent are the clients whose replies wait for the end of the round.
+	unsent []*socket.Conn
+}
+
+// noteWait needs the lock.
+func (h *Host) noteWait(wait stamp.Time) { h.round.Store(int64(h.node.NoteWait(wait))) }
+
+// Round returns the length of the node's rounds, or zero if it answers at once.
+func (h *Host) Round() time.Duration { return stamp.Time(h.round.Load()).Duration() }
+
+// Send flushes a client's connection, at once or at the end of the round. Under
+// SyncAlways its replies were gathered by one sync, and must not wait for the next.
+func (h *Host) Send(c *socket.Conn) {
+	if h.Round() == 0 || h.cfg.SyncAlways || c.Queued() == 0 {
+		c.Flush()
+		return
+	}
+	h.unsentMu.Lock()
+	defer h.unsentMu.Unlock()
+	if h.unsent = append(h.unsent, c); len(h.unsent) == 1 {
+		signal(h.roundDue)
+	}
+}
+
+// keepRounds is the only flusher while there are rounds, and under SyncAlways.
+// What arrives during one sync is committed together by the next.
+func (h *Host) keepRounds(ctx context.Context) {
+	var poller socket.Poller
+	var spare []*socket.Conn
+	for {
+		select {
+		case <-h.roundDue:
+		case <-ctx.Done():
+			return
+		}
+		for began, busy := time.Now(), true; busy && ctx.Err() == nil; {
+			runtime.Gosched()
+			sent := h.flushRound()
+			spare = h.sendUnsent(spare)
+			if busy = (sent || len(spare) > 0) && h.Round() > 0; busy {
+				began = h.restUntil(began.Add(h.Round()))
+				poller.Await()
+			}
+		}
+	}
+}
+
+// flushRound reports whether anyone had asked for the flush.
+func (h *Host) flushRound() (asked bool) {
+	h.lock()
+	asked = h.flushing
+	out := h.collect()
+	if h.cfg.SyncAlways {
+		h.syncing = out.calls
+		refusals, syncJournal := h.takeRefusals(), h.syncJournal
+		h.mu.Unlock()
+		refusals.answer()
+		err := syncJournal()
+		h.mu.Lock()
+		out.calls, h.syncing = h.syncing, nil
+		h.check(err)
+	}
+	h.release(out)
+	return asked
+}
+
+// sendUnsent flushes the clients that wait, and returns them in exchange for spare.
+func (h *Host) sendUnsent(spare []*socket.Conn) []*socket.Conn {
+	h.unsentMu.Lock()
+	conns := h.unsent
+	h.unsent = emptied(spare)
+	h.unsentMu.Unlock()
+	for _, c := range conns {
+		c.Flush()
+	}
+	return conns
+}
+
+// restUntil returns when the next round began.
+func (h *Host) restUntil(end time.Time) time.Time {
+	rest := time.Until(end)
+	if rest <= 0 {
+		return time.Now()
+	}
+	sysio.Nap(rest)
+	woke := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.stopped {
+		h.noteWait(stamp.Span(woke.Sub(end)))
+	}
+	return woke
+}

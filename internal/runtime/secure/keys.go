@@ -1,0 +1,159 @@
+// Package secure makes a cluster's keys and passwords, and serves them to TLS
+// and to password checks.
+//
+// A keys directory holds three generations: the previous, the current and the
+// next. A node presents the current one and accepts all three, so nodes and
+// clients that are one rotation apart still talk, and a new directory can be
+// copied out in any order.
+package secure
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/json"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+)
+
+// The files of a keys directory. Nodes need only NodeFile, which the others
+// are made from; applications need CAFile and ClientPasswordFile.
+const (
+	NodeFile           = "node-keys.json"
+	CAFile             = "ca.pem"
+	ClientPasswordFile = "client-password"
+	AdminPasswordFile  = "admin-password"
+)
+
+const (
+	keysFormat = 1
+	current    = 1 // the index of the current generation
+	// minPasswordBytes keeps an edited file from weakening a node.
+	minPasswordBytes = 16
+)
+
+type keys struct {
+	Format      int           `json:"format"`
+	Generations [3]generation `json:"generations"`
+}
+
+// generation is a certificate authority, as DER, and two passwords.
+type generation struct {
+	Certificate    []byte `json:"certificate"`
+	Key            []byte `json:"key"`
+	ClientPassword string `json:"client_password"`
+	AdminPassword  string `json:"admin_password"`
+}
+
+// Create makes new keys in dir. It refuses to replace any.
+func Create(dir string) (err error) {
+	if _, err := os.Stat(filepath.Join(dir, NodeFile)); err == nil {
+		return fmt.Errorf("%s already holds keys; use --rotate to move on to new ones", dir)
+	}
+	k := keys{Format: keysFormat}
+	for i := range k.Generations {
+		if k.Generations[i], err = newGeneration(); err != nil {
+			return err
+		}
+	}
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return k.write(dir)
+}
+
+// Rotate makes the next generation current, and drops the oldest.
+func Rotate(dir string) error {
+	text, err := readNodeFile(dir)
+	if err != nil {
+		return err
+	}
+	k, err := parseKeys(text)
+	if err != nil {
+		return err
+	}
+	next, err := newGeneration()
+	if err != nil {
+		return err
+	}
+	k.Generations = [3]generation(append(k.Generations[1:], next))
+	return k.write(dir)
+}
+
+// template is valid for long, since keys end by rotation, and from well before
+// now, since clocks may be wrong.
+func template(name string) *x509.Certificate {
+	return &x509.Certificate{
+		Subject:   pkix.Name{CommonName: name},
+		NotBefore: time.Now().AddDate(-1, 0, 0), NotAfter: time.Now().AddDate(30, 0, 0),
+		BasicConstraintsValid: true,
+	}
+}
+
+func newGeneration() (g generation, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return g, err
+	}
+	ca := template("Waypoint cluster " + rand.Text()[:8])
+	ca.IsCA, ca.MaxPathLenZero, ca.KeyUsage = true, true, x509.KeyUsageCertSign
+	if g.Certificate, err = x509.CreateCertificate(rand.Reader, ca, ca, key.Public(), key); err != nil {
+		return g, err
+	}
+	g.ClientPassword, g.AdminPassword = rand.Text(), rand.Text()
+	g.Key, err = x509.MarshalECPrivateKey(key)
+	return g, err
+}
+
+// write leaves NodeFile for last, so that an interrupted run can be repeated.
+func (k *keys) write(dir string) error {
+	text, err := json.MarshalIndent(k, "", "  ")
+	if err != nil {
+		return err
+	}
+	var authorities []byte
+	for _, g := range k.Generations {
+		authorities = append(authorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: g.Certificate})...)
+	}
+	err = errors.Join(
+		durable.WriteFile(filepath.Join(dir, CAFile), authorities, 0o644),
+		durable.WriteFile(filepath.Join(dir, ClientPasswordFile), []byte(k.Generations[current].ClientPassword+"\n"), 0o600),
+		durable.WriteFile(filepath.Join(dir, AdminPasswordFile), []byte(k.Generations[current].AdminPassword+"\n"), 0o600))
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(filepath.Join(dir, NodeFile), append(text, '\n'), 0o600)
+}
+
+func readNodeFile(dir string) ([]byte, error) {
+	text, err := os.ReadFile(filepath.Join(dir, NodeFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf(`%s has no %s; make the cluster's keys once with "waypoint keys DIR", and copy them to every node`, dir, NodeFile)
+	}
+	return text, err
+}
+
+// parseKeys quotes nothing of the file in its errors.
+func parseKeys(text []byte) (k keys, err error) {
+	if json.Unmarshal(text, &k) != nil || k.Format < keysFormat {
+		return k, fmt.Errorf("%s is damaged or cut short", NodeFile)
+	}
+	if k.Format > keysFormat {
+		return k, fmt.Errorf("%s was made by a later release of Waypoint", NodeFile)
+	}
+	for _, g := range k.Generations {
+		if min(len(g.ClientPassword), len(g.AdminPassword)) < minPasswordBytes {
+			return k, fmt.Errorf("%s has a password of under %d bytes", NodeFile, minPasswordBytes)
+		}
+	}
+	return k, nil
+}

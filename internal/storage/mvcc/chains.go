@@ -1,0 +1,108 @@
+package mvcc
+
+import (
+	"math/rand/v2"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
+)
+
+// chains finds a chain by its hash. Every read and every replicated write looks
+// here, and a Go map would cost each of them three cache misses in place of one.
+//
+// It is a table with linear probing, at most half full.
+type chains struct {
+	slots []chain
+	used  int
+	spare []*lists
+}
+
+const (
+	minChainSlots = 16
+	maxSpareLists = 256
+)
+
+// scatter is secret, so that nobody can choose keys that share a run of slots.
+// The order of the slots shows nowhere.
+var scatter = rand.Uint64() | 1
+
+func home(hash uint64) int { return int((hash ^ hash>>32) * scatter >> 32) }
+
+func (t *chains) probe(hash uint64) int {
+	mask := len(t.slots) - 1
+	i := home(hash) & mask
+	for t.slots[i].top != nil && t.slots[i].hash != hash {
+		i = (i + 1) & mask
+	}
+	return i
+}
+
+func (t *chains) warm(hash uint64) {
+	if t.slots != nil {
+		prefetch.Value(&t.slots[home(hash)&(len(t.slots)-1)])
+	}
+}
+
+// get returns the chain, which is good until the next change, or nil.
+func (t *chains) get(hash uint64) *chain {
+	if t.used > 0 {
+		if c := &t.slots[t.probe(hash)]; c.top != nil {
+			return c
+		}
+	}
+	return nil
+}
+
+func (t *chains) resize(slots int) {
+	old := t.slots
+	t.slots = make([]chain, slots)
+	for _, c := range old {
+		if c.top != nil {
+			t.slots[t.probe(c.hash)] = c
+		}
+	}
+}
+
+func (t *chains) add(e *Entry) {
+	if 2*t.used >= len(t.slots) {
+		t.resize(max(2*len(t.slots), minChainSlots))
+	}
+	c := &t.slots[t.probe(e.Hash)]
+	if c.top == nil {
+		*c = chain{hash: e.Hash, top: e}
+		t.used++
+		return
+	}
+	if c.many == nil {
+		if n := len(t.spare); n > 0 {
+			c.many, t.spare = t.spare[n-1], t.spare[:n-1]
+		} else {
+			c.many = new(lists)
+		}
+		c.many.add(c.top)
+	}
+	if c.many.add(e); c.top.Version.Less(e.Version) {
+		c.top = e
+	}
+}
+
+func (t *chains) remove(e *Entry) {
+	hole, mask := t.probe(e.Hash), len(t.slots)-1
+	if many := t.slots[hole].many; many != nil {
+		if many.remove(e); many.origins != 0 {
+			return
+		}
+		if len(t.spare) < maxSpareLists {
+			t.spare = append(t.spare, many)
+		}
+	}
+	// Later chains move back into the hole, unless that is before their home.
+	for i := (hole + 1) & mask; t.slots[i].top != nil; i = (i + 1) & mask {
+		if (i-home(t.slots[i].hash))&mask >= (i-hole)&mask {
+			t.slots[hole], hole = t.slots[i], i
+		}
+	}
+	t.slots[hole] = chain{}
+	if t.used--; 32*t.used < len(t.slots) && len(t.slots) > 64*minChainSlots {
+		t.resize(len(t.slots) / 4)
+	}
+}

@@ -1,0 +1,67 @@
+package mvcc
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// How the waits for memory of several reads or writes are made to overlap.
+// Nothing here changes an answer.
+
+// together is how many entries' waits for memory overlap.
+const together = 16
+
+// Expect says that entries are about to be added or settled.
+func (s *Store) Expect(entries []*Entry) {
+	for _, e := range entries {
+		s.chains.warm(e.Hash)
+	}
+}
+
+// Warm fetches the settled versions of the first few entries' keys, without
+// their values, and returns for how many.
+func (s *Store) Warm(entries []*Entry) int {
+	var lookups [together]table.Lookup
+	n := min(len(entries), together)
+	for i, e := range entries[:n] {
+		lookups[i] = table.Lookup{Table: s.settled, Hash: e.Hash}
+	}
+	table.Warm(lookups[:n])
+	return n
+}
+
+func (e *Entry) warmData() {
+	prefetch.Slice(e.Key)
+	prefetch.Slice(e.Value[:min(len(e.Value), table.WarmValueBytes)])
+}
+
+// Reads gathers keys that are about to be read, in any stores.
+type Reads struct {
+	lookups []table.Lookup
+	stores  []*Store
+	tops    []*Entry
+}
+
+// Add names a key by its hash.
+func (r *Reads) Add(s *Store, hash uint64) {
+	r.lookups, r.stores = append(r.lookups, table.Lookup{Table: s.settled, Hash: hash}), append(r.stores, s)
+	s.chains.warm(hash)
+}
+
+// Warm fetches the settled and the newest version of each key, and empties r.
+// Each step needs what the one before it has fetched.
+func (r *Reads) Warm() {
+	table.Warm(r.lookups)
+	for i, s := range r.stores {
+		if c := s.chains.get(r.lookups[i].Hash); c != nil {
+			prefetch.Value(c.top)
+			r.tops = append(r.tops, c.top)
+		}
+	}
+	table.WarmValues(r.lookups)
+	for _, e := range r.tops {
+		e.warmData()
+	}
+	clear(r.tops)
+	r.lookups, r.stores, r.tops = r.lookups[:0], r.stores[:0], r.tops[:0]
+}

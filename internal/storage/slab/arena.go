@@ -1,0 +1,169 @@
+// Package slab allocates small blocks of bytes outside the Go heap, and keeps
+// them packed.
+//
+// Blocks of one size class form a stack, laid over chunks of address space
+// that the class has to itself; see pool.go for those of small blocks.
+// A freed block leaves a hole, which the next
+// allocation of that class takes. Compaction moves the top block into a hole,
+// tells its Owner, and returns the pages above the stack to the system. So
+// every hole can be reclaimed, at the price of one move.
+//
+// Blocks move only during Compact, Groom and Tidy. Nothing here is safe for
+// concurrent use, and the same calls always give the same results.
+package slab
+
+import (
+	"encoding/binary"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
+)
+
+// Ref is a block's address within its Arena. Zero is no block.
+type Ref uint64
+
+const (
+	// RefBits is how many low bits a Ref uses.
+	RefBits = 36
+	// MaxBlockBytes is the largest block.
+	MaxBlockBytes = 5 << 20
+	// MaxBytes is what an Arena can hold with any mix of sizes. The caller's
+	// memory limit must not be above it.
+	MaxBytes = 160 << 30
+
+	alignBits  = 2
+	chunkBits  = 24
+	chunkBytes = 1 << chunkBits
+	offsetBits = chunkBits - alignBits
+	maxChunks  = 1 << (RefBits - offsetBits)
+)
+
+// Arena is a pool of blocks.
+type Arena struct {
+	onHeap  bool
+	spaces  registry[[]byte] // by the top bits of a Ref
+	pool    pool
+	owners  registry[Owner]
+	classes []*class // by class number; nil until first used
+	untidy  []*class // those that may have something to reclaim, in turn
+	garbage []Garbage
+
+	live     int64 // bytes in allocated blocks
+	holes    int64 // bytes in holes
+	slack    int64 // resident bytes above the stacks, in whole pages
+	resident int64
+	churn    int // bytes allocated or freed since the last Tidy
+	calm     int // calls of Groom since the last Alloc
+}
+
+// New returns an Arena that maps its memory from the system.
+func New() *Arena { return &Arena{} }
+
+// NewOnHeap returns an Arena that takes small chunks from the Go heap, and so
+// needs no Close.
+func NewOnHeap() *Arena { return &Arena{onHeap: true} }
+
+// Close unmaps everything. No block, nor any table in the Arena, may be used
+// afterwards.
+func (a *Arena) Close() {
+	a.closePool()
+	for id := range a.spaces.items {
+		a.dropSpace(id)
+	}
+	*a = Arena{onHeap: a.onHeap}
+}
+
+// Bytes returns the resident memory of the Arena and of what is charged to it.
+func (a *Arena) Bytes() int64 { return a.resident }
+
+// Charge adds to Bytes memory that an Owner holds elsewhere. A negative number
+// takes it off again.
+func (a *Arena) Charge(bytes int) { a.resident += int64(bytes) }
+
+// Owner is told when one of its blocks has been copied to a new address. It
+// must not allocate or free in the call.
+type Owner func(from, to Ref)
+
+// OwnerID names a registered Owner. It fills the first two bytes of each of
+// that Owner's blocks, little-endian, and must stay there.
+type OwnerID uint16
+
+// Register adds an Owner.
+func (a *Arena) Register(o Owner) OwnerID { return OwnerID(a.owners.add(o, 1<<16)) }
+
+// Unregister removes an Owner that has no blocks left.
+func (a *Arena) Unregister(id OwnerID) { a.owners.remove(int(id)) }
+
+// Block returns the memory from the start of a block to some point at or past
+// its end.
+func (a *Arena) Block(r Ref) []byte {
+	return a.spaces.items[r>>offsetBits][r&(1<<offsetBits-1)<<alignBits:]
+}
+
+// Alloc returns a block of Round(size) bytes, with arbitrary contents after
+// the OwnerID. It is 8-byte aligned if that size is a multiple of 8. Like the
+// Go runtime, it panics when the system has no more memory to map.
+func (a *Arena) Alloc(owner OwnerID, size int) Ref {
+	c := a.class(size)
+	r := c.firstHole
+	if r != 0 {
+		a.fillHole(c, r)
+	} else {
+		r = a.push(c)
+	}
+	binary.LittleEndian.PutUint16(a.Block(r), uint16(owner))
+	a.live += int64(c.size)
+	a.churn += c.size
+	a.calm = 0
+	return r
+}
+
+// Expect fetches into the processor's cache the start of the block that Alloc
+// would now give for size.
+func (a *Arena) Expect(size int) {
+	const mostBytes = 512
+	var next []byte
+	if c := a.class(size); c.firstHole != 0 {
+		next = a.Block(c.firstHole)
+	} else if c.inUse > 0 {
+		ch := &c.chunks[c.inUse-1]
+		next = ch.mem[ch.top:]
+	}
+	prefetch.Slice(next[:min(len(next), size, mostBytes)])
+}
+
+// Free releases a block that was allocated with a size of the same class.
+func (a *Arena) Free(r Ref, size int) {
+	c := a.class(size)
+	a.addHole(c, r)
+	a.live -= int64(c.size)
+	a.churn += c.size
+	a.enqueue(c)
+}
+
+// registry hands out small numbers for items, starting at 1 and reusing them.
+type registry[T any] struct {
+	items []T
+	free  []int
+}
+
+func (r *registry[T]) add(item T, limit int) int {
+	if n := len(r.free); n > 0 {
+		id := r.free[n-1]
+		r.free = r.free[:n-1]
+		r.items[id] = item
+		return id
+	}
+	if len(r.items) == limit {
+		panic("slab: the arena is out of addresses")
+	}
+	if r.items == nil {
+		r.items = make([]T, 1, 4)
+	}
+	r.items = append(r.items, item)
+	return len(r.items) - 1
+}
+
+func (r *registry[T]) remove(id int) {
+	clear(r.items[id : id+1])
+	r.free = append(r.free, id)
+}

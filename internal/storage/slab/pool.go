@@ -1,0 +1,121 @@
+package slab
+
+import (
+	"sync"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+)
+
+// Finding a cold record costs a walk of the page tables, twice over in a virtual
+// machine, and huge pages spare most of it. No class could fill its own, so
+// classes of small blocks take their later chunks as pieces of shared ones.
+const (
+	hugeBytes  = 2 << 20
+	pieceBytes = 64 << 10
+	// A block goes in pieces if it is no larger, and leaves no more of one over.
+	maxPooledBytes, maxLeftOver = 16 << 10, pieceBytes / 32
+	// Such a class's first chunk is a space of ownBytes on small pages. So are all
+	// in an arena below poolFromBytes, where half-used pieces would weigh too much.
+	ownBytes, poolFromBytes = 128 << 10, 48 << 20
+	// The next huge page is asked for when this many pieces are left of the last.
+	aheadPieces = 4
+	// Returning a piece breaks up its page, so some wait for another class.
+	idleShare, maxIdleBytes = 128, 2 << 20
+	// One piece can pin a space, so the pool must leave addresses for MaxBytes.
+	maxPieces = 512 * chunkBytes / pieceBytes
+)
+
+func poolable(size int) bool { return size <= maxPooledBytes && pieceBytes%size <= maxLeftOver }
+
+// RoundForSpeed is Round for a block that is read often. If it is small enough
+// for huge pages, it gets the next size that goes there.
+func RoundForSpeed(size int) int {
+	size = Round(size)
+	for size < maxPooledBytes && !poolable(size) {
+		size = Round(size + 1)
+	}
+	return size
+}
+
+type pool struct {
+	spaces []int // in Arena.spaces
+	carved int   // how much of the last space has been made into pieces
+	// Free pieces are fresh if never used, and otherwise idle until they are
+	// returned to the system. Fresh and idle ones count as resident.
+	fresh, idle, returned []Ref
+	inUse                 int
+	touching              sync.WaitGroup
+}
+
+// takePiece returns a piece that does not count as resident yet.
+func (a *Arena) takePiece() (piece Ref) {
+	p := &a.pool
+	p.inUse++
+	switch {
+	case len(p.idle) > 0:
+		piece, p.idle = p.idle[len(p.idle)-1], p.idle[:len(p.idle)-1]
+	case len(p.returned) > 0:
+		piece, p.returned = p.returned[len(p.returned)-1], p.returned[:len(p.returned)-1]
+		return piece
+	default:
+		if len(p.fresh) <= aheadPieces {
+			a.carvePage()
+		}
+		piece, p.fresh = p.fresh[0], p.fresh[1:]
+	}
+	a.resident -= pieceBytes
+	return piece
+}
+
+// carvePage makes fresh pieces of a huge page. Its first touch can take
+// milliseconds, so another goroutine does that.
+func (a *Arena) carvePage() {
+	p := &a.pool
+	if len(p.spaces) == 0 || p.carved == chunkBytes {
+		mem := a.mapSpace(chunkBytes)
+		sysio.PreferHugePages(mem)
+		p.spaces, p.carved = append(p.spaces, a.spaces.add(mem, maxChunks)), 0
+	}
+	id := p.spaces[len(p.spaces)-1]
+	page := a.spaces.items[id][p.carved:][:hugeBytes]
+	p.touching.Go(func() { sysio.Populate(page) })
+	for range hugeBytes / pieceBytes {
+		p.fresh = append(p.fresh, refAt(id, p.carved))
+		p.carved += pieceBytes
+	}
+	a.resident += hugeBytes
+}
+
+// givePiece takes back a piece that has stopped counting as resident.
+func (a *Arena) givePiece(piece Ref) {
+	p := &a.pool
+	p.inUse--
+	p.idle = append(p.idle, piece)
+	if a.resident += pieceBytes; p.inUse == 0 {
+		a.closePool()
+	}
+	for int64(len(p.idle)*pieceBytes) > min(a.live/idleShare, maxIdleBytes) {
+		a.returnPiece()
+	}
+}
+
+// returnPiece gives an idle piece's memory to the system.
+func (a *Arena) returnPiece() {
+	p := &a.pool
+	piece := p.idle[len(p.idle)-1]
+	p.idle, p.returned = p.idle[:len(p.idle)-1], append(p.returned, piece)
+	// Or the kernel would make the page whole again.
+	forbidHugePages(a.spaces.items[piece>>offsetBits])
+	release(a.Block(piece)[:pieceBytes])
+	a.resident -= pieceBytes
+}
+
+func (a *Arena) closePool() {
+	p := &a.pool
+	p.touching.Wait()
+	a.resident -= int64((len(p.fresh) + len(p.idle)) * pieceBytes)
+	for _, id := range p.spaces {
+		a.dropSpace(id)
+	}
+	a.pool = pool{}
+}

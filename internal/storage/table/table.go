@@ -1,0 +1,166 @@
+// Package table holds one version of each key, off the Go heap.
+//
+// A record is one slab block. The index is a small directory of segments, each
+// a slab block of 8-byte slots in hash order, so a lookup reads one line of
+// slots and then the record. Segments grow, split and shrink one at a time.
+//
+// Every hash passed in must be keyspace.Hash of its key. Nothing here is safe
+// for concurrent use, even on different tables of one arena. The same calls
+// always give the same results.
+package table
+
+import (
+	"bytes"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+// Limits on one call of Scan.
+const (
+	scanKeys  = 32
+	scanBytes = 256 << 10
+)
+
+// Table maps keys to Records. Its arena keeps it alive until it is cleared.
+type Table struct {
+	arena *slab.Arena
+	index *index // nil until the first Put
+	keys  int
+}
+
+// New returns an empty Table.
+func New(arena *slab.Arena) *Table { return &Table{arena: arena} }
+
+// Len returns the number of keys.
+func (t *Table) Len() int { return t.keys }
+
+// Get returns the Record of key. Its Value is valid until the next change to
+// any table of the arena, or the next Compact.
+func (t *Table) Get(hash uint64, key []byte) (r Record, found bool) {
+	if t.index == nil {
+		return r, false
+	}
+	if _, _, b := t.find(tagOf(hash), key); b != nil {
+		b.read(&r)
+		return r, true
+	}
+	return r, false
+}
+
+// find returns the slot and block of key, or where its slot would go and nil.
+func (t *Table) find(tag tag, key []byte) (s segment, i int, b block) {
+	s = t.index.segment(tag)
+	for i = s.seek(tag); s.holds(i, tag); i++ {
+		if b = t.arena.Block(s.slots[i].ref()); bytes.Equal(b.key(), key) {
+			return s, i, b
+		}
+	}
+	return s, i, nil
+}
+
+// Crowded reports whether key is absent, and the table has too many keys with
+// hashes like its own. Only keys chosen for that do so. They slow each other
+// down, and Put panics at about 500,000, so the caller must stop them coming.
+func (t *Table) Crowded(key []byte) bool {
+	if t.index == nil || t.index.depth < maxDepth {
+		return false
+	}
+	s, _, b := t.find(tagOf(keyspace.Hash(key)), key)
+	return b == nil && s.used >= CrowdKeys
+}
+
+// Put stores a copy of r unless the key has a higher version. It returns the
+// Record that was there, without its Value. The key and value must be within
+// the limits in keyspace, and may come from Get.
+func (t *Table) Put(hash uint64, key []byte, r Record) (old Record, had, stored bool) {
+	if t.index == nil {
+		t.index = newIndex(t.arena)
+	}
+	tag, size, owner := tagOf(hash), blockBytes(key, &r), t.index.recordOwner
+	s, i, b := t.find(tag, key)
+	if had = b != nil; had {
+		b.read(&old)
+		old.Value = nil
+		if r.Version.Less(old.Version) {
+			return old, true, false
+		}
+		if slab.Round(size) == slab.Round(b.size()) {
+			b.write(owner, key, &r)
+			return old, true, true
+		}
+	}
+	ref := t.arena.Alloc(owner, size)
+	block(t.arena.Block(ref)).write(owner, key, &r)
+	if had {
+		t.arena.Free(s.slots[i].ref(), b.size())
+		s.slots[i] = newSlot(tag, ref)
+	} else {
+		s.insert(i, newSlot(tag, ref))
+		t.index.refit(s)
+		t.keys++
+	}
+	t.arena.Tidy()
+	return old, had, true
+}
+
+// Delete removes key, whatever its version.
+func (t *Table) Delete(hash uint64, key []byte) {
+	if t.index == nil {
+		return
+	}
+	s, i, b := t.find(tagOf(hash), key)
+	if b == nil {
+		return
+	}
+	t.arena.Free(s.slots[i].ref(), b.size())
+	s.remove(i)
+	t.index.refit(s)
+	t.keys--
+	t.arena.Tidy()
+}
+
+// Scan visits a few dozen keys at most, perhaps none, and returns the cursor
+// to go on from. A scan starts at zero and is over when zero comes back. A key
+// that is present throughout is visited exactly once, and none twice.
+//
+// A cursor is a position in hash order, so it means the same on every Table.
+// The key and value are valid as for Get, and visit must not change the arena.
+func (t *Table) Scan(cursor uint64, visit func(key []byte, r Record)) (next uint64) {
+	if t.keys == 0 || cursor >= uint64(endTag) {
+		return 0
+	}
+	from, steps, size := tag(cursor), 0, 0
+	for ; from < endTag && steps < scanKeys; steps++ {
+		s := t.index.segment(from)
+		slots := s.slots[s.seek(from):]
+		t.warmScan(slots[:min(len(slots), (scanKeys-steps)*100/newLoad)])
+		for _, slot := range slots {
+			if slot == 0 {
+				continue
+			}
+			// A cursor cannot point between keys that share a tag.
+			if slot.tag() != from && (steps >= scanKeys || size >= scanBytes) {
+				return uint64(slot.tag())
+			}
+			var r Record
+			b := block(t.arena.Block(slot.ref()))
+			b.read(&r)
+			visit(b.key(), r)
+			from, steps, size = slot.tag(), steps+1, size+b.size()
+		}
+		from = s.end()
+	}
+	return uint64(from % endTag)
+}
+
+// Clear empties the table at once. The memory of a small table is freed now,
+// and that of a large one by later changes and by Compact.
+func (t *Table) Clear() {
+	const budgetBytes = 64 << 10
+	if t.index != nil {
+		t.arena.Discard(t.index.garbage())
+		t.index, t.keys = nil, 0
+		t.arena.Compact(budgetBytes)
+	}
+}

@@ -1,0 +1,75 @@
+package table
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+// Lookup names a key that is about to be read or written.
+type Lookup struct {
+	Table *Table
+	Hash  uint64
+	// record is what Warm found, for WarmValues.
+	record slab.Ref
+}
+
+const (
+	// warmBytes is how much of a record is fetched before its size is known.
+	warmBytes = 64
+	// WarmValueBytes is enough of a value for the processor to fetch the rest unasked.
+	WarmValueBytes = 1024
+)
+
+// Warm pulls the slots of some keys, and the start of their records, into the
+// processor's cache. It changes no answer. A lone Get waits for memory two or
+// three times in a row, whereas here the waits of all the keys overlap. It pays
+// from about four keys, up to a few hundred.
+func Warm(lookups []Lookup) {
+	const reach = 4 // most slots are this near their home
+	for i := range lookups {
+		if x, tag := lookups[i].Table.index, tagOf(lookups[i].Hash); x != nil {
+			s := x.segment(tag)
+			home := s.home(tag)
+			prefetch.Slice(s.slots[max(home-reach, 0):min(home+reach, len(s.slots))])
+		}
+	}
+	for i := range lookups {
+		l := &lookups[i]
+		if x, tag := l.Table.index, tagOf(l.Hash); x != nil {
+			s := x.segment(tag)
+			if at := s.seek(tag); s.holds(at, tag) {
+				l.record = s.slots[at].ref()
+				b := x.arena.Block(l.record)
+				prefetch.Slice(b[:min(len(b), warmBytes)])
+			}
+		}
+	}
+}
+
+// WarmValues fetches the rest of the records that Warm has just found.
+func WarmValues(lookups []Lookup) {
+	for i := range lookups {
+		if l := &lookups[i]; l.record != 0 {
+			b := block(l.Table.arena.Block(l.record))
+			prefetch.Slice(b[:min(b.size(), WarmValueBytes)])
+		}
+	}
+}
+
+// Expect fetches the memory that a Put of key and r is likely to write.
+func (t *Table) Expect(key []byte, r *Record) { t.arena.Expect(blockBytes(key, r)) }
+
+// warmScan fetches the headers of the records in some slots, and then their expiries.
+func (t *Table) warmScan(slots []slot) {
+	for _, s := range slots {
+		if s != 0 {
+			prefetch.Slice(t.arena.Block(s.ref())[:headerBytes])
+		}
+	}
+	for _, s := range slots {
+		if s != 0 {
+			b := block(t.arena.Block(s.ref()))
+			prefetch.Slice(b[b.valueEnd():b.size()])
+		}
+	}
+}

@@ -1,0 +1,342 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+var whole = Recovery{Whole: true}
+
+func TestCleanStopSurvivesReboot(t *testing.T) {
+	r := newRig(t)
+	r.add(3)
+	r.rotate()
+	r.addBatch(strings.Repeat("large", 1<<20))
+	r.must(r.Close())
+	if err := r.Append(nil); !errors.Is(err, ErrClosed) {
+		t.Fatal(err)
+	}
+	r.reboot()
+	r.expect(whole, 4)
+	r.add(1)
+	r.reboot()
+	r.expect(Recovery{Problem: "was not closed"}, 5)
+}
+
+func TestDeathOfTheProcess(t *testing.T) {
+	r := newRig(t)
+	r.add(3)
+	r.expect(whole, 3)
+	r.expect(whole, 3)
+
+	// After the write, before the witnesses hear of it.
+	witnesses := r.read(r.machine.dir)
+	r.add(1)
+	r.restore(r.machine.dir, witnesses)
+	r.expect(whole, 4)
+
+	// In the middle of the write.
+	r.edit(segmentName(1), func(b []byte) []byte { return append(appendFrameHead(b, 100), "unfinished"...) })
+	r.expect(Recovery{Whole: true, Problem: "unfinished batch"}, 4)
+
+	// In the middle of Rotate.
+	r.must(os.WriteFile(r.path(segmentName(2)), nil, fileMode))
+	r.expect(Recovery{Whole: true, Problem: "no readable header"}, 4)
+	r.rotate()
+	r.add(1)
+	r.expect(whole, 5)
+}
+
+func TestLossStandsUntilTheNextBatch(t *testing.T) {
+	r := newRig(t)
+	r.must(r.Close())
+	r.expect(Recovery{Empty: true}, 0)
+	r.add(2)
+	r.reboot()
+	r.expect(Recovery{Problem: "was not closed"}, 2)
+	r.must(r.SetAlwaysSynced(true))
+	r.rotate()
+	r.must(r.Close())
+	r.expect(Recovery{Problem: "nothing has been added"}, 2)
+	r.add(1)
+	r.expect(whole, 3)
+}
+
+func TestOldCopy(t *testing.T) {
+	old := Recovery{Problem: "old copy"}
+	for name, stop := range map[string]func(*rig){
+		"closed":        func(r *rig) { r.must(r.Close()) },
+		"running":       func(*rig) {},
+		"always synced": func(r *rig) { r.must(r.SetAlwaysSynced(true)) },
+	} {
+		// copied returns a rig that has gone on since the copy was made.
+		copied := func(t *testing.T) (*rig, files) {
+			r := newRig(t)
+			r.add(2)
+			stop(r)
+			backup := r.read(r.journal)
+			r.expect(whole, 2)
+			r.add(1)
+			r.must(r.Close())
+			return r, backup
+		}
+		t.Run(name+"/in place", func(t *testing.T) {
+			r, backup := copied(t)
+			r.restore(r.journal, backup)
+			r.expect(old, 2)
+		})
+		t.Run(name+"/elsewhere", func(t *testing.T) {
+			r, backup := copied(t)
+			r.journal += "-copy"
+			r.restore(r.journal, backup)
+			r.expect(old, 2)
+		})
+		t.Run(name+"/longer branch", func(t *testing.T) {
+			r, backup := copied(t)
+			longer, batches := r.read(r.journal), r.batches
+			r.restore(r.journal, backup)
+			r.expect(old, 2)
+			r.addBatch("")
+			r.restore(r.journal, longer)
+			r.batches = batches
+			r.expect(old, 3)
+		})
+		t.Run(name+"/after a wipe", func(t *testing.T) {
+			r, _ := copied(t)
+			latest, batches := r.read(r.journal), r.batches
+			r.restore(r.journal, nil)
+			r.expect(Recovery{Empty: true}, 0)
+			r.add(1)
+			r.restore(r.journal, latest)
+			r.batches = batches
+			r.expect(old, 3)
+		})
+	}
+}
+
+func TestAlwaysSynced(t *testing.T) {
+	for _, reboot := range []bool{true, false} {
+		for _, tail := range [][]byte{appendFrameHead(nil, 9), make([]byte, 5000), append(appendFrameHead(nil, 9), make([]byte, 99)...)} {
+			r := newRig(t)
+			r.must(r.SetAlwaysSynced(true))
+			r.add(2)
+			r.must(r.Sync())
+			synced := r.read(r.journal)
+			r.add(2)
+			r.restore(r.journal, synced)
+			r.edit(segmentName(1), func(b []byte) []byte { return append(b, tail...) })
+			if reboot {
+				r.reboot()
+			}
+			r.expect(Recovery{Whole: true, Problem: "unfinished batch"}, 2)
+
+			r.must(r.SetAlwaysSynced(true))
+			r.must(r.SetAlwaysSynced(false))
+			r.reboot()
+			r.expect(Recovery{Problem: "was not closed"}, 2)
+		}
+	}
+}
+
+// The manifest on the disk may be behind the last Sync after a loss of power.
+func TestDamageAheadOfTheManifest(t *testing.T) {
+	r := newRig(t)
+	r.must(r.SetAlwaysSynced(true))
+	stale := r.read(r.journal)[manifestName]
+	r.add(2)
+	r.must(r.Sync())
+	r.reboot()
+	r.edit(manifestName, func([]byte) []byte { return stale })
+	r.edit(segmentName(1), func(b []byte) []byte { b[len(b)-sumBytes-1]++; return b })
+	r.expect(Recovery{Damaged: true, Problem: "fails its checksum"}, 1)
+}
+
+func TestCompaction(t *testing.T) {
+	r := newRig(t)
+	r.add(5)
+	mark := r.rotate()
+	r.add(2)
+	dropped := r.read(r.journal)[segmentName(1)]
+	if r.DropBefore(mark+1) == nil {
+		t.Fatal("dropped the current segment")
+	}
+	r.must(r.DropBefore(mark))
+	r.batches = r.batches[5:]
+	checkSize := func() {
+		t.Helper()
+		if all := r.read(r.journal); len(all) != 2 || r.Bytes() != int64(len(all[segmentName(mark)])) {
+			t.Fatalf("%d bytes in %q", r.Bytes(), slices.Collect(maps.Keys(all)))
+		}
+	}
+	checkSize()
+	// As if the process had died before deleting anything.
+	r.must(os.WriteFile(r.path(segmentName(1)), dropped, fileMode))
+	r.expect(whole, 2)
+	checkSize()
+
+	r.must(r.DropBefore(r.rotate()))
+	r.expect(whole, 0)
+}
+
+// brokenFile takes a few more bytes, then acts as a full or failing disk.
+type brokenFile struct {
+	file
+	room int
+}
+
+func (f *brokenFile) Write(b []byte) (int, error) {
+	n, err := f.file.Write(b[:min(len(b), f.room)])
+	if f.room -= n; err == nil && n < len(b) {
+		err = syscall.ENOSPC
+	}
+	return n, err
+}
+
+func (f *brokenFile) Sync() error { return syscall.EIO }
+
+func TestDiskErrors(t *testing.T) {
+	for _, c := range []struct {
+		cause   error
+		room    int
+		batches int
+	}{{syscall.ENOSPC, 0, 2}, {syscall.ENOSPC, 10, 2}, {syscall.EIO, 1000, 3}} {
+		for _, lose := range []string{"the witnesses", "the mark on the disk"} {
+			r := newRig(t)
+			r.add(2)
+			r.must(r.SetAlwaysSynced(true))
+			unmarked, healthy := r.read(r.journal)[manifestName], r.current
+			r.current = &brokenFile{healthy, c.room}
+			r.batches = append(r.batches, "last")
+			err := r.Append([]byte("last"))
+			if err == nil {
+				err = r.Sync()
+			}
+			r.current = healthy
+			_, rotateErr := r.Rotate()
+			for _, err := range []error{err, rotateErr, r.Append(nil), r.Sync(), r.DropBefore(1), r.SetAlwaysSynced(true), r.Close()} {
+				if !errors.Is(err, ErrFailed) || !errors.Is(err, c.cause) {
+					t.Fatalf("got %v after %v", err, c.cause)
+				}
+			}
+			if lose == "the witnesses" {
+				r.reboot()
+			} else {
+				r.edit(manifestName, func([]byte) []byte { return unmarked })
+			}
+			r.expect(Recovery{Problem: "disk error"}, c.batches)
+			r.add(1)
+			r.expect(whole, c.batches+1)
+		}
+	}
+}
+
+// refuses checks that Open fails with want and changes nothing.
+func (r *rig) refuses(want error, replay func([]byte) error) {
+	r.Helper()
+	before := r.read(r.journal)
+	if _, _, err := r.open(r.journal, ignore, replay); !errors.Is(err, want) {
+		r.Fatalf("got %v, want %v", err, want)
+	}
+	if !maps.EqualFunc(before, r.read(r.journal), bytes.Equal) {
+		r.Fatal("the directory changed")
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	r := newRig(t)
+	r.add(2)
+	r.rotate()
+	r.refuses(ErrLocked, nil)
+	r.kill()
+	r.refuses(os.ErrInvalid, func([]byte) error { return os.ErrInvalid })
+	good := r.read(r.journal)
+	for _, name := range []string{manifestName, segmentName(2)} {
+		r.edit(name, func(b []byte) []byte {
+			b = append(order.AppendUint32(order.AppendUint32(b[:8], format+1), 5), "newer"...)
+			return order.AppendUint64(b, xxhash.Sum64(b))
+		})
+		r.refuses(ErrLaterFormat, nil)
+		r.restore(r.journal, good)
+	}
+	r.expect(whole, 2)
+}
+
+func TestSweep(t *testing.T) {
+	r, now := newRig(t), time.Now()
+	witnessesAfter := func(wait time.Duration, want int) {
+		t.Helper()
+		now = now.Add(wait)
+		r.sweep(now)
+		if left, _ := filepath.Glob(filepath.Join(r.machine.dir, "*-*")); len(left) != want {
+			t.Fatalf("witnesses %q, want %d", left, want)
+		}
+	}
+	r.add(1)
+	backup := r.read(r.journal)
+	r.add(1)
+	r.kill()
+	witnessesAfter(2*orphanGrace, 2)
+	witnessesAfter(2*orphanGrace, 2)
+
+	r.must(os.RemoveAll(r.journal))
+	witnessesAfter(2*orphanGrace, 2)
+	witnessesAfter(orphanGrace/2, 2)
+	r.restore(r.journal, backup)
+	r.expect(Recovery{Problem: "old copy"}, 1)
+
+	// Gone from view, as in another container, but open.
+	r.must(os.RemoveAll(r.journal))
+	witnessesAfter(2*orphanGrace, 2)
+	witnessesAfter(2*orphanGrace, 2)
+	r.kill()
+	witnessesAfter(2*orphanGrace, 2)
+	witnessesAfter(2*orphanGrace, 0)
+}
+
+// A pipe with no writer blocks whoever opens it, as a frozen disk may.
+func TestOpenWaitsForNoOtherJournal(t *testing.T) {
+	r := newRig(t)
+	r.add(1)
+	r.must(r.release())
+	r.must(errors.Join(os.Remove(r.path(manifestName)), syscall.Mkfifo(r.path(manifestName), fileMode)))
+	r.must(os.RemoveAll(filepath.Join(r.machine.dir, sweptName)))
+	r.journal = t.TempDir()
+	r.expect(Recovery{Empty: true}, 0)
+}
+
+func TestConcurrentUse(t *testing.T) {
+	r := newRig(t)
+	var wg sync.WaitGroup
+	for _, call := range []func() error{
+		r.Sync,
+		func() error { _, err := r.Rotate(); return err },
+		func() error { return r.DropBefore(1) },
+		func() error { return r.SetAlwaysSynced(r.Bytes()%2 == 0) },
+	} {
+		wg.Go(func() {
+			var err error
+			for ; err == nil; time.Sleep(100 * time.Microsecond) {
+				err = call()
+			}
+			if !errors.Is(err, ErrClosed) {
+				t.Error(err)
+			}
+		})
+	}
+	r.add(5000)
+	r.must(r.Close())
+	wg.Wait()
+	r.reboot()
+	r.expect(whole, 5000)
+}

@@ -1,0 +1,192 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+)
+
+// findMachine is a variable so that a test can give Open a machine of its own.
+var findMachine = thisMachine
+
+// Open locks dir, creating it if need be, and gives replay every batch up to
+// the first gap or damage. A batch is valid only during the call. What follows
+// damage is kept in a new subdirectory, and files that are not the journal's are
+// left alone. An error from replay ends Open with nothing lost.
+//
+// Foresee is given the same batches, up to leadBytes sooner.
+func Open(dir string, foresee func(batch []byte), replay func(batch []byte) error) (*Journal, Recovery, error) {
+	m, err := findMachine()
+	if err != nil {
+		return nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
+	}
+	defer func() { go m.sweep(time.Now()) }()
+	return m.open(dir, foresee, replay)
+}
+
+func (m machine) open(dir string, foresee func([]byte), replay func([]byte) error) (j *Journal, r Recovery, err error) {
+	defer func() {
+		if err != nil {
+			j, r, err = nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
+		}
+	}()
+	absolute, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, r, err
+	}
+	j = &Journal{machine: m}
+	if j.dir, err = lockDir(absolute); err != nil {
+		return nil, r, err
+	}
+	if r, err = j.recover(m, foresee, replay); err != nil {
+		return nil, r, errors.Join(err, j.release())
+	}
+	return j, r, nil
+}
+
+func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) error) (r Recovery, err error) {
+	dir := j.dir.Name()
+	if err := m.drainRings(dir); err != nil {
+		return r, err
+	}
+	s, err := newSurvey(dir)
+	if err != nil {
+		return r, err
+	}
+	byID, idErr := m.hear(idWitness(s.manifest.ID))
+	byPath, pathErr := m.hear(pathWitness(dir))
+	if err := errors.Join(idErr, pathErr); err != nil {
+		return r, err
+	}
+	s.sought = []uint64{byID.appended, byID.synced, byPath.appended, byPath.synced}
+	if err := s.replayBehind(foresee, replay); err != nil {
+		return r, err
+	}
+	r = s.verdict(m.boot, byID, byPath)
+
+	j.id, j.end, j.number = s.manifest.ID, s.end, s.last()
+	if s.sound == 0 {
+		j.id = rand.Uint64()
+		j.end = position{Chain: j.id}
+	}
+	if j.witnesses, err = m.summon(dir, j.id); err != nil {
+		return r, err
+	}
+	if err := j.repair(s, m.boot, &r); err != nil {
+		return r, err
+	}
+	if s.sound == 0 {
+		if _, err := j.Rotate(); err != nil {
+			return r, err
+		}
+		return r, j.Sync()
+	}
+	j.current, err = j.openSegment(j.number, 0)
+	return r, err
+}
+
+// repair makes the directory hold exactly what was replayed. The verdict is
+// made to last before any evidence for it is removed, so that a crash at any
+// step cannot turn a loss into a Whole journal.
+func (j *Journal) repair(s *survey, boot uint64, r *Recovery) (err error) {
+	// What a dead process wrote may not have reached the disk yet.
+	for _, n := range s.segments[:s.sound] {
+		if err := durable.Sync(s.path(n)); err != nil {
+			return err
+		}
+	}
+	aside := keeper{dir: s.dir}
+	if errors.Is(s.manifestErr, errBadEnvelope) {
+		if err := aside.keep(manifestName, copyPast(0)); err != nil {
+			return err
+		}
+	}
+	if j.manifestFile, err = os.OpenFile(j.path(manifestName), os.O_WRONLY|os.O_CREATE, fileMode); err != nil {
+		return err
+	}
+	next := manifest{ID: j.id, Boot: boot, First: max(s.manifest.First, 1), Synced: j.end.Batches}
+	if s.sound > 0 {
+		next.Last = j.number
+	}
+	if r.Whole {
+		j.witnesses.store(appendedWord, j.end.Chain)
+		j.witnesses.store(syncedWord, j.end.Chain)
+	} else {
+		next.LossAt, next.LossEmpty, next.LossDamaged = j.end.Chain, r.Empty, r.Damaged
+	}
+	if err := j.dir.Sync(); err != nil {
+		return err
+	}
+	if err := j.save(next, true); err != nil {
+		return err
+	}
+	if err := s.cutOff(&aside); err != nil {
+		return err
+	}
+	if aside.path != "" {
+		r.Problem += "; what could not be used is kept in " + aside.path
+	}
+	if _, err := removeBefore(s.dir, next.First); err != nil {
+		return err
+	}
+	for _, n := range s.segments[:s.sound] {
+		info, err := os.Stat(s.path(n))
+		if err != nil {
+			return err
+		}
+		j.bytes.Add(info.Size())
+	}
+	return nil
+}
+
+// cutOff takes away everything that was not replayed. Only what a crash leaves
+// in the ordinary way, an unfinished last write, is not kept.
+func (s *survey) cutOff(aside *keeper) error {
+	rest := s.segments[s.sound:]
+	for _, n := range slices.Backward(rest) {
+		info, err := os.Stat(s.path(n))
+		switch {
+		case err != nil:
+		case info.Size() == 0:
+			err = os.Remove(s.path(n))
+		default:
+			err = aside.keep(segmentName(n), os.Rename)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if s.tailCut {
+		if s.ending == damaged {
+			if err := aside.keep(segmentName(s.last()), copyPast(s.tailSize)); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(os.Truncate(s.path(s.last()), s.tailSize), durable.Sync(s.path(s.last()))); err != nil {
+			return err
+		}
+	}
+	return durable.Sync(s.dir)
+}
+
+// keeper puts files in a subdirectory of dir, which it makes when first needed.
+type keeper struct{ dir, path string }
+
+func (k *keeper) keep(name string, transfer func(from, to string) error) (err error) {
+	if k.path == "" {
+		k.path, err = os.MkdirTemp(k.dir, "damaged-")
+	}
+	if err == nil {
+		err = transfer(filepath.Join(k.dir, name), filepath.Join(k.path, name))
+	}
+	if err != nil {
+		return fmt.Errorf("set aside the damaged file %s: %w", name, err)
+	}
+	return errors.Join(durable.Sync(k.path), durable.Sync(k.dir))
+}

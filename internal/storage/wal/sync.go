@@ -1,0 +1,115 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+)
+
+// syncAnd syncs, then applies change, if there is one, to the manifest.
+func (j *Journal) syncAnd(change func(*manifest)) error {
+	j.syncMu.Lock()
+	defer j.syncMu.Unlock()
+	j.mu.Lock()
+	err := j.err
+	j.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := j.flush(change); err != nil {
+		return j.markFailed(err)
+	}
+	return nil
+}
+
+// flush does the work of syncAnd. The manifest is written last, so it never
+// speaks of anything that is not on the disk. The caller holds syncMu.
+func (j *Journal) flush(change func(*manifest)) error {
+	j.mu.Lock()
+	end, number, current, unsealed := j.end, j.number, j.current, j.unsealed
+	j.unsealed = nil
+	j.mu.Unlock()
+
+	var err error
+	for _, f := range unsealed {
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	m := j.manifest
+	rotated, grown := number != m.Last, end.Batches != m.Synced
+	if err == nil && (rotated || grown) {
+		err = current.Sync()
+	}
+	if err == nil && rotated {
+		err = sysio.Sync(j.dir, 0)
+	}
+	if err != nil {
+		return err
+	}
+	m.Last = number
+	if change != nil {
+		change(&m)
+	}
+	// Synced alone is not worth a second wait for the disk: it only helps to
+	// tell damage from a torn tail, and the kernel writes it out in time.
+	durably := m != j.manifest
+	m.Synced = end.Batches
+	if m == j.manifest {
+		return nil
+	}
+	if err := j.save(m, durably); err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if grown && !errors.Is(j.err, ErrFailed) {
+		j.witnesses.store(syncedWord, end.Chain)
+	}
+	return nil
+}
+
+// save overwrites the manifest in place. It fits in one sector, so the disk
+// writes all of it or none, and needs no free space to do so.
+func (j *Journal) save(m manifest, durably bool) error {
+	if err := sysio.WriteAt(j.manifestFile, seal(manifestMagic, m), 0); err != nil {
+		return err
+	}
+	j.manifest = m
+	if durably {
+		return sysio.Sync(j.manifestFile, 0)
+	}
+	return nil
+}
+
+// stop makes every later call fail. The caller holds mu.
+func (j *Journal) stop(cause error) {
+	if !errors.Is(j.err, ErrFailed) {
+		j.err = fmt.Errorf("%w: %w", ErrFailed, cause)
+		j.witnesses.store(appendedWord, failedChain)
+		j.witnesses.store(syncedWord, failedChain)
+	}
+}
+
+// fail stops the Journal and records that on the disk.
+func (j *Journal) fail(cause error) error {
+	j.syncMu.Lock()
+	defer j.syncMu.Unlock()
+	if j.released {
+		return ErrClosed
+	}
+	return j.markFailed(cause)
+}
+
+// markFailed is fail for a caller that holds syncMu.
+func (j *Journal) markFailed(cause error) error {
+	j.mu.Lock()
+	j.stop(cause)
+	err := j.err
+	j.mu.Unlock()
+	if m := j.manifest; !m.Failed {
+		m.Failed = true
+		// The disk may refuse this too; the witnesses last until a reboot.
+		_ = j.save(m, true)
+	}
+	return err
+}

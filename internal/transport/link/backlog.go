@@ -1,0 +1,43 @@
+package link
+
+import (
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+// backlogTurns makes those who send or read a backlog give way to other work.
+//
+// A reader with a backlog can always run, and five of them would keep clients and
+// local peers waiting for 50 ms at each step. So they take turns, and after a
+// slice of work the one whose turn it is waits for the poller, which wakes every
+// reader that has input. That takes microseconds if none has.
+type backlogTurns struct {
+	mu sync.Mutex // is held for a turn, and guards the rest
+	// left is what remains of the slice.
+	left   time.Duration
+	poller socket.Poller
+}
+
+const (
+	// backlogBytes is the input from which a reader has a backlog.
+	backlogBytes = 32 << 10
+	// A slice is as long as the other work took, so that neither starves.
+	minSlice, maxSlice = 500 * time.Microsecond, 8 * time.Millisecond
+)
+
+// BacklogTurn runs a step of work on a backlog when its turn comes. It is called
+// without the Owner's lock.
+func (m *Mesh) BacklogTurn(work func()) {
+	b := &m.turns
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	began := time.Now()
+	work()
+	if b.left -= time.Since(began); b.left <= 0 {
+		began = time.Now()
+		b.poller.Await()
+		b.left = min(max(time.Since(began), minSlice), maxSlice)
+	}
+}

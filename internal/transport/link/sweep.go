@@ -1,0 +1,106 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+// sweeps is time, counted in sweeps.
+type sweeps int64
+
+const sweepEvery = 50 * time.Millisecond
+
+// Whoever gets bytes sends some back within answerWithin, so silence after a
+// send means trouble, and an idle link needs only a rare ping.
+//
+// A suspect connection in use is kept while another is dialled. If the peer was only
+// paused it speaks on the old one again, and nothing is lost or sent twice. If
+// packets were dropped, the new one spares us TCP's back-off.
+const (
+	answerWithin = sweeps(100 * time.Millisecond / sweepEvery)
+	quietAfter   = sweeps(250 * time.Millisecond / sweepEvery)
+	suspectAfter = sweeps(450 * time.Millisecond / sweepEvery)
+	dropAfter    = sweeps(3 * time.Second / sweepEvery)
+	pingEvery    = sweeps(10 * time.Second / sweepEvery)
+)
+
+var errSilent = errors.New("the peer is silent")
+
+func (m *Mesh) sweeps() sweeps { return sweeps(m.now.Load()) }
+
+func (c *connection) sent(now sweeps, needsAnswer bool) {
+	c.lastSent = now
+	c.owed.Store(0)
+	if needsAnswer {
+		c.asked.CompareAndSwap(0, int64(now))
+	}
+}
+
+// overdue returns how long the peer has left us without an answer.
+func (c *connection) overdue(now sweeps) sweeps {
+	if asked := c.asked.Load(); asked != 0 {
+		return now - sweeps(asked)
+	}
+	return 0
+}
+
+func (m *Mesh) sweep() {
+	var signalled []*connection
+	m.owner.Lock()
+	now := sweeps(m.now.Add(1))
+	for _, p := range m.peers {
+		if c := p.conn; c != nil {
+			switch {
+			case c.overflow != nil:
+				m.drop(p, c.overflow)
+			case c.overdue(now) >= dropAfter:
+				m.drop(p, errSilent)
+			case c.keepAlive(now):
+				signalled = append(signalled, c)
+			}
+		}
+		if p.conn != nil && p.conn.overdue(now) < suspectAfter {
+			p.endDials()
+		} else if p.needed(now) && now >= p.nextDial && now >= p.connectedUntil {
+			m.dial(p)
+		}
+	}
+	m.owner.Unlock()
+	for _, c := range signalled {
+		c.Flush()
+	}
+}
+
+// up reports whether the link is connected and the peer answers.
+func (p *peer) up(now sweeps) bool {
+	return p.conn != nil && p.conn.answered && p.conn.overdue(now) < suspectAfter
+}
+
+// needed reports whether the link is worth another handshake.
+func (p *peer) needed(now sweeps) bool {
+	if p.conn == nil {
+		return now < p.wantedUntil
+	}
+	return now-p.conn.lastUsed < dropAfter
+}
+
+// keepAlive queues a ping or a pong if one is due.
+func (c *connection) keepAlive(now sweeps) bool {
+	var signal uint32
+	switch owed := sweeps(c.owed.Load()); {
+	case owed != 0 && now-owed >= answerWithin:
+		signal = pong
+	case now-c.lastSent >= pingEvery:
+		signal = ping
+	default:
+		return false
+	}
+	c.sent(now, signal == ping)
+	b := socket.NewBuffer()
+	b.B = binary.LittleEndian.AppendUint32(b.B, signal)
+	c.Queue(b)
+	return true
+}

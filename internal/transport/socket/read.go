@@ -1,0 +1,185 @@
+package socket
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+)
+
+// A Handler is given all the bytes that have arrived and were not used yet,
+// and returns how many it used. It must not keep them. An error ends Serve.
+type Handler func(data []byte) (used int, err error)
+
+// recheckAfter bounds how long the end of a stream can go unnoticed; see Serve.
+const recheckAfter = 250 * time.Millisecond
+
+type reader struct {
+	stopped atomic.Bool
+	reading sync.Mutex // guards the rest
+	// handle is set while Serve waits on a bare socket, and ended once reading has failed.
+	handle  Handler
+	ended   error
+	in      *Buffer
+	large   bool    // the connection has outgrown a small buffer
+	polling bool    // inside RawConn.Read, where fd is good
+	fd      uintptr // the socket
+	emptied bool    // the last read took all that the socket had
+}
+
+// ErrStopped is what Serve returns after StopReading.
+var ErrStopped = errors.New("reading was stopped")
+
+// errWouldBlock is temporary, so that TLS keeps its state and can be read again.
+var errWouldBlock error = syscall.EAGAIN
+
+// Serve passes input to handle until either fails.
+//
+// An ordinary Read makes one failing system call before each wait. Serve stays
+// inside one RawConn.Read, and waits straight after a short read, since more
+// data raises a new event. An end of stream that came together with the data
+// does not, so a deadline brings one more look after each burst.
+func (c *Conn) Serve(handle Handler) (err error) {
+	if c.sys == nil {
+		for err == nil {
+			err = c.readOnce(c.Read, handle)
+		}
+		return c.readError(err)
+	}
+	var recheck bool
+	poll := func(fd uintptr) (done bool) {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		c.handle = handle
+		err = c.readAll(fd)
+		if c.emptied && !recheck && err == nil {
+			recheck = true
+			_ = c.raw.SetReadDeadline(time.Now().Add(recheckAfter)) // a closed socket fails the wait too
+		}
+		return err != nil || c.stopped.Load()
+	}
+	defer func() {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		c.handle = nil
+	}()
+	for {
+		switch waitErr := c.sys.Read(poll); {
+		case waitErr == nil:
+			return c.readError(err)
+		case !errors.Is(waitErr, os.ErrDeadlineExceeded):
+			return waitErr
+		}
+		recheck = false
+		_ = c.raw.SetReadDeadline(time.Time{})
+	}
+}
+
+// readAll handles what the socket has. It needs c.reading.
+func (c *Conn) readAll(fd uintptr) error {
+	read := c.readFD
+	if c.tls != nil {
+		read = c.tls.Read
+	}
+	c.polling, c.fd, c.emptied = true, fd, false
+	for c.ended == nil {
+		err := c.readOnce(read, c.handle)
+		if errors.Is(err, errWouldBlock) {
+			break
+		}
+		c.ended = err
+	}
+	return c.ended
+}
+
+// PollAll does the work of each connection's Serve on this goroutine, unless that
+// is at it. So their input need not wait its turn in the poller and the scheduler.
+func PollAll(conns []*Conn) {
+	for _, c := range conns {
+		if c.sys != nil && c.reading.TryLock() {
+			_ = c.sys.Control(c.poll) // fails only if reading has ended anyway
+			c.reading.Unlock()
+		}
+	}
+}
+
+func (c *Conn) poll(fd uintptr) {
+	if c.handle != nil && c.readAll(fd) != nil {
+		_ = c.raw.SetReadDeadline(time.Now()) // so that Serve returns the error
+	}
+}
+
+// StopReading makes Serve return soon. Writing goes on.
+func (c *Conn) StopReading() {
+	c.stopped.Store(true)
+	_ = c.raw.SetReadDeadline(time.Now()) // fails only if reading has ended anyway
+}
+
+func (c *Conn) readError(err error) error {
+	if c.stopped.Load() {
+		return ErrStopped
+	}
+	return err
+}
+
+func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
+	if c.stopped.Load() {
+		return ErrStopped
+	}
+	if c.in == nil && c.large {
+		c.in = NewBuffer()
+	} else if c.in == nil {
+		c.in = smallBuffers.Get().(*Buffer)
+	}
+	b := c.in.B
+	if len(b) > cap(b)/4*3 {
+		b = slices.Grow(b, max(len(b), bufferBytes))
+	}
+	had := len(b)
+	var err error
+	// TLS returns one record at a time. Gather them, so that handle sees them at once.
+	for more := true; more; more = c.polling && err == nil && len(b) < cap(b) && len(b)-had < 4*bufferBytes {
+		var n int
+		n, err = read(b[len(b):cap(b)])
+		b = b[:len(b)+n]
+	}
+	if len(b) > had {
+		c.large = c.large || len(b) >= smallBytes
+		used, handleErr := handle(b)
+		if handleErr != nil {
+			return handleErr
+		}
+		if used > 0 {
+			b = b[:copy(b, b[used:])]
+		}
+	}
+	if c.in.B = b; len(b) == 0 {
+		c.in.Free()
+		c.in = nil
+	}
+	return err
+}
+
+func (c *Conn) readFD(p []byte) (int, error) {
+	if c.emptied {
+		return 0, errWouldBlock
+	}
+	for {
+		switch n, err := sysio.Read(c.fd, p); {
+		case errors.Is(err, syscall.EINTR):
+		case err != nil:
+			return 0, err
+		case n == 0:
+			return 0, io.EOF
+		default:
+			c.emptied = n < len(p)
+			return n, nil
+		}
+	}
+}
