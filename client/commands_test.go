@@ -140,7 +140,7 @@ func TestGetOrLoad(t *testing.T) {
 	})
 }
 
-func TestDirectRoutingKeepsToOneSeatOfEachGroup(t *testing.T) {
+func TestDirectRoutingKeepsToOneReplicaOfEachGroup(t *testing.T) {
 	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		// The slots of "b" and "c" are in the lower half, "a" and "d" in the upper.
 		_, err := c.GetEach(ctx, "a", "b", "c", "d")

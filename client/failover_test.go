@@ -222,7 +222,7 @@ func TestIDIsKeptWhileACopyMayLand(t *testing.T) {
 	})
 }
 
-func TestRestingSeatComesBeforeAServerThatForwards(t *testing.T) {
+func TestRestingReplicaComesBeforeAServerThatForwards(t *testing.T) {
 	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		for n := range 3 {
 			time.AfterFunc(900*time.Millisecond, f.pause(fmt.Sprintf("n%d:1", n)))

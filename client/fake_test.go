@@ -168,8 +168,8 @@ func (f *fakeRegion) answer(words []string) []byte {
 		out := resp.AppendArray(nil, 2)
 		for half := range int64(2) {
 			out = resp.AppendInt(resp.AppendInt(resp.AppendArray(out, 5), half*8192), half*8192+8191)
-			for seat := range int64(3) {
-				out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(out, 2), fmt.Sprint("n", 3*half+seat)), 1)
+			for replica := range int64(3) {
+				out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(out, 2), fmt.Sprint("n", 3*half+replica)), 1)
 			}
 		}
 		return out

@@ -93,14 +93,14 @@ func parseSlots(entries []resp.Value, addr string) ([]slotRange, error) {
 			return nil, malformed
 		}
 		r := slotRange{first: int(first), last: int(last)}
-		for _, seat := range entry.Elems[2:] {
-			if len(seat.Elems) < 2 {
+		for _, replica := range entry.Elems[2:] {
+			if len(replica.Elems) < 2 {
 				return nil, malformed
 			}
-			host := cmp.Or(string(seat.Elems[0].Text), ownHost)
-			r.seats = append(r.seats, net.JoinHostPort(host, strconv.FormatInt(seat.Elems[1].Int, 10)))
+			host := cmp.Or(string(replica.Elems[0].Text), ownHost)
+			r.replicas = append(r.replicas, net.JoinHostPort(host, strconv.FormatInt(replica.Elems[1].Int, 10)))
 		}
-		slices.Sort(r.seats) // each server lists them in an order of its own
+		slices.Sort(r.replicas) // each server lists them in an order of its own
 		ranges = append(ranges, r)
 	}
 	return ranges, nil

@@ -17,15 +17,15 @@ const fallbacks = 2
 
 // route lists the servers that may take a command, the best first.
 type route struct {
-	servers []*server
-	seats   int // how many of the first are chosen for holding the key
-	// favourite is the seat to try first; see steer.
+	servers  []*server
+	replicas int // how many of the first are chosen for holding the key
+	// favourite is the replica to try first; see steer.
 	favourite atomic.Int32
-	leftAt    instant // when the first seat stopped being that; belongs to the watcher
+	leftAt    instant // when the first replica stopped being that; belongs to the watcher
 }
 
 // healthy returns the best server other than except that can take a command, or
-// nil. A resting seat comes next after those that are not away.
+// nil. A resting replica comes next after those that are not away.
 func (r *route) healthy(except *server) *server {
 	if s := r.servers[r.favourite.Load()]; s != except && !s.away.Load() {
 		return s
@@ -35,7 +35,7 @@ func (r *route) healthy(except *server) *server {
 			return s
 		}
 	}
-	for _, s := range r.servers[:r.seats] {
+	for _, s := range r.servers[:r.replicas] {
 		if s != except && s.answers.Load() {
 			return s
 		}
@@ -43,12 +43,12 @@ func (r *route) healthy(except *server) *server {
 	return nil
 }
 
-// candidates are the seats, unless all are out of reach. Any other server would
+// candidates are the replicas, unless all are out of reach. Any other server would
 // only forward to them, and add to their load just when they are slow.
 func (r *route) candidates() []*server {
-	for _, s := range r.servers[:r.seats] {
+	for _, s := range r.servers[:r.replicas] {
 		if !s.unreachable.Load() {
-			return r.servers[:r.seats]
+			return r.servers[:r.replicas]
 		}
 	}
 	return r.servers
@@ -76,8 +76,8 @@ func (r *route) pick(failed *server) *server {
 // routes is the Client's view of its region. It never changes once published.
 type routes struct {
 	servers []*server // all that are known
-	any     *route    // for commands with no key, and slots with no seat
-	groups  []*route  // one for each group of seats
+	any     *route    // for commands with no key, and slots with no replica
+	groups  []*route  // one for each group of replicas
 	bySlot  []*route  // nil until the region's map is known
 }
 
@@ -104,7 +104,7 @@ func (r *routes) ofMost(keys []string) *route {
 // slotRange is one entry of CLUSTER SLOTS.
 type slotRange struct {
 	first, last int
-	seats       []string
+	replicas    []string
 }
 
 // setRoutes publishes the routes for a map of the region. Calls to it must not
@@ -139,11 +139,11 @@ func (c *Client) setRoutes(ranges []slotRange) {
 	given := len(r.servers)
 	groups := map[string][]*server{}
 	for _, entry := range ranges {
-		var seats []*server
-		for _, addr := range entry.seats {
-			seats = append(seats, lookUp(addr))
+		var replicas []*server
+		for _, addr := range entry.replicas {
+			replicas = append(replicas, lookUp(addr))
 		}
-		groups[strings.Join(entry.seats, " ")] = seats
+		groups[strings.Join(entry.replicas, " ")] = replicas
 	}
 	c.shuffle(r.servers[given:])
 	r.any = &route{servers: r.servers}
@@ -160,7 +160,7 @@ func (c *Client) setRoutes(ranges []slotRange) {
 	}
 }
 
-// routeSlots gives each group of seats its route.
+// routeSlots gives each group of replicas its route.
 func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*server) {
 	if len(ranges) == 0 {
 		return
@@ -169,9 +169,9 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 	byGroup := map[string]*route{}
 	for i, name := range slices.Sorted(maps.Keys(groups)) {
 		var first []*server
-		seats := 0
+		replicas := 0
 		if c.opts.Routing == Direct {
-			first, seats = groups[name], len(groups[name])
+			first, replicas = groups[name], len(groups[name])
 			c.shuffle(first)
 			at := slices.Index(first, nearest)
 			if at < 0 {
@@ -198,12 +198,12 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 			}
 		}
 		rest := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(first, s) })
-		byGroup[name] = &route{servers: append(first, rest...), seats: seats}
+		byGroup[name] = &route{servers: append(first, rest...), replicas: replicas}
 		r.groups = append(r.groups, byGroup[name])
 	}
 	r.bySlot = slices.Repeat([]*route{r.any}, keyspace.Slots)
 	for _, entry := range ranges {
-		route := byGroup[strings.Join(entry.seats, " ")]
+		route := byGroup[strings.Join(entry.replicas, " ")]
 		for slot := entry.first; slot <= entry.last; slot++ {
 			r.bySlot[slot] = route
 		}

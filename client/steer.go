@@ -5,23 +5,23 @@ import (
 	"time"
 )
 
-// A direct client leaves a seat that queues much longer than the region's servers
+// A direct client leaves a replica that queues much longer than the region's servers
 // do on average, which takes load off slow and crowded machines. It does so by
-// chance, so that the seat's clients do not all leave together.
+// chance, so that the replica's clients do not all leave together.
 const (
 	steerEvery = 250 * time.Millisecond
 	steerOdds  = 4
 	// Much longer is half as long again, and steerMargin more.
 	steerMargin = time.Millisecond
-	// returnAfter is when the first seat, which may be the nearest, gets another chance.
+	// returnAfter is when the first replica, which may be the nearest, gets another chance.
 	returnAfter = 20 * time.Second
 )
 
-// steer reconsiders each group's favourite seat. Only the watcher calls it.
+// steer reconsiders each group's favourite replica. Only the watcher calls it.
 func (r *routes) steer(usual time.Duration, now instant) {
 	limit := usual + usual/2 + steerMargin
 	for _, g := range r.groups {
-		if g.seats > 1 && rand.N(steerOdds) == 0 {
+		if g.replicas > 1 && rand.N(steerOdds) == 0 {
 			g.steer(limit, now)
 		}
 	}
@@ -34,11 +34,11 @@ func (r *routes) steer(usual time.Duration, now instant) {
 }
 
 func (r *route) steer(limit time.Duration, now instant) {
-	queueing := func(seat int) time.Duration { return r.servers[seat].queueing.Load() }
+	queueing := func(replica int) time.Duration { return r.servers[replica].queueing.Load() }
 	was := int(r.favourite.Load())
 	best := was
 	if queueing(was) > limit {
-		for i := range r.seats {
+		for i := range r.replicas {
 			if queueing(i) < queueing(best) && !r.servers[i].away.Load() {
 				best = i
 			}

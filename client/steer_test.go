@@ -10,8 +10,8 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 )
 
-// seatOf reads a key, and returns the server that was last asked for it.
-func seatOf(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client, key string) string {
+// replicaOf reads a key, and returns the server that was last asked for it.
+func replicaOf(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client, key string) string {
 	t.Helper()
 	f.with(func() { f.log = nil })
 	must(t, get(ctx, c, key)())
@@ -27,16 +27,16 @@ func shareOfFirst(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Cl
 		for range 8 {
 			must(t, get(ctx, c, "a")())
 		}
-		if reads++; seatOf(ctx, t, f, c, "b") == "n0:1" {
+		if reads++; replicaOf(ctx, t, f, c, "b") == "n0:1" {
 			atFirst++
 		}
 	}
 	return atFirst / reads
 }
 
-func TestQueueingSeatIsLeftAndTakenBack(t *testing.T) {
+func TestQueueingReplicaIsLeftAndTakenBack(t *testing.T) {
 	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
-		// Seats are left by chance, so these waits are long enough to be certain.
+		// Replicas are left by chance, so these waits are long enough to be certain.
 		await := func(want float64) {
 			t.Helper()
 			for end := time.Now().Add(5 * time.Minute); shareOfFirst(ctx, t, f, c, time.Second) != want; {
@@ -60,7 +60,7 @@ func TestQueueingSeatIsLeftAndTakenBack(t *testing.T) {
 	})
 }
 
-func TestSeatIsKeptWhileOthersQueueAlike(t *testing.T) {
+func TestReplicaIsKeptWhileOthersQueueAlike(t *testing.T) {
 	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		f.lagAll(quick)
 		shareOfFirst(ctx, t, f, c, time.Second)
@@ -74,13 +74,13 @@ func TestSeatIsKeptWhileOthersQueueAlike(t *testing.T) {
 	})
 }
 
-func TestSeatOnTheNearestHostIsPreferred(t *testing.T) {
-	// Each client has an order of its own for the seats.
+func TestReplicaOnTheNearestHostIsPreferred(t *testing.T) {
+	// Each client has an order of its own for the replicas.
 	for i := range 18 {
 		host := fmt.Sprint("n", 3+i%3)
 		scripted(t, client.Options{Routing: client.Direct, Addrs: []string{host + ":2"}}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
-			if seat := seatOf(ctx, t, f, c, "a"); seat != host+":1" {
-				t.Errorf("a client of %s:2 read from %s", host, seat)
+			if replica := replicaOf(ctx, t, f, c, "a"); replica != host+":1" {
+				t.Errorf("a client of %s:2 read from %s", host, replica)
 			}
 		})
 	}

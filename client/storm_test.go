@@ -28,7 +28,7 @@ func TestHedgeStormEndsAndAPausedServerIsStillLeft(t *testing.T) {
 			return c.Stats().Hedges - before
 		}
 		leavePaused := func() time.Duration {
-			began, resume := time.Now(), f.pause(seatOf(ctx, t, f, c, "b"))
+			began, resume := time.Now(), f.pause(replicaOf(ctx, t, f, c, "b"))
 			must(t, get(ctx, c, "b")())
 			defer time.Sleep(2 * time.Second)
 			defer resume()

@@ -194,7 +194,7 @@ func (w *watcher) probe(s *server, now instant) {
 	b.pending.Store(1)
 	cmd := &call{batch: b, text: ping}
 	if w.client.opts.Routing == Direct && s.away.Load() {
-		cmd.text = askReady // until its seats serve, it would only forward to the others
+		cmd.text = askReady // until its replicas serve, it would only forward to the others
 	}
 	if s.conn(probeLane).send(cmd, now) {
 		s.watch.probe, s.watch.probedAt, s.watch.looks = cmd, now, 0

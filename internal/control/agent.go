@@ -1,5 +1,5 @@
 // Package control keeps a cluster's map: who the members are, and who holds
-// each seat. Its only output to the data path is an immutable topology.Map, so
+// each replica. Its only output to the data path is an immutable topology.Map, so
 // reads and writes carry on while it is down.
 //
 // Each region has a State, which only that region's council changes. A council
@@ -43,9 +43,9 @@ type Config struct {
 	Expect int
 	// Shards is used if this node founds the cluster.
 	Shards int
-	// DeadAfter is the silence after which a node's seats are rebuilt elsewhere.
+	// DeadAfter is the silence after which a node's replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
-	// MemoryLimit is that of the node, which is given only seats that fit. Zero
+	// MemoryLimit is that of the node, which is given only replicas that fit. Zero
 	// is for a node that evicts, and so makes room for any.
 	MemoryLimit int64
 	Network     Network
@@ -163,7 +163,7 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 	}
 }
 
-// Run hands each newer map to host, and reports on its seats. It returns nil
+// Run hands each newer map to host, and reports on its replicas. It returns nil
 // when ctx ends, or the reason why the node must stop.
 func (a *Agent) Run(ctx context.Context, host Host) error {
 	a.mu.Lock()

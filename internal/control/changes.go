@@ -14,8 +14,8 @@ func (s *State) sameAs(o *State) bool {
 		slices.Equal(s.Invited, o.Invited) && slices.EqualFunc(s.Charters, o.Charters, func(p, q packet) bool { return p.Index == q.Index })
 }
 
-// Seats counts the seats that a node holds or is taking.
-func (s *State) Seats(id topology.NodeID) (count int) {
+// Replicas counts the replicas that a node holds or is taking.
+func (s *State) Replicas(id topology.NodeID) (count int) {
 	for _, g := range s.Groups {
 		if _, _, ok := g.Find(id); ok {
 			count++

@@ -25,7 +25,7 @@ import (
 const (
 	deadAfter = 10 * time.Second
 	shards    = 24
-	// copyTime is how long the stand-in data path needs to take a seat.
+	// copyTime is how long the stand-in data path needs to take a replica.
 	copyTime = 300 * time.Millisecond
 )
 
@@ -209,7 +209,7 @@ func (m *member) Status() node.Status {
 		if _, claim, ok := g.Find(m.id); ok {
 			serving := time.Since(m.claims[[2]int{shard, int(claim.Grant)}]) >= copyTime && (!m.empty || claim.Grant > 1)
 			status.Ready = status.Ready && serving
-			status.Seats = append(status.Seats, node.SeatStatus{Shard: keyspace.Shard(shard), Grant: claim.Grant, Serving: serving})
+			status.Replicas = append(status.Replicas, node.ReplicaStatus{Shard: keyspace.Shard(shard), Grant: claim.Grant, Serving: serving})
 		}
 	}
 	return status
@@ -235,7 +235,7 @@ func (m *member) state() *control.State {
 	return nil
 }
 
-func (m *member) seats() int { return m.state().Seats(m.snapshot().id) }
+func (m *member) replicas() int { return m.state().Replicas(m.snapshot().id) }
 
 func (m *member) leader() (leader *member) {
 	m.eventually(10*time.Second, func() error {
@@ -290,7 +290,7 @@ func (c *cluster) eventually(limit time.Duration, check func() error) {
 }
 
 // settle waits until all running nodes are ready and have one map, in which no
-// seat is to move, and only they hold seats and votes.
+// replica is to move, and only they hold replicas and votes.
 func (c *cluster) settle(limit time.Duration) {
 	c.Helper()
 	c.eventually(limit, func() error {
@@ -312,7 +312,7 @@ func (c *cluster) settle(limit time.Duration) {
 			}
 			out, _ := m.do(c.Context(), control.Command{Do: control.DoSurvey, Region: s.Name})
 			for _, n := range s.Nodes {
-				if out.Present[n.Name] == nil && s.Seats(n.ID) > 0 {
+				if out.Present[n.Name] == nil && s.Replicas(n.ID) > 0 {
 					return fmt.Errorf("%s is down and has seats", n.Name)
 				}
 			}

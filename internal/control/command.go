@@ -20,7 +20,7 @@ const (
 	// DoList changes nothing, and DoSurvey also calls each member of Region.
 	DoList   Verb = "list"
 	DoSurvey Verb = "survey"
-	// DoDrain moves all seats off Nodes, and DoUndrain lets them have seats again.
+	// DoDrain moves all replicas off Nodes, and DoUndrain lets them have replicas again.
 	DoDrain   Verb = "drain"
 	DoUndrain Verb = "undrain"
 	// DoRestart restarts the first of Nodes, if it is still that Process.
@@ -189,7 +189,7 @@ func (s *State) setDraining(names []string, drain bool, present Present) error {
 	}
 	list := s.Planned(present)
 	for i := range list {
-		// Whether the seats have somewhere to go does not hang on a passing silence.
+		// Whether the replicas have somewhere to go does not hang on a passing silence.
 		list[i].Health = plan.Alive
 	}
 	load := plan.Retarget(s.Target, s.Groups, plan.Index(list), false).Load()

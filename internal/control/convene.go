@@ -16,13 +16,13 @@ import (
 // A council that has lost its quorum is never repaired. The members convene a
 // new one, of a higher term, from the newest State that any of them holds.
 //
-// That takes over half of the nodes with seats, and the old council must be
-// unable to move a seat again. Either too few of its voters still run, which
+// That takes over half of the nodes with replicas, and the old council must be
+// unable to move a replica again. Either too few of its voters still run, which
 // their successors prove, or that majority has heard no leader for a while. A
-// leader moves seats only while it hears from such a majority itself.
+// leader moves replicas only while it hears from such a majority itself.
 //
 // The old council's last decisions may have reached only nodes that are absent.
-// So the new one skips some IDs and Grants, and the planner gives a seat back to
+// So the new one skips some IDs and Grants, and the planner gives a replica back to
 // a holder that a forgotten claim has fenced.
 const (
 	skippedIDs    = 1024
@@ -109,8 +109,8 @@ func (a *Agent) convene(ctx context.Context, force bool) error {
 	if next.term() > 0 {
 		next.Issued += skippedIDs
 		for _, g := range next.Groups {
-			for _, seat := range g {
-				last := int(max(seat.Holder.Grant, seat.Next.Grant))
+			for _, replica := range g {
+				last := int(max(replica.Holder.Grant, replica.Next.Grant))
 				next.GrantFloor = max(next.GrantFloor, uint16(min(last+skippedGrants, math.MaxUint16)))
 			}
 		}
@@ -151,7 +151,7 @@ func (a *Agent) seal(term uint32) error {
 
 // nominee picks one more voter, in a zone that has none, if the council has room.
 func (s *State) nominee(present Present) (Voter, bool) {
-	if len(s.Voters) >= topology.Seats {
+	if len(s.Voters) >= topology.Replicas {
 		return Voter{}, false
 	}
 	zones := map[string]bool{}

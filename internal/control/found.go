@@ -87,8 +87,8 @@ func (f *founder) draftCharter() *State {
 		f.count, f.grewAt = count, time.Now()
 	}
 	switch quiet := time.Since(f.grewAt); {
-	case len(topology.Trios(charter.Nodes)) == 0:
-		f.explain("nodes in %d different zones of region %q; %d have started", topology.Seats, f.cfg.Region, count)
+	case len(topology.ReplicaSets(charter.Nodes)) == 0:
+		f.explain("nodes in %d different zones of region %q; %d have started", topology.Replicas, f.cfg.Region, count)
 	case count < f.cfg.Expect && quiet < expectTimeout:
 		f.explain("the %d nodes of --expect; %d have started", f.cfg.Expect, count)
 	case f.cfg.Expect > 0 || quiet >= quietPeriod:
@@ -157,7 +157,7 @@ func (f *founder) foundCluster(charter *State) error {
 	return nil
 }
 
-// place gives a charter its index, and its nodes their IDs and seats.
+// place gives a charter its index, and its nodes their IDs and replicas.
 func (s *State) place(index stamp.Region, shards int) (err error) {
 	s.Index, s.Shards, s.Issued = index, shards, len(s.Nodes)
 	for i := range s.Nodes {
@@ -201,7 +201,7 @@ func (a *Agent) toLeader(ctx context.Context, s *State, c Command) error {
 	if !ok && !s.Retired {
 		some := s.addresses()
 		rand.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
-		a.tell(ctx, some[:min(len(some), topology.Seats)])
+		a.tell(ctx, some[:min(len(some), topology.Replicas)])
 		leader, ok = a.leaderOf(s)
 	}
 	if !ok {

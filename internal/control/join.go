@@ -62,7 +62,7 @@ func (f *founder) poll(ctx context.Context, seed string) {
 		list, err := f.resolve(ctx, seed)
 		// Of a name's many nodes, all call the same few, so that they meet. One
 		// more at random finds a cluster that those few have forgotten.
-		if few := topology.Seats; len(list) > few {
+		if few := topology.Replicas; len(list) > few {
 			list = append(list[:few:few], pick(list[few:]))
 		}
 		answer, pause := seedAnswer{err: err}, tick

@@ -203,7 +203,7 @@ func (s *State) Planned(present Present) []plan.Node {
 	for i, n := range s.Nodes {
 		list[i] = plan.Node{Node: n, Draining: slices.Contains(s.Draining, n.ID)}
 		if r := present[n.Name]; r != nil {
-			list[i].Health, list[i].Seats = plan.Alive, r.Seats
+			list[i].Health, list[i].Replicas = plan.Alive, r.Replicas
 		}
 	}
 	return list
@@ -232,7 +232,7 @@ func (t *tenure) govern() (calm bool, err error) {
 	return err == nil && v.settled && len(v.silence) == 0, err
 }
 
-// place plans the seats of a draft.
+// place plans the replicas of a draft.
 func (t *tenure) place(next *State, v view) {
 	list := next.Planned(v.present)
 	load := plan.TargetOf(next.Groups).Load()
@@ -256,7 +256,7 @@ func (t *tenure) place(next *State, v view) {
 	next.Groups = plan.Step(next.Groups, next.Target, nodes, next.GrantFloor)
 	next.Founding = next.Founding && len(plan.Down(next.Groups, nodes)) > 0
 	for _, n := range list {
-		if n.Health == plan.Dead && n.Draining && next.Seats(n.ID) == 0 && !next.Votes(n.Name) && next.Target.Load()[n.ID] == 0 {
+		if n.Health == plan.Dead && n.Draining && next.Replicas(n.ID) == 0 && !next.Votes(n.Name) && next.Target.Load()[n.ID] == 0 {
 			next.Nodes = slices.DeleteFunc(next.Nodes, func(m topology.Node) bool { return m.ID == n.ID })
 			next.Draining = slices.DeleteFunc(next.Draining, func(id topology.NodeID) bool { return id == n.ID })
 		}

@@ -61,7 +61,7 @@ func TestDeadLeaderIsRebuiltAndReturns(t *testing.T) {
 		start(dead)
 		time.Sleep(3 * time.Second)
 		c.settle(5 * time.Second)
-		c.expect("seats", dead.seats(), shards/2)
+		c.expect("seats", dead.replicas(), shards/2)
 	})
 }
 
@@ -95,7 +95,7 @@ func TestLostMachineIsRebuilt(t *testing.T) {
 func TestTwoVotersDestroyed(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(6, "a")
-		// Draining one voter puts the council across two trios.
+		// Draining one voter puts the council across two replica sets.
 		c.must(list[0].admin().Drain(c.Context(), []string{"a02"}))
 		c.must(list[0].admin().Add(c.Context(), []string{"a02"}))
 		c.settle(time.Second)
@@ -158,8 +158,8 @@ func TestLeaderKilledDuringAMove(t *testing.T) {
 		})
 		leader.kill()
 		c.settle(3 * deadAfter)
-		if added[5].seats() < shards/4 {
-			c.Errorf("an added node has %d seats", added[5].seats())
+		if added[5].replicas() < shards/4 {
+			c.Errorf("an added node has %d seats", added[5].replicas())
 		}
 	})
 }
@@ -178,7 +178,7 @@ func TestDrain(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		c.expect("members", len(list[5].state().Nodes), 3)
-		c.expect("seats", list[5].seats(), shards)
+		c.expect("seats", list[5].replicas(), shards)
 	})
 }
 
@@ -212,7 +212,7 @@ func TestRecoverWithNewNodesOnly(t *testing.T) {
 		c.expect("error", list[0].admin().Recover(c.Context(), "b", false), admin.ErrUnconfirmed)
 		c.must(list[0].admin().Recover(c.Context(), "b", true))
 		c.settle(5 * time.Second)
-		c.expect("seats", added[0].seats(), shards)
+		c.expect("seats", added[0].replicas(), shards)
 	})
 }
 

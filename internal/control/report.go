@@ -24,7 +24,7 @@ type Report struct {
 	Sought bool `json:"sought,omitempty"`
 	Crowd  int  `json:"crowd,omitempty"`
 
-	plan.Seats
+	plan.Replicas
 	Ready bool `json:"ready,omitempty"`
 
 	// Voter is the node's Raft identity. Sitting says that it is in use, and
@@ -74,18 +74,18 @@ func (a *Agent) report(vitals bool) Report {
 	if host != nil {
 		status := host.Status()
 		r.Ready = status.Ready
-		r.Seats = plan.Seats{Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{}}
+		r.Replicas = plan.Replicas{Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{}}
 		if step := a.cfg.MemoryLimit / memorySteps; step > 0 {
 			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, a.cfg.MemoryLimit/100*fullPercent
 		}
-		for _, seat := range status.Seats {
+		for _, replica := range status.Replicas {
 			switch {
-			case seat.Serving:
-				r.Serving[seat.Shard] = seat.Grant
-			case seat.State == "superseded":
-				r.Superseded[seat.Shard] = seat.Grant
+			case replica.Serving:
+				r.Serving[replica.Shard] = replica.Grant
+			case replica.State == "superseded":
+				r.Superseded[replica.Shard] = replica.Grant
 			default:
-				r.Waiting = append(r.Waiting, seat.Shard)
+				r.Waiting = append(r.Waiting, replica.Shard)
 			}
 		}
 		v.Now, v.Cut, v.Writes = status.Now, status.Cut, status.Counters.Writes
@@ -132,7 +132,7 @@ func (a *Agent) follow() {
 		pause := min(max(idleTick, home.reportEvery()/4), time.Until(due))
 		if due.IsZero() {
 			pause = tick
-		} else if !now.Ready || len(now.Serving) != home.Seats(now.ID) || len(now.Superseded)+len(now.Waiting) > 0 || now.Sitting != now.CaughtUp {
+		} else if !now.Ready || len(now.Serving) != home.Replicas(now.ID) || len(now.Superseded)+len(now.Waiting) > 0 || now.Sitting != now.CaughtUp {
 			pause = tick / 2
 		}
 		if !a.sleep(pause, changed) {

@@ -81,7 +81,7 @@ func (s *State) draft() *State {
 }
 
 // admit adds a node to a draft, or records its new addresses. A member never
-// changes its zone, since its seats were chosen by it.
+// changes its zone, since its replicas were chosen by it.
 func (s *State) admit(n topology.Node) {
 	if i := s.find(n.Name); i >= 0 {
 		n.ID, n.Zone = s.Nodes[i].ID, s.Nodes[i].Zone
@@ -97,7 +97,7 @@ func (s *State) admit(n topology.Node) {
 	s.Nodes = append(s.Nodes, n)
 }
 
-// hasMajority reports whether over half of the nodes with seats are present.
+// hasMajority reports whether over half of the nodes with replicas are present.
 func (s *State) hasMajority(present func(name string) bool) bool {
 	load, count := plan.TargetOf(s.Groups).Load(), 0
 	for _, n := range s.Nodes {

@@ -28,7 +28,7 @@ func (t *tenure) tendVoters(next *State, v view) error {
 		hasVote := inGroup && vote == raft.Voter
 		gone := r != nil && r.Voter != voter.ID || v.silence[voter.Name] >= next.silentAfter()+idleTick
 		switch {
-		case gone || voting == topology.Seats && next.canRelease(i, v.present):
+		case gone || voting == topology.Replicas && next.canRelease(i, v.present):
 			// The leader goes last, or two that drain would pass the lead back and forth.
 			if voter.ID == t.id {
 				resign = true

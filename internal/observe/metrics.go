@@ -31,7 +31,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.gauge("hot_key_commands_per_second", "The most used keys, estimated from a sample.", k.PerSecond, "key", k.Key)
 	}
 	out.counters(report)
-	out.seats(report)
+	out.replicas(report)
 	sizes, _ := c.readMeters()
 	out.tokens(sizes)
 	if m := c.source.Map(); m != nil {
@@ -99,16 +99,16 @@ func (s sink) tokens(sizes *tokenSizes) {
 	s.gauge("largest_token_bytes", "The largest token since the node started.", float64(sizes.largest.Load()))
 }
 
-func (s sink) seats(report *survey.Report) {
+func (s sink) replicas(report *survey.Report) {
 	var serving, onePeer, noPeer, keys, unsettled float64
-	for _, seat := range report.Seats {
-		serving += one(seat.Serving)
-		onePeer += one(seat.Peers == 1)
-		noPeer += one(seat.Peers == 0)
-		keys += float64(seat.Keys)
-		unsettled += float64(seat.Unsettled)
+	for _, replica := range report.Replicas {
+		serving += one(replica.Serving)
+		onePeer += one(replica.Peers == 1)
+		noPeer += one(replica.Peers == 0)
+		keys += float64(replica.Keys)
+		unsettled += float64(replica.Unsettled)
 	}
-	s.gauge("seats", "Seats that the node holds or is taking.", float64(len(report.Seats)))
+	s.gauge("seats", "Seats that the node holds or is taking.", float64(len(report.Replicas)))
 	s.gauge("seats_serving", "Seats that answer reads.", serving)
 	s.gauge("seats_with_one_peer", "Seats that hear only one of the other two.", onePeer)
 	s.gauge("seats_alone", "Seats that hear neither of the other two, and so cannot acknowledge writes.", noPeer)

@@ -14,40 +14,40 @@ import (
 )
 
 // The CLUSTER commands describe the node's own region in Redis Cluster's
-// terms, so that clients go straight to a seat. It is only advice: any node
+// terms, so that clients go straight to a replica. It is only advice: any node
 // takes any key.
 
-// slotRange is slots with their seats. Clients send to the first.
+// slotRange is slots with their replicas. Clients send to the first.
 type slotRange struct {
 	first, last int
-	seats       [topology.Seats]topology.NodeID
+	replicas    [topology.Replicas]topology.NodeID
 }
 
-// slotRanges lists a region's slots. The seats of a trio are equals, so each
-// comes first for a third of the trio's slots, unless it is down.
+// slotRanges lists a region's slots. The replicas of a replica set are equals, so each
+// comes first for a third of the replica set's slots, unless it is down.
 func slotRanges(m *topology.Map, self topology.NodeID, down map[topology.NodeID]bool) []slotRange {
-	var trios []slotRange
+	var replicaSets []slotRange
 	for s := range keyspace.Shard(m.Shards) {
 		var r slotRange
 		r.first, r.last = s.SlotRange(m.Shards)
-		for i, seat := range m.Group(self.Region(), s) {
-			if r.seats[i] = seat.Holder.Node; r.seats[i] == 0 {
+		for i, replica := range m.Group(self.Region(), s) {
+			if r.replicas[i] = replica.Holder.Node; r.replicas[i] == 0 {
 				return nil
 			}
 		}
-		if n := len(trios); n > 0 && trios[n-1].seats == r.seats {
-			trios[n-1].last = r.last
+		if n := len(replicaSets); n > 0 && replicaSets[n-1].replicas == r.replicas {
+			replicaSets[n-1].last = r.last
 		} else {
-			trios = append(trios, r)
+			replicaSets = append(replicaSets, r)
 		}
 	}
 	var ranges []slotRange
-	for _, trio := range trios {
-		size := trio.last - trio.first + 1
-		for i := range topology.Seats {
-			r := slotRange{first: trio.first + size*i/topology.Seats, last: trio.first + size*(i+1)/topology.Seats - 1}
-			copy(r.seats[:], slices.Concat(trio.seats[i:], trio.seats[:i]))
-			slices.SortStableFunc(r.seats[:], func(a, b topology.NodeID) int { return cmp.Compare(bit(down[a]), bit(down[b])) })
+	for _, replicaSet := range replicaSets {
+		size := replicaSet.last - replicaSet.first + 1
+		for i := range topology.Replicas {
+			r := slotRange{first: replicaSet.first + size*i/topology.Replicas, last: replicaSet.first + size*(i+1)/topology.Replicas - 1}
+			copy(r.replicas[:], slices.Concat(replicaSet.replicas[i:], replicaSet.replicas[:i]))
+			slices.SortStableFunc(r.replicas[:], func(a, b topology.NodeID) int { return cmp.Compare(bit(down[a]), bit(down[b])) })
 			if r.first <= r.last {
 				ranges = append(ranges, r)
 			}
@@ -75,7 +75,7 @@ func (r *region) address(id topology.NodeID) (host string, port int) {
 
 // led returns the ranges in which a node comes first.
 func (r *region) led(id topology.NodeID) []slotRange {
-	return slices.DeleteFunc(slices.Clone(r.ranges), func(s slotRange) bool { return s.seats[0] != id })
+	return slices.DeleteFunc(slices.Clone(r.ranges), func(s slotRange) bool { return s.replicas[0] != id })
 }
 
 func (c *conn) cluster(args [][]byte) error {
@@ -117,8 +117,8 @@ func (c *conn) cluster(args [][]byte) error {
 func (c *conn) clusterSlots(r *region) {
 	c.out = resp.AppendArray(c.out, len(r.ranges))
 	for _, s := range r.ranges {
-		c.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(c.out, 2+len(s.seats)), int64(s.first)), int64(s.last))
-		for _, id := range s.seats {
+		c.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(c.out, 2+len(s.replicas)), int64(s.first)), int64(s.last))
+		for _, id := range s.replicas {
 			host, port := r.address(id)
 			c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 4), host), int64(port))
 			c.out = c.version.AppendMap(resp.AppendBulk(c.out, r.nodeID(id)), 0)

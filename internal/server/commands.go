@@ -27,12 +27,12 @@ type command struct {
 type flags uint8
 
 const (
-	reads    flags = 1 << iota
-	writes         // changes keys
-	noAuth         // works before AUTH
-	noNode         // works while the node is starting
-	deferred       // may be held; see held
-	glanced        // joins the run of glances
+	reads      flags = 1 << iota
+	writes           // changes keys
+	noAuth           // works before AUTH
+	noNode           // works while the node is starting
+	deferred         // may be held; see held
+	localReadd       // joins the run of glances
 )
 
 var (
@@ -48,9 +48,9 @@ var (
 
 func init() {
 	commands = map[string]*command{
-		"wp.get":       {(*conn).wpGet, 3, reads | glanced, 1},
-		"wp.mget":      {(*conn).wpGet, -3, reads | glanced, -2},
-		"wp.view":      {(*conn).wpView, -3, reads | glanced, -2},
+		"wp.get":       {(*conn).wpGet, 3, reads | localReadd, 1},
+		"wp.mget":      {(*conn).wpGet, -3, reads | localReadd, -2},
+		"wp.view":      {(*conn).wpView, -3, reads | localReadd, -2},
 		"wp.load":      {(*conn).wpLoad, 3, reads, 1},
 		"wp.set":       {(*conn).wpSet, -4, writes, 1},
 		"wp.del":       {(*conn).wpDel, -3, writes, 1},
@@ -126,8 +126,8 @@ func wrongArity(name ...[]byte) error {
 
 func (c *conn) dispatch(args [][]byte) {
 	cmd := lookUp(args[0])
-	if cmd == nil || cmd.flags&glanced == 0 {
-		c.runGlances()
+	if cmd == nil || cmd.flags&localReadd == 0 {
+		c.runLocalReads()
 	}
 	if cmd == nil || cmd.flags&deferred == 0 {
 		c.runHeld()
@@ -148,7 +148,7 @@ func (c *conn) dispatch(args [][]byte) {
 		err = cmd.run(c, args)
 	}
 	if err != nil {
-		c.runGlances()
+		c.runLocalReads()
 		c.runHeld()
 		c.fail(err.Error())
 	}

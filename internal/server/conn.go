@@ -52,10 +52,10 @@ type conn struct {
 	calls []*host.Call
 	room  int
 	// unsent says that the last feed left its output for the next.
-	unsent  bool
-	held    held
-	multi   multi
-	glances glances
+	unsent     bool
+	held       held
+	multi      multi
+	localReads localReads
 	// ending is why no more commands are taken.
 	ending error
 
@@ -144,7 +144,7 @@ func (c *conn) handle(data []byte) (used int, err error) {
 			c.feed(true)
 		}
 	}
-	c.runGlances()
+	c.runLocalReads()
 	c.runHeld()
 	clear(c.args[:cap(c.args)]) // they point into a buffer that is not ours
 	c.commands.Add(count)

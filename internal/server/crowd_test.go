@@ -12,7 +12,7 @@ import (
 
 func TestKeysWithAlikeHashesAreRefusedInTime(t *testing.T) {
 	r := start(t)
-	c, shards := r.dial(), r.trio.Hosts[0].Map().Shards
+	c, shards := r.dial(), r.replicaSet.Hosts[0].Map().Shards
 	var hash uint64
 	next := func() string {
 		for {

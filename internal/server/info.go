@@ -43,8 +43,8 @@ func (c *conn) info(args [][]byte) error {
 		visibility, replication = status.WorstLags(c.host.Map())
 	}
 	keys := 0
-	for _, seat := range status.Seats {
-		keys += seat.Keys
+	for _, replica := range status.Replicas {
+		keys += replica.Keys
 	}
 	s := c.server
 	s.mu.Lock()
@@ -62,7 +62,7 @@ func (c *conn) info(args [][]byte) error {
 	section("Stats", "total_connections_received", accepted, "rejected_connections", rejected,
 		"reads", status.Counters.Reads, "writes", status.Counters.Writes, "forwarded", status.Counters.Forwarded,
 		"round_microseconds", status.Round.Duration().Microseconds(), "refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions, "keys", keys, "hedges", status.Counters.Hedges)
-	section("Replication", "role", "master", "seats", len(status.Seats), "ready", bit(status.Ready),
+	section("Replication", "role", "master", "seats", len(status.Replicas), "ready", bit(status.Ready),
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
 		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)

@@ -18,27 +18,27 @@ func TestReadyIsRefusedBeforeThereIsANode(t *testing.T) {
 	}
 }
 
-func TestReadySaysWhetherEverySeatServes(t *testing.T) {
+func TestReadySaysWhetherEveryReplicaServes(t *testing.T) {
 	r := start(t)
 	c := r.dial()
 	c.Expect("WP.READY", "+YES")
 	c.Expect("WP.READY now", "-ERR wrong number of arguments")
 
-	// One seat is granted anew, and cannot take office until its peers have the map.
-	next := *r.trio.Hosts[0].Map()
+	// One replica is granted anew, and cannot take office until its peers have the map.
+	next := *r.replicaSet.Hosts[0].Map()
 	region := *next.Regions[0]
 	region.Version, region.Founding, region.Groups = region.Version+1, false, slices.Clone(region.Groups)
 	for i := range region.Groups[0] {
-		if holder := &region.Groups[0][i].Holder; holder.Node == r.trio.Hosts[0].ID() {
+		if holder := &region.Groups[0][i].Holder; holder.Node == r.replicaSet.Hosts[0].ID() {
 			holder.Grant++
 		}
 	}
 	next.Regions[0] = &region
-	r.trio.Hosts[0].SetMap(&next)
+	r.replicaSet.Hosts[0].SetMap(&next)
 	c.Expect("WP.READY", "+NO")
 	c.Expect("PING", "+PONG")
 
-	for _, peer := range r.trio.Hosts[1:] {
+	for _, peer := range r.replicaSet.Hosts[1:] {
 		peer.SetMap(&next)
 	}
 	hosttest.Eventually(t, "the node is ready again", func() bool { return resptest.Text(c.Do("WP.READY")) == "+YES" })

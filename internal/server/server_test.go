@@ -24,8 +24,8 @@ import (
 
 type rig struct {
 	*Server
-	t    testing.TB
-	trio *hosttest.Trio
+	t          testing.TB
+	replicaSet *hosttest.ReplicaSet
 }
 
 func startBare(t testing.TB, maxClients int) *rig {
@@ -40,8 +40,8 @@ func startBare(t testing.TB, maxClients int) *rig {
 
 func start(t testing.TB) *rig {
 	r := startBare(t, 100)
-	r.trio = hosttest.Start(t, false)
-	h := r.trio.Hosts[0]
+	r.replicaSet = hosttest.Start(t, false)
+	h := r.replicaSet.Hosts[0]
 	r.Attach(h, observe.New(observe.Source{Status: h.Status, Map: h.Map, Links: h.Links}))
 	return r
 }
@@ -94,7 +94,7 @@ func TestBadInputNamesItsCause(t *testing.T) {
 	r := start(t)
 	c := r.dial()
 	good := string(c.Do("WP.MERGE", "new").Text)
-	cluster := r.trio.Hosts[0].Map().Cluster
+	cluster := r.replicaSet.Hosts[0].Map().Cluster
 	foreign := token.Token{Cluster: cluster + 2, Now: stamp.Of(time.Now())}
 	future := token.Token{Cluster: cluster, Now: stamp.Of(time.Now().Add(time.Hour))}
 	for command, want := range map[string]string{
@@ -216,7 +216,7 @@ func TestViewsAndUnorderedReplies(t *testing.T) {
 	}
 
 	c.Expect("WP.UNORDERED", "+OK")
-	if err := errors.Join(r.trio.Stop[1](), r.trio.Stop[2]()); err != nil {
+	if err := errors.Join(r.replicaSet.Stop[1](), r.replicaSet.Stop[2]()); err != nil {
 		t.Fatal(err)
 	}
 	c.Send("WP.SET a 2 new ID *\nECHO past\n")
@@ -229,9 +229,9 @@ func TestViewsAndUnorderedReplies(t *testing.T) {
 
 func TestWaitingWritesOverlapAndFinishAtShutdown(t *testing.T) {
 	r := start(t)
-	c, h := r.dial(), r.trio.Hosts[0]
+	c, h := r.dial(), r.replicaSet.Hosts[0]
 	c.Expect("PING", "+PONG")
-	if err := errors.Join(r.trio.Stop[1](), r.trio.Stop[2]()); err != nil {
+	if err := errors.Join(r.replicaSet.Stop[1](), r.replicaSet.Stop[2]()); err != nil {
 		t.Fatal(err)
 	}
 	const writes = firstWindow / 2
@@ -331,7 +331,7 @@ func TestRefusedTransactionRunsNothing(t *testing.T) {
 	c.Expect("SET k v", "+OK")
 }
 
-func TestSlotsSpreadOverTheTrioAndAvoidADownSeat(t *testing.T) {
+func TestSlotsSpreadOverTheReplicaSetAndAvoidADownReplica(t *testing.T) {
 	region := &topology.Region{}
 	for i := range 6 {
 		region.Nodes = append(region.Nodes, topology.Node{ID: topology.MakeID(0, i+1), Zone: strconv.Itoa(i % 3)})
@@ -341,16 +341,16 @@ func TestSlotsSpreadOverTheTrioAndAvoidADownSeat(t *testing.T) {
 	self, down := region.Nodes[0].ID, region.Nodes[1].ID
 	next, firsts := 0, map[topology.NodeID]bool{}
 	for _, r := range slotRanges(m, self, nil) {
-		if r.first != next || firsts[r.seats[0]] {
+		if r.first != next || firsts[r.replicas[0]] {
 			t.Errorf("after slot %d comes %+v", next-1, r)
 		}
-		next, firsts[r.seats[0]] = r.last+1, true
+		next, firsts[r.replicas[0]] = r.last+1, true
 	}
 	if next != keyspace.Slots || len(firsts) != 6 {
 		t.Errorf("%d nodes come first for %d slots", len(firsts), next)
 	}
 	for _, r := range slotRanges(m, self, map[topology.NodeID]bool{down: true}) {
-		if r.seats[0] == down || r.seats[1] == down {
+		if r.replicas[0] == down || r.replicas[1] == down {
 			t.Errorf("the down seat is not last in %+v", r)
 		}
 	}

@@ -16,7 +16,7 @@ import (
 //
 //	format (1 byte), cluster (4), now (7), era (varint),
 //	visited (1), region mask (1), now-cut (varint) for each region in the mask,
-//	for each recent write: region, seat and tag (2), now-safe (varint),
+//	for each recent write: region, replica and tag (2), now-safe (varint),
 //	the low half of the XXH64 of all that (4).
 const (
 	format      = 1
@@ -117,7 +117,7 @@ func (t *Token) parseTimes(b []byte) bool {
 			return false
 		}
 		id := binary.LittleEndian.Uint16(b)
-		w := Write{Tag: id & (1<<tagBits - 1), Seat: uint8(id >> tagBits & 3), Region: stamp.Region(id >> (tagBits + 2))}
+		w := Write{Tag: id & (1<<tagBits - 1), Replica: uint8(id >> tagBits & 3), Region: stamp.Region(id >> (tagBits + 2))}
 		if w.Safe, b, ok = t.parseAge(b[2:]); !ok || w.Safe < last {
 			return false
 		}
@@ -156,7 +156,7 @@ func (t *Token) Append(dst []byte) []byte {
 		}
 	}
 	for _, w := range t.Recent() {
-		b = binary.LittleEndian.AppendUint16(b, w.Tag|uint16(w.Seat)<<tagBits|uint16(w.Region)<<(tagBits+2))
+		b = binary.LittleEndian.AppendUint16(b, w.Tag|uint16(w.Replica)<<tagBits|uint16(w.Region)<<(tagBits+2))
 		b = binary.AppendUvarint(b, uint64(now-w.Safe))
 	}
 	return encoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, checksum(b)))

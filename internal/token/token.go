@@ -44,8 +44,8 @@ type Write struct {
 	Safe   stamp.Time
 	Tag    uint16 // see TagOf
 	Region stamp.Region
-	// Seat is the one whose log has the write.
-	Seat uint8
+	// Replica is the one whose log has the write.
+	Replica uint8
 }
 
 const tagBits = 11
@@ -137,7 +137,7 @@ func (t *Token) adopt(more []Write) {
 	var buf [2 * MaxRecent]Write
 	all := append(append(buf[:0], t.Recent()...), more...)
 	slices.SortFunc(all, func(a, b Write) int {
-		return cmp.Or(cmp.Compare(a.Safe, b.Safe), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.Seat, b.Seat))
+		return cmp.Or(cmp.Compare(a.Safe, b.Safe), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Tag, b.Tag), cmp.Compare(a.Replica, b.Replica))
 	})
 	all = slices.Compact(all)
 	for ; len(all) > MaxRecent; all = all[1:] {

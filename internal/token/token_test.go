@@ -24,7 +24,7 @@ func TestSixRegionsFitIn128BytesWhateverTheTimes(t *testing.T) {
 
 func TestTextKeepsEveryField(t *testing.T) {
 	want := Token{Cluster: 9, Era: 500, Now: 1000, Cut: stamp.Vector{700, 0, 800}, Visited: 5}
-	want.Wrote(Write{Safe: 900, Tag: 1<<tagBits - 1, Region: 7, Seat: 2})
+	want.Wrote(Write{Safe: 900, Tag: 1<<tagBits - 1, Region: 7, Replica: 2})
 	if got, err := Parse([]byte(want.String())); err != nil || got != want {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)
 	}

@@ -65,7 +65,7 @@ func sortDeep(v resp.Value) {
 
 func TestRepliesMatchValkeys(t *testing.T) {
 	valkey := startValkey(t)
-	// The fourth node holds no seat, so everything is forwarded.
+	// The fourth node holds no replica, so everything is forwarded.
 	waypoint := resptest.Dial(t, devtest.Start(t, devtest.Options{Nodes: 4}).Node("us-east-4").Addr)
 	for _, protocol := range []string{"2", "3"} {
 		if ours, theirs := waypoint.Do("HELLO", protocol), valkey.Do("HELLO", protocol); ours.Kind != theirs.Kind || len(ours.Elems) > len(theirs.Elems) {

@@ -21,20 +21,20 @@ func (r *rig) holders() func(key string) []string {
 		return region != nil && region.Name == r.file.Nodes[0].Region
 	})
 	return func(key string) (nodes []string) {
-		for _, seat := range m.Regions[region].Groups[keyspace.ShardOf([]byte(key), m.Shards)] {
-			n, _ := m.Node(seat.Holder.Node)
+		for _, replica := range m.Regions[region].Groups[keyspace.ShardOf([]byte(key), m.Shards)] {
+			n, _ := m.Node(replica.Holder.Node)
 			nodes = append(nodes, n.Name)
 		}
 		return nodes
 	}
 }
 
-func TestSeatsDestroyed(t *testing.T) {
+func TestReplicasDestroyed(t *testing.T) {
 	// The first shard's group also computes its region's cut and keeps its time.
 	const inFirstShard, inLastShard = "3560", "a"
 	for _, c := range []struct {
 		name, key string
-		seats     int
+		replicas  int
 		// emptied nodes come back without their disks. Others are gone for good.
 		emptied bool
 	}{
@@ -48,7 +48,7 @@ func TestSeatsDestroyed(t *testing.T) {
 			r := start(t, 2, 6)
 			holders := r.holders()
 			group := holders(c.key)
-			r.destroy(group, group[:c.seats], c.emptied, func(key string) bool { return slices.Contains(holders(key), group[0]) })
+			r.destroy(group, group[:c.replicas], c.emptied, func(key string) bool { return slices.Contains(holders(key), group[0]) })
 		})
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // canaries are keys written once, before a story, to every shard. Bench rewrites
-// its keys, which could hide a seat that was copied short.
+// its keys, which could hide a replica that was copied short.
 type canaries struct {
 	*rig
 	token string

@@ -20,7 +20,7 @@ func (c canaries) afterRecovery() {
 	c.await("a new session sees every canary", func(*control.State, control.Present) bool { return c.read(addr, "new") == nil })
 }
 
-func TestRecoverTwoSeatsGone(t *testing.T) {
+func TestRecoverTwoReplicasGone(t *testing.T) {
 	r := start(t, 6)
 	canaries := r.plant()
 	r.run("recover", home)
@@ -30,7 +30,7 @@ func TestRecoverTwoSeatsGone(t *testing.T) {
 	canaries.afterRecovery()
 }
 
-func TestRecoverAllSeatsWiped(t *testing.T) {
+func TestRecoverAllReplicasWiped(t *testing.T) {
 	r := start(t, 3)
 	canaries := r.plant()
 	r.must(canaries.read(r.Node("us-west-1").Addr, canaries.token))

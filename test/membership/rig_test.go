@@ -142,7 +142,7 @@ func (r *rig) await(what string, holds func(*control.State, control.Present) boo
 	r.Logf("%s after %.1f s", what, time.Since(began).Seconds())
 }
 
-// whole reports whether every group has three seats serving, and none is to move.
+// whole reports whether every group has three replicas serving, and none is to move.
 func whole(s *control.State, present control.Present) bool {
 	nodes := plan.Index(s.Planned(present))
 	for shard, g := range s.Groups {
@@ -153,10 +153,10 @@ func whole(s *control.State, present control.Present) bool {
 	return s.Target.Remaining(s.Groups) == 0
 }
 
-func (r *rig) seats(name string) int {
+func (r *rig) replicas(name string) int {
 	s, _ := r.survey(home)
 	m, _ := s.Member(name)
-	return s.Seats(m.ID)
+	return s.Replicas(m.ID)
 }
 
 // underLoad tells a story while bookings run. If the story outlasts a run of the

@@ -16,8 +16,8 @@ func TestGrowAndShrink(t *testing.T) {
 		added := r.serve(home, 7, 12)
 		r.run(append([]string{"add"}, added...)...)
 		for _, name := range append(added, "us-east-1") {
-			if seats := r.seats(name); seats != 6 {
-				t.Errorf("%s holds %d of 72 seats", name, seats)
+			if replicas := r.replicas(name); replicas != 6 {
+				t.Errorf("%s holds %d of 72 seats", name, replicas)
 			}
 		}
 		canaries.check(home)
@@ -77,7 +77,7 @@ func TestLeaderKilledDuringAMove(t *testing.T) {
 		r.Fault("kill " + leader)
 		r.await("every group has three copies", whole)
 		r.run(append([]string{"add"}, added...)...)
-		if r.seats(added[1]) == 0 {
+		if r.replicas(added[1]) == 0 {
 			t.Error("the move was not finished")
 		}
 	})

@@ -147,7 +147,7 @@ func (a *Admin) members(ctx context.Context, names []string) ([]batch, error) {
 	return batches, err
 }
 
-// short counts the groups that have fewer than three seats serving.
+// short counts the groups that have fewer than three replicas serving.
 func (r region) short() (groups int) {
 	for shard, g := range r.Groups {
 		if r.nodes.Copies(shard, g) < len(g) {
@@ -172,7 +172,7 @@ func (r region) obstacle() string {
 		return "; the region has no leader"
 	}
 	for _, n := range r.Nodes {
-		if r.present[n.Name] == nil && r.Seats(n.ID) > 0 {
+		if r.present[n.Name] == nil && r.Replicas(n.ID) > 0 {
 			return fmt.Sprintf("; %q does not answer", n.Name)
 		}
 		for shard, g := range r.Groups {

@@ -46,8 +46,8 @@ func (a *Admin) balanced(r region, names []string) bool {
 		return false
 	}
 	for _, name := range names {
-		if m, _ := r.Member(name); r.Seats(m.ID) > 0 {
-			a.say("%s: %q holds %d seats", r.Name, name, r.Seats(m.ID))
+		if m, _ := r.Member(name); r.Replicas(m.ID) > 0 {
+			a.say("%s: %q holds %d seats", r.Name, name, r.Replicas(m.ID))
 		} else {
 			a.say("%s: %q is a spare, until a node dies or spares in three zones make a trio", r.Name, name)
 		}
@@ -55,7 +55,7 @@ func (a *Admin) balanced(r region, names []string) bool {
 	return true
 }
 
-// Drain moves every seat and vote off the named nodes. Once stopped, they leave
+// Drain moves every replica and vote off the named nodes. Once stopped, they leave
 // the map.
 func (a *Admin) Drain(ctx context.Context, names []string) error {
 	batches, err := a.members(ctx, names)
@@ -74,22 +74,22 @@ func (a *Admin) Drain(ctx context.Context, names []string) error {
 }
 
 func (a *Admin) drained(r region, names []string) bool {
-	seats, votes := 0, 0
+	replicas, votes := 0, 0
 	for _, name := range names {
 		if m, ok := r.Member(name); ok {
-			seats += r.Seats(m.ID)
+			replicas += r.Replicas(m.ID)
 		}
 		if r.Votes(name) {
 			votes++
 		}
 	}
 	switch {
-	case seats > 0:
-		a.say("%s: %d seats to move%s", r.Name, seats, r.obstacle())
+	case replicas > 0:
+		a.say("%s: %d seats to move%s", r.Name, replicas, r.obstacle())
 	case votes > 0:
 		a.say("%s: waiting for other nodes to join the council", r.Name)
 	default:
 		a.say("%s: %q drained, and may be stopped", r.Name, names)
 	}
-	return seats+votes == 0
+	return replicas+votes == 0
 }

@@ -15,7 +15,7 @@ import (
 var ErrUnconfirmed = errors.New("nothing was changed; if those nodes or their disks are gone for good, run this again with --accept-loss")
 
 // Recover gives a region a council if it has none, and refounds its groups that
-// have lost two or three seats. It acts only if confirmed.
+// have lost two or three replicas. It acts only if confirmed.
 func (a *Admin) Recover(ctx context.Context, name string, confirmed bool) error {
 	r, err := a.survey(ctx, name)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 // SafeToStop returns nil if the named nodes can all be stopped now, and leave
-// each of their groups with two seats serving.
+// each of their groups with two replicas serving.
 func (a *Admin) SafeToStop(ctx context.Context, names []string) error {
 	batches, err := a.members(ctx, names)
 	if err != nil {
@@ -38,14 +38,14 @@ func (r region) safeToStop(names []string) error {
 	}
 	for shard, g := range r.Groups {
 		rest, touched, moving := g, false, false
-		for i, seat := range g {
-			if stopping[seat.Holder.Node] || stopping[seat.Next.Node] {
-				rest[i], touched = topology.Seat{}, true
-			} else if seat.Next.Node != 0 {
+		for i, replica := range g {
+			if stopping[replica.Holder.Node] || stopping[replica.Next.Node] {
+				rest[i], touched = topology.Replica{}, true
+			} else if replica.Next.Node != 0 {
 				moving = true
 			}
 		}
-		if copies := r.nodes.Copies(shard, rest); touched && copies < topology.Seats-1 {
+		if copies := r.nodes.Copies(shard, rest); touched && copies < topology.Replicas-1 {
 			return fmt.Errorf("shard %d in %s would have only %d of its 3 seats serving", shard, r.Name, copies)
 		} else if touched && moving {
 			return fmt.Errorf("another seat of shard %d in %s is moving", shard, r.Name)
@@ -60,7 +60,7 @@ func (r region) safeToStop(names []string) error {
 			staying++
 		}
 	}
-	if voters > 0 && staying < topology.Seats-1 {
+	if voters > 0 && staying < topology.Replicas-1 {
 		return fmt.Errorf("the council of %s would have only %d of its 3 voters", r.Name, staying)
 	}
 	return nil

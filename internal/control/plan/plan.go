@@ -1,9 +1,9 @@
-// Package plan decides where a region's seats should be, and which of them to
+// Package plan decides where a region's replicas should be, and which of them to
 // move next. Its functions are pure, and change none of their arguments.
 //
 // There are two levels. Retarget keeps the Target, the placement that the
 // region is heading for, and changes as little of it as it can. Step moves the
-// real seats toward it, one seat of a group at a time. Half-moved groups never
+// real replicas toward it, one replica of a group at a time. Half-moved groups never
 // feed back into the Target, so the plan does not chase its own tail.
 package plan
 
@@ -18,23 +18,23 @@ import (
 type Health uint8
 
 const (
-	// Silent nodes keep their seats, and are given no more.
+	// Silent nodes keep their replicas, and are given no more.
 	Silent Health = iota
 	// Alive nodes have reported lately.
 	Alive
-	// Dead nodes have been silent for so long that their seats are rebuilt.
+	// Dead nodes have been silent for so long that their replicas are rebuilt.
 	Dead
 )
 
-// Seats is what a node says of its seats: the Grant under which it serves each
+// Replicas is what a node says of its replicas: the Grant under which it serves each
 // shard, or under which it has been fenced.
-type Seats struct {
+type Replicas struct {
 	Serving    map[keyspace.Shard]uint16 `json:"serving,omitempty"`
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
 	// Waiting lists the rest.
 	Waiting []keyspace.Shard `json:"waiting,omitempty"`
 	// UsedBytes is the memory that they take, and MaxBytes the most that more
-	// seats may bring it to, or zero for no limit.
+	// replicas may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`
 	MaxBytes  int64 `json:"max_bytes,omitempty"`
 }
@@ -42,7 +42,7 @@ type Seats struct {
 // Node is a member as the planner sees it.
 type Node struct {
 	topology.Node
-	Seats
+	Replicas
 	Health   Health
 	Draining bool
 }
@@ -50,39 +50,39 @@ type Node struct {
 func (n Node) open() bool    { return n.Health == Alive && !n.Draining }
 func (n Node) leaving() bool { return n.Health == Dead || n.Draining }
 
-// Trio is the three nodes that should hold a shard, in rising order.
-type Trio [topology.Seats]topology.NodeID
+// ReplicaSet is the three nodes that should hold a shard, in rising order.
+type ReplicaSet [topology.Replicas]topology.NodeID
 
-func (t Trio) has(id topology.NodeID) bool { return slices.Contains(t[:], id) }
+func (t ReplicaSet) has(id topology.NodeID) bool { return slices.Contains(t[:], id) }
 
-func (t Trio) sorted() Trio {
+func (t ReplicaSet) sorted() ReplicaSet {
 	slices.Sort(t[:])
 	return t
 }
 
 // with returns t with the node at i replaced.
-func (t Trio) with(i int, id topology.NodeID) Trio {
+func (t ReplicaSet) with(i int, id topology.NodeID) ReplicaSet {
 	t[i] = id
 	return t.sorted()
 }
 
-// pair is two nodes of a Trio, in rising order.
+// pair is two nodes of a ReplicaSet, in rising order.
 type pair [2]topology.NodeID
 
-func (t Trio) without(i int) pair {
+func (t ReplicaSet) without(i int) pair {
 	a, b := t[(i+1)%len(t)], t[(i+2)%len(t)]
 	return pair{min(a, b), max(a, b)}
 }
 
-func holders(g topology.Group) (t Trio) {
-	for i, seat := range g {
-		t[i] = seat.Holder.Node
+func holders(g topology.Group) (t ReplicaSet) {
+	for i, replica := range g {
+		t[i] = replica.Holder.Node
 	}
 	return t
 }
 
-// Target has a Trio for each shard.
-type Target []Trio
+// Target has a ReplicaSet for each shard.
+type Target []ReplicaSet
 
 // TargetOf returns the Target that groups already meet.
 func TargetOf(groups []topology.Group) Target {
@@ -93,27 +93,27 @@ func TargetOf(groups []topology.Group) Target {
 	return target
 }
 
-// Load counts each node's seats.
+// Load counts each node's replicas.
 func (t Target) Load() map[topology.NodeID]int {
 	load := map[topology.NodeID]int{}
-	for _, trio := range t {
-		for _, id := range trio {
+	for _, replicaSet := range t {
+		for _, id := range replicaSet {
 			load[id]++
 		}
 	}
 	return load
 }
 
-// Remaining counts the seats that have yet to move for groups to meet t.
-func (t Target) Remaining(groups []topology.Group) (seats int) {
+// Remaining counts the replicas that have yet to move for groups to meet t.
+func (t Target) Remaining(groups []topology.Group) (replicas int) {
 	for s, g := range groups {
-		for _, seat := range g {
-			if seat.Next.Node != 0 || !t[s].has(seat.Holder.Node) {
-				seats++
+		for _, replica := range g {
+			if replica.Next.Node != 0 || !t[s].has(replica.Holder.Node) {
+				replicas++
 			}
 		}
 	}
-	return seats
+	return replicas
 }
 
 // Nodes is a region's members.
@@ -144,23 +144,23 @@ func (ns Nodes) Serves(shard int, c topology.Claim) bool {
 	return ok && n.Health == Alive && grant == c.Grant
 }
 
-// HasRoom reports whether a node can take so many seats like those of g. A
+// HasRoom reports whether a node can take so many replicas like those of g. A
 // rebuild that filled it would turn a lost copy into OOM for every writer.
-func (ns Nodes) HasRoom(id topology.NodeID, g topology.Group, seats int) bool {
-	var seatBytes int64
-	for _, seat := range g {
-		if holder := ns.byID[seat.Holder.Node]; len(holder.Serving) > 0 {
-			seatBytes = max(seatBytes, holder.UsedBytes/int64(len(holder.Serving)))
+func (ns Nodes) HasRoom(id topology.NodeID, g topology.Group, replicas int) bool {
+	var replicaBytes int64
+	for _, replica := range g {
+		if holder := ns.byID[replica.Holder.Node]; len(holder.Serving) > 0 {
+			replicaBytes = max(replicaBytes, holder.UsedBytes/int64(len(holder.Serving)))
 		}
 	}
 	n := ns.byID[id]
-	return n.MaxBytes == 0 || n.UsedBytes+int64(seats)*seatBytes <= n.MaxBytes
+	return n.MaxBytes == 0 || n.UsedBytes+int64(replicas)*replicaBytes <= n.MaxBytes
 }
 
-// Copies counts the seats of a group that are being served.
+// Copies counts the replicas of a group that are being served.
 func (ns Nodes) Copies(shard int, g topology.Group) (copies int) {
-	for _, seat := range g {
-		if ns.Serves(shard, seat.Holder) || ns.Serves(shard, seat.Next) {
+	for _, replica := range g {
+		if ns.Serves(shard, replica.Holder) || ns.Serves(shard, replica.Next) {
 			copies++
 		}
 	}

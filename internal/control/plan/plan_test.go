@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-const seatBytes = 1 << 20
+const replicaBytes = 1 << 20
 
 // world is a region whose living nodes serve whatever they are given.
 type world struct {
@@ -43,25 +43,25 @@ func (w *world) add(count, zones int) {
 	}
 }
 
-// view has every holder serve, and every Next whose other seats are active.
+// view has every holder serve, and every Next whose other replicas are active.
 func (w *world) view() Nodes {
-	seats := map[int]int64{}
+	replicas := map[int]int64{}
 	for i := range w.nodes {
 		w.nodes[i].Serving = map[keyspace.Shard]uint16{}
 		for _, g := range w.groups {
 			if _, _, ok := g.Find(w.nodes[i].ID); ok {
-				seats[i]++
+				replicas[i]++
 			}
 		}
-		w.nodes[i].UsedBytes = seats[i] * seatBytes
+		w.nodes[i].UsedBytes = replicas[i] * replicaBytes
 	}
 	ns := Index(w.nodes)
 	for shard, g := range w.groups {
-		for i, seat := range g {
-			ns.byID[seat.Holder.Node].Serving[keyspace.Shard(shard)] = seat.Holder.Grant
+		for i, replica := range g {
+			ns.byID[replica.Holder.Node].Serving[keyspace.Shard(shard)] = replica.Holder.Grant
 			others := holders(g).without(i)
-			if seat.Next.Node != 0 && ns.byID[others[0]].Health == Alive && ns.byID[others[1]].Health == Alive {
-				ns.byID[seat.Next.Node].Serving[keyspace.Shard(shard)] = seat.Next.Grant
+			if replica.Next.Node != 0 && ns.byID[others[0]].Health == Alive && ns.byID[others[1]].Health == Alive {
+				ns.byID[replica.Next.Node].Serving[keyspace.Shard(shard)] = replica.Next.Grant
 			}
 		}
 	}
@@ -75,25 +75,25 @@ func (w *world) step() (changed bool) {
 	w.target = Retarget(w.target, w.groups, ns, true)
 	next := Step(w.groups, w.target, ns, 0)
 	for shard, g := range next {
-		for i, seat := range g {
-			if !ns.joins(seat.Holder.Node, g, i) {
+		for i, replica := range g {
+			if !ns.joins(replica.Holder.Node, g, i) {
 				w.Fatalf("shard %d has two seats in a zone: %v", shard, g)
 			}
 			was := w.groups[shard][i]
-			if seat.Holder != was.Holder && seat.Holder != was.Next || was.Next.Node != 0 && seat.Next.Node == 0 && seat.Holder != was.Next {
-				w.Fatalf("shard %d went from %v to %v", shard, was, seat)
+			if replica.Holder != was.Holder && replica.Holder != was.Next || was.Next.Node != 0 && replica.Next.Node == 0 && replica.Holder != was.Next {
+				w.Fatalf("shard %d went from %v to %v", shard, was, replica)
 			}
-			if seat.Next.Node == 0 || seat.Next == was.Next {
+			if replica.Next.Node == 0 || replica.Next == was.Next {
 				continue
 			}
 			w.moves++
 			for _, earlier := range w.groups[shard] {
-				if seat.Next.Grant <= max(earlier.Holder.Grant, earlier.Next.Grant) {
-					w.Fatalf("shard %d: %v does not outrank %v", shard, seat, earlier)
+				if replica.Next.Grant <= max(earlier.Holder.Grant, earlier.Next.Grant) {
+					w.Fatalf("shard %d: %v does not outrank %v", shard, replica, earlier)
 				}
 			}
 			for j, other := range g {
-				if j != i && (!ns.Serves(shard, other.Holder) || other.Next.Node != 0 && ns.Serves(shard, seat.Holder)) {
+				if j != i && (!ns.Serves(shard, other.Holder) || other.Next.Node != 0 && ns.Serves(shard, replica.Holder)) {
 					w.Fatalf("shard %d moves seat %d while another is out or moving: %v", shard, i, g)
 				}
 			}
@@ -119,10 +119,10 @@ func (w *world) settle() int {
 
 func (w *world) load(node int) int { return TargetOf(w.groups).Load()[w.nodes[node].ID] }
 
-func (w *world) trios() int {
-	set := map[Trio]bool{}
-	for _, trio := range TargetOf(w.groups) {
-		set[trio] = true
+func (w *world) replicaSets() int {
+	set := map[ReplicaSet]bool{}
+	for _, replicaSet := range TargetOf(w.groups) {
+		set[replicaSet] = true
 	}
 	return len(set)
 }
@@ -147,12 +147,12 @@ func TestSilenceMovesNothing(t *testing.T) {
 	w.expect("moves", w.settle(), 0)
 }
 
-func TestSpareTakesAllSeats(t *testing.T) {
+func TestSpareTakesAllReplicas(t *testing.T) {
 	w := newWorld(t, 8, 3, 64)
 	w.nodes[0].Health = Dead
 	w.expect("moves", w.settle(), 32)
 	w.expect("the spare's seats", w.load(6), 32)
-	w.expect("trios", w.trios(), 2)
+	w.expect("trios", w.replicaSets(), 2)
 	w.nodes[0].Health = Alive
 	w.expect("moves once the dead node is back", w.settle(), 0)
 }
@@ -192,15 +192,15 @@ func TestLostMachine(t *testing.T) {
 		lost += w.load(i)
 	}
 	w.expect("moves", w.settle(), lost)
-	t.Logf("%d seats rebuilt; %d trios; busiest node has %d seats", lost, w.trios(), w.busiest())
+	t.Logf("%d seats rebuilt; %d trios; busiest node has %d seats", lost, w.replicaSets(), w.busiest())
 	if w.busiest() > 10 {
 		t.Errorf("a node has %d seats where the mean is 8.5", w.busiest())
 	}
 	for i := range w.nodes {
 		w.nodes[i].Health = Alive
 	}
-	t.Logf("%d moves on return; %d trios; busiest node has %d seats", w.settle(), w.trios(), w.busiest())
-	w.expect("trios", w.trios(), 33)
+	t.Logf("%d moves on return; %d trios; busiest node has %d seats", w.settle(), w.replicaSets(), w.busiest())
+	w.expect("trios", w.replicaSets(), 33)
 	w.expect("busiest", w.busiest(), 8)
 }
 
@@ -209,7 +209,7 @@ func TestGrowAndShrink(t *testing.T) {
 		w := newWorld(t, 6, 3, 64)
 		w.add(6, 3)
 		w.expect("moves to grow", w.settle(), 96)
-		w.expect("trios", w.trios(), 4)
+		w.expect("trios", w.replicaSets(), 4)
 		w.expect("busiest", w.busiest(), 16)
 		moves := 0
 		for i := 6; i < 12; i++ {
@@ -218,12 +218,12 @@ func TestGrowAndShrink(t *testing.T) {
 				moves += w.settle()
 			}
 		}
-		t.Logf("together %v: %d moves to shrink, %d trios", together, moves, w.trios())
+		t.Logf("together %v: %d moves to shrink, %d trios", together, moves, w.replicaSets())
 		if together {
 			w.expect("moves to shrink", moves, 96)
 		}
-		if w.busiest() > 33 || w.trios() > 4 {
-			t.Errorf("together %v: %d trios, and a node with %d seats", together, w.trios(), w.busiest())
+		if w.busiest() > 33 || w.replicaSets() > 4 {
+			t.Errorf("together %v: %d trios, and a node with %d seats", together, w.replicaSets(), w.busiest())
 		}
 	}
 }
@@ -242,7 +242,7 @@ func TestDeathDuringMove(t *testing.T) {
 
 func TestNodeTakesOnlyWhatFits(t *testing.T) {
 	w := newWorld(t, 6, 3, 16)
-	w.nodes[0].Health, w.nodes[3].MaxBytes = Dead, 11*seatBytes
+	w.nodes[0].Health, w.nodes[3].MaxBytes = Dead, 11*replicaBytes
 	w.expect("moves", w.settle(), 3)
 }
 

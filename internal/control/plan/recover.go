@@ -8,11 +8,11 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// Down returns the shards whose groups have fewer than two seats serving. No
+// Down returns the shards whose groups have fewer than two replicas serving. No
 // ordinary move can help them.
 func Down(groups []topology.Group, nodes Nodes) (shards []int) {
 	for shard, g := range groups {
-		if nodes.Copies(shard, g) < topology.Seats-1 {
+		if nodes.Copies(shard, g) < topology.Replicas-1 {
 			shards = append(shards, shard)
 		}
 	}
@@ -20,7 +20,7 @@ func Down(groups []topology.Group, nodes Nodes) (shards []int) {
 }
 
 // Recover gives up the absent holders of the groups that are down, and hands
-// their seats outright to living nodes. Whatever only they held is lost.
+// their replicas outright to living nodes. Whatever only they held is lost.
 // Holders that are all back, but empty, get new Grants: that is how a group
 // tells a recovery from its first start.
 func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]topology.Group, Target, error) {
@@ -29,21 +29,21 @@ func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]
 	for _, shard := range Down(old, nodes) {
 		g := &groups[shard]
 		p.assign(shard, holders(*g).sorted())
-		allBack := !slices.ContainsFunc(g[:], func(s topology.Seat) bool { return nodes.byID[s.Holder.Node].Health != Alive })
-		for i, seat := range g {
-			heir := seat.Holder.Node
+		allBack := !slices.ContainsFunc(g[:], func(s topology.Replica) bool { return nodes.byID[s.Holder.Node].Health != Alive })
+		for i, replica := range g {
+			heir := replica.Holder.Node
 			if nodes.byID[heir].Health != Alive {
 				if heir = p.heir(holders(*g).without(i)); heir == 0 {
-					return nil, nil, fmt.Errorf("no living node is in a zone that can take the place of %s: start one first", nodes.byID[seat.Holder.Node].Name)
+					return nil, nil, fmt.Errorf("no living node is in a zone that can take the place of %s: start one first", nodes.byID[replica.Holder.Node].Name)
 				}
-			} else if _, fenced := nodes.byID[heir].Superseded[keyspace.Shard(shard)]; !fenced && seat.Next.Node == 0 && !allBack {
+			} else if _, fenced := nodes.byID[heir].Superseded[keyspace.Shard(shard)]; !fenced && replica.Next.Node == 0 && !allBack {
 				continue
 			}
 			claim, ok := outrank(*g, heir, floor)
 			if !ok {
 				return nil, nil, fmt.Errorf("shard %d has used up its grants", shard)
 			}
-			g[i] = topology.Seat{Holder: claim}
+			g[i] = topology.Replica{Holder: claim}
 			p.assign(shard, holders(*g).sorted())
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// CopiesPerNode is the most seats that one node is asked to copy at a time.
+// CopiesPerNode is the most replicas that one node is asked to copy at a time.
 const CopiesPerNode = 8
 
 // Step finishes the moves that have been made, redirects those whose node has
@@ -18,11 +18,11 @@ func Step(old []topology.Group, target Target, nodes Nodes, floor uint16) []topo
 	m := &mover{Nodes: nodes, groups: slices.Clone(old), target: target, floor: floor, copying: map[topology.NodeID]int{}}
 	for shard := range m.groups {
 		for i := range m.groups[shard] {
-			seat := &m.groups[shard][i]
-			if m.Serves(shard, seat.Next) {
-				*seat = topology.Seat{Holder: seat.Next}
+			replica := &m.groups[shard][i]
+			if m.Serves(shard, replica.Next) {
+				*replica = topology.Replica{Holder: replica.Next}
 			}
-			m.copying[seat.Next.Node]++
+			m.copying[replica.Next.Node]++
 		}
 	}
 	// Groups that lack a copy get the first claim on each node's pace.
@@ -62,14 +62,14 @@ type mover struct {
 	copying map[topology.NodeID]int
 }
 
-// repair finds a node for a seat that its claimant will never serve. It does
-// not wait for a move of another seat, because that move is waiting for this
-// seat to be active.
+// repair finds a node for a replica that its claimant will never serve. It does
+// not wait for a move of another replica, because that move is waiting for this
+// replica to be active.
 func (m *mover) repair(shard int) {
-	for i, seat := range m.groups[shard] {
-		claim := seat.Holder
-		if seat.Next.Node != 0 {
-			claim = seat.Next
+	for i, replica := range m.groups[shard] {
+		claim := replica.Holder
+		if replica.Next.Node != 0 {
+			claim = replica.Next
 		}
 		claimant := m.byID[claim.Node]
 		grant, fenced := claimant.Superseded[keyspace.Shard(shard)]
@@ -79,8 +79,8 @@ func (m *mover) repair(shard int) {
 			// The claim that fenced it was lost with an earlier council.
 			m.start(shard, i, claim.Node)
 		case claimant.Health != Dead:
-		case m.byID[seat.Holder.Node].Health == Alive:
-			m.start(shard, i, seat.Holder.Node)
+		case m.byID[replica.Holder.Node].Health == Alive:
+			m.start(shard, i, replica.Holder.Node)
 		default:
 			m.advance(shard, i)
 		}
@@ -88,13 +88,13 @@ func (m *mover) repair(shard int) {
 }
 
 func (m *mover) rebalance(shard int) {
-	for _, seat := range m.groups[shard] {
-		if seat.Next.Node != 0 {
+	for _, replica := range m.groups[shard] {
+		if replica.Next.Node != 0 {
 			return
 		}
 	}
-	for i, seat := range m.groups[shard] {
-		if !m.target[shard].has(seat.Holder.Node) && m.othersServe(shard, i) && m.advance(shard, i) {
+	for i, replica := range m.groups[shard] {
+		if !m.target[shard].has(replica.Holder.Node) && m.othersServe(shard, i) && m.advance(shard, i) {
 			return
 		}
 	}
@@ -102,11 +102,11 @@ func (m *mover) rebalance(shard int) {
 
 func (m *mover) othersServe(shard, i int) bool {
 	g := m.groups[shard]
-	g[i] = topology.Seat{}
-	return m.Copies(shard, g) == topology.Seats-1
+	g[i] = topology.Replica{}
+	return m.Copies(shard, g) == topology.Replicas-1
 }
 
-// advance starts to move a seat to a node of the target, if one can take it now.
+// advance starts to move a replica to a node of the target, if one can take it now.
 func (m *mover) advance(shard, i int) bool {
 	g := m.groups[shard]
 	for _, id := range m.target[shard] {
@@ -118,11 +118,11 @@ func (m *mover) advance(shard, i int) bool {
 	return false
 }
 
-// joins reports whether id in seat i would leave g in three zones, whichever
-// way the moves of the other seats end.
+// joins reports whether id in replica i would leave g in three zones, whichever
+// way the moves of the other replicas end.
 func (ns Nodes) joins(id topology.NodeID, g topology.Group, i int) bool {
-	for j, seat := range g {
-		if j != i && !ns.fits(id, pair{seat.Holder.Node, seat.Next.Node}) {
+	for j, replica := range g {
+		if j != i && !ns.fits(id, pair{replica.Holder.Node, replica.Next.Node}) {
 			return false
 		}
 	}
@@ -137,13 +137,13 @@ func (m *mover) start(shard, i int, id topology.NodeID) {
 }
 
 // outrank returns a claim for id that fences all earlier ones. Grants rise
-// across the whole group, so that a report on a seat that the node once had is
-// never taken for one on its new seat. It fails when Grants have run out, since
+// across the whole group, so that a report on a replica that the node once had is
+// never taken for one on its new replica. It fails when Grants have run out, since
 // one that wrapped would fence nothing.
 func outrank(g topology.Group, id topology.NodeID, floor uint16) (topology.Claim, bool) {
 	last := floor
-	for _, seat := range g {
-		last = max(last, seat.Holder.Grant, seat.Next.Grant)
+	for _, replica := range g {
+		last = max(last, replica.Holder.Grant, replica.Next.Grant)
 	}
 	return topology.Claim{Node: id, Grant: last + 1}, last < math.MaxUint16
 }

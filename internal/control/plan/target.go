@@ -8,7 +8,7 @@ import (
 
 // Retarget takes dead and draining nodes out of a Target. If grow is set it
 // also puts idle nodes to work: first in place of nodes that sit in several
-// trios, then as new trios. A seat that fits nowhere else stays where it is.
+// replica sets, then as new replica sets. A replica that fits nowhere else stays where it is.
 func Retarget(old Target, groups []topology.Group, nodes Nodes, grow bool) Target {
 	p := &planner{Nodes: nodes, target: slices.Clone(old), groups: groups, load: old.Load()}
 	p.evacuate()
@@ -16,7 +16,7 @@ func Retarget(old Target, groups []topology.Group, nodes Nodes, grow bool) Targe
 		for _, spare := range p.spares() {
 			p.relieve(spare.ID)
 		}
-		p.level(topology.Trios(p.spares()))
+		p.level(topology.ReplicaSets(p.spares()))
 	}
 	return p.target
 }
@@ -28,7 +28,7 @@ type planner struct {
 	load   map[topology.NodeID]int
 }
 
-func (p *planner) assign(shard int, to Trio) {
+func (p *planner) assign(shard int, to ReplicaSet) {
 	for i := range to {
 		p.load[p.target[shard][i]]--
 		p.load[to[i]]++
@@ -50,10 +50,10 @@ func (p *planner) evacuate() {
 		if !n.leaving() {
 			continue
 		}
-		for shard, trio := range p.target {
-			if i := slices.Index(trio[:], n.ID); i >= 0 {
-				if heir := p.heir(trio.without(i)); heir != 0 {
-					p.assign(shard, trio.with(i, heir))
+		for shard, replicaSet := range p.target {
+			if i := slices.Index(replicaSet[:], n.ID); i >= 0 {
+				if heir := p.heir(replicaSet.without(i)); heir != 0 {
+					p.assign(shard, replicaSet.with(i, heir))
 				}
 			}
 		}
@@ -61,21 +61,21 @@ func (p *planner) evacuate() {
 }
 
 // heir picks a third node for two partners. Best is a spare, or a former spare
-// that sits with nobody else, because then the trio stays a trio. Otherwise the
-// seats are spread by load, leaning to nodes that have links to the partners.
+// that sits with nobody else, because then the replica set stays a replica set. Otherwise the
+// replicas are spread by load, leaning to nodes that have links to the partners.
 func (p *planner) heir(partners pair) topology.NodeID {
 	shared := map[topology.NodeID]int{}
 	linked := map[topology.NodeID][2]int{}
-	for _, trio := range p.target {
-		for _, id := range trio {
+	for _, replicaSet := range p.target {
+		for _, id := range replicaSet {
 			links := linked[id]
 			for i, partner := range partners {
-				if trio.has(partner) {
+				if replicaSet.has(partner) {
 					links[i] = 1
 				}
 			}
 			linked[id] = links
-			if trio.has(partners[0]) && trio.has(partners[1]) {
+			if replicaSet.has(partners[0]) && replicaSet.has(partners[1]) {
 				shared[id]++
 			}
 		}
@@ -99,14 +99,14 @@ func (p *planner) heir(partners pair) topology.NodeID {
 
 // relieve makes a spare the third node of the pair where that evens the load
 // most, measured by the sum of squares. Taking over all that one node has gains
-// nothing by that measure, so whole trios are left alone.
+// nothing by that measure, so whole replica sets are left alone.
 func (p *planner) relieve(spare topology.NodeID) {
 	type place struct{ shard, index int }
 	places := map[pair][]place{}
 	var order []pair
-	for shard, trio := range p.target {
-		for i := range trio {
-			partners := trio.without(i)
+	for shard, replicaSet := range p.target {
+		for i := range replicaSet {
+			partners := replicaSet.without(i)
 			if places[partners] == nil {
 				order = append(order, partners)
 			}
@@ -129,7 +129,7 @@ func (p *planner) relieve(spare topology.NodeID) {
 				held++
 			}
 		}
-		// A node that returns before its seats have all gone keeps the rest.
+		// A node that returns before its replicas have all gone keeps the rest.
 		if gain > 0 && (held > bestHeld || held == bestHeld && gain > bestGain) {
 			best, bestGain, bestHeld = places[partners], gain, held
 		}
@@ -139,19 +139,19 @@ func (p *planner) relieve(spare topology.NodeID) {
 	}
 }
 
-// level hands whole shards from the busiest nodes to fresh trios, until no
+// level hands whole shards from the busiest nodes to fresh replica sets, until no
 // handover would even the load.
-func (p *planner) level(fresh [][topology.Seats]topology.NodeID) {
-	weight := func(t Trio) int { return p.load[t[0]] + p.load[t[1]] + p.load[t[2]] }
+func (p *planner) level(fresh [][topology.Replicas]topology.NodeID) {
+	weight := func(t ReplicaSet) int { return p.load[t[0]] + p.load[t[1]] + p.load[t[2]] }
 	for len(fresh) > 0 {
-		to := Trio(slices.MinFunc(fresh, func(a, b [topology.Seats]topology.NodeID) int { return weight(a) - weight(b) }))
+		to := ReplicaSet(slices.MinFunc(fresh, func(a, b [topology.Replicas]topology.NodeID) int { return weight(a) - weight(b) }))
 		shard := 0
-		for s, trio := range p.target {
-			if weight(trio) >= weight(p.target[shard]) {
+		for s, replicaSet := range p.target {
+			if weight(replicaSet) >= weight(p.target[shard]) {
 				shard = s
 			}
 		}
-		if weight(p.target[shard])-weight(to) <= topology.Seats {
+		if weight(p.target[shard])-weight(to) <= topology.Replicas {
 			return
 		}
 		p.assign(shard, to.sorted())

@@ -10,9 +10,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// DefaultShards suits regions of so many nodes: every trio gets at least four
+// DefaultShards suits regions of so many nodes: every replica set gets at least four
 // shards, so that there is something to move when a node is added.
-func DefaultShards(nodes int) int { return max(12, 4*(nodes/topology.Seats)) }
+func DefaultShards(nodes int) int { return max(12, 4*(nodes/topology.Replicas)) }
 
 // CheckShards says why a cluster cannot have so many shards.
 func CheckShards(shards int) error {
@@ -35,7 +35,7 @@ func (f *File) JoinArgs(n Node, shards int) []string {
 		if other.Region != n.Region {
 			continue
 		}
-		if count++; len(zones) < topology.Seats && !slices.Contains(zones, other.Zone) {
+		if count++; len(zones) < topology.Replicas && !slices.Contains(zones, other.Zone) {
 			zones, near = append(zones, other.Zone), append(near, other.Peer)
 		}
 	}

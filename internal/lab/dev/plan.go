@@ -31,7 +31,7 @@ const (
 	DefaultNodes   = 3
 )
 
-var zones = [topology.Seats]string{"a", "b", "c"}
+var zones = [topology.Replicas]string{"a", "b", "c"}
 
 // plan is the shape of a cluster. It outlasts the processes.
 type plan struct {
@@ -44,8 +44,8 @@ func CheckSize(regions, nodes int) error {
 	switch most := len(clusterfile.TestRegions); {
 	case regions < 1 || regions > most:
 		return fmt.Errorf("--regions is %d, but must be from 1 to %d, the number of test regions", regions, most)
-	case nodes < topology.Seats:
-		return fmt.Errorf("--nodes is %d, but a region needs at least %d, to keep each replica in its own zone", nodes, topology.Seats)
+	case nodes < topology.Replicas:
+		return fmt.Errorf("--nodes is %d, but a region needs at least %d, to keep each replica in its own zone", nodes, topology.Replicas)
 	case nodes > maxNodes:
 		return fmt.Errorf("--nodes is %d, but one machine has ports for at most %d a region", nodes, maxNodes)
 	}

@@ -62,8 +62,8 @@ func (p *Plan) check() error {
 		}
 	}
 	for _, h := range p.Hosts {
-		if serving[h.Region] < topology.Seats {
-			return fmt.Errorf("%s has %d hosts with nodes, but needs %d, so that no machine holds two replicas", h.Region, serving[h.Region], topology.Seats)
+		if serving[h.Region] < topology.Replicas {
+			return fmt.Errorf("%s has %d hosts with nodes, but needs %d, so that no machine holds two replicas", h.Region, serving[h.Region], topology.Replicas)
 		}
 	}
 	if len(serving) > stamp.MaxRegions {

@@ -7,10 +7,10 @@ import (
 
 // ambush makes two takeovers of one group cross, which chance almost never does.
 // When a newcomer sends its fences, one is held up. The other peer answers, and
-// then restarts and takes its own seat again with the help of the old holder.
+// then restarts and takes its own replica again with the help of the old holder.
 func (w *world) ambush(m *machine) {
 	m.mapsFrom = w.now + w.length
-	w.moveSeats(m)
+	w.moveReplicas(m)
 	for _, other := range w.regions[m.region] {
 		other.ambushed = other != m && !other.damaged
 	}
@@ -18,20 +18,20 @@ func (w *world) ambush(m *machine) {
 
 // springAmbush runs before the node's frames leave.
 func (m *machine) springAmbush() {
-	for _, s := range m.node.Status().Seats {
+	for _, s := range m.node.Status().Replicas {
 		if s.State == "taking" {
 			m.ambushed = false
-			m.crossTakeover(s.Shard, s.Seat)
+			m.crossTakeover(s.Shard, s.Replica)
 			return
 		}
 	}
 }
 
-func (m *machine) crossTakeover(shard keyspace.Shard, seat int) {
+func (m *machine) crossTakeover(shard keyspace.Shard, replica int) {
 	w := m.w
 	g, turn := w.groups(m.region)[shard], 1+w.IntN(2)
-	late := w.machine(g[(seat+turn)%topology.Seats].Holder.Node)
-	restarted := w.machine(g[(seat+2*turn)%topology.Seats].Holder.Node)
+	late := w.machine(g[(replica+turn)%topology.Replicas].Holder.Node)
+	restarted := w.machine(g[(replica+2*turn)%topology.Replicas].Holder.Node)
 	if late == m || restarted == m {
 		return
 	}

@@ -66,7 +66,7 @@ type call struct {
 	owed  oracle.Set
 	got   []int
 	// glanced is set if the node answered on the spot.
-	glanced *node.Glance
+	localReadd *node.LocalRead
 }
 
 func (c *call) String() string {
@@ -133,28 +133,28 @@ func (w *world) submit(c *call) {
 	}
 	c.start, m.calls = w.now, append(m.calls, c)
 	w.pending++
-	if !w.glance(c) {
+	if !w.localRead(c) {
 		m.node.Submit(&c.op)
 	}
 	m.leave()
 }
 
-// glance sometimes tries to have a read answered on the spot, as the server does
+// localRead sometimes tries to have a read answered on the spot, as the server does
 // first.
-func (w *world) glance(c *call) bool {
+func (w *world) localRead(c *call) bool {
 	view := c.op.Kind == node.View
 	if !view && (c.op.Kind != node.Get || c.op.Plain || len(c.keys) > 1) || c.final || w.percent(40) {
 		return false
 	}
-	g := &node.Glance{View: view, Keys: c.op.Keys, Token: c.op.Token}
+	g := &node.LocalRead{View: view, Keys: c.op.Keys, Token: c.op.Token}
 	for _, k := range c.keys {
 		g.Spots = append(g.Spots, node.Spot{Hash: keyspace.Hash(w.keys[k].name), Shard: w.keys[k].shard})
 	}
-	if c.m.node.Warm(g.Spots); !c.m.node.Glance(g) {
+	if c.m.node.Warm(g.Spots); !c.m.node.LocalRead(g) {
 		return false
 	}
 	w.count("reads answered at a glance")
-	c.op.Token, c.glanced = g.Token, g
+	c.op.Token, c.localReadd = g.Token, g
 	for _, v := range g.Values {
 		c.op.Results = append(c.op.Results, node.Result{Found: v.Found, Value: slices.Clone(v.Bytes), Expires: v.Expires})
 	}

@@ -94,12 +94,12 @@ func (w *world) groups(r int) []topology.Group {
 	return nil
 }
 
-// serves reports whether a claim's node says that it serves the seat under it.
-// Grants count by seat, and a node with an old map may still sit in another.
-func (w *world) serves(c topology.Claim, shard, seat int) bool {
+// serves reports whether a claim's node says that it serves the replica under it.
+// Grants count by replica, and a node with an old map may still sit in another.
+func (w *world) serves(c topology.Claim, shard, replica int) bool {
 	if m := w.machine(c.Node); m.running() {
-		for _, s := range m.node.Status().Seats {
-			if s.Shard == keyspace.Shard(shard) && s.Seat == seat && s.Grant == c.Grant && s.Serving {
+		for _, s := range m.node.Status().Replicas {
+			if s.Shard == keyspace.Shard(shard) && s.Replica == replica && s.Grant == c.Grant && s.Serving {
 				return true
 			}
 		}
@@ -117,12 +117,12 @@ func (w *world) watch() {
 		founded := len(w.groups(r)) > 0 && w.control.current.Regions[r].Founding
 		for shard, g := range w.groups(r) {
 			served := false
-			for i, seat := range g {
-				served = served || founded && w.serves(seat.Holder, shard, i)
-				if seat.Next.Node != 0 && w.serves(seat.Next, shard, i) {
+			for i, replica := range g {
+				served = served || founded && w.serves(replica.Holder, shard, i)
+				if replica.Next.Node != 0 && w.serves(replica.Next, shard, i) {
 					w.count("moves completed")
-					w.scoutAround(w.machine(seat.Next.Node))
-					w.edit(r, func(region *topology.Region) { region.Groups[shard][i] = topology.Seat{Holder: seat.Next} })
+					w.scoutAround(w.machine(replica.Next.Node))
+					w.edit(r, func(region *topology.Region) { region.Groups[shard][i] = topology.Replica{Holder: replica.Next} })
 				}
 			}
 			founded = founded && served
@@ -141,7 +141,7 @@ func (w *world) watch() {
 	w.after(w.between(ms, 15*ms), w.watch)
 }
 
-// othersSound reports whether the seats of g but one have all their data.
+// othersSound reports whether the replicas of g but one have all their data.
 func (w *world) othersSound(g topology.Group, but int) bool {
 	for i, s := range g {
 		if i != but && (s.Next.Node != 0 || w.machine(s.Holder.Node).damaged) {
@@ -154,16 +154,16 @@ func (w *world) othersSound(g topology.Group, but int) bool {
 // expendable reports whether m may lose its data within the fault budget.
 func (w *world) expendable(m *machine) bool {
 	for _, g := range w.groups(m.region) {
-		if seat, _, ok := g.Find(m.id); ok && !w.othersSound(g, seat) {
+		if replica, _, ok := g.Find(m.id); ok && !w.othersSound(g, replica) {
 			return false
 		}
 	}
 	return true
 }
 
-// moveSeats gives some of m's seats, or seats that m is taking, to others. If a
+// moveReplicas gives some of m's replicas, or replicas that m is taking, to others. If a
 // move is under way, this abandons it.
-func (w *world) moveSeats(m *machine) {
+func (w *world) moveReplicas(m *machine) {
 	all := w.percent(50)
 	for shard, g := range w.groups(m.region) {
 		i, _, ok := g.Find(m.id)
@@ -171,7 +171,7 @@ func (w *world) moveSeats(m *machine) {
 			continue
 		}
 		to := pick(w.dice, w.regions[m.region]...)
-		if seat, _, in := g.Find(to.id); in && seat != i {
+		if replica, _, in := g.Find(to.id); in && replica != i {
 			to = w.machine(g[i].Holder.Node)
 		}
 		if g[i].Next.Node != 0 {
@@ -195,7 +195,7 @@ func (w *world) settled() bool {
 			return false
 		}
 		for _, g := range region.Groups {
-			if slices.ContainsFunc(g[:], func(s topology.Seat) bool { return s.Next.Node != 0 }) {
+			if slices.ContainsFunc(g[:], func(s topology.Replica) bool { return s.Next.Node != 0 }) {
 				return false
 			}
 		}

@@ -111,7 +111,7 @@ func TestARestartAfterADisasterLosesNoSession(t *testing.T) {
 		for _, m := range w.machines {
 			m.stop(ms)
 		}
-		// The nodes that start first have no seat in the shard that was lost.
+		// The nodes that start first have no replica in the shard that was lost.
 		for _, m := range w.machines[:3] {
 			m.start()
 		}
@@ -191,7 +191,7 @@ func TestFormerHoldersWithOldDisksStartNoSecondGroup(t *testing.T) {
 				for range 15 {
 					w.runFor(200 * ms)
 					w.get(pick(w.dice, former...), 0, wrote)
-					if slices.ContainsFunc(former, func(m *machine) bool { return m.node.Status().Seats[0].State == "active" }) {
+					if slices.ContainsFunc(former, func(m *machine) bool { return m.node.Status().Replicas[0].State == "active" }) {
 						w.failf("the former holders have started a second group")
 					}
 				}
@@ -233,8 +233,8 @@ func TestADisasterTakesNothingFromOtherShards(t *testing.T) {
 }
 
 // Region 1 alone holds what region 0 lost, and searches its table for that. All
-// three of its seats move before they have finished.
-func TestASalvageOutlastsTheSeatsThatBeganIt(t *testing.T) {
+// three of its replicas move before they have finished.
+func TestASalvageOutlastsTheReplicasThatBeganIt(t *testing.T) {
 	direct(t, Disaster, []int{3, 6}, func(p *plan) { p.tuning.CopyBytes = 1 }, func(w *world) {
 		writer := w.regions[0][0]
 		w.runFor(second)

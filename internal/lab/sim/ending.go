@@ -28,7 +28,7 @@ func (w *world) finish() {
 		}
 	}
 	// The second counts from when the network is sound, or, if a node has lost
-	// its state or its seat is changing hands, from when all are ready again.
+	// its state or its replica is changing hands, from when all are ready again.
 	from := w.now
 	rebuilding := slices.ContainsFunc(w.machines, (*machine).rebuilding)
 	if w.reckless && w.doomed != 0 && !w.runUntil(w.now+recoverWithin/2, w.settled) {
@@ -71,7 +71,7 @@ func (w *world) finish() {
 
 func (m *machine) rebuilding() bool {
 	return m.node == nil || m.damaged || m.view != m.w.control.current ||
-		slices.ContainsFunc(m.node.Status().Seats, func(s node.SeatStatus) bool { return s.State != "active" })
+		slices.ContainsFunc(m.node.Status().Replicas, func(s node.ReplicaStatus) bool { return s.State != "active" })
 }
 
 func (w *world) awaitReady() {
@@ -97,7 +97,7 @@ func (w *world) awaitSpread(deadline stamp.Time) {
 			status := m.node.Status()
 			status.Cut[m.region] = stamp.Never
 			return !status.Cut.Covers(&goal) ||
-				slices.ContainsFunc(status.Seats, func(s node.SeatStatus) bool {
+				slices.ContainsFunc(status.Replicas, func(s node.ReplicaStatus) bool {
 					return s.State == "active" && (s.Unsettled > 0 || !s.Watermark.Covers(&goal))
 				})
 		})

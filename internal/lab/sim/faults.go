@@ -17,7 +17,7 @@ var harmless = []fault{
 	(*world).stepClock, func(_ *world, m *machine) { m.checkpoint() },
 }
 
-// budgeted faults put a seat out, and strike only where the other two are sound.
+// budgeted faults put a replica out, and strike only where the other two are sound.
 var budgeted = []fault{(*world).loseData, (*world).loseData, (*world).move, (*world).replace, (*world).ambush}
 
 func (w *world) startFaults() {
@@ -283,14 +283,14 @@ func (w *world) move(m *machine) {
 	if other := pick(w.dice, w.machines...); w.percent(30) {
 		other.mapsFrom = w.now + w.faultSpan()
 	}
-	w.moveSeats(m)
+	w.moveReplicas(m)
 	// A takeover is over in a moment, so other faults must be aimed at it.
 	for range w.IntN(3) {
 		w.after(w.spread(100, 50*ms), func() { w.strikeWith(w.mild, pick(w.dice, w.regions[m.region]...)) })
 	}
 }
 
-// replace moves the seats of a node that has gone silent.
+// replace moves the replicas of a node that has gone silent.
 func (w *world) replace(m *machine) {
 	pick(w.dice, (*world).crash, (*world).pauseNode, (*world).isolate)(w, m)
 	w.move(m)

@@ -69,7 +69,7 @@ func TestARestartWithdrawsNoFill(t *testing.T) {
 	})
 }
 
-// The delete came so soon after the value that the seats keep only a bound on that
+// The delete came so soon after the value that the replicas keep only a bound on that
 // value's stamp. In a replay the bound must not reach into the region that was cut off.
 func TestARestartWithdrawsNoFillMadeDuringACut(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {

@@ -80,7 +80,7 @@ func TestAPausedPlaneIsRepairedWhenTheCutNeedsIt(t *testing.T) {
 	flow(t, []int{3, 3}, asItIs, func(w *world) {
 		w.load(w.regions[0][2], 1000, 4*ms)
 		w.runFor(second)
-		// Region 1 is left with one seat that has a plane, and one that has none.
+		// Region 1 is left with one replica that has a plane, and one that has none.
 		w.pauseFor(w.regions[0][0], second)
 		w.pauseFor(w.regions[1][1], second)
 		for range 90 {

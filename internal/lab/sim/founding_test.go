@@ -8,8 +8,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// A trio is put back to a moment when its map said Founding, and hears from nobody
-// who knows that its seats have moved since.
+// A replica set is put back to a moment when its map said Founding, and hears from nobody
+// who knows that its replicas have moved since.
 func TestAStaleMapThatSaysFoundingStartsNoSecondGroup(t *testing.T) {
 	for name, recovered := range map[string]bool{"the first map": false, "a map from a recovery": true} {
 		t.Run(name, func(t *testing.T) {
@@ -46,8 +46,8 @@ func TestARecoveryNeedsNoMajorityOfNodes(t *testing.T) {
 		w.rebuiltFrom = w.now
 		w.edit(0, func(region *topology.Region) {
 			region.Founding = true
-			for seat, m := range heirs {
-				region.Groups[1][seat].Holder = topology.Claim{Node: m.id, Grant: 2}
+			for replica, m := range heirs {
+				region.Groups[1][replica].Holder = topology.Claim{Node: m.id, Grant: 2}
 			}
 		})
 		if !w.runUntil(w.now+recoverWithin, func() bool { return !slices.ContainsFunc(heirs, (*machine).rebuilding) }) {
@@ -70,13 +70,13 @@ func (c *control) firstMap() *topology.Map {
 	return nil
 }
 
-// moveGroup moves the seats of the first shard to other machines, one at a time.
+// moveGroup moves the replicas of the first shard to other machines, one at a time.
 func (w *world) moveGroup(to []*machine) {
-	for seat, m := range to {
-		claim := topology.Claim{Node: m.id, Grant: w.groups(m.region)[0][seat].Holder.Grant + 1}
-		w.edit(m.region, func(region *topology.Region) { region.Groups[0][seat].Next = claim })
-		if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(m.region)[0][seat].Holder.Node == m.id }) {
-			w.failf("seat %d has not moved", seat)
+	for replica, m := range to {
+		claim := topology.Claim{Node: m.id, Grant: w.groups(m.region)[0][replica].Holder.Grant + 1}
+		w.edit(m.region, func(region *topology.Region) { region.Groups[0][replica].Next = claim })
+		if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(m.region)[0][replica].Holder.Node == m.id }) {
+			w.failf("seat %d has not moved", replica)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func addSamples(f *testing.F, watch func(opts *Options, see func([]byte))) {
 	smallWorld(opts).play()
 }
 
-// smallWorld always has the same two regions, so that samples name its seats.
+// smallWorld always has the same two regions, so that samples name its replicas.
 func smallWorld(opts Options) *world {
 	w := newWorld(1, opts)
 	w.scenario, w.nodes, w.lateRegion, w.length, w.skew = Chaos, []int{3, 3}, false, 60*ms, 0

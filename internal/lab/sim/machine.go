@@ -57,7 +57,7 @@ func (m *machine) String() string { return fmt.Sprintf("%c%d", 'A'+m.region, m.i
 func (w *world) buildMachines() {
 	for r, n := range w.nodes {
 		for i := range n {
-			m := &machine{w: w, id: topology.MakeID(stamp.Region(r), i+1), index: len(w.machines), region: r, zone: i % topology.Seats}
+			m := &machine{w: w, id: topology.MakeID(stamp.Region(r), i+1), index: len(w.machines), region: r, zone: i % topology.Replicas}
 			m.tick, m.flush = m.onTick, m.onFlush
 			m.damaged, m.driftPPM = true, w.between(-200, 200)
 			if w.percent(50) {
@@ -257,8 +257,8 @@ func (m *machine) lull() {
 func (m *machine) logState() {
 	status := m.node.Status()
 	state := fmt.Appendf(nil, "ready %t", status.Ready)
-	for _, s := range status.Seats {
-		state = fmt.Appendf(state, "; shard %d seat %d grant %d %s", s.Shard, s.Seat, s.Grant, s.State)
+	for _, s := range status.Replicas {
+		state = fmt.Appendf(state, "; shard %d seat %d grant %d %s", s.Shard, s.Replica, s.Grant, s.State)
 		if s.Serving {
 			state = append(state, " serving"...)
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// A seat takes a write, and leaves office before it hears the outcome. The other
+// A replica takes a write, and leaves office before it hears the outcome. The other
 // two are full by then.
 func TestAWriteThatMayHaveLandedGetsNoOOM(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {

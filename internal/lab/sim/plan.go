@@ -15,9 +15,9 @@ type Scenario string
 const (
 	// Chaos mixes all faults, within the budget under which nothing may be lost.
 	Chaos Scenario = "chaos"
-	// Disaster destroys two or three seats of a group.
+	// Disaster destroys two or three replicas of a group.
 	Disaster Scenario = "disaster"
-	// Outage takes out one node or zone, or moves a seat, on a sound network.
+	// Outage takes out one node or zone, or moves a replica, on a sound network.
 	// Clients of other nodes must not notice.
 	Outage Scenario = "outage"
 	// Partition cuts a region off, or two regions from each other, on an
@@ -57,7 +57,7 @@ type plan struct {
 	scouts int
 
 	faultGap stamp.Time
-	// reckless lets any number of seats lose their data, at any time.
+	// reckless lets any number of replicas lose their data, at any time.
 	reckless bool
 	// exodus moves a whole group away from nodes that do not hear of it for seconds.
 	exodus bool

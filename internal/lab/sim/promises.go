@@ -16,7 +16,7 @@ const (
 	convergeWithin = second
 	recoverWithin  = 10 * second
 	// visibleWithin is how soon new sessions must see a write while a node is
-	// out or a link is cut. A seat may serve a view that is up to a second old.
+	// out or a link is cut. A replica may serve a view that is up to a second old.
 	visibleWithin = 1300 * ms
 	// rerouteWithin is how long a cut may refuse sessions that change region.
 	rerouteWithin = second

@@ -19,7 +19,7 @@ func TestFarCopiesHandOverUnderSteadyWrites(t *testing.T) {
 		behind := func(m *machine) bool {
 			status := m.node.Status()
 			status.Cut[m.region] = stamp.Never
-			status.Cut.Limit(&status.Seats[0].Watermark)
+			status.Cut.Limit(&status.Replicas[0].Watermark)
 			return slices.Min(status.Cut[:len(w.regions)]) < status.Now-300*ms
 		}
 		for _, m := range w.machines {
@@ -74,7 +74,7 @@ func TestOneWayCutWhoseOtherDirectionDiesLate(t *testing.T) {
 
 func retiring(p *plan) { p.retires, p.gone, p.shards = true, true, 2 }
 
-func TestARetiredRegionsLastWriteReachesEverySeat(t *testing.T) {
+func TestARetiredRegionsLastWriteReachesEveryReplica(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, retiring, func(w *world) {
 		// Only one plane brings the write, and with no watermark: entries that
 		// its sender cannot commit hold that back.
@@ -136,7 +136,7 @@ func TestFillsLandAfterARegionIsSealed(t *testing.T) {
 	})
 }
 
-func TestSeatsServeAfterARestartBetweenTwoCuts(t *testing.T) {
+func TestReplicasServeAfterARestartBetweenTwoCuts(t *testing.T) {
 	direct(t, Chaos, []int{4, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
 		group, witness := w.regions[0][:3], w.regions[0][3]
 		mend := w.isolateRegion(1)
@@ -144,7 +144,7 @@ func TestSeatsServeAfterARestartBetweenTwoCuts(t *testing.T) {
 		mend()
 		w.runUntil(w.now+second, func() bool { return witness.node.Status().Cut[1] > witness.clock()-second })
 		defer w.isolateRegion(1)()
-		// The cut lives on in the seat that is spared.
+		// The cut lives on in the replica that is spared.
 		for _, m := range group[1:] {
 			m.stop(ms)
 			m.start()

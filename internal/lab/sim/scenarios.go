@@ -32,7 +32,7 @@ func (w *world) outage() {
 		case 4:
 			w.stepClock(m)
 		default:
-			w.moveSeats(m)
+			w.moveReplicas(m)
 		}
 	}
 }
@@ -50,16 +50,16 @@ func (w *world) partition() {
 	}
 }
 
-// disaster destroys two or three seats of a group at once. The nodes come back
+// disaster destroys two or three replicas of a group at once. The nodes come back
 // with what is left of their disks, or an operator replaces them.
 func (w *world) disaster() {
 	r := w.IntN(len(w.regions))
 	group := pick(w.dice, w.groups(r)...)
 	spared := pick(w.dice, 0, 1, 2, -1, -1)
 	var victims []*machine
-	for i, seat := range group {
+	for i, replica := range group {
 		if i != spared {
-			victims = append(victims, w.machine(seat.Holder.Node))
+			victims = append(victims, w.machine(replica.Holder.Node))
 		}
 	}
 	w.strike("disaster", victims)
@@ -89,7 +89,7 @@ func (w *world) disaster() {
 	}
 	w.undoAfter(d, func() {
 		w.rebuiltFrom = w.now
-		if operator || empty == topology.Seats {
+		if operator || empty == topology.Replicas {
 			w.giveUp(r, group, victims)
 		}
 		for _, m := range victims {
@@ -105,10 +105,10 @@ func (w *world) giveUp(r int, group topology.Group, victims []*machine) {
 	w.edit(r, func(region *topology.Region) {
 		region.Founding = true
 		for shard, g := range region.Groups {
-			for i, seat := range g {
-				if g == group && slices.Contains(victims, w.machine(seat.Holder.Node)) {
-					seat.Holder.Grant = max(seat.Holder.Grant, seat.Next.Grant) + 1
-					region.Groups[shard][i] = topology.Seat{Holder: seat.Holder}
+			for i, replica := range g {
+				if g == group && slices.Contains(victims, w.machine(replica.Holder.Node)) {
+					replica.Holder.Grant = max(replica.Holder.Grant, replica.Next.Grant) + 1
+					region.Groups[shard][i] = topology.Replica{Holder: replica.Holder}
 				}
 			}
 		}
@@ -119,7 +119,7 @@ func (w *world) giveUp(r int, group topology.Group, victims []*machine) {
 func (w *world) giveUpEmptied() {
 	for r := range w.regions {
 		for shard, g := range w.groups(r) {
-			if !slices.ContainsFunc(g[:], func(s topology.Seat) bool { return w.machine(s.Holder.Node).holds(shard) }) {
+			if !slices.ContainsFunc(g[:], func(s topology.Replica) bool { return w.machine(s.Holder.Node).holds(shard) }) {
 				w.giveUp(r, g, w.regions[r])
 			}
 		}
@@ -127,27 +127,27 @@ func (w *world) giveUpEmptied() {
 }
 
 func (m *machine) holds(shard int) bool {
-	return slices.ContainsFunc(m.node.Status().Seats, func(s node.SeatStatus) bool {
+	return slices.ContainsFunc(m.node.Status().Replicas, func(s node.ReplicaStatus) bool {
 		return int(s.Shard) == shard && s.Watermark[m.region] != 0
 	})
 }
 
-// moveInTurn moves a group's seats from seat on, each once the last has ended.
+// moveInTurn moves a group's replicas from replica on, each once the last has ended.
 // The old holders keep their old map, and so might form a group of their own.
-func (w *world) moveInTurn(seat int) {
-	if w.healed || seat == topology.Seats {
+func (w *world) moveInTurn(replica int) {
+	if w.healed || replica == topology.Replicas {
 		return
 	}
-	if g := w.groups(0)[0]; w.othersSound(g, seat) {
-		if seat == 0 {
+	if g := w.groups(0)[0]; w.othersSound(g, replica) {
+		if replica == 0 {
 			for _, s := range g {
 				w.machine(s.Holder.Node).mapsFrom = w.now + w.between(second, 5*second)
 			}
 		}
-		w.strike("move of a whole group", seat)
-		moved, claim := seat, topology.Claim{Node: w.regions[0][topology.Seats+seat].id, Grant: 2}
+		w.strike("move of a whole group", replica)
+		moved, claim := replica, topology.Claim{Node: w.regions[0][topology.Replicas+replica].id, Grant: 2}
 		w.edit(0, func(region *topology.Region) { region.Groups[0][moved].Next = claim })
-		seat++
+		replica++
 	}
-	w.after(20*ms, func() { w.moveInTurn(seat) })
+	w.after(20*ms, func() { w.moveInTurn(replica) })
 }

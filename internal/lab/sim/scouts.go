@@ -24,7 +24,7 @@ func (w *world) scout(m *machine) {
 	w.sendRead(first, 0)
 }
 
-// scoutAround sends scouts to a node that has just begun to serve a seat.
+// scoutAround sends scouts to a node that has just begun to serve a replica.
 func (w *world) scoutAround(m *machine) {
 	for range min(w.scouts, 4) {
 		w.after(w.spread(10, 60*ms), func() { w.scout(m) })

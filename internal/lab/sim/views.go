@@ -41,8 +41,8 @@ func fit(parts []*call) bool {
 			return false
 		}
 		until := part.op.Until()
-		if part.glanced != nil {
-			until = part.glanced.Until
+		if part.localReadd != nil {
+			until = part.localReadd.Until
 		}
 		views.Add(&part.op.Token, &until)
 	}

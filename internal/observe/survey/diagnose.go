@@ -25,8 +25,8 @@ type Problem struct {
 const (
 	// HighLag is too much between two regions, however far apart.
 	HighLag = Lag(time.Second)
-	// seatLag is how far a node's seats may trail the region's median seat.
-	seatLag     = Lag(400 * time.Millisecond)
+	// replicaLag is how far a node's replicas may trail the region's median replica.
+	replicaLag  = Lag(400 * time.Millisecond)
 	clockOffset = time.Second
 	// tightPercent of the memory limit lies above where eviction holds a node,
 	// and below where writes are refused.
@@ -82,8 +82,8 @@ func (d *diagnosis) silentNodes(region *topology.Region) {
 	}
 }
 
-// slowNodes compares each node's seats with the others of its region, since
-// the regional cut hides one slow seat in three.
+// slowNodes compares each node's replicas with the others of its region, since
+// the regional cut hides one slow replica in three.
 func (d *diagnosis) slowNodes(region *topology.Region) {
 	excess := map[topology.NodeID]Lag{}
 	origin := map[topology.NodeID]string{}
@@ -91,15 +91,15 @@ func (d *diagnosis) slowNodes(region *topology.Region) {
 		worst := map[topology.NodeID]Lag{}
 		var all []Lag
 		for id, report := range d.reports(region) {
-			for _, seat := range report.Seats {
-				if lag := lagOf(report.Now, seat.Watermark[from]); lag != Unknown && seat.State == "active" {
+			for _, replica := range report.Replicas {
+				if lag := lagOf(report.Now, replica.Watermark[from]); lag != Unknown && replica.State == "active" {
 					all, worst[id] = append(all, lag), max(worst[id], lag)
 				}
 			}
 		}
 		usual := median(all)
 		for id, lag := range worst {
-			if lag-usual > max(seatLag, excess[id]) {
+			if lag-usual > max(replicaLag, excess[id]) {
 				excess[id], origin[id] = lag-usual, Printable(source.Name)
 			}
 		}

@@ -15,7 +15,7 @@ const linkQueueBytes = 4 << 20
 type pair struct{ from, to topology.NodeID }
 
 // replicating returns the pairs of nodes that talk even in an idle cluster:
-// the seats of a group, and those of one number in different regions.
+// the replicas of a group, and those of one number in different regions.
 func (s *Survey) replicating() map[pair]bool {
 	pairs := map[pair]bool{}
 	for a, here := range s.regions() {

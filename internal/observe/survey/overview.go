@@ -27,7 +27,7 @@ type Region struct {
 	Name  string `json:"name"`
 	Nodes int    `json:"nodes"`
 	Ready int    `json:"ready"`
-	// Whole counts the shards whose three seats all serve.
+	// Whole counts the shards whose three replicas all serve.
 	Whole       int   `json:"whole_shards"`
 	Keys        int   `json:"keys"`
 	MemoryBytes int64 `json:"memory_bytes"`
@@ -38,24 +38,24 @@ type Region struct {
 	Groups []Group `json:"groups"`
 }
 
-// Group is a run of shards whose seats are on the same nodes, in the same state.
+// Group is a run of shards whose replicas are on the same nodes, in the same state.
 type Group struct {
-	FirstShard int                  `json:"first_shard"`
-	LastShard  int                  `json:"last_shard"`
-	Seats      [topology.Seats]Seat `json:"seats"`
-	Serving    int                  `json:"serving"`
+	FirstShard int                        `json:"first_shard"`
+	LastShard  int                        `json:"last_shard"`
+	Replicas   [topology.Replicas]Replica `json:"seats"`
+	Serving    int                        `json:"serving"`
 }
 
-// Seat is one replica of a Group.
-type Seat struct {
+// Replica is one replica of a Group.
+type Replica struct {
 	Node string `json:"node"`
-	// State is Serving, "silent", "catching up", or a node.SeatStatus's.
+	// State is Serving, "silent", "catching up", or a node.ReplicaStatus's.
 	State string `json:"state"`
-	// MovingTo is the node that is about to take the seat, if any.
+	// MovingTo is the node that is about to take the replica, if any.
 	MovingTo string `json:"moving_to,omitempty"`
 }
 
-// Serving is the State of a healthy Seat.
+// Serving is the State of a healthy Replica.
 const Serving = "serving"
 
 // Lag is how far one place is behind another.
@@ -163,13 +163,13 @@ func (s *Survey) region(r stamp.Region, region *topology.Region) Region {
 		}
 		out.Lag = append(out.Lag, median(lags))
 	}
-	for shard, seats := range region.Groups {
-		group, keys := s.group(shard, seats)
+	for shard, replicas := range region.Groups {
+		group, keys := s.group(shard, replicas)
 		out.Keys += keys
-		if group.Serving == topology.Seats {
+		if group.Serving == topology.Replicas {
 			out.Whole++
 		}
-		if last := len(out.Groups) - 1; last >= 0 && out.Groups[last].Seats == group.Seats {
+		if last := len(out.Groups) - 1; last >= 0 && out.Groups[last].Replicas == group.Replicas {
 			out.Groups[last].LastShard = shard
 		} else {
 			out.Groups = append(out.Groups, group)
@@ -178,18 +178,18 @@ func (s *Survey) region(r stamp.Region, region *topology.Region) Region {
 	return out
 }
 
-func (s *Survey) group(shard int, seats topology.Group) (group Group, keys int) {
+func (s *Survey) group(shard int, replicas topology.Group) (group Group, keys int) {
 	group.FirstShard, group.LastShard = shard, shard
-	for i, seat := range seats {
-		out := Seat{Node: s.name(seat.Holder.Node), State: "silent", MovingTo: s.name(seat.Next.Node)}
-		for _, id := range []topology.NodeID{seat.Holder.Node, seat.Next.Node} {
-			status, ok := s.seat(id, shard)
+	for i, replica := range replicas {
+		out := Replica{Node: s.name(replica.Holder.Node), State: "silent", MovingTo: s.name(replica.Next.Node)}
+		for _, id := range []topology.NodeID{replica.Holder.Node, replica.Next.Node} {
+			status, ok := s.replica(id, shard)
 			switch {
 			case ok && status.Serving:
 				out.State = Serving
-			case ok && id == seat.Holder.Node && status.State == "active":
+			case ok && id == replica.Holder.Node && status.State == "active":
 				out.State = "catching up"
-			case ok && id == seat.Holder.Node:
+			case ok && id == replica.Holder.Node:
 				out.State = Printable(status.State)
 			}
 			keys = max(keys, status.Keys)
@@ -197,21 +197,21 @@ func (s *Survey) group(shard int, seats topology.Group) (group Group, keys int) 
 		if out.State == Serving {
 			group.Serving++
 		}
-		group.Seats[i] = out
+		group.Replicas[i] = out
 	}
 	return group, keys
 }
 
-// seat returns what a node said of its seat in a shard, if the node answered.
-func (s *Survey) seat(id topology.NodeID, shard int) (node.SeatStatus, bool) {
+// replica returns what a node said of its replica in a shard, if the node answered.
+func (s *Survey) replica(id topology.NodeID, shard int) (node.ReplicaStatus, bool) {
 	report := s.Reports[id]
 	if report == nil {
-		return node.SeatStatus{}, false
+		return node.ReplicaStatus{}, false
 	}
-	for _, seat := range report.Seats {
-		if int(seat.Shard) == shard {
-			return seat, true
+	for _, replica := range report.Replicas {
+		if int(replica.Shard) == shard {
+			return replica, true
 		}
 	}
-	return node.SeatStatus{State: "waiting"}, true
+	return node.ReplicaStatus{State: "waiting"}, true
 }

@@ -40,9 +40,9 @@ func healthy(t *testing.T) *Survey {
 			t.Fatal(err)
 		}
 		for shard, group := range region.Groups {
-			for _, seat := range group {
-				report := s.Reports[seat.Holder.Node]
-				report.Seats = append(report.Seats, node.SeatStatus{Shard: keyspace.Shard(shard), State: "active", Serving: true, Watermark: seen, Keys: 10})
+			for _, replica := range group {
+				report := s.Reports[replica.Holder.Node]
+				report.Replicas = append(report.Replicas, node.ReplicaStatus{Shard: keyspace.Shard(shard), State: "active", Serving: true, Watermark: seen, Keys: 10})
 			}
 		}
 		s.Map.Regions[r] = region
@@ -79,7 +79,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 			s.silence(west, syscall.ECONNREFUSED)
 			s.silence(topology.MakeID(1, 42), syscall.ECONNREFUSED)
 		}, []string{"no answer from us-west-41, us-west-42: down", "us-west has fewer than two seats known to serve in shards 52-55"}},
-		"a slow node": {func(s *Survey) { s.Reports[west].Seats[1].Watermark[2] -= 3 * stamp.Second },
+		"a slow node": {func(s *Survey) { s.Reports[west].Replicas[1].Watermark[2] -= 3 * stamp.Second },
 			[]string{"slow: us-west-41, 3.0 s behind the rest of us-west on writes from eu-west"}},
 		"one link": {func(s *Survey) { s.sever(func(a, b topology.NodeID) bool { return a == west && b == east }) },
 			[]string{"link us-east-41 <-> us-west-41: silent"}},
@@ -130,7 +130,7 @@ func TestTextFitsOneScreenAndStaysText(t *testing.T) {
 
 func TestCoverageNamesWhatIsLacking(t *testing.T) {
 	s := healthy(t)
-	s.Reports[topology.MakeID(1, 41)].Seats[0].Watermark[2] = now - 300*stamp.Millisecond
+	s.Reports[topology.MakeID(1, 41)].Replicas[0].Watermark[2] = now - 300*stamp.Millisecond
 	tok := token.Token{Cluster: 7}
 	tok.Wrote(token.Write{Region: 2, Safe: now - 100*stamp.Millisecond})
 	text := s.Coverage(&tok)

@@ -47,7 +47,7 @@ func regionName(m *topology.Map, r stamp.Region) string {
 	return Printable(m.Regions[r].Name)
 }
 
-// Coverage says, for each region, which nodes hold a seat that does not cover
+// Coverage says, for each region, which nodes hold a replica that does not cover
 // the token's whole past yet, and what they lack.
 func (s *Survey) Coverage(t *token.Token) string {
 	past := t.Past()
@@ -60,8 +60,8 @@ func (s *Survey) Coverage(t *token.Token) string {
 			oldest := past[from]
 			for id, report := range s.reports(region) {
 				lowest := past[from]
-				for _, seat := range report.Seats {
-					lowest = min(lowest, seat.Watermark[from])
+				for _, replica := range report.Replicas {
+					lowest = min(lowest, replica.Watermark[from])
 				}
 				if lowest < past[from] {
 					lacking, oldest = append(lacking, id), min(oldest, lowest)

@@ -38,7 +38,7 @@ type Clock struct {
 	mono, wall stamp.Time
 	started    stamp.Time
 	// offset turns monotonic time into cluster time; debt is yet to be slewed off it.
-	// It is not agreed below least, since seats cannot go back on what they closed.
+	// It is not agreed below least, since replicas cannot go back on what they closed.
 	offset, debt, least stamp.Time
 	agreed, leapt       bool
 	steered             stamp.Time

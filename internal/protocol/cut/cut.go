@@ -1,7 +1,7 @@
 // Package cut computes the regional cut: for each other region, a time up to
-// which two seats of every shard hold its writes.
+// which two replicas of every shard hold its writes.
 //
-// The cut is advice. Seats show other regions' writes only up to it, so that a
+// The cut is advice. Replicas show other regions' writes only up to it, so that a
 // session does not pick up a dependency that another shard cannot cover yet.
 package cut
 

@@ -18,7 +18,7 @@ const (
 	// arrives, and traffic over a longer one.
 	opsSpan     = 250 * ms
 	trafficSpan = 2 * stamp.Second
-	// A group has a copy too few while a seat is copied, so large copies must not
+	// A group has a copy too few while a replica is copied, so large copies must not
 	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
 	hurryAfter = 120 * stamp.Second
 	// copyYieldsAt is the number of operations in hand from which a node asks for
@@ -26,7 +26,7 @@ const (
 	copyYieldsAt = 256
 )
 
-// pacing gives the seats their credit for copies.
+// pacing gives the replicas their credit for copies.
 type pacing struct {
 	// served counts the requests of other nodes.
 	served              uint64

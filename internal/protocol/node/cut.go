@@ -9,9 +9,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// regionalCut is the node's part in computing the cut. The three seats of shard
-// 0 are the aggregators. Seat i of every group reports to aggregators i and
-// i+1, so each aggregator hears of each group while any one seat is out. Nodes
+// regionalCut is the node's part in computing the cut. The three replicas of shard
+// 0 are the aggregators. Replica i of every group reports to aggregators i and
+// i+1, so each aggregator hears of each group while any one replica is out. Nodes
 // take the highest cut that they hear, and pass it to their partners.
 type regionalCut struct {
 	aggregator *cut.Aggregator
@@ -48,25 +48,25 @@ func (n *Node) reportReach() {
 	}
 	n.reportedAt = n.env.Mono
 	aggregators, reported := m.Group(n.home, 0), false
-	for i := range topology.Seats {
+	for i := range topology.Replicas {
 		if n.gatherReach(i) {
 			reported = true
 			n.tell(aggregators[i], true)
-			n.tell(aggregators[(i+1)%topology.Seats], false)
+			n.tell(aggregators[(i+1)%topology.Replicas], false)
 		}
 	}
 	if !reported { // and so with no partner to rely on
 		i := int(n.env.Self / stamp.MaxRegions)
-		n.tell(aggregators[i%topology.Seats], true)
-		n.tell(aggregators[(i+1)%topology.Seats], true)
+		n.tell(aggregators[i%topology.Replicas], true)
+		n.tell(aggregators[(i+1)%topology.Replicas], true)
 	}
 }
 
-// gatherReach sums up the groups in which this node has seat i, if any.
+// gatherReach sums up the groups in which this node has replica i, if any.
 func (n *Node) gatherReach(i int) bool {
 	m := &n.reach
 	*m = wire.Reach{Shards: m.Shards[:0]}
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		if s.Index() != i || !s.Current() {
 			continue
 		}
@@ -81,7 +81,7 @@ func (n *Node) gatherReach(i int) bool {
 	return len(m.Shards) > 0
 }
 
-func (n *Node) tell(aggregator topology.Seat, listen bool) {
+func (n *Node) tell(aggregator topology.Replica, listen bool) {
 	n.reach.Listen = listen
 	for _, id := range [...]topology.NodeID{aggregator.Holder.Node, aggregator.Next.Node} {
 		if id == n.env.Self {
@@ -97,7 +97,7 @@ func (n *Node) onReach(from *peer, m *wire.Reach) {
 		return
 	}
 	if n.aggregator == nil {
-		n.aggregator = cut.NewAggregator(len(n.seatOf))
+		n.aggregator = cut.NewAggregator(len(n.replicaOf))
 	}
 	n.aggregator.Add(m)
 	n.cutDue = true

@@ -26,7 +26,7 @@ const (
 	expireEvery = ms
 	// writeRounds is how many flushes a forwarded write waits for.
 	writeRounds = 4
-	// slowBytesPerMicro is the least speed expected of a value's way to two seats.
+	// slowBytesPerMicro is the least speed expected of a value's way to two replicas.
 	slowBytesPerMicro = 10
 )
 

@@ -19,7 +19,7 @@ const (
 	idLead = 250 * ms
 	// farFuture is the lead from which a token cannot be of this cluster's making.
 	farFuture = 10 * stamp.Second
-	// scanShardShift puts the shard above a seat's cursor in an Op's.
+	// scanShardShift puts the shard above a replica's cursor in an Op's.
 	scanShardShift = 40
 )
 
@@ -106,7 +106,7 @@ func (n *Node) validate(op *Op) error {
 		return errValue
 	case op.TTL < 0 || op.TTL > stamp.Never/2:
 		return errTTL
-	case op.Kind == Scan && op.Cursor>>scanShardShift >= uint64(len(n.seatOf)):
+	case op.Kind == Scan && op.Cursor>>scanShardShift >= uint64(len(n.replicaOf)):
 		return errCursor
 	case n.inFlight >= maxInFlight:
 		n.env.Counters.Refusals++

@@ -12,7 +12,7 @@ import (
 // An era is the time since the cluster last lost data. Pings spread it, together
 // with the regions that are sealed and whether a clock can be trusted.
 
-func (n *Node) serving() bool { return slices.ContainsFunc(n.seats, (*replica.Seat).Current) }
+func (n *Node) serving() bool { return slices.ContainsFunc(n.replicas, (*replica.Replica).Current) }
 
 // sureOfTime reports whether no part of the cluster can be far ahead of this
 // clock unless a loss is on record: a group serves by it, which waits for all

@@ -7,19 +7,19 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// forwarding holds the Ops in flight, and gets each part of them to a seat that answers.
+// forwarding holds the Ops in flight, and gets each part of them to a replica that answers.
 type forwarding struct {
 	// ops is indexed by an Op's slot; free lists the nil ones.
 	ops      []*Op
 	free     []int
 	inFlight int
 	round    uint32
-	// ready holds the IDs of parts to be sent, or whose round has ended. Seats
+	// ready holds the IDs of parts to be sent, or whose round has ended. Replicas
 	// answer from inside their own methods, so the next step has to wait.
 	ready []uint64
 	hedging
 	deadlines
-	glancing
+	localReads
 }
 
 // part is one shard's share of a round.
@@ -35,7 +35,7 @@ type part struct {
 	// to is the node last asked, at sentAt; nil if none could be.
 	to     *peer
 	sentAt stamp.Time
-	// heldTill is when a seat that holds the write back will have answered.
+	// heldTill is when a replica that holds the write back will have answered.
 	heldTill stamp.Time
 }
 
@@ -104,7 +104,7 @@ func (n *Node) proceed() {
 	n.ready = n.ready[:0]
 }
 
-// dispatch asks the best seat that the part has not tried, if there is one.
+// dispatch asks the best replica that the part has not tried, if there is one.
 func (n *Node) dispatch(op *Op, i int) {
 	p := &op.parts[i]
 	to, place := n.choose(p.shard, p.tried)
@@ -116,7 +116,7 @@ func (n *Node) dispatch(op *Op, i int) {
 	req := &op.request
 	req.ID, req.Keys = op.partID(i), op.keys[p.first:p.end]
 	if to == n.self {
-		n.seatOf[p.shard].Serve(to.id, req)
+		n.replicaOf[p.shard].Serve(to.id, req)
 	} else {
 		n.env.Counters.Forwarded++
 		n.send(to, p.shard, req)

@@ -5,9 +5,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// hedging decides when a part that has no answer goes to another seat too.
+// hedging decides when a part that has no answer goes to another replica too.
 type hedging struct {
-	// hedges is the budget for asking a second seat when the first is merely slow.
+	// hedges is the budget for asking a second replica when the first is merely slow.
 	hedges int
 	// suspects are the nodes that are silent.
 	suspects []*peer
@@ -17,12 +17,12 @@ const (
 	// One request in hedgeCost may be hedged, in bursts of maxHedges.
 	hedgeCost = 10
 	maxHedges = 256
-	// hedgeAfter and hedgeRounds are the least that a seat which is heard from
+	// hedgeAfter and hedgeRounds are the least that a replica which is heard from
 	// gets to answer.
 	hedgeAfter  = 8 * ms
 	hedgeRounds = 8
 	// rescueAfter is when a request is hedged whatever the budget, while there
-	// is still time for another seat to answer. A node that is heard may not hear.
+	// is still time for another replica to answer. A node that is heard may not hear.
 	rescueAfter = 40 * ms
 )
 
@@ -40,7 +40,7 @@ func (n *Node) tickSuspects() {
 	n.suspects = suspects
 }
 
-// overdue reports whether a part should be sent to another seat.
+// overdue reports whether a part should be sent to another replica.
 func (n *Node) overdue(op *Op, p *part) bool {
 	if p.to == nil {
 		return n.mayAskAgain(p)
@@ -58,7 +58,7 @@ func (n *Node) hasUntried(p *part) bool {
 	return next != nil
 }
 
-// mayAskAgain is for a part that waits on nobody. Once every seat has been
+// mayAskAgain is for a part that waits on nobody. Once every replica has been
 // asked it starts over, since one that refused may serve by now.
 func (n *Node) mayAskAgain(p *part) bool {
 	if n.hasUntried(p) {
@@ -71,7 +71,7 @@ func (n *Node) mayAskAgain(p *part) bool {
 	return true
 }
 
-// worthACopy is the rule for hedges. A silent seat is left at once. A slow one
+// worthACopy is the rule for hedges. A silent replica is left at once. A slow one
 // is left early if the budget has room, and otherwise late, unless the delay is
 // this node's own or a copy would meet it too.
 func (n *Node) worthACopy(op *Op, p *part, age stamp.Time) bool {
@@ -94,9 +94,9 @@ func (n *Node) suspect(p *peer) {
 	}
 }
 
-// waitsForPeers reports whether the node's own seat has the write, and waits for
+// waitsForPeers reports whether the node's own replica has the write, and waits for
 // the very peers that a copy would go to.
 func (n *Node) waitsForPeers(op *Op, p *part) bool {
-	seat := n.seatOf[p.shard]
-	return p.to == n.self && op.request.Verb == wire.Write && seat != nil && seat.HeardSince(n.env.Mono-rescueAfter/2)
+	replica := n.replicaOf[p.shard]
+	return p.to == n.self && op.request.Verb == wire.Write && replica != nil && replica.HeardSince(n.env.Mono-rescueAfter/2)
 }

@@ -35,17 +35,17 @@ func (n *Node) Replay(batch []byte) error {
 	return nil
 }
 
-// nextJournalled decodes the first frame of batch, and adds its seat if need be.
-func (n *Node) nextJournalled(batch []byte) (s *replica.Seat, m wire.Message, rest []byte, err error) {
+// nextJournalled decodes the first frame of batch, and adds its replica if need be.
+func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message, rest []byte, err error) {
 	shard, m, rest, err := n.reader.Next(batch)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	if int(shard) >= len(n.seatOf) {
-		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.seatOf))
+	if int(shard) >= len(n.replicaOf) {
+		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
-	if s = n.seatOf[shard]; s == nil {
-		s = n.addSeat(shard)
+	if s = n.replicaOf[shard]; s == nil {
+		s = n.addReplica(shard)
 	}
 	return s, m, rest, nil
 }
@@ -66,7 +66,7 @@ func (n *Node) JournalDue() bool { return n.env.Promised || n.env.Journal.Len() 
 // CheckpointBytes returns about the size of a checkpoint. It has none of the logs.
 func (n *Node) CheckpointBytes() int64 {
 	bytes := n.env.Arena.Bytes()
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		_, unsettled := s.HeapBytes()
 		bytes += unsettled
 	}
@@ -76,7 +76,7 @@ func (n *Node) CheckpointBytes() int64 {
 // BeginCheckpoint starts to write the node's whole state to the journal again.
 // Take the journal, start a new segment, and call this, with nothing between.
 func (n *Node) BeginCheckpoint() {
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		s.BeginCheckpoint()
 	}
 }
@@ -84,7 +84,7 @@ func (n *Node) BeginCheckpoint() {
 // ContinueCheckpoint adds about so many bytes of state to the journal. Once it
 // returns true and the journal is synced, the older segments may go.
 func (n *Node) ContinueCheckpoint(bytes int) (done bool) {
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		if bytes, done = s.ContinueCheckpoint(bytes); !done {
 			return false
 		}

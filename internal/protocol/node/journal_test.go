@@ -25,7 +25,7 @@ func TestLogsDoNotPutOffACheckpoint(t *testing.T) {
 	if err := n.Replay(batch); err != nil {
 		t.Fatal(err)
 	}
-	logs, _ := n.seats[0].HeapBytes()
+	logs, _ := n.replicas[0].HeapBytes()
 	if state := n.CheckpointBytes(); logs < writes*valueBytes || state < valueBytes || state > logs/10 {
 		t.Errorf("one value counts as %d bytes, beside %d of logs", state, logs)
 	}

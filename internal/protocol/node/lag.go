@@ -14,11 +14,11 @@ func (s *Status) VisibilityLag(origin stamp.Region) (lag stamp.Time, known bool)
 	return max(0, s.Now-s.Cut[origin]), true
 }
 
-// ReplicationLag is how far the slowest seat is behind a region's writes, if any
-// seat has heard from that region.
+// ReplicationLag is how far the slowest replica is behind a region's writes, if any
+// replica has heard from that region.
 func (s *Status) ReplicationLag(origin stamp.Region) (lag stamp.Time, known bool) {
-	for i := range s.Seats {
-		if at := s.Seats[i].Watermark[origin]; at != 0 {
+	for i := range s.Replicas {
+		if at := s.Replicas[i].Watermark[origin]; at != 0 {
 			lag, known = max(lag, s.Now-at), true
 		}
 	}

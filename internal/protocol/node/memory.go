@@ -11,7 +11,7 @@ import (
 // memory keeps the node within its limit.
 //
 // Writes are refused, in every region, from 80% of the limit at any replica.
-// The rest is for writes that other seats have already taken, and for logs.
+// The rest is for writes that other replicas have already taken, and for logs.
 type memory struct {
 	limit, used, logBytes int64
 	// marks are taken every markEvery, the latest first. Base is what was used
@@ -53,20 +53,20 @@ func (n *Node) setLimit(limit int64, evict bool) {
 }
 
 func (n *Node) shareLogBytes() {
-	n.env.ShareBytes = n.env.Tuning.ShareBytes / int64(max(len(n.seats), 1))
+	n.env.ShareBytes = n.env.Tuning.ShareBytes / int64(max(len(n.replicas), 1))
 	n.env.LogBytes = n.ownLogBytes()
 }
 
-// ownLogBytes is what each seat's logs may hold without borrowing.
+// ownLogBytes is what each replica's logs may hold without borrowing.
 func (n *Node) ownLogBytes() int64 {
-	return min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.seats), 1))
+	return min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.replicas), 1))
 }
 
 func (n *Node) measureMemory() {
 	var heap, borrowed int64
 	own := n.ownLogBytes()
 	n.logBytes = 0
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		logs, unsettled := s.HeapBytes()
 		n.logBytes += logs
 		heap += max(logs, unsettled)
@@ -78,19 +78,19 @@ func (n *Node) measureMemory() {
 	owned := n.used - heapOverhead*borrowed
 	limit := n.writeLimit(owned)
 	if n.env.Full = owned > limit || n.used > n.fullAt(); n.recent != nil {
-		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.seats), 1) / 2
+		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.replicas), 1) / 2
 		return
 	}
 	n.lendToLogs(limit - n.env.Arena.Bytes())
 }
 
 // lendToLogs lets logs use half of the room that values have left, since a backlog
-// is repaired in seconds from logs, and in minutes by copies. Seats share it evenly
+// is repaired in seconds from logs, and in minutes by copies. Replicas share it evenly
 // only once it is used up.
 func (n *Node) lendToLogs(room int64) {
 	budget := min(n.env.Tuning.LogBytes, room/2/heapOverhead)
 	if n.logBytes > budget {
-		budget /= int64(max(len(n.seats), 1))
+		budget /= int64(max(len(n.replicas), 1))
 	}
 	n.env.LogBytes = max(n.ownLogBytes(), budget)
 }
@@ -114,7 +114,7 @@ func (n *Node) writeLimit(owned int64) int64 {
 		switch {
 		case r == n.home || n.env.Cut[r] > n.marks[1].cut[r]:
 			n.absent &^= 1 << r
-		case !slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return s.Hears(r) }):
+		case !slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return s.Hears(r) }):
 			n.absent |= 1 << r
 		case n.absent&(1<<r) != 0:
 			returning++
@@ -128,7 +128,7 @@ func (n *Node) writeLimit(owned int64) int64 {
 	full := n.fullAt()
 	if absent == 0 {
 		n.base = n.marks[1].owned
-	} else if slices.ContainsFunc(n.seats, func(s *replica.Seat) bool { return !s.Current() }) {
+	} else if slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return !s.Current() }) {
 		n.base = owned // it is only catching up with its group
 	}
 	// Evicting makes room whenever it is needed.

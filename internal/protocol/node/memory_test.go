@@ -7,18 +7,18 @@ import (
 )
 
 func TestLogsBorrowOnlyFreeMemory(t *testing.T) {
-	const limit, seats = 800 << 20, 4
-	n := &Node{seats: make([]*replica.Seat, seats)}
+	const limit, replicas = 800 << 20, 4
+	n := &Node{replicas: make([]*replica.Replica, replicas)}
 	n.env.Tuning = DefaultTuning()
 	n.setLimit(limit, false)
 	least := n.env.LogBytes
 
 	const room = 400 << 20
-	if n.lendToLogs(room); n.env.LogBytes < 2*seats*least {
+	if n.lendToLogs(room); n.env.LogBytes < 2*replicas*least {
 		t.Errorf("with half the memory free, a hot seat's log is capped at %d bytes", n.env.LogBytes)
 	}
 	n.logBytes = n.env.LogBytes + 1
-	if n.lendToLogs(room); heapOverhead*seats*n.env.LogBytes >= room {
+	if n.lendToLogs(room); heapOverhead*replicas*n.env.LogBytes >= room {
 		t.Errorf("logs of %d bytes a seat leave values no room", n.env.LogBytes)
 	}
 	if n.lendToLogs(-1); n.env.LogBytes != least {

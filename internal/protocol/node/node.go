@@ -1,5 +1,5 @@
 // Package node is everything that one server does, as a state machine: its
-// seats, its work as an entry server, its clock and its share of the regional
+// replicas, its work as an entry server, its clock and its share of the regional
 // cut. It does no I/O and reads no clock, so that the server and the simulator
 // drive the same code. It is not safe for concurrent use.
 //
@@ -65,10 +65,10 @@ type Node struct {
 	env   replica.Env
 	home  stamp.Region
 	clock clock.Clock
-	// seatOf is indexed by shard; seats lists those that exist, in shard order.
-	seatOf []*replica.Seat
-	seats  []*replica.Seat
-	reader wire.Reader
+	// replicaOf is indexed by shard; replicas lists those that exist, in shard order.
+	replicaOf []*replica.Replica
+	replicas  []*replica.Replica
+	reader    wire.Reader
 	// running says that Start has been called.
 	running bool
 
@@ -95,10 +95,10 @@ func New(cfg Config, links Links) *Node {
 	if cfg.Tuning == (Tuning{}) {
 		cfg.Tuning = DefaultTuning()
 	}
-	n := &Node{home: cfg.ID.Region(), seatOf: make([]*replica.Seat, cfg.Map.Shards)}
+	n := &Node{home: cfg.ID.Region(), replicaOf: make([]*replica.Replica, cfg.Map.Shards)}
 	n.env = replica.Env{
 		Self: cfg.ID, Map: cfg.Map, Tuning: cfg.Tuning, Arena: cfg.Arena,
-		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*seatOutbox)(n), //nolint:gosec // the simulator needs a seeded source
+		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*replicaOutbox)(n), //nolint:gosec // the simulator needs a seeded source
 	}
 	n.tuned = cfg.Tuning
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
@@ -107,26 +107,26 @@ func New(cfg Config, links Links) *Node {
 	return n
 }
 
-func (n *Node) addSeat(shard keyspace.Shard) *replica.Seat {
+func (n *Node) addReplica(shard keyspace.Shard) *replica.Replica {
 	s := replica.New(&n.env, shard)
-	n.seatOf[shard] = s
-	at, _ := slices.BinarySearchFunc(n.seats, shard, func(s *replica.Seat, shard keyspace.Shard) int { return int(s.Shard()) - int(shard) })
-	n.seats = slices.Insert(n.seats, at, s)
+	n.replicaOf[shard] = s
+	at, _ := slices.BinarySearchFunc(n.replicas, shard, func(s *replica.Replica, shard keyspace.Shard) int { return int(s.Shard()) - int(shard) })
+	n.replicas = slices.Insert(n.replicas, at, s)
 	n.shareLogBytes()
 	return s
 }
 
-// Start begins to take seats. Whole says that the journal provably holds every
+// Start begins to take replicas. Whole says that the journal provably holds every
 // batch that was written to it.
 func (n *Node) Start(mono, wall stamp.Time, whole bool) {
 	var ceiling stamp.Time
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		ceiling = max(ceiling, s.Ceiling())
 	}
 	n.clock.Start(mono+monoOrigin, wall, ceiling-replica.CeilingLead)
 	n.Advance(mono, wall)
 	n.running, n.tickAt, n.tickedAt = true, n.env.Mono, n.env.Mono
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		s.Start(whole)
 	}
 	n.SetMap(n.env.Map)
@@ -153,8 +153,8 @@ const settleStep = 16
 // be left. Nodes tick together, so what they do then holds up every call at once.
 func (n *Node) SettleAhead() (more bool) {
 	settled := 0
-	for i := 0; i < len(n.seats) && settled < settleStep; i++ {
-		settled += n.seats[i].SettleAhead(settleStep)
+	for i := 0; i < len(n.replicas) && settled < settleStep; i++ {
+		settled += n.replicas[i].SettleAhead(settleStep)
 	}
 	return settled >= settleStep
 }
@@ -164,17 +164,17 @@ func (n *Node) SetMap(m *topology.Map) {
 	if n.env.Map = m; !n.running {
 		return
 	}
-	for i, s := range n.seatOf {
+	for i, s := range n.replicaOf {
 		shard := keyspace.Shard(i)
 		switch _, _, mine := m.Group(n.home, shard).Find(n.env.Self); {
 		case mine && s == nil:
-			n.addSeat(shard).Start(false)
+			n.addReplica(shard).Start(false)
 		case mine:
 			s.Reclaim()
 		case s != nil:
 			s.Close()
-			n.seatOf[i] = nil
-			n.seats = slices.DeleteFunc(n.seats, func(other *replica.Seat) bool { return other == s })
+			n.replicaOf[i] = nil
+			n.replicas = slices.DeleteFunc(n.replicas, func(other *replica.Replica) bool { return other == s })
 		}
 	}
 	for r, region := range m.Regions {
@@ -199,8 +199,8 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 		if err != nil {
 			return err
 		}
-		if frames = rest; int(shard) >= len(n.seatOf) {
-			return fmt.Errorf("%w: shard %d of %d", wire.ErrMalformed, shard, len(n.seatOf))
+		if frames = rest; int(shard) >= len(n.replicaOf) {
+			return fmt.Errorf("%w: shard %d of %d", wire.ErrMalformed, shard, len(n.replicaOf))
 		}
 		switch m := m.(type) {
 		case *wire.Request:
@@ -216,7 +216,7 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 				n.env.Cut.Merge(&m.Cut)
 			}
 		default:
-			if s := n.seatOf[shard]; s != nil && n.clock.Agreed() {
+			if s := n.replicaOf[shard]; s != nil && n.clock.Agreed() {
 				s.Receive(from, m)
 			} else if asked, ok := m.(*wire.Copy); ok {
 				n.send(p, shard, &wire.State{Step: asked.Step}) // so that it turns elsewhere at once
@@ -229,7 +229,7 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Request) {
 	n.busyAt = n.env.Mono
 	n.pacing.served++
-	if s := n.seatOf[shard]; s != nil {
+	if s := n.replicaOf[shard]; s != nil {
 		s.Serve(from, req)
 	} else {
 		n.env.Out.Reply(from, &wire.Reply{ID: req.ID, Outcome: wire.Elsewhere})

@@ -31,14 +31,14 @@ type Links interface {
 type outbox struct {
 	links Links
 	peers map[topology.NodeID]*peer
-	// woken seats and loaded peers have something for the next Flush.
-	woken, spare []*replica.Seat
+	// woken replicas and loaded peers have something for the next Flush.
+	woken, spare []*replica.Replica
 	loaded       []*peer
-	// stalled seats have entries that a link had no room for, and blocked lists
+	// stalled replicas have entries that a link had no room for, and blocked lists
 	// those links.
-	stalled []*replica.Seat
+	stalled []*replica.Replica
 	blocked []*peer
-	// backlogTurn is the seat that last sent some of a backlog.
+	// backlogTurn is the replica that last sent some of a backlog.
 	backlogTurn int
 }
 
@@ -102,7 +102,7 @@ func (n *Node) LinkUp(id topology.NodeID) {
 	}
 	p.up, p.heardAt = true, n.env.Mono
 	n.ping(p)
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		s.LinkUp(id)
 	}
 	n.resend(nil)
@@ -137,7 +137,7 @@ func (n *Node) Flush() {
 	for _, p := range n.blocked {
 		p.blocked = false
 	}
-	// The seat that has waited longest for room goes first.
+	// The replica that has waited longest for room goes first.
 	if len(n.stalled) > 1 {
 		n.stalled = append(n.stalled[1:], n.stalled[0])
 	}
@@ -163,16 +163,18 @@ func (n *Node) Flush() {
 	n.loaded = n.loaded[:0]
 }
 
-// Backlogged reports whether a seat that is behind could be sent more now.
-func (n *Node) Backlogged() bool { return slices.ContainsFunc(n.seats, (*replica.Seat).Backlogged) }
+// Backlogged reports whether a replica that is behind could be sent more now.
+func (n *Node) Backlogged() bool {
+	return slices.ContainsFunc(n.replicas, (*replica.Replica).Backlogged)
+}
 
 // SendBacklog adds a little of the backlogs to what the next Flush sends. It
 // takes well under a millisecond.
 func (n *Node) SendBacklog() {
 	visits := 0
-	for i := 0; i < len(n.seats) && visits < 2*n.env.Tuning.BacklogStep; i++ {
-		n.backlogTurn = (n.backlogTurn + 1) % len(n.seats)
-		visits += n.seats[n.backlogTurn].SendBacklog()
+	for i := 0; i < len(n.replicas) && visits < 2*n.env.Tuning.BacklogStep; i++ {
+		n.backlogTurn = (n.backlogTurn + 1) % len(n.replicas)
+		visits += n.replicas[n.backlogTurn].SendBacklog()
 	}
 }
 
@@ -182,21 +184,21 @@ func (n *Node) block(p *peer) {
 	}
 }
 
-// seatOutbox is the Node as its seats see it.
-type seatOutbox Node
+// replicaOutbox is the Node as its replicas see it.
+type replicaOutbox Node
 
-func (o *seatOutbox) Send(to topology.NodeID, shard keyspace.Shard, m wire.Message) {
+func (o *replicaOutbox) Send(to topology.NodeID, shard keyspace.Shard, m wire.Message) {
 	n := (*Node)(o)
 	n.send(n.peer(to), shard, m)
 }
 
-func (o *seatOutbox) Reply(to topology.NodeID, m *wire.Reply) {
+func (o *replicaOutbox) Reply(to topology.NodeID, m *wire.Reply) {
 	n := (*Node)(o)
 	if to == n.env.Self {
 		n.onReply(n.self, m)
 		return
 	}
-	// One read can ask each of many seats for all that a read may take.
+	// One read can ask each of many replicas for all that a read may take.
 	p := n.peer(to)
 	if len(m.Values) > 0 && p.out.Len() > keyspace.MaxReadBytes {
 		m = &wire.Reply{ID: m.ID, Outcome: wire.Elsewhere}
@@ -204,7 +206,7 @@ func (o *seatOutbox) Reply(to topology.NodeID, m *wire.Reply) {
 	n.send(p, 0, m)
 }
 
-func (o *seatOutbox) Room(to topology.NodeID) int {
+func (o *replicaOutbox) Room(to topology.NodeID) int {
 	n := (*Node)(o)
 	p := n.peer(to)
 	room := n.room(p)
@@ -214,4 +216,4 @@ func (o *seatOutbox) Room(to topology.NodeID) int {
 	return room
 }
 
-func (o *seatOutbox) Wake(s *replica.Seat) { o.woken = append(o.woken, s) }
+func (o *replicaOutbox) Wake(s *replica.Replica) { o.woken = append(o.woken, s) }

@@ -16,7 +16,7 @@ type pings struct {
 	// toldEra and toldSealed are what other nodes were last told of.
 	toldEra    stamp.Time
 	toldSealed uint8
-	canvass
+	quorumCheck
 }
 
 // inTouch is how old the last word from a neighbour or another region may be.
@@ -26,7 +26,7 @@ func (n *Node) tickClock() {
 	_, _, reference := n.env.Map.Group(n.home, 0).Find(n.env.Self)
 	n.clock.Steer(n.home, n.near, reference)
 	n.followClock()
-	n.tickCanvass()
+	n.tickQuorumCheck()
 	if n.env.Mono < n.pingAt {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // progress is an Op's way through the entry server. An Op takes one or more
-// rounds, and a round asks one seat of each shard involved.
+// rounds, and a round asks one replica of each shard involved.
 type progress struct {
 	slot int
 	// since is when the Op came, and deadline when it will be refused.
@@ -28,7 +28,7 @@ type progress struct {
 	keys  [][]byte
 	order []keyPlace
 
-	// What the round's replies add up to. Retake says that a seat refused the view.
+	// What the round's replies add up to. Retake says that a replica refused the view.
 	past   stamp.Vector
 	until  stamp.Vector
 	now    stamp.Time
@@ -56,7 +56,7 @@ func (p *progress) recycled() progress {
 
 // split makes a part for each shard that the Op needs.
 func (n *Node) split(op *Op) {
-	shards := len(n.seatOf)
+	shards := len(n.replicaOf)
 	switch op.Kind {
 	case Scan:
 		op.parts = append(op.parts, part{shard: keyspace.Shard(op.Cursor >> scanShardShift)})
@@ -86,7 +86,7 @@ func (n *Node) split(op *Op) {
 func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 	op.past.Merge(&m.Past)
 	op.until.Limit(&m.Until)
-	op.now, op.wrote = max(op.now, m.Now), token.Write{Safe: m.Safe, Seat: m.Seat, Region: n.home}
+	op.now, op.wrote = max(op.now, m.Now), token.Write{Safe: m.Safe, Replica: m.Replica, Region: n.home}
 	switch verb := op.request.Verb; {
 	case m.Outcome == wire.Raise:
 		op.retake = true
@@ -97,7 +97,7 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 			op.Results = append(op.Results, Result{Found: true, Value: op.keep(m.Values[i].Bytes)})
 		}
 		if op.Cursor = uint64(part.shard)<<scanShardShift | m.Cursor; m.Cursor == 0 {
-			op.Cursor = uint64((int(part.shard)+1)%len(n.seatOf)) << scanShardShift
+			op.Cursor = uint64((int(part.shard)+1)%len(n.replicaOf)) << scanShardShift
 		}
 	default:
 		for i := range min(len(m.Values), part.end-part.first) {

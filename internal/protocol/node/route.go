@@ -25,7 +25,7 @@ type health struct {
 	trip stamp.Time
 	// silent says that it left a request unanswered, and has sent nothing since.
 	silent bool
-	// shunnedUntil keeps requests away while its seats catch up.
+	// shunnedUntil keeps requests away while its replicas catch up.
 	shunnedUntil stamp.Time
 }
 
@@ -45,8 +45,8 @@ func (n *Node) reroute() {
 	swap := false
 	for shard := range n.routes {
 		route := n.route(m.Group(n.home, keyspace.Shard(shard)), zones)
-		// While its own seats catch up, the node's two peers share their work.
-		if n.routes[shard] = route; len(route) >= topology.Seats && route[0] == n.self {
+		// While its own replicas catch up, the node's two peers share their work.
+		if n.routes[shard] = route; len(route) >= topology.Replicas && route[0] == n.self {
 			if swap = !swap; swap {
 				route[1], route[2] = route[2], route[1]
 			}
@@ -54,9 +54,9 @@ func (n *Node) reroute() {
 	}
 
 	n.partners, n.neighbours = nil, nil
-	add := func(list *[]*peer, seats ...topology.Seat) {
-		for _, seat := range seats {
-			for _, id := range []topology.NodeID{seat.Holder.Node, seat.Next.Node} {
+	add := func(list *[]*peer, replicas ...topology.Replica) {
+		for _, replica := range replicas {
+			for _, id := range []topology.NodeID{replica.Holder.Node, replica.Next.Node} {
 				if id != 0 && id != self && !slices.Contains(*list, n.peer(id)) {
 					*list = append(*list, n.peer(id))
 					n.open(n.peer(id))
@@ -64,7 +64,7 @@ func (n *Node) reroute() {
 			}
 		}
 	}
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		group := m.Group(n.home, s.Shard())
 		add(&n.partners, group[:]...)
 	}
@@ -72,7 +72,7 @@ func (n *Node) reroute() {
 	n.neighbours = slices.Clone(n.partners)
 	add(&n.neighbours, aggregators[:]...)
 	n.near = len(n.neighbours)
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		for r := range stamp.Region(stamp.MaxRegions) {
 			if r != n.home {
 				add(&n.neighbours, m.Group(r, s.Shard())[s.Index()])
@@ -82,11 +82,11 @@ func (n *Node) reroute() {
 }
 
 // route orders a group: this node, then its zone, then the rest, starting from
-// a seat that differs from node to node. Newcomers come last.
+// a replica that differs from node to node. Newcomers come last.
 func (n *Node) route(group topology.Group, zones map[topology.NodeID]string) (route []*peer) {
 	self := n.env.Self
 	for i := range group {
-		if id := group[(i+int(self/stamp.MaxRegions))%topology.Seats].Holder.Node; id != 0 {
+		if id := group[(i+int(self/stamp.MaxRegions))%topology.Replicas].Holder.Node; id != 0 {
 			route = append(route, n.peer(id))
 		}
 	}
@@ -100,8 +100,8 @@ func (n *Node) route(group topology.Group, zones map[topology.NodeID]string) (ro
 		return 2
 	}
 	slices.SortStableFunc(route, func(a, b *peer) int { return rank(a) - rank(b) })
-	for _, seat := range group {
-		if id := seat.Next.Node; id != 0 && !slices.Contains(route, n.peer(id)) {
+	for _, replica := range group {
+		if id := replica.Next.Node; id != 0 && !slices.Contains(route, n.peer(id)) {
 			route = append(route, n.peer(id))
 		}
 	}
@@ -116,7 +116,7 @@ func (n *Node) choose(shard keyspace.Shard, tried uint8) (best *peer, place int)
 		switch {
 		case tried&(1<<i) != 0:
 		case p == n.self:
-			if s := n.seatOf[shard]; s != nil && s.Serving() && n.env.Mono >= p.shunnedUntil {
+			if s := n.replicaOf[shard]; s != nil && s.Serving() && n.env.Mono >= p.shunnedUntil {
 				return p, i
 			} else if s != nil && s.Serving() && best == nil {
 				best, place = p, i

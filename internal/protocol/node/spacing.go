@@ -58,7 +58,7 @@ func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
 // timeToFill returns how long a full round of work takes to come in.
 func (n *Node) timeToFill() stamp.Time {
 	count := n.commits.count
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		count += s.TakeCommits()
 	}
 	n.commits.note(count, n.env.Mono-n.commitsAt, opsSpan)

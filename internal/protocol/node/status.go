@@ -9,11 +9,11 @@ import (
 // Status is a Node's state at one moment.
 type Status struct {
 	Now stamp.Time `json:"now"`
-	// Ready is true once the node is linked, its clock is agreed and every seat held is serving.
+	// Ready is true once the node is linked, its clock is agreed and every replica held is serving.
 	Ready bool `json:"ready"`
 	// Cut is the regional cut: other regions' writes are visible up to it.
-	Cut   stamp.Vector `json:"cut"`
-	Seats []SeatStatus `json:"seats"`
+	Cut      stamp.Vector    `json:"cut"`
+	Replicas []ReplicaStatus `json:"seats"`
 	// MemoryBytes is what counts against the limit, LogBytes among it.
 	MemoryBytes int64 `json:"memory_bytes"`
 	LogBytes    int64 `json:"log_bytes"`
@@ -24,8 +24,8 @@ type Status struct {
 	Counters Counters   `json:"counters"`
 }
 
-// SeatStatus describes one seat.
-type SeatStatus = replica.Status
+// ReplicaStatus describes one replica.
+type ReplicaStatus = replica.Status
 
 // Counters only rise.
 type Counters = replica.Counters
@@ -36,22 +36,22 @@ func (n *Node) Status() Status {
 		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Full: n.env.Full, Counters: n.env.Counters,
 		Ready: n.clock.Agreed() && n.Linked() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
 	}
-	for _, s := range n.seats {
-		seat := s.Status()
-		status.Seats = append(status.Seats, seat)
-		holder := n.env.Map.Group(n.home, seat.Shard)[seat.Seat].Holder.Node
-		if holder == n.env.Self && !seat.Serving && seat.State != "superseded" {
+	for _, s := range n.replicas {
+		replica := s.Status()
+		status.Replicas = append(status.Replicas, replica)
+		holder := n.env.Map.Group(n.home, replica.Shard)[replica.Replica].Holder.Node
+		if holder == n.env.Self && !replica.Serving && replica.State != "superseded" {
 			status.Ready = false
 		}
 	}
 	return status
 }
 
-// Degraded reports whether one of the node's groups has a seat out, so that
+// Degraded reports whether one of the node's groups has a replica out, so that
 // the journal should be synced at once.
 func (n *Node) Degraded() bool {
-	for _, s := range n.seats {
-		if s.Current() && s.LivePeers() < topology.Seats-1 {
+	for _, s := range n.replicas {
+		if s.Current() && s.LivePeers() < topology.Replicas-1 {
 			return true
 		}
 	}
@@ -61,7 +61,7 @@ func (n *Node) Degraded() bool {
 // Held returns how many writes wait for other regions to keep up. They take no
 // time from other work.
 func (n *Node) Held() (writes int) {
-	for _, s := range n.seats {
+	for _, s := range n.replicas {
 		writes += s.Held()
 	}
 	return writes

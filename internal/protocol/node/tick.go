@@ -65,7 +65,7 @@ func (n *Node) Tick() {
 		}
 	}
 	if n.clock.Agreed() {
-		for _, s := range n.seats {
+		for _, s := range n.replicas {
 			s.Tick(streaming)
 		}
 		if streaming {

@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
-// How the entry server chooses what a read asks of its seats.
+// How the entry server chooses what a read asks of its replicas.
 
 // requestFor folds what the token need no longer list, and its writes of keys
 // that are about to be read, and starts req from it.
@@ -24,7 +24,7 @@ func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {
 		before := t.Cut[n.home]
 		if w, only := t.FoldKey(keyspace.Hash(keys[i])); only && w.Region == n.home {
-			req.Own = wire.Own{Before: before, Log: w.Seat + 1}
+			req.Own = wire.Own{Before: before, Log: w.Replica + 1}
 		}
 	}
 	req.Cut, req.Now, req.Era, req.Homebound = t.Cut, t.Now, 0, t.Visited == 1<<n.home
@@ -39,9 +39,9 @@ func (n *Node) floor() stamp.Vector {
 	for sealed := n.env.Sealed; sealed != 0; sealed &= sealed - 1 {
 		floor[bits.TrailingZeros8(sealed)] = 0
 	}
-	if len(n.seats) > 0 && n.seats[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
-		floor[n.home] = n.seats[0].LocalFloor()
-	} else { // with no seat to go by, allow for idle groups
+	if len(n.replicas) > 0 && n.replicas[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
+		floor[n.home] = n.replicas[0].LocalFloor()
+	} else { // with no replica to go by, allow for idle groups
 		floor[n.home] = n.env.Now - replica.IdleBeat - 2*n.env.Tuning.Heartbeat
 	}
 	return floor

@@ -9,21 +9,21 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// backPressure slows a seat's writers to the pace at which other regions apply
+// backPressure slows a replica's writers to the pace at which other regions apply
 // their writes. A write is acknowledged by two replicas and then costs all the
 // others, so nothing else would stop a bulk load from outrunning them.
 //
 // Each region grants a window: what it applies in windowSpan.
 // A region that stands still, being cut off or copying, is left out, and the
 // backlog that it gathers meanwhile is excused. And a region is as far as two of
-// its seats are, so one slow node slows nobody.
+// its replicas are, so one slow node slows nobody.
 type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
 	heldWrites []*waiter
 }
 
-// follower is how another region keeps up with the seat's own log.
+// follower is how another region keeps up with the replica's own log.
 type follower struct {
 	// reach is the last watermark that it reported, and movedAt when that rose.
 	reach, movedAt stamp.Time
@@ -52,7 +52,7 @@ const (
 	// firstRate is assumed until more is known, and rateMemory smooths the rate.
 	firstRate  = 1000
 	rateMemory = stamp.Second
-	// leastWindow lets a seat with few writes go on beside one with a flood.
+	// leastWindow lets a replica with few writes go on beside one with a flood.
 	leastWindow = 16
 
 	// MaxHold is how long a write waits for room before it is refused.
@@ -66,8 +66,8 @@ func (f *follower) still(mono stamp.Time) bool {
 	return mono-f.movedAt > stillAfter
 }
 
-// noteReach takes a region's report of how far two of its seats hold this one's writes.
-func (s *Seat) noteReach(f *follower, reach stamp.Time) {
+// noteReach takes a region's report of how far two of its replicas hold this one's writes.
+func (s *Replica) noteReach(f *follower, reach stamp.Time) {
 	if reach <= f.reach || s.phase != wire.Active {
 		return
 	}
@@ -106,7 +106,7 @@ func (f *follower) noteRate(taken uint64, elapsed stamp.Time) {
 }
 
 // setWindow goes by the region that leaves the least room.
-func (s *Seat) setWindow() {
+func (s *Replica) setWindow() {
 	s.windowEnd = 0
 	for r := range s.remotes {
 		f := &s.origins[r].follower
@@ -120,10 +120,10 @@ func (s *Seat) setWindow() {
 	}
 }
 
-func (s *Seat) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
+func (s *Replica) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
 
 // writeOrHold lets a write go, or holds it until there is room.
-func (s *Seat) writeOrHold(from topology.NodeID, req *wire.Request) {
+func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
 	if len(s.heldWrites) == 0 && s.windowOpen() {
 		s.write(from, req)
 		return
@@ -141,7 +141,7 @@ func (s *Seat) writeOrHold(from topology.NodeID, req *wire.Request) {
 
 // releaseHeld makes the writes that there is room for, and refuses those that have
 // waited too long.
-func (s *Seat) releaseHeld() {
+func (s *Replica) releaseHeld() {
 	for len(s.heldWrites) > 0 {
 		switch w := s.heldWrites[0]; {
 		case s.windowOpen():
@@ -156,4 +156,4 @@ func (s *Seat) releaseHeld() {
 }
 
 // Held returns how many writes wait for room.
-func (s *Seat) Held() int { return len(s.heldWrites) }
+func (s *Replica) Held() int { return len(s.heldWrites) }

@@ -23,7 +23,7 @@ type sink struct {
 
 func (o *sink) Send(_ topology.NodeID, shard keyspace.Shard, m wire.Message) { o.out.Put(shard, m) }
 
-// BenchmarkReplicatedWrite times an entry's whole stay at a seat in one of six
+// BenchmarkReplicatedWrite times an entry's whole stay at a replica in one of six
 // regions: it is decoded, journalled, stored, settled and trimmed, and one in
 // six is streamed to five regions. Values average 300 B, over 200,000 keys.
 func BenchmarkReplicatedWrite(b *testing.B) {
@@ -47,7 +47,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 	var frames wire.Writer
 	var reader wire.Reader
 	var spent time.Duration
-	entries := make([]*mvcc.Entry, perRun*topology.Seats)
+	entries := make([]*mvcc.Entry, perRun*topology.Replicas)
 	for i := range entries {
 		entries[i] = new(mvcc.Entry)
 	}
@@ -56,7 +56,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 
 		env.Now, env.Mono = env.Now+interval, env.Mono+interval
 		for r := range stamp.Region(regions) {
-			m := wire.Ship{Origin: r + 1, Epoch: firstEpoch, Watermark: env.Now}
+			m := wire.Append{Origin: r + 1, Epoch: firstEpoch, Watermark: env.Now}
 			for i, e := range entries {
 				*e = mvcc.Entry{From: env.Now, Safe: env.Now, Deps: env.Cut, Seq: seq + uint64(i%perRun) + 1, Key: keys[env.Rand.IntN(len(keys))]}
 				e.Version, e.Value = stamp.Version{Time: env.Now}, value[:env.Rand.IntN(len(value))]
@@ -73,7 +73,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 			if batch = rest; err != nil {
 				b.Fatal(err)
 			}
-			s.Receive(topology.MakeID(m.(*wire.Ship).Origin, 1), m)
+			s.Receive(topology.MakeID(m.(*wire.Append).Origin, 1), m)
 		}
 		s.tickUpkeep()
 		s.farDue = true

@@ -5,7 +5,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// checkpoint journals a seat's whole state in steps, so that what came before can go.
+// checkpoint journals a replica's whole state in steps, so that what came before can go.
 type checkpoint struct {
 	checkpointing bool
 	checkpointAt  uint64
@@ -16,7 +16,7 @@ const checkpointEnd = 2
 
 // distrust drops the claims of a journal that was cut off inside its only
 // checkpoint. What data it gave is still valid.
-func (s *Seat) distrust() {
+func (s *Replica) distrust() {
 	s.expectStrays(new(s.marks()))
 	for r := range s.origins {
 		s.origins[r].logs = [len(s.peers)]log{}
@@ -29,8 +29,8 @@ func (s *Seat) distrust() {
 	}
 }
 
-// BeginCheckpoint journals all of the seat's state but its settled versions.
-func (s *Seat) BeginCheckpoint() {
+// BeginCheckpoint journals all of the replica's state but its settled versions.
+func (s *Replica) BeginCheckpoint() {
 	s.saveMeta()
 	state := &wire.State{}
 	for e := range s.store.Unsettled() {
@@ -38,14 +38,14 @@ func (s *Seat) BeginCheckpoint() {
 	}
 	s.journal(state)
 	if own := s.own(); own.last > own.firm {
-		s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)}))
+		s.journal(s.logRecord(s.home, s.id.Replica, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)}))
 	}
 	s.checkpointing, s.checkpointAt = true, 0
 }
 
 // ContinueCheckpoint journals about so many bytes of settled versions. It
-// returns how many of them are unused, and whether the seat has finished.
-func (s *Seat) ContinueCheckpoint(bytes int) (left int, done bool) {
+// returns how many of them are unused, and whether the replica has finished.
+func (s *Replica) ContinueCheckpoint(bytes int) (left int, done bool) {
 	if s.checkpointing {
 		state := &wire.State{Horizon: s.store.Horizon}
 		bytes = s.scanInto(state, s.checkpointAt, bytes, 0)

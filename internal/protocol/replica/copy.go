@@ -7,9 +7,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// copying is repair when the logs are gone: the seat pulls another's state in
+// copying is repair when the logs are gone: the replica pulls another's state in
 // paced steps. Each step also brings what was logged since the last, so a copy
-// may take far longer than logs are kept. The seat's own positions move only at
+// may take far longer than logs are kept. The replica's own positions move only at
 // the end, so a copy that is broken off leaves it as trustworthy as before.
 type copying struct {
 	source topology.NodeID
@@ -20,9 +20,9 @@ type copying struct {
 	askedAt stamp.Time
 	// copied is the last source that was copied to the end.
 	copied topology.NodeID
-	// keepsHome says that the seat lacks nothing of its own region's logs.
+	// keepsHome says that the replica lacks nothing of its own region's logs.
 	keepsHome bool
-	// copiers are the seats that this one has lately given a step.
+	// copiers are the replicas that this one has lately given a step.
 	copiers []copier
 }
 
@@ -39,7 +39,7 @@ const (
 
 // copyFor starts a copy, if one is needed, because node's logs of a region did
 // not reach back far enough.
-func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
+func (s *Replica) copyFor(node topology.NodeID, m *wire.Append) {
 	r, o := m.Origin, &s.origins[m.Origin]
 	if s.source != 0 || o.follows(m) {
 		return
@@ -48,7 +48,7 @@ func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
 	if foreign && node.Region() != r && !s.silent(r) && s.env.Mono-o.standbyAt > silence {
 		return // the plane delivers, and node was only asked to be quicker
 	}
-	// A seat that has only fallen behind holds every write below its purge line.
+	// A replica that has only fallen behind holds every write below its purge line.
 	var since stamp.Time
 	if foreign {
 		since = s.purgeLine()
@@ -68,9 +68,9 @@ func (s *Seat) copyFor(node topology.NodeID, m *wire.Ship) {
 	}
 }
 
-func (s *Seat) beginCopy(source topology.NodeID, scope int) { s.beginCopySince(source, scope, 0) }
+func (s *Replica) beginCopy(source topology.NodeID, scope int) { s.beginCopySince(source, scope, 0) }
 
-func (s *Seat) beginCopySince(source topology.NodeID, scope int, since stamp.Time) {
+func (s *Replica) beginCopySince(source topology.NodeID, scope int, since stamp.Time) {
 	if s.source == 0 {
 		s.env.Counters.Copies++
 		s.source, s.scope, s.request, s.askedAt, s.keepsHome = source, scope, wire.Copy{Origins: allOrigins, Since: since}, 0, false
@@ -82,7 +82,7 @@ func (s *Seat) beginCopySince(source topology.NodeID, scope int, since stamp.Tim
 	}
 }
 
-func (s *Seat) tickCopy() {
+func (s *Replica) tickCopy() {
 	switch {
 	case s.source == 0:
 	case s.askedAt != 0:
@@ -101,7 +101,7 @@ func (s *Seat) tickCopy() {
 	}
 }
 
-func (s *Seat) marks() (marks wire.Marks) {
+func (s *Replica) marks() (marks wire.Marks) {
 	for r := range s.origins {
 		o := &s.origins[r]
 		marks[r] = wire.Mark{Epoch: o.epoch, Held: o.held(), Watermark: s.watermark[r], Loss: o.loss}
@@ -109,14 +109,14 @@ func (s *Seat) marks() (marks wire.Marks) {
 	return marks
 }
 
-func (s *Seat) newState() *wire.State {
+func (s *Replica) newState() *wire.State {
 	return &wire.State{
 		Marks: s.marks(), Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged,
 		Orphans: s.orphansFrom, Strays: s.allStrays(),
 	}
 }
 
-func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
+func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
 	state := s.newState()
 	state.Step = m.Step
 	if m.Life == 0 {
@@ -145,7 +145,7 @@ func (s *Seat) onCopy(from topology.NodeID, m *wire.Copy) {
 }
 
 // loggedSince adds the entries past the last step to state, if they are all still there.
-func (s *Seat) loggedSince(m *wire.Copy, state *wire.State) bool {
+func (s *Replica) loggedSince(m *wire.Copy, state *wire.State) bool {
 	marks := &m.Marks
 	for r := range regionsIn(m.Origins) {
 		o := &s.origins[r]
@@ -162,7 +162,7 @@ func (s *Seat) loggedSince(m *wire.Copy, state *wire.State) bool {
 // scanInto adds about so many bytes of settled records to state, but for plain
 // values from before since. They alias the store, so state must be encoded before
 // anything changes.
-func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int, since stamp.Time) (left int) {
+func (s *Replica) scanInto(state *wire.State, cursor uint64, bytes int, since stamp.Time) (left int) {
 	for {
 		cursor = s.store.Scan(cursor, func(key []byte, r mvcc.Record) {
 			if r.Flags == 0 && r.Version.Time < since {
@@ -182,7 +182,7 @@ func (s *Seat) scanInto(state *wire.State, cursor uint64, bytes int, since stamp
 	}
 }
 
-func (s *Seat) onState(from topology.NodeID, m *wire.State) {
+func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 	if from != s.source || m.Step != s.request.Step || s.askedAt == 0 {
 		return
 	}
@@ -227,14 +227,14 @@ func (s *Seat) onState(from topology.NodeID, m *wire.State) {
 	}
 }
 
-func (s *Seat) holdsData() bool {
+func (s *Replica) holdsData() bool {
 	keys, unsettled, _ := s.store.Sizes()
 	return keys+unsettled > 0 || s.local().epoch != 0
 }
 
 // unsettle turns another region's settled records into entries that depend on
 // its horizon. Taking on that horizon here would lift sessions past the cut.
-func (s *Seat) unsettle(m *wire.State) *wire.State {
+func (s *Replica) unsettle(m *wire.State) *wire.State {
 	step, r := &wire.State{}, stamp.Region(s.scope)
 	for _, e := range m.Entries {
 		if s.store.Needs(e.Key, e.Version) {
@@ -262,11 +262,11 @@ func unsettled(r *wire.KeyRecord, horizon *stamp.Vector) *mvcc.Entry {
 }
 
 // merge adds one step of a copy or of a checkpoint to the store.
-func (s *Seat) merge(step *wire.State) {
+func (s *Replica) merge(step *wire.State) {
 	s.store.Horizon.Merge(&step.Horizon)
 	s.stable, s.purged = max(s.stable, step.Purged), max(s.purged, step.Purged)
 	for _, e := range step.Entries {
-		// Seats that copy from each other would otherwise double these each time.
+		// Replicas that copy from each other would otherwise double these each time.
 		if !s.store.Has(e) {
 			s.admit(e)
 		}
@@ -280,7 +280,7 @@ func (s *Seat) merge(step *wire.State) {
 }
 
 // adopt takes on the positions and watermarks of a finished copy.
-func (s *Seat) adopt(m *wire.State) {
+func (s *Replica) adopt(m *wire.State) {
 	for r := range s.origins {
 		region, mark := stamp.Region(r), m.Marks[r]
 		o := &s.origins[r]
@@ -301,8 +301,8 @@ func (s *Seat) adopt(m *wire.State) {
 			if mark.Epoch != o.epoch {
 				continue
 			}
-			// An active seat works out its own watermark, and commits its own log.
-			mark.Watermark, mark.Held[s.id.Seat] = 0, 0
+			// An active replica works out its own watermark, and commits its own log.
+			mark.Watermark, mark.Held[s.id.Replica] = 0, 0
 			for _, j := range s.others() {
 				s.peers[j].late = s.closed + 1
 			}
@@ -312,17 +312,17 @@ func (s *Seat) adopt(m *wire.State) {
 		}
 		s.setMark(region, &mark)
 	}
-	// Copies of an active seat go on, unless one of the logs that they follow has jumped.
+	// Copies of an active replica go on, unless one of the logs that they follow has jumped.
 	if s.phase != wire.Active {
 		s.life = s.env.Rand.Uint64() | 1
 	}
 }
 
 // setMark moves to a mark whose writes the store holds.
-func (s *Seat) setMark(r stamp.Region, mark *wire.Mark) {
+func (s *Replica) setMark(r stamp.Region, mark *wire.Mark) {
 	o := &s.origins[r]
 	if mark.Epoch != o.epoch {
-		o.epoch, o.logs = mark.Epoch, [topology.Seats]log{}
+		o.epoch, o.logs = mark.Epoch, [topology.Replicas]log{}
 		s.subs = dropOrigin(s.subs, r)
 		if r == s.home {
 			s.id.Complete = false

@@ -9,9 +9,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// restartedSeat returns a seat that is ready for Replay.
-func restartedSeat() *Seat {
-	s, _ := activeSeat()
+// restartedReplica returns a replica that is ready for Replay.
+func restartedReplica() *Replica {
+	s, _ := activeReplica()
 	s.env.LogBytes = 1 << 30
 	return New(s.env, 0)
 }
@@ -30,7 +30,7 @@ func metaAt(horizon, purged stamp.Time) *wire.Meta {
 	return m
 }
 
-func replay(t *testing.T, s *Seat, m wire.Message) {
+func replay(t *testing.T, s *Replica, m wire.Message) {
 	t.Helper()
 	if err := s.Replay(m); err != nil {
 		t.Fatal(err)
@@ -39,7 +39,7 @@ func replay(t *testing.T, s *Seat, m wire.Message) {
 
 func TestReplayHoldsOnlyWhatALaterMetaStillNeeds(t *testing.T) {
 	const entries, horizon, purged = 1000, 990, 980
-	s, meta := restartedSeat(), metaAt(horizon, purged)
+	s, meta := restartedReplica(), metaAt(horizon, purged)
 	s.Foresee(meta)
 	l := &s.origins[1].logs[0]
 	for seq := range uint64(entries) {
@@ -55,7 +55,7 @@ func TestReplayHoldsOnlyWhatALaterMetaStillNeeds(t *testing.T) {
 }
 
 func TestAHorizonDoesNotOutliveItsData(t *testing.T) {
-	s := restartedSeat()
+	s := restartedReplica()
 	journal := []wire.Message{metaAt(1000, 1000), &wire.Cleared{}}
 	for _, m := range journal {
 		s.Foresee(m)
@@ -71,8 +71,8 @@ func TestAHorizonDoesNotOutliveItsData(t *testing.T) {
 	}
 }
 
-func TestACopyJournalsOnlyWhatTheSeatLacks(t *testing.T) {
-	s, _ := activeSeat()
+func TestACopyJournalsOnlyWhatTheReplicaLacks(t *testing.T) {
+	s, _ := activeReplica()
 	record := func(at stamp.Time) mvcc.Record { return mvcc.Record{Version: stamp.Version{Time: at}} }
 	step := &wire.State{Life: 1, Cursor: 1}
 	for key, held := range map[string]stamp.Time{"older": 1, "same": 2, "newer": 3, "absent": 0} {
@@ -86,7 +86,7 @@ func TestACopyJournalsOnlyWhatTheSeatLacks(t *testing.T) {
 	s.env.Journal.Take()
 	s.Receive(peer, step)
 
-	after := restartedSeat()
+	after := restartedReplica()
 	_, m, _, err := new(wire.Reader).Next(s.env.Journal.Take())
 	if err != nil {
 		t.Fatal(err)
@@ -102,7 +102,7 @@ func TestACopyJournalsOnlyWhatTheSeatLacks(t *testing.T) {
 // The fill came before a write that its miss had seen, and did not settle until after.
 func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 	for _, foresee := range []bool{false, true} {
-		s, meta := restartedSeat(), metaAt(1000, 0)
+		s, meta := restartedReplica(), metaAt(1000, 0)
 		meta.Horizon[2], meta.Marks[2].Epoch = meta.Horizon[1], firstEpoch
 		write := loggedAt(1)
 		seen := write.Run.Entries[0]

@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
-// Env is what the seats of one node share. The node keeps it current.
+// Env is what the replicas of one node share. The node keeps it current.
 type Env struct {
 	Self   topology.NodeID
 	Map    *topology.Map
@@ -26,7 +26,7 @@ type Env struct {
 	TickDueAt stamp.Time
 	// Era is the At of the latest loss that the node has heard of, in any shard.
 	Era stamp.Time
-	// StuckAt is when a seat last saw no way back but refounding. MapCurrent then
+	// StuckAt is when a replica last saw no way back but refounding. MapCurrent then
 	// says whether the region's other nodes bear out the map.
 	StuckAt    stamp.Time
 	MapCurrent bool
@@ -37,18 +37,18 @@ type Env struct {
 	Retired, Sealed uint8
 	// Full says that the node is too short of memory to take more values.
 	Full bool
-	// LogBytes caps each seat's logs, and CopyCredit is how many bytes of state
-	// the seats may ask for now. SourceCredit is how many they may give.
+	// LogBytes caps each replica's logs, and CopyCredit is how many bytes of state
+	// the replicas may ask for now. SourceCredit is how many they may give.
 	LogBytes, CopyCredit, SourceCredit int64
-	// ShareBytes is each seat's part of Tuning.ShareBytes.
+	// ShareBytes is each replica's part of Tuning.ShareBytes.
 	ShareBytes int64
 	// Evict, if set, picks values to drop, and EvictBytes says how much of them
-	// each seat should. Touched is then told of each key that is read.
+	// each replica should. Touched is then told of each key that is read.
 	Evict      func(hash uint64) bool
 	EvictBytes int
 	Touched    func(hash uint64)
 
-	// WroteAt is when a seat last logged an entry.
+	// WroteAt is when a replica last logged an entry.
 	WroteAt stamp.Time
 	// Lagging is the last peer that was slow to acknowledge.
 	Lagging topology.NodeID
@@ -62,12 +62,12 @@ type Env struct {
 
 	// Messages of the hot path are built here, so that they are not allocated.
 	sync     wire.Sync
-	ship     wire.Ship
+	ship     wire.Append
 	logged   wire.Logged
 	acked    wire.Acked
 	reply    wire.Reply
 	progress wire.Progress
-	want     wire.Want
+	want     wire.Subscribe
 	frozen   wire.Frozen
 }
 
@@ -78,7 +78,7 @@ func (e *Env) Seal(regions uint8) {
 	e.Retired |= e.Sealed
 }
 
-// Outbox carries a seat's output. No method may call back into a seat.
+// Outbox carries a replica's output. No method may call back into a replica.
 type Outbox interface {
 	// Send queues a message, or drops it if there is no link.
 	Send(to topology.NodeID, shard keyspace.Shard, m wire.Message)
@@ -87,8 +87,8 @@ type Outbox interface {
 	// Room returns how many bytes of entries the link will take now. It is
 	// negative if there is no link.
 	Room(to topology.NodeID) int
-	// Wake asks for the seat's Flush to be called.
-	Wake(s *Seat)
+	// Wake asks for the replica's Flush to be called.
+	Wake(s *Replica)
 }
 
 // Tuning holds the protocol's intervals and caps. None affects safety.
@@ -101,7 +101,7 @@ type Tuning struct {
 	// Grace is how long a write's ID stays good, and so the least time that a
 	// tombstone is kept.
 	Grace stamp.Time
-	// LogBytes caps what the node's logs keep for seats that are behind.
+	// LogBytes caps what the node's logs keep for replicas that are behind.
 	LogBytes int64
 	// CompactAfter is the absence after which replaced entries are skipped.
 	CompactAfter stamp.Time
@@ -129,7 +129,7 @@ type Counters struct {
 	// SourcedBytes is the part of BytesSent that went to copies of this node.
 	SourcedBytes            uint64
 	MessagesSent, BytesSent uint64
-	// Taken counts the entries that came from other seats, and Repeated those
+	// Taken counts the entries that came from other replicas, and Repeated those
 	// that came again. Paced counts the writes that waited for other regions.
 	Taken, Repeated, Paced uint64
 }
@@ -147,7 +147,7 @@ const (
 	IdleBeat = 24 * ms
 	// silence is how long a peer may say nothing before it counts as out.
 	silence = 250 * ms
-	// staleAfter is the age of a watermark at which a seat stops serving reads,
+	// staleAfter is the age of a watermark at which a replica stops serving reads,
 	// rather than give new sessions old data.
 	staleAfter = stamp.Second
 )

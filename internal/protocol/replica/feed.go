@@ -25,36 +25,36 @@ type feed struct {
 // the sender where to resume.
 const renewEvery = 100 * ms
 
-func (s *Seat) want(node topology.NodeID, r stamp.Region) {
+func (s *Replica) want(node topology.NodeID, r stamp.Region) {
 	s.wantUntil(node, r, wire.AllLogs, stamp.Never)
 }
 
-func (s *Seat) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
+func (s *Replica) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
 	o, m := &s.origins[r], &s.env.want
-	*m = wire.Want{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
+	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
 	if m.Rewind {
 		o.missed = 0
 	}
 	s.send(node, m)
 }
 
-// counterparts yields the nodes that may be sitting in this seat in region r.
-func (s *Seat) counterparts(r stamp.Region) func(yield func(topology.NodeID) bool) {
-	return claimants(s.env.Map.Group(r, s.shard)[s.id.Seat])
+// counterparts yields the nodes that may be sitting in this replica in region r.
+func (s *Replica) counterparts(r stamp.Region) func(yield func(topology.NodeID) bool) {
+	return claimants(s.env.Map.Group(r, s.shard)[s.id.Replica])
 }
 
-func claimants(seat topology.Seat) func(yield func(topology.NodeID) bool) {
+func claimants(replica topology.Replica) func(yield func(topology.NodeID) bool) {
 	return func(yield func(topology.NodeID) bool) {
-		if seat.Holder.Node != 0 && !yield(seat.Holder.Node) {
+		if replica.Holder.Node != 0 && !yield(replica.Holder.Node) {
 			return
 		}
-		if seat.Next.Node != 0 && seat.Next.Node != seat.Holder.Node {
-			yield(seat.Next.Node)
+		if replica.Next.Node != 0 && replica.Next.Node != replica.Holder.Node {
+			yield(replica.Next.Node)
 		}
 	}
 }
 
-func (s *Seat) tickFeeds(stream bool) {
+func (s *Replica) tickFeeds(stream bool) {
 	for r := range s.remotes {
 		s.repair(r)
 	}
@@ -67,7 +67,7 @@ func (s *Seat) tickFeeds(stream bool) {
 	s.dropLapsed()
 	s.glean()
 	m := &s.env.progress
-	*m = wire.Progress{Seat: s.id.Seat, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full}
+	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full}
 	var silent uint8
 	for r := range s.remotes {
 		if s.silent(r) {
@@ -92,17 +92,17 @@ func (s *Seat) tickFeeds(stream bool) {
 	}
 }
 
-func (s *Seat) onProgress(from topology.NodeID, m *wire.Progress) {
-	if r := from.Region(); r != s.home && m.Seat == s.id.Seat {
+func (s *Replica) onProgress(from topology.NodeID, m *wire.Progress) {
+	if r := from.Region(); r != s.home && m.Replica == s.id.Replica {
 		f := &s.origins[r].feed
 		f.far, f.farNode, f.farAt = *m, from, s.env.Mono
 		s.noteReach(&f.follower, m.Reach)
-	} else if m.Seat != s.id.Seat && s.id.Members[m.Seat].Node == from {
-		s.peers[m.Seat].progress = *m
+	} else if m.Replica != s.id.Replica && s.id.Members[m.Replica].Node == from {
+		s.peers[m.Replica].progress = *m
 	}
 }
 
-func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
+func (s *Replica) onAppend(from topology.NodeID, m *wire.Append) {
 	r, o := m.Origin, &s.origins[m.Origin]
 	near := from.Region() == s.home
 	if m.Epoch < o.epoch || r == s.home && !near {
@@ -122,7 +122,7 @@ func (s *Seat) onShip(from topology.NodeID, m *wire.Ship) {
 	whole := true
 	for j := range m.Runs {
 		run := &m.Runs[j]
-		if r == s.home && j == s.id.Seat && s.phase == wire.Active || !committed(run) {
+		if r == s.home && j == s.id.Replica && s.phase == wire.Active || !committed(run) {
 			whole = false
 			continue
 		}
@@ -154,8 +154,8 @@ func committed(run *wire.Run) bool {
 	return true
 }
 
-// progressed acts on whatever the seat has just come to hold.
-func (s *Seat) progressed() {
+// progressed acts on whatever the replica has just come to hold.
+func (s *Replica) progressed() {
 	if s.phase == wire.Active {
 		s.advance()
 		s.wakeIfOwing()
@@ -166,7 +166,7 @@ func (s *Seat) progressed() {
 
 // openGap notes that some of region r's writes past the watermark are left out,
 // because versions within high replaced them.
-func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
+func (s *Replica) openGap(r stamp.Region, high *stamp.Vector) {
 	before, gap := s.gap, wire.Gap{High: *high}
 	gap.Low[r] = max(s.watermark[r], 1)
 	if s.gap.Merge(&gap); s.gap != before {
@@ -175,11 +175,11 @@ func (s *Seat) openGap(r stamp.Region, high *stamp.Vector) {
 }
 
 // Hears reports whether region r's plane delivers.
-func (s *Seat) Hears(r stamp.Region) bool { return s.phase == wire.Active && !s.silent(r) }
+func (s *Replica) Hears(r stamp.Region) bool { return s.phase == wire.Active && !s.silent(r) }
 
-// Reach returns how far two seats of the group hold each region's writes, and
+// Reach returns how far two replicas of the group hold each region's writes, and
 // the gaps that any of the three has.
-func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
+func (s *Replica) Reach() (reach stamp.Vector, gap wire.Gap) {
 	for r := range reach {
 		reach[r] = s.reach(stamp.Region(r))
 	}
@@ -191,7 +191,7 @@ func (s *Seat) Reach() (reach stamp.Vector, gap wire.Gap) {
 }
 
 // reach returns the middle one of the group's three watermarks for region r.
-func (s *Seat) reach(r stamp.Region) stamp.Time {
+func (s *Replica) reach(r stamp.Region) stamp.Time {
 	others := s.others()
 	mine, x, y := s.watermark[r], s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r]
 	return max(min(mine, x), min(max(mine, x), y))

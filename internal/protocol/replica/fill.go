@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// spoilt is a fill that the seat found to be unsafe while out of office.
+// spoilt is a fill that the replica found to be unsafe while out of office.
 type spoilt struct {
 	key     []byte
 	version stamp.Version
@@ -18,14 +18,14 @@ type spoilt struct {
 }
 
 // withdrawSpoilt withdraws the fills that e spoils, now or on taking office.
-func (s *Seat) withdrawSpoilt(e *mvcc.Entry) {
+func (s *Replica) withdrawSpoilt(e *mvcc.Entry) {
 	for fill, entry := range s.store.Spoilt(e) {
 		s.withdrawSoon(e.Key, fill.Version, entry)
 	}
 }
 
 // takeLoser is withdrawSpoilt for writes that a copy brings only word of.
-func (s *Seat) takeLoser(loser *mvcc.Loser) {
+func (s *Replica) takeLoser(loser *mvcc.Loser) {
 	for fill, entry := range s.store.TakeLoser(loser, &s.watermark) {
 		s.withdrawSoon(slices.Clone(loser.Key), fill, entry)
 	}
@@ -35,7 +35,7 @@ func (s *Seat) takeLoser(loser *mvcc.Loser) {
 // region r wrote it. The source's horizon alone would spoil fills that missed nothing.
 // A write was stamped soon after its version's time, unless it is among the losers,
 // which come in the records' order, or is so old that the source has forgotten.
-func (s *Seat) stampBounds(m *wire.State, r stamp.Region) iter.Seq2[*wire.KeyRecord, stamp.Time] {
+func (s *Replica) stampBounds(m *wire.State, r stamp.Region) iter.Seq2[*wire.KeyRecord, stamp.Time] {
 	return func(yield func(*wire.KeyRecord, stamp.Time) bool) {
 		losers, forgotten := m.Losers, s.env.Now-s.losersLife()
 		for i := range m.Records {
@@ -52,9 +52,9 @@ func (s *Seat) stampBounds(m *wire.State, r stamp.Region) iter.Seq2[*wire.KeyRec
 }
 
 // losersLife is the least time for which a store remembers a loser.
-func (s *Seat) losersLife() stamp.Time { return s.env.Tuning.Grace + stamp.Second }
+func (s *Replica) losersLife() stamp.Time { return s.env.Tuning.Grace + stamp.Second }
 
-func (s *Seat) withdrawSoon(key []byte, fill stamp.Version, e *mvcc.Entry) {
+func (s *Replica) withdrawSoon(key []byte, fill stamp.Version, e *mvcc.Entry) {
 	if s.phase == wire.Active {
 		s.withdraw(key, fill, e)
 	} else {
@@ -62,8 +62,8 @@ func (s *Seat) withdrawSoon(key []byte, fill stamp.Version, e *mvcc.Entry) {
 	}
 }
 
-// catchUpWithdrawals makes the withdrawals that the seat could not make before.
-func (s *Seat) catchUpWithdrawals() {
+// catchUpWithdrawals makes the withdrawals that the replica could not make before.
+func (s *Replica) catchUpWithdrawals() {
 	for _, fill := range s.spoilt {
 		if !s.store.Holds(fill.key, fill.version.Next()) {
 			s.withdraw(fill.key, fill.version, fill.entry)
@@ -79,7 +79,7 @@ func (s *Seat) catchUpWithdrawals() {
 // withdraw deletes a fill that missed a write, by the next version. That hides
 // what the fill's miss saw erased, and so has the same dependencies. The fill's
 // entry is nil if it has settled.
-func (s *Seat) withdraw(key []byte, fill stamp.Version, e *mvcc.Entry) *mvcc.Entry {
+func (s *Replica) withdraw(key []byte, fill stamp.Version, e *mvcc.Entry) *mvcc.Entry {
 	if withdrawal := s.standInFor(key, fill.Next()); withdrawal != nil {
 		return withdrawal
 	}

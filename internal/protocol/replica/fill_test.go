@@ -19,17 +19,17 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 		e.Own(key, r.Value)
 		return e
 	}
-	settle := func(s *Seat, horizon stamp.Vector) {
+	settle := func(s *Replica, horizon stamp.Vector) {
 		s.store.Horizon.Merge(&horizon)
 		s.store.Settle(math.MaxInt)
 	}
 	deleted, wroteAt := stamp.Version{Time: start - 10*ms}, start-15*ms
-	source, _ := activeSeat()
+	source, _ := activeReplica()
 	source.admit(entry(0, deleted.Time, mvcc.Record{Version: deleted, Flags: mvcc.Dead}))
 	source.admit(entry(1, wroteAt, mvcc.Record{Version: stamp.Version{Time: wroteAt}, Value: []byte("455")}))
 	settle(source, stamp.Vector{deleted.Time, wroteAt})
 
-	copyTo := func(s *Seat, scope int) {
+	copyTo := func(s *Replica, scope int) {
 		from := topology.MakeID(0, 2)
 		s.env.CopyCredit = 1
 		s.beginCopy(from, scope)
@@ -55,7 +55,7 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 		"that saw it and was there": {seen: wroteAt, early: true},
 	} {
 		for _, scope := range []int{wholeCopy, 1} {
-			s, _ := activeSeat()
+			s, _ := activeReplica()
 			fill := entry(0, start, mvcc.Record{Version: mvcc.FillVersion(deleted, nil, 0), Flags: mvcc.Filled})
 			fill.Seen = &stamp.Vector{deleted.Time, c.seen}
 			if c.early {
@@ -88,7 +88,7 @@ func TestACopiedValueSpoilsAFillOnlyIfItsMissMayNotHaveSeenIt(t *testing.T) {
 		"stamped late":            {version: start - 900*ms, late: start - 400*ms, seen: start - 500*ms, spoilt: true},
 		"perhaps late, forgotten": {version: start - 9*stamp.Second, seen: start - 5*stamp.Second, spoilt: true},
 	} {
-		s, _ := activeSeat()
+		s, _ := activeReplica()
 		fill := &mvcc.Entry{From: start, Safe: start, Seen: &stamp.Vector{start, c.seen}}
 		fill.Version, fill.Flags = mvcc.FillVersion(deleted, nil, 0), mvcc.Filled
 		fill.Own(key, nil)
@@ -98,7 +98,7 @@ func TestACopiedValueSpoilsAFillOnlyIfItsMissMayNotHaveSeenIt(t *testing.T) {
 		if c.late != 0 {
 			step.Losers = []mvcc.Loser{{Key: key, Settled: value.Version, Stamps: stamp.Vector{0, c.late}}}
 		}
-		// The entry must tell by itself, since a copy of this seat would carry nothing else.
+		// The entry must tell by itself, since a copy of this replica would carry nothing else.
 		s.scope = 1
 		s.merge(s.unsettle(step))
 		if shown, _ := s.find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {

@@ -6,10 +6,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// group is a seat's dealings with the other two of its region.
+// group is a replica's dealings with the other two of its region.
 type group struct {
-	peers [topology.Seats]peer
-	// closed is the promise that all the seat stores from now on gets a later stamp.
+	peers [topology.Replicas]peer
+	// closed is the promise that all the replica stores from now on gets a later stamp.
 	closed stamp.Time
 	// trail is how far closed stays behind the clock, beyond its minimum. It
 	// follows the delay of entries, so that few are stamped later than From.
@@ -19,9 +19,9 @@ type group struct {
 	// asked counts requests for a fresh report, and echoed those answered.
 	asked, echoed uint64
 	askDue        bool
-	// inherited is where the own log ended when the seat took office. Writers
+	// inherited is where the own log ended when the replica took office. Writers
 	// may have been told of commits that the journal had yet to note, so the
-	// seat serves nothing until it has had those acknowledgements again.
+	// replica serves nothing until it has had those acknowledgements again.
 	inherited uint64
 	// unconfirmedBytes is the size of the own entries that no peer has yet.
 	unconfirmedBytes int64
@@ -30,9 +30,9 @@ type group struct {
 }
 
 type peer struct {
-	// sent and acked are positions in this seat's own log.
+	// sent and acked are positions in this replica's own log.
 	sent, acked uint64
-	// late bounds the stamps that this seat gave the peer's entries.
+	// late bounds the stamps that this replica gave the peer's entries.
 	late stamp.Time
 	// closed is from the peer's last report whose entries are all held. Of the
 	// reports after it, the first is kept so that a steady lag still makes
@@ -49,7 +49,7 @@ type peer struct {
 	rewound  stamp.Time
 	probed   stamp.Time
 	wanted   stamp.Time
-	confirms bool // the peer knows this seat's present incarnation
+	confirms bool // the peer knows this replica's present incarnation
 	progress wire.Progress
 }
 
@@ -60,15 +60,15 @@ type report struct {
 	at     stamp.Time
 }
 
-// logged returns how far the seat holds the group's logs, committed or not.
-func (s *Seat) logged() wire.Positions {
+// logged returns how far the replica holds the group's logs, committed or not.
+func (s *Replica) logged() wire.Positions {
 	held := s.local().held()
-	held[s.id.Seat] = s.own().last
+	held[s.id.Replica] = s.own().last
 	return held
 }
 
-// LivePeers returns how many of the other two seats have reported lately.
-func (s *Seat) LivePeers() (n int) {
+// LivePeers returns how many of the other two replicas have reported lately.
+func (s *Replica) LivePeers() (n int) {
 	for _, j := range s.others() {
 		if heard := s.peers[j].heard; s.phase == wire.Active && heard != 0 && s.env.Mono-heard < silence {
 			n++
@@ -77,16 +77,16 @@ func (s *Seat) LivePeers() (n int) {
 	return n
 }
 
-// HeardSince reports whether one of the other two seats has reported after t.
-func (s *Seat) HeardSince(t stamp.Time) bool {
+// HeardSince reports whether one of the other two replicas has reported after t.
+func (s *Replica) HeardSince(t stamp.Time) bool {
 	others := s.others()
 	return max(s.peers[others[0]].heard, s.peers[others[1]].heard) > t
 }
 
-func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
-	j := m.Seat
+func (s *Replica) onSync(from topology.NodeID, m *wire.Sync) {
+	j := m.Replica
 	member := s.id.Members[j]
-	if !s.seated() || j == s.id.Seat || member.Node != from || member.Inc != m.Inc || m.ToInc != s.inc() {
+	if !s.member() || j == s.id.Replica || member.Node != from || member.Inc != m.Inc || m.ToInc != s.inc() {
 		return
 	}
 	p := &s.peers[j]
@@ -104,7 +104,7 @@ func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
 		s.saveMeta()
 	}
 	own := s.own()
-	p.acked = min(m.Held[s.id.Seat], own.last)
+	p.acked = min(m.Held[s.id.Replica], own.last)
 	if p.sent < p.acked || m.Rewind {
 		p.owed = p.owed || p.acked < own.last
 		p.sent = p.acked
@@ -128,7 +128,7 @@ func (s *Seat) onSync(from topology.NodeID, m *wire.Sync) {
 }
 
 // wakeIfOwing asks for a Flush only if that could send something.
-func (s *Seat) wakeIfOwing() {
+func (s *Replica) wakeIfOwing() {
 	owing := false
 	for _, j := range s.others() {
 		owing = owing || s.peers[j].owed
@@ -144,7 +144,7 @@ func (s *Seat) wakeIfOwing() {
 // firstAsked returns the peer that gets new entries at once. The other gets them
 // with the next report, which halves the messages that a write costs, and still
 // commits the write within a heartbeat if the first has stopped.
-func (s *Seat) firstAsked() int {
+func (s *Replica) firstAsked() int {
 	others := s.others()
 	a, b := others[0], others[1]
 	lag := s.peers[b].heard - s.peers[a].heard
@@ -154,14 +154,14 @@ func (s *Seat) firstAsked() int {
 	return a
 }
 
-func (s *Seat) tickGroup() {
+func (s *Replica) tickGroup() {
 	s.trail -= (s.trail + 255) / 256
 	others := s.others()
 	for i, j := range others {
 		p := &s.peers[j]
 		p.owed = true
 		// The peer's own entries come before its report, so what is missing
-		// is the third seat's.
+		// is the third replica's.
 		third := others[1-i]
 		overdue := p.first.at != 0 && s.env.Mono-p.first.at >= s.env.Tuning.Heartbeat+s.trail
 		// While the third is heard from, its entries are on their way.
@@ -181,14 +181,14 @@ func (s *Seat) tickGroup() {
 	}
 }
 
-func (s *Seat) flushGroup() (backlog bool) {
+func (s *Replica) flushGroup() (backlog bool) {
 	own := s.own()
 	if s.askDue {
 		s.asked++
 	}
 	first := s.firstAsked()
 	eager := true
-	for _, j := range [2]int{first, topology.Seats - first - s.id.Seat} {
+	for _, j := range [2]int{first, topology.Replicas - first - s.id.Replica} {
 		p, to := &s.peers[j], s.id.Members[j].Node
 		gone := p.sent < own.base
 		if !p.owed && !s.askDue && (gone || p.sent == own.last || !eager && !p.behind) {
@@ -211,7 +211,7 @@ func (s *Seat) flushGroup() (backlog bool) {
 		}
 		s.followClock()
 		s.env.sync = wire.Sync{
-			Seat: s.id.Seat, Inc: s.inc(), ToInc: s.id.Members[j].Inc, Run: run,
+			Replica: s.id.Replica, Inc: s.inc(), ToInc: s.id.Members[j].Inc, Run: run,
 			Closed: s.closed, Held: s.logged(), Late: p.late, Ask: s.asked, Echo: p.ask,
 			Rewind: p.rewind, Gone: gone && p.heard != 0,
 		}

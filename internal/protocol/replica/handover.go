@@ -14,7 +14,7 @@ import (
 // ended. So the source keeps what it has logged since, even past the cap. That is
 // a round trip's worth of writes, and never more than stepTimeout's.
 
-// copier is a seat that is copying this one, or has just done so.
+// copier is a replica that is copying this one, or has just done so.
 type copier struct {
 	node     topology.NodeID
 	origins  uint8
@@ -24,7 +24,7 @@ type copier struct {
 }
 
 // noteCopier remembers where the step that node is being sent ends.
-func (s *Seat) noteCopier(node topology.NodeID, origins uint8, step *wire.State) {
+func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.State) {
 	c := copier{node: node, origins: origins, finished: step.Cursor == 0, servedAt: s.env.Mono}
 	for r := range c.held {
 		c.held[r] = step.Marks[r].Held
@@ -32,7 +32,7 @@ func (s *Seat) noteCopier(node topology.NodeID, origins uint8, step *wire.State)
 	s.copiers = append(slices.DeleteFunc(s.copiers, func(old copier) bool { return old.node == node && old.origins == origins }), c)
 }
 
-func (s *Seat) dropSilentCopiers() {
+func (s *Replica) dropSilentCopiers() {
 	s.copiers = slices.DeleteFunc(s.copiers, func(c copier) bool {
 		// A neighbour that needs the stream asks for it within a lease.
 		age := s.env.Mono - c.servedAt
@@ -40,11 +40,11 @@ func (s *Seat) dropSilentCopiers() {
 	})
 }
 
-func (s *Seat) beingCopied() bool { return len(s.copiers) > 0 }
+func (s *Replica) beingCopied() bool { return len(s.copiers) > 0 }
 
 // spareThrough returns how far each log may be dropped without cutting off a
-// seat that is in touch and keeps up.
-func (s *Seat) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
+// replica that is in touch and keeps up.
+func (s *Replica) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
 	for r := range s.origins {
 		spare[r] = s.origins[r].held()
 	}
@@ -64,7 +64,7 @@ func (s *Seat) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
 			streaming := c.finished && slices.ContainsFunc(s.subs, func(sub subscription) bool {
 				return sub.node == c.node && sub.origin == r && sub.acked.Covers(c.held[r])
 			})
-			for j := 0; j < topology.Seats && !streaming; j++ {
+			for j := 0; j < topology.Replicas && !streaming; j++ {
 				keep(r, j, c.held[r][j])
 			}
 		}
@@ -79,22 +79,22 @@ func (s *Seat) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
 	}
 	for _, j := range s.others() {
 		if p := &s.peers[j]; s.phase == wire.Active && s.env.Mono-p.heard < silence {
-			keepRecent(s.home, s.id.Seat, p.sent)
+			keepRecent(s.home, s.id.Replica, p.sent)
 		}
 	}
 	return spare
 }
 
 // handOver subscribes to the source of a copy from another region, which has just ended.
-func (s *Seat) handOver(source topology.NodeID) {
+func (s *Replica) handOver(source topology.NodeID) {
 	if s.scope != wholeCopy {
 		s.want(source, stamp.Region(s.scope))
 	}
 }
 
-// goneShip answers a Want that the logs cannot serve.
-func (o *origin) goneShip(m *wire.Want) *wire.Ship {
-	ship := &wire.Ship{Origin: m.Origin, Epoch: o.epoch, Gone: true}
+// goneAppend answers a Subscribe that the logs cannot serve.
+func (o *origin) goneAppend(m *wire.Subscribe) *wire.Append {
+	ship := &wire.Append{Origin: m.Origin, Epoch: o.epoch, Gone: true}
 	for j := range o.logs {
 		if base := o.logs[j].base; m.Logs&(1<<j) != 0 {
 			ship.Runs[j] = wire.Run{Prev: base, Last: base}
@@ -103,8 +103,8 @@ func (o *origin) goneShip(m *wire.Want) *wire.Ship {
 	return ship
 }
 
-// follows reports whether the seat has by now come as far as the logs that were
-// too short. The Wants that it sent during a copy are answered after its end.
-func (o *origin) follows(gone *wire.Ship) bool {
+// follows reports whether the replica has by now come as far as the logs that were
+// too short. The subscriptions that it sent during a copy are answered after its end.
+func (o *origin) follows(gone *wire.Append) bool {
 	return gone.Epoch == o.epoch && o.held().Covers(wire.Positions{gone.Runs[0].Prev, gone.Runs[1].Prev, gone.Runs[2].Prev})
 }

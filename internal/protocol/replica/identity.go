@@ -17,10 +17,10 @@ const (
 	maxEarlier = 32
 )
 
-func (s *Seat) inc() uint64 { return s.id.Members[s.id.Seat].Inc }
+func (s *Replica) inc() uint64 { return s.id.Members[s.id.Replica].Inc }
 
 // reincarnate takes an incarnation above known and above its own last.
-func (s *Seat) reincarnate(known uint64) {
+func (s *Replica) reincarnate(known uint64) {
 	if old := s.inc(); s.id.Complete {
 		s.id.Earlier = append(s.id.Earlier, old)
 		if len(s.id.Earlier) > maxEarlier {
@@ -36,34 +36,34 @@ func (s *Seat) reincarnate(known uint64) {
 		}
 	}
 	inc := (floor>>countShift+1)<<countShift | s.env.Rand.Uint64N(1<<countShift)
-	s.id.Members[s.id.Seat] = wire.Member{Node: s.env.Self, Inc: inc}
+	s.id.Members[s.id.Replica] = wire.Member{Node: s.env.Self, Inc: inc}
 	s.saveMeta()
 }
 
 // continues reports whether id's copy goes on, unbroken, from incarnation inc.
 func continues(id *wire.Identity, inc uint64) bool {
-	return id.Complete && (id.Members[id.Seat].Inc == inc || inc <= id.Served || slices.Contains(id.Earlier, inc))
+	return id.Complete && (id.Members[id.Replica].Inc == inc || inc <= id.Served || slices.Contains(id.Earlier, inc))
 }
 
-func (s *Seat) probe(j int, purpose wire.Purpose, target uint64) {
+func (s *Replica) probe(j int, purpose wire.Purpose, target uint64) {
 	m := &wire.Probe{Purpose: purpose, Round: s.round, Epoch: s.local().epoch, Identity: s.id, Held: s.local().held(), Target: target}
-	seat := s.env.Map.Group(s.home, s.shard)[j]
-	for node := range claimants(seat) {
+	replica := s.env.Map.Group(s.home, s.shard)[j]
+	for node := range claimants(replica) {
 		s.send(node, m)
 	}
 	// This node's map may be older than the last takeover.
-	if known := s.id.Members[j].Node; known != 0 && known != seat.Holder.Node && known != seat.Next.Node && s.seated() {
+	if known := s.id.Members[j].Node; known != 0 && known != replica.Holder.Node && known != replica.Next.Node && s.member() {
 		s.send(known, m)
 	}
 }
 
-func (s *Seat) onProbe(from topology.NodeID, m *wire.Probe) {
+func (s *Replica) onProbe(from topology.NodeID, m *wire.Probe) {
 	if !s.started {
 		return
 	}
-	j, inc := m.Seat, m.Members[m.Seat].Inc
+	j, inc := m.Replica, m.Members[m.Replica].Inc
 	known := s.id.Members[j]
-	peer := from.Region() == s.home && j != s.id.Seat
+	peer := from.Region() == s.home && j != s.id.Replica
 	inOffice := peer && s.phase == wire.Active && m.Epoch == s.local().epoch
 	switch {
 	case inOffice && inc > known.Inc && admissible(m, known.Inc):
@@ -71,7 +71,7 @@ func (s *Seat) onProbe(from topology.NodeID, m *wire.Probe) {
 		fallthrough
 	case inOffice && inc == known.Inc && m.Purpose == wire.Fence:
 		p := &s.peers[j]
-		p.acked = min(m.Held[s.id.Seat], s.own().last)
+		p.acked = min(m.Held[s.id.Replica], s.own().last)
 		p.sent, p.owed = p.acked, true
 		s.wake()
 	case peer && m.Purpose == wire.StepDown && m.Target == s.inc() && s.id.Complete && s.LivePeers() == 0:
@@ -81,7 +81,7 @@ func (s *Seat) onProbe(from topology.NodeID, m *wire.Probe) {
 }
 
 // admissible reports whether a probe may replace incarnation known. A copy that
-// calls itself complete could later resume on this seat's word alone, so it must
+// calls itself complete could later resume on this replica's word alone, so it must
 // continue known or else give up that claim first.
 func admissible(m *wire.Probe, known uint64) bool {
 	if m.Complete {
@@ -90,15 +90,15 @@ func admissible(m *wire.Probe, known uint64) bool {
 	return m.Purpose == wire.Fence
 }
 
-// fence replaces who sits in seat j. The old incarnation's unused reports are
+// fence replaces who sits in replica j. The old incarnation's unused reports are
 // dropped, and it is neither heard nor sent anything again.
-func (s *Seat) fence(j int, member wire.Member) {
+func (s *Replica) fence(j int, member wire.Member) {
 	s.id.Members[j] = member
 	s.peers[j] = peer{late: s.peers[j].late, progress: s.peers[j].progress}
 	s.saveMeta()
 }
 
-func (s *Seat) describe(round uint64) *wire.Answer {
+func (s *Replica) describe(round uint64) *wire.Answer {
 	closed := s.closed
 	if s.phase != wire.Active {
 		closed = s.ceiling
@@ -109,8 +109,8 @@ func (s *Seat) describe(round uint64) *wire.Answer {
 	}
 }
 
-// stepDown makes the seat a mere copy, which vouches for nothing.
-func (s *Seat) stepDown() {
+// stepDown makes the replica a mere copy, which vouches for nothing.
+func (s *Replica) stepDown() {
 	s.id.Complete = false
 	s.own().dropUncommitted()
 	s.leaveOffice()
@@ -118,7 +118,7 @@ func (s *Seat) stepDown() {
 }
 
 // leaveOffice returns to waiting, and sends the requests in hand elsewhere.
-func (s *Seat) leaveOffice() {
+func (s *Replica) leaveOffice() {
 	for _, w := range s.writers {
 		s.refuse(w.node, w.id, wire.Undecided)
 	}
@@ -131,7 +131,7 @@ func (s *Seat) leaveOffice() {
 }
 
 // activate takes office, having closed at least closed.
-func (s *Seat) activate(closed stamp.Time) {
+func (s *Replica) activate(closed stamp.Time) {
 	s.raiseClosed(closed)
 	s.group = group{closed: s.closed, inherited: s.own().last}
 	for _, j := range s.others() {
@@ -155,7 +155,7 @@ func (s *Seat) activate(closed stamp.Time) {
 
 // interrupted reports whether incarnation known came since this copy began, and
 // is not of it. A peer that knows only of an older one has itself been replaced.
-func (s *Seat) interrupted(known uint64) bool {
+func (s *Replica) interrupted(known uint64) bool {
 	began := s.inc()
 	if len(s.id.Earlier) > 0 {
 		began = s.id.Earlier[0]

@@ -8,27 +8,27 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// A seat closes what its peers report, and a newcomer closes above the seat. So
+// A replica closes what its peers report, and a newcomer closes above the replica. So
 // an old report matters only if it was too far ahead of the clock to be closed.
 func TestAFenceDropsTheOldIncarnationsReports(t *testing.T) {
-	s, _ := activeSeat()
+	s, _ := activeReplica()
 	env := s.env
 
-	// The report waits for an entry of seat 1 that dies with its holder.
-	s.Receive(topology.MakeID(0, 2), &wire.Sync{Seat: 1, Inc: 1, ToInc: 1, Closed: start + 3*MaxLead, Held: wire.Positions{0, 1, 0}})
+	// The report waits for an entry of replica 1 that dies with its holder.
+	s.Receive(topology.MakeID(0, 2), &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Closed: start + 3*MaxLead, Held: wire.Positions{0, 1, 0}})
 	newcomer, fence := topology.MakeID(0, 4), &wire.Probe{Purpose: wire.Fence, Epoch: firstEpoch}
-	fence.Seat, fence.Members[1].Inc = 1, 2
+	fence.Replica, fence.Members[1].Inc = 1, 2
 	s.Receive(newcomer, fence)
 
 	// The newcomer puts another entry in its place, and may yet commit more with
-	// the third seat at any time after the one that it has closed.
+	// the third replica at any time after the one that it has closed.
 	closed := s.closed + 2
 	e := &mvcc.Entry{Seq: 1, From: closed}
 	e.Own([]byte("fare"), []byte("455"))
 	env.Now, env.Mono = start+4*MaxLead, start+4*MaxLead
 	s.followClock()
 	s.Receive(newcomer, &wire.Sync{
-		Seat: 1, Inc: 2, ToInc: 1, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{e}}, Closed: closed, Held: wire.Positions{0, 1, 1},
+		Replica: 1, Inc: 2, ToInc: 1, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{e}}, Closed: closed, Held: wire.Positions{0, 1, 1},
 	})
 	if s.local().logs[1].firm != 1 {
 		t.Fatal("the newcomer's entry was not taken")

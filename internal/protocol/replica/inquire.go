@@ -8,7 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// How a seat that is out of office learns how the others stand.
+// How a replica that is out of office learns how the others stand.
 
 type answer struct {
 	wire.Answer
@@ -18,7 +18,7 @@ type answer struct {
 }
 
 // ask starts a round of probes.
-func (s *Seat) ask() {
+func (s *Replica) ask() {
 	s.round++
 	s.roundAt[s.round%keptRounds], s.probedAt = s.env.Mono, s.env.Mono
 	purpose := wire.Inquire
@@ -31,9 +31,9 @@ func (s *Seat) ask() {
 	s.askOtherRegions()
 }
 
-func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
+func (s *Replica) onAnswer(from topology.NodeID, m *wire.Answer) {
 	near := from.Region() == s.home
-	if near && m.Seat == s.id.Seat {
+	if near && m.Replica == s.id.Replica {
 		return
 	}
 	for j := range m.Members {
@@ -41,7 +41,7 @@ func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
 			s.heardGrants[j] = max(s.heardGrants[j], m.Members[j].Inc>>grantShift)
 		}
 	}
-	mine, epoch := m.Members[s.id.Seat].Inc, m.Marks[s.home].Epoch
+	mine, epoch := m.Members[s.id.Replica].Inc, m.Marks[s.home].Epoch
 	if s.phase == wire.Active {
 		replaced := epoch == s.local().epoch && s.interrupted(mine) || epoch > s.local().epoch
 		if near && m.Round == s.round && m.Phase == wire.Active && replaced {
@@ -64,12 +64,12 @@ func (s *Seat) onAnswer(from topology.NodeID, m *wire.Answer) {
 	s.decide()
 }
 
-// heard returns the best recent answer for seat j of this region, or nil.
-func (s *Seat) heard(j int) *answer {
+// heard returns the best recent answer for replica j of this region, or nil.
+func (s *Replica) heard(j int) *answer {
 	var best *answer
 	for i := range s.answers {
 		a := &s.answers[i]
-		if a.node.Region() != s.home || a.Seat != j || s.env.Mono-a.heardAt > answerLife {
+		if a.node.Region() != s.home || a.Replica != j || s.env.Mono-a.heardAt > answerLife {
 			continue
 		}
 		if best == nil || outranks(a, best, s.env.Map.Group(s.home, s.shard)[j].Holder.Node) {
@@ -79,7 +79,7 @@ func (s *Seat) heard(j int) *answer {
 	return best
 }
 
-// outranks chooses between two nodes that answer for one seat.
+// outranks chooses between two nodes that answer for one replica.
 func outranks(a, b *answer, holder topology.NodeID) bool {
 	switch {
 	case (a.Phase == wire.Active) != (b.Phase == wire.Active):
@@ -87,7 +87,7 @@ func outranks(a, b *answer, holder topology.NodeID) bool {
 	case a.Complete != b.Complete:
 		return a.Complete
 	case a.Complete:
-		return a.Members[a.Seat].Inc > b.Members[b.Seat].Inc
+		return a.Members[a.Replica].Inc > b.Members[b.Replica].Inc
 	}
 	return a.node == holder
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// joining is how a seat comes into office, after a restart or on a new node.
+// joining is how a replica comes into office, after a restart or on a new node.
 // It keeps asking the other two how they stand, and then does one of these:
 //
 //   - Both are active: it catches up, has both fence its last incarnation,
@@ -21,7 +21,7 @@ type joining struct {
 	probedAt stamp.Time
 	since    stamp.Time
 	answers  []answer
-	// caughtUp says that the seat held all that some recent answer listed.
+	// caughtUp says that the replica held all that some recent answer listed.
 	caughtUp   bool
 	superseded bool
 	wantedAt   stamp.Time
@@ -41,14 +41,14 @@ const (
 	keptRounds = 64
 	// answerLife is how long an answer is acted on.
 	answerLife = 300 * ms
-	// preferTaking is how long a seat that could resume waits to hear from both
+	// preferTaking is how long a replica that could resume waits to hear from both
 	// peers. With both active it does not rely on its disk.
 	preferTaking = 150 * ms
 )
 
-// Start lets the seat act under the claim that the map gives this node. Whole
+// Start lets the replica act under the claim that the map gives this node. Whole
 // says that the journal provably lacks nothing.
-func (s *Seat) Start(whole bool) {
+func (s *Replica) Start(whole bool) {
 	s.store.SettleFills(&s.store.Horizon)
 	s.store.HoldFills = false
 	s.started = true
@@ -57,7 +57,7 @@ func (s *Seat) Start(whole bool) {
 		whole = false
 	}
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
-	if whole && !s.id.Complete && index == s.id.Seat && s.inc()>>grantShift == uint64(claim.Grant) {
+	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {
 		// It has promised nothing, and a founder may have named it.
 		s.grant = claim.Grant
 		s.leaveOffice()
@@ -68,30 +68,30 @@ func (s *Seat) Start(whole bool) {
 	s.Reclaim()
 }
 
-// Reclaim starts over if the map has changed this node's claim to the seat.
-func (s *Seat) Reclaim() {
+// Reclaim starts over if the map has changed this node's claim to the replica.
+func (s *Replica) Reclaim() {
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
-	if index == s.id.Seat {
+	if index == s.id.Replica {
 		// The map may be old, or may have dropped a later claim that this node
-		// had made as the holder. The seat is its own until it is fenced.
+		// had made as the holder. The replica is its own until it is fenced.
 		if claim.Grant = max(claim.Grant, uint16(s.inc()>>grantShift)); claim.Grant == s.grant {
 			return
 		}
 	}
 	s.leaveOffice()
-	if index != s.id.Seat {
+	if index != s.id.Replica {
 		s.own().dropUncommitted()
-		s.id = wire.Identity{Seat: index}
+		s.id = wire.Identity{Replica: index}
 	}
 	s.grant = claim.Grant
 	s.reincarnate(0)
 }
 
-// seated reports whether the seat stores what its peers send.
-func (s *Seat) seated() bool { return s.phase == wire.Active || s.fenced }
+// member reports whether the replica stores what its peers send.
+func (s *Replica) member() bool { return s.phase == wire.Active || s.fenced }
 
-// holds reports whether the seat has come as far as marks.
-func (s *Seat) holds(marks *wire.Marks) bool {
+// holds reports whether the replica has come as far as marks.
+func (s *Replica) holds(marks *wire.Marks) bool {
 	for r := range s.origins {
 		o, mark := &s.origins[r], &marks[r]
 		if stamp.Region(r) == s.home {
@@ -105,19 +105,19 @@ func (s *Seat) holds(marks *wire.Marks) bool {
 	return s.source == 0
 }
 
-func (s *Seat) tickJoin() {
+func (s *Replica) tickJoin() {
 	if s.env.Mono-s.probedAt >= probeEvery {
 		s.ask()
 	}
 	s.decide()
 }
 
-func (s *Seat) decide() {
+func (s *Replica) decide() {
 	others := s.others()
 	a, b := s.heard(others[0]), s.heard(others[1])
 	// A holder is needed again if the group is refounded before the move ends.
 	replaced := func(x *answer) bool {
-		return x != nil && x.Complete && x.Members[s.id.Seat].Inc>>grantShift > uint64(s.grant)
+		return x != nil && x.Complete && x.Members[s.id.Replica].Inc>>grantShift > uint64(s.grant)
 	}
 	if s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil); s.superseded {
 		s.phase, s.fenced = wire.Waiting, false
@@ -146,14 +146,14 @@ func (s *Seat) decide() {
 }
 
 // pair reports whether two copies are complete, each by the other's word.
-func (s *Seat) pair(x, y *wire.Answer) bool {
+func (s *Replica) pair(x, y *wire.Answer) bool {
 	return x.Marks[s.home].Epoch == y.Marks[s.home].Epoch &&
-		continues(&x.Identity, y.Members[x.Seat].Inc) && continues(&y.Identity, x.Members[y.Seat].Inc)
+		continues(&x.Identity, y.Members[x.Replica].Inc) && continues(&y.Identity, x.Members[y.Replica].Inc)
 }
 
-// canResume reports whether partner vouches for this seat's copy, and the third
-// seat, if it has answered, knows of no later one.
-func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
+// canResume reports whether partner vouches for this replica's copy, and the third
+// replica, if it has answered, knows of no later one.
+func (s *Replica) canResume(me *wire.Answer, partner, third *answer) bool {
 	if partner == nil || !s.pair(me, &partner.Answer) && (!me.Complete || !named(&partner.Answer, me)) {
 		return false
 	}
@@ -161,8 +161,8 @@ func (s *Seat) canResume(me *wire.Answer, partner, third *answer) bool {
 		return true
 	}
 	theirs, ours := third.Marks[s.home].Epoch, s.local().epoch
-	known := third.Members[s.id.Seat].Inc
-	return theirs < ours || theirs == ours && (known <= partner.Members[s.id.Seat].Inc || continues(&s.id, known))
+	known := third.Members[s.id.Replica].Inc
+	return theirs < ours || theirs == ours && (known <= partner.Members[s.id.Replica].Inc || continues(&s.id, known))
 }
 
 // namedBy reports whether founder's epoch began with this incarnation in it.
@@ -173,13 +173,13 @@ func namedBy(me *wire.Answer, founder *answer) bool {
 // named reports whether x is an incarnation that by's epoch began with, and
 // that has yet to take office.
 func named(x, by *wire.Answer) bool {
-	member := by.Members[x.Seat]
-	return !x.Complete && member.Founder && member.Inc == x.Members[x.Seat].Inc
+	member := by.Members[x.Replica]
+	return !x.Complete && member.Founder && member.Inc == x.Members[x.Replica].Inc
 }
 
 // joinFounder starts an incarnation that has promised nothing yet, and so has
 // nothing to fence. It needs only what the epoch began with.
-func (s *Seat) joinFounder(founder *answer) {
+func (s *Replica) joinFounder(founder *answer) {
 	s.refounding = refounding{}
 	if s.local().epoch != founder.Marks[s.home].Epoch {
 		s.beginCopy(founder.node, wholeCopy)

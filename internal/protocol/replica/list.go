@@ -10,7 +10,7 @@ import (
 // listBatch is about how many keys one step of a listing returns.
 const listBatch = 128
 
-func (s *Seat) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
+func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
 	add := func(key []byte) {
 		if record, _ := s.store.Find(keyspace.Hash(key), key, view); mvcc.Live(&record, now) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})

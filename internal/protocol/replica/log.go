@@ -6,13 +6,13 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// log is the recent part of one seat's log, kept for neighbours that lack it.
+// log is the recent part of one replica's log, kept for neighbours that lack it.
 type log struct {
 	// entries are those after base, in order. Replaced ones may be missing, up
 	// to position holes.
 	entries     []*mvcc.Entry
 	base, holes uint64
-	// firm is the last committed position. Only a seat's own log goes further.
+	// firm is the last committed position. Only a replica's own log goes further.
 	firm, last uint64
 	bytes      int64
 }

@@ -16,14 +16,14 @@ import (
 
 // LocalFloor returns a time that the region's other shards have probably
 // reached too. It is the local entry of the floor.
-func (s *Seat) LocalFloor() stamp.Time {
+func (s *Replica) LocalFloor() stamp.Time {
 	return max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0)
 }
 
 // floor returns how far a read looks when its token asks for less. It plays no
 // part in safety: it keeps a session from picking up a dependency that other
 // shards cannot cover yet.
-func (s *Seat) floor() stamp.Vector {
+func (s *Replica) floor() stamp.Vector {
 	floor := s.env.Cut
 	floor[s.home] = s.LocalFloor()
 	for r := range regionsIn(s.env.Sealed) {
@@ -43,7 +43,7 @@ func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
 
 // intactFor returns how far region r has lost no write that a session of this era
 // may depend on.
-func (s *Seat) intactFor(era stamp.Time, r stamp.Region) stamp.Time {
+func (s *Replica) intactFor(era stamp.Time, r stamp.Region) stamp.Time {
 	if loss := &s.origins[r].loss; era < loss.At {
 		return loss.Recovered
 	}
@@ -51,7 +51,7 @@ func (s *Seat) intactFor(era stamp.Time, r stamp.Region) stamp.Time {
 }
 
 // lost reports whether the token may depend on a write that no longer exists.
-func (s *Seat) lost(req *wire.Request) bool {
+func (s *Replica) lost(req *wire.Request) bool {
 	for r := range regionsIn(s.lossy) {
 		if req.Cut[r] > s.intactFor(req.Era, r) {
 			return true
@@ -66,7 +66,7 @@ func (s *Seat) lost(req *wire.Request) bool {
 }
 
 // needs returns what the watermark must cover before a token's cut can be read at.
-func (s *Seat) needs(cut *stamp.Vector) stamp.Vector {
+func (s *Replica) needs(cut *stamp.Vector) stamp.Vector {
 	need := *cut
 	if s.gap.Entered(cut) {
 		need.Merge(&s.gap.High)
@@ -77,11 +77,11 @@ func (s *Seat) needs(cut *stamp.Vector) stamp.Vector {
 	return need
 }
 
-// holdsOwn reports whether the seat has the session's own latest write of the
+// holdsOwn reports whether the replica has the session's own latest write of the
 // key, so that reading it back need not wait for its time to close. A log's
 // stamps only rise, so any entry stamped at or after the write proves it.
-func (s *Seat) holdsOwn(req *wire.Request) bool {
-	if req.Own.Log == 0 || req.Own.Log > topology.Seats || s.gap.Open() {
+func (s *Replica) holdsOwn(req *wire.Request) bool {
+	if req.Own.Log == 0 || req.Own.Log > topology.Replicas || s.gap.Open() {
 		return false
 	}
 	l := &s.local().logs[req.Own.Log-1]
@@ -89,9 +89,9 @@ func (s *Seat) holdsOwn(req *wire.Request) bool {
 	return len(last) > 0 && last[0].From >= req.Cut[s.home]
 }
 
-// Glance returns the reply to a Read or a Snapshot, if it needs no wait. That is
-// good until the next call on any seat, and its values until a store changes.
-func (s *Seat) Glance(req *wire.Request) *wire.Reply {
+// LocalRead returns the reply to a Read or a Snapshot, if it needs no wait. That is
+// good until the next call on any replica, and its values until a store changes.
+func (s *Replica) LocalRead(req *wire.Request) *wire.Reply {
 	if !s.Serving() {
 		return nil
 	}
@@ -99,7 +99,7 @@ func (s *Seat) Glance(req *wire.Request) *wire.Reply {
 }
 
 // look returns the reply to a read, or nil if it must wait.
-func (s *Seat) look(req *wire.Request, waited stamp.Time) *wire.Reply {
+func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if s.lost(req) {
 		return s.newReply(req.ID, wire.Lost)
 	}
@@ -160,8 +160,8 @@ func (s *Seat) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 const cutWait = 50 * ms
 
 // cutHides reports whether view hides a local write of one of the keys, though
-// its dependencies have reached this seat.
-func (s *Seat) cutHides(keys [][]byte, view *mvcc.View) bool {
+// its dependencies have reached this replica.
+func (s *Replica) cutHides(keys [][]byte, view *mvcc.View) bool {
 	arrived := view.At
 	if arrived.Merge(&s.watermark); arrived == view.At {
 		return false
@@ -170,7 +170,7 @@ func (s *Seat) cutHides(keys [][]byte, view *mvcc.View) bool {
 }
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.
-func (s *Seat) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) bool {
+func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) bool {
 	ready, settled, size := true, false, 0
 	if req.Verb == wire.Snapshot {
 		if reply.Until = s.watermark; s.gap.Open() {
@@ -236,7 +236,7 @@ func (s *Seat) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, repl
 }
 
 // find returns the version that a read shows, which may be a stand-in.
-func (s *Seat) find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry) {
+func (s *Replica) find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry) {
 	record, e := s.store.Find(hash, key, view)
 	// A copy may have brought the fill after the write that spoils it.
 	if record.Flags&mvcc.Filled != 0 && (s.standInFor(key, record.Version.Next()) != nil || s.store.Spoiled(hash, key, &record, e)) {
@@ -259,4 +259,4 @@ func (s *Seat) find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvc
 }
 
 // ExpectRead adds a key, by its hash, to those that are about to be read.
-func (s *Seat) ExpectRead(reads *mvcc.Reads, hash uint64) { reads.Add(s.store, hash) }
+func (s *Replica) ExpectRead(reads *mvcc.Reads, hash uint64) { reads.Add(s.store, hash) }

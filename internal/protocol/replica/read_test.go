@@ -11,7 +11,7 @@ import (
 // this one must not be joined with that, in a session that would get LOST there.
 func TestAnOlderSessionsViewHoldsOnlyAsFarAsWasRecovered(t *testing.T) {
 	loss := wire.Loss{At: start - 100*ms, Recovered: start - 500*ms}
-	s, _ := activeSeat()
+	s, _ := activeReplica()
 	s.watermark = stamp.Vector{start, start}
 	s.noteLoss(1, loss)
 	for era, want := range map[stamp.Time]stamp.Time{0: loss.Recovered, loss.At: start} {

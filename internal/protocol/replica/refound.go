@@ -8,15 +8,15 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// refounding starts a group afresh when all three seats are back but no two can
-// vouch for their copies. Every seat steps down; seat 0 gathers what is left,
+// refounding starts a group afresh when all three replicas are back but no two can
+// vouch for their copies. Every replica steps down; replica 0 gathers what is left,
 // here and in another region, and begins a new epoch that names the other two.
 // A group's first start is the same, with nothing to gather or to lose.
 type refounding struct {
 	// stuckSince is since when no other way back has been open.
 	stuckSince stamp.Time
 	urgedAt    stamp.Time
-	// hadData says that some seat of the group had an epoch at that time.
+	// hadData says that some replica of the group had an epoch at that time.
 	hadData bool
 	// gathered lists the nodes whose state has been merged.
 	gathered []topology.NodeID
@@ -29,7 +29,7 @@ const (
 	farPatience = 700 * ms
 )
 
-func (s *Seat) considerRefounding(me *wire.Answer, a, b *answer) {
+func (s *Replica) considerRefounding(me *wire.Answer, a, b *answer) {
 	if !s.stuck(me, a, b) {
 		s.refounding = refounding{}
 		return
@@ -47,39 +47,39 @@ func (s *Seat) considerRefounding(me *wire.Answer, a, b *answer) {
 			ready = false
 			if s.env.Mono-s.urgedAt >= probeEvery {
 				s.urgedAt = s.env.Mono
-				s.probe(x.Seat, wire.StepDown, x.Members[x.Seat].Inc)
+				s.probe(x.Replica, wire.StepDown, x.Members[x.Replica].Inc)
 			}
 		}
 	}
 	if me.Complete {
 		s.stepDown()
-	} else if ready && s.id.Seat == 0 && s.gather(a, b) {
+	} else if ready && s.id.Replica == 0 && s.gather(a, b) {
 		s.found(a, b)
 	}
 }
 
-func (s *Seat) blank(me *wire.Answer, a, b *answer) bool {
+func (s *Replica) blank(me *wire.Answer, a, b *answer) bool {
 	return me.Marks[s.home].Epoch == 0 && a.Marks[s.home].Epoch == 0 && b.Marks[s.home].Epoch == 0
 }
 
 // stuck reports whether the three holders are all here, and none can start.
-func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
+func (s *Replica) stuck(me *wire.Answer, a, b *answer) bool {
 	group := s.env.Map.Group(s.home, s.shard)
-	if a == nil || b == nil || group[s.id.Seat].Holder.Node != s.env.Self {
+	if a == nil || b == nil || group[s.id.Replica].Holder.Node != s.env.Self {
 		return false
 	}
 	// With an old map, three former holders would take themselves for the group.
-	// One of them has seen a later grant, since it takes two seats to fence one.
+	// One of them has seen a later grant, since it takes two replicas to fence one.
 	// That is remembered, in case those two lose their disks. If all three do,
 	// only other nodes can tell: see Env.MapCurrent.
-	for j, seat := range group {
-		if max(s.heardGrants[j], me.Members[j].Inc>>grantShift) > uint64(max(seat.Holder.Grant, seat.Next.Grant)) {
+	for j, replica := range group {
+		if max(s.heardGrants[j], me.Members[j].Inc>>grantShift) > uint64(max(replica.Holder.Grant, replica.Next.Grant)) {
 			return false
 		}
 	}
 	for _, p := range [][2]*answer{{a, b}, {b, a}} {
 		x, y := p[0], p[1]
-		inOffice := x.node == group[x.Seat].Holder.Node || x.Complete
+		inOffice := x.node == group[x.Replica].Holder.Node || x.Complete
 		if !inOffice || x.Phase == wire.Taking || y.Complete && (named(&x.Answer, &y.Answer) || named(me, &y.Answer)) {
 			return false
 		}
@@ -90,27 +90,27 @@ func (s *Seat) stuck(me *wire.Answer, a, b *answer) bool {
 	return !s.blank(me, a, b) || s.gathered != nil || s.env.Map.Regions[s.home].Founding
 }
 
-func (s *Seat) askOtherRegions() {
-	if s.stuckSince == 0 || s.id.Seat != 0 {
+func (s *Replica) askOtherRegions() {
+	if s.stuckSince == 0 || s.id.Replica != 0 {
 		return
 	}
 	m := &wire.Probe{Round: s.round, Identity: s.id}
 	for r := range s.remotes {
-		for _, seat := range s.env.Map.Group(r, s.shard) {
-			for node := range claimants(seat) {
+		for _, replica := range s.env.Map.Group(r, s.shard) {
+			for node := range claimants(replica) {
 				s.send(node, m)
 			}
 		}
 	}
 }
 
-// bestFar returns the seat of another region that holds the most of this
+// bestFar returns the replica of another region that holds the most of this
 // region's writes, if any has data, and whether there has been time to hear.
-func (s *Seat) bestFar() (best *answer, known bool) {
+func (s *Replica) bestFar() (best *answer, known bool) {
 	heard, expected := 0, 0
 	for r := range s.remotes {
 		if s.env.Map.Group(r, s.shard) != (topology.Group{}) {
-			expected += topology.Seats
+			expected += topology.Replicas
 		}
 	}
 	for i := range s.answers {
@@ -128,7 +128,7 @@ func (s *Seat) bestFar() (best *answer, known bool) {
 }
 
 // gather copies from one source after another, and reports when none is left.
-func (s *Seat) gather(a, b *answer) bool {
+func (s *Replica) gather(a, b *answer) bool {
 	if s.source != 0 {
 		return false
 	}
@@ -154,12 +154,12 @@ func (s *Seat) gather(a, b *answer) bool {
 	return true
 }
 
-func (s *Seat) noteLoss(r stamp.Region, loss wire.Loss) {
+func (s *Replica) noteLoss(r stamp.Region, loss wire.Loss) {
 	s.origins[r].loss, s.lossy, s.env.Era = loss, s.lossy|1<<r, max(s.env.Era, loss.At)
 }
 
 // found begins the new epoch.
-func (s *Seat) found(a, b *answer) {
+func (s *Replica) found(a, b *answer) {
 	o := s.local()
 	closed := max(s.ceiling, a.Closed, b.Closed, s.watermark[s.home])
 	if s.env.Now <= closed {
@@ -167,8 +167,8 @@ func (s *Seat) found(a, b *answer) {
 	}
 	first := s.env.Map.Regions[s.home].Founding && s.watermark[s.home] == 0 && o.epoch <= firstEpoch && o.held() == wire.Positions{} &&
 		a.Marks[s.home].Epoch == 0 && b.Marks[s.home].Epoch == 0 && s.ceiling == 0
-	for _, seat := range s.env.Map.Group(s.home, s.shard) {
-		first = first && seat.Holder.Grant == 1
+	for _, replica := range s.env.Map.Group(s.home, s.shard) {
+		first = first && replica.Holder.Grant == 1
 	}
 	epoch := uint64(firstEpoch)
 	if !first {
@@ -179,11 +179,11 @@ func (s *Seat) found(a, b *answer) {
 		}
 		s.noteLoss(s.home, wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()})
 	}
-	o.epoch, o.logs = epoch, [topology.Seats]log{}
+	o.epoch, o.logs = epoch, [topology.Replicas]log{}
 	s.id.Earlier = nil
-	s.id.Members[s.id.Seat].Founder = true
+	s.id.Members[s.id.Replica].Founder = true
 	for _, x := range []*answer{a, b} {
-		s.id.Members[x.Seat] = wire.Member{Node: x.node, Inc: x.Members[x.Seat].Inc, Founder: true}
+		s.id.Members[x.Replica] = wire.Member{Node: x.node, Inc: x.Members[x.Replica].Inc, Founder: true}
 	}
 	s.life = s.env.Rand.Uint64() | 1
 	s.activate(s.env.Now)

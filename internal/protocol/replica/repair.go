@@ -8,7 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// repairing is how a seat gets a region's writes when its plane fails it: from
+// repairing is how a replica gets a region's writes when its plane fails it: from
 // a local peer, or from a counterpart in a third region.
 //
 // Whatever it asks for while the plane is only slow arrives twice, and planes
@@ -29,7 +29,7 @@ type repairing struct {
 	relayed stamp.Time
 	// standbyAt is when the plane last said that it stands by, if it still does.
 	standbyAt stamp.Time
-	// outdoneAt is since when a neighbour is ahead of this seat, which is far behind.
+	// outdoneAt is since when a neighbour is ahead of this replica, which is far behind.
 	outdoneAt stamp.Time
 }
 
@@ -46,8 +46,8 @@ const (
 	// backlogGrace is a little over the longest round trip: a plane takes that
 	// to come back, and may deliver a backlog in bursts so far apart.
 	backlogGrace = 400 * ms
-	// overtakeEvery spaces out the requests of a seat that is far behind though
-	// its plane delivers. They help if the link is slow, and not if the seat is.
+	// overtakeEvery spaces out the requests of a replica that is far behind though
+	// its plane delivers. They help if the link is slow, and not if the replica is.
 	overtakeEvery = 2 * stamp.Second
 )
 
@@ -65,7 +65,7 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 }
 
 // silent reports whether region r's plane has stopped delivering.
-func (s *Seat) silent(r stamp.Region) bool {
+func (s *Replica) silent(r stamp.Region) bool {
 	f := &s.origins[r].repairing
 	return s.env.TickDueAt-f.directAt > max(2*f.patience, silentAfter)
 }
@@ -73,13 +73,13 @@ func (s *Seat) silent(r stamp.Region) bool {
 // failing reports whether region r's plane has stopped, or soon will: a counterpart
 // that hears nothing from here is on a link that is about to time out. One that
 // is delivering an old backlog has only just come back.
-func (s *Seat) failing(r stamp.Region) bool {
+func (s *Replica) failing(r stamp.Region) bool {
 	f := &s.origins[r].feed
 	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && s.env.Now-f.direct < staleAfter
 }
 
 // repair asks neighbours for region r's writes, if its plane holds anybody up.
-func (s *Seat) repair(r stamp.Region) {
+func (s *Replica) repair(r stamp.Region) {
 	if s.takeFromCarrier(r) {
 		return
 	}
@@ -113,7 +113,7 @@ func (s *Seat) repair(r stamp.Region) {
 	case waiting && (best > mine || late && best+patience > mine):
 		s.askHelp(&f.near, helper, r, min(s.needed[r], best+2*patience), 0)
 	case late && best > mine+patience && s.reach(r) <= mine:
-		// The regional cut waits for this seat, since the third is no further.
+		// The regional cut waits for this replica, since the third is no further.
 		s.askHelp(&f.near, helper, r, best, patience)
 	}
 	if s.askHelp(&f.relay, relay, r, stamp.Never, 0) {
@@ -121,10 +121,10 @@ func (s *Seat) repair(r stamp.Region) {
 	}
 }
 
-// awaitsBacklog reports whether a seat that is far behind should leave it to its
+// awaitsBacklog reports whether a replica that is far behind should leave it to its
 // plane. After a partition or a pause, a neighbour is often seen to be ahead just
 // before the plane is back, and both would send the whole backlog.
-func (s *Seat) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
+func (s *Replica) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
 	f := &s.origins[r].repairing
 	if best <= s.watermark[r] {
 		f.outdoneAt = 0
@@ -136,7 +136,7 @@ func (s *Seat) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
 
 // bestPeer returns the live peer that holds most of region r's writes, and how
 // far. The last one asked is kept while it is nearly as good, or both would send.
-func (s *Seat) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
+func (s *Replica) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time) {
 	f := &s.origins[r].repairing
 	var top stamp.Time
 	for _, j := range s.others() {
@@ -153,8 +153,8 @@ func (s *Seat) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.Time
 }
 
 // bestRelay returns the counterpart in a third region that holds most of region
-// r's writes, and how far, if no seat of the group has a working plane.
-func (s *Seat) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
+// r's writes, and how far, if no replica of the group has a working plane.
+func (s *Replica) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
 	if !failing {
 		return 0, 0
 	}
@@ -184,7 +184,7 @@ func (s *Seat) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, 
 
 // askHelp has node send region r's writes at least as far as need. It asks for
 // a margin more, so that it need not ask again at once.
-func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
+func (s *Replica) askHelp(h *help, node topology.NodeID, r stamp.Region, need, margin stamp.Time) bool {
 	age := s.env.Mono - h.askedAt
 	covered := node == h.node && need <= h.until && age <= lease/4 && s.origins[r].missed != node
 	spacing := s.env.Tuning.Heartbeat
@@ -201,16 +201,16 @@ func (s *Seat) askHelp(h *help, node topology.NodeID, r stamp.Region, need, marg
 }
 
 // dismiss ends a subscription that the plane has made needless.
-func (s *Seat) dismiss(h *help, r stamp.Region) {
+func (s *Replica) dismiss(h *help, r stamp.Region) {
 	if h.until > s.watermark[r] && s.env.Mono-h.askedAt < lease {
 		h.until = 0
 		s.wantUntil(h.node, r, 0, 0)
 	}
 }
 
-// repairThird asks peer j for the third seat's entries, which its report needs.
-// A third seat that has only been held up will send the rest itself.
-func (s *Seat) repairThird(j, third int) {
+// repairThird asks peer j for the third replica's entries, which its report needs.
+// A third replica that has only been held up will send the rest itself.
+func (s *Replica) repairThird(j, third int) {
 	p, until, spacing := &s.peers[j], stamp.Time(0), s.env.Tuning.Heartbeat+s.trail
 	if s.env.Mono-s.peers[third].heard > silentAfter {
 		until, spacing = stamp.Never, lease/4

@@ -9,9 +9,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// replaying rebuilds a seat from its journal.
+// replaying rebuilds a replica from its journal.
 type replaying struct {
-	// replayed says that the journal has mentioned the seat. Hollow says that it
+	// replayed says that the journal has mentioned the replica. Hollow says that it
 	// began with a checkpoint whose end has not been read.
 	replayed, hollow bool
 	// later is what a Meta that is yet to be replayed says.
@@ -19,7 +19,7 @@ type replaying struct {
 		horizon stamp.Vector
 		purged  stamp.Time
 	}
-	// newest has the highest stamp that the seat has admitted from each region.
+	// newest has the highest stamp that the replica has admitted from each region.
 	newest stamp.Vector
 	// batch counts the entries that it has admitted since it last settled early.
 	batch int
@@ -27,7 +27,7 @@ type replaying struct {
 
 // Foresee takes a Meta or a Cleared that Replay will be given later. A horizon
 // from after a Cleared does no harm before it, where all is dropped anyway.
-func (s *Seat) Foresee(m wire.Message) {
+func (s *Replica) Foresee(m wire.Message) {
 	meta, ok := m.(*wire.Meta)
 	if !ok {
 		meta = new(wire.Meta)
@@ -40,8 +40,8 @@ func (s *Seat) Foresee(m wire.Message) {
 const replayTogether = 64
 
 // settleEarly lets go of replayed entries that had settled, and had reached every
-// seat, by a later point of the journal.
-func (s *Seat) settleEarly() {
+// replica, by a later point of the journal.
+func (s *Replica) settleEarly() {
 	// The horizon also bounds the stamps of settled writes. Running ahead of a region
 	// that was silent, it would make them rivals of fills that had not heard from it.
 	horizon := s.later.horizon
@@ -58,7 +58,7 @@ func (s *Seat) settleEarly() {
 }
 
 // Replay applies one message of the journal.
-func (s *Seat) Replay(m wire.Message) error {
+func (s *Replica) Replay(m wire.Message) error {
 	first := !s.replayed
 	s.replayed = true
 	if s.batch >= replayTogether {
@@ -83,11 +83,11 @@ func (s *Seat) Replay(m wire.Message) error {
 	return nil
 }
 
-func (s *Seat) replayMeta(m *wire.Meta) {
-	if m.Seat != s.id.Seat {
+func (s *Replica) replayMeta(m *wire.Meta) {
+	if m.Replica != s.id.Replica {
 		s.own().dropUncommitted()
 	}
-	s.id.Seat = m.Seat
+	s.id.Replica = m.Replica
 	for r := range m.Marks {
 		s.setMark(stamp.Region(r), &m.Marks[r])
 	}
@@ -106,7 +106,7 @@ func (s *Seat) replayMeta(m *wire.Meta) {
 	s.capLogs()
 }
 
-func (s *Seat) replayRun(m *wire.Logged) error {
+func (s *Replica) replayRun(m *wire.Logged) error {
 	if committed(&m.Run) {
 		if !s.take(m.Origin, m.Log, &m.Run) {
 			return fmt.Errorf("%w: shard %d has a gap in a log", wire.ErrMalformed, s.shard)
@@ -115,7 +115,7 @@ func (s *Seat) replayRun(m *wire.Logged) error {
 	}
 	own := s.own()
 	for _, e := range m.Run.Entries {
-		if m.Origin != s.home || m.Log != s.id.Seat || e.Seq > own.last+1 {
+		if m.Origin != s.home || m.Log != s.id.Replica || e.Seq > own.last+1 {
 			return fmt.Errorf("%w: shard %d has a stray uncommitted entry", wire.ErrMalformed, s.shard)
 		}
 		if e.Seq > own.last {

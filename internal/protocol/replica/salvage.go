@@ -9,20 +9,20 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// salvaging commits again the writes that this seat holds and that their own
+// salvaging commits again the writes that this replica holds and that their own
 // region lost in refounding or took with it, so that every replica comes to agree on them.
 type salvaging struct {
 	// orphansFrom, if set, says that any version from then on may be one.
 	orphansFrom stamp.Time
 	orphanAt    uint64
-	// A copy or a checkpoint that is broken off leaves writes that the seat's
+	// A copy or a checkpoint that is broken off leaves writes that the replica's
 	// positions do not show. strays has the oldest epochs that those may be of,
 	// and arriving those of the last copy, until it ends.
 	strays, arriving wire.Epochs
 }
 
 // allStrays is strays, if the copy under way should go no further.
-func (s *Seat) allStrays() wire.Epochs {
+func (s *Replica) allStrays() wire.Epochs {
 	strays := s.strays
 	for r, epoch := range s.arriving {
 		strays[r] = earliest(strays[r], epoch)
@@ -33,8 +33,8 @@ func (s *Seat) allStrays() wire.Epochs {
 // earliest is min, where zero means none.
 func earliest[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-// expectStrays notes that the seat holds writes from ahead of its positions.
-func (s *Seat) expectStrays(from *wire.Marks) {
+// expectStrays notes that the replica holds writes from ahead of its positions.
+func (s *Replica) expectStrays(from *wire.Marks) {
 	s.strays = s.allStrays()
 	for r := range from {
 		s.arriving[r] = from[r].Epoch
@@ -46,9 +46,9 @@ func (s *Seat) expectStrays(from *wire.Marks) {
 
 // inheritSalvage takes on what the source of a copy has yet to salvage, since the
 // source may be gone before it has.
-func (s *Seat) inheritSalvage(m *wire.State) {
+func (s *Replica) inheritSalvage(m *wire.State) {
 	strays, orphansFrom := s.strays, s.orphansFrom
-	// A search fills the logs, and so causes copies. Seats in office could hand it
+	// A search fills the logs, and so causes copies. Replicas in office could hand it
 	// back and forth for ever. A retired region's strays start one at once.
 	maySearch := s.phase != wire.Active
 	for r, epoch := range m.Strays {
@@ -65,9 +65,9 @@ func (s *Seat) inheritSalvage(m *wire.State) {
 	}
 }
 
-// salvage looks for lost writes among what the seat holds of region r, before
+// salvage looks for lost writes among what the replica holds of region r, before
 // it moves to a mark of a later epoch.
-func (s *Seat) salvage(r stamp.Region, mark *wire.Mark) {
+func (s *Replica) salvage(r stamp.Region, mark *wire.Mark) {
 	o, loss := &s.origins[r], &mark.Loss
 	stray := s.strays[r] != 0 && s.strays[r] < mark.Epoch
 	if stray {
@@ -93,18 +93,18 @@ func (s *Seat) salvage(r stamp.Region, mark *wire.Mark) {
 }
 
 // seekOrphans starts a search for the writes that may be stamped after t.
-func (s *Seat) seekOrphans(t stamp.Time) {
+func (s *Replica) seekOrphans(t stamp.Time) {
 	s.orphansFrom, s.orphanAt = earliest(s.orphansFrom, max(t-s.env.Tuning.Grace, 1)), 0
 }
 
-func (s *Seat) commitAgain(e *mvcc.Entry) {
+func (s *Replica) commitAgain(e *mvcc.Entry) {
 	again := *e
 	again.Safe, again.Homebound = 0, false
 	s.coordinate(&again)
 }
 
 // tickSalvage takes a step of the search that is left when the logs are gone.
-func (s *Seat) tickSalvage() {
+func (s *Replica) tickSalvage() {
 	// A retired region will not send strays again, and gleaning goes by positions.
 	for r := range regionsIn(s.env.Retired) {
 		if s.source == 0 && s.allStrays()[r] != 0 {

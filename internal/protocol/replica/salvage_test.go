@@ -10,7 +10,7 @@ import (
 )
 
 // copyStep has s begin a copy, and gives it the first step.
-func copyStep(s *Seat, step wire.State) {
+func copyStep(s *Replica, step wire.State) {
 	source := topology.MakeID(0, 2)
 	s.source, s.env.CopyCredit = 0, 1
 	s.beginCopy(source, wholeCopy)
@@ -18,13 +18,13 @@ func copyStep(s *Seat, step wire.State) {
 	s.onState(source, &step)
 }
 
-func TestWritesBeyondASeatsPositionsAreSalvaged(t *testing.T) {
+func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 	const nextEpoch = uint64(start)
 	fare := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start}}}
 	part := func(epoch, cursor uint64) wire.State {
 		return wire.State{Marks: wire.Marks{{Epoch: epoch}}, Records: []wire.KeyRecord{fare}, Cursor: cursor}
 	}
-	restarted := func(s *Seat) *Seat {
+	restarted := func(s *Replica) *Replica {
 		next := New(s.env, 0)
 		s.source = 0
 		for frames := s.env.Journal.Take(); len(frames) > 0; {
@@ -39,8 +39,8 @@ func TestWritesBeyondASeatsPositionsAreSalvaged(t *testing.T) {
 		return next
 	}
 	// heir copies all that s holds.
-	heir := func(s *Seat) *Seat {
-		next, _ := activeSeat()
+	heir := func(s *Replica) *Replica {
+		next, _ := activeReplica()
 		next.leaveOffice()
 		next.Clear()
 		state := s.newState()
@@ -48,21 +48,21 @@ func TestWritesBeyondASeatsPositionsAreSalvaged(t *testing.T) {
 		copyStep(next, *state)
 		return next
 	}
-	broken := func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 1)); return s }
+	broken := func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 1)); return s }
 	for name, c := range map[string]struct {
-		before  func(*Seat) *Seat
+		before  func(*Replica) *Replica
 		salvage bool
 	}{
 		"a broken copy":              {broken, true},
-		"a copy of a broken copy":    {func(s *Seat) *Seat { return heir(broken(s)) }, true},
-		"a copy of that, a restart":  {func(s *Seat) *Seat { return restarted(heir(broken(s))) }, true},
-		"a copy of a whole copy":     {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 0)); return heir(s) }, false},
-		"a broken copy, a restart":   {func(s *Seat) *Seat { return restarted(broken(s)) }, true},
-		"a broken checkpoint":        {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 0)); s.distrust(); return restarted(s) }, true},
-		"a whole copy, a restart":    {func(s *Seat) *Seat { copyStep(s, part(firstEpoch, 0)); return restarted(s) }, false},
-		"a broken copy of the heirs": {func(s *Seat) *Seat { copyStep(s, part(nextEpoch, 1)); return s }, false},
+		"a copy of a broken copy":    {func(s *Replica) *Replica { return heir(broken(s)) }, true},
+		"a copy of that, a restart":  {func(s *Replica) *Replica { return restarted(heir(broken(s))) }, true},
+		"a copy of a whole copy":     {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); return heir(s) }, false},
+		"a broken copy, a restart":   {func(s *Replica) *Replica { return restarted(broken(s)) }, true},
+		"a broken checkpoint":        {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); s.distrust(); return restarted(s) }, true},
+		"a whole copy, a restart":    {func(s *Replica) *Replica { copyStep(s, part(firstEpoch, 0)); return restarted(s) }, false},
+		"a broken copy of the heirs": {func(s *Replica) *Replica { copyStep(s, part(nextEpoch, 1)); return s }, false},
 	} {
-		s, _ := activeSeat()
+		s, _ := activeReplica()
 		s.env.Tuning.CopyBytes = 1 << 10
 		s.leaveOffice()
 		s.Clear()
@@ -77,7 +77,7 @@ func TestWritesBeyondASeatsPositionsAreSalvaged(t *testing.T) {
 func TestARetiredRegionsStraysAreSoughtOnce(t *testing.T) {
 	const gone = 1 << 1
 	for sealed, want := range map[uint8]int{0: 1, gone: 0} {
-		s, _ := activeSeat()
+		s, _ := activeReplica()
 		s.env.Tuning.CopyBytes, s.env.Retired, s.env.Sealed = 1<<10, gone, sealed
 		fare := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start}}}
 		copyStep(s, wire.State{Marks: wire.Marks{1: {Epoch: firstEpoch}}, Records: []wire.KeyRecord{fare}, Cursor: 1})

@@ -15,7 +15,7 @@ const start = 1000 * stamp.Second
 
 // shipments is an Outbox that keeps only the Ships and the last Progress.
 type shipments struct {
-	ships    []wire.Ship
+	ships    []wire.Append
 	progress wire.Progress
 }
 
@@ -24,7 +24,7 @@ func (o *shipments) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
 	w.Put(0, m)
 	_, m, _, _ = new(wire.Reader).Next(w.Take())
 	switch m := m.(type) {
-	case *wire.Ship:
+	case *wire.Append:
 		o.ships = append(o.ships, *m)
 	case *wire.Progress:
 		o.progress = *m
@@ -32,10 +32,10 @@ func (o *shipments) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
 }
 func (*shipments) Reply(topology.NodeID, *wire.Reply) {}
 func (*shipments) Room(topology.NodeID) int           { return 1 << 20 }
-func (*shipments) Wake(*Seat)                         {}
+func (*shipments) Wake(*Replica)                      {}
 
-// activeSeat returns seat 0 of a new group, whose incarnations are all 1.
-func activeSeat() (*Seat, *shipments) {
+// activeReplica returns replica 0 of a new group, whose incarnations are all 1.
+func activeReplica() (*Replica, *shipments) {
 	out := &shipments{}
 	env := &Env{
 		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
@@ -51,11 +51,11 @@ func activeSeat() (*Seat, *shipments) {
 }
 
 func TestARenewalRepeatsAWatermarkThatStandsStill(t *testing.T) {
-	s, out := activeSeat()
+	s, out := activeReplica()
 	s.watermark[1] = start
 	for range 2 { // the peer restarts between the two, and misses the first answer
 		out.ships = nil
-		s.Receive(topology.MakeID(0, 2), &wire.Want{Origin: 1, Epoch: firstEpoch, Logs: wire.AllLogs, Until: stamp.Never})
+		s.Receive(topology.MakeID(0, 2), &wire.Subscribe{Origin: 1, Epoch: firstEpoch, Logs: wire.AllLogs, Until: stamp.Never})
 		if s.Flush(); len(out.ships) != 1 || out.ships[0].Watermark != start {
 			t.Fatalf("shipped %+v", out.ships)
 		}
@@ -63,7 +63,7 @@ func TestARenewalRepeatsAWatermarkThatStandsStill(t *testing.T) {
 }
 
 func TestPeersHearOnlyOfAStableTimeThatARestartWouldKeep(t *testing.T) {
-	s, out := activeSeat()
+	s, out := activeReplica()
 	s.stable = start
 	if s.Tick(true); out.progress.Stable != 0 {
 		t.Errorf("peers were told %d before the journal was", out.progress.Stable)

@@ -10,7 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// reads holds the requests that a seat has not answered yet.
+// reads holds the requests that a replica has not answered yet.
 type reads struct {
 	waiters []*waiter
 	writers []writer
@@ -31,7 +31,7 @@ type waiter struct {
 const maxWaiters = 16384
 
 // Serve answers a request through the Outbox, now or later. It keeps nothing of req.
-func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
+func (s *Replica) Serve(from topology.NodeID, req *wire.Request) {
 	switch {
 	case req.Verb == wire.Write:
 		s.writeOrHold(from, req)
@@ -45,7 +45,7 @@ func (s *Seat) Serve(from topology.NodeID, req *wire.Request) {
 	}
 }
 
-func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
+func (s *Replica) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
 	w := s.newWaiter(from, req)
 	w.fresh, s.waiters = fresh, append(s.waiters, w)
 	for r := range s.remotes {
@@ -55,7 +55,7 @@ func (s *Seat) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
 	}
 }
 
-func (s *Seat) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
+func (s *Replica) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
 	w := &waiter{req: *req, node: from, since: s.env.Mono}
 	w.req.Keys = make([][]byte, len(req.Keys))
 	for i, key := range req.Keys {
@@ -65,7 +65,7 @@ func (s *Seat) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
 }
 
 // answer replies to a read, or reports that it must wait.
-func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
+func (s *Replica) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
 	reply := s.look(req, waited)
 	if reply != nil {
 		s.env.Out.Reply(to, reply)
@@ -73,19 +73,19 @@ func (s *Seat) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) 
 	return reply != nil
 }
 
-func (s *Seat) retryReads() {
+func (s *Replica) retryReads() {
 	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
 }
 
 // expireReads drops reads that their entry servers have given up on.
-func (s *Seat) expireReads() {
+func (s *Replica) expireReads() {
 	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
 	if len(s.waiters) == 0 {
 		s.needed = stamp.Vector{}
 	}
 }
 
-func (s *Seat) keepWaiters(keep func(*waiter) bool) {
+func (s *Replica) keepWaiters(keep func(*waiter) bool) {
 	kept := s.waiters[:0]
 	for _, w := range s.waiters {
 		if keep(w) {
@@ -100,11 +100,11 @@ func (s *Seat) keepWaiters(keep func(*waiter) bool) {
 	s.waiters = kept
 }
 
-func (s *Seat) newReply(id uint64, outcome wire.Outcome) *wire.Reply {
+func (s *Replica) newReply(id uint64, outcome wire.Outcome) *wire.Reply {
 	s.env.reply = wire.Reply{ID: id, Outcome: outcome, Values: s.env.reply.Values[:0]}
 	return &s.env.reply
 }
 
-func (s *Seat) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
+func (s *Replica) refuse(to topology.NodeID, id uint64, outcome wire.Outcome) {
 	s.env.Out.Reply(to, s.newReply(id, outcome))
 }

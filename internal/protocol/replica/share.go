@@ -8,17 +8,17 @@ import (
 
 // How three planes share a large backlog. A connection carries only so much in
 // a round trip, so each shard's backlog crosses on one plane, and the shards are
-// spread over the three. The other two stand by, and their seats take it from
-// the peer that gets it. They send it after all if those seats make no headway.
+// spread over the three. The other two stand by, and their replicas take it from
+// the peer that gets it. They send it after all if those replicas make no headway.
 
 // standbyFor is how long a plane waits for news of headway: the longest round
 // trip, and the time between two reports of it.
 const standbyFor = maxTrip + 2*renewEvery
 
 // standsBy reports whether a plane should leave what it lacks to another.
-func (s *Seat) standsBy(sub *subscription, lacking *[topology.Seats][]*mvcc.Entry) bool {
-	carrier := int(s.shard) % topology.Seats
-	if s.env.Mono >= sub.standbyTill || carrier == s.id.Seat || s.env.Mono-s.peers[carrier].heard > silence || !s.direct(sub) {
+func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
+	carrier := int(s.shard) % topology.Replicas
+	if s.env.Mono >= sub.standbyTill || carrier == s.id.Replica || s.env.Mono-s.peers[carrier].heard > silence || !s.direct(sub) {
 		return false
 	}
 	var bytes int64
@@ -31,8 +31,8 @@ func (s *Seat) standsBy(sub *subscription, lacking *[topology.Seats][]*mvcc.Entr
 }
 
 // takeFromCarrier subscribes to the peer that gets region r's backlog, and
-// reports whether this seat's plane stands by.
-func (s *Seat) takeFromCarrier(r stamp.Region) bool {
+// reports whether this replica's plane stands by.
+func (s *Replica) takeFromCarrier(r stamp.Region) bool {
 	f := &s.origins[r].repairing
 	if s.env.Mono-f.standbyAt > silence {
 		return false

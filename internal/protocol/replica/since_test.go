@@ -13,7 +13,7 @@ import (
 
 func TestACopyLeavesOutOnlyOldPlainValues(t *testing.T) {
 	const since = start - stamp.Second
-	source, _ := activeSeat()
+	source, _ := activeReplica()
 	for key, r := range map[string]mvcc.Record{
 		"old":     {Version: stamp.Version{Time: since - 1}},
 		"new":     {Version: stamp.Version{Time: since}},
@@ -33,16 +33,16 @@ func TestACopyLeavesOutOnlyOldPlainValues(t *testing.T) {
 	}
 }
 
-func TestOldValuesAreLeftOutOnlyWhileEverySeatMustHaveThem(t *testing.T) {
+func TestOldValuesAreLeftOutOnlyWhileEveryReplicaMustHaveThem(t *testing.T) {
 	for name, c := range map[string]struct {
-		happen func(*Seat)
+		happen func(*Replica)
 		sent   bool
 	}{
-		"nothing":      {func(*Seat) {}, false},
-		"a retirement": {func(s *Seat) { s.env.Seal(1 << 2) }, true},
-		"a loss":       {func(s *Seat) { s.noteLoss(1, wire.Loss{At: start}) }, true},
+		"nothing":      {func(*Replica) {}, false},
+		"a retirement": {func(s *Replica) { s.env.Seal(1 << 2) }, true},
+		"a loss":       {func(s *Replica) { s.noteLoss(1, wire.Loss{At: start}) }, true},
 	} {
-		s, _ := activeSeat()
+		s, _ := activeReplica()
 		s.store.Put([]byte("fare"), mvcc.Record{Version: stamp.Version{Time: start / 2}, Value: []byte("455")})
 		c.happen(s)
 		s.onCopy(topology.MakeID(0, 2), &wire.Copy{Origins: allOrigins, Bytes: 1 << 20, Since: start})

@@ -6,39 +6,39 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// Status describes a seat.
+// Status describes a replica.
 type Status struct {
-	Shard keyspace.Shard `json:"shard"`
-	Seat  int            `json:"seat"`
-	// Grant is that of the claim under which the seat is held.
+	Shard   keyspace.Shard `json:"shard"`
+	Replica int            `json:"seat"`
+	// Grant is that of the claim under which the replica is held.
 	Grant uint16 `json:"grant"`
 	// State is waiting, taking, active or superseded.
 	State string `json:"state"`
-	// Serving is true if the seat is active, has caught up and is current.
+	// Serving is true if the replica is active, has caught up and is current.
 	Serving bool `json:"serving"`
-	// Peers is how many of the other two seats have reported lately.
+	// Peers is how many of the other two replicas have reported lately.
 	Peers     int          `json:"peers"`
 	Watermark stamp.Vector `json:"watermark"`
 	Keys      int          `json:"keys"`
 	Unsettled int          `json:"unsettled"`
 }
 
-// Status describes the seat.
-func (s *Seat) Status() Status {
+// Status describes the replica.
+func (s *Replica) Status() Status {
 	state := [...]string{wire.Waiting: "waiting", wire.Taking: "taking", wire.Active: "active"}[s.phase]
 	if s.superseded {
 		state = "superseded"
 	}
 	keys, unsettled, _ := s.store.Sizes()
 	return Status{
-		Shard: s.shard, Seat: s.id.Seat, Grant: s.grant, State: state, Serving: s.Serving(),
+		Shard: s.shard, Replica: s.id.Replica, Grant: s.grant, State: state, Serving: s.Serving(),
 		Peers: s.LivePeers(), Watermark: s.watermark, Keys: keys, Unsettled: unsettled,
 	}
 }
 
-// HeapBytes returns the memory that the seat's logs hold, and that its
+// HeapBytes returns the memory that the replica's logs hold, and that its
 // unsettled entries do. Most entries are in both.
-func (s *Seat) HeapBytes() (logs, unsettled int64) {
+func (s *Replica) HeapBytes() (logs, unsettled int64) {
 	for r := range s.origins {
 		for j := range s.origins[r].logs {
 			logs += s.origins[r].logs[j].bytes

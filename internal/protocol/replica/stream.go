@@ -41,17 +41,17 @@ type subscription struct {
 const lease = 400 * ms
 
 // direct reports whether sub is a plane: this region's writes going to the
-// same seat of another. A plane outlives a partition, so that it resumes
+// same replica of another. A plane outlives a partition, so that it resumes
 // without a round trip.
-func (s *Seat) direct(sub *subscription) bool {
+func (s *Replica) direct(sub *subscription) bool {
 	if sub.origin != s.home || sub.node.Region() == s.home {
 		return false
 	}
-	seat := s.env.Map.Group(sub.node.Region(), s.shard)[s.id.Seat]
-	return seat.Holder.Node == sub.node || seat.Next.Node == sub.node
+	replica := s.env.Map.Group(sub.node.Region(), s.shard)[s.id.Replica]
+	return replica.Holder.Node == sub.node || replica.Next.Node == sub.node
 }
 
-func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
+func (s *Replica) onSubscribe(from topology.NodeID, m *wire.Subscribe) {
 	o := &s.origins[m.Origin]
 	if s.phase == wire.Active && m.Origin == s.home && from.Region() != s.home && m.Epoch > o.epoch {
 		s.stepDown() // this epoch is over, or slow clocks dated it before the last
@@ -79,12 +79,12 @@ func (s *Seat) onWant(from topology.NodeID, m *wire.Want) {
 	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
 	if m.Epoch < o.epoch || s.gone(sub) {
 		s.subs = slices.Delete(s.subs, i, i+1)
-		s.send(from, o.goneShip(m))
+		s.send(from, o.goneAppend(m))
 	}
 	s.wake()
 }
 
-func (s *Seat) noteAbsence(sub *subscription) {
+func (s *Replica) noteAbsence(sub *subscription) {
 	absence := s.env.Mono - sub.renewed
 	if absence > s.env.Tuning.CompactAfter {
 		sub.missedTill = s.watermark[sub.origin]
@@ -94,7 +94,7 @@ func (s *Seat) noteAbsence(sub *subscription) {
 	}
 }
 
-func (s *Seat) gone(sub *subscription) bool {
+func (s *Replica) gone(sub *subscription) bool {
 	for j, sent := range sub.sent {
 		if sub.logs&(1<<j) != 0 && sent < s.origins[sub.origin].logs[j].base {
 			return true
@@ -103,7 +103,7 @@ func (s *Seat) gone(sub *subscription) bool {
 	return false
 }
 
-func (s *Seat) resumeStreams(node topology.NodeID) {
+func (s *Replica) resumeStreams(node topology.NodeID) {
 	for i := range s.subs {
 		if sub := &s.subs[i]; sub.node == node {
 			sub.sent, sub.vouched, sub.backlog = sub.acked, 0, true
@@ -115,7 +115,7 @@ func (s *Seat) resumeStreams(node topology.NodeID) {
 }
 
 // dropLapsed ends subscriptions that were not renewed, or can no longer be served.
-func (s *Seat) dropLapsed() {
+func (s *Replica) dropLapsed() {
 	kept := s.subs[:0]
 	for i := range s.subs {
 		if sub := &s.subs[i]; (s.env.Mono-sub.renewed < lease || s.direct(sub)) && !s.gone(sub) {
@@ -127,7 +127,7 @@ func (s *Seat) dropLapsed() {
 
 // flushStreams serves the subscribers that keep up. Those with a backlog are
 // left to SendBacklog, so that no client waits for them.
-func (s *Seat) flushStreams() {
+func (s *Replica) flushStreams() {
 	const stepsAtOnce = 4
 	// Planes are nearly always level, and get the same message.
 	var model *subscription
@@ -150,7 +150,7 @@ func (s *Seat) flushStreams() {
 }
 
 // Backlogged reports whether SendBacklog has something to do.
-func (s *Seat) Backlogged() bool {
+func (s *Replica) Backlogged() bool {
 	for i := range s.subs {
 		if sub := &s.subs[i]; sub.backlog && s.env.Out.Room(sub.node) != 0 {
 			return true
@@ -161,7 +161,7 @@ func (s *Seat) Backlogged() bool {
 
 // SendBacklog takes one step for each subscriber that is behind, and returns
 // how many entries that looked at.
-func (s *Seat) SendBacklog() (visits int) {
+func (s *Replica) SendBacklog() (visits int) {
 	for i := range s.subs {
 		if sub := &s.subs[i]; sub.backlog {
 			visits += s.ship(sub, s.env.Tuning.BacklogStep)
@@ -171,7 +171,7 @@ func (s *Seat) SendBacklog() (visits int) {
 }
 
 // dropServed ends the subscriptions that have had all they asked for.
-func (s *Seat) dropServed() {
+func (s *Replica) dropServed() {
 	for i := len(s.subs) - 1; i >= 0; i-- {
 		if sub := &s.subs[i]; sub.vouched >= sub.until && (sub.until != 0 || !sub.backlog) {
 			s.subs = slices.Delete(s.subs, i, i+1)
@@ -184,7 +184,7 @@ func (s *Seat) dropServed() {
 //
 // The three logs go out merged, oldest first. Each one's stamps only rise, so a
 // part of a backlog vouches for the time before the first entry that is left.
-func (s *Seat) ship(sub *subscription, limit int) (visits int) {
+func (s *Replica) ship(sub *subscription, limit int) (visits int) {
 	o := &s.origins[sub.origin]
 	room := s.env.Out.Room(sub.node)
 	if sub.backlog = room == 0; room <= 0 || s.gone(sub) {
@@ -192,7 +192,7 @@ func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 	}
 	m := &s.env.ship
 	m.Origin, m.Epoch, m.Watermark, m.Skipped = sub.origin, o.epoch, s.watermark[sub.origin], stamp.Vector{}
-	var lacking [topology.Seats][]*mvcc.Entry
+	var lacking [topology.Replicas][]*mvcc.Entry
 	for j := range o.logs {
 		l, run := &o.logs[j], &m.Runs[j]
 		if run.Prev, run.Last = 0, 0; sub.logs&(1<<j) != 0 {
@@ -201,7 +201,7 @@ func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 	}
 	s.noteAbsence(sub)
 	if sub.standing = s.standsBy(sub, &lacking); sub.standing {
-		s.send(sub.node, &wire.Ship{Origin: sub.origin, Epoch: o.epoch, Standby: true})
+		s.send(sub.node, &wire.Append{Origin: sub.origin, Epoch: o.epoch, Standby: true})
 		return 0
 	}
 	visits = s.load(sub, &lacking, room, limit)
@@ -236,11 +236,11 @@ func (s *Seat) ship(sub *subscription, limit int) (visits int) {
 // load moves entries from lacking to the message, until room or limit is used up.
 //
 // Of what another region missed in a long absence, it leaves out those that a
-// settled version has replaced. It does not for a seat that is merely slow: the
+// settled version has replaced. It does not for a replica that is merely slow: the
 // regional cut waits out every gap, and would stand still while that lasted.
-func (s *Seat) load(sub *subscription, lacking *[topology.Seats][]*mvcc.Entry, room, limit int) (visits int) {
+func (s *Replica) load(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry, room, limit int) (visits int) {
 	far, old := sub.node.Region() != s.home, s.watermark[sub.origin]-s.env.Tuning.CompactAfter
-	var warm [topology.Seats]int
+	var warm [topology.Replicas]int
 	for ; room > 0 && visits < limit; visits++ {
 		j := -1
 		for i, entries := range lacking {

@@ -6,10 +6,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// How entries from other seats get into the logs and the store.
+// How entries from other replicas get into the logs and the store.
 
-// storeRun stamps and stores entries that seat j sent from its own log.
-func (s *Seat) storeRun(j int, run *wire.Run) {
+// storeRun stamps and stores entries that replica j sent from its own log.
+func (s *Replica) storeRun(j int, run *wire.Run) {
 	p, l := &s.peers[j], &s.local().logs[j]
 	if run.Prev > l.firm {
 		if s.env.Mono-p.rewound > 20*ms {
@@ -41,7 +41,7 @@ func (s *Seat) storeRun(j int, run *wire.Run) {
 }
 
 // take adds a run of committed entries to a log, unless it would leave a gap.
-func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
+func (s *Replica) take(r stamp.Region, j int, run *wire.Run) bool {
 	l := &s.origins[r].logs[j]
 	if run.Prev > l.firm {
 		return false
@@ -78,7 +78,7 @@ func (s *Seat) take(r stamp.Region, j int, run *wire.Run) bool {
 }
 
 // admit makes a committed entry known to reads.
-func (s *Seat) admit(e *mvcc.Entry) {
+func (s *Replica) admit(e *mvcc.Entry) {
 	s.store.Add(e)
 	s.admitted++
 	s.batch++
@@ -89,9 +89,9 @@ func (s *Seat) admit(e *mvcc.Entry) {
 	s.withdrawSpoilt(e)
 }
 
-// TakeCommits returns how many of its own group's writes the seat has admitted
+// TakeCommits returns how many of its own group's writes the replica has admitted
 // since the last call.
-func (s *Seat) TakeCommits() (n uint64) {
+func (s *Replica) TakeCommits() (n uint64) {
 	n, s.commits = s.commits, 0
 	return n
 }

@@ -8,19 +8,19 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// The way into office while both other seats are active; see joining.
+// The way into office while both other replicas are active; see joining.
 
 // follow subscribes to all that a peer holds.
-func (s *Seat) follow(node topology.NodeID) {
+func (s *Replica) follow(node topology.NodeID) {
 	s.want(node, s.home)
 	for r := range s.remotes {
 		s.want(node, r)
 	}
 }
 
-// prepareTaking copies the bulk before anything is fenced, so that a seat that
+// prepareTaking copies the bulk before anything is fenced, so that a replica that
 // is only being moved keeps working meanwhile.
-func (s *Seat) prepareTaking(a, b *answer) {
+func (s *Replica) prepareTaking(a, b *answer) {
 	if s.local().epoch > a.Marks[s.home].Epoch {
 		s.Clear()
 		s.saveMeta()
@@ -36,20 +36,20 @@ func (s *Seat) prepareTaking(a, b *answer) {
 	s.doubt(a)
 	s.doubt(b)
 	// Peers may know the present incarnation from an attempt that was given up.
-	s.reincarnate(max(a.Members[s.id.Seat].Inc, b.Members[s.id.Seat].Inc))
+	s.reincarnate(max(a.Members[s.id.Replica].Inc, b.Members[s.id.Replica].Inc))
 	s.phase, s.since, s.fencers, s.answers = wire.Taking, s.env.Mono, [2]topology.NodeID{a.node, b.node}, nil
 	s.ask()
 }
 
-func (s *Seat) continueTaking(a, b *answer, both bool) {
+func (s *Replica) continueTaking(a, b *answer, both bool) {
 	outbid := func(x *answer) bool {
 		if x == nil || x.askedAt < s.since {
 			return false
 		}
-		if !active(x) { // it may only be waiting to take over that seat
+		if !active(x) { // it may only be waiting to take over that replica
 			return slices.Contains(s.fencers[:], x.node)
 		}
-		return x.Members[s.id.Seat].Inc > s.inc()
+		return x.Members[s.id.Replica].Inc > s.inc()
 	}
 	if outbid(a) || outbid(b) || s.env.Mono-s.since > stamp.Second && s.source == 0 {
 		s.leaveOffice()
@@ -70,8 +70,8 @@ func (s *Seat) continueTaking(a, b *answer, both bool) {
 }
 
 // doubt gives up being complete if x knows of an incarnation that came between.
-func (s *Seat) doubt(x *answer) {
-	if s.id.Complete && active(x) && s.interrupted(x.Members[s.id.Seat].Inc) {
+func (s *Replica) doubt(x *answer) {
+	if s.id.Complete && active(x) && s.interrupted(x.Members[s.id.Replica].Inc) {
 		s.id.Complete, s.id.Earlier = false, nil
 		s.saveMeta()
 	}
@@ -79,14 +79,14 @@ func (s *Seat) doubt(x *answer) {
 
 // agree reports whether x has fenced for this incarnation, and knows y by the
 // incarnation that answered. If not, y may have been replaced since.
-func (s *Seat) agree(x, y *answer) bool {
+func (s *Replica) agree(x, y *answer) bool {
 	return x.Marks[s.home].Epoch == s.local().epoch &&
-		x.Members[s.id.Seat].Inc == s.inc() && x.Members[y.Seat].Inc == y.Members[y.Seat].Inc
+		x.Members[s.id.Replica].Inc == s.inc() && x.Members[y.Replica].Inc == y.Members[y.Replica].Inc
 }
 
 // afterFence closes first and copies second: an entry that is still waiting for
 // its acknowledgement must get a stamp above every watermark.
-func (s *Seat) afterFence(a, b *answer) {
+func (s *Replica) afterFence(a, b *answer) {
 	s.raiseClosed(max(a.Closed, b.Closed) + 1)
 	s.goal = a.Marks
 	for r := range s.goal {
@@ -96,14 +96,14 @@ func (s *Seat) afterFence(a, b *answer) {
 		s.goal[s.home].Held[j] = max(a.Logged[j], b.Logged[j])
 	}
 	for _, x := range []*answer{a, b} {
-		s.id.Members[x.Seat] = wire.Member{Node: x.node, Inc: x.Members[x.Seat].Inc}
+		s.id.Members[x.Replica] = wire.Member{Node: x.node, Inc: x.Members[x.Replica].Inc}
 	}
 	s.fenced, s.wantedAt = true, 0
 	s.saveMeta()
 	s.ask() // has both peers send their logs from what is held
 }
 
-func (s *Seat) finishTaking() {
+func (s *Replica) finishTaking() {
 	if s.fenced && s.holds(&s.goal) {
 		// Neither peer has these. Until now they kept a complete copy complete.
 		s.own().dropUncommitted()

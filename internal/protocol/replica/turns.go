@@ -9,7 +9,7 @@ import (
 )
 
 // How copies share a node. A source holds requests until it has credit, since only
-// it knows how busy it is and how many are copying. A copier takes one seat at a
+// it knows how busy it is and how many are copying. A copier takes one replica at a
 // time from each neighbour, since every copy under way also carries all of its
 // shard's new writes.
 
@@ -23,30 +23,30 @@ const (
 	farBargain = 4
 )
 
-// turns is what the seats of a node wait in line for, oldest first.
+// turns is what the replicas of a node wait in line for, oldest first.
 type turns struct {
 	steps []heldCopy
 	// joiners have begun a copy from a neighbour, which may since have ended.
-	joiners []*Seat
+	joiners []*Replica
 }
 
 // heldCopy is a request for a step that waits for credit.
 type heldCopy struct {
-	seat    *Seat
+	replica *Replica
 	from    topology.NodeID
 	request wire.Copy
 	since   stamp.Time
 }
 
-func (s *Seat) holdCopy(from topology.NodeID, m *wire.Copy) {
+func (s *Replica) holdCopy(from topology.NodeID, m *wire.Copy) {
 	t := &s.env.turns
-	t.steps = slices.DeleteFunc(t.steps, func(old heldCopy) bool { return old.seat == s && old.from == from })
+	t.steps = slices.DeleteFunc(t.steps, func(old heldCopy) bool { return old.replica == s && old.from == from })
 	t.steps = append(t.steps, heldCopy{s, from, *m, s.env.Mono})
 	s.env.ServeCopies()
 }
 
-func (s *Seat) dropHeldCopies() {
-	s.env.turns.steps = slices.DeleteFunc(s.env.turns.steps, func(h heldCopy) bool { return h.seat == s })
+func (s *Replica) dropHeldCopies() {
+	s.env.turns.steps = slices.DeleteFunc(s.env.turns.steps, func(h heldCopy) bool { return h.replica == s })
 }
 
 // ServeCopies gives the steps that SourceCredit allows, or that can wait no longer.
@@ -54,30 +54,30 @@ func (env *Env) ServeCopies() {
 	for t := &env.turns; len(t.steps) > 0 && (env.SourceCredit > 0 || env.Mono-t.steps[0].since >= holdAtMost); {
 		h := t.steps[0]
 		t.steps = slices.Delete(t.steps, 0, 1)
-		h.request.Bytes = int(min(int64(h.request.Bytes), max(env.SourceCredit, env.Tuning.CopyBytes/smallSteps)*h.seat.bargain(h.from)))
-		h.seat.onCopy(h.from, &h.request)
+		h.request.Bytes = int(min(int64(h.request.Bytes), max(env.SourceCredit, env.Tuning.CopyBytes/smallSteps)*h.replica.bargain(h.from)))
+		h.replica.onCopy(h.from, &h.request)
 	}
 }
 
-func (s *Seat) bargain(copier topology.NodeID) int64 {
+func (s *Replica) bargain(copier topology.NodeID) int64 {
 	if copier.Region() != s.home {
 		return farBargain
 	}
 	return 1
 }
 
-// lineUp is for a copy that begins. An active seat waits for nobody, since its
+// lineUp is for a copy that begins. An active replica waits for nobody, since its
 // whole region's view of another may wait for it.
-func (s *Seat) lineUp() {
+func (s *Replica) lineUp() {
 	t := &s.env.turns
-	t.joiners = slices.DeleteFunc(t.joiners, func(other *Seat) bool { return other == s || other.source == 0 })
+	t.joiners = slices.DeleteFunc(t.joiners, func(other *Replica) bool { return other == s || other.source == 0 })
 	if s.phase != wire.Active && s.source.Region() == s.home {
 		t.joiners = append(t.joiners, s)
 	}
 }
 
-// first returns the seat whose turn it is to copy from source, or nil.
-func (t *turns) first(source topology.NodeID) *Seat {
+// first returns the replica whose turn it is to copy from source, or nil.
+func (t *turns) first(source topology.NodeID) *Replica {
 	for _, s := range t.joiners {
 		if s.source == source {
 			return s
@@ -86,7 +86,7 @@ func (t *turns) first(source topology.NodeID) *Seat {
 	return nil
 }
 
-func (s *Seat) hasTurn() bool {
+func (s *Replica) hasTurn() bool {
 	first := s.env.turns.first(s.source)
 	return first == nil || first == s || s.phase == wire.Active
 }

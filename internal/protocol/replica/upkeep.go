@@ -18,7 +18,7 @@ type upkeep struct {
 
 	// stable is a time up to which every region's writes have settled here.
 	stable stamp.Time
-	// purged is a time that every seat everywhere had made stable by candidateAt
+	// purged is a time that every replica everywhere had made stable by candidateAt
 	// or earlier, with all that they had logged by then since stable too.
 	purged                 stamp.Time
 	candidate, candidateAt stamp.Time
@@ -27,7 +27,7 @@ type upkeep struct {
 
 const (
 	// step is how often the horizon moves. It trails the floor by two or three
-	// steps, which is the time a snapshot has to reach its seats.
+	// steps, which is the time a snapshot has to reach its replicas.
 	step = 24 * ms
 	// A tick settles this share of the unsettled entries, and minSettle more.
 	// That spreads a step's entries over its ticks, and no request waits for all.
@@ -36,11 +36,11 @@ const (
 	// sweepEvery is how long the sweep takes to visit every key.
 	sweepEvery = 60 * stamp.Second
 	// logSlack is how long entries are kept after every neighbour has them,
-	// for a seat that restarts from its journal.
+	// for a replica that restarts from its journal.
 	logSlack = 100 * ms
 )
 
-func (s *Seat) tickUpkeep() {
+func (s *Replica) tickUpkeep() {
 	if s.env.Mono-s.steppedAt >= step {
 		s.steppedAt, s.store.Sealed = s.env.Mono, s.env.Sealed
 		s.store.Horizon.Merge(&s.floors[1])
@@ -58,14 +58,14 @@ func (s *Seat) tickUpkeep() {
 	s.admitted = 0
 }
 
-func (s *Seat) unsettled() int {
+func (s *Replica) unsettled() int {
 	_, n, _ := s.store.Sizes()
 	return n
 }
 
 // SettleAhead settles about so many of the entries that the next tick would, and
 // returns how many it did.
-func (s *Seat) SettleAhead(most int) (settled int) {
+func (s *Replica) SettleAhead(most int) (settled int) {
 	if s.toSettle <= 0 {
 		return 0
 	}
@@ -79,7 +79,7 @@ func (s *Seat) SettleAhead(most int) (settled int) {
 }
 
 // closeGap forgets the gap once every view lies beyond it.
-func (s *Seat) closeGap() {
+func (s *Replica) closeGap() {
 	high := s.gap.High
 	for r := range regionsIn(s.env.Sealed) {
 		high[r] = 0
@@ -90,7 +90,7 @@ func (s *Seat) closeGap() {
 }
 
 // trimLogs drops the entries that every neighbour has, and any over the cap.
-func (s *Seat) trimLogs() {
+func (s *Replica) trimLogs() {
 	needed := s.watermark
 	if s.phase == wire.Active {
 		for _, j := range s.others() {
@@ -113,7 +113,7 @@ func (s *Seat) trimLogs() {
 }
 
 // dropUnneeded drops the committed entries that lie well before needed.
-func (s *Seat) dropUnneeded(needed *stamp.Vector) {
+func (s *Replica) dropUnneeded(needed *stamp.Vector) {
 	for r := range s.origins {
 		for j := range s.origins[r].logs {
 			l := &s.origins[r].logs[j]
@@ -126,7 +126,7 @@ func (s *Seat) dropUnneeded(needed *stamp.Vector) {
 
 // capLogs drops the oldest entries until the logs fit their cap, but for those
 // that are about to be sent.
-func (s *Seat) capLogs() {
+func (s *Replica) capLogs() {
 	bytes, _ := s.HeapBytes()
 	if bytes <= s.env.LogBytes {
 		return
@@ -151,12 +151,12 @@ func (s *Seat) capLogs() {
 	}
 }
 
-func (s *Seat) groupStable() stamp.Time {
+func (s *Replica) groupStable() stamp.Time {
 	others := s.others()
 	return min(s.savedStable, s.peers[others[0]].progress.Stable, s.peers[others[1]].progress.Stable)
 }
 
-func (s *Seat) advancePurge() {
+func (s *Replica) advancePurge() {
 	if s.env.Mono-s.agedAt > s.losersLife() {
 		s.agedAt = s.env.Mono
 		s.store.ForgetLosers()
@@ -184,9 +184,9 @@ func (s *Seat) advancePurge() {
 
 // purgeLine is the time below which no write can arrive any more, anywhere: a
 // coordinator refuses one that is Grace older than what it has closed.
-func (s *Seat) purgeLine() stamp.Time { return max(s.purged-s.env.Tuning.Grace, 0) }
+func (s *Replica) purgeLine() stamp.Time { return max(s.purged-s.env.Tuning.Grace, 0) }
 
-func (s *Seat) sweep() {
+func (s *Replica) sweep() {
 	sweep := mvcc.Sweep{
 		Steps: int(min(sweepEvery, s.env.Tuning.Grace)/step) + 1, Expired: s.store.Horizon[s.home],
 		Evict: s.env.Evict, EvictBytes: s.env.EvictBytes,

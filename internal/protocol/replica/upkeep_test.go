@@ -6,7 +6,7 @@ func TestSettlingAheadTakesWorkOffTheNextTick(t *testing.T) {
 	const entries, step = 1000, 16
 	var afterTick [2]int
 	for ahead := range afterTick {
-		s, _ := activeSeat()
+		s, _ := activeReplica()
 		for seq := range uint64(entries) {
 			e := loggedAt(seq + 1).Run.Entries[0]
 			s.admit(e)
@@ -28,7 +28,7 @@ func TestSettlingAheadTakesWorkOffTheNextTick(t *testing.T) {
 }
 
 func TestOnlyTheGroupsOwnWritesCountAsCommits(t *testing.T) {
-	s, _ := activeSeat()
+	s, _ := activeReplica()
 	local, remote := loggedAt(1).Run.Entries[0], loggedAt(2).Run.Entries[0]
 	remote.Origin = 1
 	s.admit(local)

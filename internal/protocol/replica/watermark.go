@@ -4,24 +4,24 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// How a seat closes time, and works out its local watermark.
+// How a replica closes time, and works out its local watermark.
 
 const maxTrail = 10 * ms
 
 // raiseClosed promises that nothing more is stored with a stamp up to t.
-func (s *Seat) raiseClosed(t stamp.Time) {
+func (s *Replica) raiseClosed(t stamp.Time) {
 	if t > s.closed {
 		s.closed = t
 		s.coverClosed()
 	}
 }
 
-func (s *Seat) followClock() { s.raiseClosed(s.env.Now - s.env.Tuning.Heartbeat/4 - s.trail) }
+func (s *Replica) followClock() { s.raiseClosed(s.env.Now - s.env.Tuning.Heartbeat/4 - s.trail) }
 
-// advance raises the local watermark to the latest time that this seat has
+// advance raises the local watermark to the latest time that this replica has
 // closed, that one peer has closed with everything it then held now here, and
-// before which this seat has no entry waiting for its acknowledgement.
-func (s *Seat) advance() {
+// before which this replica has no entry waiting for its acknowledgement.
+func (s *Replica) advance() {
 	held := s.logged()
 	var peerClosed stamp.Time
 	for _, j := range s.others() {
@@ -48,7 +48,7 @@ func (s *Seat) advance() {
 }
 
 // closeNow asks both peers to close t and report. Waiting reads share the request.
-func (s *Seat) closeNow(t stamp.Time) {
+func (s *Replica) closeNow(t stamp.Time) {
 	if t <= s.close {
 		return
 	}
@@ -61,7 +61,7 @@ func (s *Seat) closeNow(t stamp.Time) {
 }
 
 // askFresh returns what echoed will reach once a peer has reported from now on.
-func (s *Seat) askFresh() uint64 {
+func (s *Replica) askFresh() uint64 {
 	s.askDue = true
 	s.wake()
 	return s.asked + 1

@@ -19,7 +19,7 @@ type writer struct {
 // write would only time out, be sent again, and lengthen the queue.
 const maxUnconfirmedBytes = 8 << 20
 
-func (s *Seat) write(from topology.NodeID, req *wire.Request) {
+func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	record, key := req.Record, req.Keys[0]
 	fill := record.Flags&mvcc.Filled != 0
 	born := record.Version.Time
@@ -59,8 +59,8 @@ func (s *Seat) write(from topology.NodeID, req *wire.Request) {
 	s.writers = append(s.writers, writer{seq: e.Seq, node: from, id: req.ID})
 }
 
-// coordinate appends e to the seat's own log. Nobody sees it until a peer has it.
-func (s *Seat) coordinate(e *mvcc.Entry) {
+// coordinate appends e to the replica's own log. Nobody sees it until a peer has it.
+func (s *Replica) coordinate(e *mvcc.Entry) {
 	own := s.own()
 	e.From = max(s.env.Now, s.closed+1, s.lastFrom+1, e.Deps.Max()+1)
 	e.Seq, e.Origin, s.lastFrom = own.last+1, s.home, e.From
@@ -69,13 +69,13 @@ func (s *Seat) coordinate(e *mvcc.Entry) {
 	}
 	own.put(e)
 	s.unconfirmedBytes += e.Bytes()
-	s.journal(s.logRecord(s.home, s.id.Seat, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
+	s.journal(s.logRecord(s.home, s.id.Replica, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
 	s.env.WroteAt = s.env.Mono
 	s.wake()
 }
 
 // commit takes a peer's acknowledgement of the own log up to position through.
-func (s *Seat) commit(through uint64, late stamp.Time) {
+func (s *Replica) commit(through uint64, late stamp.Time) {
 	own := s.own()
 	if through <= own.firm {
 		return
@@ -93,16 +93,16 @@ func (s *Seat) commit(through uint64, late stamp.Time) {
 			w := s.writers[answered]
 			answered++
 			reply := s.newReply(w.id, wire.OK)
-			reply.Safe, reply.Seat = e.Safe, uint8(s.id.Seat)
+			reply.Safe, reply.Replica = e.Safe, uint8(s.id.Replica)
 			s.env.Out.Reply(w.node, reply)
 		}
 	}
 	s.writers = s.writers[:copy(s.writers, s.writers[answered:])]
 }
 
-// standIn commits a version in the seat's own name, for reads of its key to
+// standIn commits a version in the replica's own name, for reads of its key to
 // show in place of one that they must not.
-func (s *Seat) standIn(key []byte, record mvcc.Record, deps stamp.Vector, seen *stamp.Vector) *mvcc.Entry {
+func (s *Replica) standIn(key []byte, record mvcc.Record, deps stamp.Vector, seen *stamp.Vector) *mvcc.Entry {
 	e := &mvcc.Entry{Deps: deps, Record: record, Seen: seen}
 	e.Own(key, record.Value)
 	s.coordinate(e)
@@ -114,7 +114,7 @@ func (s *Seat) standIn(key []byte, record mvcc.Record, deps stamp.Vector, seen *
 }
 
 // standInFor returns the key's stand-in of a version, if there is one.
-func (s *Seat) standInFor(key []byte, version stamp.Version) *mvcc.Entry {
+func (s *Replica) standInFor(key []byte, version stamp.Version) *mvcc.Entry {
 	for _, e := range s.standIns[string(key)] {
 		if e.Version == version {
 			return e
@@ -124,7 +124,7 @@ func (s *Seat) standInFor(key []byte, version stamp.Version) *mvcc.Entry {
 }
 
 // retireStandIns forgets those that every read now finds by itself.
-func (s *Seat) retireStandIns() {
+func (s *Replica) retireStandIns() {
 	for key, entries := range s.standIns {
 		for len(entries) > 0 && entries[0].Safe != 0 && entries[0].Safe <= s.store.Horizon[s.home] {
 			entries = entries[1:]
@@ -137,7 +137,7 @@ func (s *Seat) retireStandIns() {
 
 // anyFull reports whether any replica of the shard, in any region that is in
 // touch, is short of memory.
-func (s *Seat) anyFull() bool {
+func (s *Replica) anyFull() bool {
 	if s.groupFull() {
 		return true
 	}
@@ -149,7 +149,7 @@ func (s *Seat) anyFull() bool {
 	return false
 }
 
-func (s *Seat) groupFull() bool {
+func (s *Replica) groupFull() bool {
 	for _, j := range s.others() {
 		if p := &s.peers[j]; p.progress.Full && s.env.Mono-p.heard < stamp.Second {
 			return true

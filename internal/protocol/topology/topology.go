@@ -1,5 +1,5 @@
 // Package topology describes which nodes a cluster has, and which of them
-// holds each seat. A Map is immutable once it has been handed to anyone.
+// holds each replica. A Map is immutable once it has been handed to anyone.
 package topology
 
 import (
@@ -43,25 +43,25 @@ func CheckName(name string) error {
 	return nil
 }
 
-// Seats is the number of replicas of a shard in one region.
-const Seats = 3
+// Replicas is the number of replicas of a shard in one region.
+const Replicas = 3
 
-// Claim is a node's right to a seat. A claim of a higher Grant fences lower ones.
+// Claim is a node's right to a replica. A claim of a higher Grant fences lower ones.
 type Claim struct {
 	Node  NodeID `json:"node"`
 	Grant uint16 `json:"grant"`
 }
 
-// Seat says who holds one replica of a shard.
-type Seat struct {
+// Replica says who holds one replica of a shard.
+type Replica struct {
 	Holder Claim `json:"holder"`
-	// Next, if set, is copying the shard and will take the seat from Holder.
+	// Next, if set, is copying the shard and will take the replica from Holder.
 	// It has the higher Grant, and becomes Holder once it reports being active.
 	Next Claim `json:"next,omitzero"`
 }
 
-// Group is a shard's seats in one region, each in its own failure domain.
-type Group [Seats]Seat
+// Group is a shard's replicas in one region, each in its own failure domain.
+type Group [Replicas]Replica
 
 // Region is one region's part of the map.
 type Region struct {
@@ -71,7 +71,7 @@ type Region struct {
 	Nodes   []Node `json:"nodes"`
 	// Groups has an element for each shard, or none before the first placement.
 	Groups []Group `json:"groups"`
-	// Founding lets a group whose three seats are all empty start afresh. It is
+	// Founding lets a group whose three replicas are all empty start afresh. It is
 	// set for a new region, and when an operator gives up a destroyed group.
 	Founding bool `json:"founding,omitempty"`
 	// Retired marks a region that is gone for good. Its index is never reused.
@@ -90,7 +90,7 @@ type Map struct {
 // Live reports whether region r exists and is not retired.
 func (m *Map) Live(r stamp.Region) bool { return m.Regions[r] != nil && !m.Regions[r].Retired }
 
-// Group returns a shard's seats in region r. They are zero if r is not live or
+// Group returns a shard's replicas in region r. They are zero if r is not live or
 // has no placement yet.
 func (m *Map) Group(r stamp.Region, s keyspace.Shard) Group {
 	if !m.Live(r) || int(s) >= len(m.Regions[r].Groups) {
@@ -111,8 +111,8 @@ func (m *Map) Node(id NodeID) (Node, bool) {
 	return Node{}, false
 }
 
-// Find returns the seat that id holds or is about to take, and its claim.
-func (g Group) Find(id NodeID) (seat int, claim Claim, ok bool) {
+// Find returns the replica that id holds or is about to take, and its claim.
+func (g Group) Find(id NodeID) (replica int, claim Claim, ok bool) {
 	for i, s := range g {
 		switch id {
 		case s.Next.Node:
@@ -124,26 +124,26 @@ func (g Group) Find(id NodeID) (seat int, claim Claim, ok bool) {
 	return 0, Claim{}, false
 }
 
-// Place makes the first placement of a region's nodes. They form trios across
-// three zones, and each trio owns a contiguous range of shards. Nodes that are
-// left over hold no seat.
+// Place makes the first placement of a region's nodes. They form replica sets across
+// three zones, and each replica set owns a contiguous range of shards. Nodes that are
+// left over hold no replica.
 func Place(nodes []Node, shards int) ([]Group, error) {
-	trios := Trios(nodes)
-	if len(trios) == 0 {
-		return nil, fmt.Errorf("a region needs nodes in %d different zones, so that no one failure takes two replicas", Seats)
+	replicaSets := ReplicaSets(nodes)
+	if len(replicaSets) == 0 {
+		return nil, fmt.Errorf("a region needs nodes in %d different zones, so that no one failure takes two replicas", Replicas)
 	}
-	trios = trios[:min(len(trios), shards)]
+	replicaSets = replicaSets[:min(len(replicaSets), shards)]
 	groups := make([]Group, shards)
 	for s := range groups {
-		for i, id := range trios[s*len(trios)/shards] {
+		for i, id := range replicaSets[s*len(replicaSets)/shards] {
 			groups[s][i].Holder = Claim{Node: id, Grant: 1}
 		}
 	}
 	return groups, nil
 }
 
-// Trios forms as many trios as it can, each from three different zones.
-func Trios(nodes []Node) [][Seats]NodeID {
+// ReplicaSets forms as many replica sets as it can, each from three different zones.
+func ReplicaSets(nodes []Node) [][Replicas]NodeID {
 	var zones [][]NodeID
 	index := map[string]int{}
 	for _, n := range nodes {
@@ -153,27 +153,27 @@ func Trios(nodes []Node) [][Seats]NodeID {
 		}
 		zones[index[n.Zone]] = append(zones[index[n.Zone]], n.ID)
 	}
-	var trios [][Seats]NodeID
-	shared := map[[2]int]int{} // how many trios each two zones have in common
+	var replicaSets [][Replicas]NodeID
+	shared := map[[2]int]int{} // how many replica sets each two zones have in common
 	for {
-		var trio [Seats]NodeID
+		var replicaSet [Replicas]NodeID
 		var used []int
-		for i := range trio {
+		for i := range replicaSet {
 			z := nextZone(zones, used, shared)
 			if z < 0 {
-				return trios
+				return replicaSets
 			}
 			for _, other := range used {
 				shared[[2]int{z, other}]++
 				shared[[2]int{other, z}]++
 			}
-			used, trio[i], zones[z] = append(used, z), zones[z][0], zones[z][1:]
+			used, replicaSet[i], zones[z] = append(used, z), zones[z][0], zones[z][1:]
 		}
-		trios = append(trios, trio)
+		replicaSets = append(replicaSets, replicaSet)
 	}
 }
 
-// nextZone returns the zone to add to a trio, or -1. Drawing on the fullest first
+// nextZone returns the zone to add to a replica set, or -1. Drawing on the fullest first
 // leaves the fewest nodes over. Of those it takes the one that shares least with
 // the used ones, so that the load of a lost zone falls on many others.
 func nextZone(zones [][]NodeID, used []int, shared map[[2]int]int) int {

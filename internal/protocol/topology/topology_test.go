@@ -13,14 +13,14 @@ func TestALostZonesPartnersAreSpreadOverTheOthers(t *testing.T) {
 		id := MakeID(0, i+1)
 		nodes, zoneOf[id] = append(nodes, Node{ID: id, Zone: fmt.Sprint(i / each)}), i/each
 	}
-	trios := Trios(nodes)
-	if len(trios) != zones*each/Seats {
-		t.Fatalf("%d trios", len(trios))
+	replicaSets := ReplicaSets(nodes)
+	if len(replicaSets) != zones*each/Replicas {
+		t.Fatalf("%d trios", len(replicaSets))
 	}
 	var shared [zones][zones]int
-	for _, trio := range trios {
-		for i, id := range trio {
-			a, b := zoneOf[id], zoneOf[trio[(i+1)%Seats]]
+	for _, replicaSet := range replicaSets {
+		for i, id := range replicaSet {
+			a, b := zoneOf[id], zoneOf[replicaSet[(i+1)%Replicas]]
 			if shared[min(a, b)][max(a, b)]++; a == b || shared[min(a, b)][max(a, b)] > 3 {
 				t.Fatalf("zones %d and %d share too much: %v", a, b, shared)
 			}

@@ -16,11 +16,11 @@ type Logged struct {
 
 func (m *Logged) walk(c *codec) {
 	small(c, &m.Origin, stamp.MaxRegions)
-	small(c, &m.Log, topology.Seats)
+	small(c, &m.Log, topology.Replicas)
 	c.run(&m.Run)
 }
 
-// Acked records that the seat's own log was committed up to Through.
+// Acked records that the replica's own log was committed up to Through.
 type Acked struct {
 	Through uint64
 	Late    stamp.Time
@@ -31,20 +31,20 @@ func (m *Acked) walk(c *codec) {
 	c.time(&m.Late)
 }
 
-// Meta records all of a seat's state but its data.
+// Meta records all of a replica's state but its data.
 type Meta struct {
 	Identity
-	// Ceiling is a time that the seat will not close without writing another Meta.
+	// Ceiling is a time that the replica will not close without writing another Meta.
 	Ceiling stamp.Time
 	Marks   Marks
-	// OwnLast is the end of the seat's own log, committed or not.
+	// OwnLast is the end of the replica's own log, committed or not.
 	OwnLast        uint64
 	Horizon        stamp.Vector
 	Gap            Gap
 	Stable, Purged stamp.Time
 	// Orphans is the time from which versions are yet to be salvaged, or zero.
 	Orphans stamp.Time
-	// Strays are the epochs of writes that the seat may hold beyond its Marks.
+	// Strays are the epochs of writes that the replica may hold beyond its Marks.
 	Strays Epochs
 	// Era and Sealed are the node's.
 	Era    stamp.Time
@@ -75,7 +75,7 @@ func (m *Meta) walk(c *codec) {
 	small(c, &m.Sealed, 1<<stamp.MaxRegions)
 }
 
-// Cleared records that the seat dropped everything.
+// Cleared records that the replica dropped everything.
 type Cleared struct{}
 
 func (*Cleared) walk(*codec) {}

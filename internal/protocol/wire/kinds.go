@@ -10,8 +10,8 @@ const (
 	kindState
 	kindCleared
 	kindSync
-	kindShip
-	kindWant
+	kindAppend
+	kindSubscribe
 	kindProgress
 	kindProbe
 	kindAnswer
@@ -25,39 +25,39 @@ const (
 )
 
 var makers = [kinds]func() Message{
-	kindLogged:   func() Message { return new(Logged) },
-	kindAcked:    func() Message { return new(Acked) },
-	kindMeta:     func() Message { return new(Meta) },
-	kindState:    func() Message { return new(State) },
-	kindCleared:  func() Message { return new(Cleared) },
-	kindSync:     func() Message { return new(Sync) },
-	kindShip:     func() Message { return new(Ship) },
-	kindWant:     func() Message { return new(Want) },
-	kindProgress: func() Message { return new(Progress) },
-	kindProbe:    func() Message { return new(Probe) },
-	kindAnswer:   func() Message { return new(Answer) },
-	kindCopy:     func() Message { return new(Copy) },
-	kindRequest:  func() Message { return new(Request) },
-	kindReply:    func() Message { return new(Reply) },
-	kindPing:     func() Message { return new(Ping) },
-	kindReach:    func() Message { return new(Reach) },
-	kindCut:      func() Message { return new(Cut) },
+	kindLogged:    func() Message { return new(Logged) },
+	kindAcked:     func() Message { return new(Acked) },
+	kindMeta:      func() Message { return new(Meta) },
+	kindState:     func() Message { return new(State) },
+	kindCleared:   func() Message { return new(Cleared) },
+	kindSync:      func() Message { return new(Sync) },
+	kindAppend:    func() Message { return new(Append) },
+	kindSubscribe: func() Message { return new(Subscribe) },
+	kindProgress:  func() Message { return new(Progress) },
+	kindProbe:     func() Message { return new(Probe) },
+	kindAnswer:    func() Message { return new(Answer) },
+	kindCopy:      func() Message { return new(Copy) },
+	kindRequest:   func() Message { return new(Request) },
+	kindReply:     func() Message { return new(Reply) },
+	kindPing:      func() Message { return new(Ping) },
+	kindReach:     func() Message { return new(Reach) },
+	kindCut:       func() Message { return new(Cut) },
 }
 
-func (*Logged) kind() kind   { return kindLogged }
-func (*Acked) kind() kind    { return kindAcked }
-func (*Meta) kind() kind     { return kindMeta }
-func (*State) kind() kind    { return kindState }
-func (*Cleared) kind() kind  { return kindCleared }
-func (*Sync) kind() kind     { return kindSync }
-func (*Ship) kind() kind     { return kindShip }
-func (*Want) kind() kind     { return kindWant }
-func (*Progress) kind() kind { return kindProgress }
-func (*Probe) kind() kind    { return kindProbe }
-func (*Answer) kind() kind   { return kindAnswer }
-func (*Copy) kind() kind     { return kindCopy }
-func (*Request) kind() kind  { return kindRequest }
-func (*Reply) kind() kind    { return kindReply }
-func (*Ping) kind() kind     { return kindPing }
-func (*Reach) kind() kind    { return kindReach }
-func (*Cut) kind() kind      { return kindCut }
+func (*Logged) kind() kind    { return kindLogged }
+func (*Acked) kind() kind     { return kindAcked }
+func (*Meta) kind() kind      { return kindMeta }
+func (*State) kind() kind     { return kindState }
+func (*Cleared) kind() kind   { return kindCleared }
+func (*Sync) kind() kind      { return kindSync }
+func (*Append) kind() kind    { return kindAppend }
+func (*Subscribe) kind() kind { return kindSubscribe }
+func (*Progress) kind() kind  { return kindProgress }
+func (*Probe) kind() kind     { return kindProbe }
+func (*Answer) kind() kind    { return kindAnswer }
+func (*Copy) kind() kind      { return kindCopy }
+func (*Request) kind() kind   { return kindRequest }
+func (*Reply) kind() kind     { return kindReply }
+func (*Ping) kind() kind      { return kindPing }
+func (*Reach) kind() kind     { return kindReach }
+func (*Cut) kind() kind       { return kindCut }

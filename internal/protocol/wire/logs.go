@@ -10,7 +10,7 @@ import (
 )
 
 // Positions says how far each of a group's logs is held.
-type Positions [topology.Seats]uint64
+type Positions [topology.Replicas]uint64
 
 // Covers reports whether p is at least o in every log.
 func (p Positions) Covers(o Positions) bool { return p[0] >= o[0] && p[1] >= o[1] && p[2] >= o[2] }
@@ -113,10 +113,10 @@ func (c *codec) run(r *Run) {
 	}
 }
 
-// Sync is what an active seat sends the other two of its group: new entries of
+// Sync is what an active replica sends the other two of its group: new entries of
 // its log, its report, and its acknowledgement of theirs.
 type Sync struct {
-	Seat int
+	Replica int
 	// Inc and ToInc are the sender's and the receiver's incarnations.
 	Inc, ToInc uint64
 	Run        Run
@@ -138,7 +138,7 @@ type Sync struct {
 }
 
 func (m *Sync) walk(c *codec) {
-	small(c, &m.Seat, topology.Seats)
+	small(c, &m.Replica, topology.Replicas)
 	c.fixed(&m.Inc)
 	c.fixed(&m.ToInc)
 	c.time(&m.Closed)
@@ -151,8 +151,8 @@ func (m *Sync) walk(c *codec) {
 	c.run(&m.Run)
 }
 
-// Want subscribes to one region's committed entries, or renews the subscription.
-type Want struct {
+// Subscribe subscribes to one region's committed entries, or renews the subscription.
+type Subscribe struct {
 	Origin stamp.Region
 	Epoch  uint64
 	Held   Positions
@@ -165,10 +165,10 @@ type Want struct {
 	Rewind bool
 }
 
-// AllLogs is Want.Logs for all three.
-const AllLogs = 1<<topology.Seats - 1
+// AllLogs is Subscribe.Logs for all three.
+const AllLogs = 1<<topology.Replicas - 1
 
-func (m *Want) walk(c *codec) {
+func (m *Subscribe) walk(c *codec) {
 	small(c, &m.Origin, stamp.MaxRegions)
 	c.uint(&m.Epoch)
 	c.positions(&m.Held)
@@ -177,11 +177,11 @@ func (m *Want) walk(c *codec) {
 	c.flags(&m.Rewind)
 }
 
-// Ship answers a Want. It is valid whoever delivers it.
-type Ship struct {
+// Append answers a Subscribe. It is valid whoever delivers it.
+type Append struct {
 	Origin stamp.Region
 	Epoch  uint64
-	Runs   [topology.Seats]Run
+	Runs   [topology.Replicas]Run
 	// Watermark, if set, holds for whoever has every run up to its Last.
 	Watermark stamp.Time
 	// Skipped, if entries were left out, covers the versions that replaced them.
@@ -193,7 +193,7 @@ type Ship struct {
 	Standby bool
 }
 
-func (m *Ship) walk(c *codec) {
+func (m *Append) walk(c *codec) {
 	small(c, &m.Origin, stamp.MaxRegions)
 	c.uint(&m.Epoch)
 	c.time(&m.Watermark)
@@ -204,7 +204,7 @@ func (m *Ship) walk(c *codec) {
 	}
 }
 
-// Gap is a stretch of history that a seat took in compacted form. A view that
+// Gap is a stretch of history that a replica took in compacted form. A view that
 // passes a non-zero entry of Low must also cover High.
 type Gap struct{ Low, High stamp.Vector }
 
@@ -236,25 +236,25 @@ func (c *codec) gap(g *Gap) {
 	c.vector(&g.High)
 }
 
-// Progress tells a seat's peers, and its counterparts in other regions, how far
+// Progress tells a replica's peers, and its counterparts in other regions, how far
 // it has come.
 type Progress struct {
-	Seat      int
+	Replica   int
 	Watermark stamp.Vector
 	Gap       Gap
 	// Stable is a time up to which every region's writes have settled, and Full
 	// says that memory is short. To another region they speak for the group.
 	Stable stamp.Time
 	Full   bool
-	// Silent has a bit for each region whose plane to this seat has stopped. To
+	// Silent has a bit for each region whose plane to this replica has stopped. To
 	// a local peer it includes those that are about to.
 	Silent uint8
-	// Reach, to another region, is how far two seats hold that region's writes.
+	// Reach, to another region, is how far two replicas hold that region's writes.
 	Reach stamp.Time
 }
 
 func (m *Progress) walk(c *codec) {
-	small(c, &m.Seat, topology.Seats)
+	small(c, &m.Replica, topology.Replicas)
 	c.vector(&m.Watermark)
 	c.gap(&m.Gap)
 	c.time(&m.Stable)

@@ -13,7 +13,7 @@ func TestARunSurvivesBeingFrozenJournalledAndOverwritten(t *testing.T) {
 	for _, size := range []int{10, 100 << 10} { // entries share a small frame, and not a large one
 		sent := &mvcc.Entry{From: 500, Safe: 600, Deps: stamp.Vector{400, 0, 300}, Seq: 8, Key: []byte("key")}
 		sent.Value = bytes.Repeat([]byte{7}, size)
-		ship := &Ship{Watermark: 9000}
+		ship := &Append{Watermark: 9000}
 		ship.Runs[1] = Run{Prev: 6, Last: 9, Entries: []*mvcc.Entry{sent}}
 		var frozen Frozen
 		frozen.Freeze(ship)
@@ -25,7 +25,7 @@ func TestARunSurvivesBeingFrozenJournalledAndOverwritten(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		received := m.(*Ship).Runs[1]
+		received := m.(*Append).Runs[1]
 		journal.Put(3, &Logged{Log: 1, Run: Run{Encoded: received.Encoded}})
 		clear(batch)
 		if _, m, _, err = new(Reader).Next(journal.Take()); err != nil {

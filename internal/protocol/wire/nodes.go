@@ -37,7 +37,7 @@ func (m *Ping) walk(c *codec) {
 	c.uint(&m.MapVersion)
 }
 
-// Reach tells an aggregator how far two seats of each of Shards have come.
+// Reach tells an aggregator how far two replicas of each of Shards have come.
 type Reach struct {
 	Shards    []keyspace.Shard
 	Watermark stamp.Vector

@@ -7,7 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// Verb is what an entry server asks of a seat.
+// Verb is what an entry server asks of a replica.
 type Verb uint8
 
 // The verbs from Fresh on first wait for a fresh report from a peer.
@@ -55,7 +55,7 @@ type Request struct {
 // the session's cut for the region would be Before.
 type Own struct {
 	Before stamp.Time
-	// Log is the seat's index plus one, or zero.
+	// Log is the replica's index plus one, or zero.
 	Log uint8
 }
 
@@ -76,7 +76,7 @@ func (m *Request) walk(c *codec) {
 	case List:
 		c.uint(&m.Cursor)
 	default:
-		if small(c, &m.Own.Log, topology.Seats+2); m.Own.Log != 0 {
+		if small(c, &m.Own.Log, topology.Replicas+2); m.Own.Log != 0 {
 			c.time(&m.Own.Before)
 		}
 		for i := range m.Keys {
@@ -91,7 +91,7 @@ type Outcome uint8
 // The outcomes.
 const (
 	OK Outcome = iota
-	// Elsewhere means that this seat cannot serve now, and another may.
+	// Elsewhere means that this replica cannot serve now, and another may.
 	Elsewhere
 	// Raise means that a snapshot must be taken again, covering Past and Now.
 	Raise
@@ -109,7 +109,7 @@ const (
 	Held
 	// Behind means that it waited too long, and was not made.
 	Behind
-	// Undecided is Elsewhere for a write that the seat has logged, and that may commit.
+	// Undecided is Elsewhere for a write that the replica has logged, and that may commit.
 	Undecided
 	outcomes
 )
@@ -132,9 +132,9 @@ type Reply struct {
 	Now  stamp.Time
 	// Safe is the stamp of a write, or zero for a fill that had already lost.
 	Safe stamp.Time
-	// Seat is the one that logged the write.
-	Seat   uint8
-	Values []Value
+	// Replica is the one that logged the write.
+	Replica uint8
+	Values  []Value
 	// Seen, if a key was missing, covers writes that the read reflected.
 	Seen stamp.Vector
 	// Until, from a Snapshot, is the greatest view that would show the same.
@@ -147,7 +147,7 @@ func (m *Reply) walk(c *codec) {
 	small(c, &m.Outcome, int(outcomes))
 	c.time(&m.Now)
 	c.time(&m.Safe)
-	small(c, &m.Seat, topology.Seats)
+	small(c, &m.Replica, topology.Replicas)
 	c.vector(&m.Past)
 	c.vector(&m.Seen)
 	c.vector(&m.Until)

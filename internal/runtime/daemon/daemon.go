@@ -88,14 +88,14 @@ func (d *daemon) run(ctx context.Context) error {
 	defer d.port.Close()
 	defer d.server.Close(0)
 	defer d.serveHTTP().Close()
-	seatLimit := int64(d.cfg.MemoryLimit)
+	replicaLimit := int64(d.cfg.MemoryLimit)
 	if d.cfg.Evict {
-		seatLimit = 0
+		replicaLimit = 0
 	}
 	members, err := control.Start(control.Config{
 		Self: d.self, Region: d.cfg.Region, Dir: filepath.Join(d.cfg.Dir, "control"),
 		Seeds: d.cfg.Join, Lookup: net.DefaultResolver.LookupHost, Init: d.cfg.Init, Expect: d.cfg.Expect, Shards: d.cfg.Shards,
-		DeadAfter: d.cfg.DeadAfter, MemoryLimit: seatLimit, Network: d.port, Log: d.log,
+		DeadAfter: d.cfg.DeadAfter, MemoryLimit: replicaLimit, Network: d.port, Log: d.log,
 	})
 	if err != nil {
 		return err

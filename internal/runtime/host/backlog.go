@@ -2,7 +2,7 @@ package host
 
 import "context"
 
-// keepSendingBacklog sends to the seats that are behind, as fast as their links
+// keepSendingBacklog sends to the replicas that are behind, as fast as their links
 // take it, in turns that give way to other work.
 func (h *Host) keepSendingBacklog(ctx context.Context) {
 	for {

@@ -44,7 +44,7 @@ type Host struct {
 	born    time.Time
 	journal *wal.Journal
 	cluster atomic.Pointer[topology.Map]
-	// held says which shards the node has seats of.
+	// held says which shards the node has replicas of.
 	held atomic.Pointer[[]bool]
 	// maySettle says that a Lull may find work.
 	maySettle atomic.Bool
@@ -85,7 +85,7 @@ func Open(cfg Config) (*Host, error) {
 		mayCheckpoint: make(chan struct{}, 1), backlogged: make(chan struct{}, 1), failure: make(chan error, 1),
 	}
 	h.cluster.Store(cfg.Node.Map)
-	h.noteSeats()
+	h.noteReplicas()
 	if cfg.Node.Arena = h.arena; cfg.SyncAlways {
 		cfg.Node.Tuning = node.DefaultTuning()
 		cfg.Node.Tuning.WriteWait = max(cfg.Node.Tuning.WriteWait, syncedWriteWait)
@@ -198,7 +198,7 @@ func (h *Host) Map() *topology.Map { return h.cluster.Load() }
 func (h *Host) SetMap(m *topology.Map) {
 	h.with(func() {
 		h.cluster.Store(m)
-		h.noteSeats()
+		h.noteReplicas()
 		h.mesh.SetMap(m)
 		h.node.SetMap(m)
 	})

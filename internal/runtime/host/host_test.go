@@ -45,36 +45,36 @@ func TestWritesSurviveACheckpointAndARestart(t *testing.T) {
 	for _, syncAlways := range []bool{false, true} {
 		t.Run(fmt.Sprint("syncAlways=", syncAlways), func(t *testing.T) {
 			t.Parallel()
-			trio := hosttest.Start(t, syncAlways)
+			replicaSet := hosttest.Start(t, syncAlways)
 			want := map[string]string{}
 			write := func(i int) {
 				key, value := fmt.Sprint("key", i%50), strings.Repeat(fmt.Sprint(i), 2000)
-				do(t, trio.Hosts[i%3], node.Set, key, value)
+				do(t, replicaSet.Hosts[i%3], node.Set, key, value)
 				want[key] = value
 			}
 			for i := range 100 {
 				write(i)
 			}
 			checkpointed := make(chan error)
-			for _, h := range trio.Hosts {
+			for _, h := range replicaSet.Hosts {
 				go func() { checkpointed <- h.Checkpoint(t.Context()) }()
 			}
 			for i := range 20 {
 				write(100 + i)
 			}
-			for range trio.Hosts {
+			for range replicaSet.Hosts {
 				if err := <-checkpointed; err != nil {
 					t.Fatal(err)
 				}
 			}
-			for _, stop := range trio.Stop {
+			for _, stop := range replicaSet.Stop {
 				if err := stop(); err != nil {
 					t.Fatal(err)
 				}
 			}
-			trio.StartAgain()
+			replicaSet.StartAgain()
 			for key, value := range want {
-				if got := do(t, trio.Hosts[0], node.Get, key, "").Results[0].Value; string(got) != value {
+				if got := do(t, replicaSet.Hosts[0], node.Get, key, "").Results[0].Value; string(got) != value {
 					t.Errorf("%s is %.12q; want %.12q", key, got, value)
 				}
 			}
@@ -84,8 +84,8 @@ func TestWritesSurviveACheckpointAndARestart(t *testing.T) {
 
 func TestFailedJournalStopsTheNodeBeforeItAnswers(t *testing.T) {
 	t.Parallel()
-	trio := hosttest.Start(t, false)
-	failing := trio.Hosts[0]
+	replicaSet := hosttest.Start(t, false)
+	failing := replicaSet.Hosts[0]
 	do(t, failing, node.Set, "key", "old")
 	if err := failing.Journal().Close(); err != nil {
 		t.Fatal(err)
@@ -95,23 +95,23 @@ func TestFailedJournalStopsTheNodeBeforeItAnswers(t *testing.T) {
 		return failing.Now() == 0
 	})
 	call, _ := submit(failing, node.Set, "key", "new")
-	if err := trio.Stop[0](); err == nil || !strings.Contains(err.Error(), "journal") {
+	if err := replicaSet.Stop[0](); err == nil || !strings.Contains(err.Error(), "journal") {
 		t.Errorf("Run returned %v", err)
 	}
 	if call.Ready() {
 		t.Error("a write was answered without a journal")
 	}
-	if got := do(t, trio.Hosts[1], node.Get, "key", "").Results[0].Value; string(got) != "old" {
+	if got := do(t, replicaSet.Hosts[1], node.Get, "key", "").Results[0].Value; string(got) != "old" {
 		t.Errorf("the other two read %q", got)
 	}
 }
 
 func TestFloodWaitsItsTurnAndAllFinishes(t *testing.T) {
 	t.Parallel()
-	trio := hosttest.Start(t, false)
-	h := trio.Hosts[0]
+	replicaSet := hosttest.Start(t, false)
+	h := replicaSet.Hosts[0]
 	// Without peers every write takes its whole deadline, so they pile up.
-	if err := errors.Join(trio.Stop[1](), trio.Stop[2]()); err != nil {
+	if err := errors.Join(replicaSet.Stop[1](), replicaSet.Stop[2]()); err != nil {
 		t.Fatal(err)
 	}
 	var clients sync.WaitGroup

@@ -13,7 +13,7 @@ import (
 
 const (
 	syncEvery = time.Second
-	// While a seat is out, syncs follow the writes. They are at least syncPause
+	// While a replica is out, syncs follow the writes. They are at least syncPause
 	// apart, and further on a slow disk: there is no core or disk to spare then.
 	syncPause = 25 * time.Millisecond
 	// restFactor is how many times longer than it took to rest after a sync, or

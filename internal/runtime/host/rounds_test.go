@@ -22,20 +22,20 @@ import (
 
 const calm, strained = 0, 10 * stamp.Millisecond
 
-// served is a trio whose first Host has a server.
+// served is a replica set whose first Host has a server.
 type served struct {
-	*hosttest.Trio
+	*hosttest.ReplicaSet
 	server *server.Server
 	addr   string
 }
 
-// serveInRounds starts a trio that is told of each wait in turn, again and again.
+// serveInRounds starts a replica set that is told of each wait in turn, again and again.
 func serveInRounds(t *testing.T, syncAlways bool, waits ...stamp.Time) *served {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &served{Trio: hosttest.Start(t, syncAlways), addr: l.Addr().String()}
+	s := &served{ReplicaSet: hosttest.Start(t, syncAlways), addr: l.Addr().String()}
 	s.server = server.New(l, server.Config{MaxClients: 100, Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(func() { s.server.Close(0) })
 	first := s.Hosts[0]

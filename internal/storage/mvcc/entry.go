@@ -25,7 +25,7 @@ type Record = table.Record
 // It does not change once Safe is set.
 type Entry struct {
 	// From is the coordinator's stamp. Safe is a stamp at or below which two
-	// seats stored the entry, and is zero until that is known.
+	// replicas stored the entry, and is zero until that is known.
 	From, Safe stamp.Time
 	// Deps covers the writer's causal past.
 	Deps stamp.Vector
@@ -36,7 +36,7 @@ type Entry struct {
 	Seq    uint64
 	Origin stamp.Region
 	// Homebound says that the writer had used no other region. So all of Deps
-	// had arrived at Origin, even if one seat there does not know that.
+	// had arrived at Origin, even if one replica there does not know that.
 	Homebound bool
 	// counted says that the Store counts the entry among its newcomers.
 	counted bool

@@ -12,7 +12,7 @@ import (
 // A fill takes a version just above the one that its miss saw, so every higher
 // write beats it. That leaves a write that the miss did not see and that is
 // lower still, because its writer's clock was behind or its ID was old. Such a
-// write spoils the fill, and the seat that notices withdraws the fill.
+// write spoils the fill, and the replica that notices withdraws the fill.
 type fills struct {
 	anyFill bool
 	// losers records the stamps of settled writes that a version with no value

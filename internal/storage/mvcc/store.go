@@ -1,4 +1,4 @@
-// Package mvcc holds one shard's data at one seat: a settled version for
+// Package mvcc holds one shard's data at one replica: a settled version for
 // each key, and the recent entries that some reader's view may not include yet.
 //
 // An entry settles once the horizon covers its Safe and Deps. It then keeps no

@@ -18,7 +18,7 @@ import (
 // flight on each connection of a pool.
 type Unpipelined struct {
 	Access
-	// Direct sends each command to the seat that CLUSTER SLOTS lists first.
+	// Direct sends each command to the replica that CLUSTER SLOTS lists first.
 	Direct  bool
 	clients []valkey.Client
 }
@@ -73,8 +73,8 @@ func (c stockCache) Name() string { return c.name }
 func (c stockCache) do(ctx context.Context, name string, args ...string) valkey.ValkeyResult {
 	to := c.entry
 	if c.slots != nil {
-		if seat := c.byAddr[c.slots.primary(args[0])]; seat != nil {
-			to = seat
+		if replica := c.byAddr[c.slots.primary(args[0])]; replica != nil {
+			to = replica
 		}
 	}
 	return to.Do(ctx, to.B().Arbitrary(name).Args(args...).Build())

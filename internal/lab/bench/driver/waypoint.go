@@ -17,7 +17,7 @@ import (
 // get from the one before it is imported, as from a request's header.
 type Waypoint struct {
 	Access
-	// Direct sends each command to a seat of its key. Otherwise every node gets
+	// Direct sends each command to a replica of its key. Otherwise every node gets
 	// a client of its own, as if a service ran beside it.
 	Direct  bool
 	Timeout time.Duration

@@ -1,4 +1,4 @@
-// Package hosttest runs one trio of Hosts inside a test's process.
+// Package hosttest runs one replica set of Hosts inside a test's process.
 package hosttest
 
 import (
@@ -17,25 +17,25 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
-// Trio is three running Hosts that hold every shard.
-type Trio struct {
-	Hosts [topology.Seats]*host.Host
+// ReplicaSet is three running Hosts that hold every shard.
+type ReplicaSet struct {
+	Hosts [topology.Replicas]*host.Host
 	// Stop stops one Host, and returns what its Run did.
-	Stop [topology.Seats]func() error
+	Stop [topology.Replicas]func() error
 
 	t       testing.TB
-	configs [topology.Seats]host.Config
+	configs [topology.Replicas]host.Config
 }
 
 // Start returns once all three serve. They stop with the test.
-func Start(t testing.TB, syncAlways bool) *Trio {
+func Start(t testing.TB, syncAlways bool) *ReplicaSet {
 	t.Helper()
-	trio := &Trio{t: t}
+	replicaSet := &ReplicaSet{t: t}
 	region := &topology.Region{Name: "test", Version: 1, Founding: true}
 	cluster := &topology.Map{Cluster: rand.Uint32() | 1, Shards: 4}
 	cluster.Regions[0] = region
 	log := slog.New(slog.DiscardHandler)
-	for i := range trio.configs {
+	for i := range replicaSet.configs {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -44,20 +44,20 @@ func Start(t testing.TB, syncAlways bool) *Trio {
 		region.Nodes = append(region.Nodes, n)
 		port := link.NewPort(l, link.Config{Log: log})
 		t.Cleanup(func() { port.Close() })
-		trio.configs[i] = host.Config{
+		replicaSet.configs[i] = host.Config{
 			Node: node.Config{ID: n.ID, Map: cluster, MemoryLimit: 1 << 30}, Dir: t.TempDir(), SyncAlways: syncAlways, Port: port, Log: log,
 		}
 	}
 	region.Groups, _ = topology.Place(region.Nodes, cluster.Shards) // there are three zones
-	trio.StartAgain()
-	return trio
+	replicaSet.StartAgain()
+	return replicaSet
 }
 
 // StartAgain starts all three, which must be stopped, on their journals.
-func (trio *Trio) StartAgain() {
-	t := trio.t
+func (replicaSet *ReplicaSet) StartAgain() {
+	t := replicaSet.t
 	t.Helper()
-	for i, cfg := range trio.configs {
+	for i, cfg := range replicaSet.configs {
 		cfg.Node.Seed = rand.Uint64()
 		h, err := host.Open(cfg)
 		if err != nil {
@@ -68,9 +68,9 @@ func (trio *Trio) StartAgain() {
 		go func() { done <- h.Run(ctx) }()
 		stop := sync.OnceValue(func() error { cancel(); return <-done })
 		t.Cleanup(func() { _ = stop() })
-		trio.Hosts[i], trio.Stop[i] = h, stop
+		replicaSet.Hosts[i], replicaSet.Stop[i] = h, stop
 	}
-	for _, h := range trio.Hosts {
+	for _, h := range replicaSet.Hosts {
 		Eventually(t, "the trio serves", func() bool { return h.Status().Ready })
 	}
 }

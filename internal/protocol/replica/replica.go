@@ -1,15 +1,15 @@
-// Package replica is one seat: one of the three replicas that a region has of
+// Package replica is one replica: one of the three replicas that a region has of
 // a shard. It is a state machine, driven by the node that holds it.
 //
-// There is no leader. Any seat appends a write to its own log and sends it to
+// There is no leader. Any replica appends a write to its own log and sends it to
 // the other two; the first to store it commits it.
 //
-// Invariant: whatever anyone has seen is on two seats at its origin, and both
+// Invariant: whatever anyone has seen is on two replicas at its origin, and both
 // stored it with a stamp at or below the Safe that anyone was told.
 //
-// Invariant: a seat whose watermark for a region is t holds every write from
+// Invariant: a replica whose watermark for a region is t holds every write from
 // that region that anyone may know by a Safe <= t, or a higher version of its
-// key. So a read is safe once this one seat's watermark covers its token.
+// key. So a read is safe once this one replica's watermark covers its token.
 package replica
 
 import (
@@ -20,19 +20,19 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// Seat is one replica of one shard.
-type Seat struct {
+// Replica is one replica of one shard.
+type Replica struct {
 	env   *Env
 	shard keyspace.Shard
 	home  stamp.Region
 
-	// id.Seat is this seat's index in its group.
+	// id.Replica is this replica's index in its group.
 	id    wire.Identity
 	grant uint16
-	// heardGrants are the highest that any peer has known of each seat.
-	heardGrants [topology.Seats]uint64
+	// heardGrants are the highest that any peer has known of each replica.
+	heardGrants [topology.Replicas]uint64
 	phase       wire.Phase
-	// life changes whenever a copy of this seat must start over.
+	// life changes whenever a copy of this replica must start over.
 	life uint64
 
 	store     *mvcc.Store
@@ -40,7 +40,7 @@ type Seat struct {
 	gap       wire.Gap
 	// lossy has a bit for each origin that may have a loss on record.
 	lossy uint8
-	// current says that the local watermark has moved since the seat became active.
+	// current says that the local watermark has moved since the replica became active.
 	current bool
 	dirty   bool
 	spoilt  []spoilt
@@ -59,10 +59,10 @@ type Seat struct {
 	origins [stamp.MaxRegions]origin
 }
 
-// origin is what a seat holds of one region's logs.
+// origin is what a replica holds of one region's logs.
 type origin struct {
 	epoch uint64
-	logs  [topology.Seats]log
+	logs  [topology.Replicas]log
 	loss  wire.Loss
 	feed
 }
@@ -78,15 +78,15 @@ func (o *origin) held() (p wire.Positions) {
 // no writes of its own, so other regions can follow its logs from zero.
 const firstEpoch = 1
 
-// New returns an empty seat. Replay may fill it; it does nothing until Start.
-func New(env *Env, shard keyspace.Shard) *Seat {
-	s := &Seat{env: env, shard: shard, home: env.Self.Region(), store: mvcc.New(env.Arena)}
+// New returns an empty replica. Replay may fill it; it does nothing until Start.
+func New(env *Env, shard keyspace.Shard) *Replica {
+	s := &Replica{env: env, shard: shard, home: env.Self.Region(), store: mvcc.New(env.Arena)}
 	s.forget()
 	return s
 }
 
 // forget drops all data, and the standing that came with it.
-func (s *Seat) forget() {
+func (s *Replica) forget() {
 	s.store.Clear()
 	s.spoilt, s.salvaging = nil, salvaging{}
 	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
@@ -100,34 +100,34 @@ func (s *Seat) forget() {
 }
 
 // Clear drops all data, in the journal too.
-func (s *Seat) Clear() {
+func (s *Replica) Clear() {
 	s.forget()
 	s.journal(&wire.Cleared{})
 }
 
-// Close gives up the seat, which has moved to another node.
-func (s *Seat) Close() {
+// Close gives up the replica, which has moved to another node.
+func (s *Replica) Close() {
 	s.dropHeldCopies()
 	s.leaveOffice()
 	s.Clear()
 }
 
-// Shard returns the shard that this is a seat of.
-func (s *Seat) Shard() keyspace.Shard { return s.shard }
+// Shard returns the shard that this is a replica of.
+func (s *Replica) Shard() keyspace.Shard { return s.shard }
 
-// Index returns which of its group's seats this is.
-func (s *Seat) Index() int { return s.id.Seat }
+// Index returns which of its group's replicas this is.
+func (s *Replica) Index() int { return s.id.Replica }
 
-func (s *Seat) local() *origin { return &s.origins[s.home] }
-func (s *Seat) own() *log      { return &s.origins[s.home].logs[s.id.Seat] }
+func (s *Replica) local() *origin { return &s.origins[s.home] }
+func (s *Replica) own() *log      { return &s.origins[s.home].logs[s.id.Replica] }
 
-// others returns the indexes of the other two seats.
-func (s *Seat) others() [2]int {
-	return [2]int{(s.id.Seat + 1) % topology.Seats, (s.id.Seat + 2) % topology.Seats}
+// others returns the indexes of the other two replicas.
+func (s *Replica) others() [2]int {
+	return [2]int{(s.id.Replica + 1) % topology.Replicas, (s.id.Replica + 2) % topology.Replicas}
 }
 
 // remotes yields every other region that the cluster has or had.
-func (s *Seat) remotes(yield func(stamp.Region) bool) {
+func (s *Replica) remotes(yield func(stamp.Region) bool) {
 	for r, region := range &s.env.Map.Regions {
 		if region != nil && stamp.Region(r) != s.home && !yield(stamp.Region(r)) {
 			return
@@ -135,9 +135,9 @@ func (s *Seat) remotes(yield func(stamp.Region) bool) {
 	}
 }
 
-func (s *Seat) send(to topology.NodeID, m wire.Message) { s.env.Out.Send(to, s.shard, m) }
+func (s *Replica) send(to topology.NodeID, m wire.Message) { s.env.Out.Send(to, s.shard, m) }
 
-func (s *Seat) wake() {
+func (s *Replica) wake() {
 	if !s.dirty {
 		s.dirty = true
 		s.env.Out.Wake(s)
@@ -145,14 +145,14 @@ func (s *Seat) wake() {
 }
 
 // Receive handles a message from another node.
-func (s *Seat) Receive(from topology.NodeID, m wire.Message) {
+func (s *Replica) Receive(from topology.NodeID, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Sync:
 		s.onSync(from, m)
-	case *wire.Ship:
-		s.onShip(from, m)
-	case *wire.Want:
-		s.onWant(from, m)
+	case *wire.Append:
+		s.onAppend(from, m)
+	case *wire.Subscribe:
+		s.onSubscribe(from, m)
 	case *wire.Progress:
 		s.onProgress(from, m)
 	case *wire.Probe:
@@ -167,7 +167,7 @@ func (s *Seat) Receive(from topology.NodeID, m wire.Message) {
 }
 
 // LinkUp resumes from what node last confirmed, without waiting to be asked.
-func (s *Seat) LinkUp(node topology.NodeID) {
+func (s *Replica) LinkUp(node topology.NodeID) {
 	for _, j := range s.others() {
 		if p := &s.peers[j]; s.id.Members[j].Node == node {
 			p.sent, p.owed = p.acked, true
@@ -182,7 +182,7 @@ func (s *Seat) LinkUp(node topology.NodeID) {
 
 // Tick does the work that time brings. Every few ticks, stream says that other
 // regions are due their messages.
-func (s *Seat) Tick(stream bool) {
+func (s *Replica) Tick(stream bool) {
 	if s.phase == wire.Active {
 		s.tickGroup()
 		s.tickFeeds(stream)
@@ -197,7 +197,7 @@ func (s *Seat) Tick(stream bool) {
 }
 
 // Flush sends what has built up, and reports whether a link left some unsent.
-func (s *Seat) Flush() (backlog bool) {
+func (s *Replica) Flush() (backlog bool) {
 	s.dirty = false
 	if s.phase != wire.Active {
 		return false
@@ -207,8 +207,8 @@ func (s *Seat) Flush() (backlog bool) {
 	return backlog
 }
 
-// Serving reports whether the seat is active, has caught up and is current.
-func (s *Seat) Serving() bool {
+// Serving reports whether the replica is active, has caught up and is current.
+func (s *Replica) Serving() bool {
 	if !s.current || s.watermark[s.home] < s.env.Now-staleAfter {
 		return false
 	}
@@ -221,5 +221,5 @@ func (s *Seat) Serving() bool {
 	return short >= 0
 }
 
-// Current reports whether the seat is active, and has worked out a watermark since.
-func (s *Seat) Current() bool { return s.current }
+// Current reports whether the replica is active, and has worked out a watermark since.
+func (s *Replica) Current() bool { return s.current }

@@ -9,7 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// Mark is how much a seat holds of one region's writes.
+// Mark is how much a replica holds of one region's writes.
 type Mark struct {
 	// Epoch names the logs; it rises when the region's group is refounded.
 	Epoch uint64
@@ -48,7 +48,7 @@ func (c *codec) marks(marks *Marks) {
 	}
 }
 
-// Member is who a seat takes to be sitting in another.
+// Member is who a replica takes to be sitting in another.
 type Member struct {
 	Node topology.NodeID
 	Inc  uint64
@@ -56,11 +56,11 @@ type Member struct {
 	Founder bool
 }
 
-// Identity is a seat's standing in its group.
+// Identity is a replica's standing in its group.
 type Identity struct {
-	Seat int
-	// Members includes the seat itself.
-	Members [topology.Seats]Member
+	Replica int
+	// Members includes the replica itself.
+	Members [topology.Replicas]Member
 	// Earlier lists incarnations that this copy continues without a break, and
 	// that a peer may still know it by.
 	Earlier []uint64
@@ -72,7 +72,7 @@ type Identity struct {
 }
 
 func (c *codec) identity(id *Identity) {
-	small(c, &id.Seat, topology.Seats)
+	small(c, &id.Replica, topology.Replicas)
 	for i := range id.Members {
 		small(c, &id.Members[i].Node, math.MaxInt32)
 		c.fixed(&id.Members[i].Inc)
@@ -93,7 +93,7 @@ type Purpose uint8
 const (
 	// Inquire changes nothing.
 	Inquire Purpose = iota
-	// Fence replaces the seat's last incarnation with the sender's.
+	// Fence replaces the replica's last incarnation with the sender's.
 	Fence
 	// Resume does so only if the sender's copy continues that incarnation.
 	Resume
@@ -102,7 +102,7 @@ const (
 	purposes
 )
 
-// Probe comes from a seat that is being taken, or has lost touch with a peer.
+// Probe comes from a replica that is being taken, or has lost touch with a peer.
 type Probe struct {
 	Purpose Purpose
 	Round   uint64
@@ -122,28 +122,28 @@ func (m *Probe) walk(c *codec) {
 	c.fixed(&m.Target)
 }
 
-// Phase is where a seat is in being taken.
+// Phase is where a replica is in being taken.
 type Phase uint8
 
 // The phases, in order.
 const (
-	// Waiting seats hold no office: they only copy.
+	// Waiting replicas hold no office: they only copy.
 	Waiting Phase = iota
-	// Taking seats have asked their peers to fence the last incarnation.
+	// Taking replicas have asked their peers to fence the last incarnation.
 	Taking
-	// Active seats acknowledge, report and serve.
+	// Active replicas acknowledge, report and serve.
 	Active
 	phases
 )
 
-// Answer describes a seat to one that probed it.
+// Answer describes a replica to one that probed it.
 type Answer struct {
 	Round uint64
 	Phase Phase
 	Identity
-	// Closed is at least every time that the seat has closed.
+	// Closed is at least every time that the replica has closed.
 	Closed stamp.Time
-	// Logged is how far the seat holds its group's logs, committed or not.
+	// Logged is how far the replica holds its group's logs, committed or not.
 	Logged Positions
 	Marks  Marks
 	// Stable is as in Progress. Purged is the Stable that a copy needs, if it is
@@ -162,7 +162,7 @@ func (m *Answer) walk(c *codec) {
 	c.time(&m.Purged)
 }
 
-// Copy asks for one step of a seat's state. The sender keeps no record of a
+// Copy asks for one step of a replica's state. The sender keeps no record of a
 // copy: each request says where the last step ended.
 type Copy struct {
 	Step uint64

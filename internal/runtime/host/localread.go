@@ -5,7 +5,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
-// Spot returns where key lives, and whether a Glance at it is worth trying.
+// Spot returns where key lives, and whether a LocalRead at it is worth trying.
 func (h *Host) Spot(key []byte) (node.Spot, bool) {
 	held := *h.held.Load()
 	shard := keyspace.ShardOf(key, len(held))
@@ -15,8 +15,8 @@ func (h *Host) Spot(key []byte) (node.Spot, bool) {
 	return node.Spot{Hash: keyspace.Hash(key), Shard: shard}, true
 }
 
-// noteSeats follows the map. Under SyncAlways every read waits for the journal.
-func (h *Host) noteSeats() {
+// noteReplicas follows the map. Under SyncAlways every read waits for the journal.
+func (h *Host) noteReplicas() {
 	m := h.Map()
 	held := make([]bool, m.Shards)
 	for shard := range held {
@@ -26,9 +26,9 @@ func (h *Host) noteSeats() {
 	h.held.Store(&held)
 }
 
-// Glance lends the node to read, for calls of its Glance and Warm alone, unless
+// LocalRead lends the node to read, for calls of its LocalRead and Warm alone, unless
 // it has stopped. What read finds may be shown to a client at once.
-func (h *Host) Glance(read func(*node.Node)) {
+func (h *Host) LocalRead(read func(*node.Node)) {
 	h.lock()
 	defer h.mu.Unlock()
 	if !h.stopped && h.node.JournalDue() {

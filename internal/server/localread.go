@@ -10,14 +10,14 @@ import (
 // glances is a run of consecutive WP.* reads of this node's own shards. They
 // run under one lock, and their replies are written straight from the store.
 // Keys and tokens point into the connection's input.
-type glances struct {
-	reads []glance
+type localReads struct {
+	reads []localRead
 	keys  [][]byte
 	spots []node.Spot
-	one   node.Glance
+	one   node.LocalRead
 }
 
-type glance struct {
+type localRead struct {
 	shape shape
 	token []byte
 	// end is where its keys end in the run's.
@@ -25,29 +25,29 @@ type glance struct {
 }
 
 const (
-	// maxGlanceKeys is how many keys a run takes.
-	maxGlanceKeys = 32
-	// maxGlanceBytes is the largest value for which back-pressure can wait.
-	maxGlanceBytes = 16 << 10
+	// maxLocalReadKeys is how many keys a run takes.
+	maxLocalReadKeys = 32
+	// maxLocalReadBytes is the largest value for which back-pressure can wait.
+	maxLocalReadBytes = 16 << 10
 )
 
 // wpRead adds a read to the run if it can, and otherwise starts it.
 func (c *conn) wpRead(s shape, keys [][]byte, tokenText []byte) error {
-	g := &c.glances
-	if len(g.keys)+len(keys) > maxGlanceKeys {
-		c.runGlances()
+	g := &c.localReads
+	if len(g.keys)+len(keys) > maxLocalReadKeys {
+		c.runLocalReads()
 	}
 	before := len(g.keys)
 	for _, key := range keys {
 		spot, held := c.host.Spot(key)
-		if !held || len(key) > keyspace.MaxKeyBytes || len(keys) > maxGlanceKeys {
+		if !held || len(key) > keyspace.MaxKeyBytes || len(keys) > maxLocalReadKeys {
 			g.keys, g.spots = g.keys[:before], g.spots[:before]
-			c.runGlances()
+			c.runLocalReads()
 			return c.startRead(s, keys, tokenText)
 		}
 		g.keys, g.spots = append(g.keys, key), append(g.spots, spot)
 	}
-	g.reads = append(g.reads, glance{shape: s, token: tokenText, end: len(g.keys)})
+	g.reads = append(g.reads, localRead{shape: s, token: tokenText, end: len(g.keys)})
 	return nil
 }
 
@@ -58,14 +58,14 @@ func (c *conn) startRead(s shape, keys [][]byte, tokenText []byte) error {
 	return c.start(newRequest(s), node.Get, keys, tokenText)
 }
 
-func (c *conn) runGlances() {
-	g := &c.glances
+func (c *conn) runLocalReads() {
+	g := &c.localReads
 	for next, first := 0, 0; next < len(g.reads); {
-		c.host.Glance(func(n *node.Node) {
+		c.host.LocalRead(func(n *node.Node) {
 			if first == 0 {
 				n.Warm(g.spots)
 			}
-			for ; next < len(g.reads) && c.glance(n, &g.reads[next], first); next++ {
+			for ; next < len(g.reads) && c.localRead(n, &g.reads[next], first); next++ {
 				first = g.reads[next].end
 			}
 		})
@@ -82,17 +82,17 @@ func (c *conn) runGlances() {
 	g.reads, g.keys, g.spots = g.reads[:0], g.keys[:0], g.spots[:0]
 }
 
-// glance answers one read of the run, or reports that it must be started.
-func (c *conn) glance(n *node.Node, r *glance, first int) bool {
-	one := &c.glances.one
-	one.Keys, one.Spots = c.glances.keys[first:r.end], c.glances.spots[first:r.end]
+// localRead answers one read of the run, or reports that it must be started.
+func (c *conn) localRead(n *node.Node, r *localRead, first int) bool {
+	one := &c.localReads.one
+	one.Keys, one.Spots = c.localReads.keys[first:r.end], c.localReads.spots[first:r.end]
 	one.View = r.shape == tokenView || len(one.Keys) > 1
 	var err error
-	if one.Token, err = token.Parse(r.token); err != nil || !n.Glance(one) {
+	if one.Token, err = token.Parse(r.token); err != nil || !n.LocalRead(one) {
 		return false
 	}
 	for i := range one.Values {
-		if len(one.Values[i].Bytes) > maxGlanceBytes {
+		if len(one.Values[i].Bytes) > maxLocalReadBytes {
 			return false
 		}
 	}

@@ -8,11 +8,11 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// canvass checks the map with the region's other nodes before a group is
+// quorumCheck checks the map with the region's other nodes before a group is
 // founded. Three former holders that have an old map and old disks would
 // otherwise start a second group. It does not ask the council, which the same
 // disaster may have taken.
-type canvass struct {
+type quorumCheck struct {
 	maps map[topology.NodeID]heardMap
 }
 
@@ -22,11 +22,11 @@ type heardMap struct {
 }
 
 const (
-	// canvassLife is how long a node's word on its map counts.
-	canvassLife = 500 * ms
-	// firstElectors is how many nodes are asked at a region's first start. A trio is
+	// quorumCheckLife is how long a node's word on its map counts.
+	quorumCheckLife = 500 * ms
+	// firstElectors is how many nodes are asked at a region's first start. A replica set is
 	// no majority of them, and a large region need not wait for most of its nodes.
-	firstElectors = 2*topology.Seats + 1
+	firstElectors = 2*topology.Replicas + 1
 )
 
 func (n *Node) mapVersion() uint64 {
@@ -43,9 +43,9 @@ func (n *Node) hearMap(from topology.NodeID, version uint64) {
 	n.maps[from] = heardMap{version, n.env.Mono}
 }
 
-func (n *Node) tickCanvass() {
+func (n *Node) tickQuorumCheck() {
 	region := n.env.Map.Regions[n.home]
-	if n.env.MapCurrent = false; region == nil || n.env.Mono-n.env.StuckAt > canvassLife {
+	if n.env.MapCurrent = false; region == nil || n.env.Mono-n.env.StuckAt > quorumCheckLife {
 		return
 	}
 	for _, heard := range n.maps {
@@ -57,18 +57,18 @@ func (n *Node) tickCanvass() {
 	case !region.Founding:
 		n.env.MapCurrent = n.enoughAnswer(region.Nodes)
 	case slices.ContainsFunc(region.Groups, regranted):
-		n.env.MapCurrent = n.mostSeatsAnswer(region.Groups)
+		n.env.MapCurrent = n.mostReplicasAnswer(region.Groups)
 	default:
 		n.env.MapCurrent = n.enoughAnswer(region.Nodes[:min(len(region.Nodes), firstElectors)])
 	}
 }
 
-// regranted reports whether a seat has changed hands since the region's first map.
+// regranted reports whether a replica has changed hands since the region's first map.
 func regranted(g topology.Group) bool {
-	return slices.ContainsFunc(g[:], func(s topology.Seat) bool { return s.Holder.Grant > 1 })
+	return slices.ContainsFunc(g[:], func(s topology.Replica) bool { return s.Holder.Grant > 1 })
 }
 
-// enoughAnswer reports whether most of the nodes have answered. Where two seats
+// enoughAnswer reports whether most of the nodes have answered. Where two replicas
 // could have moved elsewhere, the group's own three are not enough.
 func (n *Node) enoughAnswer(nodes []topology.Node) bool {
 	heard := 0
@@ -77,21 +77,21 @@ func (n *Node) enoughAnswer(nodes []topology.Node) bool {
 			heard++
 		}
 	}
-	return heard > len(nodes)/2 && (heard > topology.Seats || len(nodes) <= topology.Seats+1)
+	return heard > len(nodes)/2 && (heard > topology.Replicas || len(nodes) <= topology.Replicas+1)
 }
 
-// mostSeatsAnswer is the test for an operator's recovery. Most of the region's
-// nodes may be gone, but it leaves two seats of every group with living ones.
-func (n *Node) mostSeatsAnswer(groups []topology.Group) bool {
+// mostReplicasAnswer is the test for an operator's recovery. Most of the region's
+// nodes may be gone, but it leaves two replicas of every group with living ones.
+func (n *Node) mostReplicasAnswer(groups []topology.Group) bool {
 	heard := 0
 	for _, g := range groups {
-		for _, seat := range g {
-			if n.answers(seat.Holder.Node) {
+		for _, replica := range g {
+			if n.answers(replica.Holder.Node) {
 				heard++
 			}
 		}
 	}
-	return heard > len(groups)*topology.Seats/2
+	return heard > len(groups)*topology.Replicas/2
 }
 
 // answers asks a node for its map's version, and reports whether it has told it lately.
@@ -100,5 +100,5 @@ func (n *Node) answers(id topology.NodeID) bool {
 	if p != n.self && n.env.Mono-p.pingedAt > 4*replica.IdleBeat {
 		n.ping(p)
 	}
-	return p == n.self || n.env.Mono-n.maps[id].at < canvassLife
+	return p == n.self || n.env.Mono-n.maps[id].at < quorumCheckLife
 }

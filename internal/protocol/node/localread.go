@@ -7,9 +7,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
-// Glance is a read that this node's own seats answer on the spot. Most reads
+// LocalRead is a read that this node's own replicas answer on the spot. Most reads
 // of a client that knows the map are such, and need none of an Op's tracking.
-type Glance struct {
+type LocalRead struct {
 	// View asks for a snapshot and its Until, as that Kind does. Otherwise
 	// there is one key.
 	View  bool
@@ -17,7 +17,7 @@ type Glance struct {
 	Spots []Spot
 	// Token is the session's token, and after success its new token.
 	Token, Until token.Token
-	// Values are good until the next call on the Node, but for Glance.
+	// Values are good until the next call on the Node, but for LocalRead.
 	Values []wire.Value
 }
 
@@ -27,7 +27,7 @@ type Spot struct {
 	Shard keyspace.Shard
 }
 
-type glancing struct {
+type localReads struct {
 	expected mvcc.Reads
 	request  wire.Request
 }
@@ -42,16 +42,16 @@ func (n *Node) Warm(spots []Spot) {
 		return
 	}
 	for _, spot := range spots {
-		if s := n.seatOf[spot.Shard]; s != nil {
+		if s := n.replicaOf[spot.Shard]; s != nil {
 			s.ExpectRead(&n.expected, spot.Hash)
 		}
 	}
 	n.expected.Warm()
 }
 
-// Glance reports whether it answered g. If not, g.Token is spoilt, and the read
+// LocalRead reports whether it answered g. If not, g.Token is spoilt, and the read
 // should be submitted as an Op.
-func (n *Node) Glance(g *Glance) bool {
+func (n *Node) LocalRead(g *LocalRead) bool {
 	t, req := &g.Token, &n.request
 	if n.Admit(t) != nil {
 		return false
@@ -64,12 +64,12 @@ func (n *Node) Glance(g *Glance) bool {
 	}
 	g.Values = g.Values[:0]
 	for i, spot := range g.Spots {
-		s := n.seatOf[spot.Shard]
+		s := n.replicaOf[spot.Shard]
 		if s == nil {
 			return false
 		}
 		req.Keys, req.Hash = g.Keys[i:i+1], spot.Hash
-		reply := s.Glance(req)
+		reply := s.LocalRead(req)
 		if reply == nil || reply.Outcome != wire.OK {
 			return false
 		}
