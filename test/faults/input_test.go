@@ -72,9 +72,9 @@ func TestBadInput(t *testing.T) {
 		r.must(err)
 		sent := r.now()
 		reply, err := c.Replies.Read()
-		took := r.running(span{sent, r.now()})
-		if outcome(reply, err) != bad.prefix || !strings.Contains(string(reply.Text), bad.cause) || took > quickLimit {
-			t.Errorf("%.70q got %.200q (%v) after %v; want %s, naming %q", bad.bytes, reply.Text, err, took, bad.prefix, bad.cause)
+		took := span{sent, r.now()}
+		if outcome(reply, err) != bad.prefix || !strings.Contains(string(reply.Text), bad.cause) || r.overran("refusing", took, quickLimit) {
+			t.Errorf("%.70q got %.200q (%v) after %v; want %s, naming %q", bad.bytes, reply.Text, err, took.length(), bad.prefix, bad.cause)
 		}
 		c.Close()
 	}

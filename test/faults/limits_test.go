@@ -32,6 +32,8 @@ func residentLimit(memoryLimit int64) int64 { return memoryLimit*100/60 + 64<<20
 const (
 	// stallLimit is how late the canary must wake for the machine to count as stalled.
 	stallLimit = 20 * time.Millisecond
+	// maxExcusedPercent is how much of a check those stalls may excuse.
+	maxExcusedPercent = 1
 	// patience bounds waits for which no time is promised.
 	patience = time.Minute
 )

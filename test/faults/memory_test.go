@@ -43,7 +43,8 @@ func (r *rig) freed(stored int64) {
 	took := r.eventually("memory is freed", func() bool {
 		return !slices.ContainsFunc(r.file.Nodes, func(n node) bool { return r.status(n).MemoryBytes > stored/2 })
 	})
-	if r.t.Logf("memory was freed after %v", took.length()); r.running(took) > freeLimit {
+	r.t.Logf("memory was freed after %v", took.length())
+	if r.overran("freeing memory", took, freeLimit) {
 		r.t.Error("that is too late")
 	}
 }

@@ -89,7 +89,7 @@ func TestCoordinatorKilledAfterAcknowledging(t *testing.T) {
 		for _, n := range others {
 			if hidden := r.eventually("a new session reads the write", func() bool {
 				return r.session(n).mustRead(key)[0] != history.Miss
-			}); hidden.length() > 0 && r.running(span{killed, hidden.to}) > visibleLimit {
+			}); hidden.length() > 0 && r.overran("becoming visible", span{killed, hidden.to}, visibleLimit) {
 				t.Errorf("the last write of %s was hidden on %s for %v", name, n.Name, hidden.to-killed)
 			}
 			s.on(n).mustRead(key)

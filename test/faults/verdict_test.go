@@ -99,7 +99,7 @@ func (r *rig) converges(keys []string, healed time.Duration) {
 	r.t.Helper()
 	apart := span{healed, r.agree(keys, r.file.Nodes).to}
 	r.t.Logf("converged %v after healing", (r.now() - healed).Round(time.Millisecond))
-	if r.running(apart) > convergeLimit {
+	if r.overran("converging", apart, convergeLimit) {
 		r.t.Errorf("replicas still differed %v after healing, of which the machine stalled for %v", apart.length(), r.stalled(apart))
 	}
 }
@@ -119,20 +119,18 @@ func (r *rig) checkAnswers() {
 func (r *rig) served(chosen func(attempt) bool) {
 	r.t.Helper()
 	var refused, slow []attempt
-	var calls, inStall, excused int
+	var calls excuses
 	var slowest time.Duration
 	for _, a := range r.attempts {
 		if !chosen(a) {
 			continue
 		}
-		calls++
 		// No time is promised for a write, so one that is slow is sent again.
 		isRefused, isSlow := a.outcome != "" && a.outcome != silent, a.read() && (a.length() > readLimit || a.outcome == silent)
+		inStall := r.stalled(a.span) > 0
+		calls.add(inStall, inStall && (isRefused || isSlow))
 		switch {
-		case r.stalled(a.span) > 0:
-			if inStall++; isRefused || isSlow {
-				excused++
-			}
+		case inStall:
 		case isRefused:
 			refused = append(refused, a)
 		case isSlow:
@@ -144,34 +142,36 @@ func (r *rig) served(chosen func(attempt) bool) {
 	complain(r, "refused", refused)
 	complain(r, "read over the limit", slow)
 	r.t.Logf("timed %d calls: %d refused, %d slow, the slowest other read %v; %d met a stall of the machine, which excused %d",
-		calls, len(refused), len(slow), slowest.Round(100*time.Microsecond), inStall, excused)
-	if calls == 0 {
+		calls.measured, len(refused), len(slow), slowest.Round(100*time.Microsecond), calls.inStall, calls.used)
+	if calls.measured == 0 {
 		r.t.Error("no call was timed")
-	} else if 2*inStall > calls {
-		r.t.Cleanup(func() { r.t.Log("the machine stalled during most calls, so this run says little about time limits") })
 	}
+	r.conclusive("timed calls", calls)
 }
 
 // visible requires that the chosen probes were seen in time.
 func (r *rig) visible(chosen func(sighting) bool) {
 	r.t.Helper()
 	var late []string
-	var probes int
+	var probes excuses
 	var longest time.Duration
 	for _, s := range r.sightings {
 		if !chosen(s) {
 			continue
 		}
-		probes, longest = probes+1, max(longest, s.length())
-		if r.running(s.span) > visibleLimit {
+		longest = max(longest, s.length())
+		isLate := r.running(s.span) > visibleLimit
+		probes.add(r.stalled(s.span) > 0, s.length() > visibleLimit && !isLate)
+		if isLate {
 			late = append(late, "written on "+s.writer.Name+" at "+s.from.String()+", hidden on "+s.reader.Name+" for "+s.length().String())
 		}
 	}
 	complain(r, "not visible in time", late)
-	r.t.Logf("watched %d writes: the longest was still hidden after %v", probes, longest.Round(time.Millisecond))
-	if probes == 0 {
+	r.t.Logf("watched %d writes: the longest was still hidden after %v", probes.measured, longest.Round(time.Millisecond))
+	if probes.measured == 0 {
 		r.t.Error("no write was watched")
 	}
+	r.conclusive("watched writes", probes)
 }
 
 // outages holds the times at which nodes were failing or coming back.

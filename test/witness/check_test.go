@@ -387,6 +387,25 @@ func TestWhatWasNotCheckedDoesNotPass(t *testing.T) {
 	}
 }
 
+func TestOverOnePercentExcusedIsNoPass(t *testing.T) {
+	for reads, inconclusive := range map[int]bool{99: true, 100: false} {
+		s := &story{stalls: []span{{5 * ms, 15 * ms}}}
+		s.get(east, nil, "k", nil).Tries[0].Took = 101 * ms
+		for range reads - 1 {
+			s.get(east, nil, "k", nil)
+		}
+		r, err := s.save(t).judge()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var out bytes.Buffer
+		r.print(&out)
+		if strings.Contains(out.String(), "INCONCLUSIVE") != inconclusive {
+			t.Errorf("one of %d reads was excused:\n%s", reads, &out)
+		}
+	}
+}
+
 func TestBadInputIsNamed(t *testing.T) {
 	for want, spoil := range map[string]func(c *checkCommand) error{
 		"2 records are given": func(c *checkCommand) error { c.Records = c.Records[1:]; return nil },

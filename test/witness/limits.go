@@ -6,13 +6,15 @@ const (
 	readLimit     = second / 10
 	convergeLimit = second
 	tokenLimit    = 171 // characters
+	// maxExcusedPercent is how many of the tries a recorder's stalls may excuse.
+	maxExcusedPercent = 1
 )
 
 // checkCalls judges errors, times and tokens. A read may take slack beyond its
 // limit, for the way to the node and back.
 func (r *run) checkCalls(f faults, slack micros) {
 	var slowest micros
-	var longest, retried, excused, refusals, inStall int
+	var longest, retried, excused, refusals, timed, inStall, stallsUsed int
 	for _, e := range r.events {
 		if r.count(noAbort); e.Stuck || !e.answered() && !e.last().retryable() {
 			r.fail(noAbort, "a call that no retry cured", e)
@@ -41,9 +43,13 @@ func (r *run) checkCalls(f faults, slack micros) {
 			if f.harmed(n, s) {
 				continue
 			}
-			if (slow || refused && !mayRefuse) && during(e.from.Stalls, t.span()) {
+			timed++
+			if during(e.from.Stalls, t.span()) {
 				inStall++
-				continue
+				if slow || refused && !mayRefuse {
+					stallsUsed++
+					continue
+				}
 			}
 			if !mayRefuse {
 				if r.count(served); refused {
@@ -61,7 +67,12 @@ func (r *run) checkCalls(f faults, slack micros) {
 	r.note(noAbort, "%d were answered on a retry", retried)
 	r.note(tokenSize, "the longest had %d characters", longest)
 	r.note(served, "%d more might be refused, and %d were", excused, refusals)
-	r.note(inTime, "the slowest took %v; %d slow or refused tries met a stall of their recorder", slowest, inStall)
+	r.note(inTime, "the slowest took %v; %d of %d tries met a stall of their recorder, which excused %d", slowest, inStall, timed, stallsUsed)
+	// A try in a stall cannot fail. If none needed that excuse, all met their limits.
+	if stallsUsed > 0 && 100*inStall > maxExcusedPercent*timed {
+		r.verdict[inTime].inconclusive = true
+		r.verdict[served].inconclusive = true
+	}
 }
 
 // checkReadBack requires that each acknowledged write's key was read back in every

@@ -40,6 +40,7 @@ var wording = [promises][2]string{
 
 type finding struct {
 	checked, broken int
+	inconclusive    bool // too much was excused
 	remark          string
 	examples        []string
 }
@@ -81,6 +82,8 @@ func (v *verdict) print(out io.Writer) (held bool) {
 		word := "held"
 		if f.broken > 0 {
 			word, held = "BROKEN", false
+		} else if f.inconclusive {
+			word, held = "INCONCLUSIVE", false
 		} else if f.checked == 0 {
 			word, held = "NOT CHECKED", false
 		}
