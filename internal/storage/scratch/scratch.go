@@ -1,0 +1,112 @@
+// Package scratch lends pages of disk to data that need not stay in memory.
+//
+// Nothing here is synced or outlives the process: whatever must survive a
+// restart is in the journal too. Reads and writes normally reach only the
+// system's page cache. Nothing here is safe for concurrent use.
+package scratch
+
+import (
+	"fmt"
+	"io"
+	"os"
+)
+
+// PageBytes is the size of a page.
+const PageBytes = 8 << 10
+
+// Page names one page of a Space.
+type Page uint32
+
+// Space is a pool of pages.
+type Space struct {
+	file file
+	// end is the number of pages in the file, and free lists the unused ones.
+	end  Page
+	free []Page
+}
+
+type file interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Truncate(size int64) error
+}
+
+// Open returns a Space in a file of dir. The file has no name, so the system
+// frees it however the process ends.
+func Open(dir string) (*Space, error) {
+	f, err := os.CreateTemp(dir, "scratch-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(f.Name()); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return &Space{file: f}, nil
+}
+
+// InMemory returns a Space that uses no disk, for simulations and tests.
+func InMemory() *Space { return &Space{file: memoryFile{}} }
+
+// Close frees every page.
+func (s *Space) Close() error { return s.file.Close() }
+
+// Bytes returns the size of the pages that are in use.
+func (s *Space) Bytes() int64 { return int64(int(s.end)-len(s.free)) * PageBytes }
+
+// Write puts up to PageBytes in a new page. It fails if the disk is full.
+func (s *Space) Write(data []byte) (Page, error) {
+	page := s.end
+	if n := len(s.free); n > 0 {
+		page, s.free = s.free[n-1], s.free[:n-1]
+	} else {
+		s.end++
+	}
+	if _, err := s.file.WriteAt(data, offset(page)); err != nil {
+		s.Free(page)
+		return 0, fmt.Errorf("writing to the scratch file: %w", err)
+	}
+	return page, nil
+}
+
+// Read fills data from the start of a page. It panics if the disk fails, since
+// the node has then lost part of its state and must stop before it answers.
+func (s *Space) Read(page Page, data []byte) {
+	if _, err := s.file.ReadAt(data, offset(page)); err != nil {
+		panic(fmt.Errorf("reading the scratch file; mend the disk and start the node again: %w", err))
+	}
+}
+
+// Free gives a page back. The file shrinks once no page is in use.
+func (s *Space) Free(page Page) {
+	s.free = append(s.free, page)
+	if len(s.free) == int(s.end) {
+		s.end, s.free = 0, nil
+		_ = s.file.Truncate(0) // at worst the disk stays in use
+	}
+}
+
+func offset(page Page) int64 { return int64(page) * PageBytes }
+
+// memoryFile holds what was last written at each offset.
+type memoryFile map[int64][]byte
+
+func (f memoryFile) ReadAt(data []byte, at int64) (int, error) {
+	if len(f[at]) < len(data) {
+		return 0, io.ErrUnexpectedEOF
+	}
+	return copy(data, f[at]), nil
+}
+
+func (f memoryFile) WriteAt(data []byte, at int64) (int, error) {
+	f[at] = append(f[at][:0], data...)
+	return len(data), nil
+}
+
+func (f memoryFile) Truncate(int64) error { return f.Close() }
+
+func (f memoryFile) Close() error {
+	clear(f)
+	return nil
+}
