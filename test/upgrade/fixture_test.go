@@ -1,0 +1,186 @@
+package upgrade
+
+import (
+	"archive/zip"
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
+)
+
+var (
+	released = flag.String("released", "", "the waypoint command of the release, for the tests that need it")
+	update   = flag.Bool("update", false, "with -released, make the fixtures again")
+)
+
+const (
+	patience     = time.Minute
+	expectedFile = "expected.json"
+)
+
+// fixture is one way in which a cluster of the release ended.
+type fixture struct {
+	name   string
+	signal syscall.Signal
+	flags  []string
+	// unproven marks journals that cannot show, on another boot, that they are
+	// complete. Their data must all be there, but their tokens may get LOST.
+	unproven bool
+}
+
+var fixtures = []fixture{
+	{name: "stopped", signal: syscall.SIGTERM},
+	{name: "killed", signal: syscall.SIGKILL, unproven: true},
+	{name: "killed-synced", signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
+}
+
+func (f fixture) path() string { return filepath.Join("testdata", f.name+".zip") }
+
+// expectation is what one key must hold.
+type expectation struct {
+	Key   string
+	Value []byte // nil for a miss
+	// Expires is in Unix milliseconds of cluster time; zero means never.
+	Expires int64
+	// Token is that of the session that last wrote the key.
+	Token string
+}
+
+func TestMakeFixtures(t *testing.T) {
+	if *released == "" || !*update {
+		t.Skip("runs with -released and -update")
+	}
+	for _, f := range fixtures {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			dir := f.make(t, inContainer(t, *released))
+			out, err := os.Create(f.path())
+			must(t, err)
+			archive := zip.NewWriter(out)
+			must(t, archive.AddFS(os.DirFS(dir)))
+			must(t, archive.Close())
+			must(t, out.Close())
+		})
+	}
+}
+
+// make tells the story to a dev cluster of the given binary, ends it, and returns
+// its directory.
+func (f fixture) make(t *testing.T, binary string) string {
+	dir := t.TempDir()
+	args := []string{"dev", "--dir", dir, "--regions=2", "--shards=4", "--no-delay", fmt.Sprint("--port=", devtest.Port()), "--"}
+	supervisor := exec.CommandContext(t.Context(), binary, append(args, f.flags...)...)
+	supervisor.Stderr = t.Output()
+	must(t, supervisor.Start())
+	var file *clusterfile.File
+	eventually(t, "the cluster serves", func() bool {
+		file, _ = clusterfile.Read(filepath.Join(dir, clusterfile.Name)) // it appears once all nodes serve
+		return file != nil
+	})
+	s := &story{t: t, binary: binary, dir: dir, file: file}
+	s.tell()
+	if f.signal == syscall.SIGKILL {
+		for _, n := range file.Nodes {
+			must(t, syscall.Kill(n.PID, f.signal))
+		}
+	}
+	must(t, supervisor.Process.Signal(syscall.SIGTERM))
+	must(t, supervisor.Wait())
+
+	expected, err := json.Marshal(s.expected)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(dir, expectedFile), expected, 0o600))
+	for _, name := range []string{"logs", "faults.log", "conditions", "lock"} {
+		must(t, os.RemoveAll(filepath.Join(dir, name)))
+	}
+	return dir
+}
+
+// inContainer returns a command that runs binary with shared memory of its own,
+// as a container or another boot would. A journal leaves a note there of how far
+// it has got, by which each later copy of a fixture would count as an old backup.
+func inContainer(t *testing.T, binary string) string {
+	t.Helper()
+	const unshare = "unshare --mount --ipc"
+	if out, err := exec.CommandContext(t.Context(), "sh", "-c", unshare+" true").CombinedOutput(); err != nil {
+		if os.Getenv("CI") == "true" {
+			t.Fatalf("CI must run as root, to make namespaces: %v: %s", err, out)
+		}
+		t.Skipf("making namespaces needs Linux and root: %v: %s", err, out)
+	}
+	script := fmt.Sprintf("#!/bin/sh\nexec %s sh -c 'mount -t tmpfs tmpfs /dev/shm && exec \"$@\"' sh %q \"$@\"\n", unshare, binary)
+	path := filepath.Join(t.TempDir(), "waypoint")
+	// A process that forked while the script was open for writing would keep it from running.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	must(t, os.WriteFile(path, []byte(script), 0o700))
+	return path
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatalf("%s: not after %v", what, patience)
+		}
+	}
+}
+
+// conn is a connection to one node.
+type conn struct {
+	t    *testing.T
+	node string
+	raw  *rawresp.Conn
+}
+
+func dial(t *testing.T, n clusterfile.Node) conn {
+	t.Helper()
+	raw, err := new(rawresp.Pool).Dial(n.Addr, patience)
+	must(t, err)
+	t.Cleanup(func() { raw.Close() })
+	return conn{t, n.Name, raw}
+}
+
+// try sends a command again while it gets TRYAGAIN or BUSY.
+func (c conn) try(words ...string) (reply resp.Value) {
+	c.t.Helper()
+	eventually(c.t, fmt.Sprintf("%s answers %.60q", c.node, words), func() bool {
+		var err error
+		reply, err = c.raw.Do(patience, words...)
+		must(c.t, err)
+		return !refusedWith(reply, "TRYAGAIN") && !refusedWith(reply, "BUSY")
+	})
+	return reply
+}
+
+// do is try for a command that must succeed.
+func (c conn) do(words ...string) resp.Value {
+	c.t.Helper()
+	reply := c.try(words...)
+	if err := reply.Err(); err != nil {
+		c.t.Fatalf("%s: %.60q: %v", c.node, words, err)
+	}
+	return reply
+}
+
+func refusedWith(reply resp.Value, prefix string) bool {
+	return reply.Kind == resp.Error && bytes.HasPrefix(reply.Text, []byte(prefix))
+}

@@ -1,0 +1,147 @@
+package upgrade
+
+import (
+	"archive/zip"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+func TestReleasedDirectoriesOpenWhole(t *testing.T) {
+	for _, f := range fixtures {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			archive, err := zip.OpenReader(f.path())
+			must(t, err)
+			defer archive.Close()
+			dir := t.TempDir()
+			must(t, os.CopyFS(dir, archive))
+			f.open(t, inContainer(t, devtest.Binary(t)), dir)
+		})
+	}
+}
+
+// This one keeps the machine's shared memory, where a killed node of the release
+// leaves the end of its journal. No fixture can hold that.
+func TestUpgradeInPlaceAfterAKill(t *testing.T) {
+	if *released == "" {
+		t.Skip("runs with -released")
+	}
+	f := fixture{signal: syscall.SIGKILL}
+	f.open(t, devtest.Binary(t), f.make(t, *released))
+}
+
+// open checks a directory at its first start, and at a second, which reads what
+// any migration wrote. Then it writes over every key.
+func (f fixture) open(t *testing.T, binary, dir string) {
+	text, err := os.ReadFile(filepath.Join(dir, expectedFile))
+	must(t, err)
+	var expected []expectation
+	must(t, json.Unmarshal(text, &expected))
+
+	cluster := start(t, binary, dir)
+	f.checkAll(t, cluster, expected)
+	cluster.Stop()
+	must(t, cluster.Crashes())
+
+	cluster = start(t, binary, dir)
+	f.checkAll(t, cluster, expected)
+
+	nodes := cluster.File().Nodes
+	writer := dial(t, nodes[1])
+	for i, old := range expected {
+		token := old.Token
+		if f.unproven {
+			token = "new"
+		}
+		if old.Value == nil {
+			token = fill(writer, old.Key, "upgraded", token)
+		} else {
+			token = set(writer, old.Key, "upgraded", token)
+		}
+		expected[i] = expectation{Key: old.Key, Value: []byte("upgraded"), Token: token}
+	}
+	fixture{}.checkAll(t, cluster, expected)
+}
+
+func start(t *testing.T, binary, dir string) *dev.Cluster {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	t.Cleanup(func() {
+		logs, _ := filepath.Glob(filepath.Join(dir, "logs", "*")) // the pattern is valid
+		for _, path := range logs {
+			if log, err := os.ReadFile(path); err == nil && t.Failed() {
+				t.Logf("%s ends:\n%s", filepath.Base(path), log[max(0, len(log)-1500):])
+			}
+		}
+	})
+	cluster, err := dev.Start(ctx, dev.Options{
+		Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	})
+	must(t, err)
+	t.Cleanup(func() {
+		cluster.Stop()
+		must(t, cluster.Crashes())
+	})
+	return cluster
+}
+
+// checkAll reads every key on every node. With its token the answer must be right
+// at once; a new session may have to wait for the other region.
+func (f fixture) checkAll(t *testing.T, cluster *dev.Cluster, expected []expectation) {
+	t.Helper()
+	for _, n := range cluster.File().Nodes {
+		c := dial(t, n)
+		for _, want := range expected {
+			session, err := client.Import(want.Token)
+			must(t, err)
+			err = want.check(c, session.Export())
+			if err != nil && (!f.unproven || !strings.Contains(err.Error(), "LOST")) {
+				t.Fatal(err)
+			}
+			eventually(t, fmt.Sprintf("a new session reads %s on %s", want.Key, n.Name), func() bool { return want.check(c, "new") == nil })
+			if want.Expires > c.nowMillis()+patience.Milliseconds() {
+				if got := c.do("PEXPIRETIME", want.Key).Int; got != want.Expires {
+					t.Fatalf("%s: %s expires at %d, want %d", n.Name, want.Key, got, want.Expires)
+				}
+			}
+		}
+	}
+}
+
+// check reads the key. Fixtures age, so cluster time says whether it has expired.
+func (want expectation) check(c conn, token string) error {
+	const doubtMillis = 1000 // how far the nodes' times may differ
+	before := c.nowMillis()
+	reply := c.try("WP.GET", want.Key, token)
+	if err := reply.Err(); err != nil {
+		return fmt.Errorf("%s: %s: %w", c.node, want.Key, err)
+	}
+	got := reply.Elems[1].Text
+	mayLive := want.Value != nil && (want.Expires == 0 || before-doubtMillis < want.Expires)
+	mayMiss := want.Value == nil || want.Expires != 0 && c.nowMillis()+doubtMillis >= want.Expires
+	if got == nil && mayMiss || got != nil && mayLive && bytes.Equal(got, want.Value) {
+		return nil
+	}
+	return fmt.Errorf("%s: %s is %.40q (a miss: %v), want %.40q until %d; it is %d", c.node, want.Key, got, got == nil, want.Value, want.Expires, before)
+}
+
+func (c conn) nowMillis() int64 {
+	parts := c.do("TIME").Elems
+	seconds, _ := resp.ParseInt(parts[0].Text)
+	micros, _ := resp.ParseInt(parts[1].Text)
+	return 1000*seconds + micros/1000
+}
