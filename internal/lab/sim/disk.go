@@ -15,7 +15,7 @@ type disk struct {
 }
 
 func (m *machine) writeJournal() {
-	for batch := m.node.TakeJournal(); len(batch) > 0; batch = m.node.TakeJournal() {
+	for batch := range m.node.TakeJournal() {
 		if m.w.opts.OnJournal != nil {
 			m.w.opts.OnJournal(batch)
 		}

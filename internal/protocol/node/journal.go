@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -50,11 +51,23 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 	return s, m, rest, nil
 }
 
-// TakeJournal returns the next batch for the journal, or nothing. The bytes are
+// maxBatchBytes is where the journal's frames are cut into another batch. The Metas
+// of Start stay together, as the record of a loss must.
+const maxBatchBytes = 16 << 20
+
+// TakeJournal yields the batches that are to be appended to the journal. Each is
 // good until the next call on the Node.
-func (n *Node) TakeJournal() []byte {
-	n.env.Promised = false
-	return n.env.Journal.Take()
+func (n *Node) TakeJournal() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		n.env.Promised = false
+		for rest := n.env.Journal.Take(); len(rest) > 0; {
+			var batch []byte
+			batch, rest = wire.CutBatch(rest, maxBatchBytes)
+			if !yield(batch) {
+				return
+			}
+		}
+	}
 }
 
 // idleJournalBytes is the most that is held back for a later write.

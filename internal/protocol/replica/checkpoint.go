@@ -3,56 +3,87 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// checkpoint journals a replica's whole state in steps, so that what came before can go.
+// checkpoint journals a replica's whole state in steps, so that what came before can go:
+// first the entries that were unsettled when it began, and then the settled records.
 type checkpoint struct {
-	checkpointing bool
-	checkpointAt  uint64
+	checkpointing  bool
+	checkpointWalk mvcc.Walk
+	checkpointAt   uint64
 }
 
-// checkpointEnd is the Step of a checkpoint's last State.
-const checkpointEnd = 2
+// The Steps of journalled States that have a meaning.
+const (
+	// checkpointEnd marks a checkpoint's last State.
+	checkpointEnd = 2
+	// checkpointBroken records that the checkpoint before it will never end.
+	checkpointBroken = 3
+)
 
 // distrust drops the claims of a journal that was cut off inside its only
 // checkpoint. What data it gave is still valid.
 func (s *Replica) distrust() {
 	s.expectStrays(new(s.marks()))
+	s.dropClaims()
+	s.journal(&wire.State{Step: checkpointBroken})
+	s.saveMeta()
+}
+
+func (s *Replica) dropClaims() {
 	for r := range s.origins {
 		s.origins[r].logs = [len(s.peers)]log{}
 	}
 	s.watermark, s.id.Complete, s.hollow = stamp.Vector{}, false, false
-	s.journal(&wire.Cleared{})
-	s.BeginCheckpoint()
-	for s.checkpointing {
-		s.ContinueCheckpoint(int(s.env.Tuning.CopyBytes))
+}
+
+// replayState applies a step of a copy or of a checkpoint.
+func (s *Replica) replayState(m *wire.State) {
+	s.merge(m)
+	switch m.Step {
+	case checkpointEnd:
+		s.hollow = false
+	case checkpointBroken:
+		s.dropClaims()
 	}
 }
 
-// BeginCheckpoint journals all of the replica's state but its settled versions.
+// BeginCheckpoint journals what later records build on: all of the replica's state
+// but its store.
 func (s *Replica) BeginCheckpoint() {
 	s.saveMeta()
-	state := &wire.State{}
-	for e := range s.store.Unsettled() {
-		state.Entries = append(state.Entries, e)
-	}
-	s.journal(state)
-	if own := s.own(); own.last > own.firm {
-		s.journal(s.logRecord(s.home, s.id.Replica, wire.Run{Prev: own.firm, Last: own.last, Entries: own.after(own.firm)}))
-	}
-	s.checkpointing, s.checkpointAt = true, 0
+	s.journalUncommitted()
+	s.checkpoint = checkpoint{checkpointing: true, checkpointWalk: s.store.Walk()}
 }
 
-// ContinueCheckpoint journals about so many bytes of settled versions. It
-// returns how many of them are unused, and whether the replica has finished.
+// journalUncommitted journals the end of the own log again, a step's worth to a frame.
+func (s *Replica) journalUncommitted() {
+	own := s.own()
+	for left := own.after(own.firm); len(left) > 0; {
+		room := max(int(s.env.Tuning.CopyBytes), 1)
+		part := fitting(left, &room)
+		run := wire.Run{Prev: part[0].Seq - 1, Last: part[len(part)-1].Seq, Entries: part}
+		s.journal(s.logRecord(s.home, s.id.Replica, run))
+		left = left[len(part):]
+	}
+}
+
+// ContinueCheckpoint journals about so many bytes of the store. It returns how many
+// of them are unused, and whether the replica has finished.
 func (s *Replica) ContinueCheckpoint(bytes int) (left int, done bool) {
-	if s.checkpointing {
-		state := &wire.State{Horizon: s.store.Horizon}
+	if !s.checkpointing {
+		return bytes, true
+	}
+	state := &wire.State{Horizon: s.store.Horizon}
+	bytes = walkInto(state, &s.checkpointWalk, bytes, allOrigins)
+	if s.checkpointWalk.Done() {
 		bytes = s.scanInto(state, s.checkpointAt, bytes, 0)
-		if s.checkpointAt = state.Cursor; state.Cursor == 0 {
+		s.checkpointAt = state.Cursor
+		if state.Cursor == 0 {
 			state.Step, s.checkpointing = checkpointEnd, false
 		}
-		s.journal(state)
 	}
+	s.journal(state)
 	return bytes, !s.checkpointing
 }

@@ -116,49 +116,6 @@ func (s *Replica) newState() *wire.State {
 	}
 }
 
-func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
-	state := s.newState()
-	state.Step = m.Step
-	if m.Life == 0 {
-		for e := range s.store.Unsettled() {
-			if m.Origins&(1<<e.Origin) != 0 {
-				state.Entries = append(state.Entries, e)
-			}
-		}
-	} else if m.Life != s.life || !s.loggedSince(m, state) {
-		s.send(from, &wire.State{Step: m.Step})
-		return
-	}
-	state.Life = s.life
-	since := m.Since
-	// The purge line waits neither for a retired region's last writes, nor for those
-	// of a group that began again on slow clocks.
-	if s.env.Retired != 0 || s.lossy != 0 {
-		since = 0
-	}
-	s.scanInto(state, m.Cursor, m.Bytes, since)
-	bytes, cost := stepBytes(state)
-	s.env.SourceCredit -= cost / s.bargain(from)
-	s.env.Counters.SourcedBytes += uint64(bytes)
-	s.noteCopier(from, m.Origins, state)
-	s.send(from, state)
-}
-
-// loggedSince adds the entries past the last step to state, if they are all still there.
-func (s *Replica) loggedSince(m *wire.Copy, state *wire.State) bool {
-	marks := &m.Marks
-	for r := range regionsIn(m.Origins) {
-		o := &s.origins[r]
-		for j := range o.logs {
-			if marks[r].Epoch != o.epoch || marks[r].Held[j] < o.logs[j].base {
-				return false
-			}
-			state.Entries = append(state.Entries, o.logs[j].committed(marks[r].Held[j])...)
-		}
-	}
-	return true
-}
-
 // scanInto adds about so many bytes of settled records to state, but for plain
 // values from before since. They alias the store, so state must be encoded before
 // anything changes.

@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // How a copy hands over to a stream, however small the logs are.
@@ -21,11 +22,23 @@ type copier struct {
 	held     [stamp.MaxRegions]wire.Positions
 	finished bool
 	servedAt stamp.Time
+	// walk has the unsettled entries that it is yet to be sent.
+	walk mvcc.Walk
+}
+
+// copierOf returns the record of node's copy of some regions, or nil.
+func (s *Replica) copierOf(node topology.NodeID, origins uint8) *copier {
+	for i := range s.copiers {
+		if c := &s.copiers[i]; c.node == node && c.origins == origins {
+			return c
+		}
+	}
+	return nil
 }
 
 // noteCopier remembers where the step that node is being sent ends.
-func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.State) {
-	c := copier{node: node, origins: origins, finished: step.Cursor == 0, servedAt: s.env.Mono}
+func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.State, walk mvcc.Walk) {
+	c := copier{node: node, origins: origins, finished: step.Cursor == 0, servedAt: s.env.Mono, walk: walk}
 	for r := range c.held {
 		c.held[r] = step.Marks[r].Held
 	}

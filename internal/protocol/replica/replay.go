@@ -73,8 +73,7 @@ func (s *Replica) Replay(m wire.Message) error {
 	case *wire.Acked:
 		s.commit(min(m.Through, s.own().last), m.Late)
 	case *wire.State:
-		s.merge(m)
-		s.hollow = s.hollow && m.Step != checkpointEnd
+		s.replayState(m)
 	case *wire.Cleared:
 		s.forget()
 	default:

@@ -47,9 +47,7 @@ func (h *Host) recover() error {
 	h.journal, h.syncJournal = journal, journal.Sync
 	mono, wall := h.readClocks()
 	h.node.Start(mono, wall, found.Whole)
-	if batch := h.node.TakeJournal(); len(batch) > 0 {
-		err = journal.Append(batch)
-	}
+	err = h.appendBatches()
 	if err == nil && h.cfg.SyncAlways {
 		err = journal.SetAlwaysSynced(true)
 	}
@@ -59,18 +57,24 @@ func (h *Host) recover() error {
 	return nil
 }
 
+func (h *Host) appendBatches() error {
+	for batch := range h.node.TakeJournal() {
+		if err := h.journal.Append(batch); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // writeJournal needs the lock.
 func (h *Host) writeJournal() {
-	for wrote := false; !h.stopped; wrote = true {
-		batch := h.node.TakeJournal()
-		if len(batch) == 0 {
-			if wrote && !h.cfg.SyncAlways && h.node.Degraded() {
-				signal(h.mustSync)
-			}
-			return
-		}
-		h.check(h.journal.Append(batch))
+	if h.stopped {
+		return
 	}
+	if h.node.JournalDue() && !h.cfg.SyncAlways && h.node.Degraded() {
+		signal(h.mustSync)
+	}
+	h.check(h.appendBatches())
 }
 
 // check stops the node if the journal has failed. To its peers and clients that

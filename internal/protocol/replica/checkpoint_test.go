@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+)
+
+// replayFrames returns a replica that has replayed a journal.
+func replayFrames(t *testing.T, frames []byte) *Replica {
+	t.Helper()
+	s := restartedReplica()
+	for len(frames) > 0 {
+		_, m, rest, err := new(wire.Reader).Next(frames)
+		if err != nil {
+			t.Fatal(err)
+		}
+		replay(t, s, m)
+		frames = rest
+	}
+	return s
+}
+
+func keysHeld(s *Replica) int {
+	keys, unsettled, _ := s.store.Sizes()
+	return keys + unsettled
+}
+
+func TestEveryStepOfACheckpointIsBounded(t *testing.T) {
+	const entries, stepBytes = 500, 64 << 10
+	s, _ := activeReplica()
+	takeBulk(s, entries)
+	s.env.Journal.Take()
+	s.BeginCheckpoint()
+	var frames []byte
+	for step, done := 0, false; !done; step++ {
+		if step == 3 {
+			settleBulk(s, entries/2)
+		}
+		_, done = s.ContinueCheckpoint(stepBytes)
+		batch := s.env.Journal.Take()
+		if len(batch) > stepBytes+scanSlack {
+			t.Fatalf("step %d has %d bytes", step, len(batch))
+		}
+		frames = append(frames, batch...)
+	}
+	after := replayFrames(t, frames)
+	settleBulk(after, entries)
+	if keys, _, _ := after.store.Sizes(); keys != entries || after.hollow {
+		t.Errorf("%d of %d keys came back; hollow: %v", keys, entries, after.hollow)
+	}
+}
+
+func TestABrokenCheckpointIsDisownedWithoutRewritingIt(t *testing.T) {
+	s, _ := activeReplica()
+	takeBulk(s, 100)
+	s.env.Journal.Take()
+	s.BeginCheckpoint()
+	s.ContinueCheckpoint(50 * bulkValueBytes)
+	frames := s.env.Journal.Take()
+
+	first := replayFrames(t, frames)
+	first.started = true
+	first.env.Journal.Take()
+	first.distrust()
+	batch := first.env.Journal.Take()
+	if len(batch) > bulkValueBytes {
+		t.Errorf("the first batch has %d bytes", len(batch))
+	}
+	second := replayFrames(t, append(frames, batch...))
+	if second.hollow || second.id.Complete || second.origins[1].held() != (wire.Positions{}) || keysHeld(second) != keysHeld(first) || keysHeld(first) < 50 {
+		t.Errorf("hollow %v, complete %v, at %v with %d keys", second.hollow, second.id.Complete, second.origins[1].held(), keysHeld(second))
+	}
+}

@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// The source's side of a copy. Each step has what was logged since the last one, and
+// then about the bytes asked for: first of the entries that were unsettled when the
+// copy began, and after those of the settled records.
+
+const (
+	// unscanned is the cursor of a copy that has yet to reach the settled records.
+	unscanned = math.MaxUint64
+	// maxLoggedBytes bounds the newly logged entries of one step. It is far above a
+	// round trip's worth of writes, or a copy would never catch up.
+	maxLoggedBytes = 8 << 20
+)
+
+func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
+	state := s.newState()
+	state.Step, state.Cursor = m.Step, m.Cursor
+	var walk mvcc.Walk
+	level := true
+	if m.Life == 0 {
+		walk, state.Cursor = s.store.Walk(), unscanned
+	} else {
+		c := s.copierOf(from, m.Origins)
+		if m.Life != s.life || !s.logsReach(m) || c == nil && m.Cursor == unscanned {
+			s.send(from, &wire.State{Step: m.Step})
+			return
+		}
+		if c != nil {
+			walk = c.walk
+		}
+		level = s.addLogged(state, m)
+	}
+	state.Life = s.life
+	// The step that ends the scan ends the copy, so it must be level with the logs.
+	if level {
+		s.addStored(state, &walk, m)
+	}
+	bytes, cost := stepBytes(state)
+	s.env.SourceCredit -= cost / s.bargain(from)
+	s.env.Counters.SourcedBytes += uint64(bytes)
+	s.noteCopier(from, m.Origins, state, walk)
+	s.send(from, state)
+}
+
+// logsReach reports whether the logs have all the entries past the last step.
+func (s *Replica) logsReach(m *wire.Copy) bool {
+	for r := range regionsIn(m.Origins) {
+		o, mark := &s.origins[r], &m.Marks[r]
+		for j := range o.logs {
+			if mark.Epoch != o.epoch || mark.Held[j] < o.logs[j].base {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// addLogged adds the entries past the last step to state, and reports whether all
+// fitted. If not, the state's marks say how far they go.
+func (s *Replica) addLogged(state *wire.State, m *wire.Copy) (level bool) {
+	room := maxLoggedBytes
+	level = true
+	for r := range regionsIn(m.Origins) {
+		for j := range s.origins[r].logs {
+			lacking := s.origins[r].logs[j].committed(m.Marks[r].Held[j])
+			sent := fitting(lacking, &room)
+			state.Entries = append(state.Entries, sent...)
+			if len(sent) < len(lacking) {
+				state.Marks[r].Held[j] = lacking[len(sent)].Seq - 1
+				level = false
+			}
+		}
+	}
+	return level
+}
+
+// addStored adds the next part of the store to state, and moves its cursor.
+func (s *Replica) addStored(state *wire.State, walk *mvcc.Walk, m *wire.Copy) {
+	bytes, cursor := m.Bytes, state.Cursor
+	if cursor == unscanned {
+		bytes, cursor = walkInto(state, walk, bytes, m.Origins), 0
+		if !walk.Done() {
+			return
+		}
+	}
+	since := m.Since
+	// The purge line waits neither for a retired region's last writes, nor for those
+	// of a group that began again on slow clocks.
+	if s.env.Retired != 0 || s.lossy != 0 {
+		since = 0
+	}
+	s.scanInto(state, cursor, bytes, since)
+}
+
+// walkInto adds about so many bytes of the walk's entries to state, from the regions
+// that have a bit in origins.
+func walkInto(state *wire.State, walk *mvcc.Walk, bytes int, origins uint8) (left int) {
+	for !walk.Done() {
+		bytes -= skipBytes
+		walk.Step(func(e *mvcc.Entry) {
+			if origins&(1<<e.Origin) == 0 {
+				bytes -= skipBytes
+				return
+			}
+			state.Entries = append(state.Entries, e)
+			bytes -= wireBytes(e.Key, e.Value)
+		})
+		if bytes <= 0 {
+			break
+		}
+	}
+	return bytes
+}

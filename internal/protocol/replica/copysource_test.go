@@ -1,0 +1,88 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+const (
+	bulkValueBytes = 16 << 10
+	// scanSlack is how far the last calls of Walk.Step and Scan may take a step past its size.
+	scanSlack = 2 * (256<<10 + 2*bulkValueBytes)
+)
+
+// takeBulk gives s more large entries of region 1, which stay unsettled.
+func takeBulk(s *Replica, n int) {
+	for range n {
+		m := loggedAt(s.origins[1].logs[0].firm + 1)
+		e := m.Run.Entries[0]
+		e.Own(e.Key, make([]byte, bulkValueBytes))
+		s.take(1, 0, &m.Run)
+	}
+}
+
+// settleBulk settles the first n of those.
+func settleBulk(s *Replica, n int) {
+	s.store.Horizon[1] = start + stamp.Time(n)*stamp.Second
+	s.store.Settle(n)
+}
+
+// lastStep is an Outbox that keeps the last State, and its size.
+type lastStep struct {
+	shipments
+	state *wire.State
+	bytes int
+}
+
+func (o *lastStep) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
+	var w wire.Writer
+	w.Put(0, m)
+	o.bytes = w.Len()
+	_, m, _, _ = new(wire.Reader).Next(w.Take())
+	o.state = m.(*wire.State)
+}
+
+func TestEveryStepOfACopyIsBounded(t *testing.T) {
+	const before, during, stepBytes = 500, 3 * maxLoggedBytes / bulkValueBytes, 64 << 10
+	s, _ := activeReplica()
+	out := &lastStep{}
+	s.env.Out = out
+	takeBulk(s, before)
+	request, copied := wire.Copy{Origins: allOrigins, Bytes: stepBytes}, map[string]bool{}
+	for step := 0; step == 0 || request.Cursor != 0; step++ {
+		limit := stepBytes + scanSlack
+		switch {
+		case step == 3:
+			settleBulk(s, before/2)
+		case step == 5:
+			takeBulk(s, during)
+			fallthrough
+		case step > 5 && step < 9:
+			limit += maxLoggedBytes
+		}
+		s.onCopy(s.id.Members[1].Node, &request)
+		if out.state.Life == 0 || out.bytes > limit {
+			t.Fatalf("step %d has life %d and %d bytes", step, out.state.Life, out.bytes)
+		}
+		for _, e := range out.state.Entries {
+			copied[string(e.Key)] = true
+		}
+		for _, r := range out.state.Records {
+			copied[string(r.Key)] = true
+		}
+		request.Life, request.Cursor, request.Marks = out.state.Life, out.state.Cursor, out.state.Marks
+	}
+	for i := range before + during {
+		if key := fmt.Sprint("fare:", i+1); !copied[key] {
+			t.Fatalf("%s was not copied", key)
+		}
+	}
+	if request.Marks != s.marks() {
+		t.Errorf("the copy ended at %v", request.Marks)
+	}
+}

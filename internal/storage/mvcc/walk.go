@@ -1,0 +1,37 @@
+package mvcc
+
+import "slices"
+
+// Walk visits, a few at a time, the entries that were unsettled when it began. The
+// store may change between visits. An entry that settles before its turn is left
+// out, so a Walk and then a Scan together miss nothing. The zero Walk has ended.
+type Walk struct {
+	store *Store
+	left  []*Entry
+}
+
+// Walk begins a Walk. It copies one pointer for each unsettled entry.
+func (s *Store) Walk() Walk {
+	return Walk{store: s, left: slices.AppendSeq(make([]*Entry, 0, s.unsettled), s.Unsettled())}
+}
+
+// Done reports whether every entry has had its turn.
+func (w *Walk) Done() bool { return len(w.left) == 0 }
+
+// Step visits a few dozen entries at most, perhaps none, as Scan does with records.
+func (w *Walk) Step(visit func(*Entry)) {
+	const maxEntries, maxBytes = 32, 256 << 10
+	var bytes int64
+	for n := 0; n < maxEntries && bytes < maxBytes && !w.Done(); n++ {
+		e := w.left[0]
+		w.left[0] = nil
+		w.left = w.left[1:]
+		if w.store.Has(e) {
+			bytes += e.Bytes()
+			visit(e)
+		}
+	}
+	if w.Done() {
+		w.left = nil
+	}
+}
