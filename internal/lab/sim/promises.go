@@ -171,6 +171,11 @@ func (w *world) lapsed(c *call) bool {
 	return c.write != nil && w.highest-cmp.Or(c.op.Ticket.At, c.clock) > w.tuning.Grace
 }
 
+// expiredOnArrival reports whether a write's TTL, counted from its ID, has ended.
+func (w *world) expiredOnArrival(c *call) bool {
+	return c.op.Kind == node.Set && c.op.TTL != 0 && c.op.ID.Time != 0 && c.op.ID.Time+c.op.TTL <= w.highest
+}
+
 // clock returns the node's last reading, if that is agreed.
 func (m *machine) clock() stamp.Time {
 	if now, agreed := m.node.Now(); agreed {
@@ -190,7 +195,7 @@ func (w *world) judgeRefusal(c *call) {
 		if w.doomed == 0 || min(c.session.began, c.start) > w.rebuiltBy+convergeWithin {
 			w.failf("needless LOST: %v", c)
 		}
-	case errors.Is(err, node.ErrBadID) && w.lapsed(c):
+	case errors.Is(err, node.ErrBadID) && (w.lapsed(c) || w.expiredOnArrival(c)):
 		w.count("refused: BADID")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)

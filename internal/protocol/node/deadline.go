@@ -83,7 +83,7 @@ func (n *Node) expire() {
 func (op *Op) timeout() error {
 	switch {
 	case !op.started:
-		return errStarting
+		return op.heldFor
 	case op.request.Verb == wire.Write:
 		return errUnacked
 	}

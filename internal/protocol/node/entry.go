@@ -6,10 +6,8 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // How an Op is checked and begun. Its later steps are in progress.go.
@@ -17,22 +15,17 @@ import (
 const (
 	// idLead is how long before its time a write's ID is good.
 	idLead = 250 * ms
-	// farFuture is the lead from which a token cannot be of this cluster's making.
-	farFuture = 10 * stamp.Second
 	// scanShardShift puts the shard above a replica's cursor in an Op's.
 	scanShardShift = 40
 )
 
 var (
 	errStarting = fmt.Errorf("%w the node is starting", ErrTryAgain)
-	errAhead    = fmt.Errorf("%w the token is ahead of this server's clock", ErrTryAgain)
 	errReadLate = fmt.Errorf("%w no replica could cover the token within 100 ms", ErrTryAgain)
 	errDiskLate = fmt.Errorf("%w this node could not sync its journal within 100 ms", ErrTryAgain)
 	errUnacked  = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
 	errBusy     = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
 	errBehind   = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
-	errForeign  = fmt.Errorf("%w %w", ErrBadToken, token.ErrForeign)
-	errFuture   = fmt.Errorf("%w the token is from the far future", ErrBadToken)
 	errLost     = fmt.Errorf("%w the token may depend on writes that were destroyed with their replicas", ErrLost)
 	errFull     = fmt.Errorf("%w a replica of this key is near its memory limit; nothing was written, and deletes still work", ErrOOM)
 	errKeys     = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)
@@ -43,35 +36,6 @@ var (
 	errCursor   = errors.New("ERR invalid cursor")
 )
 
-// Admit checks a token as Submit would, and begins its session if it is new.
-func (n *Node) Admit(t *token.Token) error {
-	switch lead := t.Now - n.env.Now; {
-	case t.Cluster != 0 && t.Cluster != n.env.Map.Cluster:
-		return errForeign
-	case !n.clock.Agreed():
-		return errStarting
-	case lead > replica.MaxLead:
-		return n.whyAhead(t)
-	case t.Cluster == 0:
-		t.Cluster, t.Era = n.env.Map.Cluster, n.env.Era
-	}
-	return nil
-}
-
-// whyAhead refuses a token that is ahead of the clock. After a disaster it may
-// be the clock that is wrong, having begun again from slow wall clocks.
-func (n *Node) whyAhead(t *token.Token) error {
-	switch {
-	case !n.sureOfTime():
-		return errAhead
-	case n.env.Era != 0 && t.Era != n.env.Era:
-		return errLost
-	case t.Now-n.env.Now > farFuture:
-		return errFuture
-	}
-	return errAhead
-}
-
 // Submit starts an operation.
 func (n *Node) Submit(op *Op) {
 	n.busyAt = n.env.Mono
@@ -81,6 +45,7 @@ func (n *Node) Submit(op *Op) {
 		return
 	}
 	op.since, op.deadline, op.started = n.env.Mono-op.Waited, n.env.Mono+n.readWait(op), false
+	op.heldFor = errStarting
 	if op.writes() {
 		op.deadline = n.env.Mono + n.writeWait(op)
 		n.env.Counters.Writes++
@@ -111,26 +76,34 @@ func (n *Node) validate(op *Op) error {
 	case n.inFlight >= maxInFlight:
 		n.env.Counters.Refusals++
 		return errBusy
+	case n.crowdsOut(op):
+		n.env.Counters.Refusals++
+		return errUncovered
 	}
 	return nil
 }
 
-// begin starts the Op's first round, once the node has a clock to judge it by.
+// begin starts the Op's first round, unless it must be held: until the node has a
+// clock to judge it by, or can admit it as a write.
 func (n *Node) begin(op *Op) {
 	if !n.clock.Agreed() {
 		return
 	}
-	op.started = true
-	if err := n.Admit(&op.Token); err != nil {
+	t := &op.Token
+	err := n.Admit(t)
+	if err == nil && op.Kind == Fill {
+		err = n.checkTicket(&op.Ticket)
+	}
+	if err != nil {
 		n.finish(op, err)
 		return
 	}
-	t := &op.Token
-	if op.Kind == Fill && t.Now > n.env.Now+n.env.Tuning.Heartbeat {
-		// It waits, or its stamp would lead the clock. Admit bounds how long.
-		op.started, op.deadline = false, n.env.Mono+n.writeWait(op)
-		return
+	if op.writes() {
+		if op.heldFor = n.admitWrite(op); op.heldFor != nil {
+			return
+		}
 	}
+	op.started = true
 	if op.reads() || op.Plain && op.Kind == Del {
 		n.requestFor(t, op.Keys, &op.request)
 	} else {

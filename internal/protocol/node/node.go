@@ -87,7 +87,8 @@ type Node struct {
 	regionalCut
 	spacing
 	memory
-	pacing pacing
+	pacing   pacing
+	cutQuery cutQuery
 }
 
 // New returns a Node that holds nothing yet.
@@ -212,9 +213,7 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 		case *wire.Reach:
 			n.onReach(p, m)
 		case *wire.Cut:
-			if from.Region() == n.home {
-				n.env.Cut.Merge(&m.Cut)
-			}
+			n.onCut(from, m)
 		default:
 			if s := n.replicaOf[shard]; s != nil && n.clock.Agreed() {
 				s.Receive(from, m)

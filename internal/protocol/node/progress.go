@@ -15,8 +15,9 @@ type progress struct {
 	slot int
 	// since is when the Op came, and deadline when it will be refused.
 	since, deadline stamp.Time
-	// started is false while the Op waits for the node's clock.
+	// started is false while the Op is held, and heldFor then says why.
 	started bool
+	heldFor error
 	// excused says that the deadline has been moved for a stall of the node.
 	excused bool
 	// request is what the round asks, but for each part's ID and keys.

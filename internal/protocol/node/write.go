@@ -26,20 +26,18 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 	} else if record.Value = op.Value; op.TTL != 0 {
 		record.Expires = record.Version.Time + op.TTL
 	}
+	if record.Expires != 0 && record.Expires <= n.env.Now {
+		n.finish(op, n.badID("ID is so old that the write has already expired"))
+		return
+	}
 	op.request.Record, op.request.Cut = record, op.Token.Past()
+	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
+	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
 	n.startRound(op, wire.Write)
 }
 
 func (n *Node) startFill(op *Op) {
 	ticket := &op.Ticket
-	if err := n.checkAge("ticket", ticket.At); err != nil {
-		n.finish(op, err)
-		return
-	}
-	if latest := max(ticket.Beat.Time, ticket.Seen.Max()); latest > n.env.Now+replica.MaxLead {
-		n.finish(op, n.checkAge("ticket", latest))
-		return
-	}
 	record := mvcc.Record{Flags: mvcc.Filled, Value: op.Value}
 	if op.TTL != 0 {
 		record.Expires = ticket.At + op.TTL
@@ -50,6 +48,13 @@ func (n *Node) startFill(op *Op) {
 	// every version in its past.
 	op.request.Cut.Raise(n.home, op.Token.Now)
 	n.startRound(op, wire.Write)
+}
+
+func (n *Node) checkTicket(ticket *Ticket) error {
+	if latest := max(ticket.Beat.Time, ticket.Seen.Max()); latest > n.env.Now+replica.MaxLead {
+		return n.checkAge("ticket", latest)
+	}
+	return n.checkAge("ticket", ticket.At)
 }
 
 func (n *Node) checkAge(what string, at stamp.Time) error {

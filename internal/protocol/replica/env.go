@@ -71,6 +71,11 @@ type Env struct {
 	frozen   wire.Frozen
 }
 
+// Present returns the latest time that a token may have closed or stamped. It allows
+// for clocks that differ a little. A later time is waited for, since taking it on
+// would put every other session's stamps ahead of the clock too.
+func (e *Env) Present() stamp.Time { return e.Now + e.Tuning.Heartbeat }
+
 // Seal takes on the regions that another node, or the journal, says are sealed.
 // A horizon that has passed a region's end must meet no node that thinks otherwise.
 func (e *Env) Seal(regions uint8) {

@@ -20,6 +20,9 @@ func (s *Replica) LocalFloor() stamp.Time {
 	return max(s.watermark[s.home]-s.env.Tuning.Heartbeat, 0)
 }
 
+// Horizon returns how far the replica has settled region r's writes.
+func (s *Replica) Horizon(r stamp.Region) stamp.Time { return s.store.Horizon[r] }
+
 // floor returns how far a read looks when its token asks for less. It plays no
 // part in safety: it keeps a session from picking up a dependency that other
 // shards cannot cover yet.
@@ -129,7 +132,7 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if !s.watermark.Covers(&need) {
 		s.needed.Merge(&need)
 		if need[s.home] > s.watermark[s.home] {
-			s.closeNow(min(need[s.home], s.env.Now+MaxLead))
+			s.closeNow(need[s.home])
 		}
 		return nil
 	}
@@ -160,10 +163,16 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 const cutWait = 50 * ms
 
 // cutHides reports whether view hides a local write of one of the keys, though
-// its dependencies have reached this replica.
+// its dependencies have reached this replica and the cut is on its way there. A cut
+// that the horizon has caught up with stands still, and is not waited for.
 func (s *Replica) cutHides(keys [][]byte, view *mvcc.View) bool {
 	arrived := view.At
-	if arrived.Merge(&s.watermark); arrived == view.At {
+	for r, cut := range s.env.Cut {
+		if cut == 0 || cut != s.store.Horizon[r] {
+			arrived[r] = max(arrived[r], s.watermark[r])
+		}
+	}
+	if arrived == view.At {
 		return false
 	}
 	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })

@@ -39,13 +39,18 @@ func (s *Replica) Serve(from topology.NodeID, req *wire.Request) {
 		s.refuse(from, req.ID, wire.Elsewhere)
 	case req.Verb >= wire.Fresh:
 		s.wait(from, req, s.askFresh())
-		s.closeNow(min(req.Cut[s.home], s.env.Now+MaxLead))
+		s.closeNow(req.Cut[s.home])
 	case !s.answer(from, req, 0):
 		s.wait(from, req, 0)
 	}
 }
 
 func (s *Replica) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
+	// Reads that will probably wait in vain get few of the slots, since every waiter
+	// is looked at with each report. Their entry servers time them out.
+	if len(s.waiters) >= maxWaiters/16 && s.outOfReach(&req.Cut) {
+		return
+	}
 	w := s.newWaiter(from, req)
 	w.fresh, s.waiters = fresh, append(s.waiters, w)
 	for r := range s.remotes {
@@ -53,6 +58,17 @@ func (s *Replica) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
 			s.repair(r)
 		}
 	}
+}
+
+// outOfReach reports whether the watermark is unlikely to cover cut in a read's time.
+func (s *Replica) outOfReach(cut *stamp.Vector) bool {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		short := cut[r] - s.watermark[r]
+		if short > ReadWait || short > 0 && r != s.home && s.silent(r) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Replica) newWaiter(from topology.NodeID, req *wire.Request) *waiter {

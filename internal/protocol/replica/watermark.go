@@ -48,8 +48,9 @@ func (s *Replica) advance() {
 }
 
 // closeNow asks both peers to close t and report. Waiting reads share the request.
+// A time that is still to come is left alone.
 func (s *Replica) closeNow(t stamp.Time) {
-	if t <= s.close {
+	if t <= s.close || t > max(s.env.Present(), s.closed) {
 		return
 	}
 	s.close = t

@@ -57,6 +57,13 @@ func (m *Reach) walk(c *codec) {
 }
 
 // Cut carries the regional cut.
-type Cut struct{ Cut stamp.Vector }
+type Cut struct {
+	Cut stamp.Vector
+	// Query asks for the receiver's cut, if that is ahead.
+	Query bool
+}
 
-func (m *Cut) walk(c *codec) { c.vector(&m.Cut) }
+func (m *Cut) walk(c *codec) {
+	c.vector(&m.Cut)
+	c.flags(&m.Query)
+}

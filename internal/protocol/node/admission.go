@@ -1,0 +1,129 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// Anyone can make a well-formed token, so its times are claims. A read keeps them
+// to its own session. A write hands them to whoever reads its key, and so begins
+// only once the node can bear them out. Until then it is held, and only its own
+// session waits.
+//
+// Invariant: a time that one session takes on from another's write has been
+// reached by a clock of this cluster, or by the regional cut of the reader's
+// region. Only a version may lead, and by no more than an ID may.
+
+// farFuture is the lead from which a token cannot be of this cluster's making.
+const farFuture = 10 * stamp.Second
+
+var (
+	errAhead     = fmt.Errorf("%w the token is ahead of this server's clock", ErrTryAgain)
+	errNoRegion  = fmt.Errorf("%w the token names a region that this server does not know", ErrTryAgain)
+	errUncovered = fmt.Errorf("%w this region cannot cover the token yet; nothing was written", ErrTryAgain)
+	errForeign   = fmt.Errorf("%w %w", ErrBadToken, token.ErrForeign)
+	errFuture    = fmt.Errorf("%w the token is from the far future", ErrBadToken)
+)
+
+// Admit checks a token as Submit would, and begins its session if it is new.
+func (n *Node) Admit(t *token.Token) error {
+	switch lead := t.Now - n.env.Now; {
+	case t.Cluster != 0 && t.Cluster != n.env.Map.Cluster:
+		return errForeign
+	case !n.clock.Agreed():
+		return errStarting
+	case lead > replica.MaxLead:
+		return n.whyAhead(t)
+	case t.Cluster == 0:
+		t.Cluster, t.Era = n.env.Map.Cluster, n.env.Era
+	}
+	return nil
+}
+
+// whyAhead refuses a token that is ahead of the clock. After a disaster it may
+// be the clock that is wrong, having begun again from slow wall clocks.
+func (n *Node) whyAhead(t *token.Token) error {
+	switch {
+	case !n.sureOfTime():
+		return errAhead
+	case n.env.Era != 0 && t.Era != n.env.Era:
+		return errLost
+	case t.Now-n.env.Now > farFuture:
+		return errFuture
+	}
+	return errAhead
+}
+
+// admitWrite returns nil if a write may begin, or else what it is refused with
+// should its time run out first.
+func (n *Node) admitWrite(op *Op) error {
+	t := &op.Token
+	past := t.Past()
+	if n.namesUnknownRegion(&past) {
+		return errNoRegion // it would never become visible
+	}
+	// The write's stamp will lie above the past, and later writes' above that.
+	stamped := past.Max()
+	if op.Kind == Fill {
+		stamped = t.Now
+	}
+	if stamped > n.env.Present() || max(t.Now, op.Ticket.Beat.Time) > n.env.Now+idLead {
+		// Admit and checkTicket bound the wait for the clock.
+		op.deadline = n.env.Mono + n.writeWait(op)
+		return errAhead
+	}
+	// Plain reads show the write of a session that has used no other region at
+	// once, trusting that its past is within the regional cut. Any other write is
+	// hidden until it is, and so need not wait here.
+	if n.homebound(t) && !n.withinCut(&past) {
+		n.queryCut(op)
+		return errUncovered
+	}
+	return nil
+}
+
+// homebound reports whether the token claims to have used no other region.
+func (n *Node) homebound(t *token.Token) bool { return t.Visited&^(1<<n.home) == 0 }
+
+func (n *Node) namesUnknownRegion(past *stamp.Vector) bool {
+	for r, at := range past {
+		if at != 0 && n.env.Map.Regions[r] == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// withinCut reports whether sessions that stay in this region can come by past's
+// times for the others.
+func (n *Node) withinCut(past *stamp.Vector) bool {
+	for r, at := range past {
+		region := stamp.Region(r)
+		if at > n.env.Cut[r] && region != n.home && n.env.Sealed&(1<<r) == 0 && at > n.horizon(region) {
+			return false
+		}
+	}
+	return true
+}
+
+// horizon returns how far the node's replicas have settled region r's writes. After
+// a restart that is ahead of the regional cut.
+func (n *Node) horizon(r stamp.Region) (at stamp.Time) {
+	for _, s := range n.replicas {
+		at = max(at, s.Horizon(r))
+	}
+	return at
+}
+
+// crowdsOut reports whether an Op that may well wait until its deadline would take
+// a slot that others need. Such Ops share half of the slots.
+func (n *Node) crowdsOut(op *Op) bool {
+	if n.inFlight < maxInFlight/2 {
+		return false
+	}
+	past := op.Token.Past()
+	return op.Token.Now > n.env.Now+idLead || past.Max() > n.env.Present() || !n.withinCut(&past)
+}
