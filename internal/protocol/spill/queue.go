@@ -1,0 +1,172 @@
+package spill
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// queue holds one origin's entries, in the order in which they came. Those whose
+// keys share a hash are linked, newest first.
+type queue struct {
+	tape    tape
+	buffers *Buffers
+	// head is the offset of the oldest entry.
+	head int64
+	// newest gives the offset at which each hash's list begins.
+	newest map[uint64]int64
+	// recalled gives, for a hash, the offset up to which its entries have been
+	// taken out of turn.
+	recalled map[uint64]int64
+	// lows rise in both fields, and the first applies at head.
+	lows []low
+	// headDue is what the horizon must cover for the oldest entry, once that has been read.
+	headDue stamp.Vector
+}
+
+// low says that no entry from offset on shows before a time of the queue's origin.
+type low struct {
+	offset int64
+	shows  stamp.Time
+}
+
+// lowSpacing is how many bytes of entries share a low while their times rise.
+const lowSpacing = 64 << 10
+
+// header comes before each entry, so that a search need decode few of them.
+type header struct {
+	// size is that of the encoded entry.
+	size int64
+	// older is the offset of the next entry in the list, or noEntry.
+	older int64
+	// shows is the least time of its origin that a view needs to show the entry.
+	shows stamp.Time
+	// peak is at least the version of this entry, and of all the older in its list.
+	peak stamp.Version
+}
+
+const (
+	headerBytes = 40
+	noEntry     = -1
+)
+
+func (h *header) put(buf []byte) {
+	for i, word := range [...]uint64{uint64(h.size), uint64(h.older), uint64(h.shows), uint64(h.peak.Time), h.peak.Rand} {
+		binary.LittleEndian.PutUint64(buf[8*i:], word)
+	}
+}
+
+func (q *queue) header(at int64) header {
+	buf := q.tape.read(&q.buffers.read, at, headerBytes)
+	word := func(i int) uint64 { return binary.LittleEndian.Uint64(buf[8*i:]) }
+	return header{
+		size: int64(word(0)), older: int64(word(1)), shows: stamp.Time(word(2)),
+		peak: stamp.Version{Time: stamp.Time(word(3)), Rand: word(4)},
+	}
+}
+
+// entry decodes the entry whose header is h, at offset at.
+func (q *queue) entry(at int64, h *header) *mvcc.Entry {
+	e, err := wire.ReadEntry(q.tape.read(&q.buffers.read, at+headerBytes, int(h.size)))
+	if err != nil {
+		panic(fmt.Errorf("the scratch file is damaged; mend the disk and start the node again: %w", err))
+	}
+	return e
+}
+
+func (q *queue) empty() bool { return q.head == q.tape.end() }
+
+func (q *queue) push(e *mvcc.Entry) {
+	h := header{older: noEntry, shows: max(e.From, e.Deps[e.Origin]), peak: e.Version}
+	for at, older := range q.list(e.Hash) {
+		h.older = at
+		if h.peak.Less(older.peak) {
+			h.peak = older.peak
+		}
+		break
+	}
+	buf := wire.AppendEntry(append(q.buffers.write[:0], make([]byte, headerBytes)...), e)
+	h.size = int64(len(buf) - headerBytes)
+	h.put(buf)
+	q.buffers.write = buf
+	q.newest[e.Hash] = q.tape.end()
+	q.noteLow(low{q.tape.end(), h.shows})
+	q.tape.append(buf)
+}
+
+func (q *queue) noteLow(l low) {
+	n := len(q.lows)
+	if n > 0 && q.lows[n-1].shows <= l.shows && l.offset-q.lows[n-1].offset < lowSpacing {
+		return
+	}
+	for ; n > 0 && q.lows[n-1].shows > l.shows; n-- {
+		l.offset = q.lows[n-1].offset
+	}
+	q.lows = append(q.lows[:n], l)
+}
+
+// low returns a time of the origin before which no entry shows.
+func (q *queue) low() stamp.Time {
+	if q == nil || q.empty() {
+		return stamp.Never + 1
+	}
+	return q.lows[0].shows
+}
+
+// list yields the offsets and headers of a hash's entries, newest first.
+func (q *queue) list(hash uint64) func(yield func(int64, *header) bool) {
+	return func(yield func(int64, *header) bool) {
+		if q == nil {
+			return
+		}
+		at, ok := q.newest[hash]
+		for ok && at >= q.head {
+			h := q.header(at)
+			if !yield(at, &h) {
+				return
+			}
+			at = h.older
+		}
+	}
+}
+
+// pop takes the oldest entry, if horizon covers it.
+func (q *queue) pop(horizon *stamp.Vector) *mvcc.Entry {
+	for q != nil && !q.empty() && horizon.Covers(&q.headDue) {
+		at := q.head
+		h := q.header(at)
+		e := q.entry(at, &h)
+		if through, ok := q.recalled[e.Hash]; ok && at <= through {
+			if at == through {
+				delete(q.recalled, e.Hash)
+			}
+			q.advance(&h)
+			continue
+		}
+		q.headDue = Due(e)
+		if !horizon.Covers(&q.headDue) {
+			break
+		}
+		if q.newest[e.Hash] == at {
+			delete(q.newest, e.Hash)
+		}
+		q.advance(&h)
+		return e
+	}
+	return nil
+}
+
+// advance moves head past the entry whose header is h.
+func (q *queue) advance(h *header) {
+	q.head += headerBytes + h.size
+	q.headDue = stamp.Vector{}
+	for len(q.lows) > 1 && q.lows[1].offset <= q.head {
+		q.lows = q.lows[1:]
+	}
+	if q.empty() {
+		q.lows = nil
+	}
+}

@@ -1,0 +1,222 @@
+// Package spill keeps, on scratch disk, the entries of other regions that a replica
+// holds and has no room for: those that wait for a regional cut that is far behind,
+// and those that would take the node past its memory limit.
+//
+// A spilled entry is held like any other, and a read whose view admits it shows it.
+// But views that follow the cut lie before all that waits for the cut, and one
+// comparison spares them the disk. Memory holds an offset for each key, however
+// often that key is written.
+package spill
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+)
+
+// Store holds one replica's spilled entries. It is not safe for concurrent use.
+type Store struct {
+	space   *scratch.Space
+	buffers *Buffers
+	// queues are by origin, and nil until needed. used counts the others.
+	queues [stamp.MaxRegions]*queue
+	used   int
+}
+
+// Buffers are shared by the Stores of one node. The zero Buffers are ready.
+type Buffers struct{ read, write []byte }
+
+// New returns an empty Store.
+func New(space *scratch.Space, buffers *Buffers) Store { return Store{space: space, buffers: buffers} }
+
+// Due returns what the horizon must cover for e to settle.
+func Due(e *mvcc.Entry) stamp.Vector {
+	due := e.Deps
+	due.Raise(e.Origin, e.Safe)
+	return due
+}
+
+// Empty reports whether the Store holds no entry.
+func (s *Store) Empty() bool {
+	return s.used == 0 || !slices.ContainsFunc(s.queues[:], func(q *queue) bool { return q != nil && !q.empty() })
+}
+
+// Add takes a committed entry, and keeps no reference to it.
+func (s *Store) Add(e *mvcc.Entry) {
+	if s.queues[e.Origin] == nil {
+		s.queues[e.Origin] = &queue{
+			tape: tape{space: s.space}, buffers: s.buffers, newest: map[uint64]int64{}, recalled: map[uint64]int64{},
+		}
+		s.used++
+	}
+	s.queues[e.Origin].push(e)
+}
+
+// hasDepth bounds the search of Has.
+const hasDepth = 16
+
+// Has reports whether one of the last few entries of e's key is a copy of e that
+// every view would show as soon.
+func (s *Store) Has(e *mvcc.Entry) bool {
+	q, depth := s.queues[e.Origin], 0
+	for at, h := range q.list(e.Hash) {
+		if depth == hasDepth || h.peak.Less(e.Version) {
+			break
+		}
+		held := q.entry(at, h)
+		if held.Version == e.Version && held.From <= e.From && e.Deps.Covers(&held.Deps) && bytes.Equal(held.Key, e.Key) {
+			return true
+		}
+		depth++
+	}
+	return false
+}
+
+// MayShow reports whether a view could admit any entry.
+func (s *Store) MayShow(view *stamp.Vector) bool {
+	if s.used == 0 {
+		return false
+	}
+	for r, q := range &s.queues {
+		if view[r] >= q.low() {
+			return true
+		}
+	}
+	return false
+}
+
+// Best returns the highest entry of key that view admits, if that beats floor.
+func (s *Store) Best(hash uint64, key []byte, view *stamp.Vector, floor stamp.Version) (best *mvcc.Entry) {
+	for r, q := range &s.queues {
+		if view[r] < q.low() {
+			continue
+		}
+		for at, h := range q.list(hash) {
+			if !floor.Less(h.peak) {
+				break
+			}
+			if h.shows > view[r] {
+				continue
+			}
+			e := q.entry(at, h)
+			if floor.Less(e.Version) && view.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
+				best, floor = e, e.Version
+			}
+		}
+	}
+	return best
+}
+
+// KeepHidden lowers until, but not below view, so that no view up to it admits an
+// entry that view does not.
+func (s *Store) KeepHidden(view, until *stamp.Vector) {
+	if s.MayShow(view) {
+		until.Limit(view)
+		return
+	}
+	for r := 0; r < len(s.queues) && s.used > 0; r++ {
+		until[r] = min(until[r], s.queues[r].low()-1)
+	}
+}
+
+// Pop takes out the oldest entry of some origin, if horizon covers it.
+func (s *Store) Pop(horizon *stamp.Vector) *mvcc.Entry {
+	for _, q := range &s.queues {
+		if e := q.pop(horizon); e != nil {
+			return e
+		}
+	}
+	return nil
+}
+
+// Recall takes out every entry whose key has this hash, each origin's oldest first.
+func (s *Store) Recall(hash uint64) (entries []*mvcc.Entry) {
+	for _, q := range &s.queues {
+		before := len(entries)
+		for at, h := range q.list(hash) {
+			entries = append(entries, q.entry(at, h))
+		}
+		if len(entries) > before {
+			slices.Reverse(entries[before:])
+			q.recalled[hash] = q.newest[hash]
+			q.headDue = stamp.Vector{}
+			delete(q.newest, hash)
+		}
+	}
+	return entries
+}
+
+// Hashes yields, in no order, the hash of each key that has an entry. One may come
+// more than once.
+func (s *Store) Hashes() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for _, q := range &s.queues {
+			if q == nil {
+				continue
+			}
+			for hash := range q.newest {
+				if !yield(hash) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Keys returns the keys that have entries, among those with this hash.
+func (s *Store) Keys(hash uint64) (keys [][]byte) {
+	for _, q := range &s.queues {
+		for at, h := range q.list(hash) {
+			key := q.entry(at, h).Key
+			if !slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) }) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	return keys
+}
+
+// Trim gives back the disk of the entries that were taken out. A Walk that is under
+// way would miss those.
+func (s *Store) Trim() {
+	for r, q := range &s.queues {
+		if q == nil {
+			continue
+		}
+		q.tape.trim(q.head)
+		if q.empty() {
+			s.queues[r] = nil
+			s.used--
+		}
+	}
+}
+
+// Clear drops every entry, and ends the Walks that are under way.
+func (s *Store) Clear() {
+	for _, q := range &s.queues {
+		if q != nil {
+			q.head = q.tape.end()
+			q.tape.trim(q.head)
+			q.tape.start, q.tape.tail = q.head, nil
+		}
+	}
+	s.Trim()
+}
+
+// indexBytes is what a Go map takes for a hash and an offset, on average over its growth.
+const indexBytes = 32
+
+// Bytes returns the memory and the disk that the Store uses.
+func (s *Store) Bytes() (memory, disk int64) {
+	for r := 0; r < len(s.queues) && s.used > 0; r++ {
+		if q := s.queues[r]; q != nil {
+			memory += int64(indexBytes*(len(q.newest)+len(q.recalled)) + cap(q.tape.tail))
+			disk += q.tape.end() - q.head
+		}
+	}
+	return memory, disk
+}

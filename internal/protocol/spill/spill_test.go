@@ -1,0 +1,154 @@
+package spill
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+)
+
+// model is a Store beside a plain list of what it should hold.
+type model struct {
+	*rand.Rand
+	t     *testing.T
+	store Store
+	held  []*mvcc.Entry
+	now   stamp.Time
+}
+
+func (m *model) key() []byte { return fmt.Append(nil, "k", m.IntN(20)) }
+
+// recent returns a time that is a little out of order.
+func (m *model) recent() stamp.Time { return m.now - stamp.Time(m.IntN(50)) }
+
+func (m *model) vector(back int) stamp.Vector {
+	return stamp.Vector{1: m.recent() - stamp.Time(m.IntN(back)), 2: m.recent() - stamp.Time(m.IntN(back))}
+}
+
+func (m *model) add() {
+	m.now++
+	e := &mvcc.Entry{From: m.recent(), Deps: m.vector(50), Origin: stamp.Region(1 + m.IntN(2))}
+	e.Safe, e.Version = e.From+1, stamp.Version{Time: m.recent(), Rand: m.Uint64()}
+	e.Own(m.key(), bytes.Repeat([]byte{byte(m.now)}, []int{0, 100, 3000, 20000}[m.IntN(4)]))
+	m.store.Add(e)
+	m.held = append(m.held, e)
+	if !m.store.Has(e) {
+		m.t.Fatal("an entry that was just added is not there")
+	}
+}
+
+// remove checks that an entry which the Store gave out was held, and is unchanged.
+func (m *model) remove(from *[]*mvcc.Entry, e *mvcc.Entry) {
+	i := slices.IndexFunc(*from, func(held *mvcc.Entry) bool {
+		return held.Version == e.Version && Due(held) == Due(e) && bytes.Equal(held.Key, e.Key) && bytes.Equal(held.Value, e.Value)
+	})
+	if i < 0 {
+		m.t.Fatalf("%s at %v is not held", e.Key, e.Version)
+	}
+	*from = slices.Delete(*from, i, i+1)
+}
+
+func (m *model) read() {
+	key, view := m.key(), m.vector(300)
+	var want, got stamp.Version
+	until := stamp.Vector{1: m.now, 2: m.now}
+	m.store.KeepHidden(&view, &until)
+	for _, e := range m.held {
+		shown := e.From <= view[e.Origin] && view.Covers(&e.Deps)
+		if !shown && e.From <= until[e.Origin] && until.Covers(&e.Deps) || shown && !m.store.MayShow(&view) {
+			m.t.Fatalf("the view %v, good until %v, is wrong about %+v", view, until, Due(e))
+		}
+		if shown && bytes.Equal(e.Key, key) && want.Less(e.Version) {
+			want = e.Version
+		}
+	}
+	if e := m.store.Best(keyspace.Hash(key), key, &view, stamp.Version{}); e != nil {
+		got = e.Version
+	}
+	if got != want {
+		m.t.Fatalf("%s at %v is %v, not %v", key, view, got, want)
+	}
+}
+
+func (m *model) popAll(horizon stamp.Vector) {
+	for e := m.store.Pop(&horizon); e != nil; e = m.store.Pop(&horizon) {
+		if due := Due(e); !horizon.Covers(&due) {
+			m.t.Fatalf("an entry due at %v came out at %v", due, horizon)
+		}
+		m.remove(&m.held, e)
+	}
+}
+
+func TestStoreAgreesWithAList(t *testing.T) {
+	for seed := range uint64(10) {
+		space := scratch.InMemory()
+		m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), t: t, store: New(space, new(Buffers)), now: 1000}
+		for range 3000 {
+			switch n := m.IntN(100); {
+			case n < 50:
+				m.add()
+			case n < 94:
+				m.read()
+			case n < 96:
+				for _, e := range m.store.Recall(keyspace.Hash(m.key())) {
+					m.remove(&m.held, e)
+				}
+			default:
+				m.popAll(m.vector(300))
+				m.store.Trim()
+			}
+		}
+		m.popAll(mvcc.Everything.At)
+		m.store.Trim()
+		if memory, disk := m.store.Bytes(); len(m.held) > 0 || !m.store.Empty() || memory+disk+space.Bytes() != 0 {
+			t.Fatalf("at the end, %d entries are missing, and %d+%d+%d bytes in use", len(m.held), memory, disk, space.Bytes())
+		}
+	}
+}
+
+func TestWalkOutlivesPopsButNotClear(t *testing.T) {
+	space := scratch.InMemory()
+	m := &model{Rand: rand.New(rand.NewPCG(1, 0)), t: t, store: New(space, new(Buffers)), now: 1000}
+	for range 100 {
+		m.add()
+	}
+	walk, cleared, unseen := m.store.Walk(0xff), m.store.Walk(0xff), slices.Clone(m.held)
+	m.popAll(mvcc.Everything.At)
+	m.add()
+	for e := walk.Next(); e != nil; e = walk.Next() {
+		m.remove(&unseen, e)
+	}
+	if len(unseen) > 0 {
+		t.Errorf("the walk missed %d entries", len(unseen))
+	}
+	m.store.Clear()
+	if cleared.Next() != nil || !cleared.Done() || space.Bytes() != 0 {
+		t.Error("Clear left something")
+	}
+}
+
+func TestEntriesStayInMemoryWhileTheDiskFails(t *testing.T) {
+	space, err := scratch.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	space.Close()
+	m := &model{Rand: rand.New(rand.NewPCG(1, 0)), t: t, store: New(space, new(Buffers)), now: 1000}
+	for range 100 {
+		m.add()
+		m.read()
+	}
+	if memory, disk := m.store.Bytes(); memory < disk {
+		t.Errorf("%d bytes are in memory, and only %d are counted", disk, memory)
+	}
+	m.popAll(mvcc.Everything.At)
+	if len(m.held) > 0 {
+		t.Errorf("%d entries were lost", len(m.held))
+	}
+}
