@@ -76,7 +76,7 @@ func (a *Agent) newCouncil() (*council, error) {
 	})
 	store := raft.NewInmemStore()
 	var err error
-	c.raft, err = raft.NewRaft(cfg, c.log, store, store, raft.NewInmemSnapshotStore(), transport)
+	c.raft, err = raft.NewRaft(cfg, c.log, store, store, newSnapshots(), transport)
 	return c, err
 }
 
