@@ -1,5 +1,5 @@
 // Package cut computes the regional cut: for each other region, a time up to
-// which two replicas of every shard hold its writes.
+// which two replicas of every shard that serves hold its writes.
 //
 // The cut is advice. Replicas show other regions' writes only up to it, so that a
 // session does not pick up a dependency that another shard cannot cover yet.
@@ -10,37 +10,99 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
+const (
+	// outAfter is how long a group may go unreported before it counts as out. A
+	// replica that is as far behind the cut does not serve, either.
+	outAfter = stamp.Second
+	// maxStep is the most that the wait for one report counts for. An aggregator that
+	// was paused or cut off must not take everyone else for silent.
+	maxStep = 100 * stamp.Millisecond
+)
+
 // Aggregator gathers the shards' reports. A shard not yet heard counts as zero.
 type Aggregator struct {
-	reach []stamp.Vector
-	gap   wire.Gap
+	shards []shard
+	gap    wire.Gap
+	// listened is for how long reports have been coming, and lastAt is the
+	// monotonic time of the latest.
+	listened, lastAt stamp.Time
+	// overflowsTill is the value of listened up to which some node counts as overflowing.
+	overflowsTill stamp.Time
+}
+
+// shard is what was last reported of one group.
+type shard struct {
+	reach   stamp.Vector
+	starved uint8
+	// heard is the value of Aggregator.listened at the time.
+	heard stamp.Time
 }
 
 // NewAggregator returns an Aggregator for a cluster of so many shards.
 func NewAggregator(shards int) *Aggregator {
-	return &Aggregator{reach: make([]stamp.Vector, shards)}
+	return &Aggregator{shards: make([]shard, shards)}
 }
 
-// Add takes a node's report.
-func (a *Aggregator) Add(m *wire.Reach) {
-	for _, shard := range m.Shards {
-		if int(shard) < len(a.reach) {
-			a.reach[shard].Merge(&m.Watermark)
+// Add takes a node's report, which came at a monotonic time.
+func (a *Aggregator) Add(m *wire.Reach, mono stamp.Time) {
+	a.listened += min(mono-a.lastAt, maxStep)
+	a.lastAt = mono
+	if m.Overflowing {
+		a.overflowsTill = a.listened + outAfter
+	}
+	for _, i := range m.Shards {
+		if int(i) < len(a.shards) {
+			s := &a.shards[i]
+			s.reach.Merge(&m.Watermark)
+			s.starved, s.heard = m.Starved, a.listened
 		}
 	}
 	a.gap.Merge(&m.Gap)
 }
 
-// Cut returns the cut, as seen from region home. Entries of regions in the
-// sealed mask no longer rise, so nothing waits for them.
+// slowest returns, for each region, how far the slowest group has come.
+//
+// It leaves out a group that serves nobody, so that only its keys suffer: one that
+// is silent, or that the last cut has left behind. While a node overflows, it also
+// leaves out a group that is starved of a region's writes, which then stops serving.
+// But it does so only where the other groups are up to date. In a partition all
+// stand still, and to pass one would make sessions wait there until it healed.
+func (a *Aggregator) slowest(last *stamp.Vector, now stamp.Time) stamp.Vector {
+	all := a.shards[0].reach
+	var rest stamp.Vector
+	for r := range rest {
+		rest[r] = stamp.Never
+	}
+	overflowing := a.listened < a.overflowsTill
+	for i := range a.shards {
+		s := &a.shards[i]
+		all.Limit(&s.reach)
+		if a.listened-s.heard > outAfter {
+			continue
+		}
+		for r, reach := range &s.reach {
+			starved := overflowing && s.starved&(1<<r) != 0
+			if reach < rest[r] && reach+outAfter >= last[r] && !starved {
+				rest[r] = reach
+			}
+		}
+	}
+	for r, reach := range rest {
+		if reach != stamp.Never && reach > now-outAfter {
+			all[r] = reach
+		}
+	}
+	return all
+}
+
+// Cut returns the cut, as seen from region home at cluster time now. Last is the
+// highest cut that is in use. Entries of regions in the sealed mask no longer rise,
+// so nothing waits for them.
 //
 // The cut never stops inside a gap. A session there would be lifted to the
 // gap's end by one shard, and then wait at the others.
-func (a *Aggregator) Cut(home stamp.Region, sealed uint8) stamp.Vector {
-	cut := a.reach[0]
-	for i := range a.reach {
-		cut.Limit(&a.reach[i])
-	}
+func (a *Aggregator) Cut(home stamp.Region, sealed uint8, last *stamp.Vector, now stamp.Time) stamp.Vector {
+	cut := a.slowest(last, now)
 	cut[home] = 0
 	for r := range a.gap.High {
 		if stamp.Region(r) == home || sealed&(1<<r) != 0 {

@@ -49,25 +49,33 @@ func (n *Node) reportReach() {
 	n.reportedAt = n.env.Mono
 	aggregators, reported := m.Group(n.home, 0), false
 	for i := range topology.Replicas {
-		if n.gatherReach(i) {
-			reported = true
+		// A report gives the lowest of its groups, so starved ones go apart.
+		var sent [1 << stamp.MaxRegions]bool
+		for _, s := range n.replicas {
+			if s.Index() != i || s.Stranded() || sent[s.Starved()] {
+				continue
+			}
+			sent[s.Starved()], reported = true, true
+			n.gatherReach(i, s.Starved())
 			n.tell(aggregators[i], true)
 			n.tell(aggregators[(i+1)%topology.Replicas], false)
 		}
 	}
 	if !reported { // and so with no partner to rely on
+		n.reach = wire.Reach{Shards: n.reach.Shards[:0]}
 		i := int(n.env.Self / stamp.MaxRegions)
 		n.tell(aggregators[i%topology.Replicas], true)
 		n.tell(aggregators[(i+1)%topology.Replicas], true)
 	}
 }
 
-// gatherReach sums up the groups in which this node has replica i, if any.
-func (n *Node) gatherReach(i int) bool {
+// gatherReach sums up the groups in which this node has replica i, and which are
+// starved of these regions' writes.
+func (n *Node) gatherReach(i int, starved uint8) {
 	m := &n.reach
-	*m = wire.Reach{Shards: m.Shards[:0]}
+	*m = wire.Reach{Shards: m.Shards[:0], Starved: starved}
 	for _, s := range n.replicas {
-		if s.Index() != i || !s.Current() {
+		if s.Index() != i || s.Stranded() || s.Starved() != starved {
 			continue
 		}
 		reach, gap := s.Reach()
@@ -78,7 +86,6 @@ func (n *Node) gatherReach(i int) bool {
 		m.Watermark.Limit(&reach)
 		m.Gap.Merge(&gap)
 	}
-	return len(m.Shards) > 0
 }
 
 func (n *Node) tell(aggregator topology.Replica, listen bool) {
@@ -99,7 +106,7 @@ func (n *Node) onReach(from *peer, m *wire.Reach) {
 	if n.aggregator == nil {
 		n.aggregator = cut.NewAggregator(len(n.replicaOf))
 	}
-	n.aggregator.Add(m)
+	n.aggregator.Add(m, n.env.Mono)
 	n.cutDue = true
 	if m.Listen && from != n.self {
 		if from.listenedAt == 0 {
@@ -116,7 +123,7 @@ func (n *Node) publishCut() {
 		return
 	}
 	n.cutDue = false
-	latest := n.aggregator.Cut(n.home, n.env.Sealed)
+	latest := n.aggregator.Cut(n.home, n.env.Sealed, &n.env.Cut, n.env.Now)
 	n.env.Cut.Merge(&latest)
 	since := n.env.Mono - n.publishedAt
 	if since < n.env.Tuning.Stream/2 || n.env.Cut == n.published && since < shunFor {

@@ -44,6 +44,10 @@ type Reach struct {
 	Gap       Gap
 	// Listen asks to be sent the cut as it rises.
 	Listen bool
+	// Starved has a bit for each region whose group of these shards has stopped.
+	Starved uint8
+	// Overflowing says that the sender cannot keep much more waiting for the cut.
+	Overflowing bool
 }
 
 func (m *Reach) walk(c *codec) {
@@ -53,7 +57,8 @@ func (m *Reach) walk(c *codec) {
 	}
 	c.vector(&m.Watermark)
 	c.gap(&m.Gap)
-	c.flags(&m.Listen)
+	c.flags(&m.Listen, &m.Overflowing)
+	small(c, &m.Starved, 1<<stamp.MaxRegions)
 }
 
 // Cut carries the regional cut.
