@@ -4,6 +4,9 @@
 // its writes. So the wall clock only seeds cluster time. After that it runs on
 // the monotonic clock and is steered towards the node's neighbours, and a
 // stepped wall clock moves nothing.
+//
+// Cluster time cannot go back, so a clock that is behind catches up at once, and one
+// that is ahead takes the others with it. Every choice here therefore errs early.
 package clock
 
 import (
@@ -31,6 +34,9 @@ const (
 	waitForAgreed = 300 * stamp.Millisecond
 	waitForAll    = 1500 * stamp.Millisecond
 	waitForThird  = 5 * stamp.Second
+	// WaitForRegions is how long it waits for other regions, which may be running.
+	// So a region that was in touch more recently has not begun a time of its own.
+	WaitForRegions = 3 * stamp.Second
 )
 
 // Clock is not safe for concurrent use.
@@ -41,17 +47,49 @@ type Clock struct {
 	// It is not agreed below least, since replicas cannot go back on what they closed.
 	offset, debt, least stamp.Time
 	agreed, leapt       bool
-	steered             stamp.Time
-	readings            []reading
+	// journalled says that least comes from some journal.
+	journalled bool
+	steered    stamp.Time
+	readings   []reading
 	// shortest outlives the readings, which lapse while a link's queue is long.
 	shortest map[topology.NodeID]stamp.Time
+	around   Neighbourhood
+
+	walls         map[topology.NodeID]wallReading
+	recalledError stamp.Time
+	// wallLeaptUntil is when a forward step of the wall clock stops being recent.
+	wallLeaptUntil stamp.Time
+}
+
+// Neighbourhood says whom a clock can expect to hear from.
+type Neighbourhood struct {
+	Region stamp.Region
+	// Near is how many neighbours the node has in Region.
+	Near int
+	// Reference says that it is one of the three that the others there follow.
+	Reference bool
+	// Others has a bit for each other region that has replicas.
+	Others uint8
+}
+
+// Report is what a clock tells its neighbours.
+type Report struct {
+	Time stamp.Time
+	// Agreed says that Time is no longer just the node's own wall clock.
+	Agreed bool
+	// Until then, Least is a time that the node's journal shows cluster time to have
+	// passed, and Estimate is its wall clock less the error that the journal recalls.
+	Least, Estimate stamp.Time
+	// Wall is its wall clock, and RegionWall the earliest around it, or zero.
+	Wall, RegionWall stamp.Time
 }
 
 // reading is what is known of one neighbour's clock.
 type reading struct {
-	node   topology.NodeID
-	at     stamp.Time // monotonic
-	offset stamp.Time
+	node topology.NodeID
+	at   stamp.Time // monotonic
+	// offset and estimate turn monotonic time into its Time and its Estimate.
+	offset, estimate stamp.Time
 	// best is the shortest recent round trip. Much longer ones are lopsided.
 	best   stamp.Time
 	agreed bool
@@ -59,8 +97,11 @@ type reading struct {
 
 // Start seeds the clock from the wall, but no earlier than notBefore.
 func (c *Clock) Start(mono, wall, notBefore stamp.Time) {
-	*c = Clock{mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono, least: notBefore - mono}
-	c.shortest = map[topology.NodeID]stamp.Time{}
+	*c = Clock{
+		mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono, least: notBefore - mono,
+		shortest: map[topology.NodeID]stamp.Time{}, walls: map[topology.NodeID]wallReading{},
+		recalledError: c.recalledError, journalled: notBefore > 0,
+	}
 }
 
 // Advance tells the time, and returns cluster time. Once agreed, that never
@@ -69,6 +110,9 @@ func (c *Clock) Advance(mono, wall stamp.Time) stamp.Time {
 	if c.debt > 0 {
 		paid := min(c.debt, mono/slewDivisor-c.mono/slewDivisor)
 		c.offset, c.debt = c.offset-paid, c.debt-paid
+	}
+	if wall-c.wall > mono-c.mono+stamp.Second {
+		c.wallLeaptUntil = mono + WaitForRegions
 	}
 	c.mono, c.wall = mono, wall
 	return c.Now()
@@ -81,8 +125,32 @@ func (c *Clock) Now() stamp.Time { return c.mono + c.offset }
 // be stamped before.
 func (c *Clock) Agreed() bool { return c.agreed }
 
-// Observe takes a neighbour's answer to a question asked at monotonic time sent.
-func (c *Clock) Observe(node topology.NodeID, sent, theirs stamp.Time, agreed bool) {
+// Report returns what to tell a neighbour.
+func (c *Clock) Report() Report {
+	r := Report{Time: c.Now(), Agreed: c.agreed, Wall: max(c.wall, 0), RegionWall: max(c.regionWall(), 0)}
+	if !c.agreed {
+		r.Estimate = max(c.estimate(), 0)
+		if c.journalled {
+			r.Least = c.mono + c.least
+		}
+	}
+	return r
+}
+
+// Hear takes a neighbour's report, which was asked for at monotonic time sent, or
+// with zero not at all.
+func (c *Clock) Hear(node topology.NodeID, sent stamp.Time, r *Report) {
+	if r.Least != 0 { // a node with an empty disk has none of its own
+		c.least, c.journalled = max(c.least, r.Least-c.mono), true
+	}
+	if r.Agreed {
+		c.Adopt(r.Time)
+	}
+	c.hearWalls(node, r)
+	c.observe(node, sent, r)
+}
+
+func (c *Clock) observe(node topology.NodeID, sent stamp.Time, theirs *Report) {
 	trip := c.mono - sent
 	if trip < 0 || sent < c.started {
 		return
@@ -100,23 +168,12 @@ func (c *Clock) Observe(node topology.NodeID, sent, theirs stamp.Time, agreed bo
 	}
 	r := &c.readings[i]
 	r.best = min(r.best+r.best/16+10, trip)
-	// Their clock read at least this when the answer arrived.
-	least := theirs - c.mono
-	if trip <= r.best+r.best/8+stamp.Millisecond || agreed != r.agreed {
-		r.at, r.offset, r.agreed = c.mono, least+min(r.best, 2*farAhead+farAhead/2)/2, agreed
+	if trip <= r.best+r.best/8+stamp.Millisecond || theirs.Agreed != r.agreed {
+		readAt := c.mono - min(r.best/2, longestWay)
+		r.at, r.agreed = c.mono, theirs.Agreed
+		r.offset, r.estimate = theirs.Time-readAt, theirs.Estimate-readAt
 	}
 }
-
-// Least returns the earliest time that the clock would agree on, or zero once it has.
-func (c *Clock) Least() stamp.Time {
-	if c.agreed {
-		return 0
-	}
-	return max(c.mono+c.least, 0)
-}
-
-// NotBefore takes on a neighbour's Least, which a node with an empty disk lacks.
-func (c *Clock) NotBefore(least stamp.Time) { c.least = max(c.least, least-c.mono) }
 
 // Adopt takes a time that another node's agreed clock has shown, if this clock
 // is not agreed or is far behind. Erring early is safe: a clock that is behind
@@ -135,18 +192,19 @@ func (c *Clock) Leapt() bool {
 	return leapt
 }
 
-// Steer corrects the clock. Near is how many neighbours the node has in region.
-// Reference says that it is one of the three that the others there follow.
-func (c *Clock) Steer(region stamp.Region, near int, reference bool) {
+// Steer corrects the clock.
+func (c *Clock) Steer(around Neighbourhood) {
+	c.around = around
 	c.readings = slices.DeleteFunc(c.readings, func(r reading) bool { return c.mono-r.at > 6*Interval })
 	if !c.agreed {
-		c.found(region, near, reference)
+		c.found()
 		return
 	}
 	if c.mono-c.steered < Interval/2 {
 		return
 	}
 	c.steered = c.mono
+	c.catchUp()
 	var sum, count stamp.Time
 	for _, r := range c.readings {
 		if lead := r.offset - (c.offset - c.debt); r.agreed && lead > -4*farAhead && c.mono-r.at < 2*Interval {
@@ -163,29 +221,49 @@ func (c *Clock) Steer(region stamp.Region, near int, reference bool) {
 	}
 }
 
-// found agrees on the median of the neighbours' wall clocks, when none of them
-// has a cluster time to adopt.
-func (c *Clock) found(region stamp.Region, near int, reference bool) {
-	offsets := []stamp.Time{c.offset}
-	heard := 0
+// found agrees on a time from the neighbours' wall clocks, when none of them has a
+// cluster time to adopt.
+func (c *Clock) found() {
+	offsets, estimates := []stamp.Time{c.offset}, []stamp.Time{c.estimate() - c.mono}
+	near, unheard := 0, c.around.Others
 	for _, r := range c.readings {
-		offsets = append(offsets, r.offset)
-		if r.node.Region() == region {
-			heard++
+		offsets, estimates = append(offsets, r.offset), append(estimates, r.estimate)
+		unheard &^= 1 << r.node.Region()
+		if r.node.Region() == c.around.Region {
+			near++
 		}
 	}
 	slices.Sort(offsets)
 	lower, upper := offsets[(len(offsets)-1)/2], offsets[len(offsets)/2]
 	wait := waitForAgreed
 	switch {
-	case heard == 0:
+	case near == 0:
 		return
 	case len(offsets) == 2 && upper-lower > stamp.Second:
 		wait = waitForThird
-	case heard < near || !reference:
+	case near < c.around.Near || !c.around.Reference:
 		wait = waitForAll
 	}
-	if c.mono-c.started >= wait {
-		c.offset, c.agreed, c.leapt = max(lower, c.least), true, true
+	if unheard != 0 {
+		wait = max(wait, WaitForRegions+min(wait, waitForAll)-waitForAgreed)
 	}
+	if c.mono-c.started >= wait {
+		c.offset = max(min(lower, c.bestEstimate(estimates, unheard != 0)), c.least)
+		c.agreed, c.leapt = true, true
+	}
+}
+
+// bestEstimate returns the median of the estimates that the journals allow. A region
+// that is cut off takes the earliest instead: the others may be running, and it can
+// catch up with them later, but would take them with it if it were ahead.
+func (c *Clock) bestEstimate(estimates []stamp.Time, cutOff bool) stamp.Time {
+	estimates = slices.DeleteFunc(estimates, c.refuted)
+	slices.Sort(estimates)
+	switch {
+	case !c.journalled || len(estimates) == 0:
+		return stamp.Never
+	case cutOff:
+		return estimates[0]
+	}
+	return estimates[(len(estimates)-1)/2]
 }

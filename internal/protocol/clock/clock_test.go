@@ -17,11 +17,10 @@ func follow(c *Clock, span, there, back stamp.Time) stamp.Time {
 		sent := c.mono
 		arrival := sent + there + back
 		c.Advance(arrival, arrival+origin)
-		c.Adopt(sent + there + origin)
-		c.Observe(topology.MakeID(1, 1), sent, sent+there+origin, true)
+		c.Hear(topology.MakeID(1, 1), sent, &Report{Time: sent + there + origin, Agreed: true})
 		next := max(arrival, sent+Interval)
 		c.Advance(next, next+origin)
-		c.Steer(0, 0, true)
+		c.Steer(Neighbourhood{Reference: true})
 	}
 	return c.Now() - c.mono - origin
 }

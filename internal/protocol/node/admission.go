@@ -47,7 +47,7 @@ func (n *Node) Admit(t *token.Token) error {
 // be the clock that is wrong, having begun again from slow wall clocks.
 func (n *Node) whyAhead(t *token.Token) error {
 	switch {
-	case !n.sureOfTime():
+	case !n.sureOfTime() || n.clock.MayBeBehind(t.Now):
 		return errAhead
 	case n.env.Era != 0 && t.Era != n.env.Era:
 		return errLost

@@ -19,7 +19,7 @@ func (n *Node) serving() bool { return slices.ContainsFunc(n.replicas, (*replica
 // times in its journals or else refounds, and every other region is in touch.
 func (n *Node) sureOfTime() bool {
 	for r := range stamp.Region(stamp.MaxRegions) {
-		if r != n.home && n.env.Map.Live(r) && n.env.Cut[r] < n.env.Now-inTouch {
+		if age := n.env.Now - n.env.Cut[r]; r != n.home && n.env.Map.Live(r) && (age > inTouch || age < -replica.MaxLead) {
 			return false
 		}
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -30,7 +31,7 @@ func TestAnEraFromTheFutureSettles(t *testing.T) {
 		for range 5 {
 			for _, pair := range [][2]*Node{{teller, hearer}, {hearer, teller}} {
 				from := pair[0].env
-				pair[1].hearEra(&wire.Ping{Time: from.Now, Era: from.Era, Agreed: true})
+				pair[1].hearEra(&wire.Ping{Report: clock.Report{Time: from.Now, Agreed: true}, Era: from.Era})
 			}
 		}
 		if teller.env.Era != c.want || hearer.env.Era != c.want {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 
@@ -28,15 +29,22 @@ func (n *Node) Replay(batch []byte) error {
 		if err != nil {
 			return err
 		}
+		batch = rest
+		if recalled, ok := m.(*wire.WallError); ok {
+			n.clock.RecallWallError(recalled.Lead)
+			n.upgrade.over = true
+			continue
+		}
+		n.upgradeJournalled(m)
 		if err := s.Replay(m); err != nil {
 			return err
 		}
-		batch = rest
 	}
 	return nil
 }
 
-// nextJournalled decodes the first frame of batch, and adds its replica if need be.
+// nextJournalled decodes the first frame of batch, and adds its replica if it
+// belongs to one that is new.
 func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message, rest []byte, err error) {
 	shard, m, rest, err := n.reader.Next(batch)
 	if err != nil {
@@ -44,6 +52,9 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 	}
 	if int(shard) >= len(n.replicaOf) {
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
+	}
+	if _, ok := m.(*wire.WallError); ok {
+		return nil, m, rest, nil
 	}
 	if s = n.replicaOf[shard]; s == nil {
 		s = n.addReplica(shard)
@@ -89,6 +100,7 @@ func (n *Node) CheckpointBytes() int64 {
 // BeginCheckpoint starts to write the node's whole state to the journal again.
 // Take the journal, start a new segment, and call this, with nothing between.
 func (n *Node) BeginCheckpoint() {
+	n.env.Journal.Put(0, cmp.Or(n.wallError, &wire.WallError{}))
 	for _, s := range n.replicas {
 		s.BeginCheckpoint()
 	}

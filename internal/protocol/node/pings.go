@@ -16,15 +16,42 @@ type pings struct {
 	// toldEra and toldSealed are what other nodes were last told of.
 	toldEra    stamp.Time
 	toldSealed uint8
+	// wallError is as last journalled, or nil if this run has not.
+	wallError *wire.WallError
+	upgrade   upgrade
 	quorumCheck
 }
 
 // inTouch is how old the last word from a neighbour or another region may be.
+// It is less than clock.WaitForRegions.
 const inTouch = 4 * clock.Interval
 
+// wallErrorStep is the least change of the wall clock's error that is journalled.
+const wallErrorStep = 250 * ms
+
+func (n *Node) neighbourhood() clock.Neighbourhood {
+	around := clock.Neighbourhood{Region: n.home, Near: n.near}
+	_, _, around.Reference = n.env.Map.Group(n.home, 0).Find(n.env.Self)
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if r != n.home && n.env.Map.Group(r, 0) != (topology.Group{}) {
+			around.Others |= 1 << r
+		}
+	}
+	return around
+}
+
+// journalWallError lets a restart allow for a wall clock that is known to be wrong.
+func (n *Node) journalWallError() {
+	lead := n.clock.WallError()
+	if last := n.wallError; last == nil || max(lead-last.Lead, last.Lead-lead) > wallErrorStep {
+		n.wallError = &wire.WallError{Lead: lead}
+		n.env.Journal.Put(0, n.wallError)
+		n.env.Promised = true
+	}
+}
+
 func (n *Node) tickClock() {
-	_, _, reference := n.env.Map.Group(n.home, 0).Find(n.env.Self)
-	n.clock.Steer(n.home, n.near, reference)
+	n.clock.Steer(n.neighbourhood())
 	n.followClock()
 	n.tickQuorumCheck()
 	if n.env.Mono < n.pingAt {
@@ -56,10 +83,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 			n.servingAt = n.env.Mono
 		}
 	}
-	if n.clock.NotBefore(m.Least); m.Agreed {
-		n.clock.Adopt(m.Time)
-	}
-	n.clock.Observe(from, stamp.Time(m.Sent), m.Time, m.Agreed)
+	n.clock.Hear(from, stamp.Time(m.Sent), &m.Report)
 	if n.followClock() {
 		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
 	}
@@ -68,7 +92,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 
 func (n *Node) pong(sent uint64) *wire.Ping {
 	return &wire.Ping{
-		Sent: sent, Time: n.env.Now, Agreed: n.clock.Agreed(), Least: n.clock.Least(),
+		Sent: sent, Report: n.clock.Report(),
 		Era: n.env.Era, Sealed: n.env.Sealed, Serving: n.serving(), MapVersion: n.mapVersion(),
 	}
 }
@@ -76,6 +100,9 @@ func (n *Node) pong(sent uint64) *wire.Ping {
 // followClock takes up a correction of the clock, and reports whether it leapt.
 func (n *Node) followClock() (leapt bool) {
 	n.env.Now = n.clock.Now()
+	if n.clock.Agreed() {
+		n.journalWallError()
+	}
 	if !n.clock.Leapt() {
 		return false
 	}

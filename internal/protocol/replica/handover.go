@@ -55,6 +55,10 @@ func (s *Replica) dropSilentCopiers() {
 
 func (s *Replica) beingCopied() bool { return len(s.copiers) > 0 }
 
+func (s *Replica) copiedBy(node topology.NodeID) bool {
+	return slices.ContainsFunc(s.copiers, func(c copier) bool { return c.node == node })
+}
+
 // spareThrough returns how far each log may be dropped without cutting off a
 // replica that is in touch and keeps up.
 func (s *Replica) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {

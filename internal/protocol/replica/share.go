@@ -21,6 +21,10 @@ func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 	if s.env.Mono >= sub.standbyTill || carrier == s.id.Replica || s.env.Mono-s.peers[carrier].heard > silence || !s.direct(sub) {
 		return false
 	}
+	// Its peers may be waiting for the very replica that has copied from here.
+	if s.copiedBy(sub.node) {
+		return false
+	}
 	var bytes int64
 	for j, entries := range lacking {
 		if l := &s.local().logs[j]; len(entries) > 0 && entries[0].From <= sub.missedTill {

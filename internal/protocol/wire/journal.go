@@ -79,3 +79,14 @@ func (m *Meta) walk(c *codec) {
 type Cleared struct{}
 
 func (*Cleared) walk(*codec) {}
+
+// WallError records how far the node's wall clock is ahead of cluster time. It belongs
+// to no shard.
+type WallError struct{ Lead stamp.Time }
+
+func (m *WallError) walk(c *codec) {
+	bits := uint64(m.Lead)
+	c.fixed(&bits)
+	m.Lead = stamp.Time(bits)
+	c.require(m.Lead > -stamp.Never/2 && m.Lead < stamp.Never/2)
+}

@@ -21,6 +21,7 @@ const (
 	kindPing
 	kindReach
 	kindCut
+	kindWallError
 	kinds
 )
 
@@ -41,6 +42,7 @@ var makers = [kinds]func() Message{
 	kindReply:     func() Message { return new(Reply) },
 	kindPing:      func() Message { return new(Ping) },
 	kindReach:     func() Message { return new(Reach) },
+	kindWallError: func() Message { return new(WallError) },
 	kindCut:       func() Message { return new(Cut) },
 }
 
@@ -61,3 +63,4 @@ func (*Reply) kind() kind     { return kindReply }
 func (*Ping) kind() kind      { return kindPing }
 func (*Reach) kind() kind     { return kindReach }
 func (*Cut) kind() kind       { return kindCut }
+func (*WallError) kind() kind { return kindWallError }

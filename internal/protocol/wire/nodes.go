@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -12,11 +13,7 @@ type Ping struct {
 	// Sent is the asker's monotonic clock, and comes back in the answer. It is
 	// zero if nobody asked.
 	Sent uint64
-	Time stamp.Time
-	// Agreed says that Time is no longer just the node's own wall clock.
-	Agreed bool
-	// Least is a time that the answerer's journal shows cluster time to have passed.
-	Least stamp.Time
+	clock.Report
 	// Era is the latest loss of data that the sender has heard of.
 	Era stamp.Time
 	// Sealed has a bit for each retired region whose writes it no longer waits for.
@@ -32,6 +29,9 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Time)
 	c.flags(&m.Agreed, &m.Serving)
 	c.time(&m.Least)
+	c.time(&m.Estimate)
+	c.time(&m.Wall)
+	c.time(&m.RegionWall)
 	c.time(&m.Era)
 	small(c, &m.Sealed, 1<<stamp.MaxRegions)
 	c.uint(&m.MapVersion)

@@ -1,0 +1,98 @@
+package clock
+
+import (
+	"math/bits"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A monotonic clock stands still while its machine is suspended. If all machines
+// were, only the wall clocks know how much time has passed. So cluster time leaps
+// to them once they all lead it: a single one, or a single region's, moves nothing.
+
+const (
+	// behindWalls is the lead of every wall clock from which cluster time leaps.
+	// It is less than the lead at which a right client's ID is refused.
+	behindWalls = 200 * stamp.Millisecond
+	// wallLife is how long a neighbour that has fallen silent keeps its say.
+	wallLife = 10 * stamp.Second
+	// longestWay is about the longest one-way delay between regions.
+	longestWay = 125 * stamp.Millisecond
+)
+
+// wallReading is a neighbour's Wall, or for one in another region its RegionWall,
+// as an offset from the monotonic clock. It errs early, by the delay.
+type wallReading struct{ at, offset stamp.Time }
+
+func (c *Clock) hearWalls(node topology.NodeID, r *Report) {
+	wall := r.Wall
+	if node.Region() != c.around.Region {
+		wall = r.RegionWall
+	}
+	if wall != 0 {
+		c.walls[node] = wallReading{at: c.mono, offset: wall - c.mono}
+	}
+}
+
+// earliestWall returns the earliest wall clock known of each region in the mask, as
+// one offset, with how many nodes and which regions that stands for.
+func (c *Clock) earliestWall(regions uint8) (offset stamp.Time, nodes int, heard uint8) {
+	offset = stamp.Never
+	for node, r := range c.walls {
+		if bit := uint8(1) << node.Region(); regions&bit != 0 && c.mono-r.at < wallLife {
+			offset, nodes, heard = min(offset, r.offset), nodes+1, heard|bit
+		}
+	}
+	return offset, nodes, heard
+}
+
+// awaitsSilent reports whether neighbours that are unheard may only be slow to connect.
+func (c *Clock) awaitsSilent() bool { return c.mono-c.started < wallLife }
+
+// regionWall returns the earliest wall clock among this node's and its neighbours'
+// in the region, or zero if too few are known.
+func (c *Clock) regionWall() stamp.Time {
+	offset, nodes, _ := c.earliestWall(1 << c.around.Region)
+	if nodes == 0 || nodes < c.around.Near && c.awaitsSilent() {
+		return 0
+	}
+	return min(c.wall, c.mono+offset)
+}
+
+// catchUp leaps to the wall clocks if all that are known lead cluster time, and those
+// are of most regions.
+func (c *Clock) catchUp() {
+	offset, _, heard := c.earliestWall(c.around.Others)
+	most := 2*(bits.OnesCount8(heard)+1) > bits.OnesCount8(c.around.Others)+1
+	if !most || heard != c.around.Others && c.awaitsSilent() {
+		return
+	}
+	if wall := min(c.regionWall(), c.mono+offset+longestWay); wall-c.Now() > behindWalls {
+		c.Adopt(wall)
+	}
+}
+
+// WallError returns how far the wall clock is ahead of cluster time.
+func (c *Clock) WallError() stamp.Time { return c.wall - c.Now() }
+
+// RecallWallError takes the last WallError from before a restart. Start keeps it.
+func (c *Clock) RecallWallError(err stamp.Time) { c.recalledError = err }
+
+// estimate returns the wall clock less its error before the restart, unless the
+// journals show that it has been put right since.
+func (c *Clock) estimate() stamp.Time {
+	if corrected := c.wall - c.recalledError; !c.refuted(corrected - c.mono) {
+		return corrected
+	}
+	return c.wall
+}
+
+// refuted reports whether the journals show an offset to be too early.
+func (c *Clock) refuted(offset stamp.Time) bool { return offset < c.least-stamp.Second }
+
+// MayBeBehind reports whether the wall clock has lately leapt to about t or beyond.
+// The machine may then have been suspended, and t be the others' cluster time.
+func (c *Clock) MayBeBehind(t stamp.Time) bool {
+	return c.mono < c.wallLeaptUntil && t < c.wall+stamp.Second
+}
