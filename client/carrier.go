@@ -36,6 +36,9 @@ func Inject(ctx context.Context, message Carrier) error {
 
 // Extract returns a context that continues the session of an incoming message.
 // It fails with ErrNoToken or ErrBadToken, and never starts a new session.
+//
+// While a request is being served, the message joins the request's session, so
+// that the response covers what is done with the returned context.
 func Extract(ctx context.Context, message Carrier) (context.Context, error) {
 	var values []string
 	if repeatable, ok := message.(interface{ Values(string) []string }); ok {
@@ -43,11 +46,62 @@ func Extract(ctx context.Context, message Carrier) (context.Context, error) {
 	} else if value := message.Get(Header); value != "" {
 		values = []string{value}
 	}
+	if before, ok := arrivalIn(ctx); ok && before.request {
+		if err := before.session.MergeHeader(values); err != nil {
+			return nil, err
+		}
+		return ctx, nil
+	}
 	s := NewSession()
 	if err := s.MergeHeader(values); err != nil {
 		return nil, err
 	}
-	return WithSession(ctx, s), nil
+	return arrival{session: s}.bind(ctx), nil
+}
+
+// Accept is for middleware that serves a request, and answers with the token of
+// the returned session. The values are those of the request's Header. It fails
+// with ErrBadToken, or with ErrNoToken if there are none and this is no entry point.
+//
+// A request has one session, however many layers accept it or extract from it.
+func Accept(ctx context.Context, values []string, entryPoint bool) (context.Context, *Session, error) {
+	s := NewSession()
+	if before, ok := arrivalIn(ctx); ok {
+		s = before.session
+	}
+	if len(values) > 0 || !entryPoint {
+		if err := s.MergeHeader(values); err != nil {
+			return nil, nil, err
+		}
+	}
+	return arrival{session: s, request: true}.bind(ctx), s, nil
+}
+
+// InRequest reports whether the session in ctx is one that Accept returned.
+func InRequest(ctx context.Context) bool {
+	before, ok := arrivalIn(ctx)
+	return ok && before.request
+}
+
+// arrival marks a session that came with a message or a request. Other sessions in
+// a context, such as a consumer's own, outlive the task and must not be joined:
+// one token that gets LOST would then fail every later task.
+type arrival struct {
+	session *Session
+	request bool // a response will carry its token
+}
+
+type arrivalKey struct{}
+
+func (a arrival) bind(ctx context.Context) context.Context {
+	return WithSession(context.WithValue(ctx, arrivalKey{}, a), a.session)
+}
+
+// arrivalIn returns the last arrival, unless WithSession has since chosen another session.
+func arrivalIn(ctx context.Context) (arrival, bool) {
+	a, ok := ctx.Value(arrivalKey{}).(arrival)
+	current, err := SessionFrom(ctx)
+	return a, ok && err == nil && a.session == current
 }
 
 // MergeHeader merges the values of a Header, which a proxy may have repeated or

@@ -2,8 +2,8 @@
 // metadata of each call and back in its trailer.
 //
 // Pass ServerOptions to grpc.NewServer, and DialOptions to grpc.NewClient. A
-// stream carries the token when it opens and when it ends; a message that must
-// carry one of its own needs a field for it.
+// stream carries the token when it opens, with the server's first message, and
+// when it ends; another message that must carry one needs a field for it.
 package wpgrpc
 
 import (
@@ -13,10 +13,12 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -37,22 +39,25 @@ func ServerOptions(entryPoints ...string) []grpc.ServerOption {
 type entries []string
 
 // serve runs a handler in the session of the incoming call.
-func (e entries) serve(ctx context.Context, method string, handler func(context.Context) error) error {
-	session := client.NewSession()
-	err := session.MergeHeader(metadata.ValueFromIncomingContext(ctx, client.Header))
+func (e entries) serve(ctx context.Context, method string, handler func(context.Context, *client.Session) error) error {
 	service := method[:strings.LastIndexByte(method, '/')+1]
 	entry := slices.Contains(e, method) || slices.Contains(e, service)
-	if err != nil && (!entry || !errors.Is(err, client.ErrNoToken)) {
+	ctx, session, err := client.Accept(ctx, metadata.ValueFromIncomingContext(ctx, client.Header), entry)
+	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "%s: %v", method, err)
 	}
-	err = handler(client.WithSession(ctx, session))
-	// This fails only if the call is already over, and nobody hears the answer.
-	_ = grpc.SetTrailer(ctx, metadata.Pairs(client.Header, session.Export()))
-	return err
+	// This runs in a panic too, which another interceptor may answer. It fails only
+	// if the call is already over, and nobody hears the answer.
+	defer func() { _ = grpc.SetTrailer(ctx, tokenOf(session)) }()
+	return handler(ctx, session)
+}
+
+func tokenOf(session *client.Session) metadata.MD {
+	return metadata.Pairs(client.Header, session.Export())
 }
 
 func (e entries) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
-	err = e.serve(ctx, info.FullMethod, func(ctx context.Context) error {
+	err = e.serve(ctx, info.FullMethod, func(ctx context.Context, _ *client.Session) error {
 		response, err = handler(ctx, request)
 		return err
 	})
@@ -60,35 +65,78 @@ func (e entries) unary(ctx context.Context, request any, info *grpc.UnaryServerI
 }
 
 func (e entries) stream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	return e.serve(stream.Context(), info.FullMethod, func(ctx context.Context) error {
-		return handler(service, serverStream{stream, ctx})
+	return e.serve(stream.Context(), info.FullMethod, func(ctx context.Context, session *client.Session) error {
+		return handler(service, &serverStream{ServerStream: stream, ctx: ctx, session: session})
 	})
 }
 
+// serverStream puts the token in the header too, for a caller that acts on the
+// first message, or never reads to the end.
 type serverStream struct {
 	grpc.ServerStream
-	ctx context.Context
+	ctx     context.Context
+	session *client.Session
+	begun   sync.Once
 }
 
-func (s serverStream) Context() context.Context { return s.ctx }
+func (s *serverStream) Context() context.Context { return s.ctx }
 
-// DialOptions returns interceptors that send the token of the session in each
+func (s *serverStream) begin() {
+	// This fails only if the header has gone another way. The trailer still follows.
+	s.begun.Do(func() { _ = s.SetHeader(tokenOf(s.session)) })
+}
+
+func (s *serverStream) SendHeader(header metadata.MD) error {
+	s.begin()
+	return s.ServerStream.SendHeader(header)
+}
+
+func (s *serverStream) SendMsg(message any) error {
+	s.begin()
+	return s.ServerStream.SendMsg(message)
+}
+
+// DialOptions returns options that send the token of the session in each
 // call's context, and merge the one that comes back. Parallel calls may share a
 // session.
 //
 // A call whose context has no session fails with client.ErrNoSession. One that
 // succeeds with no token coming back fails with client.ErrNoToken.
 func DialOptions() []grpc.DialOption {
-	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(callUnary), grpc.WithChainStreamInterceptor(callStream)}
+	return []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(callUnary), grpc.WithChainStreamInterceptor(callStream), grpc.WithStatsHandler(attempts{}),
+	}
 }
 
-func outgoing(ctx context.Context) (context.Context, *client.Session, error) {
+// attempts carries the token there and back on each attempt of a call. gRPC retries
+// beneath the interceptors, and an attempt that failed may have written.
+type attempts struct{}
+
+func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 	session, err := client.SessionFrom(ctx)
 	if err != nil {
-		return nil, nil, err
+		return ctx // one of gRPC's own calls, such as a health check
 	}
-	return metadata.AppendToOutgoingContext(ctx, client.Header, session.Export()), session, nil
+	return metadata.AppendToOutgoingContext(ctx, client.Header, session.Export())
 }
+
+func (attempts) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	var received metadata.MD
+	switch event := event.(type) {
+	case *stats.InHeader:
+		received = event.Header
+	case *stats.InTrailer:
+		received = event.Trailer
+	default:
+		return
+	}
+	if session, err := client.SessionFrom(ctx); err == nil {
+		_ = session.MergeHeader(received.Get(client.Header)) // finish reports a missing or bad token
+	}
+}
+
+func (attempts) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (attempts) HandleConn(context.Context, stats.ConnStats)                       {}
 
 // finish merges the trailer of a call that ended with outcome. A failed call
 // may have written too, but its own error matters more than a missing token.
@@ -101,7 +149,7 @@ func finish(session *client.Session, trailer metadata.MD, outcome error) error {
 }
 
 func callUnary(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-	ctx, session, err := outgoing(ctx)
+	session, err := client.SessionFrom(ctx)
 	if err != nil {
 		return err
 	}
@@ -111,7 +159,7 @@ func callUnary(ctx context.Context, method string, request, response any, conn *
 }
 
 func callStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	ctx, session, err := outgoing(ctx)
+	session, err := client.SessionFrom(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -11,14 +11,14 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/felixge/httpsnoop"
-
 	"github.com/waypoint-cache/waypoint/client"
 )
 
 // Handler gives each request's context the caller's session, and answers with
-// the session's token as it stands when the response begins. So finish the
-// cache calls that the caller must see before writing the response.
+// the session's token, joined with any that next put in the response, as a
+// reverse proxy does. A response of up to 4 KiB that is not flushed covers all
+// that next did. Any other has the token as it stood when the response began,
+// and the final one in a trailer, unless it has a Content-Length in HTTP/1.
 //
 // A request with a bad token, or with none, gets 400 Bad Request. Only one that
 // matches an entry point, a pattern as for http.ServeMux, may come without a
@@ -29,70 +29,37 @@ func Handler(next http.Handler, entryPoints ...string) http.Handler {
 		entries.Handle(pattern, next)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		session := client.NewSession()
-		err := session.MergeHeader(r.Header.Values(client.Header))
+		tokens := r.Header.Values(client.Header)
+		ctx, session, err := client.Accept(r.Context(), tokens, len(tokens) == 0 && matches(entries, r))
 		if errors.Is(err, client.ErrNoToken) {
-			if _, pattern := entries.Handler(r); pattern != "" {
-				err = nil
-			} else {
-				err = fmt.Errorf("%w, and this is no entry point; send the task's token", err)
-			}
+			err = fmt.Errorf("%w, and this is no entry point; send the task's token", err)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		reply := &reply{header: w.Header(), session: session}
-		next.ServeHTTP(reply.wrap(w), r.WithContext(client.WithSession(r.Context(), session)))
-		reply.begin()
+		reply := &reply{w: w, session: session}
+		defer reply.end() // also in a panic, which other middleware may answer
+		next.ServeHTTP(reply.writer(), r.WithContext(ctx))
 	})
 }
 
-// reply sets the token at the last moment before the response's header is sent.
-type reply struct {
-	header  http.Header
-	session *client.Session
-	begun   bool
-}
-
-func (r *reply) begin() {
-	if !r.begun {
-		r.begun = true
-		r.header.Set(client.Header, r.session.Export())
-	}
-}
-
-func (r *reply) wrap(w http.ResponseWriter) http.ResponseWriter {
-	return httpsnoop.Wrap(w, httpsnoop.Hooks{
-		WriteHeader: func(next httpsnoop.WriteHeaderFunc) httpsnoop.WriteHeaderFunc {
-			return func(code int) {
-				if code >= http.StatusOK {
-					r.begin()
-				}
-				next(code)
-			}
-		},
-		Write: func(next httpsnoop.WriteFunc) httpsnoop.WriteFunc {
-			return func(b []byte) (int, error) { r.begin(); return next(b) }
-		},
-		ReadFrom: func(next httpsnoop.ReadFromFunc) httpsnoop.ReadFromFunc {
-			return func(src io.Reader) (int64, error) { r.begin(); return next(src) }
-		},
-		Flush: func(next httpsnoop.FlushFunc) httpsnoop.FlushFunc {
-			return func() { r.begin(); next() }
-		},
-	})
+func matches(mux *http.ServeMux, r *http.Request) bool {
+	_, pattern := mux.Handler(r)
+	return pattern != ""
 }
 
 // Transport sends the token of the session in each request's context, and
 // merges the response's token into that session. Parallel requests may share a
-// session. Use it only for services that carry the token.
+// session. Use it only for services that carry the token. The token in a
+// trailer is merged when the body has been read to its end.
 //
 // A request whose context has no session fails with client.ErrNoSession. A 2xx
 // response without a token fails with client.ErrNoToken, since the caller could
 // miss what the service wrote. Other responses may come from a proxy, and pass.
 type Transport struct {
-	// Base makes the requests; nil means http.DefaultTransport.
+	// Base makes the requests; nil means http.DefaultTransport. A transport that
+	// retries belongs around this one, so that each attempt carries the token.
 	Base http.RoundTripper
 }
 
@@ -115,9 +82,34 @@ func (t Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	err = session.MergeHeader(response.Header.Values(client.Header))
-	if err == nil || errors.Is(err, client.ErrNoToken) && response.StatusCode/100 != 2 {
-		return response, nil
+	mayLackToken := response.StatusCode/100 != 2
+	if err != nil && (!mayLackToken || !errors.Is(err, client.ErrNoToken)) {
+		_ = response.Body.Close()
+		return nil, fmt.Errorf("in the response (%s): %w", response.Status, err)
 	}
-	_ = response.Body.Close()
-	return nil, fmt.Errorf("in the response (%s): %w", response.Status, err)
+	// After a switch of protocols the body is the connection, and must stay writable.
+	if response.StatusCode != http.StatusSwitchingProtocols && response.Body != nil {
+		response.Body = trailedBody{response.Body, response, session}
+	}
+	return response, nil
+}
+
+// trailedBody merges the token in a response's trailer at the end of its body.
+type trailedBody struct {
+	io.ReadCloser
+	response *http.Response
+	session  *client.Session
+}
+
+func (b trailedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	if tokens := b.response.Trailer.Values(client.Header); len(tokens) > 0 {
+		if err := b.session.MergeHeader(tokens); err != nil {
+			return n, fmt.Errorf("in the trailer: %w", err)
+		}
+	}
+	return n, err
 }

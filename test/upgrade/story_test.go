@@ -74,7 +74,9 @@ func (s *story) writeEveryKind(phase string) {
 	s.eachKey(phase+":fill-withdrawn", s.raceFill)
 	s.fault("heal")
 	eventually(s.t, "the release holds what is expected", func() bool {
-		return !slices.ContainsFunc(s.expected, func(want expectation) bool { return want.check(e, want.Token) != nil || want.check(w, want.Token) != nil })
+		return !slices.ContainsFunc(s.expected, func(want expectation) bool {
+			return want.check(e, want.Token) != nil || want.check(w, want.Token) != nil
+		})
 	})
 }
 

@@ -80,11 +80,12 @@ func (v *verdict) print(out io.Writer) (held bool) {
 	held = true
 	for p, f := range v {
 		word := "held"
-		if f.broken > 0 {
+		switch {
+		case f.broken > 0:
 			word, held = "BROKEN", false
-		} else if f.inconclusive {
+		case f.inconclusive:
 			word, held = "INCONCLUSIVE", false
-		} else if f.checked == 0 {
+		case f.checked == 0:
 			word, held = "NOT CHECKED", false
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d %s\t%s\n", wording[p][0], word, f.broken, f.checked, wording[p][1], f.remark)
