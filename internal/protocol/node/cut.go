@@ -73,7 +73,7 @@ func (n *Node) reportReach() {
 // starved of these regions' writes.
 func (n *Node) gatherReach(i int, starved uint8) {
 	m := &n.reach
-	*m = wire.Reach{Shards: m.Shards[:0], Starved: starved}
+	*m = wire.Reach{Shards: m.Shards[:0], Starved: starved, Overflowing: n.env.Overflowing}
 	for _, s := range n.replicas {
 		if s.Index() != i || s.Stranded() || s.Starved() != starved {
 			continue

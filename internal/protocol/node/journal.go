@@ -92,7 +92,8 @@ func (n *Node) CheckpointBytes() int64 {
 	bytes := n.env.Arena.Bytes()
 	for _, s := range n.replicas {
 		_, unsettled := s.HeapBytes()
-		bytes += unsettled
+		_, spilled := s.SpilledBytes()
+		bytes += unsettled + spilled
 	}
 	return bytes
 }

@@ -59,6 +59,7 @@ func (n *Node) Tick() {
 		n.measureMemory()
 	}
 	n.paceCopies()
+	env.RefillCredit = replica.RefillPerTick
 	for r, at := range n.retiredAt {
 		if at != 0 && env.Mono-at > sealAfter {
 			env.Sealed |= 1 << r

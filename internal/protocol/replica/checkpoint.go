@@ -3,14 +3,13 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // checkpoint journals a replica's whole state in steps, so that what came before can go:
 // first the entries that were unsettled when it began, and then the settled records.
 type checkpoint struct {
 	checkpointing  bool
-	checkpointWalk mvcc.Walk
+	checkpointWalk unsettledWalk
 	checkpointAt   uint64
 }
 
@@ -54,7 +53,7 @@ func (s *Replica) replayState(m *wire.State) {
 func (s *Replica) BeginCheckpoint() {
 	s.saveMeta()
 	s.journalUncommitted()
-	s.checkpoint = checkpoint{checkpointing: true, checkpointWalk: s.store.Walk()}
+	s.checkpoint = checkpoint{checkpointing: true, checkpointWalk: s.walkUnsettled(allOrigins)}
 }
 
 // journalUncommitted journals the end of the own log again, a step's worth to a frame.

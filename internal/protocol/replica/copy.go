@@ -186,7 +186,7 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 
 func (s *Replica) holdsData() bool {
 	keys, unsettled, _ := s.store.Sizes()
-	return keys+unsettled > 0 || s.local().epoch != 0
+	return keys+unsettled > 0 || !s.spilled.Empty() || s.local().epoch != 0
 }
 
 // unsettle turns another region's settled records into entries that depend on
@@ -224,7 +224,7 @@ func (s *Replica) merge(step *wire.State) {
 	s.stable, s.purged = max(s.stable, step.Purged), max(s.purged, step.Purged)
 	for _, e := range step.Entries {
 		// Replicas that copy from each other would otherwise double these each time.
-		if !s.store.Has(e) {
+		if !s.store.Has(e) && !s.spilled.Has(e) {
 			s.admit(e)
 		}
 	}

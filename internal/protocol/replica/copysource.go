@@ -23,10 +23,10 @@ const (
 func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
 	state := s.newState()
 	state.Step, state.Cursor = m.Step, m.Cursor
-	var walk mvcc.Walk
+	var walk unsettledWalk
 	level := true
 	if m.Life == 0 {
-		walk, state.Cursor = s.store.Walk(), unscanned
+		walk, state.Cursor = s.walkUnsettled(m.Origins), unscanned
 	} else {
 		c := s.copierOf(from, m.Origins)
 		if m.Life != s.life || !s.logsReach(m) || c == nil && m.Cursor == unscanned {
@@ -83,7 +83,7 @@ func (s *Replica) addLogged(state *wire.State, m *wire.Copy) (level bool) {
 }
 
 // addStored adds the next part of the store to state, and moves its cursor.
-func (s *Replica) addStored(state *wire.State, walk *mvcc.Walk, m *wire.Copy) {
+func (s *Replica) addStored(state *wire.State, walk *unsettledWalk, m *wire.Copy) {
 	bytes, cursor := m.Bytes, state.Cursor
 	if cursor == unscanned {
 		bytes, cursor = walkInto(state, walk, bytes, m.Origins), 0
@@ -102,7 +102,7 @@ func (s *Replica) addStored(state *wire.State, walk *mvcc.Walk, m *wire.Copy) {
 
 // walkInto adds about so many bytes of the walk's entries to state, from the regions
 // that have a bit in origins.
-func walkInto(state *wire.State, walk *mvcc.Walk, bytes int, origins uint8) (left int) {
+func walkInto(state *wire.State, walk *unsettledWalk, bytes int, origins uint8) (left int) {
 	for !walk.Done() {
 		bytes -= skipBytes
 		walk.Step(func(e *mvcc.Entry) {

@@ -40,6 +40,7 @@ type Env struct {
 	// LogBytes caps each replica's logs, and CopyCredit is how many bytes of state
 	// the replicas may ask for now. SourceCredit is how many they may give.
 	LogBytes, CopyCredit, SourceCredit int64
+	Spilling
 	// ShareBytes is each replica's part of Tuning.ShareBytes.
 	ShareBytes int64
 	// Evict, if set, picks values to drop, and EvictBytes says how much of them
@@ -110,6 +111,10 @@ type Tuning struct {
 	LogBytes int64
 	// CompactAfter is the absence after which replaced entries are skipped.
 	CompactAfter stamp.Time
+	// Entries that wait for a cut that is over SpillAfter behind go to disk, once
+	// they take SpillBytes of the node's memory, or their share of its limit.
+	SpillAfter stamp.Time
+	SpillBytes int64
 	// BacklogStep is how many entries of a backlog are looked at in one go.
 	BacklogStep int
 	// ShareBytes is the size of a node's backlog for one region, in memory, from

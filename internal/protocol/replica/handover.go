@@ -6,7 +6,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // How a copy hands over to a stream, however small the logs are.
@@ -23,7 +22,7 @@ type copier struct {
 	finished bool
 	servedAt stamp.Time
 	// walk has the unsettled entries that it is yet to be sent.
-	walk mvcc.Walk
+	walk unsettledWalk
 }
 
 // copierOf returns the record of node's copy of some regions, or nil.
@@ -37,7 +36,7 @@ func (s *Replica) copierOf(node topology.NodeID, origins uint8) *copier {
 }
 
 // noteCopier remembers where the step that node is being sent ends.
-func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.State, walk mvcc.Walk) {
+func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.State, walk unsettledWalk) {
 	c := copier{node: node, origins: origins, finished: step.Cursor == 0, servedAt: s.env.Mono, walk: walk}
 	for r := range c.held {
 		c.held[r] = step.Marks[r].Held

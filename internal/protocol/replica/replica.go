@@ -14,6 +14,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/spill"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -52,6 +53,7 @@ type Replica struct {
 	copying
 	salvaging
 	upkeep
+	spilling
 	durable
 	replaying
 	checkpoint
@@ -88,6 +90,8 @@ func New(env *Env, shard keyspace.Shard) *Replica {
 // forget drops all data, and the standing that came with it.
 func (s *Replica) forget() {
 	s.store.Clear()
+	s.spilled.Clear()
+	s.spilling = spilling{spilled: spill.New(s.env.Scratch, &s.env.buffers)}
 	s.spoilt, s.salvaging = nil, salvaging{}
 	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
 	for r := range s.origins {

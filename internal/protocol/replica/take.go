@@ -79,14 +79,13 @@ func (s *Replica) take(r stamp.Region, j int, run *wire.Run) bool {
 
 // admit makes a committed entry known to reads.
 func (s *Replica) admit(e *mvcc.Entry) {
-	s.store.Add(e)
+	s.hold(e)
 	s.admitted++
 	s.batch++
 	s.newest.Raise(e.Origin, e.Safe)
 	if e.Origin == s.home {
 		s.commits++
 	}
-	s.withdrawSpoilt(e)
 }
 
 // TakeCommits returns how many of its own group's writes the replica has admitted

@@ -15,6 +15,8 @@ type upkeep struct {
 	admitted int
 	// toSettle is how many entries the next tick settles, unless SettleAhead does.
 	toSettle int
+	// cappedThrough is the stamp of the latest entry that the cap took from the logs.
+	cappedThrough stamp.Time
 
 	// stable is a time up to which every region's writes have settled here.
 	stable stamp.Time
@@ -35,9 +37,6 @@ const (
 	settleShare, minSettle, settleGain = 20, 16, 128
 	// sweepEvery is how long the sweep takes to visit every key.
 	sweepEvery = 60 * stamp.Second
-	// logSlack is how long entries are kept after every neighbour has them,
-	// for a replica that restarts from its journal.
-	logSlack = 100 * ms
 )
 
 func (s *Replica) tickUpkeep() {
@@ -49,11 +48,13 @@ func (s *Replica) tickUpkeep() {
 		s.retireStandIns()
 		s.dropSilentCopiers()
 		s.trimLogs()
+		s.tendSpilled()
 		s.advancePurge()
 		s.sweep()
 	}
 	s.coverWatermark()
 	s.store.Settle(s.toSettle)
+	s.refill()
 	s.toSettle = min(minSettle+s.unsettled()/settleShare, settleGain+2*s.admitted)
 	s.admitted = 0
 }
@@ -89,68 +90,6 @@ func (s *Replica) closeGap() {
 	}
 }
 
-// trimLogs drops the entries that every neighbour has, and any over the cap.
-func (s *Replica) trimLogs() {
-	needed := s.watermark
-	if s.phase == wire.Active {
-		for _, j := range s.others() {
-			needed.Limit(&s.peers[j].progress.Watermark)
-		}
-		for r := range s.remotes {
-			if s.env.Map.Live(r) {
-				needed.Limit(&s.origins[r].far.Watermark)
-				needed[s.home] = min(needed[s.home], s.origins[r].far.Reach)
-			}
-		}
-	} else {
-		needed = stamp.Vector{}
-	}
-	if s.beingCopied() {
-		needed = stamp.Vector{}
-	}
-	s.dropUnneeded(&needed)
-	s.capLogs()
-}
-
-// dropUnneeded drops the committed entries that lie well before needed.
-func (s *Replica) dropUnneeded(needed *stamp.Vector) {
-	for r := range s.origins {
-		for j := range s.origins[r].logs {
-			l := &s.origins[r].logs[j]
-			for len(l.entries) > 0 && l.entries[0].Seq <= l.firm && l.entries[0].Safe <= needed[r]-logSlack {
-				l.dropFirst()
-			}
-		}
-	}
-}
-
-// capLogs drops the oldest entries until the logs fit their cap, but for those
-// that are about to be sent.
-func (s *Replica) capLogs() {
-	bytes, _ := s.HeapBytes()
-	if bytes <= s.env.LogBytes {
-		return
-	}
-	spare := s.spareThrough()
-	for bytes > s.env.LogBytes {
-		var oldest *log
-		for r := range s.origins {
-			for j := range s.origins[r].logs {
-				l := &s.origins[r].logs[j]
-				if l.base < l.firm && len(l.entries) > 0 && l.entries[0].Seq <= spare[r][j] &&
-					(oldest == nil || l.entries[0].From < oldest.entries[0].From) {
-					oldest = l
-				}
-			}
-		}
-		if oldest == nil {
-			return
-		}
-		bytes -= oldest.entries[0].Bytes()
-		oldest.dropFirst()
-	}
-}
-
 func (s *Replica) groupStable() stamp.Time {
 	others := s.others()
 	return min(s.savedStable, s.peers[others[0]].progress.Stable, s.peers[others[1]].progress.Stable)
@@ -164,7 +103,7 @@ func (s *Replica) advancePurge() {
 	if s.phase != wire.Active {
 		return
 	}
-	stable, everywhere := s.store.Horizon[s.home], s.groupStable()
+	stable, everywhere := min(s.store.Horizon[s.home], s.watermark[s.home]), s.groupStable()
 	for r := range s.remotes {
 		if s.env.Map.Live(r) {
 			stable = min(stable, s.store.Horizon[r], s.watermark[r])
@@ -173,7 +112,9 @@ func (s *Replica) advancePurge() {
 			stable = min(stable, s.store.Horizon[r])
 		}
 	}
-	s.stable = max(s.stable, stable)
+	if s.spilled.Empty() {
+		s.stable = max(s.stable, stable)
+	}
 	if everywhere > s.candidateAt+MaxLead {
 		if !s.beingCopied() {
 			s.purged = max(s.purged, s.candidate)
@@ -194,8 +135,8 @@ func (s *Replica) sweep() {
 	if s.env.Full {
 		sweep.Steps = int(stamp.Second / step)
 	}
-	// A copy may hold a lower version that only the tombstone would beat.
-	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing {
+	// A copy, or the disk, may hold a lower version that only the tombstone would beat.
+	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing && s.spilled.Empty() {
 		sweep.Purge = s.purgeLine()
 	}
 	s.env.Counters.Evictions += uint64(s.store.Sweep(sweep))

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// How long the logs keep an entry: until every neighbour has it, within a cap. A
+// neighbour that is silent for longer than the cap allows will have to copy state,
+// and from then on nothing is kept for it.
+
+// logSlack is how long entries are kept after every neighbour has them,
+// for a replica that restarts from its journal.
+const logSlack = 100 * ms
+
+// trimLogs drops the entries that no neighbour needs, and any over the cap.
+func (s *Replica) trimLogs() {
+	if s.phase == wire.Active && !s.beingCopied() {
+		s.dropUnneeded(new(s.heldEverywhere()))
+	}
+	s.capLogs()
+}
+
+// heldEverywhere returns how far all the neighbours that the logs can serve have come.
+func (s *Replica) heldEverywhere() stamp.Vector {
+	held := s.watermark
+	for _, j := range s.others() {
+		if p := &s.peers[j]; !s.pastServing(&p.progress, p.heard) {
+			held.Limit(&p.progress.Watermark)
+		}
+	}
+	for r := range s.remotes {
+		if f := &s.origins[r].feed; s.env.Map.Live(r) && !s.pastServing(&f.far, f.farAt) {
+			held.Limit(&f.far.Watermark)
+			held[s.home] = min(held[s.home], f.far.Reach)
+		}
+	}
+	return held
+}
+
+// pastServing reports whether a neighbour has fallen silent, and the cap has since
+// taken an entry that was made after its last report.
+func (s *Replica) pastServing(last *wire.Progress, heard stamp.Time) bool {
+	return s.env.Mono-heard > stepTimeout && last.Watermark.Max() < s.cappedThrough
+}
+
+// dropUnneeded drops the committed entries that lie well before needed.
+func (s *Replica) dropUnneeded(needed *stamp.Vector) {
+	for r := range s.origins {
+		for j := range s.origins[r].logs {
+			l := &s.origins[r].logs[j]
+			for len(l.entries) > 0 && l.entries[0].Seq <= l.firm && l.entries[0].Safe <= needed[r]-logSlack {
+				l.dropFirst()
+			}
+		}
+	}
+}
+
+// capLogs drops the oldest entries until the logs fit their cap, but for those
+// that are about to be sent.
+func (s *Replica) capLogs() {
+	bytes, _ := s.HeapBytes()
+	if bytes <= s.env.LogBytes {
+		return
+	}
+	spare := s.spareThrough()
+	for bytes > s.env.LogBytes {
+		var oldest *log
+		for r := range s.origins {
+			for j := range s.origins[r].logs {
+				l := &s.origins[r].logs[j]
+				if l.base < l.firm && len(l.entries) > 0 && l.entries[0].Seq <= spare[r][j] &&
+					(oldest == nil || l.entries[0].From < oldest.entries[0].From) {
+					oldest = l
+				}
+			}
+		}
+		if oldest == nil {
+			return
+		}
+		bytes -= oldest.entries[0].Bytes()
+		s.cappedThrough = max(s.cappedThrough, oldest.entries[0].From)
+		oldest.dropFirst()
+	}
+}

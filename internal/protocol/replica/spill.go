@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/spill"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+)
+
+// Which of other regions' entries wait on disk, and how they come back.
+//
+// A replica cannot refuse a write that another region has acknowledged. Nor can it
+// settle one before the cut has passed it, since sessions that follow the cut still
+// read the old value. So after a partition it may have to hold every key twice, or
+// more keys than fit. To the store, a spilled entry is one that has yet to arrive.
+
+// Spilling is what the replicas of a node share for it.
+type Spilling struct {
+	// Scratch takes the entries. Without it, all stay in memory.
+	Scratch *scratch.Space
+	// UnsettledBytes is how much each replica keeps in memory of what waits for a
+	// stalled cut. No more values enter an arena of ArenaBytes.
+	UnsettledBytes, ArenaBytes int64
+	// Overflowing says that so much has been spilled that it must not go on.
+	Overflowing bool
+	// RefillCredit is how much work is left in this tick for taking entries back.
+	RefillCredit int64
+
+	buffers spill.Buffers
+}
+
+// spilling is a replica's own part.
+type spilling struct {
+	spilled spill.Store
+	// spilledDue covers what every entry that was spilled waits for.
+	spilledDue stamp.Vector
+}
+
+const (
+	// RefillPerTick is about a millisecond of work. An entry costs refillCost, and one
+	// more for each refillBytes of it. One that still finds no room costs
+	// respillFactor times that, since it may go round for as long as memory is full.
+	RefillPerTick           = 512
+	refillCost, refillBytes = 1, 4 << 10
+	respillFactor           = 16
+)
+
+// hold puts a committed entry in the store or on disk, and reports whether in the store.
+func (s *Replica) hold(e *mvcc.Entry) (stored bool) {
+	if e.Origin != s.home && s.env.Scratch != nil && (s.awaitsStalledCut(e) || s.lacksRoomFor(e)) {
+		due := spill.Due(e)
+		s.spilledDue.Merge(&due)
+		s.spilled.Add(e)
+		return false
+	}
+	s.keep(e)
+	return true
+}
+
+// keep puts a committed entry in the store.
+func (s *Replica) keep(e *mvcc.Entry) {
+	s.store.Add(e)
+	s.withdrawSpoilt(e)
+}
+
+// awaitsStalledCut reports whether e is over the replica's budget, and cannot settle
+// until a horizon that is far behind has moved.
+func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
+	if _, _, bytes := s.store.Sizes(); bytes < s.env.UnsettledBytes {
+		return false
+	}
+	// During replay there is no clock, and the horizon that counts is yet to come.
+	horizon, stalled := s.spillHorizon(), max(s.env.Now, e.From)-s.env.Tuning.SpillAfter
+	if !s.started {
+		horizon.Merge(&s.later.horizon)
+	}
+	for r, due := range spill.Due(e) {
+		if horizon[r] < min(due, stalled) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksRoomFor reports whether memory is full, and e would take more of it.
+func (s *Replica) lacksRoomFor(e *mvcc.Entry) bool {
+	if s.env.Arena.Bytes() < s.env.ArenaBytes || !mvcc.Live(&e.Record, s.store.Horizon[s.home]) {
+		return false
+	}
+	old, _ := s.store.Find(e.Hash, e.Key, &mvcc.Everything)
+	return old.Version.Less(e.Version) && len(old.Value) < len(e.Value)
+}
+
+// spillHorizon is the horizon, but that nothing waits on disk for a sealed region.
+func (s *Replica) spillHorizon() stamp.Vector {
+	horizon := s.store.Horizon
+	for r := range regionsIn(s.env.Sealed) {
+		horizon[r] = stamp.Never
+	}
+	return horizon
+}
+
+// refill settles spilled entries that the horizon has passed.
+func (s *Replica) refill() {
+	if s.spilled.Empty() {
+		return
+	}
+	horizon, stored := s.spillHorizon(), 0
+	for s.env.RefillCredit > 0 {
+		e := s.spilled.Pop(&horizon)
+		if e == nil {
+			break
+		}
+		cost := refillCost + e.Bytes()/refillBytes
+		if s.hold(e) {
+			stored++
+			s.env.WroteAt = s.env.Mono
+		} else {
+			cost *= respillFactor
+		}
+		s.env.RefillCredit -= cost
+	}
+	s.store.Settle(stored)
+}
+
+// tendSpilled gives back disk. A replica that has no group has no session to protect
+// either, so rather than overflow it settles what it has spilled.
+func (s *Replica) tendSpilled() {
+	if !s.checkpointing && !s.beingCopied() {
+		s.spilled.Trim()
+	}
+	if s.env.Overflowing && s.phase == wire.Active && s.Stranded() {
+		for r, due := range s.spilledDue {
+			s.store.Horizon.Raise(stamp.Region(r), min(due, s.env.Now-2*staleAfter))
+		}
+	}
+}
+
+// findHeld is the store's Find, over the spilled entries too.
+func (s *Replica) findHeld(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry) {
+	record, e := s.store.Find(hash, key, view)
+	if !s.spilled.MayShow(&view.At) {
+		return record, e
+	}
+	if best := s.spilled.Best(hash, key, &view.At, record.Version); best != nil {
+		record, e = best.Record, best
+	}
+	if record.Flags&mvcc.Filled == 0 {
+		return record, e
+	}
+	// A fill is judged against all of its key's writes, which only the store can do.
+	for _, recalled := range s.spilled.Recall(hash) {
+		s.keep(recalled)
+	}
+	return s.store.Find(hash, key, view)
+}
+
+// allUnsettled returns every entry that has not settled, and so reads all that
+// are spilled into memory.
+func (s *Replica) allUnsettled() (entries []*mvcc.Entry) {
+	for walk := s.walkUnsettled(allOrigins); !walk.Done(); {
+		walk.Step(func(e *mvcc.Entry) { entries = append(entries, e) })
+	}
+	return entries
+}
+
+// unsettledWalk visits the entries that were unsettled when it began: those in the
+// store, and then those on disk. The zero unsettledWalk has ended.
+type unsettledWalk struct {
+	stored  mvcc.Walk
+	spilled spill.Walk
+}
+
+// walkUnsettled begins a walk, which may leave out regions with no bit in origins.
+func (s *Replica) walkUnsettled(origins uint8) unsettledWalk {
+	return unsettledWalk{s.store.Walk(), s.spilled.Walk(origins)}
+}
+
+// Done reports whether every entry has had its turn.
+func (w *unsettledWalk) Done() bool { return w.stored.Done() && w.spilled.Done() }
+
+// Step visits a few entries, perhaps none.
+func (w *unsettledWalk) Step(visit func(*mvcc.Entry)) {
+	if !w.stored.Done() {
+		w.stored.Step(visit)
+	} else if e := w.spilled.Next(); e != nil {
+		visit(e)
+	}
+}
+
+// SpilledBytes returns the memory and the disk that the spilled entries take.
+func (s *Replica) SpilledBytes() (memory, disk int64) { return s.spilled.Bytes() }
