@@ -25,23 +25,15 @@ func (s *Replica) trimLogs() {
 func (s *Replica) heldEverywhere() stamp.Vector {
 	held := s.watermark
 	for _, j := range s.others() {
-		if p := &s.peers[j]; !s.pastServing(&p.progress, p.heard) {
-			held.Limit(&p.progress.Watermark)
-		}
+		held.Limit(&s.peers[j].progress.Watermark)
 	}
 	for r := range s.remotes {
-		if f := &s.origins[r].feed; s.env.Map.Live(r) && !s.pastServing(&f.far, f.farAt) {
+		if f := &s.origins[r].feed; s.env.Map.Live(r) {
 			held.Limit(&f.far.Watermark)
 			held[s.home] = min(held[s.home], f.far.Reach)
 		}
 	}
 	return held
-}
-
-// pastServing reports whether a neighbour has fallen silent, and the cap has since
-// taken an entry that was made after its last report.
-func (s *Replica) pastServing(last *wire.Progress, heard stamp.Time) bool {
-	return s.env.Mono-heard > stepTimeout && last.Watermark.Max() < s.cappedThrough
 }
 
 // dropUnneeded drops the committed entries that lie well before needed.
