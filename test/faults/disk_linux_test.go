@@ -56,7 +56,7 @@ func (r *rig) dropUnsynced(d disk) {
 	r.mount(d)
 }
 
-// emptySharedMemory does so for nodes that start from now on, as a reboot would.
+// emptySharedMemory does so for nodes that start from now on, as a new container would.
 func (r *rig) emptySharedMemory() { r.must(syscall.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "")) }
 
 // blackout cuts the power of every node, and starts them again.
@@ -71,8 +71,7 @@ func (r *rig) blackout(disks map[string]disk) {
 	r.startAgain()
 }
 
-// A disk that blocks goes unnoticed while its node's spool has room. After that
-// it may silence the node as a pause does, but must harm no other.
+// A disk that blocks silences its node as a pause does, but must harm no other.
 func TestBlockedDisk(t *testing.T) {
 	devtest.Program(t, "fsfreeze")
 	if !isolateWithDisks(t) {
@@ -84,6 +83,7 @@ func TestBlockedDisk(t *testing.T) {
 	r.boot(2, 3)
 	l, o := r.startBookings(8*time.Second, noAborts), outages{}
 	freeze := func(seconds string, meanwhile func()) {
+		began := r.now()
 		// The shell thaws the disk even if the test is killed meanwhile.
 		shell := exec.Command("sh", "-c", `fsfreeze -f "$0" && echo && sleep "$1" && fsfreeze -u "$0"`, d.dir, seconds)
 		frozen, err := shell.StdoutPipe()
@@ -92,13 +92,12 @@ func TestBlockedDisk(t *testing.T) {
 		r.must(err)
 		meanwhile()
 		r.must(shell.Wait())
+		r.ready(victim)
+		o.add(r, began, victim)
 	}
-	freeze("1", func() {}) // no outage is excused
+	freeze("1", func() {})
 	time.Sleep(time.Second)
-	began := r.now()
 	freeze("2", func() { r.inParallel(names("ballast", 30), r.file.Nodes[:1], setPadded(100_000)) })
-	r.ready(victim)
-	o.add(r, began, victim)
 	l.finishUnharmed(o)
 	if !slices.ContainsFunc(r.attempts, func(a attempt) bool { return a.node == victim && a.outcome == silent }) {
 		t.Error("the node answered every call, so its disk was not blocked")
@@ -174,6 +173,7 @@ func TestPowerLoss(t *testing.T) {
 }
 
 // Containers come back from a kill with their disks, but with empty shared memory.
+// No write is lost, and so no session is told that one may be.
 func TestContainersKilled(t *testing.T) {
 	if !isolateWith(t, syscall.CLONE_NEWIPC) {
 		return
@@ -181,12 +181,51 @@ func TestContainersKilled(t *testing.T) {
 	r := newRig(t)
 	r.emptySharedMemory()
 	r.boot(1, 3)
-	keys := names("kept", 100)
-	r.session(r.file.Nodes...).mustWrite(history.Set, keys...)
-	r.blackout(nil)
-	time.Sleep(time.Second) // a new session is sure to see writes this old
-	if i := slices.Index(r.session(r.file.Nodes...).mustRead(keys...), ""); i >= 0 {
-		t.Errorf("%s is lost", keys[i])
+	s, keys := r.session(r.file.Nodes...), names("kept", 100)
+	s.mustWrite(history.Set, keys...)
+
+	two := []string{"us-east-1", "us-east-2"}
+	for _, name := range two {
+		r.fault("kill", name)
 	}
+	r.emptySharedMemory()
+	for _, name := range two {
+		r.fault("restart", name)
+	}
+	r.ready(two...)
+	s.mustRead(keys...)
+
+	s.mustWrite(history.Set, keys...)
+	r.blackout(nil)
+	s.mustRead(keys...)
+	r.checkAnswers()
+}
+
+// Between a kill and the restart, another cluster runs at the same path, as it may
+// under other mounts.
+func TestAnotherClusterAtTheSamePath(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	r := newRig(t)
+	r.emptySharedMemory()
+	r.boot(1, 3)
+	s, keys := r.session(r.file.Nodes...), names("kept", 100)
+	s.mustWrite(history.Set, keys...)
+	r.dev.Kill()
+	r.pool.Close()
+	if left, err := os.ReadDir("/dev/shm"); err != nil || len(left) > 0 {
+		t.Errorf("shared memory, where another cluster could harm it, holds %v: %v", left, err)
+	}
+
+	r.must(syscall.Mount("tmpfs", r.dir, "tmpfs", 0, ""))
+	other := newRig(t)
+	other.dir = r.dir
+	other.boot(1, 3)
+	other.dev.Stop()
+	r.must(syscall.Unmount(r.dir, syscall.MNT_DETACH))
+
+	r.startAgain()
+	s.mustRead(keys...)
 	r.checkAnswers()
 }

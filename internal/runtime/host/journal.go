@@ -161,8 +161,6 @@ func (h *Host) checkpoint(ctx context.Context) error {
 		})
 		if step%checkpointSyncSteps == 0 {
 			err = h.journal.Sync()
-		} else {
-			err = h.journal.Drain()
 		}
 		if !ctxtime.Sleep(ctx, max(checkpointPause, restFactor*took)) {
 			return nil

@@ -8,7 +8,16 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
 )
 
-// appender is a segment that is being written with no ring before it.
+// file is a segment that is open for writing.
+type file interface {
+	Write([]byte) (int, error)
+	// Commit makes what was written outlive the process.
+	Commit() error
+	Sync() error
+	Close() error
+}
+
+// appender writes each batch to the page cache, with one system call as a rule.
 //
 // Write and Commit must not be called concurrently with each other or Close.
 type appender struct {
@@ -19,22 +28,28 @@ type appender struct {
 // maxCopyBytes is where copying a batch costs more than two further system calls.
 const maxCopyBytes = 128 << 10
 
-func newAppender(f *os.File) appender {
-	return appender{f, bufio.NewWriterSize(rawFile{f, f.Fd()}, maxCopyBytes)}
+// openSegment opens a segment to append to it, with extra flags for os.OpenFile.
+func (j *Journal) openSegment(number uint64, flags int) (file, error) {
+	f, err := os.OpenFile(j.path(segmentName(number)), os.O_WRONLY|os.O_APPEND|flags, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	return appender{f, bufio.NewWriterSize(rawFile{f, f.Fd()}, maxCopyBytes)}, nil
 }
 
 func (a appender) Write(p []byte) (int, error) { return a.buffer.Write(p) }
 
 func (a appender) Commit() error { return a.buffer.Flush() }
 
-func (a appender) Drain() error { return nil }
-
+// Sync also lets the system drop its copy of what is now on disk. The journal is
+// read only at a start, and would otherwise fill the page cache.
 func (a appender) Sync() error {
 	size, err := a.file.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return err
 	}
-	return syncSegment(a.file, size)
+	const step = 1 << 20 // keeps the pages that are still being filled
+	return sysio.Sync(a.file, size-size%step)
 }
 
 func (a appender) Close() error { return a.file.Close() }

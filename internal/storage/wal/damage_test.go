@@ -15,8 +15,8 @@ import (
 // specimen is a stopped journal of three segments, two batches in each.
 type specimen struct {
 	*rig
-	files, witnesses files
-	all              []string
+	files files
+	all   []string
 }
 
 var stops = map[string]func(*rig){
@@ -33,7 +33,7 @@ func newSpecimen(tb testing.TB, stop func(*rig)) specimen {
 		r.add(2)
 	}
 	stop(r)
-	return specimen{r, r.read(r.journal), r.read(r.machine.dir), r.batches}
+	return specimen{r, r.read(r.journal), r.batches}
 }
 
 // openWith opens the specimen with one file replaced, or missing for nil.
@@ -43,7 +43,6 @@ func (s specimen) openWith(name string, content []byte) Recovery {
 		delete(changed, name)
 	}
 	s.restore(s.journal, changed)
-	s.restore(s.machine.dir, s.witnesses)
 	s.batches = s.all
 	return s.reopen()
 }

@@ -61,7 +61,7 @@ type segmentHeader struct {
 // manifest says what the segments should hold.
 type manifest struct {
 	ID    uint64 // random
-	Boot  uint64 // of the machine at the last Open
+	_     uint64 // unused
 	First uint64 // earlier segments are dropped
 	// Last is the newest segment known to be on the disk, and Synced a number
 	// of batches known to be. The truth may be ahead of both.

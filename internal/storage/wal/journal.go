@@ -41,14 +41,13 @@ var (
 
 // Journal is an open journal.
 type Journal struct {
-	dir     *os.File // holds the lock on the directory
-	id      uint64
-	machine machine
-	bytes   atomic.Int64
+	dir   *os.File // holds the lock on the directory
+	id    uint64
+	bytes atomic.Int64
 
 	// The locks are taken in the order in which they stand here.
 	dropMu   sync.Mutex // held through DropBefore
-	rotateMu sync.Mutex // held through Rotate and Drain
+	rotateMu sync.Mutex // held through Rotate
 
 	// syncMu is held while waiting for the disk.
 	syncMu       sync.Mutex
@@ -56,19 +55,18 @@ type Journal struct {
 	manifest     manifest
 	released     bool // every file is closed
 
-	mu        sync.Mutex
-	err       error // once set, the answer to every call
-	end       position
-	current   file
-	number    uint64 // of the current segment
-	unsealed  []file // earlier segments that await a sync
-	witnesses witnesses
-	frame     []byte
+	mu       sync.Mutex
+	err      error // once set, the answer to every call
+	end      position
+	current  file
+	number   uint64 // of the current segment
+	unsealed []file // earlier segments that await a sync
+	witness  witness
+	frame    []byte
 }
 
 // Append adds a batch. Once it returns, the batch survives the death of the
-// process, though not a loss of power before the next Sync. Where shared
-// memory lasts, it makes no system call unless the disk is a whole ring behind.
+// process, though not a loss of power before the next Sync.
 func (j *Journal) Append(batch []byte) error {
 	if len(batch) > MaxBatchBytes {
 		return j.fail(fmt.Errorf("a batch of %d bytes is over the limit of %d", len(batch), MaxBatchBytes))
@@ -79,13 +77,16 @@ func (j *Journal) Append(batch []byte) error {
 		return j.err
 	}
 	next := j.end.after(batch)
-	if err := j.writeFrame(batch, next.Chain); err != nil {
+	err := j.writeFrame(batch, next.Chain)
+	if err == nil {
+		err = j.witness.store(appendedWord, next.Chain)
+	}
+	if err != nil {
 		j.stop(err)
 		j.mu.Unlock()
 		return j.fail(err)
 	}
 	j.end = next
-	j.witnesses.store(appendedWord, next.Chain)
 	j.mu.Unlock()
 	j.bytes.Add(int64(frameBytes + len(batch)))
 	return nil
@@ -99,22 +100,6 @@ func (j *Journal) writeFrame(batch []byte, chain uint64) error {
 		}
 	}
 	return j.current.Commit()
-}
-
-// Drain waits until the system has taken what was appended. A caller with much
-// to append drains between batches, so that no Append has to wait for room.
-func (j *Journal) Drain() error {
-	j.rotateMu.Lock() // keeps the segment open
-	defer j.rotateMu.Unlock()
-	j.mu.Lock()
-	current, err := j.current, j.err
-	j.mu.Unlock()
-	if err == nil {
-		if err = current.Drain(); err != nil {
-			err = j.fail(err)
-		}
-	}
-	return err
 }
 
 // Sync makes every batch appended before the call survive a loss of power. It
@@ -222,7 +207,6 @@ func (j *Journal) Close() error {
 	}
 	if err != nil {
 		err = j.markFailed(err)
-		_ = j.current.Drain() // what the disk still takes can be replayed after a reboot
 	}
 	return errors.Join(err, j.release())
 }
@@ -232,7 +216,7 @@ func (j *Journal) release() error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.released = true
-	errs := []error{j.witnesses.close()}
+	errs := []error{j.witness.close()}
 	for _, f := range append(j.unsealed, j.current) {
 		if f != nil {
 			errs = append(errs, f.Close())

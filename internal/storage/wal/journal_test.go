@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -40,10 +39,11 @@ func TestDeathOfTheProcess(t *testing.T) {
 	r.expect(whole, 3)
 	r.expect(whole, 3)
 
-	// After the write, before the witnesses hear of it.
-	witnesses := r.read(r.machine.dir)
+	// After the write, before the witness hears of it.
+	before := r.read(r.journal)[witnessName]
 	r.add(1)
-	r.restore(r.machine.dir, witnesses)
+	r.kill()
+	r.edit(witnessName, func([]byte) []byte { return before })
 	r.expect(whole, 4)
 
 	// In the middle of the write.
@@ -73,15 +73,13 @@ func TestLossStandsUntilTheNextBatch(t *testing.T) {
 	r.expect(whole, 3)
 }
 
-func TestOldCopy(t *testing.T) {
-	old := Recovery{Problem: "old copy"}
+func TestOldSegmentsBesideTheWitness(t *testing.T) {
 	for name, stop := range map[string]func(*rig){
 		"closed":        func(r *rig) { r.must(r.Close()) },
 		"running":       func(*rig) {},
 		"always synced": func(r *rig) { r.must(r.SetAlwaysSynced(true)) },
 	} {
-		// copied returns a rig that has gone on since the copy was made.
-		copied := func(t *testing.T) (*rig, files) {
+		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			r.add(2)
 			stop(r)
@@ -89,38 +87,9 @@ func TestOldCopy(t *testing.T) {
 			r.expect(whole, 2)
 			r.add(1)
 			r.must(r.Close())
-			return r, backup
-		}
-		t.Run(name+"/in place", func(t *testing.T) {
-			r, backup := copied(t)
+			backup[witnessName] = r.read(r.journal)[witnessName]
 			r.restore(r.journal, backup)
-			r.expect(old, 2)
-		})
-		t.Run(name+"/elsewhere", func(t *testing.T) {
-			r, backup := copied(t)
-			r.journal += "-copy"
-			r.restore(r.journal, backup)
-			r.expect(old, 2)
-		})
-		t.Run(name+"/longer branch", func(t *testing.T) {
-			r, backup := copied(t)
-			longer, batches := r.read(r.journal), r.batches
-			r.restore(r.journal, backup)
-			r.expect(old, 2)
-			r.addBatch("")
-			r.restore(r.journal, longer)
-			r.batches = batches
-			r.expect(old, 3)
-		})
-		t.Run(name+"/after a wipe", func(t *testing.T) {
-			r, _ := copied(t)
-			latest, batches := r.read(r.journal), r.batches
-			r.restore(r.journal, nil)
-			r.expect(Recovery{Empty: true}, 0)
-			r.add(1)
-			r.restore(r.journal, latest)
-			r.batches = batches
-			r.expect(old, 3)
+			r.expect(Recovery{Problem: "old copy"}, 2)
 		})
 	}
 }
@@ -134,6 +103,7 @@ func TestAlwaysSynced(t *testing.T) {
 			r.must(r.Sync())
 			synced := r.read(r.journal)
 			r.add(2)
+			synced[witnessName] = r.read(r.journal)[witnessName]
 			r.restore(r.journal, synced)
 			r.edit(segmentName(1), func(b []byte) []byte { return append(b, tail...) })
 			if reboot {
@@ -175,7 +145,7 @@ func TestCompaction(t *testing.T) {
 	r.batches = r.batches[5:]
 	checkSize := func() {
 		t.Helper()
-		if all := r.read(r.journal); len(all) != 2 || r.Bytes() != int64(len(all[segmentName(mark)])) {
+		if all := r.read(r.journal); len(all) != 3 || r.Bytes() != int64(len(all[segmentName(mark)])) {
 			t.Fatalf("%d bytes in %q", r.Bytes(), slices.Collect(maps.Keys(all)))
 		}
 	}
@@ -211,7 +181,7 @@ func TestDiskErrors(t *testing.T) {
 		room    int
 		batches int
 	}{{syscall.ENOSPC, 0, 2}, {syscall.ENOSPC, 10, 2}, {syscall.EIO, 1000, 3}} {
-		for _, lose := range []string{"the witnesses", "the mark on the disk"} {
+		for _, lose := range []string{"the witness", "the mark on the disk"} {
 			r := newRig(t)
 			r.add(2)
 			r.must(r.SetAlwaysSynced(true))
@@ -229,7 +199,7 @@ func TestDiskErrors(t *testing.T) {
 					t.Fatalf("got %v after %v", err, c.cause)
 				}
 			}
-			if lose == "the witnesses" {
+			if lose == "the witness" {
 				r.reboot()
 			} else {
 				r.edit(manifestName, func([]byte) []byte { return unmarked })
@@ -270,49 +240,6 @@ func TestRefusals(t *testing.T) {
 		r.restore(r.journal, good)
 	}
 	r.expect(whole, 2)
-}
-
-func TestSweep(t *testing.T) {
-	r, now := newRig(t), time.Now()
-	witnessesAfter := func(wait time.Duration, want int) {
-		t.Helper()
-		now = now.Add(wait)
-		r.sweep(now)
-		if left, _ := filepath.Glob(filepath.Join(r.machine.dir, "*-*")); len(left) != want {
-			t.Fatalf("witnesses %q, want %d", left, want)
-		}
-	}
-	r.add(1)
-	backup := r.read(r.journal)
-	r.add(1)
-	r.kill()
-	witnessesAfter(2*orphanGrace, 2)
-	witnessesAfter(2*orphanGrace, 2)
-
-	r.must(os.RemoveAll(r.journal))
-	witnessesAfter(2*orphanGrace, 2)
-	witnessesAfter(orphanGrace/2, 2)
-	r.restore(r.journal, backup)
-	r.expect(Recovery{Problem: "old copy"}, 1)
-
-	// Gone from view, as in another container, but open.
-	r.must(os.RemoveAll(r.journal))
-	witnessesAfter(2*orphanGrace, 2)
-	witnessesAfter(2*orphanGrace, 2)
-	r.kill()
-	witnessesAfter(2*orphanGrace, 2)
-	witnessesAfter(2*orphanGrace, 0)
-}
-
-// A pipe with no writer blocks whoever opens it, as a frozen disk may.
-func TestOpenWaitsForNoOtherJournal(t *testing.T) {
-	r := newRig(t)
-	r.add(1)
-	r.must(r.release())
-	r.must(errors.Join(os.Remove(r.path(manifestName)), syscall.Mkfifo(r.path(manifestName), fileMode)))
-	r.must(os.RemoveAll(filepath.Join(r.machine.dir, sweptName)))
-	r.journal = t.TempDir()
-	r.expect(Recovery{Empty: true}, 0)
 }
 
 func TestConcurrentUse(t *testing.T) {

@@ -1,19 +1,16 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
-
-// findMachine is a variable so that a test can give Open a machine of its own.
-var findMachine = thisMachine
 
 // Open locks dir, creating it if need be, and gives replay every batch up to
 // the first gap or damage. A batch is valid only during the call. What follows
@@ -22,11 +19,10 @@ var findMachine = thisMachine
 //
 // Foresee is given the same batches, up to leadBytes sooner.
 func Open(dir string, foresee func(batch []byte), replay func(batch []byte) error) (*Journal, Recovery, error) {
-	m, err := findMachine()
+	m, err := thisMachine()
 	if err != nil {
 		return nil, Recovery{}, fmt.Errorf("open the journal in %s: %w", dir, err)
 	}
-	defer func() { go m.sweep(time.Now()) }()
 	return m.open(dir, foresee, replay)
 }
 
@@ -40,7 +36,7 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 	if err != nil {
 		return nil, r, err
 	}
-	j = &Journal{machine: m}
+	j = new(Journal)
 	if j.dir, err = lockDir(absolute); err != nil {
 		return nil, r, err
 	}
@@ -52,35 +48,38 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 
 func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) error) (r Recovery, err error) {
 	dir := j.dir.Name()
-	if err := m.drainRings(dir); err != nil {
+	old, err := m.adoptLeftovers(dir)
+	if err != nil {
 		return r, err
 	}
 	s, err := newSurvey(dir)
 	if err != nil {
 		return r, err
 	}
-	byID, idErr := m.hear(idWitness(s.manifest.ID))
-	byPath, pathErr := m.hear(pathWitness(dir))
-	if err := errors.Join(idErr, pathErr); err != nil {
+	heard, err := m.hear(dir)
+	if err != nil {
 		return r, err
 	}
-	s.sought = []uint64{byID.appended, byID.synced, byPath.appended, byPath.synced}
+	heard = cmp.Or(heard, old.testimony)
+	s.sought = []uint64{heard.appended, heard.synced}
 	if err := s.replayBehind(foresee, replay); err != nil {
 		return r, err
 	}
-	r = s.verdict(m.boot, byID, byPath)
+	r = s.verdict(heard)
 
 	j.id, j.end, j.number = s.manifest.ID, s.end, s.last()
 	if s.sound == 0 {
 		j.id = rand.Uint64()
 		j.end = position{Chain: j.id}
 	}
-	if j.witnesses, err = m.summon(dir, j.id); err != nil {
+	j.witness, err = m.mapWitness(dir, heard)
+	if err != nil {
 		return r, err
 	}
-	if err := j.repair(s, m.boot, &r); err != nil {
+	if err := j.repair(s, &r); err != nil {
 		return r, err
 	}
+	old.remove()
 	if s.sound == 0 {
 		if _, err := j.Rotate(); err != nil {
 			return r, err
@@ -94,7 +93,7 @@ func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) e
 // repair makes the directory hold exactly what was replayed. The verdict is
 // made to last before any evidence for it is removed, so that a crash at any
 // step cannot turn a loss into a Whole journal.
-func (j *Journal) repair(s *survey, boot uint64, r *Recovery) (err error) {
+func (j *Journal) repair(s *survey, r *Recovery) (err error) {
 	// What a dead process wrote may not have reached the disk yet.
 	for _, n := range s.segments[:s.sound] {
 		if err := durable.Sync(s.path(n)); err != nil {
@@ -110,13 +109,14 @@ func (j *Journal) repair(s *survey, boot uint64, r *Recovery) (err error) {
 	if j.manifestFile, err = os.OpenFile(j.path(manifestName), os.O_WRONLY|os.O_CREATE, fileMode); err != nil {
 		return err
 	}
-	next := manifest{ID: j.id, Boot: boot, First: max(s.manifest.First, 1), Synced: j.end.Batches}
+	next := manifest{ID: j.id, First: max(s.manifest.First, 1), Synced: j.end.Batches}
 	if s.sound > 0 {
 		next.Last = j.number
 	}
 	if r.Whole {
-		j.witnesses.store(appendedWord, j.end.Chain)
-		j.witnesses.store(syncedWord, j.end.Chain)
+		if err := j.witness.attest(j.end.Chain); err != nil {
+			return err
+		}
 	} else {
 		next.LossAt, next.LossEmpty, next.LossDamaged = j.end.Chain, r.Empty, r.Damaged
 	}

@@ -21,7 +21,7 @@ type rig struct {
 }
 
 func newRig(tb testing.TB) *rig {
-	r := &rig{TB: tb, machine: machine{dir: tb.TempDir(), boot: 1, lasting: true}, journal: filepath.Join(tb.TempDir(), "node", "journal")}
+	r := &rig{TB: tb, machine: machine{releaseDir: tb.TempDir(), boot: 1}, journal: filepath.Join(tb.TempDir(), "node", "journal")}
 	r.expect(Recovery{Empty: true}, 0)
 	tb.Cleanup(r.kill)
 	return r
@@ -56,18 +56,10 @@ func (r *rig) rotate() uint64 {
 	return mark
 }
 
-// kill stops the journal as the death of its process would, at a moment when
-// the spools are empty, so that a test can edit any batch in the files.
+// kill stops the journal as the death of its process would.
 func (r *rig) kill() {
 	if r.Journal != nil && !r.released {
-		r.drain()
 		r.must(r.release())
-	}
-}
-
-func (r *rig) drain() {
-	for _, f := range append(r.unsealed, r.current) {
-		_ = f.Drain() // some tests break the file
 	}
 }
 
@@ -111,14 +103,8 @@ func (r *rig) expect(want Recovery, batches int) {
 type files map[string][]byte
 
 func (r *rig) read(dir string) files {
-	if r.Journal != nil && !r.released {
-		r.drain()
-	}
 	all := files{}
 	r.must(fs.WalkDir(os.DirFS(dir), ".", func(path string, e fs.DirEntry, err error) error {
-		if path == ringsName {
-			return fs.SkipDir
-		}
 		if err == nil && !e.IsDir() {
 			all[path], err = os.ReadFile(filepath.Join(dir, path))
 		}
@@ -127,10 +113,17 @@ func (r *rig) read(dir string) files {
 	return all
 }
 
+// restore writes over the files in dir, so that a witness stays the same file.
 func (r *rig) restore(dir string, all files) {
 	r.kill()
-	r.must(os.RemoveAll(dir))
 	r.must(os.MkdirAll(dir, dirMode))
+	entries, err := os.ReadDir(dir)
+	r.must(err)
+	for _, e := range entries {
+		if all[e.Name()] == nil {
+			r.must(os.RemoveAll(filepath.Join(dir, e.Name())))
+		}
+	}
 	for name, b := range all {
 		r.must(os.WriteFile(filepath.Join(dir, name), b, fileMode))
 	}

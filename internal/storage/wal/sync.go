@@ -63,7 +63,7 @@ func (j *Journal) flush(change func(*manifest)) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if grown && !errors.Is(j.err, ErrFailed) {
-		j.witnesses.store(syncedWord, end.Chain)
+		return j.witness.store(syncedWord, end.Chain)
 	}
 	return nil
 }
@@ -85,8 +85,7 @@ func (j *Journal) save(m manifest, durably bool) error {
 func (j *Journal) stop(cause error) {
 	if !errors.Is(j.err, ErrFailed) {
 		j.err = fmt.Errorf("%w: %w", ErrFailed, cause)
-		j.witnesses.store(appendedWord, failedChain)
-		j.witnesses.store(syncedWord, failedChain)
+		_ = j.witness.attest(failedChain) // the manifest is told too
 	}
 }
 
@@ -108,7 +107,7 @@ func (j *Journal) markFailed(cause error) error {
 	j.mu.Unlock()
 	if m := j.manifest; !m.Failed {
 		m.Failed = true
-		// The disk may refuse this too; the witnesses last until a reboot.
+		// The disk may refuse this too; the witness lasts until a reboot.
 		_ = j.save(m, true)
 	}
 	return err

@@ -22,18 +22,16 @@ type Recovery struct {
 	Problem string
 }
 
-// verdict weighs a finished survey against the two witnesses.
-func (s *survey) verdict(boot uint64, byID, byPath testimony) Recovery {
+// verdict weighs a finished survey against the witness.
+func (s *survey) verdict(t testimony) Recovery {
 	m := s.manifest
 	clean := m.Clean && s.end.Batches == m.Synced
 	synced := m.AlwaysSynced && !m.Clean
 	reached := func(chain uint64) bool { _, ok := s.found[chain]; return ok }
-	behind := func(t testimony) bool {
-		return t.appended != noChain && !reached(t.appended) && (!synced || !reached(t.synced))
-	}
+	behind := t.appended != noChain && !reached(t.appended) && (!synced || !reached(t.synced))
 	// A process may die after writing a batch and before telling the witness.
-	witnessed := m.Boot == boot && reached(byID.appended) && s.end.Batches-s.found[byID.appended] <= 1
-	failed := m.Failed || byID.appended == failedChain
+	witnessed := reached(t.appended) && s.end.Batches-s.found[t.appended] <= 1
+	failed := m.Failed || t.appended == failedChain
 	standing := s.manifestErr == nil && m.LossAt == s.end.Chain
 
 	var r Recovery
@@ -47,7 +45,7 @@ func (s *survey) verdict(boot uint64, byID, byPath testimony) Recovery {
 	switch {
 	case errors.Is(s.manifestErr, errBadEnvelope):
 		r.Damaged, problems = true, append(problems, s.manifestErr.Error())
-	case s.end.Batches == 0 && !r.Damaged && !failed && !behind(byID) && (!standing || m.LossEmpty):
+	case s.end.Batches == 0 && !r.Damaged && !failed && !behind && (!standing || m.LossEmpty):
 		r.Empty = true
 	case s.manifestErr != nil:
 		r.Damaged, problems = true, append(problems, manifestName+" is missing or empty")
@@ -57,12 +55,12 @@ func (s *survey) verdict(boot uint64, byID, byPath testimony) Recovery {
 		problems = append(problems, "it was found incomplete at the last start, and nothing has been added since")
 	case r.Damaged:
 		problems = append(problems, "nothing after that point was replayed")
-	case behind(byID) || behind(byPath):
+	case behind:
 		problems = append(problems, "it ends earlier than it did when last in use, so it is an old copy or the disk lost writes")
 	case clean || witnessed || synced:
 		r.Whole = true
 	default:
-		problems = append(problems, "it was not closed, and the machine or its container has restarted, so its last writes may be missing")
+		problems = append(problems, "it was not closed, and since then the machine has restarted, its volume was mounted again or it was copied, so its last writes may be missing")
 	}
 	r.Problem = strings.Join(problems, "; ")
 	return r

@@ -4,37 +4,33 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
-	"syscall"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
-// A witness is a small file in shared memory that says how far a journal has
-// got. It outlives the process and the directory, but not the boot, just like
-// the rings and the page cache that hold the unsynced batches.
+// The witness is a small mapped file beside the segments, which says how far the
+// journal has got. It is never synced, so it is believed only while the page cache
+// that it shares with the unsynced batches has lasted: in the same boot, on the same
+// mount of the file system, and as the same file, not a copy.
 //
-// Each journal has two. One is named for its ID, and follows it wherever it is
-// copied. The other is named for its path, and knows when the directory was
-// wiped and used again before an old copy came back.
-//
-// The file is these 8-byte words, then the directory's path.
+// The file is these 8-byte words.
 const (
 	appendedWord = iota // the chain after the last Append
 	syncedWord          // and after the last Sync
-	bootWord
-	idWord
-	orphanedWord // when a sweep first found the journal gone, in Unix seconds
+	cacheWord           // names the boot, the mount and the file
 	witnessWords
 
 	wordBytes    = 8
 	witnessBytes = witnessWords * wordBytes
+	witnessName  = "journal.witness"
 )
 
 // Chains with a meaning of their own.
@@ -43,17 +39,11 @@ const (
 	failedChain = math.MaxUint64
 )
 
-func idWitness(id uint64) string    { return fmt.Sprintf("id-%016x", id) }
-func pathWitness(dir string) string { return fmt.Sprintf("path-%016x", xxhash.Sum64String(dir)) }
-
-// machine is where witnesses are kept, and the boot that they are good for.
+// machine is what Open needs to know beyond the journal's directory.
 type machine struct {
-	dir  string
 	boot uint64
-	// lasting says that dir is sure to outlive the process, so batches may wait there.
-	lasting bool
-	// mounts names this process's view of the file systems.
-	mounts uint64
+	// releaseDir is where the first release kept files in shared memory.
+	releaseDir string
 }
 
 func thisMachine() (machine, error) {
@@ -61,96 +51,80 @@ func thisMachine() (machine, error) {
 	if err != nil {
 		return machine{}, fmt.Errorf("read the boot ID: %w", err)
 	}
-	m := machine{
-		dir:  filepath.Join(sharedMemoryDir(), fmt.Sprint("waypoint-", os.Geteuid())),
-		boot: xxhash.Sum64String(boot), lasting: sharedMemoryLasts(), mounts: mountsID(),
-	}
-	if err := os.Mkdir(m.dir, dirMode); err != nil && !errors.Is(err, fs.ErrExist) {
-		return m, fmt.Errorf("it needs a few kilobytes of shared memory: %w", err)
-	}
-	// Anyone can create names in the parent.
-	info, err := os.Lstat(m.dir)
-	if err != nil {
-		return m, err
-	}
-	if stat, ok := info.Sys().(*syscall.Stat_t); !ok || !info.IsDir() || int(stat.Uid) != os.Geteuid() {
-		return m, fmt.Errorf("%s is not a directory that this user owns", m.dir)
-	}
-	return m, nil
+	return machine{boot: xxhash.Sum64String(boot), releaseDir: releaseDir()}, nil
 }
 
-// testimony is what a witness from this boot says. Without one it is noChain.
+// testimony is what a witness says. One that cannot be believed says noChain.
 type testimony struct{ appended, synced uint64 }
 
 func word(b []byte, i int) uint64 { return binary.NativeEndian.Uint64(b[i*wordBytes:]) }
 
-func (m machine) hear(name string) (testimony, error) {
-	b, err := os.ReadFile(filepath.Join(m.dir, name))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return testimony{}, err
+func (m machine) cacheID(witness *os.File) (uint64, error) {
+	identity, err := fileIdentity(witness)
+	return xxhash.Sum64String(fmt.Sprint(m.boot, identity)), err
+}
+
+// hear reads the witness in dir.
+func (m machine) hear(dir string) (t testimony, err error) {
+	f, err := os.Open(filepath.Join(dir, witnessName))
+	if errors.Is(err, os.ErrNotExist) {
+		return t, nil
+	} else if err != nil {
+		return t, err
 	}
-	if len(b) < witnessBytes || word(b, bootWord) != m.boot {
-		return testimony{}, nil
+	defer func() { err = errors.Join(err, f.Close()) }()
+	b, readErr := io.ReadAll(io.LimitReader(f, witnessBytes))
+	cache, err := m.cacheID(f)
+	if err := errors.Join(readErr, err); err != nil || len(b) < witnessBytes || word(b, cacheWord) != cache {
+		return t, err
 	}
 	return testimony{word(b, appendedWord), word(b, syncedWord)}, nil
 }
 
-type witness struct {
-	file *os.File // holds a shared lock, which keeps sweeps away
-	mem  []byte
+// witness is the mapped file.
+type witness []byte
+
+// mapWitness maps the witness in dir, which then says t.
+func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
+	f, err := os.OpenFile(filepath.Join(dir, witnessName), os.O_RDWR|os.O_CREATE, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	cache, err := m.cacheID(f)
+	if err != nil {
+		return nil, err
+	}
+	words := [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, cacheWord: cache}
+	if err := binary.Write(f, binary.NativeEndian, words); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(int(f.Fd()), 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-type witnesses []witness
+var errWitnessFault = errors.New("cannot write " + witnessName + ": the disk is full or failing")
 
-// summon maps a journal's witnesses, which keep what they say until a store.
-// It returns those it has mapped even with an error.
-func (m machine) summon(dir string, id uint64) (ws witnesses, err error) {
-	for _, name := range []string{idWitness(id), pathWitness(dir)} {
-		w, err := m.mapWitness(name, dir, id)
-		if err != nil {
-			return ws, fmt.Errorf("it needs a few kilobytes of shared memory: %w", err)
+// store sets a word in one step, so that no death leaves half of it. A file system
+// that refuses a write to a mapped page says so with a fault.
+func (w witness) store(i int, v uint64) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recover() != nil {
+			err = errWitnessFault
 		}
-		ws = append(ws, w)
-	}
-	return ws, nil
+	}()
+	atomic.StoreUint64((*uint64)(unsafe.Pointer(&w[i*wordBytes])), v)
+	return nil
 }
 
-func (m machine) mapWitness(name, dir string, id uint64) (w witness, err error) {
-	t, err := m.hear(name)
-	if err != nil {
-		return w, err
-	}
-	var b []byte
-	for _, v := range [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, bootWord: m.boot, idWord: id} {
-		b = binary.NativeEndian.AppendUint64(b, v)
-	}
-	b = append(b, dir...)
-	if w.file, err = os.OpenFile(filepath.Join(m.dir, name), os.O_RDWR|os.O_CREATE, fileMode); err != nil {
-		return w, err
-	}
-	// Writing claims the page now, so that a store can never fault for want of
-	// space.
-	_, err = w.file.Write(b)
-	fd := int(w.file.Fd())
-	if err = errors.Join(err, w.file.Truncate(int64(len(b))), unix.Flock(fd, unix.LOCK_SH)); err == nil {
-		w.mem, err = unix.Mmap(fd, 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	}
-	if err != nil {
-		return w, errors.Join(err, w.file.Close())
-	}
-	return w, nil
+// attest makes both words say chain.
+func (w witness) attest(chain uint64) error {
+	return errors.Join(w.store(appendedWord, chain), w.store(syncedWord, chain))
 }
 
-// store sets a word in one step, so that no death leaves half of it.
-func (ws witnesses) store(i int, v uint64) {
-	for _, w := range ws {
-		atomic.StoreUint64((*uint64)(unsafe.Pointer(&w.mem[i*wordBytes])), v)
+func (w witness) close() error {
+	if w == nil {
+		return nil
 	}
-}
-
-func (ws witnesses) close() (err error) {
-	for _, w := range ws {
-		err = errors.Join(err, unix.Munmap(w.mem), w.file.Close())
-	}
-	return err
+	return unix.Munmap(w)
 }

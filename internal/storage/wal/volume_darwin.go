@@ -1,0 +1,19 @@
+package wal
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func bootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
+
+// fileIdentity tells a file from its copies.
+func fileIdentity(f *os.File) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return "", &os.PathError{Op: "stat", Path: f.Name(), Err: err}
+	}
+	return fmt.Sprint(stat.Ino, stat.Btim), nil
+}
