@@ -27,9 +27,10 @@ func (r *reply) copyFrom(o *reply) {
 // connections; the first outcome settles it.
 type call struct {
 	batch  *batch
-	text   []byte // the encoded command; constant once sent
-	idAt   int    // where in text the write ID starts; 0 if there is none
-	values int    // how many values follow the token in a good reply
+	text   []byte  // the encoded command; constant once sent
+	idAt   int     // where in text the write ID starts; 0 if there is none
+	id     writeID // the latest, which a retry may have put in place of that in text
+	values int     // how many values follow the token in a good reply
 	lane   lane
 	route  *route
 	avoid  *server // the server that failed the last attempt
@@ -46,14 +47,11 @@ func (c *call) start(name string, args int) {
 	c.text = resp.AppendBulk(resp.AppendArray(c.text[:0], 1+args), name)
 }
 
-// addID ends the command with a new write ID, in place of any it has.
-func (c *call) addID(clock *clock) {
-	if c.idAt == 0 {
-		c.text = resp.AppendBulk(c.text, "ID")
-		c.idAt = len(c.text)
-	}
-	var buf [40]byte
-	c.text = resp.AppendBulk(c.text[:c.idAt], clock.appendID(buf[:0]))
+// addID ends the command with a write ID.
+func (c *call) addID(id writeID) {
+	c.text = resp.AppendBulk(c.text, "ID")
+	c.id, c.idAt = id, len(c.text)
+	c.text = id.appendBulk(c.text)
 }
 
 // settle gives the call its outcome, unless it has one. The caller must not
@@ -75,6 +73,7 @@ type batch struct {
 	session  *Session
 	token    string // the session's token as sent
 	calls    []call
+	sentAt   instant // when the last attempt began
 	deadline instant
 	// failFast gives up once every known server has failed once.
 	failFast bool
@@ -131,6 +130,7 @@ func (b *batch) release() {
 func (b *batch) attempt(ctx context.Context, now instant) error {
 	b.client.pace.callers.Add(1)
 	defer b.client.pace.callers.Add(-1)
+	b.sentAt = now
 	b.pending.Store(int32(len(b.calls)))
 	for i := range b.calls {
 		c := &b.calls[i]

@@ -1,9 +1,6 @@
 package client
 
 import (
-	"encoding/binary"
-	"encoding/hex"
-	"math/rand/v2"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -28,39 +25,45 @@ func (a *atomicDuration) average(sample, samples time.Duration) {
 	a.Store(mean + (min(sample, 2*mean+time.Millisecond)-mean)/samples)
 }
 
-// clock follows cluster time on the monotonic clock, so the local wall clock
-// plays no part in a write's ID.
+// clock follows cluster time on the monotonic clock. The local wall clock only
+// tells it when to ask again.
 type clock struct {
 	start  time.Time
-	offset atomic.Int64 // cluster time at start
+	offset atomic.Int64 // cluster time at start; zero until a server has told it
+	// wallLead is how far the wall clock had gained on the monotonic one at the last reading.
+	wallLead atomicDuration
 }
 
-// promptReply is the longest round trip whose reading may set the clock back.
-const promptReply = 50 * time.Millisecond
+// maxDoubt is the longest round trip that tells the time well enough, and the
+// largest jump of the wall clock that is ignored.
+const maxDoubt = 50 * time.Millisecond
 
 func (c *clock) now() instant { return time.Since(c.start) }
 
-// follow takes a server's time, asked for at sent, as the time right now. That
-// errs on the early side, where an ID has 60 s of room instead of 250 ms.
+func (c *clock) clusterTime(now time.Time) stamp.Time {
+	return stamp.Time(c.offset.Load()) + stamp.Span(now.Sub(c.start))
+}
+
+// follow takes in a server's time, which it read at some moment between sent and
+// now. The clock moves only as far as that proves it wrong, so a reply that sat out
+// a stall, which proves little, does no harm. The first reading errs on the early
+// side, where an ID has 60 s of room instead of 250 ms.
 func (c *clock) follow(server stamp.Time, sent instant) {
-	now := c.now()
-	if offset := int64(server - stamp.Span(now)); now-sent < promptReply || offset > c.offset.Load() {
-		c.offset.Store(offset)
-	}
+	earliest, latest := int64(server-stamp.Span(c.now())), int64(server-stamp.Span(sent))
+	c.offset.Store(min(max(c.offset.Load(), earliest), latest))
 }
 
-// correct takes the server's time from the end of a BADID message.
-func (c *clock) correct(message string) {
+func (c *clock) leadAt(now time.Time) time.Duration {
+	return now.Round(0).Sub(c.start.Round(0)) - now.Sub(c.start)
+}
+
+// jumped reports whether the wall clock has jumped ahead since the last reading,
+// as after a suspension of the machine, which the monotonic clock leaves out.
+func (c *clock) jumped(now time.Time) bool { return c.leadAt(now)-c.wallLead.Load() > maxDoubt }
+
+// serverTime returns the time at the end of a BADID message.
+func serverTime(message string) (stamp.Time, bool) {
 	_, digits, _ := strings.Cut(message, "server time ")
-	if micros, err := strconv.ParseInt(digits, 10, 64); err == nil {
-		c.follow(stamp.Time(micros), c.now())
-	}
-}
-
-// appendID appends a new write ID.
-func (c *clock) appendID(dst []byte) []byte {
-	var random [8]byte
-	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
-	dst = strconv.AppendInt(dst, c.offset.Load()+c.now().Microseconds(), 10)
-	return hex.AppendEncode(append(dst, '-'), random[:])
+	micros, err := strconv.ParseInt(digits, 10, 64)
+	return stamp.Time(micros), err == nil
 }

@@ -75,7 +75,7 @@ func (c *Client) Set(ctx context.Context, key string, value []byte, ttl time.Dur
 		return err
 	}
 	defer b.release()
-	b.addStore("WP.SET", key, value, ttl, 2).addID(&c.clock)
+	b.addStore("WP.SET", key, value, ttl, 2).addID(c.newID(ctx, ttl))
 	return b.exchange(ctx)
 }
 
@@ -89,7 +89,7 @@ func (c *Client) Del(ctx context.Context, key string) error {
 	cmd := b.add(mainLane, b.routes.of(key), 0)
 	cmd.start("WP.DEL", 4)
 	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
-	cmd.addID(&c.clock)
+	cmd.addID(c.newID(ctx, 0))
 	return b.exchange(ctx)
 }
 
@@ -98,7 +98,7 @@ func (c *Client) Del(ctx context.Context, key string) error {
 // the miss did not see, so a slow load cannot bring back a replaced value.
 //
 // An error from load is returned as it is, and nothing is cached. If load takes
-// over a minute, or the cache is full, its value is returned without being cached.
+// over a minute, or the cache is full or unavailable, its value is returned without being cached.
 func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
 	if err := checkTTL(ttl); err != nil {
 		return nil, err
@@ -111,7 +111,7 @@ func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, l
 		return nil, err
 	}
 	err = c.fill(ctx, key, value, ttl, ticket)
-	if err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrOOM) {
+	if err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrOOM) && !Retryable(err) {
 		return nil, err
 	}
 	return value, nil

@@ -48,15 +48,16 @@ var (
 )
 
 var sentinels = map[string]error{
-	"TRYAGAIN":  ErrTryAgain,
-	"LOADING":   ErrTryAgain,
-	"BUSY":      ErrBusy,
-	"BADID":     ErrBadID,
-	"BADTOKEN":  ErrBadToken,
-	"LOST":      ErrLost,
-	"OOM":       ErrOOM,
-	"NOAUTH":    ErrAuth,
-	"WRONGPASS": ErrAuth,
+	"TRYAGAIN":    ErrTryAgain,
+	"CLUSTERDOWN": ErrTryAgain,
+	"LOADING":     ErrTryAgain,
+	"BUSY":        ErrBusy,
+	"BADID":       ErrBadID,
+	"BADTOKEN":    ErrBadToken,
+	"LOST":        ErrLost,
+	"OOM":         ErrOOM,
+	"NOAUTH":      ErrAuth,
+	"WRONGPASS":   ErrAuth,
 }
 
 // ServerError is an error reply.

@@ -25,6 +25,8 @@ const (
 	refreshPause = time.Second
 )
 
+const timeTries = 3
+
 func (c *Client) keepFresh() {
 	for ctxtime.Sleep(c.life, refreshPause) {
 		select {
@@ -40,19 +42,10 @@ func (c *Client) keepFresh() {
 
 // refresh learns the cluster's time and the region's map.
 func (c *Client) refresh(ctx context.Context) error {
-	sent := c.clock.now()
-	r, err := c.ask(ctx, "TIME")
-	if err != nil {
+	if err := c.readTime(ctx); err != nil {
 		return err
 	}
-	seconds, ok := resp.ParseInt(r.head)
-	if !ok || len(r.rest) != 1 {
-		return fmt.Errorf("waypoint: %s sent a malformed reply to TIME", r.from.addr)
-	}
-	micros, _ := resp.ParseInt(r.rest[0].Text)
-	c.clock.follow(stamp.Time(seconds)*stamp.Second+stamp.Time(micros), sent)
-
-	r, err = c.ask(ctx, "CLUSTER", "SLOTS")
+	r, err := c.ask(ctx, "CLUSTER", "SLOTS")
 	if _, refused := errors.AsType[*ServerError](err); refused {
 		return nil // a server with no map yet still takes any key
 	} else if err != nil {
@@ -64,6 +57,39 @@ func (c *Client) refresh(ctx context.Context) error {
 		c.setRoutes(ranges)
 	}
 	return err
+}
+
+// readTime sets the clock by a server's, and asks again if the answer was slow.
+func (c *Client) readTime(ctx context.Context) error {
+	lead := c.clock.leadAt(time.Now())
+	for range timeTries {
+		sent := c.clock.now()
+		r, err := c.ask(ctx, "TIME")
+		if err != nil {
+			return err
+		}
+		seconds, ok := resp.ParseInt(r.head)
+		if !ok || len(r.rest) != 1 {
+			return fmt.Errorf("waypoint: %s sent a malformed reply to TIME", r.from.addr)
+		}
+		micros, _ := resp.ParseInt(r.rest[0].Text)
+		c.clock.follow(stamp.Time(seconds)*stamp.Second+stamp.Time(micros), sent)
+		if c.clock.now()-sent <= maxDoubt {
+			break
+		}
+	}
+	c.clock.wallLead.Store(lead)
+	return nil
+}
+
+// newID returns an ID for a write that is about to be sent.
+func (c *Client) newID(ctx context.Context, ttl time.Duration) writeID {
+	now := time.Now()
+	if c.clock.jumped(now) {
+		_ = c.readTime(ctx) // the write reports an outage itself
+		now = time.Now()
+	}
+	return newWriteID(&c.clock, now, ttl)
 }
 
 // ask sends a command that any server can answer, trying each at most once.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 const (
@@ -51,34 +52,12 @@ func (b *batch) run(ctx context.Context) error {
 // them. It sends copies, because a queue may still hold the originals.
 func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	c, cause := b.client, failed[0].err
-	again := c.newBatch()
-	defer again.release()
-	again.deadline = b.deadline
 	for _, old := range failed {
-		badID := old.idAt != 0 && errors.Is(old.err, ErrBadID)
-		if old.idAt != 0 && errors.Is(old.err, ErrOOM) && (round > 0 || old.copies.Load() > 0) {
-			// ErrOOM would promise that nothing was written.
-			return fmt.Errorf("%w: one copy of the write may have taken effect, and another was refused: %s", ErrTryAgain, old.err.Error())
-		}
-		if !badID && !Retryable(old.err) {
-			return old.err
-		}
-		cmd := again.add(old.lane, old.route, old.values)
-		cmd.text, cmd.idAt, cmd.avoid = append(cmd.text, old.text...), old.idAt, old.from
-		refusal, refused := errors.AsType[*ServerError](old.err)
-		if refused && !badID && b.session != nil {
-			b.session.refusals.Add(1)
-		}
-		if refused && badID {
-			c.clock.correct(refusal.Message)
-			// Only an ID whose one copy was refused may be replaced. Any other
-			// copy may yet land, and the write would then happen twice.
-			if round == 0 && old.copies.Load() == 0 {
-				cmd.addID(&c.clock)
-				old.text = append(old.text[:0], cmd.text...) // later rounds keep the new ID
-			}
+		if err := b.finalError(old); err != nil {
+			return err
 		}
 	}
+	renewals := b.planRenewals(failed)
 	pause := backoff(round, cause)
 	if c.clock.now()+pause >= b.deadline || b.failFast && round+1 >= len(b.routes.any.servers) {
 		return cause
@@ -86,10 +65,25 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	if !ctxtime.Sleep(ctx, pause) {
 		return fmt.Errorf("%w, after: %w", ctx.Err(), cause)
 	}
+	again := c.newBatch()
+	defer again.release()
+	again.deadline = b.deadline
+	for _, old := range failed {
+		if lead, renew := renewals[old]; renew {
+			old.id = newWriteID(&c.clock, time.Now(), old.id.ttl)
+			old.id.time += stamp.Span(lead)
+		}
+		cmd := again.add(old.lane, old.route, old.values)
+		cmd.text, cmd.avoid = append(cmd.text, old.text...), old.from
+		if old.idAt != 0 {
+			cmd.text = old.id.appendBulk(cmd.text[:old.idAt])
+		}
+	}
 	c.counters.retries.Add(uint64(len(failed)))
 	if err := again.attempt(ctx, c.clock.now()); err != nil {
 		return fmt.Errorf("%w, after: %w", err, cause)
 	}
+	b.sentAt = again.sentAt
 	for i, old := range failed {
 		cmd := &again.calls[i]
 		if errors.Is(cmd.err, errTimeout) {
@@ -99,8 +93,55 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 			old.from.avoidFor(refuserRest)
 		}
 		old.copyFrom(&cmd.reply)
+		old.copies.Store(cmd.copies.Load())
 	}
 	return nil
+}
+
+// finalError takes note of a call's failure, and returns an error unless a retry may cure it.
+func (b *batch) finalError(cmd *call) error {
+	if cmd.idAt != 0 {
+		badID, full := errors.Is(cmd.err, ErrBadID), errors.Is(cmd.err, ErrOOM)
+		cmd.id.mayLand = cmd.id.mayLand || cmd.copies.Load() > 0 || !badID && !full
+		if badID {
+			return nil
+		}
+		if full && cmd.id.mayLand { // ErrOOM would promise that nothing was written
+			return fmt.Errorf("%w: one copy of the write may have taken effect, and another was refused: %s", ErrTryAgain, cmd.err.Error())
+		}
+	}
+	if !Retryable(cmd.err) {
+		return cmd.err
+	}
+	if _, refused := errors.AsType[*ServerError](cmd.err); refused && b.session != nil {
+		b.session.refusals.Add(1)
+	}
+	return nil
+}
+
+// planRenewals corrects the clock by each BADID. It returns the writes that get a new
+// ID, and how far ahead to date each: a TTL shorter than the way to the server would
+// otherwise run out every time.
+func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
+	clock, leads := &b.client.clock, map[*call]time.Duration{}
+	for _, cmd := range failed {
+		refusal, refused := errors.AsType[*ServerError](cmd.err)
+		if !refused || !errors.Is(refusal, ErrBadID) {
+			continue
+		}
+		server, told := serverTime(refusal.Message)
+		if told {
+			clock.follow(server, b.sentAt)
+		}
+		if !cmd.id.spent(server) {
+			continue
+		}
+		leads[cmd] = 0
+		if cmd.id.expired(server) {
+			leads[cmd] = min(2*(clock.now()-b.sentAt), maxIDLead)
+		}
+	}
+	return leads
 }
 
 // backoff is the pause before a retry. The first goes elsewhere at once, unless

@@ -1,0 +1,55 @@
+package client
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+const (
+	// idLife is how long after its time servers take an ID.
+	idLife = time.Minute
+	// maxIDLead is the most that an ID is dated ahead. Servers allow 250 ms.
+	maxIDLead = 100 * time.Millisecond
+)
+
+// writeID makes all the copies of a write one write. It belongs to the caller.
+type writeID struct {
+	time   stamp.Time
+	random uint64
+	madeAt time.Time
+	ttl    time.Duration // the write's, which counts from the ID's time; zero for none
+	// mayLand says that some copy was not refused outright.
+	mayLand bool
+}
+
+func newWriteID(clock *clock, now time.Time, ttl time.Duration) writeID {
+	return writeID{time: clock.clusterTime(now), random: rand.Uint64(), madeAt: now, ttl: ttl}
+}
+
+func (id *writeID) appendBulk(dst []byte) []byte {
+	var buf [40]byte
+	var random [8]byte
+	binary.LittleEndian.PutUint64(random[:], id.random)
+	text := append(strconv.AppendInt(buf[:0], int64(id.time), 10), '-')
+	return resp.AppendBulk(dst, hex.AppendEncode(text, random[:]))
+}
+
+func (id *writeID) expired(server stamp.Time) bool {
+	return id.ttl > 0 && id.time+stamp.Span(id.ttl) <= server
+}
+
+// spent reports, of an ID that got BADID at a server's time, whether no copy of it
+// can show a value from now on. Only then may the write take a new ID, since it
+// would otherwise happen twice.
+func (id *writeID) spent(server stamp.Time) bool {
+	// The monotonic clock leaves out a suspension, and the wall clock may be set back.
+	age := max(time.Since(id.madeAt), time.Since(id.madeAt.Round(0)))
+	tooOldWhenMade := id.time+stamp.Span(idLife+age) < server
+	return !id.mayLand || tooOldWhenMade || id.expired(server)
+}
