@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -77,11 +76,8 @@ func (s *Size) UnmarshalText(text []byte) error {
 func (s Size) String() string { return humanize.IBytes(uint64(s)) }
 
 const (
-	// defaultMemoryShare leaves room for connections' buffers, the Go heap and
-	// the journal's pages on their way to disk.
-	defaultMemoryShare = 0.6
-	minDeadAfter       = 3 * time.Second
-	minMemoryLimit     = Size(16 << 20)
+	minDeadAfter   = 3 * time.Second
+	minMemoryLimit = Size(16 << 20)
 )
 
 // complete checks the settings, and fills in those that depend on the machine.
@@ -102,8 +98,9 @@ func (c *Config) complete(hostname string) error {
 			return err
 		}
 	}
-	if c.MemoryLimit == 0 {
-		c.MemoryLimit = min(Size(float64(availableMemory())*defaultMemoryShare), slab.MaxBytes)
+	if c.MemoryLimit <= slab.MaxBytes {
+		machine, cgroup := availableMemory()
+		c.MemoryLimit = memoryLimit(c.MemoryLimit, machine, cgroup)
 	}
 	switch {
 	case c.Dir == "":
@@ -122,13 +119,4 @@ func (c *Config) complete(hostname string) error {
 		return errors.New("--plain-clients and --tls-name need --keys")
 	}
 	return nil
-}
-
-// availableMemory is the machine's memory, or its cgroup's limit if that is less.
-func availableMemory() uint64 {
-	system, _ := memlimit.FromSystem() // zero if unknown, which fails the check on the limit
-	if cgroup, err := memlimit.FromCgroup(); err == nil {
-		return min(system, cgroup)
-	}
-	return system
 }
