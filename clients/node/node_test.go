@@ -44,7 +44,8 @@ func TestNodePackage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec", "dist/test/client.test.js")
+	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec",
+		"dist/test/client.test.js", "dist/test/clock.test.js", "dist/test/http.test.js")
 	tests.Env = append(os.Environ(), "WAYPOINT_TEST="+string(setup))
 	run(t, tests)
 }

@@ -58,17 +58,17 @@ export class Client {
 
   /** Stores a value, and resolves once two replicas hold it. */
   async set(key: string, value: string | Buffer, options: WriteOptions = {}): Promise<void> {
-    await this.#call("WP.SET", [key, value], expiry(options), true);
+    await this.#call("WP.SET", [key, value], expiry(options), options);
   }
 
   async del(key: string): Promise<void> {
-    await this.#call("WP.DEL", [key], [], true);
+    await this.#call("WP.DEL", [key], [], {});
   }
 
   /**
    * The value of a key; on a miss, the result of `load`, which is then cached.
    * That fill loses to every write or delete that the miss did not see. If
-   * `load` takes over a minute, or the cache is full, its result is not cached.
+   * `load` takes over a minute, or the cache is full or unavailable, its result is not cached.
    */
   async getOrLoad(key: string, load: () => Promise<string | Buffer>, options: WriteOptions = {}): Promise<Buffer> {
     const ttl = expiry(options);
@@ -78,7 +78,8 @@ export class Client {
     try {
       await this.#call("WP.FILL", [key, value], [ticket ?? "", ...ttl]);
     } catch (error) {
-      if (!hasCode(error, "BADID", "OOM")) throw error;
+      const harmless = error instanceof WaypointError && (error.retryable || hasCode(error, "BADID", "OOM"));
+      if (!harmless) throw error;
     }
     return value;
   }
@@ -101,7 +102,7 @@ export class Client {
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
-  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], needsId = false): Promise<Value[]> {
+  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], write?: WriteOptions): Promise<Value[]> {
     const session = Session.current();
     let total = 0;
     for (const argument of before) {
@@ -112,7 +113,7 @@ export class Client {
     }
     await this.compact(session);
     const sent = session.tokens();
-    const reply = await this.region.run(name, [...before, session.export(), ...after], needsId);
+    const reply = await this.region.run(name, [...before, session.export(), ...after], write);
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
     await this.compact(session);

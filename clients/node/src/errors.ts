@@ -12,7 +12,7 @@ export class WaypointError extends Error {
 
   /** Whether the same call may succeed later. If so, a write may or may not have taken effect. */
   get retryable(): boolean {
-    return ["TRYAGAIN", "LOADING", "BUSY", "UNAVAILABLE"].includes(this.code);
+    return ["TRYAGAIN", "CLUSTERDOWN", "LOADING", "BUSY", "UNAVAILABLE"].includes(this.code);
   }
 }
 

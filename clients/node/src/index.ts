@@ -1,4 +1,5 @@
 export { Client, type Options, type Stats, type WriteOptions } from "./client.js";
 export { WaypointError } from "./errors.js";
-export { middleware, sessionFetch, type MiddlewareOptions } from "./http.js";
+export { sessionFetch } from "./fetch.js";
+export { middleware, type MiddlewareOptions } from "./middleware.js";
 export { HEADER, Session } from "./session.js";

@@ -1,5 +1,5 @@
-import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { Clock, WriteId } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { type Argument, type Credentials, Server } from "./server.js";
 
@@ -22,6 +22,8 @@ const SERVERS = 3;
 const REFRESH_MS = 10_000;
 /** How long connecting waits for a server before it also counts on the next. */
 const HEAD_START_MS = 250;
+/** How long a server is avoided after it refused what another then answered. It may be cut off from its peers. */
+const REFUSER_REST_MS = 1000;
 const WRITES = new Set(["WP.SET", "WP.DEL", "WP.FILL"]);
 
 type SlotRange = [first: number, last: number, ...seats: [host: Buffer | null, port: number][]];
@@ -30,8 +32,7 @@ type SlotRange = [first: number, last: number, ...seats: [host: Buffer | null, p
 export class Region {
   readonly stats: Stats = { retries: 0, failures: {} };
   #servers: Server[] = [];
-  /** Cluster time less the monotonic clock. */
-  #offsetMicros = 0;
+  readonly #clock = new Clock();
   #refresher: NodeJS.Timeout | undefined;
   #closed = false;
 
@@ -60,29 +61,36 @@ export class Region {
     for (const server of this.#servers) server.close();
   }
 
-  /** Runs a command. One that needs a write ID gets it here, and keeps it across retries. */
-  async run(name: string, args: Argument[], needsId = false): Promise<unknown> {
+  /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
+  async run(name: string, args: Argument[], write?: { ttlMs?: number }): Promise<unknown> {
     const deadline = performance.now() + (this.options.timeoutMs ?? 5000);
-    let id = needsId ? this.#newId() : [];
+    if (write && this.#clock.jumped) await this.#readTime().catch(() => {}); // the write reports an outage itself
+    let nextId = () => write && new WriteId(this.#clock, write.ttlMs && Math.ceil(write.ttlMs));
     let server: Server | undefined;
+    let refuser: Server | undefined;
     for (let round = 0; ; round++) {
       if (this.#closed) throw new WaypointError("CLOSED", "the client is closed");
       server = this.#pick(server);
+      const id = nextId();
+      const sent = performance.now();
       try {
-        return await server.send(WRITES.has(name), name, [...args, ...id], deadline);
+        const reply = await server.send(WRITES.has(name), name, id ? [...args, "ID", id.text] : args, deadline);
+        if (refuser !== server) refuser?.avoid(REFUSER_REST_MS);
+        return reply;
       } catch (error) {
         if (!(error instanceof WaypointError)) throw error;
         this.stats.failures[error.code] = (this.stats.failures[error.code] ?? 0) + 1;
-        if (needsId && error.code === "BADID") {
-          const time = /server time (\d+)$/.exec(error.message)?.[1];
-          if (time) this.#follow(Number(time));
-          // Only an ID whose one copy was refused may be replaced: any other copy may yet land.
-          if (round === 0) id = this.#newId();
-        } else if (needsId && round > 0 && error.code === "OOM") {
+        refuser = ["TRYAGAIN", "CLUSTERDOWN"].includes(error.code) ? server : undefined;
+        if (id && error.code === "BADID") {
+          nextId = id.refused(error.message, sent);
+        } else if (id?.mayLand && error.code === "OOM") {
           // OOM would promise that nothing was written.
           throw new WaypointError("TRYAGAIN", `one copy of the write may have taken effect, and another was refused: ${error.message}`);
         } else if (!error.retryable) {
           throw error;
+        } else if (id) {
+          id.mayLand = true;
+          nextId = () => id;
         }
         const pause = round === 0 && error.code !== "BUSY" ? 0 : Math.min(2 ** round, 100) * (1 + Math.random());
         if (performance.now() + pause >= deadline) throw error;
@@ -103,22 +111,18 @@ export class Region {
     this.#servers.push(new Server(addr, this.options, () => this.#servers.some((s) => s.healthy)));
   }
 
-  #follow(serverMicros: number): void {
-    this.#offsetMicros = serverMicros - 1000 * performance.now();
-  }
-
-  #newId(): string[] {
-    const random = randomUUID();
-    return ["ID", `${Math.floor(this.#offsetMicros + 1000 * performance.now())}-${random.slice(0, 8)}${random.slice(-8)}`];
+  #readTime(): Promise<void> {
+    return this.#clock.read(async () => {
+      const [seconds, micros] = (await this.run("TIME", [])) as Buffer[];
+      return Number(String(seconds)) * 1000 + Number(String(micros)) / 1000;
+    });
   }
 
   /** Learns the cluster's time, and replaces fallbacks that have failed. */
   async #refresh(): Promise<void> {
-    const [seconds, micros] = (await this.run("TIME", [])) as Buffer[];
-    this.#follow(Number(String(seconds)) * 1e6 + Number(String(micros)));
-
+    await this.#readTime();
     const ranges = await this.run("CLUSTER", ["SLOTS"]).catch((error: unknown) => {
-      if (hasCode(error, "ERR")) return []; // a server with no map yet still takes any key
+      if (hasCode(error, "ERR", "CLUSTERDOWN")) return []; // a server with no map yet still takes any key
       throw error;
     });
     if (this.#closed) return;

@@ -77,6 +77,11 @@ export class Server {
     return this.#connections.every((c) => c.status === "ready") && performance.now() >= this.#restUntil;
   }
 
+  /** Keeps new commands off the server for a while. */
+  avoid(ms: number): void {
+    this.#restUntil = Math.max(this.#restUntil, performance.now() + ms);
+  }
+
   /** Why the server is not connected. */
   get failure(): WaypointError {
     return this.#explain(this.#failure);

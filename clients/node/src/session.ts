@@ -54,6 +54,18 @@ export class Session {
     return this;
   }
 
+  /**
+   * `merge` for where nobody could catch an error. A damaged token is kept as one that servers refuse,
+   * so that the session's next call fails instead of missing writes. @internal
+   */
+  relay(token: string): void {
+    try {
+      this.merge(token);
+    } catch {
+      this.#tokens.add("damaged");
+    }
+  }
+
   /** @internal */
   tokens(): string[] {
     return [...this.#tokens];

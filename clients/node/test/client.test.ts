@@ -2,11 +2,11 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { createServer, type RequestListener } from "node:http";
 import { type AddressInfo, connect, createServer as createRelay } from "node:net";
-import { after, test, type TestContext } from "node:test";
+import { after, test } from "node:test";
 import { inspect } from "node:util";
 import { Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+import { inSession, serve } from "./serve.js";
 
 interface Setup {
   /** Three servers of one region; `pid` is the first one's process. */
@@ -24,17 +24,6 @@ const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tes
 const east = await Client.connect({ addrs: [setup.east[1]] });
 const west = await Client.connect({ addrs: [setup.west] });
 after(() => [east, west].forEach((client) => client.close()));
-
-function inSession(name: string, body: (t: TestContext) => Promise<void>): void {
-  test(name, (t) => new Session().run(() => body(t)));
-}
-
-async function serve(t: TestContext, listener: RequestListener): Promise<string> {
-  const server = createServer(listener).listen(0, "127.0.0.1");
-  await once(server, "listening");
-  t.after(() => server.close().closeAllConnections());
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-}
 
 inSession("a session sees its writes and deletes in another region", async () => {
   const bytes = Buffer.from([0, 255, 13, 10]);
@@ -79,6 +68,22 @@ inSession("the token goes to a Go service, on to a Node one, and all the way bac
   assert.ok((await call(`${setup.goService}/copy?from=first&to=second`)).ok);
   assert.ok((await call(`${setup.goService}/copy?from=second&to=third&via=${nodeService}`)).ok);
   assert.equal(String(await west.get("third")), "fare");
+});
+
+inSession("a POST that writes and redirects is read back in another region", async (t) => {
+  const carry = middleware();
+  const service = await serve(t, (request, response) =>
+    carry(request, response, async () => {
+      if (request.method === "GET") return void response.end(await west.get("posted"));
+      await east.set("posted", "455");
+      response.writeHead(303, { location: "/" }).end();
+    }),
+  );
+  assert.equal(await (await sessionFetch(east)(service, { method: "POST" })).text(), "455");
+});
+
+inSession("a TTL may be shorter than a round trip", async () => {
+  for (let i = 0; i < 20; i++) await east.set("brief", "v", { ttlMs: 1 });
 });
 
 inSession("a dropped token is noticed", async (t) => {

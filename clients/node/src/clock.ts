@@ -1,0 +1,76 @@
+import { randomUUID } from "node:crypto";
+
+/** The longest round trip that tells the time well enough, and the largest jump of the wall clock that is ignored. */
+const MAX_DOUBT_MS = 50;
+/** How long after its time servers take an ID. */
+const ID_LIFE_MS = 60_000;
+/** The most that an ID is dated ahead. Servers allow 250 ms. */
+const MAX_LEAD_MS = 100;
+
+const wallLead = () => Date.now() - performance.now();
+
+/** Follows cluster time, in milliseconds, on the monotonic clock. The wall clock only tells it when to ask again. */
+export class Clock {
+  #offset = 0;
+  #wallLead = wallLead();
+
+  get now(): number {
+    return this.#offset + performance.now();
+  }
+
+  /** Whether the wall clock has jumped ahead, as after a suspension of the machine, which the monotonic clock leaves out. */
+  get jumped(): boolean {
+    return wallLead() - this.#wallLead > MAX_DOUBT_MS;
+  }
+
+  /** Calls `ask`, which tells a server's time, and again if its answer was slow. */
+  async read(ask: () => Promise<number>): Promise<void> {
+    const lead = wallLead();
+    for (let tries = 0; tries < 3; tries++) {
+      const sent = performance.now();
+      this.follow(await ask(), sent);
+      if (performance.now() - sent <= MAX_DOUBT_MS) break;
+    }
+    this.#wallLead = lead;
+  }
+
+  /**
+   * Takes in a server's time, which it read at some moment between `sent` and now. The clock moves only as far
+   * as that proves it wrong, so a reply that sat out a stall, which proves little, does no harm.
+   */
+  follow(server: number, sent: number): void {
+    this.#offset = Math.min(Math.max(this.#offset, server - performance.now()), server - sent);
+  }
+}
+
+/** Makes all the copies of a write one write. */
+export class WriteId {
+  /** Whether some copy was not refused outright. */
+  mayLand = false;
+  readonly text: string;
+  readonly #time: number;
+  readonly #made = { monotonic: performance.now(), wall: Date.now() };
+
+  /** @param ttlMs The write's TTL, which counts from the ID's time. */
+  constructor(private readonly clock: Clock, private readonly ttlMs = Infinity, leadMs = 0) {
+    const random = randomUUID();
+    this.#time = clock.now + leadMs;
+    this.text = `${Math.floor(1000 * this.#time)}-${random.slice(0, 8)}${random.slice(-8)}`;
+  }
+
+  /**
+   * Takes the BADID that answered a copy sent at `sent`, and returns what makes the ID for the next. That is a
+   * new ID only if no copy of this one can show a value from now on, since the write would otherwise happen twice.
+   */
+  refused(message: string, sent: number): () => WriteId {
+    const server = Number(/server time (\d+)$/.exec(message)?.[1] ?? 0) / 1000;
+    if (server > 0) this.clock.follow(server, sent);
+    const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
+    const tooOldWhenMade = this.#time + ID_LIFE_MS + age < server;
+    const expired = this.#time + this.ttlMs <= server;
+    if (this.mayLand && !tooOldWhenMade && !expired) return () => this;
+    // Without a lead, a TTL shorter than the way to the server would run out every time.
+    const leadMs = expired ? Math.min(2 * (performance.now() - sent), MAX_LEAD_MS) : 0;
+    return () => new WriteId(this.clock, this.ttlMs, leadMs);
+  }
+}

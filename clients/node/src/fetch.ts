@@ -1,0 +1,86 @@
+import { AsyncLocalStorage } from "node:async_hooks";
+import { subscribe } from "node:diagnostics_channel";
+import type { Client } from "./client.js";
+import { HEADER, Session } from "./session.js";
+
+// The Fetch standard's rules for redirects.
+const REDIRECTS = [301, 302, 303, 307, 308];
+const MAX_REDIRECTS = 20;
+const BODY_HEADERS = ["content-encoding", "content-language", "content-length", "content-location", "content-type"];
+const ORIGIN_HEADERS = ["authorization", "cookie", "host", "proxy-authorization"];
+
+/**
+ * A `fetch` that sends the current session's token and merges the one that comes back: from the response,
+ * from each redirect before it, and from its trailer once the body has been read. Use it only for services
+ * that carry the token: a 2xx response without one fails with NOTOKEN. Others may come from a proxy, and pass.
+ */
+export function sessionFetch(cache: Client): typeof fetch {
+  return async (input, init) => {
+    const session = Session.current();
+    let request = new Request(input, init);
+    const { redirect } = request;
+    // Redirects are followed here, since fetch would hide their tokens.
+    const options: RequestInit = { ...init, body: undefined, headers: undefined, method: undefined, redirect: "manual" };
+    options.signal ??= input instanceof Request ? input.signal : null;
+    const streamed = Symbol.asyncIterator in Object(init?.body);
+    for (let redirects = 0; ; redirects++) {
+      const spare = redirect === "follow" && !streamed ? request.clone() : request;
+      const response = await exchange(cache, session, request, options);
+      const location = response.headers.get("location");
+      if (redirect === "manual" || !REDIRECTS.includes(response.status) || (location === null && redirect === "follow")) {
+        return redirects === 0 ? response : Object.defineProperty(response, "redirected", { value: true });
+      }
+      await response.body?.cancel();
+      if (location === null || redirect === "error") throw failure("unexpected redirect");
+      if (redirects === MAX_REDIRECTS) throw failure("redirect count exceeded");
+      request = await redirected(spare, response.status, new URL(location, request.url));
+    }
+  };
+}
+
+async function exchange(cache: Client, session: Session, request: Request, options: RequestInit): Promise<Response> {
+  await cache.compact(session);
+  request.headers.set(HEADER, session.export());
+  const response = await fetching.run(session, () => fetch(request, options));
+  const token = response.headers.get(HEADER);
+  try {
+    if (token !== null || response.ok) await cache.compact(session.merge(token));
+  } catch (error) {
+    await response.body?.cancel();
+    throw error;
+  }
+  return response;
+}
+
+async function redirected(request: Request, status: number, url: URL): Promise<Request> {
+  if (!["http:", "https:"].includes(url.protocol)) throw failure("URL scheme must be a HTTP(S) scheme");
+  const headers = new Headers(request.headers);
+  if (url.origin !== new URL(request.url).origin) for (const name of ORIGIN_HEADERS) headers.delete(name);
+  if (status === 303 ? request.method !== "HEAD" : status < 303 && request.method === "POST") {
+    for (const name of BODY_HEADERS) headers.delete(name);
+    return new Request(url, { headers });
+  }
+  if (request.bodyUsed) throw failure("a streamed body cannot be sent again");
+  return new Request(url, { method: request.method, headers, body: request.body && (await request.arrayBuffer()) });
+}
+
+function failure(cause: string): TypeError {
+  return new TypeError("fetch failed", { cause: new Error(cause) });
+}
+
+// fetch hides trailers too, but undici, which is beneath it, publishes them.
+const fetching = new AsyncLocalStorage<Session>();
+const sessions = new WeakMap<object, Session>();
+
+subscribe("undici:request:create", (message) => {
+  const session = fetching.getStore();
+  if (session) sessions.set((message as { request: object }).request, session);
+});
+
+subscribe("undici:request:trailers", (message) => {
+  const { request, trailers } = message as { request: object; trailers: Buffer[] | null };
+  trailers?.forEach((field, i) => {
+    const isToken = i % 2 === 1 && String(trailers[i - 1]).toLowerCase() === HEADER;
+    if (isToken) sessions.get(request)?.relay(String(field));
+  });
+});

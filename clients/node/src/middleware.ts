@@ -1,0 +1,115 @@
+import { AsyncResource } from "node:async_hooks";
+import type { IncomingMessage, ServerResponse } from "node:http";
+import { HEADER, Session } from "./session.js";
+
+export interface MiddlewareOptions {
+  /** Says which requests may come without a token. Those start a new session. */
+  isEntryPoint?: (request: IncomingMessage) => boolean;
+}
+
+/** A request has one session, however many layers of middleware it passes. */
+const sessions = new WeakMap<IncomingMessage, Session>();
+
+/**
+ * Middleware for node:http, Express or Connect. It runs `next` in the caller's session. The response has the
+ * token as it stands at the first `write` or `end`, and a chunked one has the final token in a trailer.
+ * A request with no token, unless it is an entry point, gets 400 Bad Request.
+ */
+export function middleware({ isEntryPoint }: MiddlewareOptions = {}) {
+  return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
+    const token = request.headers[HEADER]?.toString();
+    const session = sessions.get(request) ?? new Session();
+    try {
+      if (token !== undefined || !isEntryPoint?.(request)) session.merge(token);
+    } catch (error) {
+      response.writeHead(400, { "content-type": "text/plain; charset=utf-8" }).end(`${error}\n`);
+      return;
+    }
+    session.run(() => {
+      if (!sessions.has(request)) {
+        sessions.set(request, session);
+        if (token !== undefined) keepCurrent(request, session);
+        answerWithToken(response, session);
+        // Otherwise their listeners would run in the socket's context.
+        request.emit = AsyncResource.bind(request.emit.bind(request));
+        response.emit = AsyncResource.bind(response.emit.bind(response));
+      }
+      next();
+    });
+  };
+}
+
+/** Lets a proxy that forwards the request's headers send the token as it stands then. */
+function keepCurrent(request: IncomingMessage, session: Session): void {
+  Object.defineProperty(request.headers, HEADER, {
+    get: () => session.export(),
+    set: (token: string) => session.relay(token),
+  });
+}
+
+/** The forms in which Node takes headers: an object, a list of pairs, or a flat list. */
+type Fields = Readonly<Record<string, unknown>> | readonly unknown[];
+
+/** Moves the tokens among the fields, as a proxy relays them, into the session, and returns the other fields. */
+function takeTokens(fields: Fields, session: Session): Fields {
+  const isOther = ([name, value]: readonly unknown[]) => {
+    if (String(name).toLowerCase() !== HEADER) return true;
+    if (value !== undefined) session.relay(String(value));
+    return false;
+  };
+  if (!Array.isArray(fields)) return Object.fromEntries(Object.entries(fields).filter(isOther));
+  if (Array.isArray(fields[0])) return fields.filter(isOther);
+  return fields.flatMap((name, i) => (i % 2 === 0 && isOther([name, fields[i + 1]]) ? [name, fields[i + 1]] : []));
+}
+
+/**
+ * Puts the token into the response at the last moment. Node fixes the header in `writeHead`, but sends it only
+ * with the body. The caller would miss a cache write between the two, so the call of `writeHead` waits.
+ */
+function answerWithToken(response: ServerResponse, session: Session): void {
+  const writeHead = response.writeHead.bind(response) as (...args: unknown[]) => ServerResponse;
+  const addTrailers = response.addTrailers.bind(response) as (fields: Fields) => void;
+  let held: unknown[] | undefined;
+  let sending = false;
+  let sentToken: string | undefined;
+  let trailers: Fields = {};
+
+  const sendHead = (args: unknown[]) => {
+    const relayed = response.getHeader(HEADER);
+    if (relayed !== undefined) session.relay(String(relayed));
+    sentToken = session.export();
+    response.setHeader(HEADER, sentToken);
+    writeHead(...args);
+  };
+
+  response.writeHead = (status: number, ...rest: unknown[]) => {
+    const args = [status, ...rest.map((arg) => (arg && typeof arg === "object" ? takeTokens(arg as Fields, session) : arg))];
+    if (sentToken !== undefined) return writeHead(...args); // Node reports the mistake
+    if (sending) {
+      sendHead(args); // Node sends implicit headers through writeHead too
+    } else if (!held) {
+      held = args;
+      response.statusCode = status;
+    }
+    return response;
+  };
+  Object.defineProperty(response, "headersSent", { configurable: true, get: () => held !== undefined || sentToken !== undefined });
+
+  response.addTrailers = (fields) => {
+    trailers = takeTokens(fields, session);
+    addTrailers(trailers);
+  };
+
+  for (const method of ["write", "end", "flushHeaders"] as const) {
+    const send = response[method].bind(response) as (...args: unknown[]) => never;
+    response[method] = (...args: unknown[]) => {
+      sending = true;
+      if (held && sentToken === undefined) sendHead(held);
+      if (method === "end" && sentToken !== undefined && sentToken !== session.export()) {
+        const token = session.export();
+        addTrailers(Array.isArray(trailers) ? [...trailers, [HEADER, token]] : { ...trailers, [HEADER]: token });
+      }
+      return send(...args);
+    };
+  }
+}

@@ -1,0 +1,146 @@
+// These tests run against scripted servers, whose clocks and answers they choose.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type AddressInfo, createServer, type Socket } from "node:net";
+import type { TestContext } from "node:test";
+import { Client, Session } from "../src/index.js";
+import { inSession } from "./serve.js";
+
+const idTime = (words: string[]) => parseInt(words.at(-1)!) / 1000;
+const bulk = (word: string | number) => `$${String(word).length}\r\n${word}\r\n`;
+const stall = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
+
+/** A server that judges IDs and TTLs as a real one does. */
+class Fake {
+  aheadMs = 0;
+  readonly sets: string[][] = [];
+  /** May answer in its place. */
+  script: (words: string[], socket: Socket) => string | void = () => {};
+  addr = "";
+
+  get now(): number {
+    return performance.timeOrigin + performance.now() + this.aheadMs;
+  }
+
+  static async start(t: TestContext): Promise<Fake> {
+    const fake = new Fake();
+    const server = createServer({ noDelay: true }, (socket) =>
+      socket.on("error", () => {}).on("data", (data) => {
+        for (const command of String(data).split(/\*\d+\r\n/).slice(1)) {
+          const words = command.split("\r\n").filter((_, i) => i % 2 === 1);
+          if (words[0] === "WP.SET") fake.sets.push(words);
+          socket.write(fake.script(words, socket) ?? fake.answer(words));
+        }
+      }),
+    ).listen(0, "127.0.0.1");
+    await once(server, "listening");
+    t.after(() => server.close());
+    fake.addr = `127.0.0.1:${(server.address() as AddressInfo).port}`;
+    return fake;
+  }
+
+  answer(words: string[]): string {
+    const micros = Math.floor(1000 * this.now);
+    if (words[0] === "TIME") return `*2\r\n${bulk(Math.floor(micros / 1e6))}${bulk(micros % 1e6)}`;
+    if (words[0] === "CLUSTER") return "*0\r\n";
+    if (words[0] === "WP.LOAD") return `*3\r\n${bulk("token")}$-1\r\n${bulk("ticket")}`;
+    if (words[0] !== "WP.SET") return "+OK\r\n";
+    const lifeMs = words.includes("PX") ? Number(words.at(-3)) : 60_000;
+    return idTime(words) + lifeMs <= this.now ? `-BADID too old; server time ${micros}\r\n` : bulk("token");
+  }
+
+  async wantFreshId(client: Client): Promise<void> {
+    const [before, now] = [this.sets.length, this.now];
+    await client.set("k", "v");
+    const earlyMs = now - idTime(this.sets[before]!);
+    assert.ok(earlyMs < STALL_MS / 2 && idTime(this.sets[before]!) < this.now + 250, `the ID is ${earlyMs} ms early`);
+  }
+}
+
+const STALL_MS = 600;
+
+async function connect(t: TestContext, ...fakes: Fake[]): Promise<Client> {
+  const client = await Client.connect({ addrs: fakes.map((fake) => fake.addr), timeoutMs: 2000 });
+  t.after(() => client.close());
+  return client;
+}
+
+/** Answers the next such command at once, but keeps this process from reading the reply. */
+function stallAfter(fake: Fake, name: string, reply = (words: string[]) => fake.answer(words)): void {
+  fake.script = (words, socket) => {
+    if (words[0] !== name) return undefined;
+    fake.script = () => {};
+    socket.write(reply(words));
+    stall(STALL_MS);
+    return "";
+  };
+}
+
+inSession("a TIME reply that was read after a stall is not trusted", async (t) => {
+  const fake = await Fake.start(t);
+  stallAfter(fake, "TIME");
+  await fake.wantFreshId(await connect(t, fake));
+});
+
+inSession("nor is the time in a BADID", async (t) => {
+  const fake = await Fake.start(t);
+  const client = await connect(t, fake);
+  stallAfter(fake, "WP.SET", () => `-BADID late; server time ${Math.floor(1000 * fake.now)}\r\n`);
+  await client.set("k", "v");
+  await fake.wantFreshId(client);
+});
+
+inSession("a client that was suspended asks the time before it writes", async (t) => {
+  const fake = await Fake.start(t);
+  const client = await connect(t, fake);
+  fake.aheadMs = 30_000; // too little for servers to refuse its IDs
+  t.mock.method(Date, "now", () => fake.now);
+  await fake.wantFreshId(client);
+});
+
+inSession("a write outlasts a suspension that no local clock shows, and broken connections", async (t) => {
+  for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as const) {
+    const fake = await Fake.start(t);
+    const client = await connect(t, fake);
+    fake.aheadMs = aheadMs;
+    fake.script = (words, socket) => void (words[0] === "WP.SET" && fake.sets.length === 1 && socket.destroy());
+    await client.set("k", "v", { ttlMs });
+    await fake.wantFreshId(client);
+  }
+});
+
+inSession("an ID is kept while a copy may land, and replaced once its TTL has run out", async (t) => {
+  const fake = await Fake.start(t);
+  const client = await connect(t, fake);
+  fake.script = (words) => {
+    if (words[0] !== "WP.SET" || fake.sets.length > 2) return undefined;
+    if (fake.sets.length === 1) return "-TRYAGAIN the region does not cover the token\r\n";
+    const refusal = `-BADID for no lasting reason; server time ${Math.floor(1000 * fake.now)}\r\n`;
+    fake.aheadMs = 20_000;
+    return refusal;
+  };
+  await client.set("hold", "12A", { ttlMs: 10_000 });
+  assert.deepEqual(fake.sets.map((words) => words.at(-1) === fake.sets[0]!.at(-1)), [true, true, true, false]);
+});
+
+inSession("a server that is cut off is left", async (t) => {
+  const [near, far] = [await Fake.start(t), await Fake.start(t)];
+  near.script = (words) => (["WP.SET", "CLUSTER"].includes(words[0]!) ? "-CLUSTERDOWN cut off\r\n" : undefined);
+  const client = await connect(t, near, far);
+  for (let i = 0; i < 20; i++) await client.set("k", "v");
+  assert.ok(near.sets.length < 10 && far.sets.length >= 20, `${near.sets.length} writes went to it`);
+});
+
+inSession("a connection that is closed after LOST fails only that session", async (t) => {
+  const fake = await Fake.start(t);
+  const client = await connect(t, fake);
+  fake.script = (words, socket) => void (words[1] === "lost" && socket.end("-LOST writes were destroyed\r\n"));
+  const lost = new Session().run(() => client.set("lost", "v"));
+  await Promise.all([assert.rejects(lost, { code: "LOST" }), client.set("k", "v")]);
+});
+
+inSession("a loaded row is returned though its fill is refused", async (t) => {
+  const fake = await Fake.start(t);
+  fake.script = (words) => (words[0] === "WP.FILL" ? "-TRYAGAIN later\r\n" : undefined);
+  assert.equal(String(await (await connect(t, fake)).getOrLoad("k", async () => "row")), "row");
+});

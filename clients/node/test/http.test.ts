@@ -1,0 +1,183 @@
+// Tokens are opaque to this package, so these tests stand in for cache writes with tokens such as "w1".
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { request as forward, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";
+import { text } from "node:stream/consumers";
+import { setImmediate as later } from "node:timers/promises";
+import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+import { inSession, serve } from "./serve.js";
+
+const call = sessionFetch({ compact: async () => {} } as unknown as Client);
+const seen = () => Session.current().export().split(".").sort().join(" ");
+
+async function write(name: string): Promise<void> {
+  await later();
+  Session.current().merge(name);
+}
+
+function carry(listener: (request: IncomingMessage, response: ServerResponse) => unknown): RequestListener {
+  const layer = middleware();
+  return (request, response) => layer(request, response, () => listener(request, response));
+}
+
+/** Each makes the write "w1" at another point of its response, whose body is "ok". */
+const answers: Record<string, (response: ServerResponse) => Promise<unknown>> = {
+  "before the header": async (response) => write("w1").then(() => response.end("ok")),
+  "after writeHead": async (response) => {
+    response.writeHead(409, { "content-length": 2 });
+    await write("w1");
+    response.end("ok");
+  },
+  "in a stream": async (response) => {
+    response.write("o");
+    await write("w1");
+    response.end("k");
+  },
+  "in a stream with trailers": async (response) => {
+    response.flushHeaders();
+    response.addTrailers({ sum: "42" });
+    await write("w1");
+    response.end("ok");
+  },
+};
+
+/** The ways in which proxies copy a response's headers. */
+const copies: Record<string, (from: IncomingMessage, to: ServerResponse) => void> = {
+  object: (from, to) => to.writeHead(from.statusCode!, from.headers),
+  list: (from, to) => to.writeHead(from.statusCode!, from.statusMessage, from.rawHeaders),
+  setHeader: (from, to) => Object.entries(from.headers).forEach(([name, value]) => to.setHeader(name, value!)),
+};
+
+for (const [when, answer] of Object.entries(answers)) {
+  inSession(`a write ${when} comes back`, async (t) => {
+    assert.equal(await (await call(await serve(t, carry((_, response) => answer(response))))).text(), "ok");
+    assert.equal(seen(), "w1");
+  });
+
+  inSession(`a write ${when} comes back through nested middleware`, async (t) => {
+    const inner = carry((_, response) => answer(response));
+    const outer = carry(async (request, response) => write("outer").then(() => inner(request, response)));
+    assert.equal(await (await call(await serve(t, outer))).text(), "ok");
+    assert.equal(seen(), "outer w1");
+  });
+
+  for (const [how, copy] of Object.entries(copies)) {
+    inSession(`a write ${when} comes back through a proxy that copies by ${how}`, async (t) => {
+      let upstreamSaw = "";
+      const upstream = await serve(t, carry((_, response) => ((upstreamSaw = seen()), answer(response))));
+      const proxy = carry(async (request, response) => {
+        await write("before");
+        const [reply] = (await once(forward(upstream, { headers: request.headers }).end(), "response")) as [IncomingMessage];
+        await write("after");
+        copy(reply, response);
+        reply.on("end", () => response.addTrailers(reply.trailers)).pipe(response);
+      });
+      assert.equal(await (await call(await serve(t, proxy))).text(), "ok");
+      assert.deepEqual([upstreamSaw, seen()], ["before", "after before w1"]);
+    });
+  }
+}
+
+inSession("a held header keeps its status, fields and trailers", async (t) => {
+  const url = await serve(
+    t,
+    carry(async (_, response) => {
+      response.writeHead(201, "Made", { "set-cookie": ["a=1", "b=2"] });
+      response.write(`${response.headersSent} ${response.statusCode}`);
+      response.addTrailers([["sum", "42"]]);
+      await write("w1");
+      response.end();
+    }),
+  );
+  const [reply] = (await once(forward(url, { headers: { [HEADER]: "new" } }).end(), "response")) as [IncomingMessage];
+  assert.equal(await text(reply), "true 201");
+  assert.deepEqual([reply.statusCode, reply.statusMessage, reply.headers["set-cookie"]], [201, "Made", ["a=1", "b=2"]]);
+  assert.deepEqual({ ...reply.trailers }, { sum: "42", [HEADER]: "w1" });
+});
+
+inSession("a handler that throws still answers with its writes", async (t) => {
+  const handler = carry(() => {
+    Session.current().merge("w1");
+    throw new Error("after writing");
+  });
+  const url = await serve(t, (request, response) => {
+    assert.throws(() => handler(request, response));
+    response.writeHead(500).end();
+  });
+  assert.equal((await call(url)).status, 500);
+  assert.equal(seen(), "w1");
+});
+
+inSession("parallel sessions on shared connections get their own trailers", async (t) => {
+  const url = await serve(
+    t,
+    carry(async (request, response) => {
+      response.flushHeaders();
+      await write(request.url!.slice(1));
+      response.end();
+    }),
+  );
+  const task = async (name: string) => {
+    for (let i = 0; i < 3; i++) await (await call(`${url}/${name}${i}`)).text();
+    assert.equal(seen(), `${name}0 ${name}1 ${name}2`);
+  };
+  await Promise.all([..."abcdef"].map((name) => new Session().run(() => task(name))));
+});
+
+for (const status of [301, 302, 303, 307, 308]) {
+  inSession(`a ${status} carries the token, and is followed as fetch follows it`, async (t) => {
+    let targetSaw = "";
+    const echo = carry(async (request, response) => {
+      targetSaw = seen();
+      const { method, headers } = request;
+      const body = await text(request);
+      await write("w2");
+      response.end(JSON.stringify([method, body, headers["content-type"], headers.authorization, headers.extra]));
+    });
+    const elsewhere = await serve(t, echo);
+    const redirect = carry(async (request, response) => {
+      await write("w1");
+      response.writeHead(status, { location: request.url === "/away" ? elsewhere : "/echo" }).end("moved");
+    });
+    const url = await serve(t, (request, response) => (request.url === "/echo" ? echo : redirect)(request, response));
+    for (const path of ["/here", "/away"]) {
+      for (const method of ["GET", "POST", "PUT"]) {
+        const init = { method, body: method === "GET" ? null : "form", headers: { authorization: "secret", extra: "1", [HEADER]: "new" } };
+        const stock = await fetch(url + path, init);
+        const want = [await stock.text(), stock.url, stock.redirected];
+        for (const send of [() => call(url + path, init), () => call(new Request(url + path, init))]) {
+          await new Session().run(async () => {
+            const ours = await send();
+            assert.deepEqual([await ours.text(), ours.url, ours.redirected], want);
+            assert.deepEqual([targetSaw, seen()], ["w1", "w1 w2"]);
+          });
+        }
+      }
+    }
+  });
+}
+
+inSession("a redirect that is not followed carries the token too", async (t) => {
+  let requests = 0;
+  const url = await serve(
+    t,
+    carry(async (request, response) => {
+      requests++;
+      await write(request.url!.slice(1));
+      response.writeHead(307, { location: request.url === "/data" ? "data:,x" : request.url }).end();
+    }),
+  );
+  await assert.rejects(call(`${url}/loop`), TypeError);
+  assert.equal(requests, 21);
+  assert.equal((await call(`${url}/manual`, { redirect: "manual" })).status, 307);
+  await assert.rejects(call(`${url}/error`, { redirect: "error" }), TypeError);
+  await assert.rejects(call(`${url}/data`), TypeError);
+  await assert.rejects(call(`${url}/stream`, { method: "POST", body: new Blob(["x"]).stream(), duplex: "half" } as RequestInit), TypeError);
+  assert.equal(seen(), "data error loop manual stream");
+});
+
+inSession("a signal still ends a request after a redirect", async (t) => {
+  const controller = new AbortController();
+  const url = await serve(t, (request, response) => (request.url === "/" ? response.writeHead(303, { location: "/hang" }).end() : controller.abort()));
+  await assert.rejects(call(new Request(url, { signal: controller.signal })), { name: "AbortError" });
+});
