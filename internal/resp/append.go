@@ -33,6 +33,9 @@ func AppendBulk[T Text](dst []byte, s T) []byte {
 	return append(append(appendHeader(dst, Bulk, int64(len(s))), s...), '\r', '\n')
 }
 
+// AppendBulkHeader appends the header of a string; n bytes and CRLF must follow.
+func AppendBulkHeader(dst []byte, n int) []byte { return appendHeader(dst, Bulk, int64(n)) }
+
 // AppendBulkInt appends a number as a bulk string.
 func AppendBulkInt(dst []byte, n int64) []byte {
 	var buf [20]byte

@@ -62,6 +62,8 @@ type region struct {
 	self   topology.NodeID
 	down   map[topology.NodeID]bool
 	ranges []slotRange
+	// cutOff says that this node can serve nothing. Its zone is then what is down.
+	cutOff bool
 }
 
 func (r *region) nodeID(id topology.NodeID) string { return fmt.Sprintf("%08x%032x", r.Cluster, id) }
@@ -84,12 +86,20 @@ func (c *conn) cluster(args [][]byte) error {
 		c.out = resp.AppendInt(c.out, int64(keyspace.Slot(args[2])))
 		return nil
 	}
-	r := &region{Map: c.host.Map(), self: c.host.ID(), down: c.host.Absent()}
-	r.ranges = slotRanges(r.Map, r.self, r.down)
+	r := &region{Map: c.host.Map(), self: c.host.ID(), down: c.host.Absent(), cutOff: c.host.CutOff()}
 	var nodes []topology.Node
 	if own := r.Regions[r.self.Region()]; own != nil {
 		nodes = own.Nodes
 	}
+	if r.cutOff {
+		// Those that it cannot reach are the ones to send clients to.
+		self, _ := r.Node(r.self)
+		r.down = map[topology.NodeID]bool{}
+		for _, n := range nodes {
+			r.down[n.ID] = n.Zone == self.Zone
+		}
+	}
+	r.ranges = slotRanges(r.Map, r.self, r.down)
 	switch {
 	case len(args) > 2:
 		return unknownSubcommand(args)
@@ -102,16 +112,30 @@ func (c *conn) cluster(args [][]byte) error {
 	case is(sub, "MYID"):
 		c.out = resp.AppendBulk(c.out, r.nodeID(r.self))
 	case is(sub, "INFO"):
-		state, slots := "ok", keyspace.Slots
-		if len(r.ranges) == 0 {
-			state, slots = "fail", 0
-		}
-		c.out = c.version.AppendVerbatim(c.out, fmt.Sprintf(
-			"cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%[2]d\r\ncluster_known_nodes:%d\r\n", state, slots, len(nodes)))
+		c.out = c.version.AppendVerbatim(c.out, r.infoText(nodes))
 	default:
 		return unknownSubcommand(args)
 	}
 	return nil
+}
+
+// infoText counts a slot as failed if this node cannot reach two of its replicas.
+// The state fails only for the whole node, since clients then will not use it at all.
+func (r *region) infoText(nodes []topology.Node) string {
+	assigned, failed, leaders := 0, 0, map[topology.NodeID]bool{}
+	for _, s := range r.ranges {
+		leaders[s.replicas[0]] = true
+		assigned += s.last - s.first + 1
+		if r.cutOff || r.down[s.replicas[1]] { // those that are down come last
+			failed += s.last - s.first + 1
+		}
+	}
+	state := "ok"
+	if assigned == 0 || r.cutOff {
+		state = "fail"
+	}
+	return fmt.Sprintf("cluster_state:%s\r\ncluster_slots_assigned:%d\r\ncluster_slots_ok:%d\r\ncluster_slots_pfail:0\r\n"+
+		"cluster_slots_fail:%d\r\ncluster_known_nodes:%d\r\ncluster_size:%d\r\n", state, assigned, assigned-failed, failed, len(nodes), len(leaders))
 }
 
 func (c *conn) clusterSlots(r *region) {

@@ -29,9 +29,12 @@ type conn struct {
 	wake          chan struct{}
 	authenticated atomic.Bool
 	// refusing says that a refusal is among the replies that have not been sent.
-	refusing         atomic.Bool
-	commands         atomic.Uint64
-	unread, unparsed share
+	refusing atomic.Bool
+	commands atomic.Uint64
+	// unread is its part of the Server's, and likewise unparsed.
+	unread   atomic.Int64
+	unparsed unfinished
+	arrival  arrival
 
 	// The Server's watch owns these.
 	anonymous            time.Duration // how long it has gone without a password
@@ -42,6 +45,7 @@ type conn struct {
 	meter   *observe.Meter // likewise; Deliver counts tokens with it
 	version resp.Version
 	name    string
+	library library
 	session token.Token // of plain commands
 	args    [][]byte
 	// out holds replies that were ready at once, until the next request or submit.
@@ -77,7 +81,6 @@ func newConn(s *Server, raw net.Conn, id int64) *conn {
 		server: s, sock: socket.New(raw), id: id, addr: raw.RemoteAddr().String(), wake: make(chan struct{}, 1),
 		version: resp.V2, window: firstWindow, windowCap: firstWindow, room: firstWindow,
 	}
-	c.unread.total, c.unparsed.total = &s.unread, &s.unparsed
 	c.authenticated.Store(s.cfg.CheckPassword == nil)
 	return c
 }
@@ -91,15 +94,19 @@ func (c *conn) serve(full bool) {
 		c.nudge()
 	})
 	if full {
-		c.fail(fmt.Sprintf("ERR max number of clients reached: this node takes %d (--max-clients)", c.server.cfg.MaxClients))
+		c.fail(fmt.Sprintf("ERR max number of clients reached: this node takes %d (--max-clients, or the limit on open files)", c.server.MaxClients()))
 		c.submit()
 	} else {
 		_ = c.sock.Serve(c.handle) // however input ends, its replies are still owed
 	}
-	c.unparsed.set(0)
+	if c.unparsed.evicted.Load() && c.ending == nil {
+		c.fail(c.server.unparsed.refusal().Error())
+		c.submit()
+	}
+	_ = c.holdInput(0) // never too much
 	c.await(func() bool { return c.unfinished() == 0 })
 	c.sock.Finish(stallAfter)
-	c.unread.set(0)
+	c.countUnread(0)
 	if c.meter != nil {
 		c.meter.Close()
 	}
@@ -121,10 +128,12 @@ func (c *conn) secure(config *tls.Config) bool {
 // handle runs every whole command in data.
 func (c *conn) handle(data []byte) (used int, err error) {
 	if c.host == nil {
-		if h := c.server.host.Load(); h != nil && h.Linked() {
+		if h := c.server.host.Load(); h != nil {
 			c.host, c.meter = h, c.server.observer.Meter()
 		}
 	}
+	c.arrival.begin()
+	c.renewArrival()
 	var count uint64
 	for c.ending == nil {
 		var n int
@@ -148,7 +157,7 @@ func (c *conn) handle(data []byte) (used int, err error) {
 	c.runHeld()
 	clear(c.args[:cap(c.args)]) // they point into a buffer that is not ours
 	c.commands.Add(count)
-	if err == nil {
+	if err == nil && c.ending == nil {
 		err = c.holdInput(len(data) - used)
 	}
 	if err != nil {
@@ -158,6 +167,8 @@ func (c *conn) handle(data []byte) (used int, err error) {
 	if c.submit(); c.backedUp() {
 		c.makeRoom()
 	}
+	c.arrival.end(used, len(data)-used)
+	c.renewArrival()
 	if c.host != nil {
 		c.host.Lull()
 	}

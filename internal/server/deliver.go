@@ -59,17 +59,19 @@ func (c *conn) send() {
 
 // queueReplies encodes the replies that can go. It needs c.mu.
 func (c *conn) queueReplies() {
-	b, largest := socket.NewBuffer(), 0
+	b, largest, allowed := socket.NewBuffer(), 0, 0
 	send := func(r *request) {
-		before := len(b.B)
-		if b.B = c.appendReply(b.B, r); r.shape != text {
+		before, whole := len(b.B), r.shape != text && r.body == nil
+		b = c.appendReply(b, r)
+		if whole {
 			largest = max(largest, len(b.B)-before)
 		}
+		allowed, r.allowance = allowed+r.allowance, 0
 		r.free()
 	}
 	still := c.later[:0]
 	for _, r := range c.later {
-		if !r.Ready() {
+		if !c.ready(r) {
 			still = append(still, r)
 			continue
 		}
@@ -79,12 +81,16 @@ func (c *conn) queueReplies() {
 	}
 	clear(c.later[len(still):])
 	c.later = still
-	for c.pending.firstReady() || c.unordered && c.stepAside(b) {
+	for c.pending.first != nil && c.ready(c.pending.first) || c.unordered && c.stepAside(b) {
 		if r := c.pending.pop(); r.shape == awaited {
 			largest = max(largest, r.largestValue())
+			allowed, r.allowance = allowed+r.allowance, 0
 		} else {
 			send(r)
 		}
+	}
+	if allowed > 0 {
+		c.server.allowed.Add(-int64(allowed))
 	}
 	if largest > 0 {
 		c.windowCap = max(1, min(maxWindow, windowBytes/largest))
@@ -93,10 +99,16 @@ func (c *conn) queueReplies() {
 	c.sock.Queue(b)
 }
 
+// ready reports whether a request whose turn has come has its reply. It needs c.mu.
+func (c *conn) ready(r *request) bool {
+	c.startGathering(r)
+	return r.ready()
+}
+
 // stepAside takes waiting commands out of line, if that lets a reply go.
 func (c *conn) stepAside(b *socket.Buffer) bool {
 	next := c.pending.first
-	for ; next != nil && !next.ready(); next = next.next {
+	for ; next != nil && !c.ready(next); next = next.next {
 		if next.shape < tokenOnly {
 			return false
 		}

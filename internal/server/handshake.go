@@ -182,6 +182,9 @@ func (c *conn) client(args [][]byte) error {
 			return err
 		}
 		return c.ok(nil)
+	case is(sub, "SETINFO") && n == 2 && is(args[2], "LIB-NAME"):
+		c.introduce(string(args[3]))
+		return c.ok(nil)
 	case is(sub, "SETINFO") && n == 2, is(sub, "NO-EVICT") && n == 1, is(sub, "NO-TOUCH") && n == 1, is(sub, "CAPA") && n > 0:
 		return c.ok(nil)
 	// Under OPTIN nothing is tracked until CLIENT CACHING, and that is refused.

@@ -1,12 +1,19 @@
 package server
 
 import (
+	"errors"
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
-// maxHeld is the longest run.
-const maxHeld = 128
+const (
+	// maxHeld is the longest run.
+	maxHeld = 128
+	// stretchBytes is the most that several GETs are answered with at once.
+	stretchBytes = 2 << 20
+)
 
 // held is a run of pipelined plain GETs, or of SETs, that has not started yet.
 // All of it has arrived, so one round between replicas tells each command what
@@ -39,15 +46,68 @@ func (c *conn) runHeld() {
 	case len(h.writes) > 0:
 		c.runWrites(h)
 	default:
-		// One snapshot is among the outcomes that reading in turn could have had.
-		left, err := c.readEach(h.keys, c.appendValues)
-		for range left {
-			c.fail(err.Error())
-		}
+		c.runReads(h.keys)
 	}
 	clear(h.keys)
 	clear(h.writes)
 	h.keys, h.writes = h.keys[:0], h.writes[:0]
+}
+
+// runReads answers a run of GETs from one snapshot if it can, which is among the
+// outcomes that reading in turn could have had.
+func (c *conn) runReads(keys [][]byte) {
+	r, err := c.read(keys, 0)
+	switch {
+	case err != nil && len(keys) > 1 && errors.Is(err, node.ErrTryAgain):
+		c.runReadsAround(keys, r.Unanswered(), err)
+		return
+	case err != nil:
+	case len(keys) > 1 && totalSize(r.Results) > stretchBytes:
+		c.runStretches(keys, r.Results)
+		return
+	default:
+		err = c.replyWithValues(nil, r)
+	}
+	for i := 0; err != nil && i < len(keys); i++ {
+		c.fail(err.Error())
+	}
+}
+
+// runReadsAround refuses the GETs whose shards gave no answer, and runs the others.
+func (c *conn) runReadsAround(keys [][]byte, unanswered []bool, refusal error) {
+	if !slices.Contains(unanswered, true) { // no one shard was to blame
+		for range keys {
+			c.fail(refusal.Error())
+		}
+		return
+	}
+	for len(keys) > 0 {
+		healthy := slices.Index(unanswered, true)
+		switch {
+		case healthy == 0:
+			c.fail(refusal.Error())
+			healthy = 1
+		case healthy < 0:
+			healthy = len(keys)
+			fallthrough
+		default:
+			c.runReads(keys[:healthy])
+		}
+		keys, unanswered = keys[healthy:], unanswered[healthy:]
+	}
+}
+
+// runStretches runs GETs of large values a few at a time, going by earlier results,
+// so that the client reads some replies before the next are built.
+func (c *conn) runStretches(keys [][]byte, sizes []node.Result) {
+	for first := 0; first < len(keys); {
+		end, bytes := first+1, size(&sizes[first])
+		for ; end < len(keys) && bytes+size(&sizes[end]) <= stretchBytes; end++ {
+			bytes += size(&sizes[end])
+		}
+		c.runReads(keys[first:end])
+		first = end
+	}
 }
 
 // runWrites cannot overlap the writes themselves: each depends on the one

@@ -56,7 +56,7 @@ func (c *conn) info(args [][]byte) error {
 
 	section("Server", "redis_version", redisVersion, "server_name", "waypoint", "waypoint_version", version.String(),
 		"redis_mode", "cluster", "process_id", os.Getpid(), "uptime_in_seconds", int(time.Since(s.born).Seconds()))
-	section("Clients", "connected_clients", clients, "maxclients", s.cfg.MaxClients)
+	section("Clients", "connected_clients", clients, "maxclients", s.MaxClients())
 	section("Memory", "used_memory", status.MemoryBytes, "used_memory_rss", residentBytes(), "used_memory_logs", status.LogBytes, "maxmemory", limit)
 	section("Persistence", "loading", bit(c.host == nil))
 	section("Stats", "total_connections_received", accepted, "rejected_connections", rejected,
@@ -100,7 +100,7 @@ func (c *conn) config(args [][]byte) error {
 			return err
 		}
 		for _, setting := range [][2]string{
-			{"appendonly", "yes"}, {"databases", "1"}, {"maxclients", strconv.Itoa(c.server.cfg.MaxClients)},
+			{"appendonly", "yes"}, {"databases", "1"}, {"maxclients", strconv.Itoa(c.server.MaxClients())},
 			{"maxmemory", strconv.FormatInt(c.host.MemoryLimit(), 10)}, {"save", ""}, {"timeout", "0"},
 		} {
 			if matches([]byte(setting[0])) && !slices.Contains(fields, any(setting[0])) {

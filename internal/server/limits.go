@@ -1,8 +1,6 @@
 package server
 
 import (
-	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -27,7 +25,7 @@ const (
 	maxUnreadBytes = 64 << 20
 	smallBytes     = 64 << 10
 
-	// Unread replies and half-received commands each have a budget of a quarter
+	// Unread replies and half-received commands each have a budget of a sixteenth
 	// of the memory limit, within these bounds. The largest command must fit.
 	minBudgetBytes = resp.MaxCommandBytes
 	maxBudgetBytes = 256 << 20
@@ -41,50 +39,6 @@ const (
 	stallAfter = 30 * time.Second
 	watchEvery = time.Second
 )
-
-// budget adds up the bytes that all connections hold.
-type budget struct {
-	atomic.Int64
-	limit int64
-}
-
-// share is one connection's part of a budget.
-type share struct {
-	total *budget
-	own   atomic.Int64
-}
-
-// set records the connection's bytes, and reports whether it has over
-// smallBytes while the total is used up.
-func (s *share) set(bytes int) (tooMuch bool) {
-	if n := int64(bytes); n != s.own.Load() {
-		s.total.Add(n - s.own.Swap(n))
-	}
-	return bytes > smallBytes && s.total.Load() > s.total.limit
-}
-
-// backedUp reports whether the client should read before it sends more.
-func (c *conn) backedUp() bool {
-	for {
-		// The socket tells of progress only above smallBytes, so less is not counted.
-		queued := c.sock.Queued()
-		tooMuch := c.unread.set(queued*bit(queued > smallBytes)) || queued > maxUnreadBytes
-		if queued == c.sock.Queued() { // or a newer figure may just have been overwritten
-			return tooMuch
-		}
-	}
-}
-
-// holdInput accounts for the start of a command whose rest has not come.
-func (c *conn) holdInput(bytes int) error {
-	switch {
-	case c.unparsed.set(bytes):
-		return fmt.Errorf("BUSY unfinished commands hold over %d bytes on this node; connect and send this one again", c.unparsed.total.limit)
-	case bytes > maxUnauthenticatedBytes && !c.authenticated.Load():
-		return errNoAuth
-	}
-	return nil
-}
 
 // stall is how long a counter has stood still while it had reason to move.
 type stall struct {
@@ -104,9 +58,17 @@ func (s *stall) tooLong(pending bool, count uint64) bool {
 func (s *Server) watch() {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
-	for {
+	var resumed <-chan struct{}
+	for attached := s.attached; ; {
 		select {
+		case <-attached:
+			attached, resumed = nil, s.host.Load().Resumed()
+			continue
+		case <-resumed:
+			s.renewArrivals()
+			continue
 		case <-ticker.C:
+			s.renewArrivals()
 		case <-s.abandon:
 			return
 		}
@@ -115,7 +77,7 @@ func (s *Server) watch() {
 				c.anonymous = 0
 			}
 			notReading := c.readStall.tooLong(c.sock.Queued() > 0, c.sock.Written())
-			notSending := c.sendStall.tooLong(c.unparsed.own.Load() > 0 && c.sock.Queued() == 0, c.commands.Load())
+			notSending := c.sendStall.tooLong(c.unparsed.bytes.Load() > 0 && c.sock.Queued() == 0, c.commands.Load())
 			if notReading || notSending || c.anonymous > authWithin {
 				go s.cfg.Log.Info("closed a stalled client", "addr", c.addr, "unread_replies", notReading, "unfinished_command", notSending)
 				c.sock.Abort()

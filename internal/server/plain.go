@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -23,9 +22,21 @@ func plain(kind node.Kind, keys ...[]byte) *request {
 	return r
 }
 
-// run waits for every earlier command, and then runs the requests side by side
-// as the session's next step. If none fails, it calls then with each.
-func (c *conn) run(then func(*request), all ...*request) (err error) {
+// run takes a step. If no request fails, it calls then with each.
+func (c *conn) run(then func(*request), all ...*request) error {
+	if err := c.step(all...); err != nil {
+		return err
+	}
+	for _, r := range all {
+		then(r)
+		r.free()
+	}
+	return nil
+}
+
+// step waits for every earlier command, and then runs the requests side by side as
+// the session's next step.
+func (c *conn) step(all ...*request) (err error) {
 	idle := func() bool { return c.pending.n == 0 && !c.backedUp() }
 	// Replies that are ready stay back meanwhile, to leave in one write.
 	out := c.out
@@ -52,47 +63,51 @@ func (c *conn) run(then func(*request), all ...*request) (err error) {
 			c.session.Merge(&r.Token)
 		}
 	}
-	for _, r := range all {
-		if err == nil {
-			then(r)
-		}
-		clear(r.Keys)
+	return c.plainFailure(err)
+}
+
+// read returns what the keys hold, all from one snapshot, in a request that the
+// caller frees. Values over maxValue are withheld, or with zero those over the
+// read's allowance. After a failure the request says which shards did not answer.
+func (c *conn) read(keys [][]byte, maxValue int) (*request, error) {
+	r := plain(node.Get, keys...)
+	r.MaxValue = maxValue
+	err := checkKeys(keys)
+	if err == nil {
+		err = c.step(r)
+	}
+	return r, err
+}
+
+// inspect calls then with all that the keys hold, but for their values.
+func (c *conn) inspect(keys [][]byte, then func([]node.Result)) error {
+	r, err := c.read(keys, 1)
+	if err == nil {
+		then(r.Results)
 		r.free()
 	}
 	return err
 }
 
-// read calls then with what the keys hold, all from one snapshot.
-func (c *conn) read(keys [][]byte, then func([]node.Result)) error {
-	if err := checkKeys(keys); err != nil {
-		return err
+// replyWithValues replies with head and then the values of a read, which it frees.
+func (c *conn) replyWithValues(head []byte, r *request) error {
+	if r.Withheld == 0 {
+		c.out = appendValues(append(c.out, head...), c.version, r.Results)
+		r.free()
+		return nil
 	}
-	return c.run(func(r *request) { then(r.Results) }, plain(node.Get, keys...))
-}
-
-// readEach is read for keys that need not be of one snapshot. It calls then for
-// each stretch of them, until one fails, and returns how many keys are left.
-func (c *conn) readEach(keys [][]byte, then func([]node.Result)) (left int, err error) {
-	if err = c.read(keys, then); err == nil {
-		return 0, nil
-	} else if !errors.Is(err, node.ErrTooLarge) {
-		return len(keys), err
+	c.submit() // the client may have to read earlier replies to make room
+	values, err := c.gather(r)
+	if err != nil {
+		return c.plainFailure(err)
 	}
-	left = len(keys)
-	for some := range slices.Chunk(keys, windowBytes/keyspace.MaxValueBytes) {
-		if err = c.read(some, then); err != nil {
-			break
-		}
-		left -= len(some)
-		c.makeRoom()
-	}
-	return left, err
-}
-
-func (c *conn) appendValues(results []node.Result) {
-	for i := range results {
-		c.out = appendValue(c.out, c.version, &results[i])
-	}
+	c.session.Merge(&r.Token)
+	c.out = append(c.out, head...)
+	reply := newRequest(large)
+	reply.body = values
+	c.add(reply)
+	c.submit()
+	return nil
 }
 
 func (c *conn) get(args [][]byte) error {
@@ -104,10 +119,12 @@ func (c *conn) get(args [][]byte) error {
 }
 
 func (c *conn) mget(args [][]byte) error {
-	return c.read(args[1:], func(results []node.Result) {
-		c.out = resp.AppendArray(c.out, len(results))
-		c.appendValues(results)
-	})
+	r, err := c.read(args[1:], 0)
+	if err != nil {
+		return err
+	}
+	var head [framingBytes]byte
+	return c.replyWithValues(resp.AppendArray(head[:0], len(r.Results)), r)
 }
 
 func countFound(results []node.Result) (n int64) {
@@ -120,20 +137,15 @@ func countFound(results []node.Result) (n int64) {
 }
 
 func (c *conn) exists(args [][]byte) error {
-	var found int64
-	_, err := c.readEach(args[1:], func(results []node.Result) { found += countFound(results) })
-	if err == nil {
-		c.out = resp.AppendInt(c.out, found)
-	}
-	return err
+	return c.inspect(args[1:], func(r []node.Result) { c.out = resp.AppendInt(c.out, countFound(r)) })
 }
 
 func (c *conn) strlen(args [][]byte) error {
-	return c.read(args[1:], func(r []node.Result) { c.out = resp.AppendInt(c.out, int64(len(r[0].Value))) })
+	return c.inspect(args[1:], func(r []node.Result) { c.out = resp.AppendInt(c.out, int64(size(&r[0]))) })
 }
 
 func (c *conn) keyType(args [][]byte) error {
-	return c.read(args[1:], func(r []node.Result) {
+	return c.inspect(args[1:], func(r []node.Result) {
 		if r[0].Found {
 			c.out = resp.AppendSimple(c.out, "string")
 		} else {
@@ -142,14 +154,36 @@ func (c *conn) keyType(args [][]byte) error {
 	})
 }
 
+// withValue calls then with the whole value of a key.
+func (c *conn) withValue(key []byte, then func(value []byte)) error {
+	r, err := c.read([][]byte{key}, 0)
+	if err != nil {
+		return err
+	}
+	if bytes := r.Withheld; bytes > 0 {
+		c.submit()
+		if err := c.server.unread.reserve(bytes, &c.unread, c.server.abandon); err != nil {
+			return err
+		}
+		defer c.server.unread.release(int64(bytes))
+		if err := c.readAgain(r, keyspace.MaxValueBytes, bytes); err != nil {
+			return c.plainFailure(err)
+		}
+		c.session.Merge(&r.Token)
+	}
+	then(r.Results[0].Value)
+	r.free()
+	return nil
+}
+
 func (c *conn) getRange(args [][]byte) error {
 	first, ok1 := resp.ParseInt(args[2])
 	last, ok2 := resp.ParseInt(args[3])
 	if !ok1 || !ok2 {
 		return errNotInteger
 	}
-	return c.read(args[1:2], func(r []node.Result) {
-		value, size := r[0].Value, int64(len(r[0].Value))
+	return c.withValue(args[1], func(value []byte) {
+		size := int64(len(value))
 		index := func(i int64) int64 {
 			if i < 0 {
 				return max(0, size+i)
@@ -168,7 +202,7 @@ func (c *conn) getRange(args [][]byte) error {
 // expiry makes TTL and its kin, which tell the time left or the deadline.
 func expiry(unit stamp.Time, left bool) handler {
 	return func(c *conn, args [][]byte) error {
-		return c.read(args[1:], func(r []node.Result) {
+		return c.inspect(args[1:], func(r []node.Result) {
 			at := r[0].Expires
 			switch {
 			case !r[0].Found:

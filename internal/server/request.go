@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 // shape says what a request's reply is made of.
@@ -15,6 +17,7 @@ type shape uint8
 
 const (
 	text        shape = iota // buf, which is complete
+	large                    // body, which is complete
 	heldText                 // buf, once released
 	awaited                  // nothing: the connection's goroutine reads the outcome
 	tokenOnly                // the new token
@@ -40,6 +43,14 @@ type request struct {
 	next *request
 	// laterAs is its number, if it was overtaken.
 	laterAs int64
+
+	// allowance is what the read has taken of the Server's budget for small values.
+	allowance int
+	// gathering says that the values it withheld are being fetched. They end up in
+	// body, and reread is then the read that chose them, unless this one did.
+	gathering bool
+	body      *body
+	reread    *node.Op
 }
 
 // Texts have a pool of their own, since their buffers grow to hold a whole run
@@ -67,11 +78,12 @@ func (r *request) free() {
 	for i := range r.Results {
 		size += cap(r.Results[i].Value)
 	}
-	if size > maxKeptBytes || r.shape == heldText {
+	if size > maxKeptBytes || r.shape == heldText || r.gathering {
 		return
 	}
+	clear(r.Keys)
 	r.Reset()
-	r.buf, r.next = r.buf[:0], nil
+	r.buf, r.next, r.body, r.reread = r.buf[:0], nil, nil, nil
 	r.shape.pool().Put(r)
 }
 
@@ -89,23 +101,43 @@ func (r *request) largestValue() (size int) {
 	return size
 }
 
-func (c *conn) appendReply(dst []byte, r *request) []byte {
+// appendReply appends r's reply to b, or queues b and returns another buffer to
+// go on with.
+func (c *conn) appendReply(b *socket.Buffer, r *request) *socket.Buffer {
 	switch {
 	case r.shape == text || r.shape == heldText:
-		return append(dst, r.buf...)
+		b.B = append(b.B, r.buf...)
+		return b
+	case r.shape == large:
+		return c.queueBody(b, r.body)
 	case r.Err != nil:
-		return c.appendError(dst, r.Err.Error())
+		b.B = c.appendError(b.B, r.Err.Error())
+		return b
 	}
-	dst = c.appendHead(dst, r.shape, len(r.Results), &r.Token)
+	b.B = c.appendHead(b.B, r.shape, len(r.Results), &r.Token)
 	if r.shape == tokenOnly {
-		return dst
+		return b
 	}
 	if r.shape == tokenView {
-		dst = appendToken(dst, new(r.Until()))
+		b.B = appendToken(b.B, new(cmp.Or(r.reread, &r.Op).Until()))
 	}
-	for i := range r.Results {
-		dst = appendValue(dst, r.version, &r.Results[i])
+	if r.body != nil {
+		b = c.queueBody(b, r.body)
+	} else {
+		b.B = appendValues(b.B, r.version, r.Results)
 	}
+	b.B = appendTail(b.B, r)
+	return b
+}
+
+func (c *conn) queueBody(before *socket.Buffer, values *body) *socket.Buffer {
+	c.sock.Queue(before)
+	c.dispose(values, c.sock.Queue)
+	return socket.NewBuffer()
+}
+
+// appendTail appends what follows a WP.* command's values.
+func appendTail(dst []byte, r *request) []byte {
 	switch {
 	case r.shape != tokenTicket:
 		return dst
@@ -135,11 +167,15 @@ func appendToken(dst []byte, t *token.Token) []byte {
 	return resp.AppendBulk(dst, t.Append(scratch[:0]))
 }
 
-func appendValue(dst []byte, v resp.Version, r *node.Result) []byte {
-	if !r.Found {
-		return v.AppendNull(dst)
+func appendValues(dst []byte, v resp.Version, results []node.Result) []byte {
+	for i := range results {
+		if results[i].Found {
+			dst = resp.AppendBulk(dst, results[i].Value)
+		} else {
+			dst = v.AppendNull(dst)
+		}
 	}
-	return resp.AppendBulk(dst, r.Value)
+	return dst
 }
 
 // requests is a queue.
@@ -162,9 +198,14 @@ func (q *requests) take(from *requests) {
 	*from = requests{}
 }
 
-func (q *requests) firstReady() bool { return q.first != nil && q.first.ready() }
+func (r *request) ready() bool {
+	return r.shape <= large || r.released.Load() || r.Ready() && !r.incomplete()
+}
 
-func (r *request) ready() bool { return r.shape == text || r.Ready() || r.released.Load() }
+// incomplete reports whether r is a WP.* read that has finished without some values.
+func (r *request) incomplete() bool {
+	return r.shape > awaited && r.Ready() && r.Withheld > 0 && r.Err == nil
+}
 
 func (q *requests) pop() *request {
 	r := q.first

@@ -17,6 +17,9 @@ const (
 	maxPatternBytes = 1024
 	// maxListed is the most keys that KEYS returns, and that one SCAN looks at.
 	maxListed = 100_000
+	// maxListedBytes bounds the keys of KEYS likewise, and a SCAN ends at maxPageBytes.
+	maxListedBytes = 16 << 20
+	maxPageBytes   = 1 << 20
 	// maxScanSteps bounds one SCAN over shards that have few keys.
 	maxScanSteps = 64
 )
@@ -33,7 +36,7 @@ type listing struct {
 	text          []byte // the matches as RESP
 }
 
-func (c *conn) step(l *listing) error {
+func (c *conn) list(l *listing) error {
 	r := plain(node.Scan)
 	r.Cursor = l.cursor
 	return c.run(func(r *request) {
@@ -79,10 +82,10 @@ func (c *conn) scan(args [][]byte) (err error) {
 		l.cursor = 0 // every key is a string
 	}
 	for steps := 1; wanted; steps++ {
-		if err := c.step(&l); err != nil {
+		if err := c.list(&l); err != nil {
 			return err
 		}
-		wanted = l.cursor != 0 && int64(l.seen) < min(count, maxListed) && steps < maxScanSteps
+		wanted = l.cursor != 0 && int64(l.seen) < min(count, maxListed) && steps < maxScanSteps && len(l.text) < maxPageBytes
 	}
 	c.out = resp.AppendBulk(resp.AppendArray(c.out, 2), strconv.FormatUint(l.cursor, 10))
 	c.out = append(resp.AppendArray(c.out, l.matched), l.text...)
@@ -104,11 +107,11 @@ func (c *conn) keys(args [][]byte) error {
 		return first
 	}}
 	for more := true; more; more = l.cursor != 0 {
-		if err := c.step(&l); err != nil {
+		if err := c.list(&l); err != nil {
 			return err
 		}
-		if l.matched > maxListed {
-			return fmt.Errorf("ERR over %d keys match; use SCAN", maxListed)
+		if l.matched > maxListed || len(l.text) > maxListedBytes {
+			return fmt.Errorf("ERR over %d keys, or %d bytes of them, match; use SCAN", maxListed, maxListedBytes)
 		}
 	}
 	c.out = append(resp.AppendArray(c.out, l.matched), l.text...)

@@ -34,54 +34,85 @@ type Config struct {
 
 // Server serves one listener.
 type Server struct {
-	cfg              Config
-	listener         net.Listener
-	born             time.Time
-	host             atomic.Pointer[host.Host]
-	observer         *observe.Observer // set before host is
-	unread, unparsed budget
+	cfg      Config
+	born     time.Time
+	host     atomic.Pointer[host.Host]
+	observer *observe.Observer // set before host is
+	attached chan struct{}     // closed once host is set
+	unread   replies
+	unparsed halfSent
+	// allowed is what the reads in hand may bring of small values, and pieces has an
+	// element for each fetch of large ones.
+	allowed budget
+	pieces  chan struct{}
 	// abandon is closed when unfinished commands are no longer waited for.
 	abandon chan struct{}
 	running sync.WaitGroup
 
 	mu       sync.Mutex // guards the rest
+	backlog  *backlog   // nil before Listen
 	conns    map[*conn]struct{}
 	accepted int64
 	rejected int64
 	closed   bool
 }
 
-// New serves l until Close. Until Attach, it sends clients elsewhere.
-func New(l net.Listener, cfg Config) *Server {
-	s := &Server{cfg: cfg, listener: l, born: time.Now(), abandon: make(chan struct{}), conns: map[*conn]struct{}{}}
-	s.unread.limit = min(max(cfg.MemoryLimit/4, minBudgetBytes), maxBudgetBytes)
-	s.unparsed.limit = s.unread.limit
-	go socket.Accept(l, cfg.Log, s.admit)
+// New returns a Server with no listener. Until Attach, it sends clients elsewhere.
+func New(cfg Config) *Server {
+	s := &Server{
+		cfg: cfg, born: time.Now(), conns: map[*conn]struct{}{},
+		abandon: make(chan struct{}), attached: make(chan struct{}), pieces: make(chan struct{}, piecesAtOnce),
+	}
+	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
+	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
 	go s.watch()
 	return s
+}
+
+// Listen serves l, in the background, until Close.
+func (s *Server) Listen(l *net.TCPListener) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		_ = l.Close()
+		return
+	}
+	b := &backlog{TCPListener: l, pauses: s.pauses, arrival: s.pauses()}
+	s.backlog = b
+	go socket.Accept(b, s.cfg.Log, func(raw net.Conn) { s.admit(raw, b.arrival) })
+}
+
+// Listening reports whether Listen has been called.
+func (s *Server) Listening() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.backlog != nil
 }
 
 // Attach gives the Server its node.
 func (s *Server) Attach(h *host.Host, o *observe.Observer) {
 	s.observer = o
 	s.host.Store(h)
+	close(s.attached)
 }
 
 // Attached reports whether the Server has its node.
 func (s *Server) Attached() bool { return s.host.Load() != nil }
 
-func (s *Server) admit(raw net.Conn) {
+func (s *Server) admit(raw net.Conn, pauses uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	full := len(s.conns) >= s.cfg.MaxClients
+	most := s.MaxClients()
+	full := len(s.conns) >= most
 	if s.accepted++; full {
 		s.rejected++
 	}
-	if s.closed || len(s.conns) >= s.cfg.MaxClients+maxTurningAway {
+	if s.closed || len(s.conns) >= most+maxTurningAway {
 		_ = raw.Close()
 		return
 	}
 	c := newConn(s, raw, s.accepted)
+	c.arrival.unread.Store(pauses)
 	s.conns[c] = struct{}{}
 	s.running.Go(func() {
 		c.serve(full)
@@ -102,8 +133,10 @@ func (s *Server) each(f func(*conn)) {
 // Close stops taking commands, gives those in hand up to grace to finish and
 // be sent, and closes every connection.
 func (s *Server) Close(grace time.Duration) {
-	_ = s.listener.Close()
 	s.mu.Lock()
+	if s.backlog != nil {
+		_ = s.backlog.Close()
+	}
 	again := s.closed
 	s.closed = true
 	s.mu.Unlock()

@@ -29,11 +29,12 @@ type rig struct {
 }
 
 func startBare(t testing.TB, maxClients int) *rig {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := New(l, Config{MaxClients: maxClients, Log: slog.New(slog.DiscardHandler)})
+	s := New(Config{MaxClients: maxClients, Log: slog.New(slog.DiscardHandler)})
+	s.Listen(l)
 	t.Cleanup(func() { s.Close(0) })
 	return &rig{Server: s, t: t}
 }
@@ -46,7 +47,7 @@ func start(t testing.TB) *rig {
 	return r
 }
 
-func (r *rig) dial() *resptest.Conn { return resptest.Dial(r.t, r.listener.Addr().String()) }
+func (r *rig) dial() *resptest.Conn { return resptest.Dial(r.t, r.backlog.Addr().String()) }
 
 func expectEnd(t *testing.T, c *resptest.Conn) {
 	t.Helper()
@@ -256,11 +257,11 @@ func TestClientThatDoesNotReadIsHeldBack(t *testing.T) {
 	session := string(good.Do("WP.SET", "big", strings.Repeat("v", valueBytes), "new", "ID", "*").Text)
 	good.Do("WP.GET", "big", session)
 	go slow.Write([]byte(strings.Repeat("WP.GET big "+session+"\n", reads))) //nolint:errcheck // the replies show whether it worked
-	hosttest.Eventually(t, "replies have piled up", func() bool { return r.unread.Load() > r.unread.limit })
+	hosttest.Eventually(t, "replies have piled up", func() bool { return r.unread.waiting.Load() > 0 })
 	for range 50 {
 		good.Expect("SET k v", "+OK")
 	}
-	if unread := r.unread.Load(); unread > r.unread.limit+2*windowBytes {
+	if unread := r.unread.Load(); unread > r.unread.limit {
 		t.Errorf("%d bytes are held for a client that does not read", unread)
 	}
 	for range reads {
@@ -364,7 +365,7 @@ func FuzzCommands(f *testing.F) {
 	f.Add("COMMAND GETKEYS wp.mget a b new\nCOMMAND GETKEYS watch\nSCAN 0 MATCH [^a-\\\\]?* COUNT 5\nHELLO 3 AUTH default x SETNAME y\nCLUSTER SHARDS\n")
 	r := start(f)
 	f.Fuzz(func(t *testing.T, input string) {
-		c := resptest.Dial(t, r.listener.Addr().String())
+		c := resptest.Dial(t, r.backlog.Addr().String())
 		c.Send(input)
 		if err := c.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 			t.Fatal(err)
@@ -414,7 +415,7 @@ func TestResetGivesTimeToAuthenticateAgain(t *testing.T) {
 		go s.watch()
 		defer close(s.abandon)
 		near, far := net.Pipe()
-		s.admit(far)
+		s.admit(far, 1)
 		c := resptest.Wrap(t, near)
 		for range 2 {
 			c.Expect("AUTH secret", "+OK")

@@ -1,13 +1,18 @@
 package server
 
+import "github.com/waypoint-cache/waypoint/internal/protocol/node"
+
 // How a connection's requests go to the host, and how it waits for room.
 
 // add puts a request in line behind every earlier reply.
 func (c *conn) add(r *request) {
 	c.sealOut()
 	c.fresh.push(r)
-	if c.room -= r.weight; r.shape != heldText {
-		r.Caller, r.version = c, c.version
+	if c.room -= r.weight; r.shape > heldText {
+		r.Caller, r.version, r.Pauses = c, c.version, c.arrival.inHand
+		if (r.Kind == node.Get || r.Kind == node.View) && r.MaxValue == 0 {
+			c.allow(r)
+		}
 		c.calls = append(c.calls, &r.Call)
 	}
 	for _, key := range r.Keys {

@@ -80,7 +80,10 @@ func goRedis(t *testing.T, addr string) {
 
 		token, err := c.Do(ctx, "WP.SET", keys[1], "held", "new", "ID", "*").Text()
 		want(true)(token != "", err)
-		reply, err := c.Do(ctx, "WP.MGET", keys[1], keys[0], token).Slice()
+		// The plain delete above is in no token's past, so the session makes its own.
+		token, err = c.Do(ctx, "WP.DEL", keys[2], token, "ID", "*").Text()
+		want(true)(token != "", err)
+		reply, err := c.Do(ctx, "WP.MGET", keys[1], keys[2], token).Slice()
 		want(3)(len(reply), err)
 		want("[held <nil>]")(reply[1:], nil)
 	}

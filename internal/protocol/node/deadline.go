@@ -26,7 +26,7 @@ const (
 	expireEvery = ms
 	// writeRounds is how many flushes a forwarded write waits for.
 	writeRounds = 4
-	// slowBytesPerMicro is the least speed expected of a value's way to two replicas.
+	// slowBytesPerMicro is the least speed expected of values between nodes.
 	slowBytesPerMicro = 10
 )
 
@@ -37,7 +37,7 @@ func (n *Node) noteLateness(late stamp.Time) {
 // readWait takes the delays that the node knows of out of a read's time: what it
 // has waited already, a round, and how late the deadline may be noticed.
 func (n *Node) readWait(op *Op) stamp.Time {
-	return max(replica.ReadWait-op.Waited-n.flushGap-n.lateness, leastReadWait)
+	return max(replica.ReadWait-op.Waited-n.flushGap-n.lateness, leastReadWait) + op.transferTime()
 }
 
 // writeWait adds to a write's time, since none is promised.
@@ -45,7 +45,9 @@ func (n *Node) writeWait(op *Op) stamp.Time {
 	return n.env.Tuning.WriteWait + writeRounds*n.flushGap + op.transferTime()
 }
 
-func (op *Op) transferTime() stamp.Time { return stamp.Time(len(op.Value) / slowBytesPerMicro) }
+func (op *Op) transferTime() stamp.Time {
+	return stamp.Time((len(op.Value) + op.Transfer) / slowBytesPerMicro)
+}
 
 // excuse moves deadlines after the node itself was held up, since answers may
 // be waiting unread. A read gets a tick, if that keeps its promise. One that has

@@ -45,7 +45,7 @@ func (n *Node) Submit(op *Op) {
 		return
 	}
 	op.since, op.deadline, op.started = n.env.Mono-op.Waited, n.env.Mono+n.readWait(op), false
-	op.heldFor = errStarting
+	op.heldFor, op.Pauses = errStarting, n.Pauses()
 	if op.writes() {
 		op.deadline = n.env.Mono + n.writeWait(op)
 		n.env.Counters.Writes++
@@ -63,7 +63,7 @@ func (op *Op) writes() bool { return op.Kind == Set || op.Kind == Del || op.Kind
 
 func (n *Node) validate(op *Op) error {
 	switch {
-	case (op.reads() || op.Kind == Outbid) && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
+	case (op.reads() || op.Kind == Outbid || op.Kind == Fetch) && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
 		return errKeys
 	case slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) > keyspace.MaxKeyBytes }):
 		return errKeySize
@@ -73,6 +73,9 @@ func (n *Node) validate(op *Op) error {
 		return errTTL
 	case op.Kind == Scan && op.Cursor>>scanShardShift >= uint64(len(n.replicaOf)):
 		return errCursor
+	case n.pauses.overtook(op):
+		n.env.Counters.Refusals++
+		return errPaused
 	case n.inFlight >= maxInFlight:
 		n.env.Counters.Refusals++
 		return errBusy
@@ -110,7 +113,10 @@ func (n *Node) begin(op *Op) {
 		n.requestFor(t, nil, &op.request)
 	}
 	n.split(op)
+	op.request.MaxValue = op.MaxValue
 	switch {
+	case op.Kind == Fetch:
+		n.startRound(op, wire.Fetch)
 	case op.Kind == Scan:
 		op.request.Cursor = op.Cursor % (1 << scanShardShift)
 		n.startRound(op, wire.List)

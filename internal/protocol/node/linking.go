@@ -42,6 +42,11 @@ func (n *Node) tickLinking() {
 	}
 }
 
-// Linked reports whether the node has called every other of its region. It should
-// take no clients before.
+// Linked reports whether the node has called every other of its region.
 func (n *Node) Linked() bool { return len(n.unlinked) == 0 }
+
+// CanServe reports whether a starting node has come far enough to take clients: it
+// is linked, knows the time, and has a replica to answer them or a peer that has.
+func (n *Node) CanServe() bool {
+	return n.Linked() && n.clock.Agreed() && (n.serving() || n.env.Mono-n.servingAt < inTouch)
+}

@@ -89,6 +89,10 @@ type Node struct {
 	memory
 	pacing   pacing
 	cutQuery cutQuery
+	pauses   pauses
+	// chosenIDs counts up from a random start, so that the IDs which the node
+	// chooses within one microsecond are in the order of their writes.
+	chosenIDs uint64
 }
 
 // New returns a Node that holds nothing yet.
@@ -103,7 +107,7 @@ func New(cfg Config, links Links) *Node {
 	}
 	n.tuned = cfg.Tuning
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
-	n.round = n.env.Rand.Uint32()
+	n.round, n.chosenIDs = n.env.Rand.Uint32(), n.env.Rand.Uint64()>>1
 	n.setLimit(cfg.MemoryLimit, cfg.Evict)
 	return n
 }
@@ -140,6 +144,9 @@ const monoOrigin = 1000 * stamp.Second
 
 // Advance tells the time: a monotonic reading from any origin, and the wall clock.
 func (n *Node) Advance(mono, wall stamp.Time) {
+	if n.running {
+		n.pauses.note(max(n.env.Mono, n.tickAt), mono+monoOrigin)
+	}
 	n.env.Mono = max(n.env.Mono, mono+monoOrigin)
 	n.env.Now = n.clock.Advance(n.env.Mono, wall)
 }

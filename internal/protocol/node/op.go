@@ -35,6 +35,10 @@ const (
 	// region. Writes with that token then beat every write acknowledged before
 	// it began, as Plain ones do, without each asking first.
 	Outbid
+	// Fetch gets values that a read withheld, given the token that it returned. It
+	// waits for nothing and promises nothing: a Result is the one that the read
+	// chose only if it is Found with the same Version.
+	Fetch
 )
 
 // Op is one client operation. The caller fills in the request, hands it to
@@ -61,6 +65,14 @@ type Op struct {
 	Cursor uint64
 	// Waited is how long the Op was kept before Submit. It comes out of a read's time.
 	Waited stamp.Time
+	// Pauses is what Node.Pauses returned at some time before the Op left its
+	// client's hands, or zero if it has only just arrived.
+	Pauses uint32
+	// MaxValue, unless zero, is the size above which a read withholds a value.
+	MaxValue int
+	// Transfer is how many bytes of values a read is known to bring. The time to
+	// move them is added to its deadline.
+	Transfer int
 	// Done is called once, from inside some call on the Node, perhaps Submit
 	// itself. It must not call the Node. Nothing about the outcome may reach a
 	// client before the Node's pending journal has been written, unless Refused.
@@ -70,6 +82,8 @@ type Op struct {
 	Err error
 	// Results has an element for each key of a Get. The Op owns their bytes.
 	Results []Result
+	// Withheld is the sum of the Results' own.
+	Withheld int
 
 	progress
 }
@@ -78,6 +92,10 @@ type Op struct {
 type Result struct {
 	Found bool
 	Value []byte
+	// Withheld is the size of a value that was over MaxValue, and left out.
+	// Version is set for such a value, and by a Fetch.
+	Withheld int
+	Version  stamp.Version
 	// Expires is when the value lapses; zero is never.
 	Expires stamp.Time
 	// Ticket lets a Fill follow a miss.

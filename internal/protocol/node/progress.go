@@ -104,6 +104,7 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 		for i := range min(len(m.Values), part.end-part.first) {
 			v, result := &m.Values[i], &op.Results[uint16(op.order[part.first+i])]
 			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, max(op.top, v.Version.Time)
+			result.Withheld, result.Version = v.Withheld, v.Version
 			if op.readBytes += len(v.Bytes); !v.Found {
 				result.Ticket = Ticket{Beat: v.Version, At: n.env.Now, Seen: m.Seen}
 			}
@@ -138,6 +139,9 @@ func (n *Node) endRound(op *Op) {
 		}
 		n.finish(op, nil)
 	case req.Verb != wire.Peek:
+		for i := range op.Results {
+			op.Withheld += op.Results[i].Withheld
+		}
 		t.Saw(&op.past, op.now)
 		n.finish(op, nil)
 	case op.Kind == Outbid:

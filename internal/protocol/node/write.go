@@ -13,9 +13,15 @@ import (
 
 // startWrite fixes the version, above floor, before any copy of the write is sent.
 func (n *Node) startWrite(op *Op, floor stamp.Time) {
+	if n.pauses.overtook(op) {
+		n.env.Counters.Refusals++
+		n.finish(op, errPaused)
+		return
+	}
 	id := op.ID
 	if id == (stamp.Version{}) {
-		id = stamp.Version{Time: n.env.Now, Rand: n.env.Rand.Uint64()}
+		id = stamp.Version{Time: n.env.Now, Rand: n.chosenIDs}
+		n.chosenIDs++
 	} else if err := n.checkAge("ID", id.Time); err != nil {
 		n.finish(op, err)
 		return

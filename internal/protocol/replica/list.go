@@ -5,35 +5,84 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // listBatch is about how many keys one step of a listing returns.
 const listBatch = 128
 
+// list returns the live keys from cursor on, as far as one step goes.
+//
+// A cursor is a position in hash order, so the steps of a listing may go to
+// different replicas. Each step covers all of its range, settled or not, since the
+// replicas settle a key at different times.
 func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
-	add := func(key []byte) {
-		if record, _ := s.store.Find(keyspace.Hash(key), key, view); mvcc.Live(&record, now) {
+	keys := s.newCensus(view)
+	add := func(hash uint64, key []byte) {
+		if record, first := keys.find(hash, key); first && mvcc.Live(&record, now) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})
 		}
 	}
-	if cursor == 0 {
-		for e := range s.store.Unsettled() {
-			if _, top := s.store.Find(e.Hash, e.Key, view); top == e {
-				add(e.Key)
+	end := cursor
+	for more := true; more; more = end != 0 && len(keys.met) < listBatch {
+		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), key) })
+	}
+	for e := range s.store.Unsettled() {
+		if at := table.Position(e.Hash); at >= cursor && (at < end || end == 0) {
+			add(e.Hash, e.Key)
+		}
+	}
+	reply.Cursor = end
+}
+
+// count returns the number of keys that have a value, expired or not.
+func (s *Replica) count(view *mvcc.View) int {
+	n, keys := s.store.Count(view), s.newCensus(view)
+	if keys.soon.At == view.At {
+		return n
+	}
+	for e := range s.store.Unsettled() {
+		if e.Origin != s.home || view.At.Covers(&e.Deps) {
+			continue
+		}
+		if record, first := keys.find(e.Hash, e.Key); first {
+			counted, _ := s.store.Find(e.Hash, e.Key, view)
+			if counted.Flags&mvcc.Dead == 0 {
+				n--
+			}
+			if record.Flags&mvcc.Dead == 0 {
+				n++
 			}
 		}
 	}
-	first := cursor == 0
-	for visits := 0; visits < listBatch; {
-		cursor = s.store.Scan(cursor, func(key []byte, _ mvcc.Record) {
-			visits++
-			if _, e := s.store.Find(keyspace.Hash(key), key, view); e == nil || !first {
-				add(key)
-			}
-		})
-		if cursor == 0 {
-			break
-		}
+	return n
+}
+
+// census looks at many keys, each once, and sees in each what a fresh read would.
+// That read would wait for the cut to pass a local write's dependencies. A listing
+// shows no value and so adds no dependency, and can look ahead instead.
+type census struct {
+	store      *mvcc.Store
+	view, soon mvcc.View
+	met        map[string]bool
+}
+
+func (s *Replica) newCensus(view *mvcc.View) *census {
+	c := &census{store: s.store, view: *view, soon: *view, met: map[string]bool{}}
+	c.soon.At = s.arrived(view)
+	return c
+}
+
+// find returns a key's record, if this is the first time that it is asked for.
+func (c *census) find(hash uint64, key []byte) (record mvcc.Record, first bool) {
+	if c.met[string(key)] {
+		return record, false
 	}
-	reply.Cursor = cursor
+	c.met[string(key)] = true
+	view := &c.view
+	if c.store.Hides(hash, key, view, &c.soon.At) {
+		view = &c.soon
+	}
+	record, _ = c.store.Find(hash, key, view)
+	return record, true
 }

@@ -148,7 +148,7 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	case wire.List:
 		s.list(req.Cursor, &view, now, reply)
 	case wire.Count:
-		reply.Cursor = uint64(s.store.Count(&view))
+		reply.Cursor = uint64(s.count(&view))
 	default:
 		if !s.showKeys(req, &view, now, reply) {
 			return nil
@@ -166,16 +166,22 @@ const cutWait = 50 * ms
 // its dependencies have reached this replica and the cut is on its way there. A cut
 // that the horizon has caught up with stands still, and is not waited for.
 func (s *Replica) cutHides(keys [][]byte, view *mvcc.View) bool {
+	arrived := s.arrived(view)
+	if arrived == view.At {
+		return false
+	}
+	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
+}
+
+// arrived returns how far the view will reach once the cut has caught up.
+func (s *Replica) arrived(view *mvcc.View) stamp.Vector {
 	arrived := view.At
 	for r, cut := range s.env.Cut {
 		if cut == 0 || cut != s.store.Horizon[r] {
 			arrived[r] = max(arrived[r], s.watermark[r])
 		}
 	}
-	if arrived == view.At {
-		return false
-	}
-	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
+	return arrived
 }
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.
@@ -227,6 +233,9 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		if req.Verb == wire.Peek {
 			top, _ := s.store.Find(hash, key, &mvcc.Everything)
 			value.Bytes, value.Version = nil, top.Version
+		}
+		if req.MaxValue != 0 && len(value.Bytes) > req.MaxValue {
+			value.Bytes, value.Withheld, value.Version = nil, len(value.Bytes), record.Version
 		}
 		if size += len(value.Bytes); size > keyspace.MaxReadBytes {
 			reply.Outcome, reply.Values = wire.TooLarge, reply.Values[:0]

@@ -37,6 +37,8 @@ func (s *Replica) Serve(from topology.NodeID, req *wire.Request) {
 		s.writeOrHold(from, req)
 	case !s.Serving() || len(s.waiters) >= maxWaiters:
 		s.refuse(from, req.ID, wire.Elsewhere)
+	case req.Verb == wire.Fetch:
+		s.env.Out.Reply(from, s.fetch(req))
 	case req.Verb >= wire.Fresh:
 		s.wait(from, req, s.askFresh())
 		s.closeNow(req.Cut[s.home])

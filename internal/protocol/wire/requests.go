@@ -18,6 +18,9 @@ const (
 	Read
 	// Snapshot shows the keys at exactly Cut and Now.
 	Snapshot
+	// Fetch returns, with its version, what Cut shows of each key at this replica
+	// now. It does not wait.
+	Fetch
 	// Fresh is Read with every write that the region has acknowledged.
 	Fresh
 	// Peek is Fresh without the values, and with each key's highest version,
@@ -41,6 +44,8 @@ type Request struct {
 	// Hash, which is not sent, may be that of the only key.
 	Hash   uint64
 	Cursor uint64
+	// MaxValue, unless zero, is the size above which a value is withheld.
+	MaxValue int
 	// Own is set for a Read whose Cut was raised only to cover the session's
 	// own write of the key.
 	Own    Own
@@ -76,6 +81,7 @@ func (m *Request) walk(c *codec) {
 	case List:
 		c.uint(&m.Cursor)
 	default:
+		small(c, &m.MaxValue, keyspace.MaxValueBytes+1)
 		if small(c, &m.Own.Log, topology.Replicas+2); m.Own.Log != 0 {
 			c.time(&m.Own.Before)
 		}
@@ -119,7 +125,9 @@ type Value struct {
 	Found   bool
 	Bytes   []byte
 	Expires stamp.Time
-	// Version is set for a miss, and by Peek.
+	// Withheld is the size of a value that was found, and left out of Bytes.
+	Withheld int
+	// Version is set for a miss, for a withheld value, and by Peek and Fetch.
 	Version stamp.Version
 }
 
@@ -159,6 +167,7 @@ func (m *Reply) walk(c *codec) {
 		if c.flags(&v.Found, &versioned); v.Found {
 			c.bytes(&v.Bytes, keyspace.MaxValueBytes)
 			c.time(&v.Expires)
+			small(c, &v.Withheld, keyspace.MaxValueBytes+1)
 		}
 		if versioned {
 			c.version(&v.Version)

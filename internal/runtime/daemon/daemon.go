@@ -4,6 +4,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -36,6 +37,8 @@ type daemon struct {
 	log   *slog.Logger
 
 	clients, peers, web endpoint
+	clientPort          *clientPort
+	stop                context.CancelCauseFunc
 	// self is this node as others should know it. It has no ID.
 	self topology.Node
 	// keys is nil on a node that listens only on loopback and was given none.
@@ -62,7 +65,10 @@ func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err er
 	if d.clients, err = cfg.listen("listen", cfg.Listen, "advertise-client", cfg.AdvertiseClient); err != nil {
 		return err
 	}
-	defer d.clients.Close()
+	if d.clientPort, err = holdPort(d.clients.Listener.(*net.TCPListener)); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer d.clientPort.close()
 	if d.peers, err = cfg.listen("peer-listen", cfg.PeerListen, "advertise-peer", cfg.AdvertisePeer); err != nil {
 		return err
 	}
@@ -80,7 +86,13 @@ func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err er
 	if err := durable.MkdirAll(cfg.Dir, 0o700); err != nil {
 		return fmt.Errorf("--dir: %w", err)
 	}
-	return d.run(ctx)
+	ctx, d.stop = context.WithCancelCause(ctx)
+	defer d.stop(nil)
+	err = d.run(ctx)
+	if cause := context.Cause(ctx); errors.Is(cause, errListen) {
+		return cause
+	}
+	return err
 }
 
 func (d *daemon) run(ctx context.Context) error {
@@ -105,7 +117,12 @@ func (d *daemon) run(ctx context.Context) error {
 	d.mux.HandleFunc("POST /admin/profile", pprof.Profile)
 	d.log.Info("starting", "version", version.String(), "region", d.cfg.Region, "zone", d.cfg.Zone, "addr", d.self.Addr,
 		"peer_addr", d.self.PeerAddr, "http_addr", d.self.HTTPAddr, "memory_limit", d.cfg.MemoryLimit.String(), "secure", d.keys != nil)
+	if most := d.server.MaxClients(); most < d.cfg.MaxClients {
+		d.log.Warn("the limit on open files allows fewer clients than --max-clients; raise it (ulimit -n)", "max_clients", most)
+	}
+	explain := time.AfterFunc(explainAfter, d.takeClients)
 	id, cluster, err := members.Join(ctx)
+	explain.Stop()
 	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -128,6 +145,14 @@ func (d *daemon) run(ctx context.Context) error {
 	defer stopNode()
 	parts.Go(func() error { return h.Run(nodeCtx) })
 	parts.Go(func() error { return members.Run(ctx, h) })
+	select {
+	case <-h.CanServe():
+	case <-time.After(explainAfter):
+	case <-ctx.Done():
+	}
+	if ctx.Err() == nil {
+		d.takeClients()
+	}
 	<-ctx.Done()
 	d.log.Info("stopping", "cause", context.Cause(ctx))
 	d.server.Close(stopGrace)
@@ -135,7 +160,7 @@ func (d *daemon) run(ctx context.Context) error {
 	return parts.Wait()
 }
 
-// openPorts starts to take peers and clients.
+// openPorts starts to take peers, and prepares for clients.
 func (d *daemon) openPorts() {
 	peers := link.Config{Self: link.Identity{Name: d.cfg.Name, Region: d.cfg.Region, Zone: d.cfg.Zone}, Dial: d.hooks.Dial, Log: d.log}
 	clients := server.Config{MaxClients: d.cfg.MaxClients, MemoryLimit: int64(d.cfg.MemoryLimit), Log: d.log}
@@ -148,5 +173,5 @@ func (d *daemon) openPorts() {
 	if d.hooks.WrapListener != nil {
 		d.peers.Listener = d.hooks.WrapListener(d.peers.Listener)
 	}
-	d.port, d.server = link.NewPort(d.peers.Listener, peers), server.New(d.clients.Listener, clients)
+	d.port, d.server = link.NewPort(d.peers.Listener, peers), server.New(clients)
 }

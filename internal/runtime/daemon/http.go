@@ -11,13 +11,19 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 )
 
-// attach shows the node over HTTP, and opens it to clients.
+// attach shows the node over HTTP, and gives it to the server.
 func (d *daemon) attach(h *host.Host) {
+	status := func() node.Status {
+		s := h.Status()
+		s.Ready = s.Ready && d.server.Listening()
+		return s
+	}
 	source := observe.Source{
-		Name: d.cfg.Name, Status: h.Status, Map: h.Map, Links: h.Links, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
+		Name: d.cfg.Name, Status: status, Map: h.Map, Links: h.Links, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
 	}
 	if d.keys != nil {
 		source.Asker = survey.Asker{Transport: d.keys, Scheme: "https"}

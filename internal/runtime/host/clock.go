@@ -30,6 +30,7 @@ func (h *Host) advance() {
 		mono, wall := h.readClocks()
 		h.mono = mono
 		h.node.Advance(mono, wall)
+		h.standing.notePauses(h.node)
 	}
 }
 
@@ -41,7 +42,7 @@ func (h *Host) tickIfDue() {
 		}
 		h.node.Tick()
 		h.maySettle.Store(true)
-		h.linked.Store(h.node.Linked())
+		h.standing.noteTick(h.node)
 		h.timerAt = stamp.Never
 		if h.node.Backlogged() {
 			signal(h.backlogged)

@@ -48,8 +48,7 @@ type Host struct {
 	held atomic.Pointer[[]bool]
 	// maySettle says that a Lull may find work.
 	maySettle atomic.Bool
-	// linked copies the node's, for connections to read without the lock.
-	linked atomic.Bool
+	standing  standing
 	// Each of these wakes one goroutine of Run.
 	nudged, backlogged, mustSync, roundDue, mayCheckpoint chan struct{}
 	failure                                               chan error
@@ -84,6 +83,7 @@ func Open(cfg Config) (*Host, error) {
 		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), roundDue: make(chan struct{}, 1),
 		mayCheckpoint: make(chan struct{}, 1), backlogged: make(chan struct{}, 1), failure: make(chan error, 1),
 	}
+	h.standing.init()
 	h.cluster.Store(cfg.Node.Map)
 	h.noteReplicas()
 	if cfg.Node.Arena = h.arena; cfg.SyncAlways {
@@ -99,7 +99,6 @@ func Open(cfg Config) (*Host, error) {
 		h.arena.Close()
 		return nil, fmt.Errorf("journal in %s: %w", cfg.Dir, err)
 	}
-	h.linked.Store(h.node.Linked())
 	return h, nil
 }
 
@@ -181,9 +180,6 @@ func (h *Host) Absent() (absent map[topology.NodeID]bool) {
 	h.with(func() { absent = h.mesh.CallAbsent() })
 	return absent
 }
-
-// Linked reports whether the node should take clients yet.
-func (h *Host) Linked() bool { return h.linked.Load() }
 
 // ID returns the node's ID.
 func (h *Host) ID() topology.NodeID { return h.cfg.Node.ID }

@@ -36,7 +36,8 @@ func serveInRounds(t *testing.T, syncAlways bool, waits ...stamp.Time) *served {
 		t.Fatal(err)
 	}
 	s := &served{ReplicaSet: hosttest.Start(t, syncAlways), addr: l.Addr().String()}
-	s.server = server.New(l, server.Config{MaxClients: 100, Log: slog.New(slog.DiscardHandler)})
+	s.server = server.New(server.Config{MaxClients: 100, Log: slog.New(slog.DiscardHandler)})
+	s.server.Listen(l.(*net.TCPListener))
 	t.Cleanup(func() { s.server.Close(0) })
 	first := s.Hosts[0]
 	s.server.Attach(first, observe.New(observe.Source{Status: first.Status, Map: first.Map, Links: first.Links}))

@@ -27,10 +27,12 @@ type reader struct {
 	handle  Handler
 	ended   error
 	in      *Buffer
+	parked  []byte  // unused input, while there is no buffer
 	large   bool    // the connection has outgrown a small buffer
 	polling bool    // inside RawConn.Read, where fd is good
 	fd      uintptr // the socket
 	emptied bool    // the last read took all that the socket had
+	starved bool    // and TLS had no more either
 }
 
 // ErrStopped is what Serve returns after StopReading.
@@ -46,6 +48,11 @@ var errWouldBlock error = syscall.EAGAIN
 // data raises a new event. An end of stream that came together with the data
 // does not, so a deadline brings one more look after each burst.
 func (c *Conn) Serve(handle Handler) (err error) {
+	defer func() {
+		c.reading.Lock()
+		defer c.reading.Unlock()
+		c.handle, c.in, c.parked = nil, nil, nil
+	}()
 	if c.sys == nil {
 		for err == nil {
 			err = c.readOnce(c.Read, handle)
@@ -64,11 +71,6 @@ func (c *Conn) Serve(handle Handler) (err error) {
 		}
 		return err != nil || c.stopped.Load()
 	}
-	defer func() {
-		c.reading.Lock()
-		defer c.reading.Unlock()
-		c.handle = nil
-	}()
 	for {
 		switch waitErr := c.sys.Read(poll); {
 		case waitErr == nil:
@@ -95,7 +97,18 @@ func (c *Conn) readAll(fd uintptr) error {
 		}
 		c.ended = err
 	}
+	c.park()
 	return c.ended
+}
+
+// park gives back the buffer of a connection that waits with little in it.
+// Thousands may have sent half a message, and should cost little more than that half.
+func (c *Conn) park() {
+	if c.in != nil && len(c.in.B) <= max(cap(c.in.B)/8, min(cap(c.in.B), bufferBytes)/2) {
+		c.parked = slices.Clone(c.in.B)
+		c.in.Free()
+		c.in = nil
+	}
 }
 
 // PollAll does the work of each connection's Serve on this goroutine, unless that
@@ -137,7 +150,8 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 	} else if c.in == nil {
 		c.in = smallBuffers.Get().(*Buffer)
 	}
-	b := c.in.B
+	b := append(c.in.B, c.parked...)
+	c.parked = nil
 	if len(b) > cap(b)/4*3 {
 		b = slices.Grow(b, max(len(b), bufferBytes))
 	}
@@ -149,6 +163,7 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 		n, err = read(b[len(b):cap(b)])
 		b = b[:len(b)+n]
 	}
+	c.starved = errors.Is(err, errWouldBlock)
 	if len(b) > had {
 		c.large = c.large || len(b) >= smallBytes
 		used, handleErr := handle(b)

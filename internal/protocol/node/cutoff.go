@@ -1,0 +1,35 @@
+package node
+
+import "github.com/waypoint-cache/waypoint/internal/protocol/clock"
+
+// cutOffAfter spans two pings and their answers.
+const cutOffAfter = 2*clock.Interval + 250*ms
+
+// CutOff reports whether the node has lately heard from no other zone of its
+// region. Two replicas in different zones stand behind every answer, so it has none.
+func (n *Node) CutOff() bool {
+	region := n.env.Map.Regions[n.home]
+	if region == nil || n.env.Mono-n.pauses.endedAt < cutOffAfter {
+		return false
+	}
+	self, _ := n.env.Map.Node(n.env.Self)
+	for i := range region.Nodes {
+		other := &region.Nodes[i]
+		if p := n.peers[other.ID]; p != nil && other.Zone != self.Zone && n.env.Mono-p.heardAt < cutOffAfter {
+			return false
+		}
+	}
+	return true
+}
+
+// Unanswered reports, for each key of a read that ran out of time, whether its
+// shard was among those that gave no answer.
+func (op *Op) Unanswered() []bool {
+	unanswered := make([]bool, len(op.Keys))
+	for _, p := range op.parts {
+		for _, place := range op.order[p.first:p.end] {
+			unanswered[uint16(place)] = !p.done
+		}
+	}
+	return unanswered
+}

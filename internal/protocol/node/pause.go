@@ -1,0 +1,41 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// pauses counts the times that the node stood still.
+//
+// A write without a client's ID gets its version from this node, above whatever
+// its key then holds. If it waited through a pause, its client may have given up
+// and written the key again elsewhere, and it would undo that. So it is refused.
+// Once the version is fixed, any later write beats it, however late a copy arrives.
+type pauses struct {
+	count uint32
+	// endedAt is when the last one ended.
+	endedAt stamp.Time
+}
+
+// pauseAfter is how overdue a tick must be. An idle node ticks every IdleBeat, so
+// every pause of 100 ms is noticed. A write may take that long in any case.
+const pauseAfter = 75 * ms
+
+var errPaused = fmt.Errorf("%w the node stood still while this write waited, so it could undo a later one; nothing was written", ErrTryAgain)
+
+// note is told when the node should have run, and when it did.
+func (p *pauses) note(due, now stamp.Time) {
+	if now-due > pauseAfter {
+		p.count++
+		p.endedAt = now
+	}
+}
+
+// overtook reports whether op is a write that a pause has made unsafe.
+func (p *pauses) overtook(op *Op) bool {
+	return op.Pauses != 0 && op.Pauses != p.count+1 && (op.Kind == Set || op.Kind == Del) && op.ID == stamp.Version{}
+}
+
+// Pauses returns a number, never zero, that rises whenever the node has stood still.
+func (n *Node) Pauses() uint32 { return n.pauses.count + 1 }

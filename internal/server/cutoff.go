@@ -1,0 +1,66 @@
+package server
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// A stock client in cluster mode sends each key to the one node that its map names.
+// If that node is cut off, the client must be made to load the map again, and
+// TRYAGAIN makes none do so. MOVED would, but it breaks clients in plain mode.
+
+// library is a kind of client, by what makes it load the map again.
+type library uint8
+
+const (
+	// heedsClusterDown is most, ioredis and redis-py among them.
+	heedsClusterDown library = iota
+	// heedsReadOnly is go-redis.
+	heedsReadOnly
+	// heedsHangUp is node-redis, once it has failed to connect again for 5 s.
+	heedsHangUp
+)
+
+const cutOffText = " this node is cut off from its region, so use another; a write may have taken effect"
+
+var (
+	errClusterDown = errors.New("CLUSTERDOWN" + cutOffText)
+	errReadOnly    = errors.New("READONLY" + cutOffText)
+)
+
+// introduce takes the name that a client library gives itself.
+func (c *conn) introduce(name string) {
+	switch {
+	case strings.HasPrefix(name, "go-redis"):
+		c.library = heedsReadOnly
+	case strings.HasPrefix(name, "node-redis"):
+		c.library = heedsHangUp
+		if c.host != nil && c.host.CutOff() {
+			c.ending = errClusterDown
+		}
+	}
+}
+
+// plainFailure acts on the failure of a plain command, and returns its reply.
+func (c *conn) plainFailure(err error) error {
+	if errors.Is(err, node.ErrLost) {
+		// The session is the connection's, and only a new connection has a new one.
+		c.ending = err
+	}
+	if !errors.Is(err, node.ErrTryAgain) || !c.host.CutOff() {
+		return err
+	}
+	// The writes behind this one could outlast the cut, and their client's patience.
+	c.arrival.inHand = tooLate
+	c.refusing.Store(true)
+	switch c.library {
+	case heedsReadOnly:
+		return errReadOnly
+	case heedsHangUp:
+		c.ending = errClusterDown
+	default:
+	}
+	return errClusterDown
+}

@@ -1,0 +1,222 @@
+package server
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+// Nobody knows how large a read is until it has run. So a read may bring only small
+// values with it, and for the others it gets their versions and sizes. That is the
+// part which waits for consistency, and which the 100 ms bound. The reply then
+// claims its memory, and the values are fetched by version, a piece at a time, so
+// that they hold up neither the node nor a link.
+
+const (
+	// A read may bring smallBytes for each key, up to maxAllowance. While the reads
+	// in hand have been allowed allowanceBudget together, it gets minAllowance.
+	minAllowance    = 16 << 10
+	maxAllowance    = 1 << 20
+	allowanceBudget = 16 << 20
+
+	// A piece is pieceBytes of values, or one larger value. The Server fetches
+	// piecesAtOnce at a time.
+	pieceBytes   = 512 << 10
+	piecesAtOnce = 4
+	// attemptsInPieces is how often a read starts over because a value was replaced
+	// before its piece's turn. The next attempt takes all its values at once.
+	attemptsInPieces = 2
+
+	// chunkBytes is the size of the buffers that a large reply is built in.
+	chunkBytes = 256 << 10
+	// framingBytes is at least what RESP adds to a value.
+	framingBytes = 16
+)
+
+var (
+	errReplaced = errors.New("a value was replaced before it was fetched")
+	errHungUp   = errors.New("ERR the connection is closed")
+)
+
+// allow sets how large the values that a read brings with it may be.
+func (c *conn) allow(r *request) {
+	bytes := min(len(r.Keys)*smallBytes, maxAllowance)
+	if c.server.allowed.take(bytes) {
+		r.allowance = bytes
+	} else {
+		bytes = minAllowance
+	}
+	r.MaxValue = bytes / len(r.Keys)
+}
+
+func size(r *node.Result) int { return len(r.Value) + r.Withheld }
+
+func totalSize(results []node.Result) (bytes int) {
+	for i := range results {
+		bytes += size(&results[i])
+	}
+	return bytes
+}
+
+// body is a large reply, whose memory is reserved until it is queued or dropped.
+type body struct {
+	chunks   []*socket.Buffer
+	reserved int
+}
+
+func (b *body) write(p []byte) {
+	for len(p) > 0 {
+		if n := len(b.chunks); n == 0 || len(b.chunks[n-1].B) == chunkBytes {
+			chunk := socket.NewBuffer()
+			chunk.B = slices.Grow(chunk.B, min(chunkBytes, b.reserved))
+			b.chunks = append(b.chunks, chunk)
+		}
+		last := b.chunks[len(b.chunks)-1]
+		n := min(len(p), chunkBytes-len(last.B))
+		last.B, p = append(last.B, p[:n]...), p[n:]
+	}
+}
+
+func (b *body) writeValue(v resp.Version, r *node.Result) {
+	var scratch [framingBytes]byte
+	if !r.Found {
+		b.write(v.AppendNull(scratch[:0]))
+		return
+	}
+	b.write(resp.AppendBulkHeader(scratch[:0], len(r.Value)))
+	b.write(r.Value)
+	b.write([]byte("\r\n"))
+}
+
+// dispose hands each chunk of b to take, and ends b's reservation.
+func (c *conn) dispose(b *body, take func(*socket.Buffer)) {
+	for _, chunk := range b.chunks {
+		take(chunk)
+	}
+	c.backedUp() // counts what was queued first, so that the room never seems free
+	c.server.unread.release(int64(b.reserved))
+	*b = body{}
+}
+
+// startGathering completes a WP.* read in the background, if it has finished with
+// values withheld. It needs c.mu.
+func (c *conn) startGathering(r *request) {
+	if r.gathering || !r.incomplete() {
+		return
+	}
+	r.gathering = true
+	go func() {
+		b, err := c.gather(r)
+		c.mu.Lock()
+		r.body, r.Err = b, err
+		r.released.Store(true)
+		c.mu.Unlock()
+		c.Deliver()
+	}()
+}
+
+// gather returns the values of a read that has withheld some. If it has to read
+// again, it changes r's outcome to the later one. Any goroutine may call it.
+func (c *conn) gather(r *request) (*body, error) {
+	for attempt := 1; ; attempt++ {
+		if totalSize(r.Results) > keyspace.MaxReadBytes {
+			return nil, node.ErrTooLarge
+		}
+		b := &body{reserved: totalSize(r.Results) + len(r.Results)*framingBytes}
+		if err := c.server.unread.reserve(b.reserved, &c.unread, c.server.abandon); err != nil {
+			return nil, err
+		}
+		var err error
+		if attempt > attemptsInPieces {
+			err = c.readAgain(r, keyspace.MaxValueBytes, b.reserved)
+		}
+		if err == nil {
+			err = c.fetchAll(r, b)
+		}
+		if err == nil {
+			return b, nil
+		}
+		c.dispose(b, (*socket.Buffer).Free)
+		if errors.Is(err, errReplaced) {
+			err = c.readAgain(r, r.MaxValue, 0)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readAgain replaces r's outcome by that of a new read.
+func (c *conn) readAgain(r *request, maxValue, transfer int) error {
+	again := &host.Call{Op: node.Op{Kind: r.Kind, Plain: r.Plain, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
+	if err := c.call(again); err != nil {
+		return err
+	}
+	r.Results, r.Token, r.reread = again.Results, again.Token, &again.Op
+	return nil
+}
+
+// fetchAll writes all of r's values to b.
+func (c *conn) fetchAll(r *request, b *body) error {
+	for first := 0; first < len(r.Results); {
+		piece := &host.Call{Op: node.Op{Kind: node.Fetch, Token: r.Token}}
+		end := first
+		for ; end < len(r.Results) && piece.Transfer < pieceBytes; end++ {
+			if bytes := r.Results[end].Withheld; bytes > 0 {
+				piece.Keys = append(piece.Keys, r.Keys[end])
+				piece.Transfer, piece.MaxValue = piece.Transfer+bytes, max(piece.MaxValue, bytes)
+			}
+		}
+		if err := c.fetch(piece); err != nil {
+			return err
+		}
+		for fetched := piece.Results; first < end; first++ {
+			result := &r.Results[first]
+			if result.Withheld > 0 {
+				if !fetched[0].Found || fetched[0].Version != result.Version {
+					return errReplaced
+				}
+				result, fetched = &fetched[0], fetched[1:]
+			}
+			b.writeValue(r.version, result)
+		}
+	}
+	return nil
+}
+
+func (c *conn) fetch(piece *host.Call) error {
+	if len(piece.Keys) == 0 {
+		return nil
+	}
+	c.server.pieces <- struct{}{}
+	defer func() { <-c.server.pieces }()
+	return c.call(piece)
+}
+
+// bell is the Caller of a Call that is not in a connection's line.
+type bell chan struct{}
+
+func (b bell) Deliver() { close(b) }
+
+// call runs one Call to its end.
+func (c *conn) call(call *host.Call) error {
+	if c.sock.Failed() {
+		return errHungUp
+	}
+	done := make(bell)
+	call.Caller = done
+	c.host.Submit([]*host.Call{call}, false)
+	if !call.Ready() {
+		select {
+		case <-done:
+		case <-c.server.abandon:
+			return errAbandoned
+		}
+	}
+	return call.Err
+}

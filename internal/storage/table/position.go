@@ -1,0 +1,4 @@
+package table
+
+// Position returns where a key with this hash lies among the cursors of Scan.
+func Position(hash uint64) uint64 { return uint64(tagOf(hash)) }

@@ -1,0 +1,37 @@
+package socket
+
+import (
+	"errors"
+	"syscall"
+)
+
+// Exhausted reports whether the Handler, which alone may call it, has been given
+// all the input that has arrived by now.
+func (c *Conn) Exhausted() bool { return c.sys == nil || c.starved && nothingToRead(c.fd) }
+
+// IfIdle calls f if all input has been handled and no more has arrived. The Handler
+// does not run meanwhile.
+func (c *Conn) IfIdle(f func()) {
+	if c.sys == nil || !c.reading.TryLock() {
+		return
+	}
+	defer c.reading.Unlock()
+	_ = c.sys.Control(func(fd uintptr) { // fails only if reading has ended anyway
+		if c.handle != nil && nothingToRead(fd) {
+			f()
+		}
+	})
+}
+
+func nothingToRead(fd uintptr) bool {
+	var one [1]byte
+	_, _, err := syscall.Recvfrom(int(fd), one[:], syscall.MSG_PEEK)
+	return errors.Is(err, syscall.EAGAIN)
+}
+
+// Failed reports whether writing has failed, so that nothing more will be sent.
+func (c *Conn) Failed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failed
+}
