@@ -32,6 +32,8 @@ type unfinished struct {
 const (
 	// trivialBytes is too little to count beside a connection's own cost.
 	trivialBytes = 1 << 10
+	// smallReserve is room beyond the budget that large commands cannot take.
+	smallReserve = 4 << 20
 	// silentAfter is how long a sender may wait for its network.
 	silentAfter = time.Second
 )
@@ -54,8 +56,11 @@ func (h *halfSent) hold(c *conn, bytes int) error {
 	if bytes <= trivialBytes {
 		return nil
 	}
-	now := time.Now()
-	for h.Load()+int64(bytes) > h.limit && h.conns.Len() > 0 {
+	now, limit := time.Now(), h.limit
+	if bytes <= smallBytes {
+		limit += smallReserve
+	}
+	for h.Load()+int64(bytes) > limit && h.conns.Len() > 0 {
 		oldest := h.conns.Front().Value.(*conn)
 		if bytes > smallBytes && now.Sub(oldest.unparsed.heard) < silentAfter {
 			return h.refusal()
