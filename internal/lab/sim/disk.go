@@ -12,6 +12,9 @@ type disk struct {
 	checkpointing bool
 	// unfounded is how many batches were written before the node was first ready.
 	unfounded int
+	// written counts every batch, also those that are gone.
+	written int
+	power
 }
 
 func (m *machine) writeJournal() {
@@ -20,6 +23,8 @@ func (m *machine) writeJournal() {
 			m.w.opts.OnJournal(batch)
 		}
 		m.disk.batches = append(m.disk.batches, slices.Clone(batch))
+		m.disk.written++
+		m.disk.unsynced++
 	}
 }
 
@@ -52,7 +57,7 @@ func (m *machine) checkpoint() {
 		}
 		w.logf("%v ends its checkpoint", m)
 		w.count("checkpoints completed")
-		d.batches, d.checkpointing = d.batches[old:], false
+		d.batches, d.checkpointing, d.unsynced = d.batches[old:], false, 0
 	}
 	w.after(gap, func() { m.whenRunning(step) })
 }

@@ -14,6 +14,7 @@ type fault func(w *world, m *machine)
 var harmless = []fault{
 	(*world).breakLink, (*world).cutLink, (*world).lagLink, (*world).jamLink, (*world).flapLink,
 	(*world).isolate, (*world).storm, (*world).storm, (*world).cutRegions, (*world).pauseNode, (*world).crash, (*world).crashMany,
+	(*world).blackout, (*world).slowDisk,
 	(*world).stepClock, func(_ *world, m *machine) { m.checkpoint() },
 }
 
@@ -45,6 +46,9 @@ func (w *world) startFaults() {
 			w.faults = slices.Concat(w.mild, []fault{(*world).loseData})
 			w.moveInTurn(0)
 		}
+	}
+	if w.syncAlways && w.scenario == Chaos {
+		w.faults = slices.Concat(w.faults, []fault{(*world).blackout})
 	}
 	if w.squeezes {
 		w.faults = slices.Concat(w.faults, []fault{(*world).squeeze, (*world).squeeze})

@@ -110,8 +110,13 @@ func (m *machine) start() {
 		}
 		clear(batch) // shows up a node that keeps it
 	}
+	if w.syncAlways {
+		m.node.SyncAlways()
+	}
 	m.node.Start(m.mono(), m.wall(), m.disk.whole)
-	m.disk.whole = true
+	m.writeJournal()
+	m.disk.whole, m.disk.syncing = true, false
+	m.disk.unsynced = 0
 	m.leave()
 	m.offerMap()
 	for _, p := range m.links() {
@@ -193,6 +198,7 @@ func (m *machine) leave() {
 	if m.node.JournalDue() {
 		m.writeJournal()
 	}
+	m.syncIfDue()
 	w.observeClock(m)
 	if at := w.now + max(m.node.NextTick()-m.mono(), 0); at < m.tickAt-timerSlack {
 		m.tickAt = at + w.between(1, timerSlack)

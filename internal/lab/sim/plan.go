@@ -69,6 +69,9 @@ type plan struct {
 	retires, gone bool
 	// strained says that machines are short of processors now and then.
 	strained bool
+	// syncAlways is the nodes' setting, and syncTime the longest sync of a sound disk.
+	syncAlways bool
+	syncTime   stamp.Time
 }
 
 // key is a key and what clients do to it. Keys that are never erased let the
@@ -125,6 +128,7 @@ func newPlan(d dice) plan {
 	p.scouts = pick(d, 0, 30, 120)
 	p.chooseKeys(d)
 	p.strained = d.percent(25)
+	p.syncAlways, p.syncTime = d.percent(25), pick(d, 200, ms, 4*ms)
 	return p
 }
 
@@ -172,6 +176,7 @@ func (p *plan) newKey(d dice, i int) key {
 func (p *plan) String() string {
 	text := fmt.Appendf(nil, "%s for %v: nodes %v, %d shards, %d clients, lan %v, wan %v, skew %v, tuning %+v",
 		p.scenario, p.length.Duration(), p.nodes, p.shards, p.clients, p.lan.Duration(), p.wan, p.skew.Duration(), p.tuning)
+	text = fmt.Appendf(text, ", syncs of up to %v, always %t", p.syncTime.Duration(), p.syncAlways)
 	for _, k := range p.keys {
 		text = fmt.Appendf(text, "\n           %s: shard %d, deletes %t, TTLs %t, fills %t", k.name, k.shard, k.deletes, k.ttls, k.fills)
 	}

@@ -120,6 +120,9 @@ func (n *Node) LinkDown(id topology.NodeID) {
 
 // Dirty reports whether Flush has something to send.
 func (n *Node) Dirty() bool {
+	if n.env.Syncs.Barred() {
+		return false
+	}
 	if len(n.woken) > 0 || len(n.loaded) > 0 || n.cutDue {
 		return true
 	}
@@ -133,6 +136,9 @@ func (n *Node) Dirty() bool {
 
 // Flush passes pending frames to Links.Send. It may add to the journal.
 func (n *Node) Flush() {
+	if n.env.Syncs.Barred() {
+		return
+	}
 	n.announceNews()
 	for _, p := range n.blocked {
 		p.blocked = false
@@ -150,6 +156,12 @@ func (n *Node) Flush() {
 	}
 	n.spare = due
 	n.publishCut()
+	if !n.env.Syncs.Barred() {
+		n.sendLoaded()
+	}
+}
+
+func (n *Node) sendLoaded() {
 	for _, p := range n.loaded {
 		if len(n.stalled) > 0 && n.room(p) == 0 {
 			n.block(p)

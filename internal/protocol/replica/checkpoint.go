@@ -51,21 +51,13 @@ func (s *Replica) replayState(m *wire.State) {
 // BeginCheckpoint journals what later records build on: all of the replica's state
 // but its store.
 func (s *Replica) BeginCheckpoint() {
-	s.saveMeta()
-	s.journalUncommitted()
-	s.checkpoint = checkpoint{checkpointing: true, checkpointWalk: s.walkUnsettled(allOrigins)}
-}
-
-// journalUncommitted journals the end of the own log again, a step's worth to a frame.
-func (s *Replica) journalUncommitted() {
-	own := s.own()
-	for left := own.after(own.firm); len(left) > 0; {
-		room := max(int(s.env.Tuning.CopyBytes), 1)
-		part := fitting(left, &room)
-		run := wire.Run{Prev: part[0].Seq - 1, Last: part[len(part)-1].Seq, Entries: part}
-		s.journal(s.logRecord(s.home, s.id.Replica, run))
-		left = left[len(part):]
+	s.renewMeta()
+	s.journalEntries(s.id.Replica, s.own().after(s.own().firm))
+	for _, j := range s.others() {
+		q, _ := s.stagedFrom(j)
+		s.journalEntries(j, q.entries)
 	}
+	s.checkpoint = checkpoint{checkpointing: true, checkpointWalk: s.walkUnsettled(allOrigins)}
 }
 
 // ContinueCheckpoint journals about so many bytes of the store. It returns how many

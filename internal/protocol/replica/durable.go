@@ -3,8 +3,10 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // durable is a replica's use of the journal. Everything that the replica vouches for
@@ -13,15 +15,20 @@ import (
 type durable struct {
 	// ceiling is journalled ahead of closed, which then needs no write of its own.
 	ceiling stamp.Time
-	// savedWatermark and savedStable are as last journalled. Others are told only
-	// the latter, or they could purge past what a whole journal shows, and the replica
-	// would drop a complete copy as too old.
-	savedWatermark stamp.Vector
-	savedStable    stamp.Time
+	// savedWatermark and journalledStable are as last journalled.
+	savedWatermark   stamp.Vector
+	journalledStable stamp.Time
+	// savedStable is what a whole journal would show. Others are told only that, or
+	// they could purge past it, and the replica would drop a complete copy as too old.
+	savedStable stamp.Time
 	// lastFrom is the stamp of the last entry of the replica's own log.
 	lastFrom stamp.Time
 	// started is false during replay, when nothing is journalled.
 	started bool
+
+	points   syncPoints
+	staged   [topology.Replicas]staging
+	heldAcks heldAcks
 }
 
 // CeilingLead is how far ahead of closed the ceiling is set. A replica that
@@ -32,6 +39,7 @@ const CeilingLead = 400 * ms
 func (s *Replica) journal(m wire.Message) {
 	s.note(m)
 	s.env.Promised = true
+	s.guard(m)
 }
 
 // note records something that other replicas could tell this one again, and that
@@ -57,10 +65,27 @@ func (s *Replica) logRecord(r stamp.Region, j int, run wire.Run) *wire.Logged {
 	return &s.env.logged
 }
 
+// journalEntries records uncommitted entries of the group's log j, in frames of about
+// a copy's step.
+func (s *Replica) journalEntries(j int, entries []*mvcc.Entry) {
+	for len(entries) > 0 {
+		room := max(int(s.env.Tuning.CopyBytes), 1)
+		part := fitting(entries, &room)
+		s.journal(s.logRecord(s.home, j, runOf(part)))
+		entries = entries[len(part):]
+	}
+}
+
+// coverClosed keeps the ceiling above closed. If it must reach the disk to count, it
+// is raised early enough for that.
 func (s *Replica) coverClosed() {
-	if s.closed > s.ceiling {
+	var early stamp.Time
+	if s.env.Syncs.Always {
+		early = CeilingLead / 2
+	}
+	if s.closed+early > s.ceiling {
 		s.ceiling = s.closed + CeilingLead
-		s.saveMeta()
+		s.renewMeta()
 	}
 }
 
@@ -70,18 +95,34 @@ func (s *Replica) coverClosed() {
 func (s *Replica) coverWatermark() {
 	for r := range s.remotes {
 		if s.watermark[r]-s.savedWatermark[r] > 3*staleAfter/4 {
-			s.saveMeta()
+			s.renewMeta()
 		}
 	}
 }
 
-func (s *Replica) saveMeta() {
-	s.savedWatermark, s.savedStable = s.watermark, s.stable
-	s.journal(&wire.Meta{
+// saveMeta journals a change in the replica's standing.
+func (s *Replica) saveMeta() { s.journal(s.nextMeta()) }
+
+// renewMeta journals times that have moved on. No message need wait for its sync.
+func (s *Replica) renewMeta() {
+	s.note(s.nextMeta())
+	s.env.Promised = true
+	if s.env.Syncs.Always {
+		s.awaitSync()
+	}
+}
+
+// nextMeta returns a Meta that the caller must journal.
+func (s *Replica) nextMeta() *wire.Meta {
+	s.savedWatermark, s.journalledStable = s.watermark, s.stable
+	if !s.env.Syncs.Always {
+		s.savedStable = s.stable
+	}
+	return &wire.Meta{
 		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
 		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom,
 		Strays: s.allStrays(), Era: s.env.Era, Sealed: s.env.Sealed,
-	})
+	}
 }
 
 // Ceiling returns a time that covers all that the replica has closed or copied.

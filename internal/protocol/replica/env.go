@@ -51,12 +51,11 @@ type Env struct {
 
 	// WroteAt is when a replica last logged an entry.
 	WroteAt stamp.Time
-	// Lagging is the last peer that was slow to acknowledge.
-	Lagging topology.NodeID
 	// Journal holds what is yet to be written. Promised says that some of it
 	// must be written before the node's next output leaves.
 	Journal  wire.Writer
 	Promised bool
+	Syncs    Syncs
 	Counters Counters
 
 	turns turns

@@ -43,7 +43,6 @@ type peer struct {
 	told     stamp.Time
 	ask      uint64
 	owed     bool // a Sync is due
-	behind   bool // its link had no room for all entries
 	rewind   bool // a run from the peer was missed
 	heard    stamp.Time
 	rewound  stamp.Time
@@ -90,7 +89,7 @@ func (s *Replica) onSync(from topology.NodeID, m *wire.Sync) {
 		return
 	}
 	p := &s.peers[j]
-	s.storeRun(j, &m.Run)
+	s.receiveRun(j, &m.Run)
 	if m.Gone {
 		s.beginCopy(from, wholeCopy)
 	}
@@ -109,11 +108,8 @@ func (s *Replica) onSync(from topology.NodeID, m *wire.Sync) {
 		p.owed = p.owed || p.acked < own.last
 		p.sent = p.acked
 	}
-	if first := s.firstAsked(); p.acked > own.firm && j != first && s.peers[first].sent > own.firm &&
-		s.env.Now-own.after(own.firm)[0].From > s.env.Tuning.Heartbeat/2 {
-		s.env.Lagging = s.id.Members[first].Node
-	}
 	s.commit(p.acked, m.Late)
+	s.releaseAcks()
 
 	s.raiseClosed(min(max(m.Closed, m.Close), s.env.Now+MaxLead))
 	if m.Close > p.told || m.Ask != p.ask {
@@ -141,20 +137,8 @@ func (s *Replica) wakeIfOwing() {
 	}
 }
 
-// firstAsked returns the peer that gets new entries at once. The other gets them
-// with the next report, which halves the messages that a write costs, and still
-// commits the write within a heartbeat if the first has stopped.
-func (s *Replica) firstAsked() int {
-	others := s.others()
-	a, b := others[0], others[1]
-	lag := s.peers[b].heard - s.peers[a].heard
-	if lag > 2*IdleBeat || lag > -2*IdleBeat && s.id.Members[a].Node == s.env.Lagging {
-		return b
-	}
-	return a
-}
-
 func (s *Replica) tickGroup() {
+	s.tickAcks()
 	s.trail -= (s.trail + 255) / 256
 	others := s.others()
 	for i, j := range others {
@@ -186,40 +170,41 @@ func (s *Replica) flushGroup() (backlog bool) {
 	if s.askDue {
 		s.asked++
 	}
-	first := s.firstAsked()
-	eager := true
-	for _, j := range [2]int{first, topology.Replicas - first - s.id.Replica} {
+	last, _ := s.reportable()
+	for _, j := range s.others() {
 		p, to := &s.peers[j], s.id.Members[j].Node
 		gone := p.sent < own.base
-		if !p.owed && !s.askDue && (gone || p.sent == own.last || !eager && !p.behind) {
-			eager = eager && gone
+		if !p.owed && !s.askDue && (gone || p.sent >= last) {
 			continue
 		}
 		room := s.env.Out.Room(to)
-		if eager = eager && (room <= 0 || gone); room < 0 {
+		if room < 0 {
 			continue
 		}
 		run := wire.Run{Prev: p.sent, Last: p.sent}
-		if !gone {
-			run.Entries = fitting(own.after(p.sent), &room)
+		if !gone && p.sent < last {
+			unsent := own.after(p.sent)
+			run.Entries = fitting(unsent[:len(unsent)-int(own.last-last)], &room)
 			run.Last += uint64(len(run.Entries))
-			p.behind = run.Last < own.last
-			backlog = backlog || p.behind
+			backlog = backlog || run.Last < last
 		}
 		if len(run.Entries) == 0 && !p.owed && !s.askDue {
 			continue
 		}
 		s.followClock()
+		_, closed := s.reportable()
+		held := s.local().held()
+		held[s.id.Replica] = last
 		s.env.sync = wire.Sync{
 			Replica: s.id.Replica, Inc: s.inc(), ToInc: s.id.Members[j].Inc, Run: run,
-			Closed: s.closed, Held: s.logged(), Late: p.late, Ask: s.asked, Echo: p.ask,
+			Closed: closed, Held: held, Late: p.late, Ask: s.asked, Echo: p.ask,
 			Rewind: p.rewind, Gone: gone && p.heard != 0,
 		}
 		if s.close > s.watermark[s.home] {
 			s.env.sync.Close = s.close
 		}
 		s.send(to, &s.env.sync)
-		p.sent, p.told, p.owed, p.rewind = run.Last, s.closed, false, false
+		p.sent, p.told, p.owed, p.rewind = run.Last, closed, false, false
 	}
 	s.askDue = false
 	return backlog

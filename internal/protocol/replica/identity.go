@@ -119,6 +119,7 @@ func (s *Replica) stepDown() {
 
 // leaveOffice returns to waiting, and sends the requests in hand elsewhere.
 func (s *Replica) leaveOffice() {
+	s.dropAcks()
 	for _, w := range s.writers {
 		s.refuse(w.node, w.id, wire.Undecided)
 	}

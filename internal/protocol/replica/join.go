@@ -56,6 +56,7 @@ func (s *Replica) Start(whole bool) {
 		s.distrust()
 		whole = false
 	}
+	s.recoverStaged(whole && s.id.Complete)
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
 	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {
 		// It has promised nothing, and a founder may have named it.

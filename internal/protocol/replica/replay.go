@@ -112,9 +112,13 @@ func (s *Replica) replayRun(m *wire.Logged) error {
 		}
 		return nil
 	}
+	if m.Origin == s.home && m.Log != s.id.Replica {
+		s.stage(m.Log, &m.Run, 0)
+		return nil
+	}
 	own := s.own()
 	for _, e := range m.Run.Entries {
-		if m.Origin != s.home || m.Log != s.id.Replica || e.Seq > own.last+1 {
+		if m.Origin != s.home || e.Seq > own.last+1 {
 			return fmt.Errorf("%w: shard %d has a stray uncommitted entry", wire.ErrMalformed, s.shard)
 		}
 		if e.Seq > own.last {

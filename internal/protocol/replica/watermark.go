@@ -37,7 +37,7 @@ func (s *Replica) advance() {
 		p.closed, s.echoed = max(p.closed, met.closed), max(s.echoed, min(met.echo, s.asked))
 		peerClosed = max(peerClosed, p.closed)
 	}
-	t := min(s.closed, peerClosed)
+	t := min(s.promisedClosed(), peerClosed)
 	if own := s.own(); own.last > own.firm {
 		t = min(t, own.after(own.firm)[0].From-1)
 	}

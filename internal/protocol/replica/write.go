@@ -90,11 +90,8 @@ func (s *Replica) commit(through uint64, late stamp.Time) {
 		s.unconfirmedBytes = max(s.unconfirmedBytes-e.Bytes(), 0)
 		s.admit(e)
 		if answered < len(s.writers) && s.writers[answered].seq == e.Seq {
-			w := s.writers[answered]
+			s.acknowledge(s.writers[answered], e.Safe)
 			answered++
-			reply := s.newReply(w.id, wire.OK)
-			reply.Safe, reply.Replica = e.Safe, uint8(s.id.Replica)
-			s.env.Out.Reply(w.node, reply)
 		}
 	}
 	s.writers = s.writers[:copy(s.writers, s.writers[answered:])]

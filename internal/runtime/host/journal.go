@@ -6,21 +6,17 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 )
 
 const (
 	syncEvery = time.Second
-	// While a replica is out, syncs follow the writes. They are at least syncPause
-	// apart, and further on a slow disk: there is no core or disk to spare then.
-	syncPause = 25 * time.Millisecond
-	// restFactor is how many times longer than it took to rest after a sync, or
-	// after a step of a checkpoint.
+	// restFactor is how many times longer than it took to rest after a step of a checkpoint.
 	restFactor = 4
 	// syncedWriteWait leaves a write time for a sync on each of two disks.
-	syncedWriteWait = stamp.Second
+	syncedWriteWait = replica.SyncWait
 
 	// A checkpoint starts when the journal is about growth times the node's state
 	// plus slackBytes. Each node draws its own point, within spread of that, since
@@ -68,13 +64,17 @@ func (h *Host) appendBatches() error {
 
 // writeJournal needs the lock.
 func (h *Host) writeJournal() {
-	if h.stopped {
-		return
+	if !h.stopped {
+		h.check(h.appendBatches())
+		h.askForSync()
 	}
-	if h.node.JournalDue() && !h.cfg.SyncAlways && h.node.Degraded() {
+}
+
+// askForSync wakes keepSynced if the node waits for the disk. It needs the lock.
+func (h *Host) askForSync() {
+	if h.node.SyncDue() {
 		signal(h.mustSync)
 	}
-	h.check(h.appendBatches())
 }
 
 // check stops the node if the journal has failed. To its peers and clients that
@@ -86,29 +86,45 @@ func (h *Host) check(err error) {
 	}
 }
 
+// keepSynced syncs when the node asks, and every syncEvery. What is journalled during
+// one sync is committed together by the next.
 func (h *Host) keepSynced(ctx context.Context) {
 	// Nodes that were started together should not all sync together.
 	timer := time.NewTimer(rand.N(syncEvery))
 	defer timer.Stop()
 	for {
-		urgent := false
 		select {
 		case <-timer.C:
 			timer.Reset(syncEvery)
-			h.with(h.writeJournal)
 			signal(h.mayCheckpoint)
 		case <-h.mustSync:
-			urgent = true
 		case <-ctx.Done():
 			return
 		}
-		began := time.Now()
-		if err := h.journal.Sync(); err != nil {
-			h.with(func() { h.check(err) })
-		}
-		if urgent {
-			ctxtime.Sleep(ctx, min(max(syncPause, restFactor*time.Since(began)), syncEvery/2))
-		}
+		h.sync()
+	}
+}
+
+func (h *Host) sync() {
+	h.mu.Lock()
+	h.writeJournal()
+	if !h.stopped {
+		h.node.BeginSync()
+	}
+	select {
+	case <-h.mustSync: // this one covers it
+	default:
+	}
+	syncJournal := h.syncJournal
+	h.mu.Unlock()
+
+	err := syncJournal()
+
+	h.lock()
+	defer h.unlockInHaste()
+	h.check(err)
+	if !h.stopped {
+		h.node.EndSync()
 	}
 }
 

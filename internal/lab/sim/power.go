@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// power is how much of a machine's journal would outlast a loss of power.
+type power struct {
+	// unsynced counts the last batches, which are not on the disk, and syncing says
+	// that a sync is under way.
+	unsynced int
+	syncing  bool
+	// slowTill is when a slow disk recovers. Until then a sync takes slowSync.
+	slowTill, slowSync stamp.Time
+}
+
+// syncIfDue begins a sync if the node waits for one.
+func (m *machine) syncIfDue() {
+	w, d := m.w, &m.disk
+	if d.syncing || !m.node.SyncDue() {
+		return
+	}
+	m.writeJournal()
+	m.node.BeginSync()
+	d.syncing = true
+	boots, covered := m.boots, d.written
+	took := w.spread(100, cmp.Or(w.syncTime, ms))
+	if w.now < d.slowTill {
+		took = min(d.slowSync, d.slowTill-w.now)
+	}
+	w.after(took, func() {
+		m.whenRunning(func() {
+			if m.boots != boots {
+				return
+			}
+			w.count("syncs")
+			d.syncing, d.unsynced = false, min(d.unsynced, d.written-covered)
+			m.enter()
+			m.node.EndSync()
+			m.leave()
+		})
+	})
+}
+
+// cutPower stops the machine, whose journal keeps only so many of its unsynced batches.
+func (m *machine) cutPower(kept int) {
+	d := &m.disk
+	m.stop(pick(m.w.dice, ms, 300*ms))
+	lost := min(max(d.unsynced-kept, 0), len(d.batches))
+	d.batches, d.unsynced = slices.Clip(d.batches[:len(d.batches)-lost]), 0
+	d.whole = d.whole && m.w.syncAlways
+}
+
+// blackout cuts the power of a node, its region or all. That loses nothing if nodes
+// sync always, and is otherwise left to loseData and to disasters.
+func (w *world) blackout(m *machine) {
+	if !w.syncAlways {
+		return
+	}
+	victims, d := pick(w.dice, []*machine{m}, w.regions[m.region], w.regions[m.region], w.machines), w.faultSpan()
+	w.strike("blackout", victims)
+	for _, m := range victims {
+		if m.node != nil {
+			m.cutPower(pick(w.dice, 0, 0, w.IntN(m.disk.unsynced+1)))
+			w.restartAfter(m, w.between(0, d))
+		}
+	}
+}
+
+func (w *world) slowDisk(m *machine) {
+	d := &m.disk
+	d.slowTill, d.slowSync = min(w.now+w.faultSpan(), w.clientsFrom+w.length), w.spread(5*ms, 600*ms)
+	w.strike("slow disk", m, d.slowSync.Duration())
+}

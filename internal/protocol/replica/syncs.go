@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// What waits for the journal to reach the disk.
+//
+// By default only the acknowledgement of a write that the third replica lacks does;
+// see heldAcks. A journal that lost power is then not whole.
+//
+// With Syncs.Always, what is on the disk is by itself a whole journal: the replica
+// could resume from it as if it had been paused. So each promise is kept back until
+// it is durable, and everything else goes on meanwhile:
+//
+//	an own entry        is neither sent nor reported      (reportable)
+//	a peer's entry      is neither shown nor acknowledged (staging)
+//	closed              stops at the durable ceiling      (promisedClosed)
+//	the stable time     is told as it is on the disk      (savedStable)
+//	any other promise   holds all of the node's frames    (Syncs.Barred)
+//
+// The last are rare: fences, incarnations, epochs and the end of a copy.
+
+// Syncs counts the syncs of a node's journal. One runs at a time, and covers all
+// that was journalled before it began.
+type Syncs struct {
+	// Always says that a loss of power must take nothing that anyone was told.
+	Always       bool
+	begun, ended syncNumber
+	// wanted is the last sync that something waits for, and barrier the last that
+	// the node's frames do.
+	wanted, barrier syncNumber
+}
+
+type syncNumber uint64
+
+// next returns the sync that will cover what has been journalled so far.
+func (y *Syncs) next() syncNumber { return y.begun + 1 }
+
+func (y *Syncs) want(n syncNumber) { y.wanted = max(y.wanted, n) }
+
+func (y *Syncs) done(n syncNumber) bool { return n <= y.ended }
+
+// Due reports whether something waits for a sync that has not begun.
+func (y *Syncs) Due() bool { return y.wanted > y.begun }
+
+// Barred reports whether the node's frames must wait for a sync.
+func (y *Syncs) Barred() bool { return !y.done(y.barrier) }
+
+// Begin notes that a sync begins.
+func (y *Syncs) Begin() { y.begun++ }
+
+// End notes that it has ended. Each replica's Synced must be called next.
+func (y *Syncs) End() { y.ended = y.begun }
+
+// syncPoint is what a replica may promise once a sync has ended.
+type syncPoint struct {
+	sync            syncNumber
+	ownLast         uint64
+	ceiling, stable stamp.Time
+}
+
+// syncPoints follows a replica's promises to the disk, with Syncs.Always.
+type syncPoints struct {
+	durable syncPoint
+	// running is for the sync under way, and latest for all that has been journalled.
+	running, latest syncPoint
+}
+
+func (p *syncPoints) add(point syncPoint) {
+	if point.sync != p.latest.sync {
+		p.running = p.latest
+	}
+	p.latest = point
+}
+
+// advance reports whether a further point has become durable.
+func (p *syncPoints) advance(syncs *Syncs) bool {
+	before := p.durable.sync
+	for _, point := range [...]*syncPoint{&p.running, &p.latest} {
+		if point.sync > p.durable.sync && syncs.done(point.sync) {
+			p.durable = *point
+		}
+	}
+	return p.durable.sync != before
+}
+
+// awaitSync asks for a sync of all that the replica has journalled.
+func (s *Replica) awaitSync() syncNumber {
+	n := s.env.Syncs.next()
+	s.env.Syncs.want(n)
+	s.points.add(syncPoint{sync: n, ownLast: s.own().last, ceiling: s.ceiling, stable: s.journalledStable})
+	return n
+}
+
+// guard keeps back, with Syncs.Always, the promise that was just journalled.
+func (s *Replica) guard(m wire.Message) {
+	if !s.env.Syncs.Always || !s.started {
+		return
+	}
+	switch m.(type) {
+	case *wire.State: // its data is vouched for by the Meta that ends the copy
+	case *wire.Logged:
+		s.awaitSync()
+	default:
+		s.env.Syncs.barrier = s.awaitSync()
+	}
+}
+
+// Synced goes on with what waited for the sync that has just ended.
+func (s *Replica) Synced() {
+	if s.points.advance(&s.env.Syncs) {
+		s.savedStable = s.points.durable.stable
+		s.storeStaged()
+		if s.phase == wire.Active {
+			s.advance()
+			s.wake()
+		} else {
+			s.finishTaking()
+		}
+	}
+	s.releaseAcks()
+}
+
+// promisedClosed returns how much of closed a restart is sure to keep.
+func (s *Replica) promisedClosed() stamp.Time {
+	if s.env.Syncs.Always {
+		return min(s.closed, s.points.durable.ceiling)
+	}
+	return s.closed
+}
+
+// reportable returns how far peers may hear of the own log, and the closed time to go
+// with that. An entry that a loss of power took would leave its position to another.
+func (s *Replica) reportable() (last uint64, closed stamp.Time) {
+	own := s.own()
+	if !s.env.Syncs.Always {
+		return own.last, s.closed
+	}
+	last, closed = min(max(s.points.durable.ownLast, own.firm), own.last), s.promisedClosed()
+	if last < own.last {
+		closed = min(closed, own.after(last)[0].From-1)
+	}
+	return last, closed
+}
