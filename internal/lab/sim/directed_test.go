@@ -24,27 +24,31 @@ func direct(t *testing.T, scenario Scenario, nodes []int, adjust func(*plan), sc
 	t.Parallel()
 	for seed := range *storySeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w := newWorld(seed, Options{})
-			if *storyTrace {
-				w.opts.Trace, w.opts.Traffic = os.Stdout, true
-			}
-			w.plan = plan{
-				scenario: scenario, nodes: nodes, shards: 1, tuning: node.DefaultTuning(), length: second, lan: 300,
-				wan:     [maxRegions][maxRegions]stamp.Time{{0, 10 * ms, 70 * ms}, {10 * ms, 0, 75 * ms}, {70 * ms, 75 * ms, 0}},
-				clients: 4, think: 10 * ms, updates: 30,
-			}
-			adjust(&w.plan)
-			for i := range 4 {
-				w.keys = append(w.keys, w.newKey(w.dice, i))
-			}
-			if result := w.run(func() {
-				w.awaitReady()
-				script(w)
-			}); result.Err != nil {
-				t.Fatal(result.Err)
+			if err := playStory(seed, scenario, nodes, adjust, script); err != nil {
+				t.Fatal(err)
 			}
 		})
 	}
+}
+
+func playStory(seed uint64, scenario Scenario, nodes []int, adjust func(*plan), script func(*world)) error {
+	w := newWorld(seed, Options{})
+	if *storyTrace {
+		w.opts.Trace, w.opts.Traffic = os.Stdout, true
+	}
+	w.plan = plan{
+		scenario: scenario, nodes: nodes, shards: 1, tuning: node.DefaultTuning(), length: second, lan: 300,
+		wan:     [maxRegions][maxRegions]stamp.Time{{0, 10 * ms, 70 * ms}, {10 * ms, 0, 75 * ms}, {70 * ms, 75 * ms, 0}},
+		clients: 4, think: 10 * ms, updates: 30,
+	}
+	adjust(&w.plan)
+	for i := range 4 {
+		w.keys = append(w.keys, w.newKey(w.dice, i))
+	}
+	return w.run(func() {
+		w.awaitReady()
+		script(w)
+	}).Err
 }
 
 func asItIs(*plan) {}

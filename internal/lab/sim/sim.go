@@ -86,6 +86,7 @@ func Run(seed uint64, opts Options) Result {
 	return w.run(func() {
 		w.startClients()
 		w.startFaults()
+		w.startForger()
 		w.runFor(w.length)
 	})
 }

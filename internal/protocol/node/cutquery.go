@@ -12,8 +12,9 @@ import (
 type cutQuery struct {
 	// aggregatorsAt and everyoneAt are when those were last asked.
 	aggregatorsAt, everyoneAt stamp.Time
-	// open says that a write may be waiting for an answer.
-	open bool
+	// open says that a write may be waiting for the cut to rise above short.
+	open  bool
+	short stamp.Vector
 }
 
 // The least times between queries, however many writes are held.
@@ -25,7 +26,9 @@ const (
 // queryCut asks the aggregators, or the whole region once they have failed op.
 func (n *Node) queryCut(op *Op) {
 	q, region := &n.cutQuery, n.env.Map.Regions[n.home]
-	q.open = true
+	if !q.open {
+		q.open, q.short = true, n.env.Cut
+	}
 	if region == nil {
 		return
 	}
@@ -56,9 +59,8 @@ func (n *Node) onCut(from topology.NodeID, m *wire.Cut) {
 	if m.Query && !m.Cut.Covers(&n.env.Cut) {
 		n.sendCut(from, false)
 	}
-	rises := !n.env.Cut.Covers(&m.Cut)
 	n.env.Cut.Merge(&m.Cut)
-	if rises && n.cutQuery.open {
+	if n.cutQuery.open && n.env.Cut != n.cutQuery.short {
 		n.cutQuery.open = false
 		n.beginHeld()
 	}

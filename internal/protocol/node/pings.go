@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -82,6 +84,9 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		if m.Serving {
 			n.servingAt = n.env.Mono
 		}
+	}
+	if !slices.Contains(n.neighbours, n.peer(from)) {
+		m.Wall, m.RegionWall = 0, 0 // it is not asked again, so these would go stale
 	}
 	n.clock.Hear(from, stamp.Time(m.Sent), &m.Report)
 	if n.followClock() {

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+func stepClocks(machines []*machine, skew stamp.Time) {
+	for _, m := range machines {
+		m.skew = skew
+	}
+}
+
+func stopAll(machines []*machine) {
+	for _, m := range machines {
+		m.stop(ms)
+	}
+}
+
+func startAll(machines []*machine) {
+	for _, m := range machines {
+		m.start()
+	}
+}
+
+// expectTime checks that every node's cluster time is so far ahead of the true time.
+func (w *world) expectTime(ahead stamp.Time) {
+	for _, m := range w.machines {
+		if off := m.clock() - epoch - w.now - ahead; max(off, -off) > maxTTLShift {
+			w.failf("the clock of %v is off by %v", m, off.Duration())
+		}
+	}
+}
+
+func farApart(p *plan) { p.wan[0][1], p.wan[1][0] = 112*ms, 112*ms }
+
+func TestARestartedRegionMovesNoOthersTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		fast              int
+		whileDown, cutOff bool
+		// late is how long its links to the other region take to come up.
+		late stamp.Time
+	}{
+		"all clocks step while it is down, and its links are slow": {fast: 3, whileDown: true, late: second},
+		"two clocks step while it is down, and it is cut off":      {fast: 2, whileDown: true, cutOff: true},
+		"all clocks step while it runs, and it is cut off":         {fast: 3, cutOff: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, farApart, func(w *world) {
+				west := w.regions[1]
+				if !c.whileDown {
+					stepClocks(west[:c.fast], 8*hour)
+					w.runFor(3 * second)
+				}
+				mend := w.isolateRegion(1)
+				stopAll(west)
+				stepClocks(west[:c.fast], 8*hour)
+				w.runFor(2 * second)
+				startAll(west)
+				if w.runFor(c.late); c.cutOff {
+					w.awaitReady()
+					w.set(west[0], 0, newSession())
+				}
+				mend()
+				w.runFor(3 * second)
+				w.expectTime(0)
+			})
+		})
+	}
+}
+
+// Nothing can tell this region that its clocks are wrong. The other follows it when
+// they meet, and until then must not call its tokens bad.
+func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		east, west := w.regions[0][0], w.regions[1]
+		w.awaitSpread(w.now + second)
+		mend := w.isolateRegion(1)
+		stopAll(west)
+		stepClocks(west, 60*second)
+		startAll(west)
+		w.awaitReady()
+		wrote := w.set(west[0], 0, newSession())
+		for range 30 {
+			w.expect(node.ErrTryAgain, w.get(east, 0, wrote))
+			w.runFor(50 * ms)
+		}
+		mend()
+		for range 100 {
+			w.get(east, 0, wrote) // BADTOKEN fails the run
+		}
+		w.expect(nil, w.get(east, 0, wrote))
+	})
+}
+
+// A suspension shows as a step of the wall clock that the monotonic clock lacks.
+func TestTimeCatchesUpAfterEveryMachineWasSuspended(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes   []int
+		restart bool
+	}{"one region": {nodes: []int{4}}, "three regions": {nodes: []int{3, 4, 3}}, "restarted in turn": {[]int{3, 3}, true}} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, c.nodes, asItIs, func(w *world) {
+				stepClocks(w.machines, hour)
+				for i := 0; c.restart && i < len(w.machines); i++ {
+					w.machines[i].stop(ms)
+					w.machines[i].start()
+					w.awaitReady()
+				}
+				w.runFor(2 * second)
+				w.expectTime(hour)
+			})
+		})
+	}
+}
+
+func TestSomeSteppedClocksMoveNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes   []int
+		stepped int
+	}{"one": {[]int{3}, 1}, "two of three": {[]int{3}, 2}, "a region's": {[]int{3, 3}, 3}, "all but one": {[]int{3, 3}, 5}} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, c.nodes, asItIs, func(w *world) {
+				stepClocks(w.machines[:c.stepped], 8*hour)
+				w.runFor(3 * second)
+				mend := w.isolateRegion(0)
+				w.runFor(12 * second)
+				mend()
+				w.expectTime(0)
+			})
+		})
+	}
+}
+
+func TestAWriteThatHasExpiredOnArrivalGetsBADID(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.keys[0].ttls = true
+		op := node.Op{Kind: node.Set, TTL: 20 * second, ID: stamp.Version{Time: m.clock() - 30*second, Rand: 1}}
+		w.expect(node.ErrBadID, w.ask(w.issue(op, 0, m, newSession(), nil)))
+		op.TTL = 40 * second
+		w.expect(nil, w.ask(w.issue(op, 0, m, newSession(), nil)))
+	})
+}
