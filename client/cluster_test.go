@@ -52,6 +52,20 @@ func TestAgainstRealServers(t *testing.T) {
 		}
 	})
 
+	t.Run("calls carry on when the nearest server is cut off", func(t *testing.T) {
+		ctx, c := begin(), dial("us-east-2", client.Nearest)
+		cluster.Fault("cut us-east-2")
+		defer cluster.Fault("heal")
+		for began := time.Now(); time.Since(began) < 3*time.Second; { // long enough for the server to notice
+			must(t, c.Set(ctx, "brief", nil, time.Millisecond))
+			must(t, c.Set(ctx, "hold", []byte("12A"), time.Minute))
+			if got, _, err := c.Get(ctx, "hold"); string(got) != "12A" || err != nil {
+				t.Fatalf("read %q, %v", got, err)
+			}
+		}
+		t.Logf("%+v", c.Stats())
+	})
+
 	for _, fault := range []struct {
 		words string
 		c     *client.Client

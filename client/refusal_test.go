@@ -31,6 +31,19 @@ func TestCutOffServerIsLeft(t *testing.T) {
 	}
 }
 
+func TestShortTTLIsNotSpentAtACutOffServerAgain(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		f.answerWith(func(r request) string {
+			if r.addr != "n0:1" || r.words[0] != "WP.SET" {
+				return judgeID(r, 0)
+			}
+			time.Sleep(100 * time.Millisecond)
+			return "-TRYAGAIN no replica answered\r\n"
+		})
+		within(t, 110*time.Millisecond, func() error { return c.Set(ctx, "hold", nil, 50*time.Millisecond) })
+	})
+}
+
 func TestConnectionClosedAfterLostFailsOnlyThatSession(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		f.answerWith(func(r request) string {

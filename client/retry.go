@@ -89,7 +89,9 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		if errors.Is(cmd.err, errTimeout) {
 			return old.err // it says more than the timeout does
 		}
-		if cmd.err == nil && cmd.from != old.from && errors.Is(old.err, ErrTryAgain) {
+		// BADID counts as an answer, or each new ID would run out at the refuser.
+		answered := cmd.err == nil || errors.Is(cmd.err, ErrBadID)
+		if answered && cmd.from != old.from && errors.Is(old.err, ErrTryAgain) {
 			old.from.avoidFor(refuserRest)
 		}
 		old.copyFrom(&cmd.reply)

@@ -80,6 +80,8 @@ export class Region {
       } catch (error) {
         if (!(error instanceof WaypointError)) throw error;
         this.stats.failures[error.code] = (this.stats.failures[error.code] ?? 0) + 1;
+        // BADID counts as an answer, or each new ID would run out at the refuser.
+        if (error.code === "BADID" && refuser !== server) refuser?.avoid(REFUSER_REST_MS);
         refuser = ["TRYAGAIN", "CLUSTERDOWN"].includes(error.code) ? server : undefined;
         if (id && error.code === "BADID") {
           nextId = id.refused(error.message, sent);

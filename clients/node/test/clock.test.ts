@@ -131,6 +131,16 @@ inSession("a server that is cut off is left", async (t) => {
   assert.ok(near.sets.length < 10 && far.sets.length >= 20, `${near.sets.length} writes went to it`);
 });
 
+inSession("a short TTL is not spent at a server that is cut off again", async (t) => {
+  const [near, far] = [await Fake.start(t), await Fake.start(t)];
+  near.script = (words, socket) => {
+    if (words[0] !== "WP.SET") return undefined;
+    setTimeout(() => socket.write("-TRYAGAIN no replica answered\r\n"), 300);
+    return "";
+  };
+  await (await connect(t, near, far)).set("hold", "12A", { ttlMs: 50 });
+});
+
 inSession("a connection that is closed after LOST fails only that session", async (t) => {
   const fake = await Fake.start(t);
   const client = await connect(t, fake);

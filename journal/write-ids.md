@@ -1,0 +1,29 @@
+# The client's clock, and when a write takes a new ID
+
+## The problem
+
+A TTL counts from the time in the write's ID. The Node.js client took a `TIME` reply as the time *now*, so after a stall of 3 s its writes were acknowledged already expired. We thought the Go client safe, since it let no slow reply set its clock back. It had the same fault at `Dial`, and in every `BADID`, which it counted as a round trip of no length.
+
+Servers now answer an expired write with `BADID`. That made a second fault: clients replaced an ID only if its first and only copy was refused. After a suspension the connections have broken, so the first attempt is in doubt, and the call resent a dead ID until its timeout. So did a write whose TTL ran out during retries.
+
+## The clock
+
+A reply proves only that the server read its clock between the send and the receipt.
+
+| option | verdict |
+| --- | --- |
+| Drop readings slower than a threshold | A distant or loaded server would never set the clock. |
+| Take the middle of the interval | Wrong by half the stall, perhaps into the future, where an ID has 250 ms of room. |
+| **Move the clock only into the interval** | Chosen. A stalled reading is a wide interval, which changes nothing. A slow `TIME` is asked again, three times at most. |
+
+The monotonic clock leaves out a suspension. One under a minute gets no `BADID`, but shortens TTLs and lets the write lose to older ones. So a write first asks the time if the wall clock has gained 50 ms on the monotonic one. If neither clock shows the suspension, the next refresh finds it, within 15 s.
+
+## A new ID
+
+An ID may be replaced once no copy of it can show a value: every copy was refused, or it was already too old when it was made, or its TTL has run out.
+
+In the last case an earlier copy may have been seen while it lived, so the value can appear twice. We considered sending a delete under the same ID, which is exactly an expired write. But the caller would get success and then miss its own hold, and the client cannot always tell this case from a slow clock.
+
+A TTL of 1 ms, at 2 ms from the server, expired on every attempt. The replacement is therefore dated ahead by twice the last round trip, up to 100 ms.
+
+The scripted tests missed a loop that a real cut-off server showed: the write waited there until its TTL ran out, got `BADID` at the next server, and took its new ID back to the first. A server is now avoided once another has answered in its place, even with `BADID`.
