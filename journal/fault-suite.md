@@ -25,6 +25,8 @@ Loosening 100 ms would test nothing, and retrying would hide rare failures. Four
 
 On 21 busy cores most tests had no stall at all. On two busy cores with the race detector, about a quarter of the calls in the worst test met one, and 0.5% needed the excuse. The canary has a blind spot: the scheduler favours threads that sleep, so a busy node can wait for a core while the canary does not. With 15 nodes on those two cores, one read of 13,169 took 110 ms with no stall measured.
 
+That excuse had no bound, so a machine that always stalled passed without checking any time limit. A check now fails as inconclusive if over 1% of its calls met a stall and any of them needed the excuse. Counting only those that needed it would hide every failure rarer than 1% on such a machine. Failing on stalls alone would reject runs in which every call met its limit. Skipping would leave CI green.
+
 ## What it found
 
 - A node that had just started answered reads with every key missing. Five tests saw it, on two slow cores. The likely cause was a speed-up that split a request before the node had a clock, on a path that the simulator did not take; it went when that was replaced. The simulator now drives the fast paths too.
