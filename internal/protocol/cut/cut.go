@@ -82,7 +82,9 @@ func (a *Aggregator) slowest(last *stamp.Vector, now stamp.Time) stamp.Vector {
 		}
 		for r, reach := range &s.reach {
 			starved := overflowing && s.starved&(1<<r) != 0
-			if reach < rest[r] && reach+outAfter >= last[r] && !starved {
+			// An aggregator that has just started has yet to hear of any group.
+			leftBehind := s.heard != 0 && reach+outAfter < last[r]
+			if reach < rest[r] && !leftBehind && !starved {
 				rest[r] = reach
 			}
 		}

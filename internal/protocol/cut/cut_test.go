@@ -117,3 +117,9 @@ func TestOnlyAStarvedGroupIsLeftOutWhenANodeOverflows(t *testing.T) {
 		}
 	}
 }
+
+func TestANewAggregatorPassesNoGroupThatItHasYetToHear(t *testing.T) {
+	r := &region{Aggregator: NewAggregator(2), now: start + second/10, cut: stamp.Vector{1: start}}
+	r.report(0, r.now, wire.Reach{})
+	r.expect(t, start)
+}
