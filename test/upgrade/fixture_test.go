@@ -107,18 +107,11 @@ func (f fixture) make(t *testing.T, binary string) string {
 	return dir
 }
 
-// inContainer returns a command that runs binary with shared memory of its own,
-// as a container or another boot would. A journal leaves a note there of how far
-// it has got, by which each later copy of a fixture would count as an old backup.
+// inContainer returns a command that runs binary with shared memory of its own, as in
+// a container. The release then keeps its whole journal in the directory. It needs root.
 func inContainer(t *testing.T, binary string) string {
 	t.Helper()
 	const unshare = "unshare --mount --ipc"
-	if out, err := exec.CommandContext(t.Context(), "sh", "-c", unshare+" true").CombinedOutput(); err != nil {
-		if os.Getenv("CI") == "true" {
-			t.Fatalf("CI must run as root, to make namespaces: %v: %s", err, out)
-		}
-		t.Skipf("making namespaces needs Linux and root: %v: %s", err, out)
-	}
 	script := fmt.Sprintf("#!/bin/sh\nexec %s sh -c 'mount -t tmpfs tmpfs /dev/shm && exec \"$@\"' sh %q \"$@\"\n", unshare, binary)
 	path := filepath.Join(t.TempDir(), "waypoint")
 	// A process that forked while the script was open for writing would keep it from running.

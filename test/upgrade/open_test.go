@@ -28,7 +28,7 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 			defer archive.Close()
 			dir := t.TempDir()
 			must(t, os.CopyFS(dir, archive))
-			f.open(t, inContainer(t, devtest.Binary(t)), dir)
+			f.open(t, devtest.Binary(t), dir)
 		})
 	}
 }
