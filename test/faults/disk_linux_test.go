@@ -130,6 +130,27 @@ func TestPowerLoss(t *testing.T) {
 		}
 		l.finish()
 	})
+	t.Run("two at once, while the third is paused", func(t *testing.T) {
+		r, disks := begin(t)
+		pair, keys := []string{"us-east-1", "us-east-2"}, names("rare", 50)
+		r.fault("pause", "us-east-3")
+		r.session(r.node(pair[0]), r.node(pair[1])).mustWrite(history.Set, keys...)
+		for _, name := range pair {
+			r.must(syscall.Kill(r.node(name).PID, syscall.SIGSTOP)) // so that neither syncs any more
+		}
+		for _, name := range pair {
+			r.fault("kill", name)
+			r.dropUnsynced(disks[name])
+		}
+		r.fault("restart", pair[0])
+		r.fault("restart", pair[1])
+		r.fault("resume", "us-east-3")
+		r.ready(pair[0], pair[1], "us-east-3")
+		time.Sleep(time.Second) // a new session is sure to see writes this old
+		if i := slices.Index(r.session(r.file.Nodes...).mustRead(keys...), ""); i >= 0 {
+			t.Errorf("%s is lost", keys[i])
+		}
+	})
 	t.Run("all at once, syncing always", func(t *testing.T) {
 		r, disks := begin(t, "--sync=always")
 		l := r.startBookings(4*time.Second, anyMayAbort)

@@ -95,12 +95,3 @@ func (op *Op) timeout() error {
 // Refused reports whether a finished Op ended in ErrTryAgain. That vouches for
 // nothing, so a client may see it before the journal has been written.
 func (op *Op) Refused() bool { return errors.Is(op.Err, ErrTryAgain) }
-
-// Lapse refuses a finished read whose time has run out while its outcome waited
-// for the journal.
-func (n *Node) Lapse(op *Op) {
-	if op.reads() && op.Err == nil && n.env.Mono >= op.deadline {
-		n.env.Counters.Refusals++
-		op.Err = errDiskLate
-	}
-}

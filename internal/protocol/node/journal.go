@@ -86,7 +86,7 @@ const idleJournalBytes = 64 << 10
 
 // JournalDue reports whether TakeJournal must be called before output leaves.
 func (n *Node) JournalDue() bool {
-	return n.env.Promised || n.SyncDue() || n.env.Journal.Len() > idleJournalBytes
+	return n.env.Promised || n.env.Journal.Len() > idleJournalBytes
 }
 
 // CheckpointBytes returns about the size of a checkpoint. It has none of the logs.

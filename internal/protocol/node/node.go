@@ -15,6 +15,8 @@
 //     Waiting until all input at hand has been fed in makes larger batches.
 //  5. While Backlogged, call SendBacklog between other work.
 //  6. Call SettleAhead, if it likes, just after output has left.
+//  7. When SyncDue, and every second or so: write what TakeJournal returns, call
+//     BeginSync, sync the journal while other work goes on, and call EndSync.
 package node
 
 import (

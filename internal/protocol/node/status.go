@@ -47,17 +47,6 @@ func (n *Node) Status() Status {
 	return status
 }
 
-// Degraded reports whether one of the node's groups has a replica out, so that
-// the journal should be synced at once.
-func (n *Node) Degraded() bool {
-	for _, s := range n.replicas {
-		if s.Current() && s.LivePeers() < topology.Replicas-1 {
-			return true
-		}
-	}
-	return false
-}
-
 // Held returns how many writes wait for other regions to keep up. They take no
 // time from other work.
 func (n *Node) Held() (writes int) {

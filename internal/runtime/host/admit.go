@@ -86,7 +86,7 @@ func (h *Host) start(calls []*Call) {
 		}
 		h.node.Submit(&c.Op)
 	}
-	if len(h.finished) == earlier || h.cfg.SyncAlways {
+	if len(h.finished) == earlier {
 		return
 	}
 	if h.node.JournalDue() {

@@ -28,7 +28,7 @@ func (h *Host) NoteWaits(wait stamp.Time) {
 	}
 }
 
-// HoldSyncs makes flushes wait for the disk until thawed is closed.
+// HoldSyncs makes syncs wait until thawed is closed.
 func (h *Host) HoldSyncs(thawed <-chan struct{}) {
 	h.with(func() {
 		h.syncJournal = func() error {

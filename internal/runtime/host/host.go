@@ -30,7 +30,7 @@ type Config struct {
 	Node node.Config
 	// Dir holds the journal.
 	Dir string
-	// SyncAlways lets nothing leave before the journal is synced.
+	// SyncAlways has the node promise nothing that a loss of power could take.
 	SyncAlways bool
 	Port       *link.Port
 	// WallClock may be nil for the system's.
@@ -65,10 +65,9 @@ type Host struct {
 	tidyAt  stamp.Time
 	admission
 	crowding
-	// finished are the calls that wait for a flush, and syncing those whose flush
-	// waits for the disk.
-	finished, syncing []*Call
-	syncJournal       func() error
+	// finished are the calls that wait for a flush.
+	finished    []*Call
+	syncJournal func() error
 	// flushing means that a goroutine will flush after it next takes the lock.
 	flushing      bool
 	flushingSince stamp.Time
@@ -86,10 +85,7 @@ func Open(cfg Config) (*Host, error) {
 	h.standing.init()
 	h.cluster.Store(cfg.Node.Map)
 	h.noteReplicas()
-	if cfg.Node.Arena = h.arena; cfg.SyncAlways {
-		cfg.Node.Tuning = node.DefaultTuning()
-		cfg.Node.Tuning.WriteWait = max(cfg.Node.Tuning.WriteWait, syncedWriteWait)
-	}
+	cfg.Node.Arena = h.arena
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.mesh = link.NewMesh(cfg.Port, (*meshOwner)(h), cfg.Node.ID, cfg.Node.Map)

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 )
@@ -15,8 +14,6 @@ const (
 	syncEvery = time.Second
 	// restFactor is how many times longer than it took to rest after a step of a checkpoint.
 	restFactor = 4
-	// syncedWriteWait leaves a write time for a sync on each of two disks.
-	syncedWriteWait = replica.SyncWait
 
 	// A checkpoint starts when the journal is about growth times the node's state
 	// plus slackBytes. Each node draws its own point, within spread of that, since
@@ -41,6 +38,9 @@ func (h *Host) recover() error {
 	}
 	h.cfg.Log.Info("journal replayed", "bytes", journal.Bytes(), "whole", found.Whole, "took", time.Since(h.born).Round(time.Millisecond))
 	h.journal, h.syncJournal = journal, journal.Sync
+	if h.cfg.SyncAlways {
+		h.node.SyncAlways()
+	}
 	mono, wall := h.readClocks()
 	h.node.Start(mono, wall, found.Whole)
 	err = h.appendBatches()
@@ -66,7 +66,6 @@ func (h *Host) appendBatches() error {
 func (h *Host) writeJournal() {
 	if !h.stopped {
 		h.check(h.appendBatches())
-		h.askForSync()
 	}
 }
 

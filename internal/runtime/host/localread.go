@@ -15,13 +15,13 @@ func (h *Host) Spot(key []byte) (node.Spot, bool) {
 	return node.Spot{Hash: keyspace.Hash(key), Shard: shard}, true
 }
 
-// noteReplicas follows the map. Under SyncAlways every read waits for the journal.
+// noteReplicas follows the map.
 func (h *Host) noteReplicas() {
 	m := h.Map()
 	held := make([]bool, m.Shards)
 	for shard := range held {
 		_, _, mine := m.Group(h.ID().Region(), keyspace.Shard(shard)).Find(h.ID())
-		held[shard] = mine && !h.cfg.SyncAlways
+		held[shard] = mine
 	}
 	h.held.Store(&held)
 }

@@ -19,7 +19,7 @@ func expectRefusal(t *testing.T, s *served, command string) {
 	}
 }
 
-func TestReadsAreRefusedWhileASyncIsStuck(t *testing.T) {
+func TestOnlyWritesWaitWhileEverySyncIsStuck(t *testing.T) {
 	for name, wait := range map[string]stamp.Time{"calm": calm, "in rounds": strained} {
 		t.Run(name, func(t *testing.T) {
 			s := serveInRounds(t, true, wait)
@@ -27,13 +27,21 @@ func TestReadsAreRefusedWhileASyncIsStuck(t *testing.T) {
 			thawed := make(chan struct{})
 			thaw := sync.OnceFunc(func() { close(thawed) })
 			defer thaw()
-			s.Hosts[0].HoldSyncs(thawed)
-			expectRefusal(t, s, "WP.GET key new") // its answer waits for the disk
-			expectRefusal(t, s, "GET key")        // its question to a peer does
-			thaw()
-			if got := do(t, s.Hosts[0], node.Get, "key", "").Results[0].Value; string(got) != "old" {
-				t.Errorf("after the sync, the key is %q", got)
+			for _, h := range s.Hosts {
+				h.HoldSyncs(thawed)
 			}
+			write, done := submit(s.Hosts[0], node.Set, "key", "new")
+			for _, h := range s.Hosts {
+				if got := do(t, h, node.Get, "key", "").Results[0].Value; string(got) != "old" {
+					t.Errorf("before the sync, the key is %q", got)
+				}
+			}
+			if write.Ready() && write.Err == nil {
+				t.Error("a write was acknowledged before any sync")
+			}
+			thaw()
+			<-done
+			do(t, s.Hosts[0], node.Set, "key", "new")
 		})
 	}
 }

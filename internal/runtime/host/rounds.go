@@ -34,10 +34,9 @@ func (h *Host) noteWait(wait stamp.Time) { h.round.Store(int64(h.node.NoteWait(w
 // Round returns the length of the node's rounds, or zero if it answers at once.
 func (h *Host) Round() time.Duration { return stamp.Time(h.round.Load()).Duration() }
 
-// Send flushes a client's connection, at once or at the end of the round. Under
-// SyncAlways its replies were gathered by one sync, and must not wait for the next.
+// Send flushes a client's connection, at once or at the end of the round.
 func (h *Host) Send(c *socket.Conn) {
-	if h.Round() == 0 || h.cfg.SyncAlways || c.Queued() == 0 {
+	if h.Round() == 0 || c.Queued() == 0 {
 		c.Flush()
 		return
 	}
@@ -48,8 +47,7 @@ func (h *Host) Send(c *socket.Conn) {
 	}
 }
 
-// keepRounds is the only flusher while there are rounds, and under SyncAlways.
-// What arrives during one sync is committed together by the next.
+// keepRounds is the only flusher while there are rounds.
 func (h *Host) keepRounds(ctx context.Context) {
 	var poller socket.Poller
 	var spare []*socket.Conn
@@ -75,18 +73,7 @@ func (h *Host) keepRounds(ctx context.Context) {
 func (h *Host) flushRound() (asked bool) {
 	h.lock()
 	asked = h.flushing
-	out := h.collect()
-	if h.cfg.SyncAlways {
-		h.syncing = out.calls
-		refusals, syncJournal := h.takeRefusals(), h.syncJournal
-		h.mu.Unlock()
-		refusals.answer()
-		err := syncJournal()
-		h.mu.Lock()
-		out.calls, h.syncing = h.syncing, nil
-		h.check(err)
-	}
-	h.release(out)
+	h.release(h.collect())
 	return asked
 }
 

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+func syncingReplica() (*Replica, *shipments) {
+	s, out := activeReplica()
+	s.env.Syncs.Always = true
+	s.saveMeta()
+	syncNow(s)
+	return s, out
+}
+
+func syncNow(s *Replica) {
+	s.env.Syncs.Begin()
+	s.env.Syncs.End()
+	s.Synced()
+}
+
+func TestNothingIsClosedPastTheDurableCeiling(t *testing.T) {
+	s, _ := syncingReplica()
+	durable, later := s.ceiling, start+stamp.Second
+	s.env.Now = later
+	s.Receive(s.id.Members[1].Node, &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Closed: later})
+	if _, closed := s.reportable(); closed != durable || s.watermark[s.home] != durable {
+		t.Errorf("with the ceiling %d on disk, it reports %d and its watermark is %d", durable, closed, s.watermark[s.home])
+	}
+	syncNow(s)
+	if _, closed := s.reportable(); closed != later || s.watermark[s.home] != later {
+		t.Errorf("after the sync it reports %d and its watermark is %d, not %d", closed, s.watermark[s.home], later)
+	}
+}
+
+func TestTheCeilingIsRaisedEarlyAndHoldsNoFrames(t *testing.T) {
+	s, _ := syncingReplica()
+	s.raiseClosed(s.ceiling - CeilingLead/4)
+	if syncs := &s.env.Syncs; !syncs.Due() || syncs.Barred() || s.promisedClosed() != s.closed {
+		t.Errorf("%+v, with %d of %d promised", *syncs, s.promisedClosed(), s.closed)
+	}
+}
+
+func TestAFenceHoldsFramesUntilASyncThatBeganAfterIt(t *testing.T) {
+	s, _ := syncingReplica()
+	s.env.Syncs.Begin()
+	s.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
+	s.env.Syncs.End()
+	s.Synced()
+	if !s.env.Syncs.Barred() || !s.env.Syncs.Due() {
+		t.Errorf("before its sync: %+v", s.env.Syncs)
+	}
+	syncNow(s)
+	if s.env.Syncs.Barred() {
+		t.Error("frames wait after the sync")
+	}
+}
+
+func TestPeersHearOnlyOfADurableStableTime(t *testing.T) {
+	s, out := syncingReplica()
+	s.stable = start
+	s.raiseClosed(s.ceiling + 1)
+	s.Tick(true)
+	before := out.progress.Stable
+	syncNow(s)
+	s.Tick(true)
+	if before != 0 || out.progress.Stable != start {
+		t.Errorf("peers were told %d before the sync, and %d after", before, out.progress.Stable)
+	}
+}
+
+func TestEntriesOfAFencedPeerAreNeverStored(t *testing.T) {
+	for name, fenced := range map[string]bool{"fenced": true, "not fenced": false} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := syncingReplica()
+			run := loggedAt(1).Run
+			run.Entries[0].Safe = 0
+			s.Receive(s.id.Members[1].Node, &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Run: run})
+			if fenced {
+				s.fence(1, wire.Member{Node: s.id.Members[1].Node, Inc: 2})
+			}
+			if held := s.logged()[1]; held != 0 {
+				t.Fatal("the entry is held before its sync")
+			}
+			restarted := replayFrames(t, s.env.Journal.Take())
+			restarted.recoverStaged(true)
+			syncNow(s)
+			for _, r := range []*Replica{s, restarted} {
+				if stored := r.logged()[1] == 1; stored == fenced {
+					t.Errorf("stored: %v; after a restart: %v", stored, r == restarted)
+				}
+			}
+		})
+	}
+}
