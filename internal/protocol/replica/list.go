@@ -17,7 +17,7 @@ const listBatch = 128
 // different replicas. Each step covers all of its range, settled or not, since the
 // replicas settle a key at different times.
 func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
-	keys := s.newCensus(view)
+	keys := s.newCensus(view, s.findHeld)
 	add := func(hash uint64, key []byte) {
 		if record, first := keys.find(hash, key); first && mvcc.Live(&record, now) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})
@@ -27,17 +27,27 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 	for more := true; more; more = end != 0 && len(keys.met) < listBatch {
 		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), key) })
 	}
+	inStep := func(hash uint64) bool {
+		at := table.Position(hash)
+		return at >= cursor && (at < end || end == 0)
+	}
+	if s.spilled.MayShow(&keys.soon.At) {
+		for _, key := range s.spilled.Keys(inStep) {
+			add(keyspace.Hash(key), key)
+		}
+	}
 	for e := range s.store.Unsettled() {
-		if at := table.Position(e.Hash); at >= cursor && (at < end || end == 0) {
+		if inStep(e.Hash) {
 			add(e.Hash, e.Key)
 		}
 	}
 	reply.Cursor = end
 }
 
-// count returns the number of keys that have a value, expired or not.
+// count returns the number of keys that have a value, expired or not. It takes no
+// account of spilled entries, which it would have to read from disk.
 func (s *Replica) count(view *mvcc.View) int {
-	n, keys := s.store.Count(view), s.newCensus(view)
+	n, keys := s.store.Count(view), s.newCensus(view, s.store.Find)
 	if keys.soon.At == view.At {
 		return n
 	}
@@ -63,12 +73,15 @@ func (s *Replica) count(view *mvcc.View) int {
 // shows no value and so adds no dependency, and can look ahead instead.
 type census struct {
 	store      *mvcc.Store
+	lookUp     finder
 	view, soon mvcc.View
 	met        map[string]bool
 }
 
-func (s *Replica) newCensus(view *mvcc.View) *census {
-	c := &census{store: s.store, view: *view, soon: *view, met: map[string]bool{}}
+type finder func(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry)
+
+func (s *Replica) newCensus(view *mvcc.View, lookUp finder) *census {
+	c := &census{store: s.store, lookUp: lookUp, view: *view, soon: *view, met: map[string]bool{}}
 	c.soon.At = s.arrived(view)
 	return c
 }
@@ -83,6 +96,6 @@ func (c *census) find(hash uint64, key []byte) (record mvcc.Record, first bool) 
 	if c.store.Hides(hash, key, view, &c.soon.At) {
 		view = &c.soon
 	}
-	record, _ = c.store.Find(hash, key, view)
+	record, _ = c.lookUp(hash, key, view)
 	return record, true
 }

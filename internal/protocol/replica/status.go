@@ -32,7 +32,7 @@ func (s *Replica) Status() Status {
 	keys, unsettled, _ := s.store.Sizes()
 	return Status{
 		Shard: s.shard, Replica: s.id.Replica, Grant: s.grant, State: state, Serving: s.Serving(),
-		Peers: s.LivePeers(), Watermark: s.watermark, Keys: keys, Unsettled: unsettled,
+		Peers: s.LivePeers(), Watermark: s.watermark, Keys: keys, Unsettled: unsettled + s.spilled.Len(),
 	}
 }
 

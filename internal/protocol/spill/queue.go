@@ -1,6 +1,7 @@
 package spill
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -131,6 +132,17 @@ func (q *queue) list(hash uint64) func(yield func(int64, *header) bool) {
 			at = h.older
 		}
 	}
+}
+
+// appendKeys appends the keys of a hash's entries, leaving out most repeats.
+func (q *queue) appendKeys(keys [][]byte, hash uint64) [][]byte {
+	for at, h := range q.list(hash) {
+		key := q.entry(at, h).Key
+		if len(keys) == 0 || !bytes.Equal(key, keys[len(keys)-1]) {
+			keys = append(keys, bytes.Clone(key))
+		}
+	}
+	return keys
 }
 
 // pop takes the oldest entry, if horizon covers it.

@@ -10,7 +10,6 @@ package spill
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -22,9 +21,9 @@ import (
 type Store struct {
 	space   *scratch.Space
 	buffers *Buffers
-	// queues are by origin, and nil until needed. used counts the others.
-	queues [stamp.MaxRegions]*queue
-	used   int
+	// queues are by origin, and nil until needed.
+	queues  [stamp.MaxRegions]*queue
+	entries int
 }
 
 // Buffers are shared by the Stores of one node. The zero Buffers are ready.
@@ -40,10 +39,11 @@ func Due(e *mvcc.Entry) stamp.Vector {
 	return due
 }
 
+// Len returns the number of entries.
+func (s *Store) Len() int { return s.entries }
+
 // Empty reports whether the Store holds no entry.
-func (s *Store) Empty() bool {
-	return s.used == 0 || !slices.ContainsFunc(s.queues[:], func(q *queue) bool { return q != nil && !q.empty() })
-}
+func (s *Store) Empty() bool { return s.entries == 0 }
 
 // Add takes a committed entry, and keeps no reference to it.
 func (s *Store) Add(e *mvcc.Entry) {
@@ -51,9 +51,9 @@ func (s *Store) Add(e *mvcc.Entry) {
 		s.queues[e.Origin] = &queue{
 			tape: tape{space: s.space}, buffers: s.buffers, newest: map[uint64]int64{}, recalled: map[uint64]int64{},
 		}
-		s.used++
 	}
 	s.queues[e.Origin].push(e)
+	s.entries++
 }
 
 // hasDepth bounds the search of Has.
@@ -78,7 +78,7 @@ func (s *Store) Has(e *mvcc.Entry) bool {
 
 // MayShow reports whether a view could admit any entry.
 func (s *Store) MayShow(view *stamp.Vector) bool {
-	if s.used == 0 {
+	if s.Empty() {
 		return false
 	}
 	for r, q := range &s.queues {
@@ -118,7 +118,7 @@ func (s *Store) KeepHidden(view, until *stamp.Vector) {
 		until.Limit(view)
 		return
 	}
-	for r := 0; r < len(s.queues) && s.used > 0; r++ {
+	for r := 0; r < len(s.queues) && !s.Empty(); r++ {
 		until[r] = min(until[r], s.queues[r].low()-1)
 	}
 }
@@ -127,6 +127,7 @@ func (s *Store) KeepHidden(view, until *stamp.Vector) {
 func (s *Store) Pop(horizon *stamp.Vector) *mvcc.Entry {
 	for _, q := range &s.queues {
 		if e := q.pop(horizon); e != nil {
+			s.entries--
 			return e
 		}
 	}
@@ -147,37 +148,25 @@ func (s *Store) Recall(hash uint64) (entries []*mvcc.Entry) {
 			delete(q.newest, hash)
 		}
 	}
+	s.entries -= len(entries)
 	return entries
 }
 
-// Hashes yields, in no order, the hash of each key that has an entry. One may come
-// more than once.
-func (s *Store) Hashes() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for _, q := range &s.queues {
-			if q == nil {
-				continue
-			}
-			for hash := range q.newest {
-				if !yield(hash) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// Keys returns the keys that have entries, among those with this hash.
-func (s *Store) Keys(hash uint64) (keys [][]byte) {
+// Keys returns, in order, the keys that have entries and whose hashes are wanted.
+func (s *Store) Keys(wanted func(hash uint64) bool) [][]byte {
+	var keys [][]byte
 	for _, q := range &s.queues {
-		for at, h := range q.list(hash) {
-			key := q.entry(at, h).Key
-			if !slices.ContainsFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) }) {
-				keys = append(keys, key)
+		if q == nil {
+			continue
+		}
+		for hash := range q.newest {
+			if wanted(hash) {
+				keys = q.appendKeys(keys, hash)
 			}
 		}
 	}
-	return keys
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
 }
 
 // Trim gives back the disk of the entries that were taken out. A Walk that is under
@@ -187,11 +176,10 @@ func (s *Store) Trim() {
 		if q == nil {
 			continue
 		}
-		q.tape.trim(q.head)
-		if q.empty() {
-			s.queues[r] = nil
-			s.used--
+		if len(q.newest) == 0 { // whatever is left has been recalled
+			q.head, s.queues[r] = q.tape.end(), nil
 		}
+		q.tape.trim(q.head)
 	}
 }
 
@@ -204,7 +192,7 @@ func (s *Store) Clear() {
 			q.tape.start, q.tape.tail = q.head, nil
 		}
 	}
-	s.Trim()
+	*s = New(s.space, s.buffers)
 }
 
 // indexBytes is what a Go map takes for a hash and an offset, on average over its growth.
@@ -212,7 +200,7 @@ const indexBytes = 32
 
 // Bytes returns the memory and the disk that the Store uses.
 func (s *Store) Bytes() (memory, disk int64) {
-	for r := 0; r < len(s.queues) && s.used > 0; r++ {
+	for r := 0; r < len(s.queues) && !s.Empty(); r++ {
 		if q := s.queues[r]; q != nil {
 			memory += int64(indexBytes*(len(q.newest)+len(q.recalled)) + cap(q.tape.tail))
 			disk += q.tape.end() - q.head

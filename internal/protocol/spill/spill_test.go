@@ -71,6 +71,11 @@ func (m *model) read() {
 	if e := m.store.Best(keyspace.Hash(key), key, &view, stamp.Version{}); e != nil {
 		got = e.Version
 	}
+	hash := keyspace.Hash(key)
+	listed := len(m.store.Keys(func(other uint64) bool { return other == hash })) == 1
+	if m.store.Len() != len(m.held) || listed != slices.ContainsFunc(m.held, func(e *mvcc.Entry) bool { return e.Hash == hash }) {
+		m.t.Fatalf("%d entries of %d are counted, and %s is listed: %t", m.store.Len(), len(m.held), key, listed)
+	}
 	if got != want {
 		m.t.Fatalf("%s at %v is %v, not %v", key, view, got, want)
 	}
