@@ -158,10 +158,14 @@ func redisBenchmark(t *testing.T, addr string) {
 }
 
 func redisPy(t *testing.T, addr string) {
-	// Debian's package is for Debian's interpreter, whichever is first on PATH.
+	expecter(t)("ok")(run(t, debianPython(t), "clients/redis_py.py", addr), nil)
+}
+
+// debianPython returns the interpreter that Debian's redis-py is for, whichever is first on PATH.
+func debianPython(t *testing.T) string {
 	const python = "/usr/bin/python3"
 	if err := exec.CommandContext(t.Context(), python, "-c", "import redis").Run(); err != nil && os.Getenv("CI") != "true" {
 		t.Skip("python3-redis is not installed")
 	}
-	expecter(t)("ok")(run(t, python, "clients/redis_py.py", addr), nil)
+	return python
 }

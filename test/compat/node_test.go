@@ -9,5 +9,8 @@ func init() {
 		checks[name] = func(t *testing.T, addr string) {
 			expecter(t)("ok")(run(t, "node", "clients/dist/stock.js", name, addr), nil)
 		}
+		survivors[name] = func(t *testing.T, addr string) func() bool {
+			return scriptRounds(t, "node", "clients/dist/cut-off.js", name, addr)
+		}
 	}
 }

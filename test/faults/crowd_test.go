@@ -66,6 +66,7 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 	}
 	before := count(others)
 	r.fault("wipe", target.Name)
+	r.connect(target)
 	conns := make([]*rawresp.Conn, connections)
 	for i := range conns {
 		c, err := r.pool.Dial(target.Addr, patience)
@@ -74,8 +75,6 @@ func (r *rig) crowd(size int, target node, others []node) (requests uint64) {
 		r.must(c.SetDeadline(time.Now().Add(patience)))
 		conns[i] = c
 	}
-	// Clients keep away from a node that refuses PING.
-	r.eventually("the node takes commands", func() bool { return outcome(conns[0].Do(patience, "PING")) == "" })
 	r.t.Logf("%d sessions move; the node is ready: %v", size, r.get(target, "/readyz", nil))
 
 	took := make([]span, connections)

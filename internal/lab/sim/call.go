@@ -74,7 +74,7 @@ func (c *call) String() string {
 	if c.op.Plain {
 		text += "plain "
 	}
-	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.View: "view", node.Outbid: "outbid"}[c.op.Kind], c.keys)
+	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.Scan: "scan", node.View: "view", node.Outbid: "outbid"}[c.op.Kind], c.keys)
 	if c.write != nil {
 		text += fmt.Sprintf(" w%d", c.write.number)
 	}
@@ -195,7 +195,7 @@ func (w *world) answer(c *call) {
 		switch {
 		case c.write != nil:
 			w.acknowledge(c)
-		case c.op.Kind != node.Outbid:
+		case c.op.Kind != node.Outbid && c.op.Kind != node.Scan:
 			w.judgeRead(c)
 		}
 	}

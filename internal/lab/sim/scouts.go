@@ -9,6 +9,9 @@ func (w *world) scout(m *machine) {
 	if w.healed || w.users == nil {
 		return
 	}
+	if w.percent(10) {
+		w.scan(m)
+	}
 	first := &call{m: m, keys: w.someKeys(w.IntN(len(w.keys))), session: newSession(), op: node.Op{Plain: w.percent(w.plain)}}
 	first.then = func(*call) {
 		if first.op.Err != nil || first.session.past.Writes.Len() == 0 {

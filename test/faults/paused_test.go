@@ -1,0 +1,102 @@
+package faults
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/test/rawresp"
+)
+
+// A client gives up on a write, and writes the key again through another node.
+func TestWriteThatWaitedInAPausedNodeUndoesNothing(t *testing.T) {
+	r := start(t, 1, 3)
+	paused := r.file.Nodes[0]
+	other, idle := r.connect(r.file.Nodes[1]), r.connect(paused)
+	type abandoned struct {
+		key  string
+		conn *rawresp.Conn
+		// text is sent during the pause.
+		text string
+	}
+	var writes []abandoned
+	for _, command := range []string{"SET %s 399", "SETEX %s 100 399", "DEL %s", "WP.SET %s 399 new ID *", "WP.DEL %s new ID *"} {
+		for _, place := range []string{"socket", "backlog", "behind-reads", "half-sent"} {
+			w := abandoned{key: r.unique(place)}
+			w.text = fmt.Sprintf(command+"\n", w.key)
+			if place != "backlog" {
+				w.conn = r.connect(paused)
+				r.say(w.conn, "PING")
+			}
+			switch place {
+			case "behind-reads":
+				w.text = strings.Repeat("GET "+strings.Repeat("k", 100)+"\n", 300) + w.text
+			case "half-sent":
+				_, err := w.conn.Write([]byte(w.text[:5]))
+				r.must(err)
+				w.text = w.text[5:]
+			}
+			writes = append(writes, w)
+		}
+	}
+	r.fault("pause", paused.Name)
+	for i := range writes {
+		w := &writes[i]
+		if w.conn == nil {
+			w.conn = r.connect(paused)
+		}
+		_, err := w.conn.Write([]byte(w.text))
+		r.must(err)
+		r.must(w.conn.Conn.(*net.TCPConn).CloseWrite())
+	}
+	time.Sleep(readLimit) // the clients' timeout
+	for _, w := range writes {
+		r.say(other, "SET "+w.key+" 455")
+	}
+	r.fault("resume", paused.Name)
+	for _, w := range writes {
+		r.must(w.conn.SetDeadline(time.Now().Add(patience)))
+		replies, err := io.ReadAll(w.conn)
+		r.must(err)
+		if got := r.say(other, "GET "+w.key); got != "$455" {
+			t.Errorf("%s went back to %s, after %q", w.key, got, replies[max(0, len(replies)-40):])
+		}
+	}
+	// Connections that held nothing go on, and so do new ones.
+	r.say(idle, "SET fare 455")
+	r.say(r.connect(paused), "SET fare 456")
+}
+
+// The pause catches writes at every stage: in admission, between a plain write's two
+// rounds, and on their way to a replica.
+func TestWritesInFlightAtAPauseUndoNothing(t *testing.T) {
+	r := start(t, 1, 6)
+	paused, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	for range 3 {
+		keys := names(r.unique("flight"), 40)
+		var conns []*rawresp.Conn
+		for i, key := range keys {
+			c := r.connect(paused)
+			command := []string{"SET %s 399\n", "WP.SET %s 399 new ID *\n"}[i%2]
+			r.must(c.SetDeadline(time.Now().Add(patience)))
+			_, err := c.Write([]byte(strings.Repeat(fmt.Sprintf(command, key), 200)))
+			r.must(err)
+			r.must(c.Conn.(*net.TCPConn).CloseWrite())
+			conns = append(conns, c)
+		}
+		r.fault("pause", paused.Name)
+		time.Sleep(readLimit) // the clients' timeout
+		r.insist(other, forEach(keys, "SET", "KEY", "455")...)
+		r.fault("resume", paused.Name)
+		for i, key := range keys {
+			_, err := io.Copy(io.Discard, conns[i])
+			r.must(err)
+			if got := r.say(other, "GET "+key); got != "$455" {
+				t.Errorf("%s went back to %s", key, got)
+			}
+		}
+	}
+}
