@@ -34,8 +34,10 @@ type Aggregator struct {
 type shard struct {
 	reach   stamp.Vector
 	starved uint8
-	// heard is the value of Aggregator.listened at the time.
-	heard stamp.Time
+	// heard is the value of Aggregator.listened at the time, and keptUp its value
+	// when the group was last near the cut for each region.
+	heard  stamp.Time
+	keptUp stamp.Vector
 }
 
 // NewAggregator returns an Aggregator for a cluster of so many shards.
@@ -82,8 +84,11 @@ func (a *Aggregator) slowest(last *stamp.Vector, now stamp.Time) stamp.Vector {
 		}
 		for r, reach := range &s.reach {
 			starved := overflowing && s.starved&(1<<r) != 0
-			// An aggregator that has just started has yet to hear of any group.
-			leftBehind := s.heard != 0 && reach+outAfter < last[r]
+			if reach+outAfter >= last[r] {
+				s.keptUp[r] = a.listened
+			}
+			// A new aggregator's first reports of a group may understate it.
+			leftBehind := a.listened-s.keptUp[r] > outAfter
 			if reach < rest[r] && !leftBehind && !starved {
 				rest[r] = reach
 			}

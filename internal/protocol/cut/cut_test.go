@@ -123,3 +123,10 @@ func TestANewAggregatorPassesNoGroupThatItHasYetToHear(t *testing.T) {
 	r.report(0, r.now, wire.Reach{})
 	r.expect(t, start)
 }
+
+func TestANewAggregatorPassesNoGroupOnTheWordOfARestartedReplica(t *testing.T) {
+	r := &region{Aggregator: NewAggregator(2), now: start + second/10, cut: stamp.Vector{1: start}}
+	r.report(1, 0, wire.Reach{})
+	r.report(0, r.now, wire.Reach{})
+	r.expect(t, start)
+}
