@@ -4,6 +4,7 @@ package stamp
 
 import (
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -83,10 +84,14 @@ func (v Version) Less(o Version) bool {
 	return v.Time < o.Time || v.Time == o.Time && v.Rand < o.Rand
 }
 
-// Next returns the lowest version that beats v.
-func (v Version) Next() Version {
-	if v.Rand == math.MaxUint64 {
-		return Version{Time: v.Time + 1}
-	}
-	return Version{Time: v.Time, Rand: v.Rand + 1}
+// Plus returns the version that lies n above v.
+func (v Version) Plus(n uint64) Version {
+	sum, carry := bits.Add64(v.Rand, n, 0)
+	return Version{Time: v.Time + Time(carry), Rand: sum}
+}
+
+// Minus returns the version that lies n below v.
+func (v Version) Minus(n uint64) Version {
+	difference, borrow := bits.Sub64(v.Rand, n, 0)
+	return Version{Time: v.Time - Time(borrow), Rand: difference}
 }

@@ -3,12 +3,12 @@ package sim
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// A write whose ID is old is remembered once it has settled, in case a fill's miss
-// has not seen it. The fill here comes after that, with a ticket from before.
+// The fill comes once the other writes have settled, with a ticket from before.
 func TestOnlyAWriteThatItsMissDidNotSeeSpoilsAFill(t *testing.T) {
 	for name, story := range map[string]struct{ resent, rival bool }{
 		"the delete that it saw": {},
@@ -49,7 +49,7 @@ func TestOnlyAWriteThatItsMissDidNotSeeSpoilsAFill(t *testing.T) {
 
 // A region gets a fill before the writes that its miss saw, and so keeps it
 // unsettled until they have come. A replay must not take them for rivals.
-func TestARestartWithdrawsNoFill(t *testing.T) {
+func TestARestartDropsNoFill(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
 		filler, writer, late := w.regions[0][0], w.regions[1][0], w.regions[2]
 		w.runFor(second)
@@ -69,9 +69,8 @@ func TestARestartWithdrawsNoFill(t *testing.T) {
 	})
 }
 
-// The delete came so soon after the value that the replicas keep only a bound on that
-// value's stamp. In a replay the bound must not reach into the region that was cut off.
-func TestARestartWithdrawsNoFillMadeDuringACut(t *testing.T) {
+// The miss had heard nothing from one region since before the value was written.
+func TestARestartDropsNoFillMadeDuringACut(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		m := w.regions[0][0]
 		w.runFor(second)
@@ -87,11 +86,13 @@ func TestARestartWithdrawsNoFillMadeDuringACut(t *testing.T) {
 }
 
 // The fill comes once the value and its delete have settled everywhere.
-func TestAFillLandsIfItsMissOrItsDeleteIsClearOfTheLastValue(t *testing.T) {
+func TestAFillLandsHoweverSoonItsKeyWasDeleted(t *testing.T) {
 	for name, story := range map[string]struct {
 		toDelete, toMiss stamp.Time
 		cut              bool
 	}{
+		"at once":                 {},
+		"at once in a cut":        {cut: true},
 		"a later miss":            {toMiss: 150 * ms},
 		"a later delete":          {toDelete: 320 * ms},
 		"a later delete in a cut": {toDelete: 320 * ms, cut: true},
@@ -111,6 +112,36 @@ func TestAFillLandsIfItsMissOrItsDeleteIsClearOfTheLastValue(t *testing.T) {
 				w.runFor(second)
 				if got := w.get(m, 0, fill.session).got[0]; got != fill.write.number {
 					w.failf("a read gave w%d and not the fill w%d", got, fill.write.number)
+				}
+			})
+		})
+	}
+}
+
+// The rival is made in a region that is cut off, and loses to a later delete. It
+// arrives by the logs or, if they are too short, by a copy.
+func TestAFillLosesToAWriteFromLongBeforeItsDelete(t *testing.T) {
+	for _, gap := range []stamp.Time{10 * ms, 500 * ms, 3 * second} {
+		t.Run(gap.Duration().String(), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				filler, writer := w.regions[0][0], w.regions[1][0]
+				w.runFor(second)
+				mend := w.isolateRegion(1)
+				wrote := w.set(writer, 0, newSession())
+				w.runFor(gap)
+				fill := w.missAndFill(filler, w.ask(w.issue(node.Op{Kind: node.Del}, 0, filler, newSession(), nil)))
+				for range 100 {
+					w.set(writer, 1, newSession())
+				}
+				mend()
+				for range 300 {
+					w.runFor(5 * ms)
+					if w.get(writer, 0, wrote).got[0] == fill.write.number {
+						w.failf("the writer read the fill w%d", fill.write.number)
+					}
+				}
+				if got := w.get(filler, 0, newSession()).got[0]; got != oracle.Miss {
+					w.failf("after healing, a read gave w%d", got)
 				}
 			})
 		})

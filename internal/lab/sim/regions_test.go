@@ -185,7 +185,9 @@ func TestABacklogKeepsTheWriteThatSpoilsAFill(t *testing.T) {
 		ahead := stamp.Version{Time: w.now + w.offset + 240*ms, Rand: 1}
 		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del, ID: ahead}, 0, near, newSession(), nil)))
 		w.runFor(150 * ms)
-		miss := w.ask(&call{m: far, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+		fresh := w.ask(&call{m: far, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+		miss := &call{m: far, keys: []int{0}, session: fresh.session}
+		w.finalCall(miss)
 		missed := w.moment()
 		for _, p := range pipesBetween(w.regions[0], w.regions[1]) {
 			w.jamPipe(p, 40*ms)

@@ -137,6 +137,7 @@ func (n *Node) begin(op *Op) {
 	case len(op.Keys) > 1 || op.Kind == View:
 		n.startSnapshot(op)
 	default:
+		op.request.Load = true
 		n.startRound(op, wire.Read)
 	}
 }

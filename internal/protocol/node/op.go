@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
@@ -104,12 +105,10 @@ type Result struct {
 
 // Ticket records what a miss saw.
 type Ticket struct {
-	// Beat is the version that a fill must beat.
-	Beat stamp.Version
+	// Miss is nil unless the read found no value.
+	Miss *mvcc.Miss
 	// At is when the miss happened.
 	At stamp.Time
-	// Seen covers the writes that the miss reflected.
-	Seen stamp.Vector
 }
 
 // Until returns, after a View, the greatest token that its results would also

@@ -105,8 +105,8 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 			v, result := &m.Values[i], &op.Results[uint16(op.order[part.first+i])]
 			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, max(op.top, v.Version.Time)
 			result.Withheld, result.Version = v.Withheld, v.Version
-			if op.readBytes += len(v.Bytes); !v.Found {
-				result.Ticket = Ticket{Beat: v.Version, At: n.env.Now, Seen: m.Seen}
+			if op.readBytes += len(v.Bytes); m.Miss != nil {
+				result.Ticket = Ticket{Miss: m.Miss, At: n.env.Now}
 			}
 		}
 	}

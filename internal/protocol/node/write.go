@@ -44,12 +44,15 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 
 func (n *Node) startFill(op *Op) {
 	ticket := &op.Ticket
-	record := mvcc.Record{Flags: mvcc.Filled, Value: op.Value}
+	var expires stamp.Time
 	if op.TTL != 0 {
-		record.Expires = ticket.At + op.TTL
+		expires = ticket.At + op.TTL
 	}
-	record.Version = mvcc.FillVersion(ticket.Beat, op.Value, record.Expires)
-	op.request.Record, op.request.Cut, op.request.Now, op.request.Seen = record, op.Token.Past(), ticket.At, ticket.Seen
+	// Replicas forget dots from before Grace ago. The rest is for the way to one.
+	miss, grace := *ticket.Miss, n.env.Tuning.Grace
+	miss.Floor = min(miss.Through, n.env.Now-grace+grace/16)
+	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires)
+	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
 	// A fill's version is low, so it is its stamp that must lift readers above
 	// every version in its past.
 	op.request.Cut.Raise(n.home, op.Token.Now)
@@ -57,7 +60,7 @@ func (n *Node) startFill(op *Op) {
 }
 
 func (n *Node) checkTicket(ticket *Ticket) error {
-	if latest := max(ticket.Beat.Time, ticket.Seen.Max()); latest > n.env.Now+replica.MaxLead {
+	if latest := max(ticket.Miss.Version.Time, ticket.Miss.Seen.Max(), ticket.Miss.Through); latest > n.env.Now+replica.MaxLead {
 		return n.checkAge("ticket", latest)
 	}
 	return n.checkAge("ticket", ticket.At)

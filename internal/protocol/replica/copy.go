@@ -122,15 +122,12 @@ func (s *Replica) newState() *wire.State {
 func (s *Replica) scanInto(state *wire.State, cursor uint64, bytes int, since stamp.Time) (left int) {
 	for {
 		cursor = s.store.Scan(cursor, func(key []byte, r mvcc.Record) {
-			if r.Flags == 0 && r.Version.Time < since {
+			if r.Flags == 0 && r.Version.Time < since && mvcc.LastTouched(&r) < since {
 				bytes -= skipBytes
 				return
 			}
 			state.Records = append(state.Records, wire.KeyRecord{Key: key, Record: r})
 			bytes -= wireBytes(key, r.Value)
-			if loser, ok := s.store.Loser(key, r.Version); ok {
-				state.Losers = append(state.Losers, loser)
-			}
 		})
 		if cursor == 0 || bytes <= 0 {
 			state.Cursor = cursor
@@ -160,7 +157,6 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 	if s.scope != wholeCopy {
 		step = s.unsettle(m)
 	}
-	step.Losers = m.Losers
 	s.inheritSalvage(m)
 	s.journalStep(step)
 	s.merge(step)
@@ -194,13 +190,13 @@ func (s *Replica) holdsData() bool {
 func (s *Replica) unsettle(m *wire.State) *wire.State {
 	step, r := &wire.State{}, stamp.Region(s.scope)
 	for _, e := range m.Entries {
-		if s.store.Needs(e.Key, e.Version) {
+		if s.store.LacksEntry(e) {
 			step.Entries = append(step.Entries, e)
 		}
 	}
-	for record, bound := range s.stampBounds(m, r) {
-		if s.store.Needs(record.Key, record.Version) {
-			e, at := unsettled(record, &m.Horizon), max(bound, 1)
+	for i := range m.Records {
+		if record := &m.Records[i]; s.store.Lacks(record.Key, &record.Record) {
+			e, at := unsettled(record, &m.Horizon), max(m.Horizon[r], 1)
 			e.From, e.Safe, e.Origin = at, at, r
 			step.Entries = append(step.Entries, e)
 		}
@@ -211,9 +207,6 @@ func (s *Replica) unsettle(m *wire.State) *wire.State {
 // unsettled returns an entry, yet to be stamped, for a record that horizon covers.
 func unsettled(r *wire.KeyRecord, horizon *stamp.Vector) *mvcc.Entry {
 	e := &mvcc.Entry{Deps: *horizon, Record: r.Record}
-	if e.Flags&mvcc.Filled != 0 {
-		e.Seen = new(*horizon)
-	}
 	e.Own(r.Key, r.Value)
 	return e
 }
@@ -230,9 +223,6 @@ func (s *Replica) merge(step *wire.State) {
 	}
 	for i := range step.Records {
 		s.store.Put(step.Records[i].Key, step.Records[i].Record)
-	}
-	for i := range step.Losers {
-		s.takeLoser(&step.Losers[i])
 	}
 }
 

@@ -55,7 +55,7 @@ func (s *Replica) note(m wire.Message) {
 func (s *Replica) journalStep(step *wire.State) {
 	news := *step
 	news.Records = slices.DeleteFunc(slices.Clone(step.Records), func(r wire.KeyRecord) bool {
-		return s.store.Holds(r.Key, r.Version)
+		return !s.store.Lacks(r.Key, &r.Record)
 	})
 	s.journal(&news)
 }

@@ -93,7 +93,7 @@ func TestACopyJournalsOnlyWhatTheReplicaLacks(t *testing.T) {
 	}
 	replay(t, after, m)
 	for key, want := range map[string]bool{"older": true, "same": false, "newer": false, "absent": true} {
-		if got := after.store.Holds([]byte(key), record(2).Version); got != want {
+		if got := !after.store.Lacks([]byte(key), new(record(2))); got != want {
 			t.Errorf("%s was journalled: %v", key, got)
 		}
 	}
@@ -107,8 +107,10 @@ func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 		write := loggedAt(1)
 		seen := write.Run.Entries[0]
 		at := seen.Safe + stamp.Second
-		fill := &mvcc.Entry{From: at, Safe: at, Origin: 2, Seq: 1, Deps: stamp.Vector{1: at}, Seen: &stamp.Vector{1: at}}
-		fill.Version, fill.Flags = mvcc.FillVersion(stamp.Version{Time: at - ms}, nil, 0), mvcc.Filled
+		fill := &mvcc.Entry{From: at, Safe: at, Origin: 2, Seq: 1, Deps: stamp.Vector{1: at}}
+		miss := mvcc.Miss{Version: stamp.Version{Time: at - ms}}
+		miss.Seen.Raise(stamp.LogOf(1, write.Log), seen.From)
+		fill.Record = mvcc.NewFill(miss, at, nil, 0)
 		fill.Own(seen.Key, nil)
 		seen.Origin = 1
 		if foresee {
@@ -117,8 +119,9 @@ func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 		replay(t, s, &wire.Logged{Origin: 2, Run: wire.Run{Last: 1, Entries: []*mvcc.Entry{fill}}})
 		replay(t, s, metaAt(0, 0))
 		replay(t, s, write)
-		if replay(t, s, meta); len(s.spoilt) > 0 {
-			t.Errorf("with foresight %v, the fill is to be withdrawn", foresee)
+		replay(t, s, meta)
+		if shown, _ := s.store.Find(fill.Hash, fill.Key, &mvcc.Everything); shown.Flags != mvcc.Filled {
+			t.Errorf("with foresight %v, a read finds %+v", foresee, shown)
 		}
 	}
 }

@@ -1,91 +1,43 @@
 package replica
 
 import (
-	"bytes"
-	"iter"
-	"slices"
-
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// spoilt is a fill that the replica found to be unsafe while out of office.
-type spoilt struct {
-	key     []byte
-	version stamp.Version
-	entry   *mvcc.Entry
-}
+// A replica's part in filling a miss. The rule itself is in package mvcc.
 
-// withdrawSpoilt withdraws the fills that e spoils, now or on taking office.
-func (s *Replica) withdrawSpoilt(e *mvcc.Entry) {
-	for fill, entry := range s.store.Spoilt(e) {
-		s.withdrawSoon(e.Key, fill.Version, entry)
+// show is showKeys, and for a Load also describes a miss. That waits for all that
+// its tombstone depends on, or a fill would take the values that the tombstone
+// replaced for rivals.
+func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) (ready bool) {
+	ready = s.showKeys(req, view, now, reply)
+	if !ready || !req.Load || len(reply.Values) != 1 || reply.Values[0].Found {
+		return ready
 	}
-}
-
-// takeLoser is withdrawSpoilt for writes that a copy brings only word of.
-func (s *Replica) takeLoser(loser *mvcc.Loser) {
-	for fill, entry := range s.store.TakeLoser(loser, &s.watermark) {
-		s.withdrawSoon(slices.Clone(loser.Key), fill, entry)
+	if !s.covers(s.needs(&reply.Past)) {
+		return false
 	}
-}
-
-// stampBounds yields each record of a copy with a time that covers its stamp, if
-// region r wrote it. The source's horizon alone would spoil fills that missed nothing.
-// A write was stamped soon after its version's time, unless it is among the losers,
-// which come in the records' order, or is so old that the source has forgotten.
-func (s *Replica) stampBounds(m *wire.State, r stamp.Region) iter.Seq2[*wire.KeyRecord, stamp.Time] {
-	return func(yield func(*wire.KeyRecord, stamp.Time) bool) {
-		losers, forgotten := m.Losers, s.env.Now-s.losersLife()
-		for i := range m.Records {
-			record := &m.Records[i]
-			bound := max(record.Version.Time+mvcc.PromptWithin, forgotten)
-			if len(losers) > 0 && bytes.Equal(losers[0].Key, record.Key) {
-				bound, losers = max(bound, losers[0].Stamps[r]), losers[1:]
-			}
-			if !yield(record, min(bound, m.Horizon[r])) {
-				return
-			}
+	miss := s.store.Missed(keyspace.Hash(req.Keys[0]), req.Keys[0], view)
+	if miss.Version == (stamp.Version{}) {
+		miss.Version.Time = s.purgeLine()
+	}
+	miss.Through = min(view.At[s.home], s.watermark[s.home])
+	for r := range s.remotes {
+		if s.env.Sealed&(1<<r) == 0 {
+			miss.Through = min(miss.Through, view.At[r], s.watermark[r])
 		}
 	}
+	reply.Miss = &miss
+	return true
 }
 
-// losersLife is the least time for which a store remembers a loser.
-func (s *Replica) losersLife() stamp.Time { return s.env.Tuning.Grace + stamp.Second }
-
-func (s *Replica) withdrawSoon(key []byte, fill stamp.Version, e *mvcc.Entry) {
-	if s.phase == wire.Active {
-		s.withdraw(key, fill, e)
-	} else {
-		s.spoilt = append(s.spoilt, spoilt{key, fill, e})
-	}
-}
-
-// catchUpWithdrawals makes the withdrawals that the replica could not make before.
-func (s *Replica) catchUpWithdrawals() {
-	for _, fill := range s.spoilt {
-		if !s.store.Holds(fill.key, fill.version.Next()) {
-			s.withdraw(fill.key, fill.version, fill.entry)
-		}
-	}
-	s.spoilt = nil
-	// A copy or a checkpoint brings settled fills after the writes that spoil them.
-	for _, e := range slices.Collect(s.store.Unsettled()) {
-		s.withdrawSpoilt(e)
-	}
-}
-
-// withdraw deletes a fill that missed a write, by the next version. That hides
-// what the fill's miss saw erased, and so has the same dependencies. The fill's
-// entry is nil if it has settled.
-func (s *Replica) withdraw(key []byte, fill stamp.Version, e *mvcc.Entry) *mvcc.Entry {
-	if withdrawal := s.standInFor(key, fill.Next()); withdrawal != nil {
-		return withdrawal
-	}
-	deps := s.store.Horizon
-	if e != nil {
-		deps = e.Deps
-	}
-	return s.standIn(key, mvcc.Record{Version: fill.Next(), Flags: mvcc.Dead | mvcc.Withdrawal}, deps, nil)
+// fillHasLost reports whether a fill need not be logged. Either a write beats it, or
+// its miss had seen so little that some replica may have purged a rival's tombstone.
+func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
+	top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
+	return beaten || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
 }

@@ -15,7 +15,7 @@ import (
 func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 	key := []byte("fare")
 	entry := func(origin stamp.Region, at stamp.Time, r mvcc.Record) *mvcc.Entry {
-		e := &mvcc.Entry{Record: r, Origin: origin, From: at, Safe: at}
+		e := &mvcc.Entry{Record: r, Origin: origin, Coordinator: 1, From: at, Safe: at}
 		e.Own(key, r.Value)
 		return e
 	}
@@ -56,8 +56,9 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 	} {
 		for _, scope := range []int{wholeCopy, 1} {
 			s, _ := activeReplica()
-			fill := entry(0, start, mvcc.Record{Version: mvcc.FillVersion(deleted, nil, 0), Flags: mvcc.Filled})
-			fill.Seen = &stamp.Vector{deleted.Time, c.seen}
+			miss := mvcc.Miss{Version: deleted}
+			miss.Seen.Raise(stamp.LogOf(1, 0), c.seen)
+			fill := entry(0, start, mvcc.NewFill(miss, start, nil, 0))
 			if c.early {
 				s.admit(fill)
 			}
@@ -68,41 +69,9 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 				s.admit(fill)
 			}
 			settle(s, stamp.Vector{start, start})
-			if shown, _ := s.find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
+			if shown, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
 				t.Errorf("a fill %s, with scope %d: a read finds %+v", name, scope, shown)
 			}
-		}
-	}
-}
-
-// A copy from region 1 brings a value that a delete here has beaten, and does not
-// say when it was stamped. The fill's miss had seen that region up to seen.
-func TestACopiedValueSpoilsAFillOnlyIfItsMissMayNotHaveSeenIt(t *testing.T) {
-	key, deleted := []byte("fare"), stamp.Version{Time: start - 10*ms}
-	for name, c := range map[string]struct {
-		version, late, seen stamp.Time
-		spoilt              bool
-	}{
-		"older than the miss":     {version: start - 900*ms, seen: start - 500*ms},
-		"newer":                   {version: start - 400*ms, seen: start - 500*ms, spoilt: true},
-		"stamped late":            {version: start - 900*ms, late: start - 400*ms, seen: start - 500*ms, spoilt: true},
-		"perhaps late, forgotten": {version: start - 9*stamp.Second, seen: start - 5*stamp.Second, spoilt: true},
-	} {
-		s, _ := activeReplica()
-		fill := &mvcc.Entry{From: start, Safe: start, Seen: &stamp.Vector{start, c.seen}}
-		fill.Version, fill.Flags = mvcc.FillVersion(deleted, nil, 0), mvcc.Filled
-		fill.Own(key, nil)
-		s.admit(fill)
-		value := mvcc.Record{Version: stamp.Version{Time: c.version}}
-		step := &wire.State{Horizon: stamp.Vector{0, start - 100*ms}, Records: []wire.KeyRecord{{Key: key, Record: value}}}
-		if c.late != 0 {
-			step.Losers = []mvcc.Loser{{Key: key, Settled: value.Version, Stamps: stamp.Vector{0, c.late}}}
-		}
-		// The entry must tell by itself, since a copy of this replica would carry nothing else.
-		s.scope = 1
-		s.merge(s.unsettle(step))
-		if shown, _ := s.find(keyspace.Hash(key), key, &mvcc.Everything); mvcc.Live(&shown, start) == c.spoilt {
-			t.Errorf("with a value that is %s, a read finds %+v", name, shown)
 		}
 	}
 }

@@ -150,7 +150,6 @@ func (s *Replica) activate(closed stamp.Time) {
 		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
 	}
 	s.saveMeta()
-	s.catchUpWithdrawals()
 	s.Tick(true)
 }
 

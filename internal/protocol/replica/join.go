@@ -49,8 +49,6 @@ const (
 // Start lets the replica act under the claim that the map gives this node. Whole
 // says that the journal provably lacks nothing.
 func (s *Replica) Start(whole bool) {
-	s.store.SettleFills(&s.store.Horizon)
-	s.store.HoldFills = false
 	s.started = true
 	if s.hollow {
 		s.distrust()

@@ -126,14 +126,7 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if req.Verb == wire.Read && s.holdsOwn(req) {
 		need[s.home] = req.Own.Before
 	}
-	for r := range regionsIn(s.env.Sealed) {
-		need[r] = s.furthest(r) // the token no longer says what its session saw of r
-	}
-	if !s.watermark.Covers(&need) {
-		s.needed.Merge(&need)
-		if need[s.home] > s.watermark[s.home] {
-			s.closeNow(need[s.home])
-		}
+	if !s.covers(need) {
 		return nil
 	}
 	if req.Verb >= wire.Fresh {
@@ -150,11 +143,26 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	case wire.Count:
 		reply.Cursor = uint64(s.count(&view))
 	default:
-		if !s.showKeys(req, &view, now, reply) {
+		if !s.show(req, &view, now, reply) {
 			return nil
 		}
 	}
 	return s.unseal(reply)
+}
+
+// covers reports whether the watermark has reached need, and otherwise asks for that.
+func (s *Replica) covers(need stamp.Vector) bool {
+	for r := range regionsIn(s.env.Sealed) {
+		need[r] = s.furthest(r) // the token no longer says what its session saw of r
+	}
+	if s.watermark.Covers(&need) {
+		return true
+	}
+	s.needed.Merge(&need)
+	if need[s.home] > s.watermark[s.home] {
+		s.closeNow(min(need[s.home], s.env.Now+MaxLead))
+	}
+	return false
 }
 
 // cutWait is how long a fresh read waits for the cut to pass what a local write
@@ -201,17 +209,21 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		if hash == 0 {
 			hash = keyspace.Hash(key)
 		}
-		record, e := s.find(hash, key, view)
-		if e == nil {
-			settled = true
-		} else {
-			ready = ready && e.Safe != 0
-			reply.Past.Merge(&e.Deps)
-			reply.Past.Raise(e.Origin, e.Safe)
+		record, e := s.store.Find(hash, key, view)
+		if e != nil {
+			ready = s.dependOn(e, view, reply) && ready
+		}
+		// A fill's rival may have settled, or may be an entry.
+		spoilt := record.Flags == mvcc.Dead|mvcc.Filled
+		settled = settled || e == nil || spoilt
+		if spoilt {
+			if rival := s.store.Rival(hash, key, &record, view); rival != nil {
+				ready = s.dependOn(rival, view, reply) && ready
+			}
 		}
 		reply.Now = max(reply.Now, record.Version.Time)
 		if req.Verb == wire.Snapshot {
-			s.store.KeepHidden(hash, record.Version, view, &reply.Until)
+			s.store.KeepHidden(hash, key, &record, view, &reply.Until)
 		}
 		value := wire.Value{Found: mvcc.Live(&record, now)}
 		if value.Found {
@@ -222,13 +234,6 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		} else {
 			// A key that was seen to have expired never comes back.
 			reply.Now = max(reply.Now, min(record.Expires, now))
-			value.Version = record.Version
-			if record.Version == (stamp.Version{}) {
-				value.Version.Time = s.purgeLine()
-			}
-			seen := view.At
-			seen.Limit(&s.watermark)
-			reply.Seen.Merge(&seen)
 		}
 		if req.Verb == wire.Peek {
 			top, _ := s.store.Find(hash, key, &mvcc.Everything)
@@ -253,27 +258,24 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 	return ready
 }
 
-// find returns the version that a read shows, which may be a stand-in.
-func (s *Replica) find(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry) {
-	record, e := s.store.Find(hash, key, view)
-	// A copy may have brought the fill after the write that spoils it.
-	if record.Flags&mvcc.Filled != 0 && (s.standInFor(key, record.Version.Next()) != nil || s.store.Spoiled(hash, key, &record, e)) {
-		withdrawal := s.withdraw(key, record.Version, e)
-		return withdrawal.Record, withdrawal
-	}
-	// An entry that was stored late can have From inside the view and Safe
-	// beyond it. Taking on that Safe would leave the session waiting at other
-	// shards for as long as its origin is cut off, so the same version is
-	// committed again here.
-	if e != nil && e.Origin != s.home && e.Safe > view.At[e.Origin] {
-		again := s.standInFor(key, e.Version)
+// dependOn adds an entry that a read shows to the reply's past, and reports
+// whether it is committed.
+//
+// An entry that was stored late can have From inside the view and Safe beyond
+// it. Taking on that Safe would leave the session waiting at other shards for as
+// long as its origin is cut off, so the same version is committed again here.
+func (s *Replica) dependOn(e *mvcc.Entry, view *mvcc.View, reply *wire.Reply) (committed bool) {
+	if e.Origin != s.home && e.Safe > view.At[e.Origin] {
+		again := s.standInFor(e.Key, e.Version)
 		if again == nil {
 			s.env.Counters.Recommits++
-			again = s.standIn(key, e.Record, e.Deps, e.Seen)
+			again = s.standIn(e)
 		}
 		e = again
 	}
-	return record, e
+	reply.Past.Merge(&e.Deps)
+	reply.Past.Raise(e.Origin, e.Safe)
+	return e.Safe != 0
 }
 
 // ExpectRead adds a key, by its hash, to those that are about to be read.

@@ -19,8 +19,6 @@ type replaying struct {
 		horizon stamp.Vector
 		purged  stamp.Time
 	}
-	// newest has the highest stamp that the replica has admitted from each region.
-	newest stamp.Vector
 	// batch counts the entries that it has admitted since it last settled early.
 	batch int
 }
@@ -42,12 +40,7 @@ const replayTogether = 64
 // settleEarly lets go of replayed entries that had settled, and had reached every
 // replica, by a later point of the journal.
 func (s *Replica) settleEarly() {
-	// The horizon also bounds the stamps of settled writes. Running ahead of a region
-	// that was silent, it would make them rivals of fills that had not heard from it.
-	horizon := s.later.horizon
-	horizon.Limit(&s.newest)
-	s.store.Horizon.Merge(&horizon)
-	s.store.HoldFills = true
+	s.store.Horizon.Merge(&s.later.horizon)
 	s.store.Settle(math.MaxInt)
 	var needed stamp.Vector
 	for r := range needed {
@@ -98,10 +91,8 @@ func (s *Replica) replayMeta(m *wire.Meta) {
 	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
 	s.orphansFrom, s.strays, s.env.Era = m.Orphans, m.Strays, max(s.env.Era, m.Era)
 	s.env.Seal(m.Sealed)
-	s.store.Sealed = s.env.Sealed
 	s.store.Horizon.Merge(&m.Horizon)
 	s.settleEarly()
-	s.store.SettleFills(&m.Horizon)
 	s.capLogs()
 }
 

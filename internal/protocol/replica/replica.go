@@ -44,7 +44,6 @@ type Replica struct {
 	// current says that the local watermark has moved since the replica became active.
 	current bool
 	dirty   bool
-	spoilt  []spoilt
 
 	group
 	streams
@@ -92,7 +91,7 @@ func (s *Replica) forget() {
 	s.store.Clear()
 	s.spilled.Clear()
 	s.spilling = spilling{spilled: spill.New(s.env.Scratch, &s.env.buffers)}
-	s.spoilt, s.salvaging = nil, salvaging{}
+	s.salvaging = salvaging{}
 	s.origins, s.watermark, s.gap, s.upkeep = [stamp.MaxRegions]origin{}, stamp.Vector{}, wire.Gap{}, upkeep{}
 	for r := range s.origins {
 		if stamp.Region(r) != s.home {

@@ -54,14 +54,8 @@ func (s *Replica) hold(e *mvcc.Entry) (stored bool) {
 		s.spilled.Add(e)
 		return false
 	}
-	s.keep(e)
-	return true
-}
-
-// keep puts a committed entry in the store.
-func (s *Replica) keep(e *mvcc.Entry) {
 	s.store.Add(e)
-	s.withdrawSpoilt(e)
+	return true
 }
 
 // awaitsStalledCut reports whether e is over the replica's budget, and cannot settle
@@ -151,7 +145,7 @@ func (s *Replica) findHeld(hash uint64, key []byte, view *mvcc.View) (mvcc.Recor
 	}
 	// A fill is judged against all of its key's writes, which only the store can do.
 	for _, recalled := range s.spilled.Recall(hash) {
-		s.keep(recalled)
+		s.store.Add(recalled)
 	}
 	return s.store.Find(hash, key, view)
 }

@@ -66,7 +66,7 @@ func (s *Replica) take(r stamp.Region, j int, run *wire.Run) bool {
 	s.note(s.logRecord(r, j, logged))
 	s.store.Expect(fresh)
 	for _, e := range fresh {
-		e.Origin = r
+		e.Origin, e.Coordinator = r, uint8(j+1)
 		l.put(e)
 	}
 	l.firm, l.last = run.Last, max(l.last, run.Last)
@@ -82,7 +82,6 @@ func (s *Replica) admit(e *mvcc.Entry) {
 	s.hold(e)
 	s.admitted++
 	s.batch++
-	s.newest.Raise(e.Origin, e.Safe)
 	if e.Origin == s.home {
 		s.commits++
 	}

@@ -24,7 +24,6 @@ type upkeep struct {
 	// or earlier, with all that they had logged by then since stable too.
 	purged                 stamp.Time
 	candidate, candidateAt stamp.Time
-	agedAt                 stamp.Time
 }
 
 const (
@@ -41,7 +40,7 @@ const (
 
 func (s *Replica) tickUpkeep() {
 	if s.env.Mono-s.steppedAt >= step {
-		s.steppedAt, s.store.Sealed = s.env.Mono, s.env.Sealed
+		s.steppedAt = s.env.Mono
 		s.store.Horizon.Merge(&s.floors[1])
 		s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
 		s.closeGap()
@@ -96,10 +95,6 @@ func (s *Replica) groupStable() stamp.Time {
 }
 
 func (s *Replica) advancePurge() {
-	if s.env.Mono-s.agedAt > s.losersLife() {
-		s.agedAt = s.env.Mono
-		s.store.ForgetLosers()
-	}
 	if s.phase != wire.Active {
 		return
 	}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -46,14 +45,11 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 		s.refuse(from, req.ID, wire.Crowded)
 		return
 	}
-	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
-	if fill {
-		if top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything); record.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0 {
-			s.refuse(from, req.ID, wire.OK)
-			return
-		}
-		e.Seen = new(req.Seen)
+	if fill && s.fillHasLost(key, &record) {
+		s.refuse(from, req.ID, wire.OK)
+		return
 	}
+	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
 	e.Own(key, record.Value)
 	s.coordinate(e)
 	s.writers = append(s.writers, writer{seq: e.Seq, node: from, id: req.ID})
@@ -63,7 +59,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 func (s *Replica) coordinate(e *mvcc.Entry) {
 	own := s.own()
 	e.From = max(s.env.Now, s.closed+1, s.lastFrom+1, e.Deps.Max()+1)
-	e.Seq, e.Origin, s.lastFrom = own.last+1, s.home, e.From
+	e.Seq, e.Origin, e.Coordinator, s.lastFrom = own.last+1, s.home, uint8(s.id.Replica+1), e.From
 	if e.Flags&mvcc.Dead != 0 {
 		e.Expires = max(e.Expires, s.env.Now)
 	}
@@ -99,9 +95,10 @@ func (s *Replica) commit(through uint64, late stamp.Time) {
 
 // standIn commits a version in the replica's own name, for reads of its key to
 // show in place of one that they must not.
-func (s *Replica) standIn(key []byte, record mvcc.Record, deps stamp.Vector, seen *stamp.Vector) *mvcc.Entry {
-	e := &mvcc.Entry{Deps: deps, Record: record, Seen: seen}
-	e.Own(key, record.Value)
+func (s *Replica) standIn(original *mvcc.Entry) *mvcc.Entry {
+	key := original.Key
+	e := &mvcc.Entry{Deps: original.Deps, Record: original.Original()}
+	e.Own(key, e.Value)
 	s.coordinate(e)
 	if s.standIns == nil {
 		s.standIns = map[string][]*mvcc.Entry{}

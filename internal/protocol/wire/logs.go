@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // Positions says how far each of a group's logs is held.
@@ -21,12 +22,28 @@ func (c *codec) positions(p *Positions) {
 	}
 }
 
+// hasHistory joins a record's flags if its history follows.
+const hasHistory = 1 << 3
+
 func (c *codec) record(key *[]byte, r *mvcc.Record) {
+	flags := r.Flags
+	if len(r.History) > 0 {
+		flags |= hasHistory
+	}
 	c.version(&r.Version)
 	c.time(&r.Expires)
-	small(c, &r.Flags, int(2*mvcc.Withdrawal))
+	small(c, &flags, 2*hasHistory)
 	c.bytes(key, keyspace.MaxKeyBytes)
 	c.bytes(&r.Value, keyspace.MaxValueBytes)
+	if flags&hasHistory != 0 {
+		c.bytes(&r.History, table.MaxHistoryBytes)
+	} else if c.reading {
+		r.History = nil
+	}
+	if c.reading {
+		r.Flags = flags &^ hasHistory
+		migrateWithdrawal(r)
+	}
 }
 
 // entries walks a list of entries. In a run, each one's position is given from
@@ -62,20 +79,23 @@ func (c *codec) entry(e *mvcc.Entry, prev uint64) {
 	step := e.Seq - prev
 	c.uint(&step)
 	small(c, &e.Origin, stamp.MaxRegions)
-	c.flags(&e.Homebound)
+	// The lowest bit is Homebound, and the two above it the coordinator.
+	marks := e.Coordinator << 1
+	if e.Homebound {
+		marks |= 1
+	}
+	small(c, &marks, 1<<3)
+	if c.reading {
+		e.Homebound, e.Coordinator = marks&1 != 0, marks>>1
+	}
 	c.time(&e.From)
 	c.time(&e.Safe)
 	c.vector(&e.Deps)
 	c.record(&e.Key, &e.Record)
-	if e.Flags&mvcc.Filled != 0 {
-		if c.reading {
-			e.Seen = new(stamp.Vector)
-		}
-		c.vector(e.Seen)
-	}
 	if !c.reading {
 		return
 	}
+	c.migrateFillEntry(&e.Record)
 	if e.Seq = prev + step; c.shared {
 		e.Hash = keyspace.Hash(e.Key)
 	} else {

@@ -3,7 +3,6 @@ package wire
 import (
 	"math"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -213,8 +212,6 @@ type State struct {
 	// logged since in later ones.
 	Entries []*mvcc.Entry
 	Records []KeyRecord
-	// Losers go with those of the Records that have any.
-	Losers []mvcc.Loser
 }
 
 func (m *State) walk(c *codec) {
@@ -233,10 +230,5 @@ func (m *State) walk(c *codec) {
 	for i := range m.Records {
 		c.record(&m.Records[i].Key, &m.Records[i].Record)
 	}
-	sized(c, &m.Losers)
-	for i := range m.Losers {
-		c.bytes(&m.Losers[i].Key, keyspace.MaxKeyBytes)
-		c.version(&m.Losers[i].Settled)
-		c.vector(&m.Losers[i].Stamps)
-	}
+	c.migrateState(m)
 }

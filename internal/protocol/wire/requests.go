@@ -48,10 +48,11 @@ type Request struct {
 	MaxValue int
 	// Own is set for a Read whose Cut was raised only to cover the session's
 	// own write of the key.
-	Own    Own
+	Own Own
+	// Record is what a Write writes. For a fill, Now is the time of its miss.
 	Record mvcc.Record
-	// Seen is set for a fill, whose Now is the time of its miss.
-	Seen stamp.Vector
+	// Load asks a Read that misses for what a fill needs to know.
+	Load bool
 	// Homebound is as in an entry.
 	Homebound bool
 }
@@ -75,13 +76,13 @@ func (m *Request) walk(c *codec) {
 	case Write:
 		if c.require(len(m.Keys) == 1); !c.bad {
 			c.record(&m.Keys[0], &m.Record)
-			c.vector(&m.Seen)
 			c.flags(&m.Homebound)
 		}
 	case List:
 		c.uint(&m.Cursor)
 	default:
 		small(c, &m.MaxValue, keyspace.MaxValueBytes+1)
+		c.flags(&m.Load)
 		if small(c, &m.Own.Log, topology.Replicas+2); m.Own.Log != 0 {
 			c.time(&m.Own.Before)
 		}
@@ -127,7 +128,7 @@ type Value struct {
 	Expires stamp.Time
 	// Withheld is the size of a value that was found, and left out of Bytes.
 	Withheld int
-	// Version is set for a miss, for a withheld value, and by Peek and Fetch.
+	// Version is set for a withheld value, and by Peek and Fetch.
 	Version stamp.Version
 }
 
@@ -143,8 +144,8 @@ type Reply struct {
 	// Replica is the one that logged the write.
 	Replica uint8
 	Values  []Value
-	// Seen, if a key was missing, covers writes that the read reflected.
-	Seen stamp.Vector
+	// Miss is set if a Load found no value.
+	Miss *mvcc.Miss
 	// Until, from a Snapshot, is the greatest view that would show the same.
 	Until  stamp.Vector
 	Cursor uint64
@@ -157,7 +158,7 @@ func (m *Reply) walk(c *codec) {
 	c.time(&m.Safe)
 	small(c, &m.Replica, topology.Replicas)
 	c.vector(&m.Past)
-	c.vector(&m.Seen)
+	c.miss(&m.Miss)
 	c.vector(&m.Until)
 	c.uint(&m.Cursor)
 	sized(c, &m.Values)
@@ -172,5 +173,26 @@ func (m *Reply) walk(c *codec) {
 		if versioned {
 			c.version(&v.Version)
 		}
+	}
+}
+
+// miss walks a miss, or nil. What it reads is the caller's to keep.
+func (c *codec) miss(m **mvcc.Miss) {
+	present := *m != nil
+	c.flags(&present)
+	if !present {
+		*m = nil
+		return
+	}
+	if c.reading {
+		*m = new(mvcc.Miss)
+	}
+	miss := *m
+	c.version(&miss.Version)
+	c.time(&miss.Through)
+	for log := range stamp.Log(stamp.MaxLogs) {
+		t := miss.Seen.At(log)
+		c.time(&t)
+		miss.Seen.Raise(log, t)
 	}
 }

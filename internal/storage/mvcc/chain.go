@@ -18,13 +18,43 @@ type chain struct {
 
 // lists holds the entries of a key that is written often.
 //
-// A hot key has thousands. Each origin's are ordered by From, so a read finds
-// by bisection the last that its view admits, and walks back only while a
-// higher version can still lie behind.
-type lists struct {
-	byOrigin [stamp.MaxRegions][]link
-	origins  uint8 // a bit for each list that is not empty
-	fills    int
+// A hot key has thousands. Each lane's are ordered by From, so a read finds by
+// bisection the last that its view admits, and walks back only while a higher
+// version can still lie behind.
+type lists []list
+
+// list is a lane's links. Those in a chain are not empty.
+type list struct {
+	lane  lane
+	links []link
+}
+
+// lane sorts a region's entries by the dots that they bring.
+type lane struct {
+	origin stamp.Region
+	// kind is the index of the log for a write with its own dot, or one of the below.
+	kind uint8
+}
+
+const (
+	// repeatLane has the entries that bring the dots of earlier ones.
+	repeatLane = stamp.LogsPerRegion + iota
+	// fillLane has the fills that bring none.
+	fillLane
+)
+
+func (e *Entry) lane() lane {
+	if e.hasOwnDot() {
+		return lane{e.Origin, e.Coordinator - 1}
+	}
+	if h := e.history(); e.Flags&Filled != 0 && h.own.Empty() && h.beaten.Empty() {
+		return lane{e.Origin, fillLane}
+	}
+	return lane{e.Origin, repeatLane}
+}
+
+func indexOf(all lists, l lane) int {
+	return slices.IndexFunc(all, func(list list) bool { return list.lane == l })
 }
 
 type link struct {
@@ -51,7 +81,14 @@ func upTo(links []link, t stamp.Time) int {
 }
 
 func (c *lists) add(e *Entry) {
-	links := c.byOrigin[e.Origin]
+	lane := e.lane()
+	which := indexOf(*c, lane)
+	if which < 0 {
+		// A list that was emptied has left its links to be used again.
+		which, *c = len(*c), slices.Grow(*c, 1)[:len(*c)+1]
+		(*c)[which].lane = lane
+	}
+	links := (*c)[which].links
 	at := upTo(links, e.From)
 	l := link{from: e.From, peak: e.Version, entry: e}
 	if at > 0 && l.peak.Less(links[at-1].peak) {
@@ -61,22 +98,17 @@ func (c *lists) add(e *Entry) {
 	for i := at + 1; i < len(links) && links[i].peak.Less(l.peak); i++ {
 		links[i].peak = l.peak
 	}
-	c.byOrigin[e.Origin] = links
-	c.origins |= 1 << e.Origin
-	if e.Flags&Filled != 0 {
-		c.fills++
-	}
+	(*c)[which].links = links
 }
 
 func (c *lists) remove(e *Entry) {
-	if e.Flags&Filled != 0 {
-		c.fills--
-	}
-	links := c.byOrigin[e.Origin]
-	if len(links) == 1 {
+	all := *c
+	which := indexOf(all, e.lane())
+	links := all[which].links
+	if last := len(all) - 1; len(links) == 1 {
 		links[0] = link{}
-		c.byOrigin[e.Origin] = links[:0]
-		c.origins &^= 1 << e.Origin
+		all[which] = all[last]
+		all[last], *c = list{links: links[:0]}, all[:last]
 		return
 	}
 	// Entries settle roughly oldest first, so the gap is closed from the front.
@@ -89,18 +121,18 @@ func (c *lists) remove(e *Entry) {
 	}
 	copy(links[1:], links[:at])
 	links[0] = link{}
-	c.byOrigin[e.Origin] = links[1:]
+	all[which].links = links[1:]
 }
 
-// from returns the links of one origin.
-func (c *chain) from(r stamp.Region) []link {
-	if c.many != nil {
-		return c.many.byOrigin[r]
-	}
-	if c.top.Origin != r {
+// lists returns the entries of a chain, which may be nil.
+func (c *chain) lists() lists {
+	switch {
+	case c == nil:
 		return nil
+	case c.many != nil:
+		return *c.many
 	}
-	return []link{{from: c.top.From, peak: c.top.Version, entry: c.top}}
+	return lists{{c.top.lane(), []link{{from: c.top.From, peak: c.top.Version, entry: c.top}}}}
 }
 
 // shows reports whether the view admits e's dependencies.
@@ -130,30 +162,13 @@ func (c *chain) best(key []byte, view *View, floor stamp.Version) *Entry {
 		return nil
 	}
 	var best *Entry
-	for r, mask := 0, c.many.origins; mask != 0; r, mask = r+1, mask>>1 {
-		links := c.many.byOrigin[r]
-		for i := upTo(links, view.At[r]) - 1; i >= 0 && floor.Less(links[i].peak); i-- {
+	for _, list := range *c.many {
+		links := list.links
+		for i := upTo(links, view.At[list.lane.origin]) - 1; i >= 0 && floor.Less(links[i].peak); i-- {
 			if e := links[i].entry; floor.Less(e.Version) && view.shows(e) && bytes.Equal(e.Key, key) {
 				best, floor = e, e.Version
 			}
 		}
 	}
 	return best
-}
-
-// all yields the entries of key.
-func (c *chain) all(key []byte) func(yield func(*Entry) bool) {
-	return func(yield func(*Entry) bool) {
-		if c == nil || c.many == nil {
-			_ = c != nil && bytes.Equal(c.top.Key, key) && yield(c.top)
-			return
-		}
-		for _, links := range &c.many.byOrigin {
-			for _, l := range links {
-				if bytes.Equal(l.entry.Key, key) && !yield(l.entry) {
-					return
-				}
-			}
-		}
-	}
 }

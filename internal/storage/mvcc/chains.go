@@ -88,7 +88,7 @@ func (t *chains) add(e *Entry) {
 func (t *chains) remove(e *Entry) {
 	hole, mask := t.probe(e.Hash), len(t.slots)-1
 	if many := t.slots[hole].many; many != nil {
-		if many.remove(e); many.origins != 0 {
+		if many.remove(e); len(*many) > 0 {
 			return
 		}
 		if len(t.spare) < maxSpareLists {

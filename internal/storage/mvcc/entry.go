@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -12,9 +14,6 @@ const (
 	Dead uint8 = 1 << iota
 	// Filled marks a value that was loaded from a database after a miss.
 	Filled
-	// Withdrawal marks a delete that only cancels a fill. It says nothing about
-	// the database, and so spoils no other fill.
-	Withdrawal
 )
 
 // Record is a version of a key without its place in causal order. For a delete,
@@ -35,25 +34,27 @@ type Entry struct {
 	// Seq is the position in the coordinator's log.
 	Seq    uint64
 	Origin stamp.Region
+	// Coordinator is the index of the replica whose log that is, plus one. It is zero
+	// in an entry that was made from a settled record.
+	Coordinator uint8
 	// Homebound says that the writer had used no other region. So all of Deps
 	// had arrived at Origin, even if one replica there does not know that.
 	Homebound bool
 	// counted says that the Store counts the entry among its newcomers.
 	counted bool
-	// Seen, in a fill, covers the writes that its miss reflected.
-	Seen *stamp.Vector
 }
 
 // entryBytes is what an Entry costs the heap, besides its key and value.
-const entryBytes = 208
+const entryBytes = 224
 
 // Bytes is the memory that the entry holds.
-func (e *Entry) Bytes() int64 { return int64(entryBytes + len(e.Key) + len(e.Value)) }
+func (e *Entry) Bytes() int64 { return int64(entryBytes + len(e.Key) + len(e.Value) + len(e.History)) }
 
-// Own gives the entry its own copy of a key and a value.
+// Own gives the entry its own copy of a key, a value and its history.
 func (e *Entry) Own(key, value []byte) {
-	data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	e.Key, e.Value, e.Hash = data[:len(key)], data[len(key):], keyspace.Hash(key)
+	data := slices.Concat(key, value, e.History)
+	valueEnd := len(key) + len(value)
+	e.Key, e.Value, e.History, e.Hash = data[:len(key)], data[len(key):valueEnd], data[valueEnd:], keyspace.Hash(key)
 }
 
 // Live reports whether r has a value at time now.

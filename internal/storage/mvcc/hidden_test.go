@@ -44,7 +44,7 @@ func newHiddenCase(arena *slab.Arena, seed uint64) *hiddenCase {
 	}
 	c.store.Settle(random.IntN(2) * len(c.entries))
 	c.shown, c.until = c.find(c.view.At), c.before
-	c.store.KeepHidden(c.key.Hash, c.shown, &c.view, &c.until)
+	c.store.KeepHidden(c.key.Hash, c.key.Key, &Record{Version: c.shown}, &c.view, &c.until)
 	return c
 }
 

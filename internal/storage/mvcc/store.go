@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"iter"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
@@ -20,8 +19,6 @@ import (
 type Store struct {
 	// Horizon only rises. Every view must cover it.
 	Horizon stamp.Vector
-	// Sealed has a bit for each region that is gone, and whose writes every read shows.
-	Sealed uint8
 
 	settled *table.Table
 	dead    int // settled records with no value
@@ -35,7 +32,7 @@ type Store struct {
 	unsettled      int
 	unsettledBytes int64
 
-	fills
+	joiner    joiner
 	newcomers newcomers
 }
 
@@ -67,30 +64,40 @@ var Everything = func() (v View) {
 }()
 
 // Find returns the highest version of key that view shows, and its entry unless
-// it has settled. A key with none gets a dead record of version zero. The value
-// is good until any store of the arena changes.
+// it has settled. A key with none gets a dead record of version zero, and a fill
+// with a rival is shown dead. The value is good until any store of the arena changes.
 func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	record, ok := s.settled.Get(hash, key)
 	if !ok {
 		record.Flags = Dead
 	}
-	if c := s.chains.get(hash); c != nil {
-		if e := c.best(key, view, record.Version); e != nil {
-			return e.Record, e
-		}
+	c := s.chains.get(hash)
+	if c == nil {
+		return record, nil
 	}
-	return record, nil
+	shown, e := record, c.best(key, view, record.Version)
+	if e != nil {
+		shown = e.Record
+	}
+	if shown.Flags == Filled && c.spoilt(key, &shown, &record, view) {
+		shown = Tombstone(&shown, 0)
+	}
+	return shown, e
 }
 
 // KeepHidden lowers until, but not below view, so that no view up to it shows an
-// entry with this hash that beats the version which view shows.
-func (s *Store) KeepHidden(hash uint64, shown stamp.Version, view *View, until *stamp.Vector) {
-	c := s.chains.get(hash)
+// entry with this hash that beats or spoils the record which view shows.
+func (s *Store) KeepHidden(hash uint64, key []byte, record *Record, view *View, until *stamp.Vector) {
+	if record.Flags == Filled && s.Rival(hash, key, record, &Everything) != nil {
+		until.Limit(&view.At)
+		return
+	}
+	c, shown := s.chains.get(hash), record.Version
 	if c == nil || !shown.Less(c.top.Version) {
 		return
 	}
-	for r := range stamp.Region(stamp.MaxRegions) {
-		links := c.from(r)
+	for _, list := range c.lists() {
+		links, r := list.links, list.lane.origin
 		next := upTo(links, view.At[r])
 		if next < len(links) {
 			until[r] = min(until[r], links[next].from-1)
@@ -111,36 +118,18 @@ func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) b
 		return false
 	}
 	shown, _ := s.Find(hash, key, view)
-	links := c.from(view.Region)
-	for i := len(links) - 1; i >= 0 && shown.Version.Less(links[i].peak); i-- {
-		if e := links[i].entry; shown.Version.Less(e.Version) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
-			return true
+	for _, list := range c.lists() {
+		links := list.links
+		if list.lane.origin != view.Region {
+			continue
+		}
+		for i := len(links) - 1; i >= 0 && shown.Version.Less(links[i].peak); i-- {
+			if e := links[i].entry; shown.Version.Less(e.Version) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
+				return true
+			}
 		}
 	}
 	return false
-}
-
-// Replaced reports whether a settled version of e's key beats e, so that others
-// can do without e. They cannot if it may have to spoil a fill.
-func (s *Store) Replaced(e *Entry) bool {
-	record, ok := s.settled.Get(e.Hash, e.Key)
-	return ok && e.Version.Less(record.Version) && !s.erasable(&record)
-}
-
-// Holds reports whether key has settled at version or above.
-func (s *Store) Holds(key []byte, version stamp.Version) bool {
-	record, ok := s.settled.Get(keyspace.Hash(key), key)
-	return ok && !record.Version.Less(version)
-}
-
-// Needs reports whether a version can still matter: it is above the settled one,
-// or it may spoil a fill.
-func (s *Store) Needs(key []byte, version stamp.Version) bool {
-	if !s.Holds(key, version) {
-		return true
-	}
-	top, _ := s.Find(keyspace.Hash(key), key, &Everything)
-	return top.Flags&Filled != 0 && version.Less(top.Version)
 }
 
 // Has reports whether the store holds a copy of e that every view would show as soon.
@@ -149,10 +138,15 @@ func (s *Store) Has(e *Entry) bool {
 	if c == nil {
 		return false
 	}
-	links := c.from(e.Origin)
+	lists := c.lists()
+	at := indexOf(lists, e.lane())
+	if at < 0 {
+		return false
+	}
+	links := lists[at].links
 	for i := upTo(links, e.From) - 1; i >= 0 && !links[i].peak.Less(e.Version); i-- {
 		if held := links[i].entry; held.Version == e.Version && e.Deps.Covers(&held.Deps) &&
-			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) {
+			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) && *held.history() == *e.history() {
 			return true
 		}
 	}
@@ -166,7 +160,6 @@ func (s *Store) Add(e *Entry) {
 	s.due[e.Origin].push(queued{e.Safe, e})
 	s.unsettled++
 	s.unsettledBytes += e.Bytes()
-	s.anyFill = s.anyFill || e.Flags&Filled != 0
 }
 
 // Settle collapses up to budget entries that the horizon covers, and reports
@@ -208,40 +201,14 @@ func (s *Store) settle(e *Entry) {
 			return
 		}
 	}
-	if s.HoldFills && e.Flags&Filled != 0 {
-		s.held = append(s.held, e)
-	} else {
-		s.collapse(e)
-	}
-}
-
-func (s *Store) collapse(e *Entry) {
-	old, stored := s.put(e.Hash, e.Key, e.Record)
-	s.noteSettled(e, &old, stored, s.chains.get(e.Hash).top)
+	s.put(e.Hash, e.Key, &e.Record, e.history())
 	s.chains.remove(e)
 	s.newcomers.remove(e)
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
 }
 
-// Put takes a version that has settled elsewhere. Horizon must cover it.
-func (s *Store) Put(key []byte, r Record) {
-	s.anyFill = s.anyFill || r.Flags&Filled != 0
-	s.put(keyspace.Hash(key), key, r)
-}
-
-func (s *Store) put(hash uint64, key []byte, r Record) (old Record, stored bool) {
-	old, had, stored := s.settled.Put(hash, key, r)
-	if stored {
-		if had {
-			s.tally(&old, -1)
-		}
-		s.tally(&r, 1)
-	}
-	return old, stored
-}
-
-func (s *Store) tally(r *Record, n int) {
+func (s *Store) tally(_ []byte, r *Record, n int) {
 	if r.Flags&Dead != 0 {
 		s.dead += n
 	}
@@ -273,13 +240,14 @@ func (s *Store) Unsettled() iter.Seq[*Entry] {
 func (s *Store) Count(view *View) int {
 	n := s.settled.Len() - s.dead
 	for e := range s.Unsettled() {
-		if _, top := s.Find(e.Hash, e.Key, view); top != e {
+		shown, top := s.Find(e.Hash, e.Key, view)
+		if top != e {
 			continue
 		}
 		if old, ok := s.settled.Get(e.Hash, e.Key); ok && old.Flags&Dead == 0 {
 			n--
 		}
-		if e.Flags&Dead == 0 {
+		if shown.Flags&Dead == 0 {
 			n++
 		}
 	}

@@ -30,6 +30,7 @@ const maxSweptAhead = 32
 
 // Sweep takes the step, and returns how many values it evicted.
 func (s *Store) Sweep(step Sweep) (evicted int) {
+	s.joiner.forgotten = max(s.joiner.forgotten, step.Purge)
 	if s.mortal == 0 && step.EvictBytes <= 0 {
 		return 0
 	}
@@ -43,7 +44,7 @@ func (s *Store) Sweep(step Sweep) (evicted int) {
 		visits++
 		switch {
 		case r.Flags&Dead != 0:
-			if max(r.Version.Time, r.Expires) >= step.Purge {
+			if max(LastTouched(&r), r.Expires) >= step.Purge {
 				return
 			}
 		case !Live(&r, step.Expired):
@@ -54,6 +55,7 @@ func (s *Store) Sweep(step Sweep) (evicted int) {
 		default:
 			return
 		}
+		r.History = bytes.Clone(r.History)
 		victims = append(victims, victim{bytes.Clone(key), r})
 	}
 	quota := s.settled.Len()/step.Steps + 1 - s.sweptAhead
@@ -66,10 +68,10 @@ func (s *Store) Sweep(step Sweep) (evicted int) {
 	for _, v := range victims {
 		hash := keyspace.Hash(v.key)
 		if v.record.Flags&Dead == 0 {
-			s.put(hash, v.key, Record{Version: v.record.Version, Expires: v.record.Expires, Flags: Dead})
+			s.Put(v.key, Tombstone(&v.record, v.record.Expires))
 		} else if s.chains.get(hash) == nil { // or a lower entry could settle in its place
 			s.settled.Delete(hash, v.key)
-			s.tally(&v.record, -1)
+			s.tally(v.key, &v.record, -1)
 		}
 	}
 	return evicted

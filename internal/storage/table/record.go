@@ -12,13 +12,20 @@ import (
 type Record struct {
 	Version stamp.Version
 	Expires stamp.Time // zero for never, which takes no room
-	Flags   uint8      // the caller's own
+	Flags   uint8      // the caller's own, up to MaxFlags
 	Value   []byte
+	History []byte // the caller's own, up to MaxHistoryBytes
 }
 
+// The limits of a Record's fields.
+const (
+	MaxFlags        = 1<<3 - 1
+	MaxHistoryBytes = 1024
+)
+
 // block is a stored record: a word that describes it, the version in two
-// words, the key, the value, and the expiry if there is one. The expiry comes
-// last so that adding it in place moves nothing.
+// words, the key, the value, the expiry if there is one, and the history. The
+// last two follow the value so that changing them in place moves nothing.
 type block []byte
 
 const (
@@ -26,23 +33,45 @@ const (
 	expiryBytes = 8
 
 	// The first word, above the slab.OwnerID.
-	keyShift   = 16
-	keyMask    = 1<<13 - 1
-	valueShift = 29
-	valueMask  = 1<<23 - 1
-	flagsShift = 52
-	hasExpiry  = 1 << 60
+	keyShift     = 16
+	keyMask      = 1<<13 - 1
+	valueShift   = 29
+	valueMask    = 1<<23 - 1
+	flagsShift   = 52
+	hasExpiry    = 1 << 55
+	historyShift = 56
+	// longHistory in place of a history's size says that two bytes before it have that.
+	longHistory = 1<<8 - 1
 )
 
-func blockBytes(key []byte, r *Record) int {
-	if len(key) > keyspace.MaxKeyBytes || len(r.Value) > keyspace.MaxValueBytes {
-		panic("table: key or value above the keyspace's limits")
+// Size returns the bytes that a key and its record take when stored.
+func Size(key []byte, r *Record) int {
+	if len(key) > keyspace.MaxKeyBytes || len(r.Value) > keyspace.MaxValueBytes || len(r.History) > MaxHistoryBytes {
+		panic("table: a key, value or history is above its limit")
 	}
-	size := headerBytes + len(key) + len(r.Value)
+	size := headerBytes + len(key) + len(r.Value) + len(r.History)
 	if r.Expires != 0 {
 		size += expiryBytes
 	}
+	if len(r.History) >= longHistory {
+		size += 2
+	}
 	return size
+}
+
+// Append appends the stored form of a key and its record to dst.
+func Append(dst, key []byte, r *Record) []byte {
+	start := len(dst)
+	dst = append(dst, make([]byte, Size(key, r))...)
+	block(dst[start:]).write(0, key, r)
+	return dst
+}
+
+// Next reads the first record that Append put in data, which it then aliases.
+func Next(data []byte) (key []byte, r Record, rest []byte) {
+	b := block(data)
+	b.read(&r)
+	return b.key(), r, data[b.size():]
 }
 
 func (b block) word(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) }
@@ -56,32 +85,52 @@ func (b block) key() []byte {
 	return b[headerBytes:end:end]
 }
 
-func (b block) size() int {
+// history returns where the history starts and ends, given where the value ends.
+func (b block) history(valueEnd int) (start, end int) {
+	start, size := valueEnd, int(b.word(0)>>historyShift)
 	if b.word(0)&hasExpiry != 0 {
-		return b.valueEnd() + expiryBytes
+		start += expiryBytes
 	}
-	return b.valueEnd()
+	if size == longHistory {
+		start, size = start+2, int(binary.LittleEndian.Uint16(b[start:]))
+	}
+	return start, start + size
+}
+
+func (b block) size() int {
+	_, end := b.history(b.valueEnd())
+	return end
 }
 
 // read fills in a zero Record.
 func (b block) read(r *Record) {
 	first, end := b.word(0), b.valueEnd()
 	r.Version = stamp.Version{Time: stamp.Time(b.word(8)), Rand: b.word(16)}
-	r.Flags = uint8(first >> flagsShift)
+	r.Flags = uint8(first>>flagsShift) & MaxFlags
 	r.Value = b[b.keyEnd():end:end]
 	if first&hasExpiry != 0 {
 		r.Expires = stamp.Time(b.word(end))
 	}
+	if start, end := b.history(end); end > start {
+		r.History = b[start:end:end]
+	}
 }
 
 func (b block) write(owner slab.OwnerID, key []byte, r *Record) {
-	first := uint64(owner) | uint64(len(key))<<keyShift | uint64(len(r.Value))<<valueShift | uint64(r.Flags)<<flagsShift
+	first := uint64(owner) | uint64(len(key))<<keyShift | uint64(len(r.Value))<<valueShift |
+		uint64(r.Flags&MaxFlags)<<flagsShift | uint64(min(len(r.History), longHistory))<<historyShift
 	end := headerBytes + copy(b[headerBytes:], key)
 	end += copy(b[end:], r.Value)
 	if r.Expires != 0 {
 		first |= hasExpiry
 		binary.LittleEndian.PutUint64(b[end:], uint64(r.Expires))
+		end += expiryBytes
 	}
+	if len(r.History) >= longHistory {
+		binary.LittleEndian.PutUint16(b[end:], uint16(len(r.History)))
+		end += 2
+	}
+	copy(b[end:], r.History)
 	binary.LittleEndian.PutUint64(b, first)
 	binary.LittleEndian.PutUint64(b[8:], uint64(r.Version.Time))
 	binary.LittleEndian.PutUint64(b[16:], r.Version.Rand)

@@ -71,17 +71,17 @@ func (t *Table) Crowded(key []byte) bool {
 }
 
 // Put stores a copy of r unless the key has a higher version. It returns the
-// Record that was there, without its Value. The key and value must be within
-// the limits in keyspace, and may come from Get.
+// Record that was there, without its Value and History. The key and value must be
+// within the limits in keyspace, and may come from Get. The history may not.
 func (t *Table) Put(hash uint64, key []byte, r Record) (old Record, had, stored bool) {
 	if t.index == nil {
 		t.index = newIndex(t.arena)
 	}
-	tag, size, owner := tagOf(hash), blockBytes(key, &r), t.index.recordOwner
+	tag, size, owner := tagOf(hash), Size(key, &r), t.index.recordOwner
 	s, i, b := t.find(tag, key)
 	if had = b != nil; had {
 		b.read(&old)
-		old.Value = nil
+		old.Value, old.History = nil, nil
 		if r.Version.Less(old.Version) {
 			return old, true, false
 		}

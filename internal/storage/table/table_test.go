@@ -43,7 +43,7 @@ func newPair(t *testing.T, a *slab.Arena) *pair {
 }
 
 func same(a, b Record) bool {
-	return a.Version == b.Version && a.Expires == b.Expires && a.Flags == b.Flags && bytes.Equal(a.Value, b.Value)
+	return a.Version == b.Version && a.Expires == b.Expires && a.Flags == b.Flags && bytes.Equal(a.Value, b.Value) && bytes.Equal(a.History, b.History)
 }
 
 func (p *pair) get(key string) {
@@ -58,7 +58,7 @@ func (p *pair) get(key string) {
 
 func (p *pair) put(key string, r Record) {
 	want, has := p.model[key]
-	want.Value = nil
+	want.Value, want.History = nil, nil
 	wins := !has || !r.Version.Less(want.Version)
 	old, had, stored := p.table.Put(keyspace.Hash([]byte(key)), []byte(key), r)
 	if had != has || stored != wins || !same(old, want) {
@@ -118,7 +118,8 @@ func (p *pair) checkAll() {
 func randomRecord(rng *rand.Rand, maxValueBytes int) Record {
 	r := Record{
 		Version: stamp.Version{Time: stamp.Time(rng.IntN(8)-1) << 50, Rand: rng.Uint64N(2) * math.MaxUint64},
-		Flags:   uint8(rng.Uint32()),
+		Flags:   uint8(rng.IntN(MaxFlags + 1)),
+		History: noise[rng.IntN(1024):][:[]int{0, 3, 3, 3, 254, 255, MaxHistoryBytes}[rng.IntN(7)]],
 		Value:   noise[rng.IntN(1024):][:rng.IntN(maxValueBytes+1)],
 	}
 	if rng.IntN(3) == 0 {
@@ -208,7 +209,7 @@ func TestLargestRecord(t *testing.T) {
 	for _, a := range []*slab.Arena{mapped(t), slab.NewOnHeap()} {
 		p := newPair(t, a)
 		for i := range 5 {
-			p.put(string(noise[i:][:keyspace.MaxKeyBytes]), Record{Expires: 1, Flags: 255, Value: noise[i:][:keyspace.MaxValueBytes]})
+			p.put(string(noise[i:][:keyspace.MaxKeyBytes]), Record{Expires: 1, Flags: MaxFlags, History: noise[:MaxHistoryBytes], Value: noise[i:][:keyspace.MaxValueBytes]})
 		}
 		p.checkAll()
 	}

@@ -57,7 +57,7 @@ func WarmValues(lookups []Lookup) {
 }
 
 // Expect fetches the memory that a Put of key and r is likely to write.
-func (t *Table) Expect(key []byte, r *Record) { t.arena.Expect(blockBytes(key, r)) }
+func (t *Table) Expect(key []byte, r *Record) { t.arena.Expect(Size(key, r)) }
 
 // warmScan fetches the headers of the records in some slots, and then their expiries.
 func (t *Table) warmScan(slots []slot) {

@@ -1,0 +1,182 @@
+package mvcc
+
+import (
+	"encoding/binary"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// history is what a record remembers of its key's sets and deletes, so that a
+// fill can be judged against them exactly; see fill.go. Joining histories is
+// commutative and idempotent, so replicas agree whatever order writes come in.
+type history struct {
+	// write is the highest version of any set or delete. Own has the dots of that
+	// write, of which a retry makes several, and beaten those of lower ones.
+	write       stamp.Version
+	own, beaten stamp.Dots
+	// miss is set if the record is a fill.
+	miss Miss
+}
+
+// A history is stored as a run of varints, each a signed number above a label.
+// Times are relative to the one before, and the first to the version's. A key that
+// was written once needs one item, of about three bytes.
+const (
+	// Each of these three is followed by one label for each log.
+	itemOwn    = 0
+	itemBeaten = itemOwn + stamp.MaxLogs
+	itemSeen   = itemBeaten + stamp.MaxLogs
+
+	itemThrough = itemSeen + stamp.MaxLogs
+	itemFloor   = itemThrough + 1
+	// itemStep is how far a fill's version lies above the one that its miss saw.
+	itemStep = itemFloor + 1
+	// itemWrite is the time of a fill's write, unless that is what its miss saw.
+	// The random part follows, in eight bytes.
+	itemWrite = itemStep + 1
+
+	labelBits = 7
+	// maxTime keeps an item within a varint.
+	maxTime = 1<<56 - 1
+)
+
+// read fills in a zero history from a record's. It ignores what follows a damaged item.
+func (h *history) read(r *Record) {
+	last, hasWrite := r.Version.Time, false
+	for data := r.History; len(data) > 0; {
+		item, n := binary.Uvarint(data)
+		if n <= 0 {
+			break
+		}
+		data = data[n:]
+		label, zigzag := item%(1<<labelBits), item>>labelBits
+		number := int64(zigzag>>1) ^ -int64(zigzag&1)
+		if label == itemStep {
+			h.miss.Version = r.Version.Minus(uint64(number))
+			continue
+		}
+		last = min(max(last+stamp.Time(number), 0), maxTime)
+		switch {
+		case label < itemBeaten:
+			h.own.Raise(stamp.Log(label-itemOwn), last)
+		case label < itemSeen:
+			h.beaten.Raise(stamp.Log(label-itemBeaten), last)
+		case label < itemThrough:
+			h.miss.Seen.Raise(stamp.Log(label-itemSeen), last)
+		case label == itemThrough:
+			h.miss.Through = last
+		case label == itemFloor:
+			h.miss.Floor = last
+		case label == itemWrite && len(data) >= 8:
+			h.write, hasWrite = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, true
+			data = data[8:]
+		}
+	}
+	switch {
+	case r.Flags&Filled == 0:
+		h.write = r.Version
+	case !hasWrite && !h.own.Empty():
+		h.write = h.miss.Version
+	}
+}
+
+func historyOf(r *Record) *history {
+	h := new(history)
+	h.read(r)
+	return h
+}
+
+// appendTo encodes h as the history of r.
+func (h *history) appendTo(dst []byte, r *Record) []byte {
+	w := historyWriter{dst, r.Version.Time}
+	w.dots(itemOwn, &h.own)
+	w.dots(itemBeaten, &h.beaten)
+	if r.Flags&Filled == 0 {
+		return w.data
+	}
+	w.dots(itemSeen, &h.miss.Seen)
+	w.time(itemThrough, h.miss.Through)
+	w.time(itemFloor, h.miss.Floor)
+	w.number(itemStep, int64((r.Version.Rand-h.miss.Version.Rand)%maxFillStep))
+	if !h.own.Empty() && h.write != h.miss.Version {
+		w.time(itemWrite, h.write.Time)
+		return binary.LittleEndian.AppendUint64(w.data, h.write.Rand)
+	}
+	return w.data
+}
+
+type historyWriter struct {
+	data []byte
+	last stamp.Time
+}
+
+func (w *historyWriter) number(label uint64, n int64) {
+	w.data = binary.AppendUvarint(w.data, uint64(n<<1^n>>63)<<labelBits|label)
+}
+
+func (w *historyWriter) time(label uint64, t stamp.Time) {
+	t = min(max(t, 0), maxTime)
+	w.number(label, int64(t-w.last))
+	w.last = t
+}
+
+func (w *historyWriter) dots(first uint64, d *stamp.Dots) {
+	for log, t := range d.All() {
+		w.time(first+uint64(log), t)
+	}
+}
+
+// addWrites makes h cover the writes of o too.
+func (h *history) addWrites(o *history) {
+	h.beaten.Merge(&o.beaten)
+	switch {
+	case h.write == o.write:
+		h.own.Merge(&o.own)
+	case h.write.Less(o.write):
+		h.beaten.Merge(&h.own)
+		h.write, h.own = o.write, o.own
+	default:
+		h.beaten.Merge(&o.own)
+	}
+}
+
+// forget drops the dots from before a time that is below every fill's Floor.
+func (h *history) forget(before stamp.Time) {
+	h.own.DropBefore(before)
+	h.beaten.DropBefore(before)
+}
+
+// history returns what the entry adds to its key's. One that was made from a
+// settled record, or that repeats an earlier entry, brings its original dots.
+func (e *Entry) history() *history {
+	h := new(history)
+	h.readEntry(e)
+	return h
+}
+
+func (h *history) readEntry(e *Entry) {
+	h.read(&e.Record)
+	if e.hasOwnDot() {
+		h.own.Raise(e.log(), e.From)
+	}
+}
+
+func (e *Entry) hasOwnDot() bool {
+	return e.Flags&Filled == 0 && len(e.History) == 0 && e.Coordinator != 0
+}
+
+func (e *Entry) log() stamp.Log { return stamp.LogOf(e.Origin, int(e.Coordinator-1)) }
+
+// Original returns the entry's record with its dot in its history, for an entry
+// that repeats it. A repeat is then no rival to a fill whose miss saw the original.
+func (e *Entry) Original() Record {
+	r := e.Record
+	r.History = e.history().appendTo(nil, &r)
+	return r
+}
+
+// LastTouched returns the latest time in a record's version and history.
+func LastTouched(r *Record) stamp.Time {
+	h := historyOf(r)
+	return max(r.Version.Time, h.own.Max(), h.beaten.Max(), h.miss.Through)
+}

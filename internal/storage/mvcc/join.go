@@ -1,0 +1,85 @@
+package mvcc
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// joiner combines two records of one key. The higher version wins, and of two
+// equal ones a tombstone. The result has the histories of both.
+type joiner struct {
+	// forgotten is at or below the Floor of every fill that can still arrive.
+	forgotten stamp.Time
+	buffer    [table.MaxHistoryBytes]byte
+}
+
+// join returns the record that stands for old and r, whose history h it uses up,
+// and whether r added anything. A zero old stands for none. The result's History is
+// good until the next call.
+func (j *joiner) join(old, r *Record, h *history) (top Record, added bool) {
+	before := historyOf(old)
+	before.forget(j.forgotten)
+	top = *r
+	if r.Version.Less(old.Version) || r.Version == old.Version && old.Flags&Dead != 0 {
+		top, h.miss = *old, before.miss
+	}
+	h.addWrites(before)
+	if top.Flags == Filled && h.miss.overlooks(h) {
+		top = Tombstone(&top, 0)
+	}
+	h.forget(j.forgotten)
+	top.History = h.appendTo(j.buffer[:0], &top)
+	return top, top.Version != old.Version || top.Flags != old.Flags || h.own != before.own || h.beaten != before.beaten
+}
+
+// Tombstone returns r without its value, which ended at the given time.
+func Tombstone(r *Record, ended stamp.Time) Record {
+	return Record{Version: r.Version, Expires: ended, Flags: r.Flags | Dead, History: r.History}
+}
+
+// put joins r, whose history is h, with the key's settled record.
+func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
+	old, had := s.settled.Get(hash, key)
+	joined, added := s.joiner.join(&old, r, h)
+	if had && !added {
+		return
+	}
+	if joined.Flags == Dead|Filled {
+		// A fill's version is old, and its tombstone must outlast lower fills.
+		joined.Expires = max(joined.Expires, s.Horizon.Max())
+	}
+	if had {
+		s.tally(key, &old, -1)
+	}
+	s.tally(key, &joined, 1)
+	s.settled.Put(hash, key, joined)
+}
+
+// Put takes a version that has settled elsewhere. Horizon must cover it.
+func (s *Store) Put(key []byte, r Record) { s.put(keyspace.Hash(key), key, &r, historyOf(&r)) }
+
+// Lacks reports whether a record would change what has settled for its key.
+func (s *Store) Lacks(key []byte, r *Record) bool { return s.lacks(key, r, historyOf(r)) }
+
+// LacksEntry is Lacks for an entry.
+func (s *Store) LacksEntry(e *Entry) bool { return s.lacks(e.Key, &e.Record, e.history()) }
+
+func (s *Store) lacks(key []byte, r *Record, h *history) bool {
+	old, had := s.settled.Get(keyspace.Hash(key), key)
+	_, added := s.joiner.join(&old, r, h)
+	return added || !had
+}
+
+// Replaced reports whether others can do without e, since a settled version beats
+// it. Of the writes that lost, they need each log's last, to judge fills by.
+func (s *Store) Replaced(e *Entry) bool {
+	record, ok := s.settled.Get(e.Hash, e.Key)
+	if !ok || !e.Version.Less(record.Version) {
+		return false
+	}
+	if e.lane().kind == fillLane {
+		return true
+	}
+	return e.hasOwnDot() && historyOf(&record).beaten.At(e.log()) > e.From
+}
