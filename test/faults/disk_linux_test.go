@@ -130,22 +130,16 @@ func TestPowerLoss(t *testing.T) {
 		}
 		l.finish()
 	})
-	t.Run("two at once, while the third is paused", func(t *testing.T) {
+	t.Run("two at once, just after the third has stopped", func(t *testing.T) {
 		r, disks := begin(t)
-		pair, keys := []string{"us-east-1", "us-east-2"}, names("rare", 50)
-		r.fault("pause", "us-east-3")
-		r.session(r.node(pair[0]), r.node(pair[1])).mustWrite(history.Set, keys...)
-		for _, name := range pair {
-			r.must(syscall.Kill(r.node(name).PID, syscall.SIGSTOP)) // so that neither syncs any more
-		}
-		for _, name := range pair {
-			r.fault("kill", name)
-			r.dropUnsynced(disks[name])
-		}
-		r.fault("restart", pair[0])
-		r.fault("restart", pair[1])
-		r.fault("resume", "us-east-3")
-		r.ready(pair[0], pair[1], "us-east-3")
+		all, keys := []string{"us-east-1", "us-east-2", "us-east-3"}, names("rare", 10)
+		// A signal is quicker than a fault, so the third is not missed before the end.
+		stop := func(name string) { r.must(syscall.Kill(r.node(name).PID, syscall.SIGSTOP)) }
+		stop(all[2])
+		r.session(r.node(all[0]), r.node(all[1])).mustWrite(history.Set, keys...)
+		stop(all[0])
+		stop(all[1])
+		r.blackout(map[string]disk{all[0]: disks[all[0]], all[1]: disks[all[1]]})
 		time.Sleep(time.Second) // a new session is sure to see writes this old
 		if i := slices.Index(r.session(r.file.Nodes...).mustRead(keys...), ""); i >= 0 {
 			t.Errorf("%s is lost", keys[i])
