@@ -99,13 +99,15 @@ func (c *conn) serve(full bool) {
 	} else {
 		_ = c.sock.Serve(c.handle) // however input ends, its replies are still owed
 	}
+	patience := stallAfter
 	if c.unparsed.evicted.Load() && c.ending == nil {
+		patience = 0 // thousands may go at once, and it is their memory that is wanted
 		c.fail(c.server.unparsed.refusal().Error())
 		c.submit()
 	}
 	_ = c.holdInput(0) // never too much
 	c.await(func() bool { return c.unfinished() == 0 })
-	c.sock.Finish(stallAfter)
+	c.sock.Finish(patience)
 	c.countUnread(0)
 	if c.meter != nil {
 		c.meter.Close()

@@ -51,6 +51,9 @@ func (c *Conn) Serve(handle Handler) (err error) {
 	defer func() {
 		c.reading.Lock()
 		defer c.reading.Unlock()
+		if c.in != nil {
+			c.in.Free()
+		}
 		c.handle, c.in, c.parked = nil, nil, nil
 	}()
 	if c.sys == nil {
@@ -145,7 +148,12 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 	if c.stopped.Load() {
 		return ErrStopped
 	}
-	if c.in == nil && c.large {
+	if c.large && c.in != nil && cap(c.in.B) < bufferBytes {
+		small := c.in
+		c.in = NewBuffer()
+		c.in.B = append(c.in.B, small.B...)
+		small.Free()
+	} else if c.in == nil && c.large {
 		c.in = NewBuffer()
 	} else if c.in == nil {
 		c.in = smallBuffers.Get().(*Buffer)
@@ -168,6 +176,7 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 		c.large = c.large || len(b) >= smallBytes
 		used, handleErr := handle(b)
 		if handleErr != nil {
+			c.in = nil // the Handler may have given up on work that points into it
 			return handleErr
 		}
 		if used > 0 {
