@@ -79,7 +79,7 @@ var (
 func newConn(s *Server, raw net.Conn, id int64) *conn {
 	c := &conn{
 		server: s, sock: socket.New(raw), id: id, addr: raw.RemoteAddr().String(), wake: make(chan struct{}, 1),
-		version: resp.V2, window: firstWindow, windowCap: firstWindow, room: firstWindow,
+		version: resp.V2, window: firstWindow, windowCap: maxWindow, room: firstWindow,
 	}
 	c.authenticated.Store(s.cfg.CheckPassword == nil)
 	return c

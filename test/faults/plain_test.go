@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
@@ -145,6 +146,23 @@ func TestDeadShardFailsOnlyItsOwnGets(t *testing.T) {
 		}
 		return true
 	})
+}
+
+// No read of a pipeline waits for an earlier one's refusal before its own time begins.
+func TestPipelinedReadsAreRefusedTogether(t *testing.T) {
+	r := start(t, 1, 3)
+	n := r.file.Nodes[0]
+	r.fault("cut", n.Name)
+	time.Sleep(10 * time.Millisecond) // so that the token is ahead of all that the node has heard
+	token := r.say(r.connect(r.file.Nodes[1]), "WP.SET fare 455 new ID *")[1:]
+	c, commands := r.connect(n), slices.Repeat([][]string{{"WP.GET", "fare", token}}, 500)
+	call := span{from: r.now()}
+	replies, err := pipeline(c, commands)
+	r.must(err)
+	call.to = r.now()
+	if got := outcome(replies[len(replies)-1], nil); got != "TRYAGAIN" || r.overran("the pipeline", call, readLimit) {
+		t.Errorf("the last read gave %q after %v", got, call.length())
+	}
 }
 
 func TestLostEndsAPlainConnection(t *testing.T) {
