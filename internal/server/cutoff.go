@@ -60,7 +60,7 @@ func (c *conn) plainFailure(err error) error {
 		return errReadOnly
 	case heedsHangUp:
 		c.ending = errClusterDown
-	default:
+	case heedsClusterDown:
 	}
 	return errClusterDown
 }

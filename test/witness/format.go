@@ -120,7 +120,7 @@ func (t try) span() span { return span{t.At, t.At + t.Took} }
 
 func (t try) retryable() bool {
 	word, _, _ := strings.Cut(t.Outcome, " ")
-	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY"
+	return word == silent || word == broken || word == "TRYAGAIN" || word == "CLUSTERDOWN" || word == "BUSY"
 }
 
 func (c *Call) last() try      { return c.Tries[len(c.Tries)-1] }

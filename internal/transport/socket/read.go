@@ -148,18 +148,7 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 	if c.stopped.Load() {
 		return ErrStopped
 	}
-	if c.large && c.in != nil && cap(c.in.B) < bufferBytes {
-		small := c.in
-		c.in = NewBuffer()
-		c.in.B = append(c.in.B, small.B...)
-		small.Free()
-	} else if c.in == nil && c.large {
-		c.in = NewBuffer()
-	} else if c.in == nil {
-		c.in = smallBuffers.Get().(*Buffer)
-	}
-	b := append(c.in.B, c.parked...)
-	c.parked = nil
+	b := c.takeBuffer()
 	if len(b) > cap(b)/4*3 {
 		b = slices.Grow(b, max(len(b), bufferBytes))
 	}
@@ -188,6 +177,24 @@ func (c *Conn) readOnce(read func([]byte) (int, error), handle Handler) error {
 		c.in = nil
 	}
 	return err
+}
+
+// takeBuffer sets c.in to a buffer of the right kind, and returns the unused input in it.
+func (c *Conn) takeBuffer() []byte {
+	switch {
+	case c.in == nil && c.large:
+		c.in = NewBuffer()
+	case c.in == nil:
+		c.in = smallBuffers.Get().(*Buffer)
+	case c.large && cap(c.in.B) < bufferBytes:
+		small := c.in
+		c.in = NewBuffer()
+		c.in.B = append(c.in.B, small.B...)
+		small.Free()
+	}
+	c.in.B = append(c.in.B, c.parked...)
+	c.parked = nil
+	return c.in.B
 }
 
 func (c *Conn) readFD(p []byte) (int, error) {

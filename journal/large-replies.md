@@ -1,0 +1,38 @@
+# Large replies and half-sent commands
+
+## The problem
+
+A connection's window followed the size of its *last* replies. After small ones, pipelined reads of 60 values of 1 MiB all ran at once, and a node with a limit of 256 MiB grew to gigabytes. One such read alone was copied several times under the node's lock and through one link, so it missed its 100 ms on an idle cluster and held up every other call.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Reserve the most that a read could take | That is 64 MiB for any read of 16 keys. |
+| Ask for sizes, reserve, and read again with a longer deadline | Bounds memory, but 60 MiB still pass the lock and the link in one piece. It is kept as the last resort. |
+| Stream values to the client as they come | A failure halfway cannot be reported in RESP. |
+| **Choose versions, reserve, and fetch by version in pieces** | Chosen. The snapshot is decided by a small read, to which the 100 ms apply. |
+
+A version stays readable for about 60 ms after it is replaced. If a piece comes too late the read starts over, and the third attempt takes everything at once, so a busy writer cannot starve it. Values over 64 KiB cost one more round trip, and on an ordered connection their reads go one at a time. `EXISTS`, `STRLEN` and `TTL` now move no values at all.
+
+Only the reply at the head of a connection's line may claim memory. Otherwise a later one could hold the room that an earlier one waits for, and never be sent.
+
+Handing the fetched values to the socket without a copy was rejected: the socket returns buffers to a pool, which would fill with megabyte buffers that nobody takes.
+
+With a limit of 256 MiB and 60 MiB stored, on a shared 32-core machine, 40 pipelined reads of 60 MiB took the node from 161 to 278 MiB resident. Another client's slowest read was 25 ms.
+
+## Half-sent commands
+
+Those under 64 KiB were exempt from the budget, and one byte could hold a buffer of 64 KiB. A command that has begun cannot be pushed back, since it keeps its bytes until it ends. Refusing newcomers would let idle connections lock everyone out for 30 s, so the longest silent go first.
+
+| step, with 10,000 connections that each send 5 to 150 KiB | another client's slowest read |
+| --- | --- |
+| close the longest silent | 117 to 305 ms; the collector ran without pause at its soft limit |
+| also take and return their buffers through the pool | at least 82 ms, and the collector as before |
+| also close them without lingering | no read over 32 ms, with 12 collections in place of 50 |
+
+We blamed the buffers. The cause was that each closed connection lingered for a second with two goroutines, to be sure that its error arrived.
+
+A first version let the first 4 KiB of any large command push out an older one. Small commands now have 4 MiB of their own.
