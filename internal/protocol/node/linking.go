@@ -18,6 +18,8 @@ type linking struct {
 const (
 	maxLinkGap = 20 * ms
 	linkWithin = 2 * stamp.Second
+	// backedWithin is how long a linked node waits to hear of a replica that serves.
+	backedWithin = stamp.Second
 )
 
 func (n *Node) beginLinking() {
@@ -45,8 +47,10 @@ func (n *Node) tickLinking() {
 // Linked reports whether the node has called every other of its region.
 func (n *Node) Linked() bool { return len(n.unlinked) == 0 }
 
-// CanServe reports whether a starting node has come far enough to take clients: it
-// is linked, knows the time, and has a replica to answer them or a peer that has.
+// CanServe reports whether a starting node should take clients. It is linked, knows
+// the time, and has a replica to answer them or a peer that has; or it has waited so
+// long for that that its region must be out of reach, and clients should be told.
 func (n *Node) CanServe() bool {
-	return n.Linked() && n.clock.Agreed() && (n.serving() || n.env.Mono-n.servingAt < inTouch)
+	backed := n.clock.Agreed() && (n.serving() || n.env.Mono-n.servingAt < inTouch)
+	return n.Linked() && (backed || n.env.Mono-n.linkAt > backedWithin)
 }

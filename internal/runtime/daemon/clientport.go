@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// explainAfter is how long a starting node waits for its cluster before it takes
+// explainAfter is how long a starting node waits to join its cluster before it takes
 // clients anyway, if only to tell them why it cannot serve.
 const explainAfter = 5 * time.Second
 

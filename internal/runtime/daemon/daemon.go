@@ -147,11 +147,8 @@ func (d *daemon) run(ctx context.Context) error {
 	parts.Go(func() error { return members.Run(ctx, h) })
 	select {
 	case <-h.CanServe():
-	case <-time.After(explainAfter):
-	case <-ctx.Done():
-	}
-	if ctx.Err() == nil {
 		d.takeClients()
+	case <-ctx.Done():
 	}
 	<-ctx.Done()
 	d.log.Info("stopping", "cause", context.Cause(ctx))
