@@ -144,3 +144,20 @@ func TestAWriteThatHasExpiredOnArrivalGetsBADID(t *testing.T) {
 		w.expect(nil, w.ask(w.issue(op, 0, m, newSession(), nil)))
 	})
 }
+
+// An entry whose acknowledgement the disk lacks is stamped above the ceiling, which
+// leads the clock. No session may take that on.
+func TestEntriesRecoveredAfterALossOfPowerPutNoTokenAhead(t *testing.T) {
+	direct(t, Chaos, []int{3}, func(p *plan) { p.syncAlways, p.syncTime, p.shards = true, 200, 2 }, func(w *world) {
+		for range 5 {
+			w.runFor(w.between(0, second))
+			victim := w.machines[1]
+			w.set(w.machines[0], 0, newSession())
+			victim.cutPower(0)
+			victim.start()
+			w.awaitReady()
+			read := w.askWithin(promptly, &call{m: victim, keys: []int{0}, session: newSession(), op: node.Op{Plain: true}})
+			w.askWithin(promptly, &call{m: w.machines[0], keys: []int{1}, session: read})
+		}
+	})
+}

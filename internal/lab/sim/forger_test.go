@@ -28,11 +28,15 @@ func (w *world) askWithin(limit stamp.Time, c *call) session {
 }
 
 // expectUnharmed has a session hop through region 0, and read and write every shard.
-func (w *world) expectUnharmed() session {
+// Its plain reads may take up to plainWithin.
+func (w *world) expectUnharmed(plainWithin stamp.Time) session {
 	s := newSession()
 	for i := range 8 {
 		m, key := pick(w.dice, w.regions[0]...), i%len(w.keys)
-		s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s, op: node.Op{Plain: i < 4}})
+		if i < 4 {
+			s = w.askWithin(plainWithin, &call{m: m, keys: []int{key}, session: s, op: node.Op{Plain: true}})
+		}
+		s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s})
 		if i%2 == 1 {
 			s = w.askWithin(promptly, w.issue(node.Op{Kind: node.Set}, key, pick(w.dice, w.regions[0]...), s, nil))
 		}
@@ -78,9 +82,15 @@ func (f *forgery) play(w *world) {
 		}
 		w.send(c, 0)
 	}
+	// A plain read must show a write whose dependencies have just arrived, and waits
+	// for the regional cut to pass them. It does so for any session that has moved.
+	plainWithin := promptly
+	if f.write && !f.cutOff && f.region%stamp.MaxRegions == 1 {
+		plainWithin += 50 * ms
+	}
 	for range 4 {
 		w.runFor(w.between(0, 60*ms))
-		if s := w.expectUnharmed(); !f.cutOff {
+		if s := w.expectUnharmed(plainWithin); !f.cutOff {
 			w.runFor(w.wan[0][1])
 			w.askWithin(2*promptly, &call{m: w.regions[1][0], keys: []int{0, 1}, session: s})
 		}
@@ -102,6 +112,7 @@ func FuzzForgedTokens(f *testing.F) {
 		{write: true, recent: 290_000},
 		{write: true, now: 299_900},
 		{write: true, id: 249_000},
+		{seed: 22, write: true, visited: 79, region: 1, recent: 104}, // a time that is about to arrive
 	} {
 		f.Add(c.seed, c.cutOff, c.write, c.visited, c.region, c.now, c.cut, c.recent, c.id)
 	}

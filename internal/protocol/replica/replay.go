@@ -21,6 +21,9 @@ type replaying struct {
 	}
 	// batch counts the entries that it has admitted since it last settled early.
 	batch int
+	// stagedUntil covers the stamps that recoverStaged may have given, in this run or
+	// the last. They lead the clock, so the replica waits before readers take them on.
+	stagedUntil stamp.Time
 }
 
 // Foresee takes a Meta or a Cleared that Replay will be given later. A horizon

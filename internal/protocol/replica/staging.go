@@ -103,6 +103,9 @@ func (s *Replica) storeStaged() {
 // have acknowledged them, so it stores them, above all that it can have closed. Any
 // other cannot know that their sender was not fenced.
 func (s *Replica) recoverStaged(complete bool) {
+	if s.env.Syncs.Always {
+		s.stagedUntil = s.ceiling
+	}
 	for _, j := range s.others() {
 		q, _ := s.stagedFrom(j)
 		run := q.takeFirst(len(q.entries))

@@ -30,7 +30,7 @@ func (s *Replica) prepareTaking(a, b *answer) {
 		// Shards split between the two peers, and swap if one does not deliver.
 		s.follow([]*answer{a, b}[(int(s.shard)+int((s.env.Mono-s.since)/stepTimeout))%2].node)
 	}
-	if !s.caughtUp && !s.holds(&a.Marks) && !s.holds(&b.Marks) || s.source != 0 {
+	if !s.caughtUp && !s.holds(&a.Marks) && !s.holds(&b.Marks) || s.source != 0 || s.env.Now <= s.stagedUntil {
 		return
 	}
 	s.doubt(a)
