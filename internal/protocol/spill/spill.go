@@ -67,13 +67,19 @@ func (s *Store) Has(e *mvcc.Entry) bool {
 		if depth == hasDepth || h.peak.Less(e.Version) {
 			break
 		}
-		held := q.entry(at, h)
-		if held.Version == e.Version && held.From <= e.From && e.Deps.Covers(&held.Deps) && bytes.Equal(held.Key, e.Key) {
+		if held := q.entry(at, h); sameWrite(held, e) && e.Deps.Covers(&held.Deps) {
 			return true
 		}
 		depth++
 	}
 	return false
+}
+
+// sameWrite reports whether two entries of one origin are alike in all that a fill
+// is judged by. A write that was sent twice has one version, and two stamps.
+func sameWrite(a, b *mvcc.Entry) bool {
+	return a.Version == b.Version && a.From == b.From && a.Coordinator == b.Coordinator &&
+		bytes.Equal(a.History, b.History) && bytes.Equal(a.Key, b.Key)
 }
 
 // MayShow reports whether a view could admit any entry.
