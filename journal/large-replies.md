@@ -29,7 +29,7 @@ Those under 64 KiB were exempt from the budget, and one byte could hold a buffer
 
 | step, with 10,000 connections that each send 5 to 150 KiB | another client's slowest read |
 | --- | --- |
-| close the longest silent | 117 to 305 ms; the collector ran without pause at its soft limit |
+| close the longest silent | 153 ms; the collector ran without pause at its soft limit |
 | also take and return their buffers through the pool | at least 82 ms, and the collector as before |
 | also close them without lingering | no read over 32 ms, with 12 collections in place of 50 |
 
