@@ -248,9 +248,6 @@ func (w *world) check(c *call, owed oracle.Set) {
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
 		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session),
 	}
-	if w.lostRegion != 0 && w.now >= w.sealedAt {
-		read.Destroyed = w.atRisk
-	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)
 	}

@@ -57,15 +57,14 @@ type promises struct {
 	// squeezed says that some node has been short of memory.
 	squeezed bool
 	// lostRegion has a bit for the region, if any, that died with its last writes.
-	// Retired says that a region has left the map, and sealedAt is when the others
-	// had stopped waiting for its writes.
-	lostRegion uint8
-	retired    bool
-	sealedAt   stamp.Time
+	// Retired says that a region has left the map, and forgetful that the others
+	// may by then have forgotten how far they had its writes.
+	lostRegion         uint8
+	retired, forgetful bool
 }
 
 func newPromises() promises {
-	return promises{offset: epoch, cutAt: stamp.Never, rebuiltFrom: stamp.Never, rebuiltBy: stamp.Never, sealedAt: stamp.Never}
+	return promises{offset: epoch, cutAt: stamp.Never, rebuiltFrom: stamp.Never, rebuiltBy: stamp.Never}
 }
 
 func (w *world) observeClock(m *machine) {
@@ -134,9 +133,8 @@ func (w *world) owed(c *call) (owed oracle.Set) {
 
 // excused returns the writes of a session's past that it may fail to see.
 func (w *world) excused(s *session) oracle.Set {
-	if w.now >= w.sealedAt {
-		// What depends on a lost write shows from now on.
-		return w.atRisk.Without(s.past.Writes)
+	if w.forgetful {
+		return w.atRisk
 	}
 	if s.began < w.rebuiltFrom || w.lostRegion != 0 {
 		return oracle.Set{}
@@ -189,7 +187,7 @@ func (w *world) judgeRefusal(c *call) {
 	switch err := c.op.Err; {
 	case errors.Is(err, node.ErrLost):
 		w.count("refused: LOST")
-		if w.lostRegion != 0 && c.session.began < w.sealedAt {
+		if w.mayBeCutShort(c.session.visited) {
 			return
 		}
 		if w.doomed == 0 || min(c.session.began, c.start) > w.rebuiltBy+convergeWithin {

@@ -1,9 +1,15 @@
 package sim
 
-import "github.com/waypoint-cache/waypoint/internal/protocol/topology"
+import (
+	"slices"
 
-// sealWithin is how long after a region is retired its last writes may stay hidden.
-const sealWithin = 10*second + 100*ms
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// sealWithin is how long sound survivors may take to end a retired region's history.
+const sealWithin = 5 * second
 
 // stopLastRegion ends the region's nodes for good.
 func (w *world) stopLastRegion() {
@@ -19,9 +25,18 @@ func (w *world) loseRegion() {
 		return
 	}
 	w.strike("region lost")
-	w.lostRegion = 1 << (len(w.regions) - 1)
+	last := len(w.regions) - 1
+	w.lostRegion = 1 << last
+	span := w.faultSpan()
+	if w.percent(50) {
+		// It serves on unheard, so that sessions bring its last writes' times along.
+		others := w.machines[:w.regions[last][0].index]
+		w.cutPipes(stamp.Never/2, pipesBetween(w.regions[last], others)...)
+		w.undoAfter(span, w.retire)
+		return
+	}
 	w.stopLastRegion()
-	w.undoAfter(w.faultSpan(), w.retire)
+	w.undoAfter(span, w.retire)
 }
 
 // retire takes the last region out of the map.
@@ -29,40 +44,81 @@ func (w *world) retire() {
 	w.strike("region retired")
 	w.stopLastRegion()
 	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired = true })
-	w.retired = true
+	w.retired, w.forgetful = true, w.allRestarted()
 }
 
-// awaitSeal waits until a retired region's last writes have spread, if there is
-// one, and leaves it out of the checks that follow.
+// retireCleanly is the operator's command for a region that runs. Its clients read
+// there for as long as they can, and none of them may get LOST afterwards.
+func (w *world) retireCleanly() {
+	last := len(w.regions) - 1
+	w.awaitSpread(w.now + convergeWithin)
+	for _, c := range w.users {
+		read := &call{m: pick(w.dice, w.regions[last]...), keys: w.Perm(len(w.keys)), session: c.session}
+		w.finalCall(read)
+		c.session = read.session
+	}
+	w.edit(last, func(region *topology.Region) { region.Closed = true })
+	w.runUntil(w.now+recoverWithin, func() bool {
+		return !slices.ContainsFunc(w.regions[last], func(m *machine) bool { return !m.node.Status().Closed })
+	})
+	w.runFor(second)
+	w.awaitSpread(w.now + convergeWithin)
+	w.retire()
+}
+
+// awaitSeal waits until the history of a retired region has ended, if there is one,
+// and leaves that region out of the checks that follow.
 func (w *world) awaitSeal() bool {
 	if !w.retired {
 		return false
 	}
-	w.runFor(sealWithin)
 	last := len(w.regions) - 1
-	w.machines, w.regions, w.sealedAt = w.machines[:w.regions[last][0].index], w.regions[:last], w.now
-	// Nodes that start again must know of the seal at once.
+	survivors := w.machines[:w.regions[last][0].index]
+	if !w.runUntil(w.now+sealWithin, func() bool { return !slices.ContainsFunc(survivors, (*machine).awaitsSeal) }) {
+		w.failf("not sealed: some node has no final time, or keeps writes unsettled, after %v", sealWithin.Duration())
+	}
+	w.runFor(second) // clients' retries may yet choose a node of the retired region
+	for _, wr := range w.writes {
+		if w.mayBeCutShort(wr.visited) {
+			w.atRisk.Add(wr.number)
+		}
+	}
+	w.machines, w.regions = survivors, w.regions[:last]
+	// Nodes that start again must come back to the same final time.
 	if w.percent(50) {
-		w.runFor(second)
 		for _, m := range pick(w.dice, w.machines, []*machine{pick(w.dice, w.machines...)}) {
 			m.stop(20 * ms)
 			w.after(w.spread(ms, 100*ms), m.start)
 		}
 		w.awaitReady()
 	}
-	for _, wr := range w.writes {
-		if wr.visited&w.lostRegion != 0 && !w.ackedOutside(last, wr) {
-			w.atRisk.Add(wr.number)
-		}
-	}
 	return true
 }
 
-func (w *world) ackedOutside(region int, wr *write) bool {
-	for r := range w.acked {
-		if r != region && w.acked[r].Has(wr.number) {
-			return true
+func (m *machine) awaitsSeal() bool {
+	status := m.node.Status()
+	return status.Sealed == 0 || slices.ContainsFunc(status.Replicas, func(s node.ReplicaStatus) bool { return s.Unsettled > 0 })
+}
+
+// mayBeCutShort reports whether a session that has used these regions may be past a
+// lost region's final time. One that never went there is only if the survivors
+// restarted before they had journalled what the cut had shown it.
+func (w *world) mayBeCutShort(visited uint8) bool {
+	return visited&w.lostRegion != 0 || w.lostRegion != 0 && w.forgetful
+}
+
+// allRestarted reports whether each surviving region has restarted a group's worth of nodes.
+func (w *world) allRestarted() bool {
+	for _, machines := range w.regions[:len(w.regions)-1] {
+		restarted := 0
+		for _, m := range machines {
+			if m.boots > 1 || m.node == nil {
+				restarted++
+			}
+		}
+		if restarted < topology.Replicas {
+			return false
 		}
 	}
-	return false
+	return true
 }

@@ -114,8 +114,7 @@ func (w *world) run(script func()) (result Result) {
 	script()
 	w.finish()
 	if w.retires && !w.gone {
-		w.awaitSpread(w.now + convergeWithin)
-		w.retire()
+		w.retireCleanly()
 		w.finish()
 	}
 	for _, m := range w.machines {

@@ -40,7 +40,7 @@ func (n *Node) Admit(t *token.Token) error {
 	case t.Cluster == 0:
 		t.Cluster, t.Era = n.env.Map.Cluster, n.env.Era
 	}
-	return nil
+	return n.checkRetirement(t)
 }
 
 // whyAhead refuses a token that is ahead of the clock. After a disaster it may
@@ -102,7 +102,7 @@ func (n *Node) namesUnknownRegion(past *stamp.Vector) bool {
 func (n *Node) withinCut(past *stamp.Vector) bool {
 	for r, at := range past {
 		region := stamp.Region(r)
-		if at > n.env.Cut[r] && region != n.home && n.env.Sealed&(1<<r) == 0 && at > n.horizon(region) {
+		if at > n.env.Cut[r] && region != n.home && at > n.horizon(region) {
 			return false
 		}
 	}

@@ -41,7 +41,7 @@ func (n *Node) hearEra(m *wire.Ping) {
 }
 
 // announceNews spreads a new era at once, since sessions that begin in the old
-// one get LOST, and a seal ahead of any horizon that it has lifted.
+// one get LOST, and a new seal too.
 func (n *Node) announceNews() {
 	if (n.toldEra != n.env.Era || n.toldSealed != n.env.Sealed) && n.clock.Agreed() {
 		n.announce()

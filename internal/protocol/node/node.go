@@ -78,8 +78,8 @@ type Node struct {
 	// strain is how late ticks have come lately.
 	strain stamp.Time
 	// busyAt is when the node last had a client's work in hand.
-	busyAt    stamp.Time
-	retiredAt [stamp.MaxRegions]stamp.Time
+	busyAt  stamp.Time
+	endings endings
 
 	pings
 	outbox
@@ -187,12 +187,7 @@ func (n *Node) SetMap(m *topology.Map) {
 			n.replicas = slices.DeleteFunc(n.replicas, func(other *replica.Replica) bool { return other == s })
 		}
 	}
-	for r, region := range m.Regions {
-		if region != nil && region.Retired && n.retiredAt[r] == 0 && stamp.Region(r) != n.home {
-			n.retiredAt[r] = n.env.Mono
-			n.env.Retired |= 1 << r
-		}
-	}
+	n.noteRetired(m)
 	n.shareLogBytes()
 	n.reroute()
 	n.proceed()
@@ -201,6 +196,9 @@ func (n *Node) SetMap(m *topology.Map) {
 // Receive handles a batch of frames, which it does not keep. After an error
 // the caller drops the connection.
 func (n *Node) Receive(from topology.NodeID, frames []byte) error {
+	if n.fenced(from) {
+		return nil
+	}
 	p := n.peer(from)
 	n.hear(p)
 	defer n.proceed()
@@ -221,6 +219,8 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 			n.onPing(from, m)
 		case *wire.Reach:
 			n.onReach(p, m)
+		case *wire.Drained:
+			n.onDrained(shard, m)
 		case *wire.Cut:
 			n.onCut(from, m)
 		default:
@@ -237,7 +237,7 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Request) {
 	n.busyAt = n.env.Mono
 	n.pacing.served++
-	if s := n.replicaOf[shard]; s != nil {
+	if s := n.replicaOf[shard]; s != nil && !n.closed() {
 		s.Serve(from, req)
 	} else {
 		n.env.Out.Reply(from, &wire.Reply{ID: req.ID, Outcome: wire.Elsewhere})

@@ -78,7 +78,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		return
 	}
 	n.hearEra(m)
-	n.env.Seal(m.Sealed)
+	n.env.Seal(&m.Seals)
 	if from.Region() == n.home {
 		n.hearMap(from, m.MapVersion)
 		if m.Serving {
@@ -98,7 +98,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 func (n *Node) pong(sent uint64) *wire.Ping {
 	return &wire.Ping{
 		Sent: sent, Report: n.clock.Report(),
-		Era: n.env.Era, Sealed: n.env.Sealed, Serving: n.serving(), MapVersion: n.mapVersion(),
+		Era: n.env.Era, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(),
 	}
 }
 

@@ -12,7 +12,11 @@ type Status struct {
 	// Ready is true once the node is linked, its clock is agreed and every replica held is serving.
 	Ready bool `json:"ready"`
 	// Cut is the regional cut: other regions' writes are visible up to it.
-	Cut      stamp.Vector    `json:"cut"`
+	Cut stamp.Vector `json:"cut"`
+	// Sealed has a bit for each retired region whose final time is agreed. Closed says
+	// that the node's own is about to be retired, and takes no more calls.
+	Sealed   uint8           `json:"sealed,omitempty"`
+	Closed   bool            `json:"closed,omitempty"`
 	Replicas []ReplicaStatus `json:"seats"`
 	// MemoryBytes is what counts against the limit, LogBytes among it.
 	MemoryBytes int64 `json:"memory_bytes"`
@@ -34,6 +38,7 @@ type Counters = replica.Counters
 func (n *Node) Status() Status {
 	status := Status{
 		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Full: n.env.Full, Counters: n.env.Counters,
+		Sealed: n.env.Sealed, Closed: n.closed(),
 		Ready: n.clock.Agreed() && n.Linked() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
 	}
 	for _, s := range n.replicas {

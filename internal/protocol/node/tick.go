@@ -8,8 +8,6 @@ import (
 const (
 	// linger is how long a node keeps its quick heartbeat after its last work.
 	linger = 150 * ms
-	// sealAfter is how long a retired region's last writes get to be relayed.
-	sealAfter = 10 * stamp.Second
 )
 
 func (n *Node) busy() bool {
@@ -60,17 +58,13 @@ func (n *Node) Tick() {
 	}
 	n.paceCopies()
 	env.RefillCredit = replica.RefillPerTick
-	for r, at := range n.retiredAt {
-		if at != 0 && env.Mono-at > sealAfter {
-			env.Sealed |= 1 << r
-		}
-	}
 	if n.clock.Agreed() {
 		for _, s := range n.replicas {
 			s.Tick(streaming)
 		}
 		if streaming {
 			n.reportReach()
+			n.reportDrained()
 		}
 	}
 	n.tickForwarding()

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"math/bits"
-
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -36,9 +34,7 @@ func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 // floor is a view that every shard has probably reached.
 func (n *Node) floor() stamp.Vector {
 	floor := n.env.Cut
-	for sealed := n.env.Sealed; sealed != 0; sealed &= sealed - 1 {
-		floor[bits.TrailingZeros8(sealed)] = 0
-	}
+	n.env.Clamp(&floor)
 	if len(n.replicas) > 0 && n.replicas[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
 		floor[n.home] = n.replicas[0].LocalFloor()
 	} else { // with no replica to go by, allow for idle groups

@@ -110,6 +110,9 @@ func (s *Replica) setWindow() {
 	s.windowEnd = 0
 	for r := range s.remotes {
 		f := &s.origins[r].follower
+		if s.env.Mono < f.excusedTill { // even if no further report comes
+			f.excused = s.own().last - min(f.applied, s.own().last)
+		}
 		if f.still(s.env.Mono) || s.env.Mono < f.excusedTill || !s.env.Map.Live(r) {
 			continue
 		}

@@ -90,7 +90,7 @@ func (s *Replica) tickCopy() {
 			s.env.turns.giveUpOn(s.source)
 			s.source = 0
 		}
-	case s.env.CopyCredit > 0 && s.hasTurn():
+	case s.env.CopyCredit > 0 && !s.salvageMustWait() && s.hasTurn():
 		s.request.Step, s.request.Bytes = s.env.Rand.Uint64()|1, int(s.env.Tuning.CopyBytes)
 		if s.source.Region() != s.home {
 			s.request.Bytes *= farSteps
@@ -112,7 +112,7 @@ func (s *Replica) marks() (marks wire.Marks) {
 func (s *Replica) newState() *wire.State {
 	return &wire.State{
 		Marks: s.marks(), Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged,
-		Orphans: s.orphansFrom, Strays: s.allStrays(),
+		Strays: s.allStrays(),
 	}
 }
 
@@ -157,7 +157,7 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 	if s.scope != wholeCopy {
 		step = s.unsettle(m)
 	}
-	s.inheritSalvage(m)
+	s.salvageStep(m, step)
 	s.journalStep(step)
 	s.merge(step)
 	if s.request.Life == 0 {
@@ -170,8 +170,9 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 		s.tickCopy()
 		return
 	}
-	s.source, s.copied, s.arriving = 0, from, wire.Epochs{}
+	s.source, s.copied = 0, from
 	s.adopt(m)
+	s.copyEnded(&m.Marks)
 	s.saveMeta()
 	s.handOver(from)
 	s.progressed()
@@ -255,7 +256,7 @@ func (s *Replica) adopt(m *wire.State) {
 			}
 		}
 		if mark.Epoch > o.epoch {
-			s.salvage(region, &mark)
+			s.leaveEpoch(region, &mark.Loss)
 		}
 		s.setMark(region, &mark)
 	}

@@ -112,16 +112,19 @@ func (s *Replica) renewMeta() {
 	}
 }
 
-// nextMeta returns a Meta that the caller must journal.
+// nextMeta returns a Meta that the caller must journal. The seals go before it.
 func (s *Replica) nextMeta() *wire.Meta {
 	s.savedWatermark, s.journalledStable = s.watermark, s.stable
 	if !s.env.Syncs.Always {
 		s.savedStable = s.stable
 	}
+	if s.env.Sealed != 0 {
+		s.note(&s.env.Seals)
+	}
 	return &wire.Meta{
 		Identity: s.id, Ceiling: s.ceiling, Marks: s.marks(), OwnLast: s.own().last,
-		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged, Orphans: s.orphansFrom,
-		Strays: s.allStrays(), Era: s.env.Era, Sealed: s.env.Sealed,
+		Horizon: s.store.Horizon, Gap: s.gap, Stable: s.stable, Purged: s.purged,
+		Strays: s.allStrays(), Era: s.env.Era,
 	}
 }
 

@@ -32,9 +32,9 @@ type Env struct {
 	MapCurrent bool
 	// Cut is the regional cut.
 	Cut stamp.Vector
-	// Retired has a bit for each region that is gone for good, and Sealed for
-	// those whose last writes have had time to spread.
-	Retired, Sealed uint8
+	// Retired has a bit for each region that is gone for good.
+	Retired uint8
+	wire.Seals
 	// Full says that the node is too short of memory to take more values.
 	Full bool
 	// LogBytes caps each replica's logs, and CopyCredit is how many bytes of state
@@ -75,13 +75,6 @@ type Env struct {
 // for clocks that differ a little. A later time is waited for, since taking it on
 // would put every other session's stamps ahead of the clock too.
 func (e *Env) Present() stamp.Time { return e.Now + e.Tuning.Heartbeat }
-
-// Seal takes on the regions that another node, or the journal, says are sealed.
-// A horizon that has passed a region's end must meet no node that thinks otherwise.
-func (e *Env) Seal(regions uint8) {
-	e.Sealed |= regions &^ (1 << e.Self.Region())
-	e.Retired |= e.Sealed
-}
 
 // Outbox carries a replica's output. No method may call back into a replica.
 type Outbox interface {

@@ -10,10 +10,10 @@ import (
 // counterpart there, or else by repair.go.
 type feed struct {
 	// far is the counterpart's last Progress.
-	far                 wire.Progress
-	farNode             topology.NodeID
-	farAt               stamp.Time
-	wantedAt, gleanedAt stamp.Time
+	far      wire.Progress
+	farNode  topology.NodeID
+	farAt    stamp.Time
+	wantedAt stamp.Time
 	// missed is the sender of a run that did not follow what is held.
 	missed topology.NodeID
 
@@ -65,7 +65,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	s.setWindow()
 	s.farDue = true
 	s.dropLapsed()
-	s.glean()
+	s.pollRetired()
 	m := &s.env.progress
 	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full}
 	var silent uint8

@@ -24,6 +24,7 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	if miss.Version == (stamp.Version{}) {
 		miss.Version.Time = s.purgeLine()
 	}
+	miss.Version = s.aboveLosses(miss.Version)
 	miss.Through = min(view.At[s.home], s.watermark[s.home])
 	for r := range s.remotes {
 		if s.env.Sealed&(1<<r) == 0 {

@@ -49,6 +49,7 @@ const (
 // Start lets the replica act under the claim that the map gives this node. Whole
 // says that the journal provably lacks nothing.
 func (s *Replica) Start(whole bool) {
+	s.reopenReleasedSeals()
 	s.started = true
 	if s.hollow {
 		s.distrust()

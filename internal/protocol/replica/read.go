@@ -29,10 +29,8 @@ func (s *Replica) Horizon(r stamp.Region) stamp.Time { return s.store.Horizon[r]
 func (s *Replica) floor() stamp.Vector {
 	floor := s.env.Cut
 	floor[s.home] = s.LocalFloor()
-	for r := range regionsIn(s.env.Sealed) {
-		floor[r] = s.env.Now
-	}
 	floor.Merge(&s.store.Horizon)
+	s.env.Clamp(&floor)
 	return floor
 }
 
@@ -44,38 +42,11 @@ func regionsIn(mask uint8) func(yield func(stamp.Region) bool) {
 	}
 }
 
-// intactFor returns how far region r has lost no write that a session of this era
-// may depend on.
-func (s *Replica) intactFor(era stamp.Time, r stamp.Region) stamp.Time {
-	if loss := &s.origins[r].loss; era < loss.At {
-		return loss.Recovered
-	}
-	return stamp.Never
-}
-
-// lost reports whether the token may depend on a write that no longer exists.
-func (s *Replica) lost(req *wire.Request) bool {
-	for r := range regionsIn(s.lossy) {
-		if req.Cut[r] > s.intactFor(req.Era, r) {
-			return true
-		}
-	}
-	for r := range regionsIn(s.env.Sealed) {
-		if req.Cut[r] > s.furthest(r) {
-			return true
-		}
-	}
-	return false
-}
-
 // needs returns what the watermark must cover before a token's cut can be read at.
 func (s *Replica) needs(cut *stamp.Vector) stamp.Vector {
 	need := *cut
 	if s.gap.Entered(cut) {
 		need.Merge(&s.gap.High)
-		for r := range regionsIn(s.env.Sealed) {
-			need[r] = cut[r]
-		}
 	}
 	return need
 }
@@ -110,14 +81,11 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	view, now := mvcc.View{At: need}, req.Now
 	if req.Verb == wire.Snapshot {
 		view.At = req.Cut
-		for r := range regionsIn(s.env.Sealed) {
-			view.At[r] = floor[r]
-		}
 		if !view.At.Covers(&need) || !view.At.Covers(&s.store.Horizon) {
 			reply := s.newReply(req.ID, wire.Raise)
 			reply.Past = floor
 			reply.Past.Merge(&need)
-			return s.unseal(reply)
+			return reply
 		}
 	} else {
 		view.At.Merge(&floor)
@@ -147,14 +115,11 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 			return nil
 		}
 	}
-	return s.unseal(reply)
+	return reply
 }
 
 // covers reports whether the watermark has reached need, and otherwise asks for that.
 func (s *Replica) covers(need stamp.Vector) bool {
-	for r := range regionsIn(s.env.Sealed) {
-		need[r] = s.furthest(r) // the token no longer says what its session saw of r
-	}
 	if s.watermark.Covers(&need) {
 		return true
 	}
@@ -199,10 +164,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		if reply.Until = s.watermark; s.gap.Open() {
 			reply.Until = req.Cut
 		}
-		// Further on, an older session would be lost.
-		for r := range regionsIn(s.lossy) {
-			reply.Until[r] = min(reply.Until[r], s.intactFor(req.Era, r))
-		}
+		s.stopBeforeLosses(&req.Cut, &reply.Until)
 	}
 	for _, key := range req.Keys {
 		hash := req.Hash
@@ -225,7 +187,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		if req.Verb == wire.Snapshot {
 			s.store.KeepHidden(hash, key, &record, view, &reply.Until)
 		}
-		value := wire.Value{Found: mvcc.Live(&record, now)}
+		value := wire.Value{Found: mvcc.Live(&record, now) && !s.mayBeReplaced(&record, &req.Cut)}
 		if value.Found {
 			value.Bytes, value.Expires = record.Value, record.Expires
 			if s.env.Touched != nil {

@@ -21,6 +21,8 @@ type replaying struct {
 	}
 	// batch counts the entries that it has admitted since it last settled early.
 	batch int
+	// sealedByRelease is the Sealed of the last Meta; see released_seal.go.
+	sealedByRelease uint8
 	// stagedUntil covers the stamps that recoverStaged may have given, in this run or
 	// the last. They lead the clock, so the replica waits before readers take them on.
 	stagedUntil stamp.Time
@@ -70,6 +72,8 @@ func (s *Replica) Replay(m wire.Message) error {
 		s.commit(min(m.Through, s.own().last), m.Late)
 	case *wire.State:
 		s.replayState(m)
+	case *wire.Seals:
+		s.env.Seal(m)
 	case *wire.Cleared:
 		s.forget()
 	default:
@@ -92,8 +96,8 @@ func (s *Replica) replayMeta(m *wire.Meta) {
 	s.id = m.Identity
 	s.id.Earlier = slices.Clone(m.Earlier)
 	s.ceiling, s.gap, s.stable, s.purged = m.Ceiling, m.Gap, m.Stable, m.Purged
-	s.orphansFrom, s.strays, s.env.Era = m.Orphans, m.Strays, max(s.env.Era, m.Era)
-	s.env.Seal(m.Sealed)
+	s.strays, s.env.Era = m.Strays, max(s.env.Era, m.Era)
+	s.migrate(m)
 	s.store.Horizon.Merge(&m.Horizon)
 	s.settleEarly()
 	s.capLogs()

@@ -65,6 +65,7 @@ type origin struct {
 	epoch uint64
 	logs  [topology.Replicas]log
 	loss  wire.Loss
+	poll  poll
 	feed
 }
 
@@ -162,6 +163,8 @@ func (s *Replica) Receive(from topology.NodeID, m wire.Message) {
 		s.onProbe(from, m)
 	case *wire.Answer:
 		s.onAnswer(from, m)
+	case *wire.Holding:
+		s.onHolding(from, m)
 	case *wire.Copy:
 		s.holdCopy(from, m)
 	case *wire.State:
@@ -217,9 +220,7 @@ func (s *Replica) Serving() bool {
 	}
 	var short stamp.Time
 	for r := range s.watermark {
-		if s.env.Sealed&(1<<r) == 0 {
-			short |= s.watermark[r] + staleAfter - s.env.Cut[r]
-		}
+		short |= s.watermark[r] + staleAfter - s.env.Cut[r]
 	}
 	return short >= 0
 }

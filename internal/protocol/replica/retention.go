@@ -33,6 +33,11 @@ func (s *Replica) heldEverywhere() stamp.Vector {
 			held[s.home] = min(held[s.home], f.far.Reach)
 		}
 	}
+	for r := range regionsIn(s.env.Sealed) {
+		if s.ended(r, held[r]) {
+			held[r] = stamp.Never
+		}
+	}
 	return held
 }
 

@@ -1,66 +1,189 @@
 package replica
 
 import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// What a replica does about a region that is gone for good. Its last writes are
-// scattered over the replicas that happened to get them. Once they have had time to
-// spread, the region is sealed: every read shows all of them, and tokens take on
-// none of its times, since no watermark will rise to meet those.
+// How the history of a retired region ends. Its last writes are scattered over the
+// replicas that happened to get them, and some reached none.
+//
+//  1. Nodes stop listening to the region, so its writes can only spread.
+//  2. Each replica polls all others of its shard, in every surviving region, and
+//     fetches from any that has more. When all have the same, the shard is drained.
+//  3. An aggregator that has heard this of every shard seals the region. Its final
+//     time is the lowest of their watermarks, or the highest cut. Pings spread that.
+//  4. A write that is stamped later in that region, or depends on a later time
+//     there, is dropped. A token that is past it gets LOST.
+//
+// Every aggregator finds the same time, since a drained shard no longer changes. No
+// regional cut has passed it, so no new session was shown what is dropped. A
+// replica that is out of reach delays the seal, and nothing else.
+
+// Seal takes on the final times that an aggregator, a ping or the journal gives.
+func (e *Env) Seal(seals *wire.Seals) {
+	e.Sealed |= seals.Sealed &^ (1 << e.Self.Region())
+	e.Retired |= e.Sealed
+	e.Final.Merge(&seals.Final)
+	e.Cut.Merge(&e.Final)
+	e.Clamp(&e.Cut)
+}
 
 const (
-	// gleanEvery renews the subscriptions for a retired region's writes.
-	gleanEvery = 3 * lease / 4
-	// gleanSealedEvery is for replicas that were out of reach until after the seal.
-	gleanSealedEvery = 10 * stamp.Second
+	// pollEvery is over the longest round trip, and under a subscription's lease.
+	pollEvery = 3 * lease / 4
+	// dropTogether bounds the writes that one step of upkeep drops.
+	dropTogether = 1024
 )
 
-// glean asks every neighbour for the writes of retired regions. Repair goes by
-// watermarks, and the last writes came with none.
-func (s *Replica) glean() {
+// poll is one round of asking the shard's replicas about a retired region.
+type poll struct {
+	at stamp.Time
+	// mine is what this replica held when it asked.
+	mine wire.Holding
+	// awaited are those that have yet to answer that they hold the same.
+	awaited []topology.NodeID
+	// shown is the highest Shown of the answers.
+	shown stamp.Time
+	// fetching says that one of them has been asked for more, and drained that
+	// all have answered, which the node has yet to report.
+	fetching, drained bool
+}
+
+// holding returns what the replica has of region r, and makes that durable.
+func (s *Replica) holding(r stamp.Region) wire.Holding {
+	if s.savedWatermark[r] != s.watermark[r] {
+		s.saveMeta()
+	}
+	s.env.Promised = true
+	o := &s.origins[r]
+	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
+	return wire.Holding{Origin: r, Epoch: o.epoch, Held: o.held(), Extent: extent}
+}
+
+// ended reports whether the replica holds all that is left of region r's history.
+func (s *Replica) ended(r stamp.Region, watermark stamp.Time) bool {
+	return s.env.Sealed&(1<<r) != 0 && watermark >= s.env.Final[r]
+}
+
+// pollRetired begins a round for each retired region that has not ended here.
+func (s *Replica) pollRetired() {
 	for r := range regionsIn(s.env.Retired) {
-		f, every := &s.origins[r].feed, gleanEvery
-		if s.env.Sealed&(1<<r) != 0 {
-			every = gleanSealedEvery
-		}
-		if s.env.Mono-f.gleanedAt < every {
+		p := &s.origins[r].poll
+		if s.ended(r, s.watermark[r]) || s.env.Mono-p.at < pollEvery {
 			continue
 		}
-		f.gleanedAt = s.env.Mono
-		for _, j := range s.others() {
-			s.want(s.id.Members[j].Node, r)
+		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: s.everyOtherReplica()}
+		p.mine.Ask, p.mine.Round = true, s.env.Rand.Uint64()
+		p.shown = p.mine.Shown
+		for _, node := range p.awaited {
+			s.send(node, &p.mine)
 		}
-		for q := range s.remotes {
-			for node := range s.counterparts(q) {
-				s.want(node, r)
+	}
+}
+
+// everyOtherReplica lists the shard's holders in all live regions, but for this node.
+func (s *Replica) everyOtherReplica() (nodes []topology.NodeID) {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		for _, replica := range s.env.Map.Group(r, s.shard) {
+			if node := replica.Holder.Node; node != 0 && node != s.env.Self {
+				nodes = append(nodes, node)
 			}
 		}
 	}
+	return nodes
 }
 
-// furthest returns the highest watermark for region r, here or at a neighbour
-// that is in touch.
-func (s *Replica) furthest(r stamp.Region) stamp.Time {
-	t := s.watermark[r]
-	for _, j := range s.others() {
-		if p := &s.peers[j]; s.env.Mono-p.heard < silence {
-			t = max(t, p.progress.Watermark[r])
-		}
+func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
+	r := m.Origin
+	if s.phase != wire.Active || s.env.Retired&(1<<r) == 0 {
+		return
 	}
-	for q := range s.remotes {
-		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence {
-			t = max(t, via.far.Watermark[r])
-		}
+	if m.Ask {
+		answer := s.holding(r)
+		answer.Round = m.Round
+		s.send(from, &answer)
+		return
 	}
-	return t
+	p := &s.origins[r].poll
+	i := slices.Index(p.awaited, from)
+	if i < 0 || m.Round != p.mine.Round {
+		return
+	}
+	switch {
+	case holdsMore(m, &p.mine):
+		// The nearest answers first, and one source is enough.
+		if !p.fetching {
+			p.fetching = true
+			s.want(from, r)
+		}
+	case s.env.Sealed&(1<<r) != 0 || !holdsMore(&p.mine, m):
+		p.awaited, p.shown = slices.Delete(p.awaited, i, i+1), max(p.shown, m.Shown)
+		p.drained = len(p.awaited) == 0
+	}
+	if p.drained && s.env.Sealed&(1<<r) != 0 && !s.ended(r, s.watermark[r]) {
+		s.giveUpRest(r)
+	}
 }
 
-// unseal keeps the times of sealed regions out of the token.
-func (s *Replica) unseal(reply *wire.Reply) *wire.Reply {
+// giveUpRest records as lost what no replica of the shard has of region r, though
+// other shards have shown what came later. The cut passes a group that is out, and
+// a restart forgets the last watermarks. Replicas that do this at once do the same.
+func (s *Replica) giveUpRest(r stamp.Region) {
+	o, final := &s.origins[r], s.env.Final[r]
+	loss := wire.Loss{At: max(final+MaxLead, o.loss.At+1), Recovered: s.watermark[r], Epoch: o.epoch, Held: o.held()}
+	if o.loss.At != 0 {
+		loss.Recovered = min(loss.Recovered, o.loss.Recovered)
+	}
+	s.leaveEpoch(r, &loss)
+	s.setMark(r, &wire.Mark{Epoch: o.epoch + 1, Watermark: final, Loss: loss})
+	s.saveMeta()
+}
+
+// holdsMore reports whether a has something that b lacks.
+func holdsMore(a, b *wire.Holding) bool {
+	if a.Epoch != b.Epoch {
+		return a.Epoch > b.Epoch
+	}
+	return a.Watermark > b.Watermark || !b.Held.Covers(a.Held)
+}
+
+// TakeDrained returns the retired regions whose poll has ended since the last call.
+func (s *Replica) TakeDrained() (drained []wire.Drained) {
+	for r := range regionsIn(s.env.Retired &^ s.env.Sealed) {
+		if p := &s.origins[r].poll; p.drained {
+			p.drained = false
+			drained = append(drained, wire.Drained{Origin: r, Extent: wire.Extent{Watermark: p.mine.Watermark, Shown: p.shown}})
+		}
+	}
+	return drained
+}
+
+// dropBeyondSeals frees the writes that no view will ever show.
+func (s *Replica) dropBeyondSeals() {
+	if s.env.Sealed == 0 {
+		return
+	}
+	s.env.Clamp(&s.store.Horizon)
+	s.env.Clamp(&s.gap.High)
+	if s.phase != wire.Active {
+		return
+	}
 	for r := range regionsIn(s.env.Sealed) {
-		reply.Past[r] = 0
+		final := s.env.Final[r]
+		for _, e := range s.store.TakeStuck(r, final, dropTogether) {
+			if e.Deps[r] > final || e.From > final {
+				continue
+			}
+			// It was made in time and stored late. Reads may have shown it, and
+			// no watermark promises that other replicas have it.
+			kept := *e
+			kept.Safe = final
+			s.store.Add(&kept)
+			s.commitAgain(&kept)
+		}
 	}
-	return reply
 }

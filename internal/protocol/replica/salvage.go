@@ -2,24 +2,41 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// salvaging commits again the writes that this replica holds and that their own
-// region lost in refounding or took with it, so that every replica comes to agree on them.
+// salvaging makes replicas agree on the writes that a group lost in refounding, and
+// that some replica still holds. No log will bring those to the others, so whoever
+// has one commits it again.
+//
+// Invariant: each write in the store is in a log that the replica follows, or in
+// what that log's epoch began with, or else strays has an epoch no later than the
+// write's. So the replica owes a search exactly when strays has one that is over.
+// Strays is journalled, and goes wherever the writes go.
 type salvaging struct {
-	// orphansFrom, if set, says that any version from then on may be one.
-	orphansFrom stamp.Time
-	orphanAt    uint64
-	// A copy or a checkpoint that is broken off leaves writes that the replica's
-	// positions do not show. strays has the oldest epochs that those may be of,
-	// and arriving those of the last copy, until it ends.
+	// strays has, for each region, the oldest epoch of any write that the replica may
+	// hold beyond its positions. Arriving is the same for the last copy, whose end
+	// may yet move the positions past its writes.
 	strays, arriving wire.Epochs
+	search           search
 }
+
+// search is a pass over the store, which commits again what may have been lost.
+type search struct {
+	// inc is the incarnation that began it. The next may not have its entries.
+	inc     uint64
+	walk    unsettledWalk
+	cursor  uint64
+	scanned bool
+	// through is the position of its last entry in the own log.
+	through uint64
+}
+
+// earliest is min, where zero means none.
+func earliest[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // allStrays is strays, if the copy under way should go no further.
 func (s *Replica) allStrays() wire.Epochs {
@@ -30,109 +47,156 @@ func (s *Replica) allStrays() wire.Epochs {
 	return strays
 }
 
-// earliest is min, where zero means none.
-func earliest[T cmp.Ordered](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
 // expectStrays notes that the replica holds writes from ahead of its positions.
 func (s *Replica) expectStrays(from *wire.Marks) {
 	s.strays = s.allStrays()
 	for r := range from {
-		s.arriving[r] = from[r].Epoch
-	}
-	for r := range regionsIn(s.env.Sealed) {
-		s.arriving[r] = 0 // its last writes have spread
+		// Those of an epoch that is over are left to salvageStep.
+		s.arriving[r] = max(from[r].Epoch, s.origins[r].epoch)
 	}
 }
 
-// inheritSalvage takes on what the source of a copy has yet to salvage, since the
-// source may be gone before it has.
-func (s *Replica) inheritSalvage(m *wire.State) {
-	strays, orphansFrom := s.strays, s.orphansFrom
-	// A search fills the logs, and so causes copies. Replicas in office could hand it
-	// back and forth for ever. A retired region's strays start one at once.
-	maySearch := s.phase != wire.Active
-	for r, epoch := range m.Strays {
-		// A founder's older ones are part of what its epoch began with.
-		if epoch >= m.Marks[r].Epoch && (maySearch || s.env.Retired&(1<<r) == 0) {
-			s.strays[r] = earliest(s.strays[r], epoch)
+// copyEnded forgets the arriving strays that the replica's positions now cover.
+func (s *Replica) copyEnded(from *wire.Marks) {
+	for r := range from {
+		o, mark := &s.origins[r], &from[r]
+		if o.epoch > mark.Epoch || o.epoch == mark.Epoch && o.held().Covers(mark.Held) {
+			s.arriving[r] = 0
 		}
 	}
-	if m.Orphans != 0 && maySearch {
-		s.orphansFrom, s.orphanAt = earliest(s.orphansFrom, m.Orphans), 0
+}
+
+// leaveEpoch is called before the replica follows region r into a later epoch. It
+// notes whether it has writes that the new one did not begin with.
+func (s *Replica) leaveEpoch(r stamp.Region, loss *wire.Loss) {
+	o := &s.origins[r]
+	blank := o.held() == wire.Positions{} && o.loss.At == 0
+	if recovered := loss.Epoch == o.epoch && loss.Held.Covers(o.held()); !recovered && !blank {
+		s.strays[r] = earliest(s.strays[r], o.epoch)
 	}
-	if s.strays != strays || s.orphansFrom != orphansFrom {
+	s.search = search{}
+}
+
+// lostSince returns a time from which a version may be one of the strays of an epoch
+// that is over, or zero if there are none such.
+func (s *Replica) lostSince(strays wire.Epochs) (since stamp.Time) {
+	for r := range regionsIn(s.lossy) {
+		if o := &s.origins[r]; strays[r] != 0 && strays[r] < o.epoch {
+			since = earliest(since, max(o.loss.Recovered-s.env.Tuning.Grace, 1))
+		}
+	}
+	return since
+}
+
+// mayBeLost reports whether a record may have been written since then. A fill's
+// version does not tell.
+func mayBeLost(r *mvcc.Record, since stamp.Time) bool {
+	return r.Flags&mvcc.Filled != 0 || mvcc.LastTouched(r) >= since || r.Flags&mvcc.Dead != 0 && r.Expires >= since
+}
+
+// salvageStep takes on the strays of a copy's source, before one of its steps is
+// stored. To this replica, all that the source holds of an older epoch is stray too.
+func (s *Replica) salvageStep(source, step *wire.State) {
+	theirs := source.Strays
+	for r := range theirs {
+		if epoch := source.Marks[r].Epoch; epoch < s.origins[r].epoch {
+			theirs[r] = earliest(theirs[r], epoch)
+		}
+	}
+	since := s.lostSince(theirs)
+	if since != 0 && s.phase == wire.Active {
+		// A search fills the logs and so causes copies. If each copy began another
+		// search, two replicas could keep each other at it for ever.
+		if s.lostSince(s.allStrays()) == 0 {
+			s.search = search{inc: s.inc(), scanned: true}
+		}
+		s.commitLost(s.news(step), since)
+	} else if since != 0 {
+		s.search = search{}
+	}
+	before := s.strays
+	for r, epoch := range theirs {
+		s.strays[r] = earliest(s.strays[r], epoch)
+	}
+	if s.strays != before {
 		s.saveMeta()
 	}
 }
 
-// salvage looks for lost writes among what the replica holds of region r, before
-// it moves to a mark of a later epoch.
-func (s *Replica) salvage(r stamp.Region, mark *wire.Mark) {
-	o, loss := &s.origins[r], &mark.Loss
-	stray := s.strays[r] != 0 && s.strays[r] < mark.Epoch
-	if stray {
-		s.strays[r] = mark.Epoch
+// news returns the part of a step that the store lacks.
+func (s *Replica) news(step *wire.State) *wire.State {
+	news := &wire.State{Horizon: step.Horizon}
+	for _, e := range step.Entries {
+		if !s.store.Has(e) && s.store.LacksEntry(e) {
+			news.Entries = append(news.Entries, e)
+		}
 	}
-	known := loss.Epoch == o.epoch && !stray
-	blank := o.held() == wire.Positions{} && o.loss.At == 0 && !stray
-	if loss.At == 0 || known && loss.Held.Covers(o.held()) || blank {
-		return
+	for _, r := range step.Records {
+		if s.store.Lacks(r.Key, &r.Record) {
+			news.Records = append(news.Records, r)
+		}
 	}
-	for j := range o.logs {
-		known = known && loss.Held[j] >= max(o.logs[j].base, o.logs[j].holes)
-	}
-	if !known || s.phase != wire.Active {
-		s.seekOrphans(loss.Recovered)
-		return
-	}
-	for j := range o.logs {
-		for _, e := range o.logs[j].committed(loss.Held[j]) {
+	return news
+}
+
+// commitLost commits again all of part that may have been written since then.
+func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
+	for _, e := range part.Entries {
+		if mayBeLost(&e.Record, since) {
 			s.commitAgain(e)
 		}
 	}
-}
-
-// seekOrphans starts a search for the writes that may be stamped after t.
-func (s *Replica) seekOrphans(t stamp.Time) {
-	s.orphansFrom, s.orphanAt = earliest(s.orphansFrom, max(t-s.env.Tuning.Grace, 1)), 0
+	for i := range part.Records {
+		if r := &part.Records[i]; mayBeLost(&r.Record, since) {
+			s.coordinate(unsettled(r, &part.Horizon))
+		}
+	}
+	s.search.through = s.own().last
 }
 
 func (s *Replica) commitAgain(e *mvcc.Entry) {
 	again := *e
-	again.Safe, again.Homebound = 0, false
+	again.Record, again.Safe, again.Homebound = e.Original(), 0, false
 	s.coordinate(&again)
 }
 
-// tickSalvage takes a step of the search that is left when the logs are gone.
+// salvageMustWait reports whether a salvage is owed, and has used up the room that
+// peers or other regions leave. Neither its search nor a copy then goes on, so that
+// clients' writes get their turn.
+func (s *Replica) salvageMustWait() bool {
+	const clientReserve = firstRate / 2
+	crowded := s.unconfirmedBytes > s.env.Tuning.CopyBytes || s.windowEnd != 0 && s.own().last+clientReserve >= s.windowEnd
+	return crowded && s.phase == wire.Active && s.lostSince(s.allStrays()) != 0
+}
+
+// tickSalvage takes a step of the search, if one is owed.
 func (s *Replica) tickSalvage() {
-	// A retired region will not send strays again, and gleaning goes by positions.
-	for r := range regionsIn(s.env.Retired) {
-		if s.source == 0 && s.allStrays()[r] != 0 {
-			s.strays[r], s.arriving[r] = 0, 0
-			s.seekOrphans(s.watermark[r])
-		}
-	}
-	if s.orphansFrom == 0 || s.unconfirmedBytes > s.env.Tuning.CopyBytes {
+	if s.lossy == 0 {
 		return
 	}
-	suspect := func(r *mvcc.Record) bool {
-		return r.Flags&mvcc.Filled != 0 || max(r.Version.Time, r.Expires) >= s.orphansFrom
-	}
-	if s.orphanAt == 0 {
-		for _, e := range slices.Collect(s.store.Unsettled()) {
-			if suspect(&e.Record) {
-				s.commitAgain(e)
+	strays, search := s.allStrays(), &s.search
+	since := s.lostSince(strays)
+	switch {
+	case since == 0 || s.salvageMustWait():
+	case search.inc != s.inc():
+		s.beginSearch()
+	case !search.scanned:
+		part := &wire.State{Horizon: s.store.Horizon}
+		left := walkInto(part, &search.walk, int(s.env.Tuning.CopyBytes), allOrigins)
+		if search.walk.Done() {
+			s.scanInto(part, search.cursor, left, 0)
+			search.cursor, search.scanned = part.Cursor, part.Cursor == 0
+		}
+		s.commitLost(part, since)
+	case s.own().firm >= search.through:
+		for r, epoch := range strays {
+			if epoch != 0 {
+				s.strays[r] = max(epoch, s.origins[r].epoch)
 			}
 		}
-	}
-	var step wire.State
-	s.scanInto(&step, s.orphanAt, int(s.env.Tuning.CopyBytes), 0)
-	for i := range step.Records {
-		if r := &step.Records[i]; suspect(&r.Record) {
-			s.coordinate(unsettled(r, &s.store.Horizon))
-		}
-	}
-	if s.orphanAt = step.Cursor; step.Cursor == 0 {
-		s.orphansFrom = 0
+		s.arriving = wire.Epochs{}
+		s.saveMeta()
 	}
 }
+
+func (s *Replica) beginSearch() { s.search = search{inc: s.inc(), walk: s.walkUnsettled(allOrigins)} }

@@ -68,25 +68,39 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 		s.Clear()
 		s = c.before(s)
 		copyStep(s, wire.State{Marks: wire.Marks{{Epoch: nextEpoch, Loss: wire.Loss{At: start, Epoch: firstEpoch}}}})
-		if salvage := s.orphansFrom != 0; salvage != c.salvage || s.local().epoch != nextEpoch {
+		if salvage := s.lostSince(s.allStrays()) != 0; salvage != c.salvage || s.local().epoch != nextEpoch {
 			t.Errorf("after %s: salvages %v, in epoch %d", name, salvage, s.local().epoch)
 		}
 	}
 }
 
-func TestARetiredRegionsStraysAreSoughtOnce(t *testing.T) {
-	const gone = 1 << 1
-	for sealed, want := range map[uint8]int{0: 1, gone: 0} {
+func TestAnActiveReplicaCommitsAgainWhatACopyBringsOfAnEpochThatIsOver(t *testing.T) {
+	const nextEpoch = uint64(start)
+	for name, c := range map[string]struct {
+		source wire.State
+		again  uint64
+	}{
+		"the source has yet to hear of the epoch": {wire.State{Marks: wire.Marks{1: {Epoch: firstEpoch}}}, 1},
+		"the source is searching":                 {wire.State{Marks: wire.Marks{1: {Epoch: nextEpoch}}, Strays: wire.Epochs{1: firstEpoch}}, 1},
+		"the source owes nothing":                 {wire.State{Marks: wire.Marks{1: {Epoch: nextEpoch}}}, 0},
+	} {
 		s, _ := activeReplica()
-		s.env.Tuning.CopyBytes, s.env.Retired, s.env.Sealed = 1<<10, gone, sealed
-		fare := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start}}}
-		copyStep(s, wire.State{Marks: wire.Marks{1: {Epoch: firstEpoch}}, Records: []wire.KeyRecord{fare}, Cursor: 1})
-		s.source = 0
-		before := s.own().last
+		s.env.Tuning.CopyBytes = 1 << 10
+		s.setMark(1, &wire.Mark{Epoch: nextEpoch, Loss: wire.Loss{At: start, Epoch: firstEpoch}})
+		c.source.Records = []wire.KeyRecord{{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start}}}}
+		// The second copy brings nothing new, and so must cause no more writes.
+		for range 2 {
+			copyStep(s, c.source)
+			s.tickSalvage()
+		}
+		owes := func() bool { return s.lostSince(s.allStrays()) != 0 }
+		if again := s.own().last; again != c.again || owes() != (again > 0) {
+			t.Errorf("%s: committed %d writes again, want %d; owes a search until they are acknowledged: %t", name, again, c.again, owes())
+		}
+		s.commit(s.own().last, 0)
 		s.tickSalvage()
-		s.tickSalvage()
-		if again := int(s.own().last - before); again != want {
-			t.Errorf("with the regions %b sealed, it committed %d writes again, want %d", sealed, again, want)
+		if owes() {
+			t.Errorf("%s: it still owes a search", name)
 		}
 	}
 }

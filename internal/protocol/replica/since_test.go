@@ -39,7 +39,7 @@ func TestOldValuesAreLeftOutOnlyWhileEveryReplicaMustHaveThem(t *testing.T) {
 		sent   bool
 	}{
 		"nothing":      {func(*Replica) {}, false},
-		"a retirement": {func(s *Replica) { s.env.Seal(1 << 2) }, true},
+		"a retirement": {func(s *Replica) { s.env.Retired = 1 << 2 }, true},
 		"a loss":       {func(s *Replica) { s.noteLoss(1, wire.Loss{At: start}) }, true},
 	} {
 		s, _ := activeReplica()

@@ -43,6 +43,7 @@ func (s *Replica) tickUpkeep() {
 		s.steppedAt = s.env.Mono
 		s.store.Horizon.Merge(&s.floors[1])
 		s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
+		s.dropBeyondSeals()
 		s.closeGap()
 		s.retireStandIns()
 		s.dropSilentCopiers()
@@ -80,11 +81,7 @@ func (s *Replica) SettleAhead(most int) (settled int) {
 
 // closeGap forgets the gap once every view lies beyond it.
 func (s *Replica) closeGap() {
-	high := s.gap.High
-	for r := range regionsIn(s.env.Sealed) {
-		high[r] = 0
-	}
-	if s.store.Horizon.Covers(&high) && s.watermark.Covers(&high) {
+	if s.store.Horizon.Covers(&s.gap.High) && s.watermark.Covers(&s.gap.High) {
 		s.gap = wire.Gap{}
 	}
 }

@@ -35,7 +35,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	case s.unconfirmedBytes > maxUnconfirmedBytes:
 		s.refuse(from, req.ID, wire.Elsewhere)
 		return
-	case born < s.closed-s.env.Tuning.Grace:
+	case born < max(s.closed-s.env.Tuning.Grace, s.lastLoss()):
 		s.refuse(from, req.ID, wire.TooOld)
 		return
 	case record.Flags&mvcc.Dead == 0 && s.anyFull():

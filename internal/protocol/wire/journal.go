@@ -5,7 +5,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
-// A journal holds the messages of this file, and State.
+// A journal holds the messages of this file, State and Seals.
 
 // Logged records entries that were added to a log.
 type Logged struct {
@@ -42,12 +42,13 @@ type Meta struct {
 	Horizon        stamp.Vector
 	Gap            Gap
 	Stable, Purged stamp.Time
-	// Orphans is the time from which versions are yet to be salvaged, or zero.
+	// Orphans is set only by the first release, while it owed a salvage.
 	Orphans stamp.Time
 	// Strays are the epochs of writes that the replica may hold beyond its Marks.
 	Strays Epochs
-	// Era and Sealed are the node's.
-	Era    stamp.Time
+	// Era is the node's.
+	Era stamp.Time
+	// Sealed is set only by the first release, for regions with no final time.
 	Sealed uint8
 }
 

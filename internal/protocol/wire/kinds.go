@@ -22,6 +22,9 @@ const (
 	kindReach
 	kindCut
 	kindWallError
+	kindSeals
+	kindHolding
+	kindDrained
 	kinds
 )
 
@@ -43,6 +46,9 @@ var makers = [kinds]func() Message{
 	kindPing:      func() Message { return new(Ping) },
 	kindReach:     func() Message { return new(Reach) },
 	kindWallError: func() Message { return new(WallError) },
+	kindSeals:     func() Message { return new(Seals) },
+	kindHolding:   func() Message { return new(Holding) },
+	kindDrained:   func() Message { return new(Drained) },
 	kindCut:       func() Message { return new(Cut) },
 }
 
@@ -62,5 +68,8 @@ func (*Request) kind() kind   { return kindRequest }
 func (*Reply) kind() kind     { return kindReply }
 func (*Ping) kind() kind      { return kindPing }
 func (*Reach) kind() kind     { return kindReach }
+func (*Seals) kind() kind     { return kindSeals }
+func (*Holding) kind() kind   { return kindHolding }
+func (*Drained) kind() kind   { return kindDrained }
 func (*Cut) kind() kind       { return kindCut }
 func (*WallError) kind() kind { return kindWallError }

@@ -16,8 +16,8 @@ type Ping struct {
 	clock.Report
 	// Era is the latest loss of data that the sender has heard of.
 	Era stamp.Time
-	// Sealed has a bit for each retired region whose writes it no longer waits for.
-	Sealed uint8
+	// Seals are all that it knows of.
+	Seals Seals
 	// Serving says that one of its groups is at work by this clock.
 	Serving bool
 	// MapVersion is that of its own region, as it knows it.
@@ -33,7 +33,7 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Wall)
 	c.time(&m.RegionWall)
 	c.time(&m.Era)
-	small(c, &m.Sealed, 1<<stamp.MaxRegions)
+	m.Seals.walk(c)
 	c.uint(&m.MapVersion)
 }
 

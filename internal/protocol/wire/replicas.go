@@ -205,7 +205,7 @@ type State struct {
 	Horizon        stamp.Vector
 	Gap            Gap
 	Stable, Purged stamp.Time
-	// Orphans and Strays are as in the sender's Meta.
+	// Orphans and Strays are as in a Meta.
 	Orphans stamp.Time
 	Strays  Epochs
 	// Entries are all that are unsettled in the first step, and what has been

@@ -17,11 +17,9 @@ type Read struct {
 	Got []int
 	// Owed holds writes that it must reflect though they are not in its past.
 	Owed Set
-	// Excused holds writes that it need not reflect, as they may be destroyed.
+	// Excused holds writes that may be destroyed. It may get a miss in their place,
+	// or a concurrent value, but not one that they had replaced.
 	Excused Set
-	// Destroyed holds writes that what it gets may depend on, though they are gone.
-	// What they had deleted may return.
-	Destroyed Set
 	// End is when it was answered.
 	End Moment
 }
@@ -35,7 +33,6 @@ type miss struct {
 
 // Check judges a read by a session with past p, and adds to p what it saw.
 func (h *History) Check(r *Read, p *Past) error {
-	gone := p.Gone
 	// All that the snapshot shows is in the past of each of its keys.
 	for i, n := range r.Got {
 		if n == Miss {
@@ -54,10 +51,6 @@ func (h *History) Check(r *Read, p *Past) error {
 			}
 		}
 	}
-	for n := range r.Destroyed.All() {
-		key := h.Writes[n].Key
-		p.Gone = p.Gone.Without(h.ordered[key].Or(h.fills[key]).Without(gone))
-	}
 	for i, key := range r.Keys {
 		var err error
 		switch n := r.Got[i]; {
@@ -68,6 +61,8 @@ func (h *History) Check(r *Read, p *Past) error {
 			if !h.Evicting {
 				p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
 			}
+		case h.replaced(n, p.Writes.And(r.Excused)):
+			err = fmt.Errorf("replaced: got w%d, and depends on a lost write that followed it", n)
 		case p.Gone.Without(r.Excused).Has(n):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
 		case h.Writes[n].Fill != nil:
@@ -80,6 +75,16 @@ func (h *History) Check(r *Read, p *Past) error {
 		}
 	}
 	return nil
+}
+
+// replaced reports whether one of the writes in by set or deleted n's key after n.
+func (h *History) replaced(n int, by Set) bool {
+	for later := range by.And(h.ordered[h.Writes[n].Key]).All() {
+		if h.Writes[later].Past.Writes.Has(n) {
+			return true
+		}
+	}
+	return false
 }
 
 // Review judges every miss again, by all that is now known of the order.

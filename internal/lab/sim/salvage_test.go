@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// One replica of region 0 alone has writes that region 1 lost. Another, which is in
+// office and knows of the new epoch, copies them from it before it is destroyed.
+func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
+	for name, heard := range map[string]bool{"the source has yet to hear of the epoch": false, "the source is searching": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{3, 3}, func(p *plan) { p.tuning.LogBytes, p.tuning.CopyBytes = 1, 1 }, func(w *world) {
+				outliveSource(w, heard)
+			})
+		})
+	}
+}
+
+func outliveSource(w *world, heard bool) {
+	near, far := w.regions[0], w.regions[1]
+	source, heir, third := near[:1], near[1:2], near[2:]
+	w.runFor(second)
+	// The heir misses a write of its own region, and so will need a copy.
+	mendHeir, mendThird := w.cutBetween(heir, source), w.cutBetween(heir, third)
+	w.runFor(3 * second)
+	w.load(source[0], 2000, ms)
+	w.runFor(3 * second)
+
+	mendRest := w.cutBetween(near[1:], far)
+	mendPeers := w.cutBetween(source, third)
+	for key := range w.keys {
+		w.set(far[0], key, newSession())
+	}
+	w.runFor(300 * ms)
+	mendSource := w.cutBetween(source, far)
+	w.destroy(1, 0)
+	mendRest()
+	w.runFor(5 * second)
+	if heard {
+		mendSource()
+		w.runFor(3 * second)
+	}
+
+	copied := func() uint64 { return heir[0].node.Status().Counters.CopiedBytes }
+	before := copied()
+	mendHeir()
+	if !w.runUntil(w.now+recoverWithin, func() bool { return copied() > before }) {
+		w.failf("%v copied nothing", heir[0])
+	}
+	w.runFor(stamp.Time(w.IntN(int(300 * ms))))
+	source[0].stop(ms)
+	source[0].disk.batches, source[0].disk.whole, source[0].damaged = nil, false, true
+	source[0].start()
+	if !heard {
+		mendSource()
+	}
+	mendPeers()
+	mendThird()
+	w.runFor(5 * second)
+}

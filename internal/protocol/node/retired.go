@@ -1,0 +1,91 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// The node's part in retiring a region; replica/retired.go has the whole story.
+
+var errClosed = fmt.Errorf("%w this region is being retired; use another", ErrTryAgain)
+
+// endings is what an aggregator has heard of each retired region.
+type endings [stamp.MaxRegions]cut.Ending
+
+// noteRetired takes on the regions that the map says are gone.
+func (n *Node) noteRetired(m *topology.Map) {
+	for r, region := range m.Regions {
+		if region != nil && region.Retired && stamp.Region(r) != n.home {
+			n.env.Retired |= 1 << r
+		}
+	}
+}
+
+// fenced reports whether a node is in a retired region. One that still runs could
+// otherwise add to a history that the others have ended.
+func (n *Node) fenced(id topology.NodeID) bool { return n.env.Retired&(1<<id.Region()) != 0 }
+
+// closed reports whether the node's own region is about to be retired. Its tokens
+// must then stand still, so that the other regions can come to cover them all.
+func (n *Node) closed() bool {
+	region := n.env.Map.Regions[n.home]
+	return region != nil && region.Closed
+}
+
+// checkRetirement refuses a token in a closed region, or past a sealed one's end.
+func (n *Node) checkRetirement(t *token.Token) error {
+	if n.closed() {
+		return errClosed
+	}
+	if n.env.Sealed == 0 {
+		return nil
+	}
+	past := t.Past()
+	if n.env.Exceeded(&past) {
+		return errLost
+	}
+	return nil
+}
+
+// onDrained seals a retired region once every shard has drained it.
+func (n *Node) onDrained(shard keyspace.Shard, m *wire.Drained) {
+	r := m.Origin
+	if n.env.Sealed&(1<<r) != 0 {
+		return
+	}
+	if n.endings[r] == nil {
+		n.endings[r] = cut.Ending{}
+	}
+	n.endings[r][shard] = m.Extent
+	final, known := n.endings[r].Final(len(n.replicaOf))
+	if !known {
+		return
+	}
+	seals := wire.Seals{Sealed: 1 << r}
+	seals.Final[r], n.endings[r] = final, nil
+	n.env.Seal(&seals)
+}
+
+// reportDrained tells the aggregators of the shards that have just been drained.
+func (n *Node) reportDrained() {
+	if n.env.Retired == n.env.Sealed {
+		return
+	}
+	for _, s := range n.replicas {
+		for _, m := range s.TakeDrained() {
+			for _, aggregator := range n.env.Map.Group(n.home, 0) {
+				if id := aggregator.Holder.Node; id == n.env.Self {
+					n.onDrained(s.Shard(), &m)
+				} else {
+					n.send(n.peer(id), s.Shard(), &m)
+				}
+			}
+		}
+	}
+}

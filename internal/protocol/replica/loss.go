@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// What a shard answers once one of its groups, in any region, has lost writes.
+//
+// Nobody knows which keys those had. Other shards keep the writes that depend on
+// them, so any session that is past the recovered watermark may have a lost write in
+// its past. One that began before the loss may have seen that write, and gets LOST.
+// A later one gets a miss for every value from before the loss.
+
+// lost reports whether the token may have seen a write that no longer exists.
+func (s *Replica) lost(req *wire.Request) bool {
+	for r := range regionsIn(s.lossy) {
+		if loss := &s.origins[r].loss; req.Era < loss.At && req.Cut[r] > loss.Recovered {
+			return true
+		}
+	}
+	return s.env.Exceeded(&req.Cut)
+}
+
+// lastLoss returns the time of the shard's latest loss, or zero. Every lost write
+// has an earlier version, and every write that the shard takes now a later one.
+func (s *Replica) lastLoss() (at stamp.Time) {
+	for r := range regionsIn(s.lossy) {
+		at = max(at, s.origins[r].loss.At)
+	}
+	return at
+}
+
+// mayBeReplaced reports whether a lost write within cut may have replaced a record.
+func (s *Replica) mayBeReplaced(record *mvcc.Record, cut *stamp.Vector) bool {
+	for r := range regionsIn(s.lossy) {
+		if loss := &s.origins[r].loss; record.Version.Time < loss.At && cut[r] > loss.Recovered {
+			return true
+		}
+	}
+	return false
+}
+
+// stopBeforeLosses keeps a snapshot at cut from claiming to hold beyond a recovered
+// watermark that it has not passed.
+func (s *Replica) stopBeforeLosses(cut, until *stamp.Vector) {
+	for r := range regionsIn(s.lossy) {
+		if recovered := s.origins[r].loss.Recovered; cut[r] <= recovered {
+			until[r] = min(until[r], recovered)
+		}
+	}
+}
+
+// aboveLosses returns the version that a fill must beat after a miss that found v.
+func (s *Replica) aboveLosses(v stamp.Version) stamp.Version {
+	if at := s.lastLoss(); v.Time < at {
+		return stamp.Version{Time: at}
+	}
+	return v
+}

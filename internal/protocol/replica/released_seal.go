@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// migrate takes the fields of a Meta that only the first release set.
+func (s *Replica) migrate(m *wire.Meta) {
+	if m.Orphans != 0 {
+		for r := range regionsIn(s.lossy) {
+			s.strays[r] = firstEpoch
+		}
+	}
+	// The first Meta without them marks where the journal changed hands.
+	if m.Sealed == 0 {
+		s.reopenReleasedSeals()
+	}
+	s.sealedByRelease = m.Sealed
+}
+
+// reopenReleasedSeals migrates the journal of a release that sealed regions with no
+// final time. That release showed all their writes, and let the horizon run on with
+// the clock. The replica now forgets that it depended on those regions at all, so
+// that the survivors can agree on their final times as for any retired region.
+func (s *Replica) reopenReleasedSeals() {
+	for r := range regionsIn(s.sealedByRelease) {
+		s.store.Horizon[r], s.gap.Low[r], s.gap.High[r] = 0, 0, 0
+		s.store.StopWaitingFor(r)
+		for q := range stamp.Region(stamp.MaxRegions) {
+			for j := range s.origins[q].logs {
+				for _, e := range s.origins[q].logs[j].entries {
+					e.Deps[r] = 0
+				}
+			}
+		}
+	}
+	s.sealedByRelease = 0
+}

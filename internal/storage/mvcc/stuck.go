@@ -1,0 +1,45 @@
+package mvcc
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// TakeStuck removes and returns up to limit entries that can never settle, since
+// region r's horizon ends at final. It finds none until the rest have settled.
+func (s *Store) TakeStuck(r stamp.Region, final stamp.Time, limit int) (stuck []*Entry) {
+	for q := &s.due[r]; len(*q) > 0 && (*q)[0].due > final && len(stuck) < limit; {
+		e := q.pop()
+		s.chains.remove(e)
+		s.newcomers.remove(e)
+		s.unsettled--
+		s.unsettledBytes -= e.Bytes()
+		stuck = append(stuck, e)
+	}
+	// A chain's top outlives its entry only because that has settled.
+	for _, e := range stuck {
+		if c := s.chains.get(e.Hash); c != nil && c.top == e {
+			c.top = c.highest()
+		}
+	}
+	return stuck
+}
+
+// highest returns the entry with the highest version.
+func (c *chain) highest() (top *Entry) {
+	for _, list := range c.lists() {
+		for _, l := range list.links {
+			if top == nil || top.Version.Less(l.entry.Version) {
+				top = l.entry
+			}
+		}
+	}
+	return top
+}
+
+// StopWaitingFor lets the unsettled entries settle whatever region r's horizon is.
+func (s *Store) StopWaitingFor(r stamp.Region) {
+	for e := range s.Unsettled() {
+		e.Deps[r] = 0
+	}
+	for i := range s.due[r] {
+		s.due[r][i].due = 0
+	}
+}
