@@ -1,0 +1,135 @@
+package trunk
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+const (
+	// Probes overlap, and each ends before the system would send its SYN again,
+	// so the first one after a partition heals gets straight through.
+	probeEvery, quickProbeEvery = 100 * time.Millisecond, 20 * time.Millisecond
+	connectTimeout              = time.Second
+	handshakeTimeout            = 5 * time.Second
+	// holdBack is the pause after a connection that has not become a lane. The
+	// peer is then paused, starting or unwilling, and more would not help.
+	holdBack = time.Second
+)
+
+// dials are a trunk's attempts to make lanes.
+type dials struct {
+	// endProbes is set while the path is being probed.
+	endProbes context.CancelFunc
+	// notBefore holds further attempts back.
+	notBefore time.Duration
+	// scouted says that a spare lane has been tried in this stall.
+	scouted bool
+	// filling counts the attempts under way for the reserve.
+	filling int
+}
+
+func (d *dials) stopProbing() {
+	if d.endProbes != nil {
+		d.endProbes()
+		d.endProbes = nil
+	}
+}
+
+func (t *Trunk) probeIfNeeded(now time.Duration) {
+	d := &t.dials
+	if !t.needed(now) || t.session != nil && !t.path.stalled {
+		d.stopProbing()
+		return
+	}
+	if d.endProbes != nil || now < d.notBefore {
+		return
+	}
+	// Only a long path is short of time, and only a reserve can use what is saved.
+	every, timeout := probeEvery, connectTimeout
+	if len(t.lanes) > 2*leastLanes {
+		every, timeout = quickProbeEvery, min(t.path.timeout(), timeout)
+	}
+	var ctx context.Context
+	ctx, d.endProbes = context.WithCancel(t.life)
+	go func() {
+		ticker := time.NewTicker(every)
+		defer ticker.Stop()
+		for ctx.Err() == nil {
+			go t.probe(ctx, timeout, now)
+			select {
+			case <-ticker.C:
+			case <-ctx.Done():
+			}
+		}
+	}()
+}
+
+// probe tries to connect. The first to succeed ends the probing, and becomes a lane.
+func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
+	raw, took, err := t.connect(probing, timeout)
+	if err != nil {
+		return
+	}
+	t.mu.Lock()
+	if probing.Err() != nil {
+		t.mu.Unlock()
+		raw.Close()
+		return
+	}
+	now := t.group.now()
+	t.dials.stopProbing()
+	t.dials.notBefore = now + holdBack
+	spare := t.firstSound()
+	switch wasCut := now-since > t.path.rtt+tickEvery; {
+	case spare == nil:
+	case wasCut:
+		t.dials.notBefore = 0
+		t.resume()
+		t.transmit(now)
+	case !t.dials.scouted:
+		// The very first probe got through. Either the partition was short, or
+		// the peer is paused, and its system answers for it.
+		t.dials.scouted = true
+		t.ping(spare, now)
+	}
+	t.unlock()
+	t.greet(raw, took, func() {})
+}
+
+func (t *Trunk) connect(ctx context.Context, timeout time.Duration) (raw net.Conn, took time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	began := time.Now()
+	raw, err = t.dialer.Connect(ctx)
+	return raw, time.Since(began), err
+}
+
+// greet makes a connection a lane, and serves it. Done is called under the lock,
+// once the handshake has ended either way.
+func (t *Trunk) greet(raw net.Conn, rtt time.Duration, done func()) {
+	t.mu.Lock()
+	ours := t.hello()
+	t.mu.Unlock()
+	c := socket.New(raw)
+	ctx, cancel := context.WithTimeout(t.life, handshakeTimeout)
+	theirs, err := t.dialer.Greet(ctx, c, ours)
+	cancel()
+	t.mu.Lock()
+	done()
+	if err != nil {
+		if !t.path.stalled {
+			t.dials.notBefore = t.group.now() + holdBack
+		}
+		t.mu.Unlock()
+		c.Abort()
+		return
+	}
+	t.dials.notBefore = 0
+	if t.path.rtt == 0 {
+		t.path.measure(rtt)
+	}
+	t.serveAndUnlock(t.addLane(c, theirs, ours.Rank))
+}

@@ -1,0 +1,166 @@
+package trunk
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+const (
+	// firstWindow fits TCP's initial window, of ten packets at an MTU of 1,500.
+	firstWindow = 14_000
+	// maxWindow is what Linux lets a connection have in flight by default.
+	maxWindow = 4 << 20
+)
+
+// keepAlive has the system keep idle lanes known to firewalls. Its probes cause no
+// back-off, and a lane outlives an hour in which they go unanswered.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 30 * time.Second, Count: 120}
+
+// lane is one connection. The trunk's lock guards it.
+type lane struct {
+	conn *socket.Conn
+	rank int64
+	// suspect says that TCP may be backing off. The lane gets no chunks until all
+	// that it has sent is acknowledged.
+	suspect bool
+	closed  bool
+
+	// flights are the chunks and pings that await acknowledgement, oldest first.
+	// Acked counts those before them.
+	flights []flight
+	acked   uint32
+	// window follows what TCP sends at once, so that a chunk does not wait in one
+	// socket while another has room. FullAt is when it last turned a chunk away.
+	window, inFlight int
+	fullAt, wroteAt  time.Duration
+
+	// received counts the peer's chunks and pings. The peer has been told of all
+	// but untold bytes of them.
+	received uint32
+	untold   int
+}
+
+// flight is one transmission. A ping has no chunk.
+type flight struct {
+	chunk  *chunk
+	bytes  int
+	sentAt time.Duration
+}
+
+func newLane(c *socket.Conn, rank int64) *lane {
+	c.KeepAlive(keepAlive)
+	c.Start(func() {})
+	return &lane{conn: c, rank: rank, window: firstWindow}
+}
+
+func byRank(a, b *lane) int { return cmp.Compare(a.rank, b.rank) }
+
+// room returns how many more bytes the lane should be given.
+func (l *lane) room(now, rtt time.Duration) int {
+	if l.suspect {
+		return 0
+	}
+	if len(l.flights) == 0 && now-l.wroteAt > 2*rtt+minTimeout {
+		l.window = firstWindow // as TCP does after a pause
+	}
+	return l.window - l.inFlight
+}
+
+// waited returns how long the oldest flight has gone unacknowledged.
+func (l *lane) waited(now time.Duration) time.Duration {
+	if len(l.flights) == 0 {
+		return 0
+	}
+	return now - l.flights[0].sentAt
+}
+
+var errBadAck = errors.New("the peer acknowledged what was not sent")
+
+// acknowledge lands the flights that the peer has received. A full window doubles
+// in a round trip, until flights begin to queue.
+func (l *lane) acknowledge(received uint32, now time.Duration, p *path) error {
+	n := int(received - l.acked)
+	if n > len(l.flights) {
+		return errBadAck
+	}
+	for _, f := range l.flights[:n] {
+		p.measure(now - f.sentAt)
+		if p.queued(now - f.sentAt) {
+			l.window = max(l.window-f.bytes/2, firstWindow)
+		} else if l.fullAt >= f.sentAt {
+			l.window = min(l.window+f.bytes, maxWindow)
+		}
+		l.inFlight -= f.bytes
+		if f.chunk != nil {
+			f.chunk.data = nil
+		}
+	}
+	clear(l.flights[:n])
+	l.flights, l.acked = l.flights[n:], received
+	l.suspect = l.suspect && len(l.flights) > 0
+	return nil
+}
+
+// write queues a frame on l, for unlock to flush. Every frame acknowledges the peer's.
+func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
+	h := header{size: uint32(len(data)), received: l.received, epoch: t.epoch, seq: seq}
+	if s := t.session; s != nil {
+		h.consumed, s.in.told = s.in.consumed, s.in.consumed
+	}
+	b := socket.NewBuffer()
+	b.B = append(h.appendTo(b.B), data...)
+	l.untold, l.wroteAt = 0, now
+	t.queue(l, b)
+}
+
+func (t *Trunk) queue(l *lane, b *socket.Buffer) {
+	l.conn.Queue(b)
+	if n := len(t.unflushed); n == 0 || t.unflushed[n-1] != l {
+		t.unflushed = append(t.unflushed, l)
+	}
+}
+
+// ping makes l suspect until the peer has answered on it.
+func (t *Trunk) ping(l *lane, now time.Duration) {
+	l.flights, l.suspect = append(l.flights, flight{sentAt: now}), true
+	t.write(l, ping, nil, now)
+}
+
+// serveAndUnlock reads a new lane until it ends.
+func (t *Trunk) serveAndUnlock(l *lane) {
+	t.transmit(t.group.now())
+	t.unlock()
+	if l == nil {
+		return
+	}
+	err := l.conn.Serve(func(data []byte) (int, error) { return t.receive(l, data) })
+	t.mu.Lock()
+	defer t.unlock()
+	t.closeLane(l, err)
+	t.transmit(t.group.now())
+}
+
+// closeLane leaves l's chunks to the other lanes. The session ends with the last lane.
+func (t *Trunk) closeLane(l *lane, cause error) {
+	if l.closed {
+		return
+	}
+	l.closed = true
+	l.conn.Abort()
+	t.lanes = slices.DeleteFunc(t.lanes, func(other *lane) bool { return other == l })
+	t.takeBack(l)
+	if len(t.lanes) == 0 {
+		t.endSession(cause)
+	}
+}
+
+func (t *Trunk) closeLanes(cause error) {
+	for len(t.lanes) > 0 {
+		t.closeLane(t.lanes[0], cause)
+	}
+}

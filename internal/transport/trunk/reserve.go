@@ -1,0 +1,163 @@
+package trunk
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// workingLanes carry the ordinary traffic. The others are the reserve.
+	workingLanes          = 4
+	leastLanes, mostLanes = 2 * workingLanes, 96
+	// The reserve is sized to carry recoveryBytes within recoveryWithin of healing.
+	// That is a node's third of an 8 MB backlog, with its framing and room for
+	// second copies, and leaves time to apply it.
+	recoveryBytes  = 4 << 20
+	recoveryWithin = 700 * time.Millisecond
+	// fillsAtOnce is how many lanes a trunk dials in a tick.
+	fillsAtOnce = 4
+
+	tickEvery = 50 * time.Millisecond
+	// maxTickGap is the most that the clock moves between two ticks.
+	maxTickGap = 4 * tickEvery
+)
+
+// Group is the trunks of one node. They share a clock and a number of descriptors.
+type Group struct {
+	born time.Time
+	// paused is how long the process has stood still, and tickedAt the time of the last tick.
+	paused, tickedAt atomic.Int64
+	maxLanes         int
+	// active counts the trunks that are in use.
+	active atomic.Int32
+
+	mu     sync.Mutex
+	trunks []*Trunk // is replaced, never changed
+}
+
+// NewGroup returns a Group whose trunks keep about so many connections at most.
+func NewGroup(maxLanes int) *Group { return &Group{born: time.Now(), maxLanes: maxLanes} }
+
+// now reads a clock that stands still while the process is paused, so that a
+// process that wakes does not take its peers for silent.
+func (g *Group) now() time.Duration {
+	limit := time.Duration(g.tickedAt.Load()) + maxTickGap
+	return min(time.Since(g.born)-time.Duration(g.paused.Load()), limit)
+}
+
+// Run looks after the trunks until ctx ends, and then closes them.
+func (g *Group) Run(ctx context.Context) {
+	ticker := time.NewTicker(tickEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			g.tick()
+		case <-ctx.Done():
+			for _, t := range g.all() {
+				t.Close()
+			}
+			return
+		}
+	}
+}
+
+func (g *Group) tick() {
+	elapsed := time.Since(g.born)
+	now := min(elapsed-time.Duration(g.paused.Load()), time.Duration(g.tickedAt.Load())+maxTickGap)
+	g.paused.Store(int64(elapsed - now))
+	g.tickedAt.Store(int64(now))
+	var active int32
+	for _, t := range g.all() {
+		if t.tick(now) {
+			active++
+		}
+	}
+	g.active.Store(active)
+}
+
+func (g *Group) all() []*Trunk {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.trunks
+}
+
+func (g *Group) add(t *Trunk) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.trunks = append(slices.Clip(g.trunks), t)
+}
+
+func (g *Group) remove(t *Trunk) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.trunks = slices.DeleteFunc(slices.Clone(g.trunks), func(other *Trunk) bool { return other == t })
+}
+
+// share returns the most lanes that one trunk may keep.
+func (g *Group) share() int { return max(g.maxLanes/max(int(g.active.Load()), 1), 1) }
+
+// lanesFor returns the lanes that a path needs. The first flight arrives a round
+// trip and a half after healing, and each later one is twice as large. So every
+// round trip that fits in the time halves the number.
+func lanesFor(rtt time.Duration) int {
+	flights := max(float64(recoveryWithin)/float64(max(rtt, time.Millisecond))-0.5, 1)
+	reserve := recoveryBytes / (firstWindow * (math.Exp2(flights) - 1))
+	return min(max(workingLanes+int(math.Ceil(reserve)), leastLanes), mostLanes)
+}
+
+// wantedLanes is the least of what the path needs, and what either end can afford.
+func (t *Trunk) wantedLanes() int {
+	return max(min(lanesFor(t.path.rtt), t.group.share(), t.peer.Lanes), 1)
+}
+
+func (t *Trunk) soundLanes() (n int) {
+	for _, l := range t.lanes {
+		if !l.suspect {
+			n++
+		}
+	}
+	return n
+}
+
+// keepReserve closes the lanes that are too many, and dials those that are missing.
+func (t *Trunk) keepReserve(now time.Duration) {
+	// Probes, and lanes that have come back, add a few.
+	most := min(t.group.share(), mostLanes) + 1
+	if now-t.neededAt > time.Minute {
+		most = 1
+	}
+	for len(t.lanes) > most {
+		surplus := slices.IndexFunc(t.lanes, func(l *lane) bool { return l.suspect })
+		if surplus < 0 {
+			surplus = len(t.lanes) - 1
+		}
+		t.closeLane(t.lanes[surplus], nil)
+	}
+	if !t.fills || !t.needed(now) || now < t.dials.notBefore {
+		return
+	}
+	for range min(t.wantedLanes()-t.soundLanes()-t.dials.filling, fillsAtOnce) {
+		t.dials.filling++
+		go t.addSpare()
+	}
+}
+
+func (t *Trunk) addSpare() {
+	done := func() { t.dials.filling-- }
+	raw, took, err := t.connect(t.life, connectTimeout)
+	if err == nil {
+		t.greet(raw, took, done)
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	done()
+	if !t.path.stalled {
+		t.dials.notBefore = t.group.now() + holdBack
+	}
+}

@@ -1,0 +1,158 @@
+package trunk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// maxChunkBytes is half of a first window, and minChunkBytes the least room
+	// that is worth cutting a chunk for.
+	maxChunkBytes, minChunkBytes = firstWindow / 2, 1000
+	// duplicateAfter lets the caller hand over all of a backlog before lanes are
+	// spent on second copies.
+	duplicateAfter = 30 * time.Millisecond
+)
+
+// outgoing is a session's sending half.
+type outgoing struct {
+	// stream holds the bytes that are in no chunk yet. The first released may leave.
+	stream   []byte
+	released int
+	// seq is the last chunk's number. Sent counts the bytes of all chunks, and
+	// consumed those that the peer's Handler has taken.
+	seq, sent, consumed uint64
+	// again are chunks to be sent once more, by number.
+	again []*chunk
+}
+
+// chunk is a piece of a session's stream.
+type chunk struct {
+	session *Session
+	seq     uint64
+	// data is nil once the peer has it.
+	data []byte
+	// lane is the last one that it was given to, and repeated says that another had it before.
+	lane     *lane
+	repeated bool
+}
+
+// next returns a chunk of at most room bytes, or nil. Full says that room was the obstacle.
+func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full bool) {
+	for len(o.again) > 0 && o.again[0].data == nil {
+		o.again = o.again[1:]
+	}
+	if len(o.again) > 0 {
+		if c = o.again[0]; len(c.data) > room {
+			return nil, true
+		}
+		o.again = o.again[1:]
+		return c, false
+	}
+	size := min(o.released, maxChunkBytes)
+	if size == 0 || o.sent-o.consumed >= credit {
+		return nil, false
+	}
+	if room < min(size, minChunkBytes) {
+		return nil, true
+	}
+	size = min(size, room)
+	o.seq++
+	c = &chunk{session: s, seq: o.seq, data: o.stream[:size:size]}
+	o.stream, o.released, o.sent = o.stream[size:], o.released-size, o.sent+uint64(size)
+	return c, false
+}
+
+// transmit gives the lanes what they have room for. It fills them in order, so
+// that as few as possible are in use when a partition begins.
+func (t *Trunk) transmit(now time.Duration) {
+	s := t.session
+	if s == nil || t.path.stalled {
+		return
+	}
+	before := len(s.out.stream)
+	for i, l := range t.lanes {
+		if i >= workingLanes && now >= t.path.reserveUntil {
+			break
+		}
+		if !t.fill(l, now) {
+			break
+		}
+		if i == workingLanes-1 && now < t.path.reserveUntil {
+			t.path.reserveUntil = now + recoveryTime
+		}
+	}
+	s.queued.Store(int64(len(s.out.stream)))
+	if before >= largeBytes && len(s.out.stream) < before {
+		t.handler.Drained()
+	}
+}
+
+// fill gives l chunks, and reports whether it had to turn one away.
+func (t *Trunk) fill(l *lane, now time.Duration) (full bool) {
+	s := t.session
+	for {
+		c, full := s.out.next(s, l.room(now, t.path.rtt), t.path.credit())
+		if full {
+			l.fullAt = now
+		}
+		if c == nil {
+			return full
+		}
+		t.launch(l, c, now)
+	}
+}
+
+func (t *Trunk) launch(l *lane, c *chunk, now time.Duration) {
+	c.lane = l
+	l.flights = append(l.flights, flight{c, len(c.data), now})
+	l.inFlight += len(c.data)
+	t.write(l, c.seq, c.data, now)
+}
+
+// pending reports whether f's chunk depends on lane l to arrive.
+func (t *Trunk) pending(l *lane, f flight) bool {
+	return f.chunk != nil && f.chunk.data != nil && f.chunk.lane == l && f.chunk.session == t.session
+}
+
+// takeBack has other lanes send the chunks that l has not delivered.
+func (t *Trunk) takeBack(l *lane) {
+	taken := false
+	for _, f := range l.flights {
+		if t.pending(l, f) {
+			f.chunk.lane, f.chunk.repeated, taken = nil, true, true
+			t.session.out.again = append(t.session.out.again, f.chunk)
+		}
+	}
+	if taken {
+		slices.SortFunc(t.session.out.again, func(a, b *chunk) int { return cmp.Compare(a.seq, b.seq) })
+	}
+}
+
+// duplicate sends the chunks in flight once more, on lanes that have nothing else
+// to do. One lost packet would otherwise hold up the whole backlog for a round
+// trip or two, and of a backlog's thousands of packets one usually is lost.
+func (t *Trunk) duplicate(now time.Duration) {
+	if t.session.out.released > 0 {
+		return
+	}
+	spare := len(t.lanes) - 1
+	for i := 0; i < spare; i++ {
+		l := t.lanes[i]
+		for _, f := range l.flights {
+			if !t.pending(l, f) || f.chunk.repeated || now-f.sentAt < duplicateAfter {
+				continue
+			}
+			for spare > i && t.lanes[spare].room(now, t.path.rtt) < f.bytes {
+				t.lanes[spare].fullAt = now
+				spare--
+			}
+			if spare == i {
+				return
+			}
+			f.chunk.repeated = true
+			t.launch(t.lanes[spare], f.chunk, now)
+		}
+	}
+}
