@@ -5,12 +5,13 @@ import (
 	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 // output is what one flush sends once it has let go of the lock.
 type output struct {
-	links   []*socket.Conn
+	links   []link.Flusher
 	calls   []*Call
 	callers []Caller
 }

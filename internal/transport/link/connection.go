@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -72,25 +73,22 @@ func (m *Mesh) drop(p *peer, cause error) {
 		p.wantedUntil = 0 // the node asks again if it still needs the link
 	}
 	if cause != nil && c.answered {
-		n, _ := m.cluster.Node(p.id)
-		// The log may block, and the lock is held.
-		go m.port.cfg.Log.Info("link lost", "peer", n.Name, "peer_id", p.id, "cause", cause)
+		m.logLost(p.id, cause)
 	}
 	c.Abort()
 	p.conn, p.askedUntil = nil, 0
 	m.owner.LinkDown(p.id)
 }
 
+func (m *Mesh) logLost(id topology.NodeID, cause error) {
+	n, _ := m.cluster.Node(id)
+	// The log may block, and the lock is held.
+	go m.port.cfg.Log.Info("link lost", "peer", n.Name, "peer_id", id, "cause", cause)
+}
+
 // serve reads c until it ends.
 func (m *Mesh) serve(c *connection) {
-	far := c.peer.id.Region() != m.id.Region()
-	m.end(c, c.Serve(func(data []byte) (used int, err error) {
-		if !far || len(data) < backlogBytes {
-			return m.receive(c, data)
-		}
-		m.BacklogTurn(func() { used, err = m.receive(c, data) })
-		return used, err
-	}))
+	m.end(c, c.Serve(func(data []byte) (int, error) { return m.receive(c, data) }))
 }
 
 func (m *Mesh) end(c *connection, cause error) {

@@ -150,6 +150,10 @@ func (m *Mesh) accept(sock *socket.Conn, ours, theirs hello) {
 		turnAway(sock, ours)
 		return
 	}
+	if m.isFar(theirs.ID) {
+		m.acceptLane(sock, ours, theirs)
+		return
+	}
 	m.owner.Lock()
 	p := m.peer(theirs.ID)
 	if ours.Declined = !m.judge(p, theirs); ours.Declined {

@@ -8,13 +8,14 @@ import (
 	"io"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/transport/trunk"
 )
 
 // Version is the peer protocol that this release speaks, and oldestVersion the
 // oldest that it still understands.
 const (
-	Version       = 2
-	oldestVersion = 2
+	Version       = 3
+	oldestVersion = 3
 )
 
 // Identity says who is at one end of a connection. Cluster and ID are zero
@@ -45,6 +46,8 @@ type hello struct {
 	Declined bool            `json:"declined,omitempty"`
 	// Starting, in an answer, says that the node takes no links yet.
 	Starting bool `json:"starting,omitempty"`
+	// Lane is set on connections between regions.
+	Lane trunk.Hello `json:"lane,omitzero"`
 }
 
 const (

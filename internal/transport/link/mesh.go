@@ -33,8 +33,8 @@ type Owner interface {
 	Drained()
 }
 
-// Mesh keeps one connection to each node that this one talks to. Its methods,
-// but for Run, need the Owner's lock.
+// Mesh keeps a link to each node that this one talks to: one connection within
+// the region, and a trunk to another. Its methods, but for Run, need the Owner's lock.
 type Mesh struct {
 	port  *Port
 	owner Owner
@@ -49,9 +49,11 @@ type Mesh struct {
 	peers   map[topology.NodeID]*peer
 	staged  []*connection
 	closed  bool
+
+	far farLinks
 }
 
-// peer is the link to one node.
+// peer is the link to one node of this region.
 type peer struct {
 	id   topology.NodeID
 	conn *connection
@@ -74,6 +76,7 @@ type peer struct {
 func NewMesh(port *Port, owner Owner, id topology.NodeID, cluster *topology.Map) *Mesh {
 	port.Identify(cluster.Cluster, id)
 	m := &Mesh{port: port, owner: owner, id: id, boot: rand.Uint64(), cluster: cluster, peers: map[topology.NodeID]*peer{}}
+	m.far = newFarLinks()
 	m.now.Store(1)
 	return m
 }
@@ -81,6 +84,7 @@ func NewMesh(port *Port, owner Owner, id topology.NodeID, cluster *topology.Map)
 // Run takes connections and watches them until ctx ends, and then closes them.
 func (m *Mesh) Run(ctx context.Context) {
 	m.port.mesh.Store(m)
+	go m.far.trunks.Run(ctx)
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -97,6 +101,9 @@ func (m *Mesh) Run(ctx context.Context) {
 		p.endDials()
 		m.drop(p, nil)
 	}
+	for _, f := range m.far.links {
+		f.close()
+	}
 }
 
 // SetMap adopts a newer map, and lets go of the nodes that have left it.
@@ -105,6 +112,13 @@ func (m *Mesh) SetMap(next *topology.Map) {
 		if _, stays := next.Node(id); !stays && m.isMember(id) {
 			p.endDials()
 			m.drop(p, nil)
+		}
+	}
+	for id, f := range m.far.links {
+		if n, stays := next.Node(id); stays {
+			f.addr.Store(&n.PeerAddr)
+		} else if m.isMember(id) {
+			f.close()
 		}
 	}
 	m.cluster = next
@@ -129,6 +143,10 @@ func (m *Mesh) Open(to topology.NodeID) {
 	if to == m.id {
 		return
 	}
+	if m.isFar(to) {
+		m.openFar(to)
+		return
+	}
 	p, now := m.peer(to), m.sweeps()
 	if p.conn == nil && !p.needed(now) && now >= p.nextDial {
 		m.dial(p)
@@ -138,6 +156,10 @@ func (m *Mesh) Open(to topology.NodeID) {
 
 // Send implements node.Links. The batch stays here until Release.
 func (m *Mesh) Send(to topology.NodeID, frames []byte) {
+	if m.isFar(to) {
+		m.far.send(to, frames)
+		return
+	}
 	p := m.peers[to]
 	if p == nil || p.conn == nil || len(frames) == 0 || p.conn.overflow != nil {
 		return
@@ -159,29 +181,35 @@ func (m *Mesh) Send(to topology.NodeID, frames []byte) {
 
 // Queued implements node.Links.
 func (m *Mesh) Queued(to topology.NodeID) int {
+	if m.isFar(to) {
+		return m.far.queued(to)
+	}
 	if p := m.peers[to]; p != nil && p.conn != nil {
 		return p.conn.queued()
 	}
 	return 0
 }
 
-// Release lets the batches sent so far leave, and appends their connections to
-// conns. The caller flushes those once it has let go of the lock.
-func (m *Mesh) Release(conns []*socket.Conn) []*socket.Conn {
+// Flusher is a link with batches to write. Flush does not block.
+type Flusher interface{ Flush() }
+
+// Release lets the batches sent so far leave, and appends their links to due.
+// The caller flushes those once it has let go of the lock.
+func (m *Mesh) Release(due []Flusher) []Flusher {
 	for _, c := range m.staged {
 		c.Queue(c.staged)
 		c.staged = nil
-		conns = append(conns, c.Conn)
+		due = append(due, c.Conn)
 	}
 	clear(m.staged)
 	m.staged = m.staged[:0]
-	return conns
+	return m.far.release(due)
 }
 
 // Near returns the connections to this region's nodes.
 func (m *Mesh) Near() (conns []*socket.Conn) {
-	for id, p := range m.peers {
-		if c := p.conn; c != nil && id.Region() == m.id.Region() {
+	for _, p := range m.peers {
+		if c := p.conn; c != nil {
 			conns = append(conns, c.Conn)
 		}
 	}
@@ -210,13 +238,17 @@ type Status struct {
 	QueuedBytes int  `json:"queued_bytes"`
 	// SilentFor is the time since the peer was last heard. Idle links ping every 10 s.
 	SilentFor time.Duration `json:"silent_for"`
-	// Connects counts the connections that the link has had.
+	// Connects counts the times that the link has come up.
 	Connects uint64 `json:"connects"`
+	// Lanes counts the connections of a link to another region, and MissingLanes
+	// those that it has yet to make.
+	Lanes        int `json:"lanes,omitempty"`
+	MissingLanes int `json:"missing_lanes,omitempty"`
 }
 
 // Status describes the links that exist or are wanted, by peer.
 func (m *Mesh) Status() []Status {
-	var all []Status
+	all := m.farStatus()
 	for id, p := range m.peers {
 		if p.conn != nil || p.needed(m.sweeps()) && m.isMember(id) {
 			c, heard := p.conn, p.lastHeard

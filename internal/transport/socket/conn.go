@@ -48,6 +48,13 @@ func (c *Conn) Secure(ctx context.Context, side func(net.Conn, *tls.Config) *tls
 	return c.tls.HandshakeContext(ctx)
 }
 
+// KeepAlive sets how the system checks on an idle TCP connection.
+func (c *Conn) KeepAlive(cfg net.KeepAliveConfig) {
+	if tcp, ok := c.raw.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(cfg) // the defaults then stay
+	}
+}
+
 // Start ends the blocking phase. Drained, which must not block, is called when
 // some of a large backlog has gone out, or writing has failed.
 func (c *Conn) Start(drained func()) {

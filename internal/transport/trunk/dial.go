@@ -93,7 +93,7 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 		// The very first probe got through. Either the partition was short, or
 		// the peer is paused, and its system answers for it.
 		t.dials.scouted = true
-		t.ping(spare, now)
+		t.suspect(spare, now)
 	}
 	t.unlock()
 	t.greet(raw, took, func() {})
@@ -131,5 +131,6 @@ func (t *Trunk) greet(raw net.Conn, rtt time.Duration, done func()) {
 	if t.path.rtt == 0 {
 		t.path.measure(rtt)
 	}
-	t.serveAndUnlock(t.addLane(c, theirs, ours.Rank))
+	t.meet(theirs)
+	t.serveAndUnlock(c, ours.Rank)
 }

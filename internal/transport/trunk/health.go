@@ -31,7 +31,8 @@ type path struct {
 	// heardAt is when bytes last came, and answeredAt when a round trip last succeeded.
 	heardAt, answeredAt time.Duration
 	// stalled says that nothing is acknowledged, so no chunk is sent.
-	stalled bool
+	stalled   bool
+	stalledAt time.Duration
 	// resumedAt is when the last stall ended. The reserve is in use until reserveUntil.
 	resumedAt, reserveUntil time.Duration
 }
@@ -56,22 +57,18 @@ func (p *path) credit() uint64 {
 
 func (t *Trunk) needed(now time.Duration) bool { return now-t.neededAt < neededFor }
 
-// tick does the work that time brings, and reports whether the trunk is in use.
-func (t *Trunk) tick(now time.Duration) (active bool) {
+// tick does the work that time brings, and returns how many lanes the trunk would like.
+func (t *Trunk) tick(now time.Duration) (lanes int) {
 	t.mu.Lock()
 	defer t.unlock()
 	p := &t.path
 	// A route may have become longer.
 	p.rtt += (p.smoothed - p.rtt) / 4096
-	var waited time.Duration
-	for _, l := range t.lanes {
-		waited = max(waited, l.waited(now))
-	}
-	switch silence := min(waited, now-p.answeredAt); {
-	case p.stalled && silence >= giveUpAfter:
+	switch {
+	case p.stalled && now-p.stalledAt+p.timeout() >= giveUpAfter:
 		t.endSession(errSilent)
 	case p.stalled:
-	case silence > p.timeout():
+	case t.unanswered(now) > p.timeout():
 		t.stall(now)
 	case t.session != nil:
 		t.replaceLateLanes(now)
@@ -83,7 +80,21 @@ func (t *Trunk) tick(now time.Duration) (active bool) {
 	}
 	t.answer(now)
 	t.probeIfNeeded(now)
-	return t.needed(now) || len(t.lanes) > 1
+	if !t.needed(now) {
+		return len(t.lanes)
+	}
+	return lanesFor(p.rtt)
+}
+
+// unanswered returns how long the trunk has waited for any acknowledgement.
+func (t *Trunk) unanswered(now time.Duration) (waited time.Duration) {
+	allSuspect := t.firstSound() == nil
+	for _, l := range t.lanes {
+		if !l.suspect || allSuspect {
+			waited = max(waited, l.waited(now))
+		}
+	}
+	return min(waited, now-t.path.answeredAt)
 }
 
 // answer sends the acknowledgements that no other frame has carried, and checks on an idle trunk.
@@ -93,17 +104,16 @@ func (t *Trunk) answer(now time.Duration) {
 			t.write(l, ackOnly, nil, now)
 		}
 	}
-	if s := t.session; s != nil && !t.path.stalled && now-t.path.answeredAt > pingEvery && len(t.lanes[0].flights) == 0 {
-		t.ping(t.lanes[0], now)
+	if l := t.firstSound(); l != nil && len(l.flights) == 0 && now-t.path.answeredAt > pingEvery {
+		t.report(now)
 	}
 }
 
-// grantCredit tells the peer how much the Handler has taken. It asks for an
-// acknowledgement, so that the news is repeated if its lane fails.
-func (t *Trunk) grantCredit(now time.Duration) {
+// report tells the peer the session, and how much of it the Handler has taken. It
+// asks for an acknowledgement, so that the news is repeated if its lane fails.
+func (t *Trunk) report(now time.Duration) {
 	if l := t.firstSound(); l != nil && !t.path.stalled {
-		l.flights = append(l.flights, flight{sentAt: now})
-		t.write(l, ping, nil, now)
+		t.ping(l, now)
 	}
 }
 
@@ -118,10 +128,11 @@ func (t *Trunk) firstSound() *lane {
 // acknowledgement, is suspect from now on.
 func (t *Trunk) stall(now time.Duration) {
 	p := &t.path
-	p.stalled, t.dials.scouted, t.dials.notBefore = true, false, 0
+	p.stalled, p.stalledAt = true, now
+	t.dials.scouted, t.dials.notBefore = false, 0
 	for _, l := range t.lanes {
 		if len(l.flights) > 0 || l.wroteAt > p.answeredAt-p.timeout() {
-			t.ping(l, now)
+			t.suspect(l, now)
 		}
 	}
 }
@@ -134,17 +145,15 @@ func (t *Trunk) resume() {
 		return
 	}
 	t.dials.stopProbing()
-	if p.stalled || t.session == nil && t.sessions > 0 {
+	if t.session == nil {
+		t.beginSession(t.epoch + 1)
+	}
+	if p.stalled {
 		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryTime
 		for _, l := range t.lanes {
 			t.takeBack(l)
 		}
-	}
-	if t.session == nil {
-		t.beginSession(t.epoch + 1)
-	}
-	if p.resumedAt == now {
-		t.grantCredit(now)
+		t.report(now)
 	}
 }
 
@@ -160,7 +169,7 @@ func (t *Trunk) replaceLateLanes(now time.Duration) {
 		case behind > p.timeout() && !l.suspect:
 			l.suspect = true
 			t.takeBack(l)
-			t.grantCredit(now)
+			t.report(now)
 		}
 	}
 }

@@ -115,29 +115,38 @@ func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
 	b := socket.NewBuffer()
 	b.B = append(h.appendTo(b.B), data...)
 	l.untold, l.wroteAt = 0, now
-	t.queue(l, b)
-}
-
-func (t *Trunk) queue(l *lane, b *socket.Buffer) {
 	l.conn.Queue(b)
 	if n := len(t.unflushed); n == 0 || t.unflushed[n-1] != l {
 		t.unflushed = append(t.unflushed, l)
 	}
 }
 
-// ping makes l suspect until the peer has answered on it.
+// ping writes a frame that the peer acknowledges at once.
 func (t *Trunk) ping(l *lane, now time.Duration) {
-	l.flights, l.suspect = append(l.flights, flight{sentAt: now}), true
+	l.flights = append(l.flights, flight{sentAt: now})
 	t.write(l, ping, nil, now)
 }
 
-// serveAndUnlock reads a new lane until it ends.
-func (t *Trunk) serveAndUnlock(l *lane) {
-	t.transmit(t.group.now())
-	t.unlock()
-	if l == nil {
+// suspect takes l out of use until the peer has answered on it.
+func (t *Trunk) suspect(l *lane, now time.Duration) {
+	l.suspect = true
+	t.ping(l, now)
+}
+
+// serveAndUnlock makes a lane of a connection whose handshake is done, and reads it until it ends.
+func (t *Trunk) serveAndUnlock(c *socket.Conn, rank int64) {
+	if t.life.Err() != nil {
+		t.unlock()
+		c.Abort()
 		return
 	}
+	l := newLane(c, rank)
+	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
+	t.lanes, t.unflushed = slices.Insert(t.lanes, at, l), append(t.unflushed, l)
+	t.follow(t.peer.Epoch)
+	t.resume()
+	t.transmit(t.group.now())
+	t.unlock()
 	err := l.conn.Serve(func(data []byte) (int, error) { return t.receive(l, data) })
 	t.mu.Lock()
 	defer t.unlock()

@@ -192,7 +192,7 @@ func (t *Trunk) deliverBatches(s *Session) {
 	s.in.held -= size
 	s.in.consumed += uint64(size)
 	if s.in.consumed-s.in.told >= minCredit/4 {
-		t.grantCredit(t.group.now())
+		t.report(t.group.now())
 	}
 }
 

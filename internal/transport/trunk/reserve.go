@@ -32,15 +32,19 @@ type Group struct {
 	// paused is how long the process has stood still, and tickedAt the time of the last tick.
 	paused, tickedAt atomic.Int64
 	maxLanes         int
-	// active counts the trunks that are in use.
-	active atomic.Int32
+	// fairShare is the most that any one trunk may keep.
+	fairShare atomic.Int32
 
 	mu     sync.Mutex
 	trunks []*Trunk // is replaced, never changed
 }
 
 // NewGroup returns a Group whose trunks keep about so many connections at most.
-func NewGroup(maxLanes int) *Group { return &Group{born: time.Now(), maxLanes: maxLanes} }
+func NewGroup(maxLanes int) *Group {
+	g := &Group{born: time.Now(), maxLanes: maxLanes}
+	g.fairShare.Store(int32(fairShare(maxLanes, nil)))
+	return g
+}
 
 // now reads a clock that stands still while the process is paused, so that a
 // process that wakes does not take its peers for silent.
@@ -71,13 +75,23 @@ func (g *Group) tick() {
 	now := min(elapsed-time.Duration(g.paused.Load()), time.Duration(g.tickedAt.Load())+maxTickGap)
 	g.paused.Store(int64(elapsed - now))
 	g.tickedAt.Store(int64(now))
-	var active int32
+	var wishes []int
 	for _, t := range g.all() {
-		if t.tick(now) {
-			active++
-		}
+		wishes = append(wishes, t.tick(now))
 	}
-	g.active.Store(active)
+	g.fairShare.Store(int32(fairShare(g.maxLanes, wishes)))
+}
+
+// fairShare returns the highest cap on each wish that keeps their sum within total.
+func fairShare(total int, wishes []int) int {
+	slices.Sort(wishes)
+	for i, wish := range wishes {
+		if even := total / (len(wishes) - i); wish > even {
+			return max(even, 1)
+		}
+		total -= wish
+	}
+	return mostLanes
 }
 
 func (g *Group) all() []*Trunk {
@@ -98,8 +112,7 @@ func (g *Group) remove(t *Trunk) {
 	g.trunks = slices.DeleteFunc(slices.Clone(g.trunks), func(other *Trunk) bool { return other == t })
 }
 
-// share returns the most lanes that one trunk may keep.
-func (g *Group) share() int { return max(g.maxLanes/max(int(g.active.Load()), 1), 1) }
+func (g *Group) share() int { return int(g.fairShare.Load()) }
 
 // lanesFor returns the lanes that a path needs. The first flight arrives a round
 // trip and a half after healing, and each later one is twice as large. So every
@@ -127,7 +140,7 @@ func (t *Trunk) soundLanes() (n int) {
 // keepReserve closes the lanes that are too many, and dials those that are missing.
 func (t *Trunk) keepReserve(now time.Duration) {
 	// Probes, and lanes that have come back, add a few.
-	most := min(t.group.share(), mostLanes) + 1
+	most := t.group.share() + 1
 	if now-t.neededAt > time.Minute {
 		most = 1
 	}

@@ -21,7 +21,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -143,13 +142,11 @@ func (t *Trunk) Close() {
 // the reply to the peer's Greet.
 func (t *Trunk) Accept(c *socket.Conn, theirs Hello, answer func(ours Hello) []byte) {
 	t.mu.Lock()
-	l := t.addLane(c, theirs, theirs.Rank)
-	if l != nil {
-		b := socket.NewBuffer()
-		b.B = append(b.B, answer(t.hello())...)
-		t.queue(l, b)
-	}
-	t.serveAndUnlock(l)
+	t.meet(theirs)
+	b := socket.NewBuffer()
+	b.B = append(b.B, answer(t.hello())...)
+	c.Queue(b)
+	t.serveAndUnlock(c, theirs.Rank)
 }
 
 func (t *Trunk) hello() Hello {
@@ -160,23 +157,11 @@ func (t *Trunk) hello() Hello {
 	return h
 }
 
-// addLane takes a connection whose handshake is done. It returns nil if the trunk is closed.
-func (t *Trunk) addLane(c *socket.Conn, theirs Hello, rank int64) *lane {
-	if t.life.Err() != nil {
-		c.Abort()
-		return nil
-	}
+func (t *Trunk) meet(theirs Hello) {
 	if theirs.Boot != t.peer.Boot {
 		t.closeLanes(errRestarted)
 	}
-	t.peer = theirs
-	l := newLane(c, rank)
-	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
-	t.lanes = slices.Insert(t.lanes, at, l)
-	t.path.heardAt = t.group.now()
-	t.follow(theirs.Epoch)
-	t.resume()
-	return l
+	t.peer, t.path.heardAt = theirs, t.group.now()
 }
 
 // Status describes a trunk.

@@ -17,15 +17,37 @@ import (
 type arrivals struct{ c *conn }
 
 func newArrivals(c *conn) io.Reader {
-	_ = c.socket.Control(func(fd uintptr) {
-		// If this fails, the events only cost time.
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, maxChunkBytes)
-	})
+	_ = c.socket.Control(func(fd uintptr) { wakeAt(fd, maxChunkBytes) })
 	return arrivals{c}
 }
 
+// wakeAt sets how much input raises an event. If that fails, events only cost time.
+func wakeAt(fd uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, bytes)
+}
+
+// awaitInput is for a connection that has fallen idle, as most between regions are.
+func (a arrivals) awaitInput() error {
+	waited := false
+	return a.c.socket.Read(func(fd uintptr) (done bool) {
+		if waited {
+			wakeAt(fd, maxChunkBytes)
+			return true
+		}
+		waited = true
+		wakeAt(fd, 1)
+		events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		if n, _ := unix.Poll(events, 0); n > 0 {
+			wakeAt(fd, maxChunkBytes)
+			return true
+		}
+		return false
+	})
+}
+
 func (a arrivals) Read(p []byte) (int, error) {
-	for {
+	const idleAfter = 4 // looks that find nothing
+	for looks := 1; ; looks++ {
 		// Nothing that is sent after this look can be due before the next.
 		next := time.Now().Add(a.c.delay)
 		var n uintptr
@@ -44,7 +66,12 @@ func (a arrivals) Read(p []byte) (int, error) {
 		case errno != unix.EAGAIN:
 			return 0, errno
 		}
-		if err := a.c.reader.sleepUntil(next); err != nil {
+		if looks >= idleAfter {
+			err = a.awaitInput()
+		} else {
+			err = a.c.reader.sleepUntil(next)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}

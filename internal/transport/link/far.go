@@ -1,0 +1,220 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+	"github.com/waypoint-cache/waypoint/internal/transport/trunk"
+)
+
+// farLinks are the links to other regions. The Owner's lock guards them.
+type farLinks struct {
+	trunks *trunk.Group
+	links  map[topology.NodeID]*farLink
+	// staged links have batches for the next Release.
+	staged []*farLink
+}
+
+// farLink joins one trunk to the node. It is the trunk's Handler and its Dialer.
+type farLink struct {
+	mesh  *Mesh
+	id    topology.NodeID
+	trunk *trunk.Trunk
+	// addr is nil while the map has no such node.
+	addr atomic.Pointer[string]
+
+	// The Owner's lock guards the rest. Session is nil while the node takes the link for down.
+	session        *trunk.Session
+	staged, closed bool
+}
+
+// Trunks may use one in descriptorShare of the process's descriptors, and maxLanes at most.
+const descriptorShare, maxLanes = 4, 1024
+
+func newFarLinks() farLinks {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
+	return farLinks{trunks: trunk.NewGroup(int(min(limit.Cur/descriptorShare, maxLanes))), links: map[topology.NodeID]*farLink{}}
+}
+
+func (m *Mesh) isFar(id topology.NodeID) bool { return id.Region() != m.id.Region() }
+
+// farLink returns nil once the Mesh is closed.
+func (m *Mesh) farLink(id topology.NodeID) *farLink {
+	f := m.far.links[id]
+	if f != nil || m.closed {
+		return f
+	}
+	f = &farLink{mesh: m, id: id}
+	if n, ok := m.cluster.Node(id); ok {
+		f.addr.Store(&n.PeerAddr)
+	}
+	f.trunk = m.far.trunks.Add(f, f, m.id < id)
+	m.far.links[id] = f
+	return f
+}
+
+func (m *Mesh) openFar(id topology.NodeID) {
+	if m.far.links[id] == nil && !m.isMember(id) {
+		return
+	}
+	if f := m.farLink(id); f != nil {
+		f.trunk.Open()
+	}
+}
+
+// acceptLane serves a connection from another region.
+func (m *Mesh) acceptLane(sock *socket.Conn, ours, theirs hello) {
+	m.owner.Lock()
+	f := m.farLink(theirs.ID)
+	m.owner.Unlock()
+	if f == nil {
+		sock.Abort()
+		return
+	}
+	f.trunk.Accept(sock, theirs.Lane, func(lane trunk.Hello) []byte {
+		ours.Lane = lane
+		return ours.encode()
+	})
+}
+
+func (l *farLinks) send(to topology.NodeID, frames []byte) {
+	f := l.links[to]
+	if f == nil || f.session == nil || len(frames) == 0 {
+		return
+	}
+	f.session.Send(frames)
+	if !f.staged {
+		f.staged, l.staged = true, append(l.staged, f)
+	}
+}
+
+func (l *farLinks) queued(to topology.NodeID) int {
+	if f := l.links[to]; f != nil && f.session != nil {
+		return f.session.Queued()
+	}
+	return 0
+}
+
+func (l *farLinks) release(due []Flusher) []Flusher {
+	for _, f := range l.staged {
+		f.staged = false
+		if f.session != nil {
+			f.session.Release()
+			due = append(due, f.session)
+		}
+	}
+	clear(l.staged)
+	l.staged = l.staged[:0]
+	return due
+}
+
+func (m *Mesh) farStatus() (all []Status) {
+	for id, f := range m.far.links {
+		if s := f.trunk.Status(); s.Wanted {
+			all = append(all, Status{
+				Peer: id, Up: s.Up && f.session != nil, QueuedBytes: m.far.queued(id), SilentFor: s.SilentFor,
+				Connects: s.Sessions, Lanes: s.Lanes, MissingLanes: s.Missing,
+			})
+		}
+	}
+	return all
+}
+
+// close needs the Owner's lock.
+func (f *farLink) close() {
+	f.closed = true
+	f.trunk.Close()
+	delete(f.mesh.far.links, f.id)
+	f.down(nil)
+}
+
+func (f *farLink) down(cause error) {
+	if f.session == nil {
+		return
+	}
+	if cause != nil {
+		f.mesh.logLost(f.id, cause)
+	}
+	f.session = nil
+	f.mesh.owner.LinkDown(f.id)
+}
+
+func (f *farLink) Up(s *trunk.Session) {
+	f.mesh.owner.Lock()
+	defer f.mesh.owner.Unlock()
+	if !f.closed {
+		f.session = s
+		f.mesh.owner.LinkUp(f.id)
+		f.Drained() // a backlog need not wait for the next tick
+	}
+}
+
+func (f *farLink) Down(cause error) {
+	f.mesh.owner.Lock()
+	defer f.mesh.owner.Unlock()
+	f.down(cause)
+}
+
+func (f *farLink) Drained() { f.mesh.owner.Drained() }
+
+func (f *farLink) Receive(batches [][]byte) (err error) {
+	size := 0
+	for _, b := range batches {
+		size += len(b)
+	}
+	if size < backlogBytes {
+		return f.receive(batches)
+	}
+	f.mesh.BacklogTurn(func() { err = f.receive(batches) })
+	return err
+}
+
+func (f *farLink) receive(batches [][]byte) error {
+	f.mesh.owner.Lock()
+	defer f.mesh.owner.Unlock()
+	if f.closed {
+		return net.ErrClosed
+	}
+	for _, b := range batches {
+		if err := f.mesh.owner.Receive(f.id, b); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var errUnknownPeer = errors.New("the peer is not in the map")
+
+func (f *farLink) Connect(ctx context.Context) (net.Conn, error) {
+	addr := f.addr.Load()
+	if addr == nil {
+		return nil, errUnknownPeer
+	}
+	return f.mesh.port.cfg.Dial(ctx, *addr)
+}
+
+func (f *farLink) Greet(ctx context.Context, sock *socket.Conn, lane trunk.Hello) (trunk.Hello, error) {
+	port := f.mesh.port
+	ours := port.hello(kindLink)
+	ours.To, ours.Lane = f.id, lane
+	var theirs hello
+	err := port.secure(ctx, sock, tls.Client)
+	if err == nil {
+		theirs, err = exchange(ctx, sock, ours)
+	}
+	if err != nil {
+		port.warn("cannot link to a peer", *f.addr.Load(), err)
+		return trunk.Hello{}, err
+	}
+	if theirs.Starting {
+		return trunk.Hello{}, errStarting
+	}
+	return theirs.Lane, nil
+}
