@@ -99,9 +99,9 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 }
 
-func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Duration, distinct int) {
-	r.fault("cut", sides[1])
-	var markers, sample []string
+// pileUp makes so many writes on each side of a cut. It returns markers that
+// depend on them, a sample of their keys, and how many keys a side wrote.
+func (r *rig) pileUp(sides []string, writes int, skewed bool) (markers, sample []string, distinct int) {
 	for _, region := range sides {
 		s := r.session(r.nodesIn(region)...)
 		var written map[string]bool
@@ -114,22 +114,34 @@ func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Durati
 		s.mustWrite(history.Set, own...)
 		markers = append(markers, own...)
 	}
+	return markers, sample, distinct
+}
+
+// awaitMarkers returns once a new session has read all the markers on every node.
+func (r *rig) awaitMarkers(markers []string) {
+	var wg sync.WaitGroup
+	giveUp := r.now() + patience
+	for _, n := range r.file.Nodes {
+		wg.Go(func() {
+			for ; r.now() < giveUp; time.Sleep(20 * time.Millisecond) {
+				if got := r.session(n).read(markers...); got != nil && !slices.Contains(got, history.Miss) {
+					return
+				}
+			}
+			r.t.Errorf("%s lacks the backlog after %v", n.Name, patience)
+		})
+	}
+	wg.Wait()
+}
+
+func (r *rig) backlog(sides []string, writes int, skewed bool) (took time.Duration, distinct int) {
+	r.fault("cut", sides[1])
+	markers, sample, distinct := r.pileUp(sides, writes, skewed)
 	// Links have time to be given up, and writes to settle.
 	time.Sleep(2*time.Second + rand.N(time.Second))
 	before := r.effort()
 	healed := r.fault("heal")
-	var wg sync.WaitGroup
-	for _, n := range r.file.Nodes {
-		wg.Go(func() {
-			for r.now() < healed+patience {
-				if got := r.session(n).read(markers...); got != nil && !slices.Contains(got, history.Miss) {
-					return
-				}
-				time.Sleep(20 * time.Millisecond)
-			}
-		})
-	}
-	wg.Wait()
+	r.awaitMarkers(markers)
 	took = r.now() - healed
 	after := r.effort()
 	if apart := r.agree(sample, r.file.Nodes); apart.length() > 0 {

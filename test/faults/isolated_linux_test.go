@@ -32,7 +32,7 @@ func isolateWith(t *testing.T, more uintptr) bool {
 	}
 	devtest.Program(t, "ip")
 	devtest.PlainBinary(t)
-	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", fmt.Sprint("-long=", *long), "-test.run=^"+t.Name()+"$")
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.timeout=10m", fmt.Sprint("-long=", *long), "-congestion="+*congestion, "-test.run=^"+t.Name()+"$")
 	cmd.Env = append(os.Environ(), isolatedVariable+"=1")
 	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
 	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS | more}

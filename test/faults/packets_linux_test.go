@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -13,41 +14,59 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
-// startRouted starts three regions of "waypoint serve" with keys. Each region has
-// a network namespace, and the test's own is the router between them. Packets
-// that the router drops vanish without a word, so TCP backs off as it would.
-func startRouted(t *testing.T) *rig {
+// newRouter returns a rig for "waypoint serve" with keys, whose own network
+// namespace routes between those that addSubnet makes.
+func newRouter(t testing.TB) *rig {
 	r := newRig(t)
 	r.useKeys()
 	r.must(os.MkdirAll("/run/netns", 0o755))
 	r.must(syscall.Mount("tmpfs", "/run/netns", "tmpfs", 0, ""))
 	r.must(os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0o644))
+	r.file = &clusterfile.File{}
+	return r
+}
+
+// addSubnet makes a namespace, and returns its address. The router's interface
+// to it has the same name.
+func (r *rig) addSubnet(name string, subnet int) (host string) {
+	for _, line := range []string{
+		"ip netns add %[1]s",
+		"ip link add %[1]s type veth peer name eth0 netns %[1]s",
+		"ip address add 10.213.%[2]d.1/24 dev %[1]s",
+		"ip link set %[1]s up",
+		"ip -n %[1]s address add 10.213.%[2]d.2/24 dev eth0",
+		"ip -n %[1]s link set eth0 up",
+		"ip -n %[1]s link set lo up",
+		"ip -n %[1]s route add default via 10.213.%[2]d.1",
+	} {
+		command(r.t, fmt.Sprintf(line, name, subnet))
+	}
+	return fmt.Sprintf("10.213.%d.2", subnet)
+}
+
+// nodeAt describes the node of a region's zone, counted from 0.
+func (r *rig) nodeAt(host, region string, zone int) node {
+	name, at := fmt.Sprint(region, "-", zone+1), func(port int) string { return fmt.Sprint(host, ":", port+zone) }
+	return node{
+		Name: name, Region: region, Zone: "abc"[zone : zone+1], Addr: at(29000), Peer: at(29010), HTTP: at(29020), Dir: filepath.Join(r.dir, name),
+	}
+}
+
+// startRouted starts three regions, each in a namespace. Packets that the router
+// drops vanish without a word, so TCP backs off as it would.
+func startRouted(t *testing.T) *rig {
+	r := newRouter(t)
 	command(t, "nft add table ip faults")
 	command(t, "nft add chain ip faults forward { type filter hook forward priority 0 ; }")
-	r.file = &clusterfile.File{}
 	for i, region := range clusterfile.TestRegions[:3] {
-		for _, line := range []string{
-			"ip netns add %[1]s",
-			"ip link add %[1]s type veth peer name eth0 netns %[1]s",
-			"ip address add 10.213.%[2]d.1/24 dev %[1]s",
-			"ip link set %[1]s up",
-			"ip -n %[1]s address add 10.213.%[2]d.2/24 dev eth0",
-			"ip -n %[1]s link set eth0 up",
-			"ip -n %[1]s link set lo up",
-			"ip -n %[1]s route add default via 10.213.%[2]d.1",
-		} {
-			command(t, fmt.Sprintf(line, region, i))
-		}
-		for j, zone := range []string{"a", "b", "c"} {
-			name, at := fmt.Sprint(region, "-", j+1), func(port int) string { return fmt.Sprintf("10.213.%d.2:%d", i, port+j) }
-			r.file.Nodes = append(r.file.Nodes, node{
-				Name: name, Region: region, Zone: zone, Addr: at(29000), Peer: at(29010), HTTP: at(29020), Dir: filepath.Join(r.dir, name),
-			})
+		host := r.addSubnet(region, i)
+		for zone := range 3 {
+			r.file.Nodes = append(r.file.Nodes, r.nodeAt(host, region, zone))
 		}
 	}
 	r.must(r.file.Write(filepath.Join(r.dir, clusterfile.Name)))
 	for _, n := range r.file.Nodes {
-		r.serve(n)
+		r.serve(n, n.Region, "--memory-limit", "512MiB")
 	}
 	for _, n := range r.file.Nodes {
 		r.ready(n.Name)
@@ -55,30 +74,33 @@ func startRouted(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) serve(n node) {
-	args := []string{
-		"netns", "exec", n.Region, r.binary, "serve", "--name", n.Name, "--region", n.Region, "--zone", n.Zone, "--dir", n.Dir,
-		"--listen", n.Addr, "--peer-listen", n.Peer, "--http-listen", n.HTTP, "--keys", r.keysDir,
-		"--shards", "12", "--memory-limit", "512MiB",
-	}
+// serve runs a node in a namespace, with few descriptors, until the test ends or kill is called.
+func (r *rig) serve(n node, namespace string, flags ...string) (kill func()) {
+	args := append([]string{
+		"netns", "exec", namespace, "prlimit", "--nofile=1024", r.binary, "serve", "--name", n.Name, "--region", n.Region, "--zone", n.Zone,
+		"--dir", n.Dir, "--listen", n.Addr, "--peer-listen", n.Peer, "--http-listen", n.HTTP, "--keys", r.keysDir, "--shards", "12",
+	}, flags...)
 	if n != r.file.Nodes[0] {
 		args = append(args, "--join", r.file.Nodes[0].Peer)
 	}
 	if n.Zone == "a" {
 		args = append(args, "--init")
 	}
-	log, err := os.Create(r.logPath(n.Name))
+	log, err := os.OpenFile(r.logPath(n.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	r.must(err)
 	defer log.Close()
-	cmd := exec.CommandContext(r.t.Context(), "ip", args...)
+	cmd := exec.Command("ip", args...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	r.must(cmd.Start())
-	r.t.Cleanup(func() {
+	kill = sync.OnceFunc(func() {
+		_ = cmd.Process.Kill() // Wait tells if it had ended
 		if err := cmd.Wait(); cmd.ProcessState.Exited() {
 			r.t.Errorf("%s ended by itself: %v", n.Name, err)
 		}
 	})
+	r.t.Cleanup(kill)
+	return kill
 }
 
 // dropped runs the rules on the router, where each interface bears its region's name.

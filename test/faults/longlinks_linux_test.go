@@ -1,0 +1,180 @@
+package faults
+
+import (
+	"flag"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
+	"github.com/waypoint-cache/waypoint/test/faults/history"
+	"github.com/waypoint-cache/waypoint/test/faults/netem"
+)
+
+var congestion = flag.String("congestion", "", "the congestion control of long links, such as cubic; the default is the system's")
+
+// longPath is the longest way between two regions that Waypoint makes promises for.
+var longPath = netem.Path{RTT: 225 * time.Millisecond, BitsPerSecond: 1e9}
+
+// distant is a cluster of two regions, with a network namespace for each node.
+// Packets between the regions go through wan, and the rest through the router.
+type distant struct {
+	*rig
+	wan  *netem.Network
+	kill map[string]func()
+}
+
+var distantRegions = []string{"ap-northeast", "eu-central"}
+
+func startDistant(t testing.TB, path netem.Path) *distant {
+	d := &distant{rig: newRouter(t), wan: netem.New(path), kill: map[string]func(){}}
+	t.Cleanup(d.wan.Close)
+	d.file.RTTms = map[string]map[string]float64{distantRegions[0]: {distantRegions[1]: float64(path.RTT.Milliseconds())}}
+	for side := range distantRegions {
+		d.file.Nodes = append(d.file.Nodes, d.addHosts(side, 0)...)
+	}
+	d.start(d.file.Nodes)
+	for _, n := range d.file.Nodes {
+		d.ready(n.Name)
+	}
+	d.awaitLanes()
+	return d
+}
+
+// addHosts makes three hosts for one region. Each generation has other addresses.
+func (d *distant) addHosts(side, generation int) (nodes []node) {
+	const subnetsPerSide = 128
+	for zone := range 3 {
+		subnet := side*subnetsPerSide + generation*3 + zone
+		namespace := fmt.Sprint("host", subnet)
+		host := d.addSubnet(namespace, subnet)
+		d.must(d.wan.AddHost("wan", netip.MustParseAddr(host)))
+		route := fmt.Sprintf("ip -n %s route add 10.213.%d.0/17 dev wan src %s", namespace, (1-side)*subnetsPerSide, host)
+		if *congestion != "" {
+			route += " congctl " + *congestion
+		}
+		command(d.t, "ip link set wan netns "+namespace)
+		command(d.t, fmt.Sprintf("ip -n %s link set wan mtu %d txqueuelen 10000 up", namespace, netem.MTU))
+		command(d.t, route)
+		nodes = append(nodes, d.nodeAt(host, distantRegions[side], zone))
+	}
+	return nodes
+}
+
+func (d *distant) start(nodes []node) {
+	for _, n := range nodes {
+		subnet := netip.MustParseAddrPort(n.Peer).Addr().As4()[2]
+		d.kill[n.Name] = d.serve(n, fmt.Sprint("host", subnet), "--memory-limit", "4GiB")
+	}
+}
+
+// awaitLanes waits until the links between the regions have made their connections.
+func (d *distant) awaitLanes() {
+	took := d.eventually("the links are complete", func() bool {
+		return !slices.ContainsFunc(d.file.Nodes, func(n node) bool {
+			return slices.ContainsFunc(d.status(n).Links, func(l link.Status) bool { return !l.Up || l.MissingLanes > 0 })
+		})
+	})
+	d.t.Logf("%v: the links are complete, after %v", d.now().Round(time.Millisecond), took.length().Round(time.Millisecond))
+}
+
+// cutAndHeal cuts the regions apart for at least so long, writes so many bytes of
+// distinct values on each side, and returns the time from healing until every node
+// shows them. Sessions that stay in their region must feel nothing of it.
+func (d *distant) cutAndHeal(length time.Duration, bytes int) span {
+	d.wan.SetCut(true)
+	began := d.now()
+	markers, sample, _ := d.pileUp(distantRegions, bytes/300*103/100, false) // a few keys come twice
+	rivals := d.diverge()
+	time.Sleep(began + length - time.Second - d.now())
+	l := d.startLoad()
+	healed := d.now()
+	d.wan.SetCut(false)
+	d.t.Log("HEAL", time.Now().Format("05.000")) //DBG
+	d.awaitMarkers(markers)
+	apart := span{healed, d.now()}
+	if late := d.agree(sample, d.file.Nodes).length() + d.agree(rivals, d.file.Nodes).length(); late > 0 {
+		d.t.Errorf("the markers came %v before the writes that they depend on", late)
+	}
+	d.t.Logf("%d MB a side, after a cut of %v: converged in %v, with the machine stalled for %v", bytes/1e6,
+		(healed - began).Round(time.Millisecond), apart.length().Round(time.Millisecond), d.stalled(apart).Round(time.Millisecond))
+	d.awaitLanes()
+	l.stop()
+	// The backlog's writes are not in the record, so its reads cannot be judged.
+	d.ops = slices.DeleteFunc(d.ops, func(op history.Op) bool { return strings.HasPrefix(op.Keys[0], "backlog:") })
+	return apart
+}
+
+func healsInTime(t *testing.T, loss float64, bytes int, lengths ...time.Duration) {
+	if !isolate(t) {
+		return
+	}
+	path := longPath
+	path.Loss = loss
+	d := startDistant(t, path)
+	for _, length := range lengths {
+		if apart := d.cutAndHeal(length, bytes); d.overran("converging", apart, convergeLimit) {
+			t.Errorf("replicas still differed %v after a cut of %v had healed", apart.length(), length)
+		}
+	}
+	d.served(func(a attempt) bool { return !a.moved() })
+	d.checkAnswers()
+}
+
+// The shorter cut ends before the links are given up.
+func TestLongLinkHeals(t *testing.T) { healsInTime(t, 0, 8e6, 5*time.Second, 2*time.Second) }
+
+func TestLossyLongLinkHeals(t *testing.T) { healsInTime(t, 0.001, 4e6, 5*time.Second) }
+
+func TestLongLinkHealsAfterMinutes(t *testing.T) {
+	needLong(t)
+	healsInTime(t, 0, 8e6, 30*time.Second, 120*time.Second)
+}
+
+// TestLongBacklogs prints how long larger backlogs take. No time is promised for them.
+func TestLongBacklogs(t *testing.T) {
+	needLong(t)
+	if !isolate(t) {
+		return
+	}
+	d := startDistant(t, longPath)
+	for _, bytes := range []int{16e6, 64e6, 192e6} {
+		d.cutAndHeal(5*time.Second, bytes)
+	}
+	d.served(func(a attempt) bool { return !a.moved() })
+	d.checkAnswers()
+}
+
+func TestRegionChangesAllItsAddresses(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	const limit = 2 * time.Second
+	d := startDistant(t, longPath)
+	s, keys := d.session(d.nodesIn(distantRegions[1])...), names("kept", 40)
+	s.mustWrite(history.Set, keys...)
+	moved := d.addHosts(1, 1)
+	for _, n := range d.nodesIn(distantRegions[1]) {
+		d.kill[n.Name]()
+		// The old address falls silent, as a host that is gone does.
+		subnet := netip.MustParseAddrPort(n.Peer).Addr().As4()[2]
+		command(t, fmt.Sprintf("ip -n host%d address flush dev eth0", subnet))
+	}
+	copy(d.file.Nodes[3:], moved)
+	began := d.now()
+	d.start(moved)
+	for _, n := range moved {
+		d.ready(n.Name)
+		s.on(n).mustWrite(history.Set, "moved")
+		s.on(n).mustRead(keys...)
+	}
+	serving := span{began, d.now()}
+	t.Logf("the region served after %v", serving.length().Round(time.Millisecond))
+	if d.overran("serving", serving, limit) {
+		t.Errorf("the region took %v to serve", serving.length())
+	}
+	d.audit(d.file.Nodes...)
+}
