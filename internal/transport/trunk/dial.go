@@ -27,8 +27,9 @@ type dials struct {
 	notBefore time.Duration
 	// scouted says that a spare lane has been tried in this stall.
 	scouted bool
-	// filling counts the attempts under way for the reserve.
-	filling int
+	// filling counts the attempts under way for the reserve, the last begun at filledAt.
+	filling  int
+	filledAt time.Duration
 }
 
 func (d *dials) stopProbing() {

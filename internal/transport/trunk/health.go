@@ -78,10 +78,11 @@ func (t *Trunk) tick(now time.Duration) (lanes int) {
 			t.duplicate(now)
 		}
 	}
+	t.dbg(now) //DBG
 	t.answer(now)
 	t.probeIfNeeded(now)
 	if !t.needed(now) {
-		return len(t.lanes)
+		return 1
 	}
 	return lanesFor(p.rtt)
 }

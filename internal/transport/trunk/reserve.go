@@ -12,7 +12,7 @@ import (
 const (
 	// workingLanes carry the ordinary traffic. The others are the reserve.
 	workingLanes          = 4
-	leastLanes, mostLanes = 2 * workingLanes, 96
+	leastLanes, mostLanes = 2 * workingLanes, 104
 	// The reserve is sized to carry recoveryBytes within recoveryWithin of healing.
 	// That is a node's third of an 8 MB backlog, with its framing and room for
 	// second copies, and leaves time to apply it.
@@ -118,30 +118,31 @@ func (g *Group) share() int { return int(g.fairShare.Load()) }
 // trip and a half after healing, and each later one is twice as large. So every
 // round trip that fits in the time halves the number.
 func lanesFor(rtt time.Duration) int {
-	flights := max(float64(recoveryWithin)/float64(max(rtt, time.Millisecond))-0.5, 1)
+	flights := max(math.Floor(float64(recoveryWithin)/float64(max(rtt, time.Millisecond))-0.5), 1)
 	reserve := recoveryBytes / (firstWindow * (math.Exp2(flights) - 1))
 	return min(max(workingLanes+int(math.Ceil(reserve)), leastLanes), mostLanes)
 }
 
-// wantedLanes is the least of what the path needs, and what either end can afford.
-func (t *Trunk) wantedLanes() int {
-	return max(min(lanesFor(t.path.rtt), t.group.share(), t.peer.Lanes), 1)
-}
-
-func (t *Trunk) soundLanes() (n int) {
+// missingLanes returns how many more this end should dial: up to what the path
+// needs, if both ends can afford that.
+func (t *Trunk) missingLanes() int {
+	if !t.fills || !t.needed(t.group.now()) {
+		return 0
+	}
+	missing := min(lanesFor(t.path.rtt), t.group.share(), t.peer.Lanes)
 	for _, l := range t.lanes {
 		if !l.suspect {
-			n++
+			missing--
 		}
 	}
-	return n
+	return max(missing, 0)
 }
 
 // keepReserve closes the lanes that are too many, and dials those that are missing.
 func (t *Trunk) keepReserve(now time.Duration) {
 	// Probes, and lanes that have come back, add a few.
 	most := t.group.share() + 1
-	if now-t.neededAt > time.Minute {
+	if !t.needed(now) {
 		most = 1
 	}
 	for len(t.lanes) > most {
@@ -151,10 +152,12 @@ func (t *Trunk) keepReserve(now time.Duration) {
 		}
 		t.closeLane(t.lanes[surplus], nil)
 	}
-	if !t.fills || !t.needed(now) || now < t.dials.notBefore {
+	// Each batch pays for a few, so that a passing errand does not make a hundred.
+	if t.neededAt <= t.dials.filledAt || now < t.dials.notBefore {
 		return
 	}
-	for range min(t.wantedLanes()-t.soundLanes()-t.dials.filling, fillsAtOnce) {
+	t.dials.filledAt = now
+	for range min(t.missingLanes()-t.dials.filling, fillsAtOnce) {
 		t.dials.filling++
 		go t.addSpare()
 	}

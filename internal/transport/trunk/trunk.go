@@ -183,6 +183,6 @@ func (t *Trunk) Status() Status {
 	return Status{
 		Wanted: t.session != nil || t.needed(now), Up: t.session != nil && !t.path.stalled,
 		SilentFor: now - t.path.heardAt, Sessions: t.sessions,
-		Lanes: len(t.lanes), Missing: max(t.wantedLanes()-t.soundLanes(), 0),
+		Lanes: len(t.lanes), Missing: t.missingLanes(),
 	}
 }
