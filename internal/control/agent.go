@@ -97,8 +97,10 @@ type Agent struct {
 	packed  [stamp.MaxRegions]packed
 	changed chan struct{} // closed and replaced when states changes
 	vetted  bool
-	id      topology.NodeID
-	host    Host
+	// predecessor is the last process that had this one's directory, if any.
+	predecessor string
+	id          topology.NodeID
+	host        Host
 	// contacts are nodes that have called lately in search of a cluster or leader.
 	contacts map[address]contact
 	calledAt time.Time
@@ -123,8 +125,9 @@ func Start(cfg Config) (*Agent, error) {
 		cfg: cfg, process: randomID(), started: time.Now(), cache: &cache{dir: cfg.Dir, owner: cfg.Region + "/" + cfg.Self.Name},
 		restart: make(chan struct{}, 1),
 		changed: make(chan struct{}), contacts: map[address]contact{}, versions: map[address]versions{},
-		leaders: map[string]string{}, ledAt: time.Now(), voter: randomID(),
+		leaders: map[string]string{}, ledAt: time.Now(),
 	}
+	a.voter = newVoterID(a.process)
 	var err error
 	if a.states, err = a.cache.load(cfg.Log); err != nil {
 		return nil, err
@@ -140,6 +143,13 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 	defer context.AfterFunc(ctx, func() { a.stop(context.Cause(ctx)) })()
 	if err := a.seek(); err != nil {
 		return 0, nil, err
+	}
+	moving, arrived := context.WithCancel(a.ctx)
+	defer arrived()
+	if m, ok := a.home().Member(a.cfg.Self.Name); ok && m.PeerAddr != a.cfg.Self.PeerAddr {
+		for _, seed := range a.cfg.Seeds {
+			a.tasks.Go(func() { a.announce(moving, seed) })
+		}
 	}
 	if err := a.checkName(); err != nil {
 		return 0, nil, err

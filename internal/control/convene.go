@@ -32,34 +32,6 @@ const (
 	surveyTimeout = time.Second
 )
 
-// Present holds the reports of the nodes that answered a survey, by name.
-type Present map[string]*Report
-
-func (p Present) list() []*Report { return slices.Collect(maps.Values(p)) }
-
-func (p Present) has(name string) bool { return p[name] != nil }
-
-// survey calls a region's members and contacts.
-func (a *Agent) survey(ctx context.Context, s *State, timeout time.Duration, ask message) Present {
-	list := s.addresses()
-	for _, c := range a.neighbours(s.Name) {
-		if !slices.Contains(list, c.address()) {
-			list = append(list, c.address())
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	present := Present{}
-	reports, _ := a.exchangeAll(ctx, list, ask)
-	for _, r := range reports {
-		// Members come first, so a name stays with its old address if that answers.
-		if r != nil && r.Vetted && !present.has(r.Name) {
-			present[r.Name] = r
-		}
-	}
-	return present
-}
-
 // leaderlessLimit outlasts an election, and the old leader's last reports.
 func (s *State) leaderlessLimit() time.Duration { return s.silentAfter() + 3*electionTimeout }
 
@@ -80,7 +52,7 @@ func (a *Agent) consider(present Present) {
 	standing := 0
 	for _, v := range home.Voters {
 		m, _ := home.Member(v.Name)
-		if r := present[v.Name]; r == nil || r.Voter == v.ID || r.PeerAddr != m.PeerAddr {
+		if r := present[v.Name]; r == nil || !r.outlives(v, m.PeerAddr) {
 			standing++
 		}
 	}

@@ -58,7 +58,7 @@ func (a *Agent) leaveCouncil() {
 		// Waiting is what closes the transport. The error is always nil.
 		a.tasks.Go(func() { _ = shutdown.Error() })
 	}
-	a.council, a.tenure, a.voter = nil, nil, randomID()
+	a.council, a.tenure, a.voter = nil, nil, newVoterID(a.process)
 }
 
 func (a *Agent) newCouncil() (*council, error) {

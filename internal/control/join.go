@@ -60,11 +60,7 @@ func (f *founder) poll(ctx context.Context, seed string) {
 	for ctx.Err() == nil {
 		all, _ := f.watch()
 		list, err := f.resolve(ctx, seed)
-		// Of a name's many nodes, all call the same few, so that they meet. One
-		// more at random finds a cluster that those few have forgotten.
-		if few := topology.Replicas; len(list) > few {
-			list = append(list[:few:few], pick(list[few:]))
-		}
+		list = meetingPlaces(list)
 		answer, pause := seedAnswer{err: err}, tick
 		reports, err := f.exchangeAll(ctx, list, f.lostMessage(f.mayFound(all)))
 		if i := slices.IndexFunc(reports, func(r *Report) bool { return r != nil }); i >= 0 {
@@ -72,8 +68,7 @@ func (f *founder) poll(ctx context.Context, seed string) {
 			if reports[i].Sought {
 				answer.err = errSought
 			}
-			// The more nodes there are, the less often each may call.
-			pause += time.Duration(reports[i].Crowd) * 2 * time.Millisecond
+			pause += crowdPause(reports[i])
 		} else if err != nil {
 			answer.err = err
 		}
@@ -83,6 +78,18 @@ func (f *founder) poll(ctx context.Context, seed string) {
 		f.sleep(min(pause, idleTick), ctx.Done())
 	}
 }
+
+// meetingPlaces picks from a seed's many nodes. All call the same few, so that they
+// meet. One more at random finds a cluster that those few have forgotten.
+func meetingPlaces(list []address) []address {
+	if few := topology.Replicas; len(list) > few {
+		return append(list[:few:few], pick(list[few:]))
+	}
+	return list
+}
+
+// crowdPause spaces the calls to a seed: the more nodes call it, the less often each may.
+func crowdPause(seed *Report) time.Duration { return time.Duration(seed.Crowd) * 2 * time.Millisecond }
 
 // checkName refuses to go on if the name belongs to a process that still runs,
 // or to a node of another zone or region.
@@ -104,9 +111,13 @@ func (a *Agent) checkName() error {
 	} else if other := all.first(func(s *State) bool { return s.find(self.Name) >= 0 }); other != nil {
 		return fmt.Errorf("%q is a member of region %q, not %q; a node in another region needs another --name", self.Name, other.Name, home.Name)
 	}
+	predecessor, err := a.cache.succeed(a.process)
+	if err != nil {
+		return err
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.vetted = true
+	a.vetted, a.predecessor = true, predecessor
 	a.attend()
 	return nil
 }

@@ -140,8 +140,9 @@ func (t *tenure) record(home *State, r Report) {
 	} else if ok {
 		holder = m.PeerAddr
 	}
-	// A name passes to another address only once the old one has gone silent.
-	if r.PeerAddr != holder && quiet < home.silentAfter() {
+	// A name passes to another address only once the old one has gone silent, or ended.
+	ended := known && r.Predecessor == last.report.Process
+	if r.PeerAddr != holder && quiet < home.silentAfter() && !ended {
 		return
 	}
 	if quiet >= home.silentAfter() || home.find(r.Name) < 0 {

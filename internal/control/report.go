@@ -19,6 +19,8 @@ type Report struct {
 	Versions versions `json:"versions"`
 	// Vetted is set once the node has found no other process with its name.
 	Vetted bool `json:"vetted,omitempty"`
+	// Predecessor is the last process that had the node's directory; see move.go.
+	Predecessor string `json:"predecessor,omitempty"`
 	// Crowd tells a lost node how many others are calling, and Sought whether a
 	// cluster's data path is.
 	Sought bool `json:"sought,omitempty"`
@@ -61,7 +63,7 @@ func (a *Agent) report(vitals bool) Report {
 	a.mu.Lock()
 	r := Report{
 		Node: a.cfg.Self, Region: a.cfg.Region, Process: a.process, Init: a.cfg.Init, Versions: a.states.versions(),
-		Vetted: a.vetted, Voter: a.voter, Sitting: a.council != nil, Leading: a.tenure != nil,
+		Vetted: a.vetted, Predecessor: a.predecessor, Voter: a.voter, Sitting: a.council != nil, Leading: a.tenure != nil,
 	}
 	r.ID, r.CaughtUp = a.id, r.Sitting && a.council.log.last.Load() != nil
 	v := Vitals{Uptime: time.Since(a.started), Leaderless: time.Since(a.ledAt)}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -87,8 +86,8 @@ func (d *distant) awaitLanes() {
 func (d *distant) cutAndHeal(length time.Duration, bytes int) span {
 	d.wan.SetCut(true)
 	began := d.now()
-	markers, sample, _ := d.pileUp(distantRegions, bytes/300*103/100, false) // a few keys come twice
 	rivals := d.diverge()
+	markers, sample, _ := d.pileUp(distantRegions, bytes/300*103/100, false) // a few keys come twice
 	time.Sleep(began + length - time.Second - d.now())
 	l := d.startLoad()
 	healed := d.now()
@@ -96,15 +95,16 @@ func (d *distant) cutAndHeal(length time.Duration, bytes int) span {
 	d.t.Log("HEAL", time.Now().Format("05.000")) //DBG
 	d.awaitMarkers(markers)
 	apart := span{healed, d.now()}
-	if late := d.agree(sample, d.file.Nodes).length() + d.agree(rivals, d.file.Nodes).length(); late > 0 {
-		d.t.Errorf("the markers came %v before the writes that they depend on", late)
-	}
 	d.t.Logf("%d MB a side, after a cut of %v: converged in %v, with the machine stalled for %v", bytes/1e6,
 		(healed - began).Round(time.Millisecond), apart.length().Round(time.Millisecond), d.stalled(apart).Round(time.Millisecond))
+	late := d.agree(rivals, d.file.Nodes).length()
 	d.awaitLanes()
 	l.stop()
-	// The backlog's writes are not in the record, so its reads cannot be judged.
-	d.ops = slices.DeleteFunc(d.ops, func(op history.Op) bool { return strings.HasPrefix(op.Keys[0], "backlog:") })
+	recorded := len(d.ops)
+	if late += d.agree(sample, d.file.Nodes).length(); late > 0 {
+		d.t.Errorf("the nodes differed for %v after they showed the markers", late)
+	}
+	d.ops = d.ops[:recorded] // the backlog's writes are not in the record, so its reads cannot be judged
 	return apart
 }
 

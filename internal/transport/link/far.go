@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 	"github.com/waypoint-cache/waypoint/internal/transport/trunk"
@@ -52,12 +53,36 @@ func (m *Mesh) farLink(id topology.NodeID) *farLink {
 		return f
 	}
 	f = &farLink{mesh: m, id: id}
-	if n, ok := m.cluster.Node(id); ok {
-		f.addr.Store(&n.PeerAddr)
-	}
 	f.trunk = m.far.trunks.Add(f, f, m.id < id)
+	f.follow(m.cluster)
 	m.far.links[id] = f
 	return f
+}
+
+// follow takes the peer's address and its role from a map.
+func (f *farLink) follow(cluster *topology.Map) {
+	if n, ok := cluster.Node(f.id); ok {
+		f.addr.Store(&n.PeerAddr)
+	}
+	f.trunk.SetReserved(counterparts(cluster, f.mesh.id, f.id))
+}
+
+// counterparts reports whether a replication stream joins two nodes: whether they
+// hold the same replica of some shard in their regions.
+func counterparts(cluster *topology.Map, a, b topology.NodeID) bool {
+	for shard := range keyspace.Shard(cluster.Shards) {
+		ours, theirs := cluster.Group(a.Region(), shard), cluster.Group(b.Region(), shard)
+		for i := range ours {
+			if claims(ours[i], a) && claims(theirs[i], b) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func claims(r topology.Replica, id topology.NodeID) bool {
+	return r.Holder.Node == id || r.Next.Node == id
 }
 
 func (m *Mesh) openFar(id topology.NodeID) {

@@ -115,10 +115,10 @@ func (m *Mesh) SetMap(next *topology.Map) {
 		}
 	}
 	for id, f := range m.far.links {
-		if n, stays := next.Node(id); stays {
-			f.addr.Store(&n.PeerAddr)
-		} else if m.isMember(id) {
+		if _, stays := next.Node(id); !stays && m.isMember(id) {
 			f.close()
+		} else {
+			f.follow(next)
 		}
 	}
 	m.cluster = next

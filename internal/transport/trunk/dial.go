@@ -27,9 +27,8 @@ type dials struct {
 	notBefore time.Duration
 	// scouted says that a spare lane has been tried in this stall.
 	scouted bool
-	// filling counts the attempts under way for the reserve, the last begun at filledAt.
-	filling  int
-	filledAt time.Duration
+	// filling counts the attempts under way for the reserve.
+	filling int
 }
 
 func (d *dials) stopProbing() {
@@ -85,6 +84,8 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 	t.dials.notBefore = now + holdBack
 	spare := t.firstSound()
 	switch wasCut := now-since > t.path.rtt+tickEvery; {
+	case wasCut && spare == nil:
+		t.addSpares(urgentFills)
 	case spare == nil:
 	case wasCut:
 		t.dials.notBefore = 0

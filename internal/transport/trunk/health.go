@@ -14,9 +14,6 @@ const (
 	neededFor = 3 * time.Second
 	// pingEvery is how often a trunk that carries nothing is checked.
 	pingEvery = 10 * time.Second
-	// recoveryTime is how long after a stall chunks are sent twice, and how long
-	// the reserve stays in use once the working lanes would do.
-	recoveryTime = time.Second
 
 	// A sender may be ahead of the peer's Handler by what creditRate carries in a
 	// round trip, within these bounds.
@@ -74,17 +71,14 @@ func (t *Trunk) tick(now time.Duration) (lanes int) {
 		t.replaceLateLanes(now)
 		t.keepReserve(now)
 		t.transmit(now)
-		if p.resumedAt != 0 && now-p.resumedAt < recoveryTime && t.session != nil {
+		if p.resumedAt != 0 && now-p.resumedAt < recoveryWithin && t.session != nil {
 			t.duplicate(now)
 		}
 	}
 	t.dbg(now) //DBG
 	t.answer(now)
 	t.probeIfNeeded(now)
-	if !t.needed(now) {
-		return 1
-	}
-	return lanesFor(p.rtt)
+	return t.wish()
 }
 
 // unanswered returns how long the trunk has waited for any acknowledgement.
@@ -150,7 +144,7 @@ func (t *Trunk) resume() {
 		t.beginSession(t.epoch + 1)
 	}
 	if p.stalled {
-		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryTime
+		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryWithin
 		for _, l := range t.lanes {
 			t.takeBack(l)
 		}

@@ -18,8 +18,9 @@ const (
 	// second copies, and leaves time to apply it.
 	recoveryBytes  = 4 << 20
 	recoveryWithin = 700 * time.Millisecond
-	// fillsAtOnce is how many lanes a trunk dials in a tick.
-	fillsAtOnce = 4
+	// fillsAtOnce is how many lanes a trunk dials in a tick, and urgentFills how
+	// many if a backlog waits for them.
+	fillsAtOnce, urgentFills = 4, 32
 
 	tickEvery = 50 * time.Millisecond
 	// maxTickGap is the most that the clock moves between two ticks.
@@ -123,13 +124,28 @@ func lanesFor(rtt time.Duration) int {
 	return min(max(workingLanes+int(math.Ceil(reserve)), leastLanes), mostLanes)
 }
 
-// missingLanes returns how many more this end should dial: up to what the path
-// needs, if both ends can afford that.
+// SetReserved says whether a partition would leave the trunk a backlog. Without
+// one it needs a single lane.
+func (t *Trunk) SetReserved(reserved bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reserved = reserved
+}
+
+// wish returns the lanes that the trunk would keep if descriptors were free.
+func (t *Trunk) wish() int {
+	if !t.reserved {
+		return 1
+	}
+	return lanesFor(t.path.rtt)
+}
+
+// missingLanes returns how many more this end should dial.
 func (t *Trunk) missingLanes() int {
-	if !t.fills || !t.needed(t.group.now()) {
+	if !t.fills || t.session == nil && !t.path.stalled {
 		return 0
 	}
-	missing := min(lanesFor(t.path.rtt), t.group.share(), t.peer.Lanes)
+	missing := min(t.wish(), t.group.share(), t.peer.Lanes)
 	for _, l := range t.lanes {
 		if !l.suspect {
 			missing--
@@ -138,12 +154,13 @@ func (t *Trunk) missingLanes() int {
 	return max(missing, 0)
 }
 
-// keepReserve closes the lanes that are too many, and dials those that are missing.
+// keepReserve closes the lanes that are too many, and dials some that are missing.
 func (t *Trunk) keepReserve(now time.Duration) {
-	// Probes, and lanes that have come back, add a few.
+	// Probes, and lanes that have come back, add to what is wanted. The end that
+	// does not fill may learn later than the other that a reserve is due.
 	most := t.group.share() + 1
-	if !t.needed(now) {
-		most = 1
+	if t.fills {
+		most = min(most, t.wish()+workingLanes)
 	}
 	for len(t.lanes) > most {
 		surplus := slices.IndexFunc(t.lanes, func(l *lane) bool { return l.suspect })
@@ -152,12 +169,17 @@ func (t *Trunk) keepReserve(now time.Duration) {
 		}
 		t.closeLane(t.lanes[surplus], nil)
 	}
-	// Each batch pays for a few, so that a passing errand does not make a hundred.
-	if t.neededAt <= t.dials.filledAt || now < t.dials.notBefore {
-		return
+	switch {
+	case now < t.dials.notBefore:
+	case now < t.path.reserveUntil:
+		t.addSpares(urgentFills)
+	default:
+		t.addSpares(fillsAtOnce)
 	}
-	t.dials.filledAt = now
-	for range min(t.missingLanes()-t.dials.filling, fillsAtOnce) {
+}
+
+func (t *Trunk) addSpares(most int) {
+	for range min(t.missingLanes()-t.dials.filling, most) {
 		t.dials.filling++
 		go t.addSpare()
 	}

@@ -72,16 +72,22 @@ func (t *Trunk) transmit(now time.Duration) {
 		return
 	}
 	before := len(s.out.stream)
-	for i, l := range t.lanes {
-		if i >= workingLanes && now >= t.path.reserveUntil {
-			break
+	full := 0
+	for _, l := range t.lanes {
+		if l.suspect {
+			continue
 		}
 		if !t.fill(l, now) {
 			break
 		}
-		if i == workingLanes-1 && now < t.path.reserveUntil {
-			t.path.reserveUntil = now + recoveryTime
+		if full++; full != workingLanes {
+			continue
 		}
+		// The reserve serves the backlog of a stall, until the working lanes keep up.
+		if now >= t.path.reserveUntil {
+			break
+		}
+		t.path.reserveUntil = max(t.path.reserveUntil, now+t.path.timeout())
 	}
 	s.queued.Store(int64(len(s.out.stream)))
 	if before >= largeBytes && len(s.out.stream) < before {

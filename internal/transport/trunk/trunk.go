@@ -73,6 +73,8 @@ type Trunk struct {
 	end  context.CancelFunc
 
 	mu sync.Mutex // guards the rest, and the lanes and sessions
+	// reserved says that the trunk keeps a reserve.
+	reserved bool
 	// peer is the last Hello heard.
 	peer  Hello
 	lanes []*lane // by rank

@@ -1,0 +1,62 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+)
+
+// How a node comes back at another address.
+//
+// Silence at its old address proves nothing, so a stranger with its name has to
+// wait out the timeouts. But a data directory belongs to one process at a time.
+// Each process leaves its ID there, and the next one reports that as its
+// predecessor, which is proof that the process and its voters have ended.
+
+// succeed returns the last process that used the cache, if any, and records this one.
+func (c *cache) succeed(process string) (predecessor string, err error) {
+	path := filepath.Join(c.dir, "process")
+	last, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", err
+	}
+	return string(last), durable.WriteFile(path, []byte(process), 0o600)
+}
+
+// newVoterID returns a Raft identity whose first half names its process.
+func newVoterID(process string) string { return process[:idBytes/2] + randomID()[idBytes/2:] }
+
+// outlives reports whether r's sender proves that the voter with its name has ended.
+func (r *Report) outlives(v Voter, oldAddr string) bool {
+	inherits := len(r.Predecessor) == idBytes && strings.HasPrefix(v.ID, r.Predecessor[:idBytes/2])
+	return r.Voter != v.ID && (r.PeerAddr == oldAddr || inherits)
+}
+
+// announce keeps telling a seed where this node is, and asking where the others
+// are, until ctx ends. When a whole region has moved, its members meet no other way.
+func (a *Agent) announce(ctx context.Context, seed string) {
+	for ctx.Err() == nil {
+		pause := tick
+		if list, err := a.resolve(ctx, seed); err == nil {
+			reports, _ := a.exchangeAll(ctx, meetingPlaces(list), a.lostMessage(true))
+			if r := firstAnswer(reports); r != nil {
+				pause = surveyPoll + crowdPause(r)
+			}
+		}
+		a.sleep(pause, ctx.Done())
+	}
+}
+
+func firstAnswer(reports []*Report) *Report {
+	for _, r := range reports {
+		if r != nil {
+			return r
+		}
+	}
+	return nil
+}
