@@ -6,7 +6,7 @@ import (
 )
 
 func TestRequestsEndWithTheirCouncil(t *testing.T) {
-	a := &Agent{ctx: t.Context(), voter: randomID()}
+	a := &Agent{ctx: t.Context(), process: randomID(), voter: randomID()}
 	c, err := a.newCouncil()
 	if err != nil {
 		t.Fatal(err)

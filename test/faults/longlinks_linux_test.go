@@ -92,12 +92,12 @@ func (d *distant) cutAndHeal(length time.Duration, bytes int) span {
 	l := d.startLoad()
 	healed := d.now()
 	d.wan.SetCut(false)
-	d.t.Log("HEAL", time.Now().Format("05.000")) //DBG
 	d.awaitMarkers(markers)
 	apart := span{healed, d.now()}
 	d.t.Logf("%d MB a side, after a cut of %v: converged in %v, with the machine stalled for %v", bytes/1e6,
 		(healed - began).Round(time.Millisecond), apart.length().Round(time.Millisecond), d.stalled(apart).Round(time.Millisecond))
 	late := d.agree(rivals, d.file.Nodes).length()
+	time.Sleep(time.Second) // sessions are watched until the last replica has settled the backlog
 	d.awaitLanes()
 	l.stop()
 	recorded := len(d.ops)

@@ -102,6 +102,9 @@ func (n *Node) LinkUp(id topology.NodeID) {
 	}
 	p.up, p.heardAt = true, n.env.Mono
 	n.ping(p)
+	if id.Region() != n.home {
+		n.send(p, 0, n.pong(0)) // a region that starts need not wait another round trip for the time
+	}
 	for _, s := range n.replicas {
 		s.LinkUp(id)
 	}

@@ -95,7 +95,8 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 		// The very first probe got through. Either the partition was short, or
 		// the peer is paused, and its system answers for it.
 		t.dials.scouted = true
-		t.suspect(spare, now)
+		spare.distrust()
+		t.ping(spare, now)
 	}
 	t.unlock()
 	t.greet(raw, took, func() {})

@@ -27,6 +27,8 @@ type path struct {
 	rtt, smoothed time.Duration
 	// heardAt is when bytes last came, and answeredAt when a round trip last succeeded.
 	heardAt, answeredAt time.Duration
+	// arrivedUpTo is when the latest flight that has been acknowledged left.
+	arrivedUpTo time.Duration
 	// stalled says that nothing is acknowledged, so no chunk is sent.
 	stalled   bool
 	stalledAt time.Duration
@@ -75,7 +77,6 @@ func (t *Trunk) tick(now time.Duration) (lanes int) {
 			t.duplicate(now)
 		}
 	}
-	t.dbg(now) //DBG
 	t.answer(now)
 	t.probeIfNeeded(now)
 	return t.wish()
@@ -126,8 +127,8 @@ func (t *Trunk) stall(now time.Duration) {
 	p.stalled, p.stalledAt = true, now
 	t.dials.scouted, t.dials.notBefore = false, 0
 	for _, l := range t.lanes {
-		if len(l.flights) > 0 || l.wroteAt > p.answeredAt-p.timeout() {
-			t.suspect(l, now)
+		if len(l.flights) > 0 || l.wroteAt > p.arrivedUpTo {
+			l.distrust()
 		}
 	}
 }
@@ -147,6 +148,9 @@ func (t *Trunk) resume() {
 		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryWithin
 		for _, l := range t.lanes {
 			t.takeBack(l)
+			if l.suspect && len(l.flights) == 0 {
+				t.ping(l, now)
+			}
 		}
 		t.report(now)
 	}
@@ -162,7 +166,7 @@ func (t *Trunk) replaceLateLanes(now time.Duration) {
 		case min(behind, p.answeredAt-p.resumedAt) > giveUpAfter:
 			t.closeLane(l, errSilent)
 		case behind > p.timeout() && !l.suspect:
-			l.suspect = true
+			l.distrust()
 			t.takeBack(l)
 			t.report(now)
 		}

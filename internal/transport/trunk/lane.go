@@ -60,6 +60,9 @@ func newLane(c *socket.Conn, rank int64) *lane {
 
 func byRank(a, b *lane) int { return cmp.Compare(a.rank, b.rank) }
 
+// distrust takes l out of use until the peer has answered on it. TCP then starts slowly.
+func (l *lane) distrust() { l.suspect, l.window = true, firstWindow }
+
 // room returns how many more bytes the lane should be given.
 func (l *lane) room(now, rtt time.Duration) int {
 	if l.suspect {
@@ -90,9 +93,10 @@ func (l *lane) acknowledge(received uint32, now time.Duration, p *path) error {
 	}
 	for _, f := range l.flights[:n] {
 		p.measure(now - f.sentAt)
+		p.arrivedUpTo = max(p.arrivedUpTo, f.sentAt)
 		if p.queued(now - f.sentAt) {
 			l.window = max(l.window-f.bytes/2, firstWindow)
-		} else if l.fullAt >= f.sentAt {
+		} else if l.fullAt >= f.sentAt && !l.suspect {
 			l.window = min(l.window+f.bytes, maxWindow)
 		}
 		l.inFlight -= f.bytes
@@ -125,12 +129,6 @@ func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
 func (t *Trunk) ping(l *lane, now time.Duration) {
 	l.flights = append(l.flights, flight{sentAt: now})
 	t.write(l, ping, nil, now)
-}
-
-// suspect takes l out of use until the peer has answered on it.
-func (t *Trunk) suspect(l *lane, now time.Duration) {
-	l.suspect = true
-	t.ping(l, now)
 }
 
 // serveAndUnlock makes a lane of a connection whose handshake is done, and reads it until it ends.

@@ -1,0 +1,341 @@
+package trunk
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+// end is one node of a pair: a trunk's Handler and its Dialer.
+type end struct {
+	t        *testing.T
+	trunk    *Trunk
+	listener net.Listener
+	other    *end
+	// cut makes dials hang, and spoils the connections that write meanwhile.
+	cut *atomic.Bool
+
+	mu      sync.Mutex // guards the rest
+	session *Session
+	ups     int
+	batches [][]byte
+	conns   []*lossy
+}
+
+// lossy is a connection that never delivers again once it has lost a write, as
+// if TCP's back-off were endless.
+type lossy struct {
+	net.Conn
+	cut     *atomic.Bool
+	spoiled atomic.Bool
+}
+
+func (c *lossy) Write(p []byte) (int, error) {
+	if c.cut.Load() {
+		c.spoiled.Store(true)
+	}
+	if c.spoiled.Load() {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
+}
+
+func (e *end) wrap(raw net.Conn) net.Conn {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c := &lossy{Conn: raw, cut: e.cut}
+	e.conns = append(e.conns, c)
+	return c
+}
+
+func (e *end) Up(s *Session) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.session != nil {
+		e.t.Error("Up came twice")
+	}
+	e.session, e.batches = s, nil
+	e.ups++
+}
+
+func (e *end) Down(error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.session = nil
+}
+
+func (e *end) Drained() {}
+
+func (e *end) Receive(batches [][]byte) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, b := range batches {
+		e.batches = append(e.batches, bytes.Clone(b))
+	}
+	return nil
+}
+
+func (e *end) Connect(ctx context.Context) (net.Conn, error) {
+	if e.cut.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	raw, err := new(net.Dialer).DialContext(ctx, "tcp", e.other.listener.Addr().String())
+	if err != nil {
+		return nil, err
+	}
+	return e.wrap(raw), nil
+}
+
+const helloBytes = 200
+
+func encodeHello(h Hello) []byte {
+	text, _ := json.Marshal(h)
+	return append(text, bytes.Repeat([]byte(" "), helloBytes-len(text))...)
+}
+
+func readHello(r io.Reader) (h Hello, err error) {
+	text := make([]byte, helloBytes)
+	_, err = io.ReadFull(r, text)
+	return h, errors.Join(err, json.Unmarshal(text, &h))
+}
+
+func (e *end) Greet(ctx context.Context, c *socket.Conn, ours Hello) (Hello, error) {
+	defer context.AfterFunc(ctx, c.Abort)()
+	if _, err := c.Write(encodeHello(ours)); err != nil {
+		return Hello{}, err
+	}
+	return readHello(c)
+}
+
+func (e *end) accept() {
+	for raw, err := e.listener.Accept(); err == nil; raw, err = e.listener.Accept() {
+		go func() {
+			c := socket.New(e.wrap(raw))
+			if theirs, err := readHello(c); err == nil {
+				e.trunk.Accept(c, theirs, encodeHello)
+			}
+		}()
+	}
+}
+
+func (e *end) holds(f func() bool) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return f()
+}
+
+func (e *end) send(batch []byte) {
+	e.trunk.Open()
+	e.mu.Lock()
+	s := e.session
+	e.mu.Unlock()
+	if s != nil {
+		s.Send(batch)
+		s.Release()
+		s.Flush()
+	}
+}
+
+func eventually(t *testing.T, what string, f func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !f(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+// newPair returns two ends with a session and their reserve.
+func newPair(t *testing.T, maxLanes int) (a, b *end) {
+	t.Parallel()
+	cut := new(atomic.Bool)
+	a, b = &end{t: t, cut: cut}, &end{t: t, cut: cut}
+	a.other, b.other = b, a
+	for _, e := range []*end{a, b} {
+		var err error
+		if e.listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { e.listener.Close() })
+		g := NewGroup(maxLanes)
+		e.trunk = g.Add(e, e, e == a)
+		e.trunk.SetReserved(true)
+		go g.Run(t.Context())
+		go e.accept()
+	}
+	eventually(t, "the reserve is made", func() bool {
+		a.trunk.Open()
+		b.trunk.Open()
+		s := a.trunk.Status()
+		return s.Up && s.Missing == 0 && a.isUp() && b.isUp()
+	})
+	return a, b
+}
+
+func (e *end) isUp() bool { return e.holds(func() bool { return e.session != nil }) }
+
+// stream sends batches of all sizes both ways, with a call of meanwhile before each.
+// It requires that all arrive, whole and in order, within the session.
+func stream(t *testing.T, a, b *end, meanwhile func(i int)) {
+	t.Helper()
+	source := make([]byte, 6<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source) // never fails
+	var sent [][]byte
+	for i := range 300 {
+		meanwhile(i)
+		batch := source[i:][:1+rand.N(1<<rand.N(18))]
+		if i == 200 {
+			batch = source // larger than the credit
+		}
+		sent = append(sent, batch)
+		a.send(batch)
+		b.send(batch)
+	}
+	for _, e := range []*end{a, b} {
+		eventually(t, "all have come", func() bool { return e.holds(func() bool { return len(e.batches) >= len(sent) }) })
+		for i := range sent {
+			if !e.holds(func() bool { return bytes.Equal(e.batches[i], sent[i]) }) {
+				t.Fatalf("batch %d changed on the way", i)
+			}
+		}
+	}
+}
+
+func TestSessionOutlivesItsLanes(t *testing.T) {
+	a, b := newPair(t, 100)
+	stream(t, a, b, func(i int) {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		switch i {
+		case 50:
+			a.conns[0].Close()
+		case 100:
+			a.conns[1].spoiled.Store(true)
+		case 210:
+			a.conns[2].Close()
+		}
+	})
+}
+
+func TestShortCutLosesNothing(t *testing.T) {
+	a, b := newPair(t, 100)
+	stream(t, a, b, func(i int) {
+		switch i {
+		case 0:
+			a.cut.Store(true)
+		case 150:
+			eventually(t, "both stall", func() bool { return !a.trunk.Status().Up && !b.trunk.Status().Up })
+			a.cut.Store(false)
+		}
+	})
+}
+
+func TestLongCutLeavesTheReserveUntouched(t *testing.T) {
+	a, b := newPair(t, 100)
+	a.cut.Store(true)
+	eventually(t, "both give up", func() bool {
+		a.send(make([]byte, 8<<10))
+		b.send(make([]byte, 8<<10))
+		return !a.isUp() && !b.isUp()
+	})
+	for _, e := range []*end{a, b} {
+		spoiled := 0
+		e.mu.Lock()
+		for _, c := range e.conns {
+			if c.spoiled.Load() {
+				spoiled++
+			}
+		}
+		e.mu.Unlock()
+		if spoiled > workingLanes {
+			t.Errorf("%d lanes were written to during the cut", spoiled)
+		}
+	}
+	a.cut.Store(false)
+	eventually(t, "both are back", func() bool {
+		a.trunk.Open()
+		return a.isUp() && b.isUp()
+	})
+	stream(t, a, b, func(int) {})
+}
+
+// A firewall may forget every connection without a word.
+func TestAllLanesFallSilent(t *testing.T) {
+	a, b := newPair(t, 100)
+	for _, e := range []*end{a, b} {
+		e.mu.Lock()
+		for _, c := range e.conns {
+			c.spoiled.Store(true)
+		}
+		e.mu.Unlock()
+	}
+	eventually(t, "a batch comes", func() bool {
+		a.send([]byte("still there"))
+		return b.holds(func() bool { return len(b.batches) > 0 })
+	})
+}
+
+func TestSlowHandlerHoldsTheSenderBack(t *testing.T) {
+	a, b := newPair(t, 100)
+	b.mu.Lock()
+	const size = 4 * minCredit
+	for range size >> 16 {
+		a.send(make([]byte, 1<<16))
+	}
+	held := func() int {
+		b.trunk.mu.Lock()
+		defer b.trunk.mu.Unlock()
+		return b.trunk.session.in.held
+	}
+	eventually(t, "the credit is used", func() bool { return held() >= minCredit })
+	if queued := a.session.Queued(); queued < size/2 {
+		t.Errorf("only %d bytes wait at the sender", queued)
+	}
+	b.mu.Unlock()
+	eventually(t, "all have come", func() bool { return b.holds(func() bool { return len(b.batches) == size>>16 }) })
+}
+
+func TestFewDescriptors(t *testing.T) {
+	a, b := newPair(t, 2)
+	stream(t, a, b, func(int) {})
+	eventually(t, "the lanes fit", func() bool { return a.trunk.Status().Lanes <= 3 })
+}
+
+func TestMalformedFramesEndTheLane(t *testing.T) {
+	a, _ := newPair(t, 100)
+	for name, frame := range map[string][]byte{
+		"a huge chunk":                 header{size: maxChunkBytes + 1, seq: 1}.appendTo(nil),
+		"an unfounded acknowledgement": header{received: 1 << 20}.appendTo(nil),
+	} {
+		if _, err := a.trunk.receive(&lane{}, frame); err == nil {
+			t.Errorf("%s was taken", name)
+		}
+	}
+	if err := new(delivery).hand(binary.LittleEndian.AppendUint32(nil, maxBatchBytes+1), a); err == nil {
+		t.Error("a huge batch was awaited")
+	}
+}
+
+func TestLanesFollowTheRoundTrip(t *testing.T) {
+	for rtt, want := range map[time.Duration]int{0: 8, 70: 8, 100: 9, 150: 24, 170: 47, 225: 104, 2000: 104} {
+		if got := lanesFor(rtt * time.Millisecond); got != want {
+			t.Errorf("%d ms got %d lanes, want %d", rtt, got, want)
+		}
+	}
+	// The short links get all that they want, and the long ones share the rest.
+	if got := fairShare(200, []int{104, 8, 104, 24, 8}); got != 80 {
+		t.Errorf("the share is %d", got)
+	}
+}
