@@ -159,8 +159,7 @@ func (t *Trunk) resume() {
 // replaceLateLanes moves chunks off the lanes that fall behind the others.
 func (t *Trunk) replaceLateLanes(now time.Duration) {
 	p := &t.path
-	for i := len(t.lanes) - 1; i >= 0; i-- {
-		l := t.lanes[i]
+	for _, l := range slices.Backward(t.lanes) { // so that closing one moves none that are yet to come
 		// Only what others have outrun is late. Otherwise the whole path has stalled.
 		switch behind := l.waited(now) - (now - p.answeredAt); {
 		case min(behind, p.answeredAt-p.resumedAt) > giveUpAfter:
