@@ -26,7 +26,9 @@ func (c *conn) wpView(args [][]byte) error {
 }
 
 func (c *conn) wpLoad(args [][]byte) error {
-	return c.start(newRequest(tokenTicket), node.Get, args[1:2], args[2])
+	r := newRequest(tokenTicket)
+	r.Load = true
+	return c.start(r, node.Get, args[1:2], args[2])
 }
 
 func (c *conn) wpSet(args [][]byte) error {

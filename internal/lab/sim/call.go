@@ -134,6 +134,7 @@ func (w *world) submit(c *call) {
 	c.start, m.calls = w.now, append(m.calls, c)
 	w.pending++
 	if !w.localRead(c) {
+		c.op.Load = len(c.keys) == 1 && (c.final || w.keys[c.keys[0]].fills)
 		m.node.Submit(&c.op)
 	}
 	m.leave()

@@ -151,6 +151,7 @@ func (p *plan) roughen(d dice) {
 	t.CompactAfter = pick(d, t.CompactAfter, 1, 30*ms)
 	t.BacklogStep = pick(d, t.BacklogStep, 1, 3)
 	t.ShareBytes = pick(d, t.ShareBytes, 1)
+	t.TombstoneBytes = pick(d, t.TombstoneBytes, 0)
 	t.CopyBytes = pick(d, t.CopyBytes, 1, 200)
 }
 

@@ -20,20 +20,20 @@ const (
 )
 
 var (
-	errStarting = fmt.Errorf("%w the node is starting", ErrTryAgain)
-	errReadLate = fmt.Errorf("%w no replica could cover the token within 100 ms", ErrTryAgain)
-	errDiskLate = fmt.Errorf("%w this node could not sync its journal within 100 ms", ErrTryAgain)
-	errUnacked  = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
-	errBusy     = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
-	errBehind   = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
-	errLost     = fmt.Errorf("%w the token may depend on writes that were destroyed with their replicas", ErrLost)
-	errFull     = fmt.Errorf("%w a replica of this key is near its memory limit; nothing was written, and deletes still work", ErrOOM)
-	errKeys     = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)
-	errKeySize  = fmt.Errorf("ERR the key is over the limit of %d bytes", keyspace.MaxKeyBytes)
-	errValue    = fmt.Errorf("ERR the value is over the limit of %d bytes", keyspace.MaxValueBytes)
-	errCrowded  = errors.New("ERR too many keys of this shard have nearly the same hash as this one; nothing was written")
-	errTTL      = errors.New("ERR invalid expire time")
-	errCursor   = errors.New("ERR invalid cursor")
+	errStarting  = fmt.Errorf("%w the node is starting", ErrTryAgain)
+	errReadLate  = fmt.Errorf("%w no replica could cover the token within 100 ms", ErrTryAgain)
+	errUnacked   = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
+	errBusy      = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
+	errThrottled = fmt.Errorf("%w too many keys that have no value were deleted in the last minute; nothing was written", ErrBusy)
+	errBehind    = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
+	errLost      = fmt.Errorf("%w the token may depend on writes that were destroyed with their replicas", ErrLost)
+	errFull      = fmt.Errorf("%w a replica of this key is near its memory limit; nothing was written, and deletes still work", ErrOOM)
+	errKeys      = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)
+	errKeySize   = fmt.Errorf("ERR the key is over the limit of %d bytes", keyspace.MaxKeyBytes)
+	errValue     = fmt.Errorf("ERR the value is over the limit of %d bytes", keyspace.MaxValueBytes)
+	errCrowded   = errors.New("ERR too many keys of this shard have nearly the same hash as this one; nothing was written")
+	errTTL       = errors.New("ERR invalid expire time")
+	errCursor    = errors.New("ERR invalid cursor")
 )
 
 // Submit starts an operation.
@@ -137,7 +137,7 @@ func (n *Node) begin(op *Op) {
 	case len(op.Keys) > 1 || op.Kind == View:
 		n.startSnapshot(op)
 	default:
-		op.request.Load = true
+		op.request.Load = op.Load
 		n.startRound(op, wire.Read)
 	}
 }

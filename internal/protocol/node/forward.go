@@ -155,6 +155,12 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 			n.env.Counters.Refusals++
 			n.finish(op, errBehind)
 		}
+	case wire.Throttled:
+		p.out--
+		if p.out == 0 {
+			n.env.Counters.Refusals++
+			n.finish(op, errThrottled)
+		}
 	case wire.Lost:
 		n.finish(op, errLost)
 	case wire.TooOld:

@@ -24,6 +24,7 @@ func (n *Node) Foresee(batch []byte) {
 
 // Replay applies one batch of the journal.
 func (n *Node) Replay(batch []byte) error {
+	size := len(batch)
 	for len(batch) > 0 {
 		s, m, rest, err := n.nextJournalled(batch)
 		if err != nil {
@@ -40,6 +41,7 @@ func (n *Node) Replay(batch []byte) error {
 			return err
 		}
 	}
+	n.reclaimInReplay(size)
 	return nil
 }
 
@@ -95,7 +97,7 @@ func (n *Node) CheckpointBytes() int64 {
 	for _, s := range n.replicas {
 		_, unsettled := s.HeapBytes()
 		_, spilled := s.SpilledBytes()
-		bytes += unsettled + spilled
+		bytes += unsettled + spilled + s.Store().ArchivedBytes()
 	}
 	return bytes
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // memory keeps the node within its limit.
@@ -20,8 +21,11 @@ type memory struct {
 	base  int64
 	// absent has a bit for each region that fell silent, until its cut moves again.
 	absent uint8
-	// recent has a bit for each hash that was read lately, if eviction is on.
-	recent []uint64
+	evicts bool
+	// replayed counts the journal's bytes since a replay last reclaimed memory.
+	replayed int64
+	// stores is a buffer for reclaim.
+	stores []*mvcc.Store
 }
 
 type mark struct {
@@ -34,11 +38,9 @@ const markEvery = 150 * ms
 
 const (
 	// The shares of the limit, in percent.
-	fullShare      = 80
-	evictShare     = 70
-	logShare       = 10
-	heapOverhead   = 2 // the collector lets garbage grow as large as what is live
-	maxRecentWords = 1 << 17
+	fullShare    = 80
+	logShare     = 10
+	heapOverhead = 2 // the collector lets garbage grow as large as what is live
 )
 
 func (n *Node) setLimit(limit int64, evict bool) {
@@ -46,10 +48,8 @@ func (n *Node) setLimit(limit int64, evict bool) {
 		n.limit = math.MaxInt64 / 100
 	}
 	n.shareLogBytes()
-	if evict {
-		n.recent = make([]uint64, min(n.limit/4096+1, maxRecentWords))
-		n.env.Touched, n.env.Evict = n.touch, n.cold
-	}
+	n.evicts = evict
+	n.allowDeletes(n.env.Tuning.Grace)
 }
 
 func (n *Node) shareLogBytes() {
@@ -72,15 +72,17 @@ func (n *Node) measureMemory() {
 		heap += max(logs, unsettled)
 		borrowed += max(logs-max(unsettled, own), 0)
 	}
-	n.used = n.env.Arena.Bytes() + heapOverhead*heap
+	n.used = n.env.Arena.Bytes() + n.env.Reclaimer.Bytes() + heapOverhead*heap
+	if n.evicts {
+		// Writes are refused only if eviction falls behind.
+		n.env.Full = n.env.Arena.Bytes() > n.limit+n.limit/10
+		return
+	}
 	// Logs give back what they have borrowed, so it has no part in sharing out the
 	// room. But that takes up to seconds if a neighbour is being sent those entries.
 	owned := n.used - heapOverhead*borrowed
 	limit := n.writeLimit(owned)
-	if n.env.Full = owned > limit || n.used > n.fullAt(); n.recent != nil {
-		n.env.EvictBytes = int(max(n.used-n.limit*evictShare/100, 0)) / max(len(n.replicas), 1) / 2
-		return
-	}
+	n.env.Full = owned > limit || n.used > n.fullAt()
 	n.lendToLogs(limit - n.env.Arena.Bytes())
 }
 
@@ -131,29 +133,11 @@ func (n *Node) writeLimit(owned int64) int64 {
 	} else if slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return !s.Current() }) {
 		n.base = owned // it is only catching up with its group
 	}
-	// Evicting makes room whenever it is needed.
-	if absent == 0 || n.base >= full || n.recent != nil {
+	if absent == 0 || n.base >= full {
 		return full
 	}
 	// The backlog of a region that is back takes up the room that was kept for it.
 	// A quarter of that stays kept, for what has yet to come.
 	share := (full - n.base) / (present + heapOverhead*absent)
 	return n.base + share*present + share*heapOverhead*returning*3/4
-}
-
-func (n *Node) recentBit(hash uint64) (*uint64, uint64) {
-	return &n.recent[hash/64%uint64(len(n.recent))], 1 << (hash % 64)
-}
-
-func (n *Node) touch(hash uint64) {
-	word, bit := n.recentBit(hash)
-	*word |= bit
-}
-
-// cold gives a key that was read since the sweep last passed a second chance.
-func (n *Node) cold(hash uint64) bool {
-	word, bit := n.recentBit(hash)
-	read := *word&bit != 0
-	*word &^= bit
-	return !read
 }

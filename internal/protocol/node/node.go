@@ -30,6 +30,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
@@ -40,6 +42,8 @@ type Config struct {
 	ID    topology.NodeID
 	Map   *topology.Map
 	Arena *slab.Arena
+	// Scratch takes what need not stay in memory. A simulation may leave it nil.
+	Scratch *scratch.Space
 	// Seed must differ each time the node starts.
 	Seed uint64
 	// MemoryLimit bounds values, unsettled versions and logs, in bytes.
@@ -58,7 +62,7 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
 		LogBytes: 1 << 30, CompactAfter: stamp.Second, BacklogStep: 128, ShareBytes: 8 << 20,
-		CopyBytes: 128 << 10, CopyRate: 128 << 20, FullRound: 512,
+		CopyBytes: 128 << 10, CopyRate: 128 << 20, FullRound: 512, TombstoneBytes: 256 << 20,
 	}
 }
 
@@ -108,6 +112,10 @@ func New(cfg Config, links Links) *Node {
 		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*replicaOutbox)(n), //nolint:gosec // the simulator needs a seeded source
 	}
 	n.tuned = cfg.Tuning
+	if cfg.Scratch == nil {
+		cfg.Scratch = scratch.InMemory()
+	}
+	n.env.Reclaimer = mvcc.NewReclaimer(cfg.Scratch, cfg.Evict)
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
 	n.round, n.chosenIDs = n.env.Rand.Uint32(), n.env.Rand.Uint64()>>1
 	n.setLimit(cfg.MemoryLimit, cfg.Evict)

@@ -51,6 +51,8 @@ type Op struct {
 	// write beats, every write acknowledged in the region before it began. A
 	// plain write also reports in Results what it replaced.
 	Plain bool
+	// Load asks a Get of one key for a Ticket if it misses.
+	Load  bool
 	Keys  [][]byte
 	Value []byte
 	// TTL is how long a written value lives; zero is for ever.

@@ -62,6 +62,10 @@ func (n *Node) Tick() {
 		for _, s := range n.replicas {
 			s.Tick(streaming)
 		}
+		if n.reclaim() {
+			n.busyAt = env.Mono
+		}
+		n.allowDeletes(env.Mono - n.tickedAt)
 		if streaming {
 			n.reportReach()
 			n.reportDrained()

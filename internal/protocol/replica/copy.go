@@ -121,7 +121,7 @@ func (s *Replica) newState() *wire.State {
 // anything changes.
 func (s *Replica) scanInto(state *wire.State, cursor uint64, bytes int, since stamp.Time) (left int) {
 	for {
-		cursor = s.store.Scan(cursor, func(key []byte, r mvcc.Record) {
+		cursor = s.store.ScanAll(cursor, func(key []byte, r mvcc.Record) {
 			if r.Flags == 0 && r.Version.Time < since && mvcc.LastTouched(&r) < since {
 				bytes -= skipBytes
 				return

@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 
@@ -43,12 +44,10 @@ type Env struct {
 	Spilling
 	// ShareBytes is each replica's part of Tuning.ShareBytes.
 	ShareBytes int64
-	// Evict, if set, picks values to drop, and EvictBytes says how much of them
-	// each replica should. Touched is then told of each key that is read.
-	Evict      func(hash uint64) bool
-	EvictBytes int
-	Touched    func(hash uint64)
-
+	// Reclaimer is told of each key that is read.
+	Reclaimer *mvcc.Reclaimer
+	// AbsentBytes is how much more may go to tombstones of keys that had no value.
+	AbsentBytes int64
 	// WroteAt is when a replica last logged an entry.
 	WroteAt stamp.Time
 	// Journal holds what is yet to be written. Promised says that some of it
@@ -115,6 +114,8 @@ type Tuning struct {
 	// CopyBytes is the size of one step of a state copy, and CopyRate the most
 	// bytes a second that the node asks for, or gives its neighbours.
 	CopyBytes, CopyRate int64
+	// TombstoneBytes caps the memory of tombstones, however high the limit.
+	TombstoneBytes int64
 	// FullRound is the work, counted in reads, that a round need not exceed.
 	FullRound int64
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -183,22 +184,24 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 				ready = s.dependOn(rival, view, reply) && ready
 			}
 		}
+		if record.Version == (stamp.Version{}) {
+			reply.Now = max(reply.Now, s.store.ArchivedUpTo())
+		}
 		reply.Now = max(reply.Now, record.Version.Time)
 		if req.Verb == wire.Snapshot {
 			s.store.KeepHidden(hash, key, &record, view, &reply.Until)
 		}
+		s.env.Reclaimer.Touch(hash)
 		value := wire.Value{Found: mvcc.Live(&record, now) && !s.mayBeReplaced(&record, &req.Cut)}
 		if value.Found {
 			value.Bytes, value.Expires = record.Value, record.Expires
-			if s.env.Touched != nil {
-				s.env.Touched(hash)
-			}
 		} else {
 			// A key that was seen to have expired never comes back.
 			reply.Now = max(reply.Now, min(record.Expires, now))
 		}
 		if req.Verb == wire.Peek {
 			top, _ := s.store.Find(hash, key, &mvcc.Everything)
+			top.Version.Time = cmp.Or(top.Version.Time, s.store.ArchivedUpTo())
 			value.Bytes, value.Version = nil, top.Version
 		}
 		if req.MaxValue != 0 && len(value.Bytes) > req.MaxValue {

@@ -34,8 +34,6 @@ const (
 	// That spreads a step's entries over its ticks, and no request waits for all.
 	// It gains on the entries that come in by about settleGain at most.
 	settleShare, minSettle, settleGain = 20, 16, 128
-	// sweepEvery is how long the sweep takes to visit every key.
-	sweepEvery = 60 * stamp.Second
 )
 
 func (s *Replica) tickUpkeep() {
@@ -50,7 +48,6 @@ func (s *Replica) tickUpkeep() {
 		s.trimLogs()
 		s.tendSpilled()
 		s.advancePurge()
-		s.sweep()
 	}
 	s.coverWatermark()
 	s.store.Settle(s.toSettle)
@@ -119,17 +116,13 @@ func (s *Replica) advancePurge() {
 // coordinator refuses one that is Grace older than what it has closed.
 func (s *Replica) purgeLine() stamp.Time { return max(s.purged-s.env.Tuning.Grace, 0) }
 
-func (s *Replica) sweep() {
-	sweep := mvcc.Sweep{
-		Steps: int(min(sweepEvery, s.env.Tuning.Grace)/step) + 1, Expired: s.store.Horizon[s.home],
-		Evict: s.env.Evict, EvictBytes: s.env.EvictBytes,
+// Store returns the replica's store, for the node to reclaim memory from.
+func (s *Replica) Store() *mvcc.Store {
+	// A replica whose horizon stands still for so long serves no read.
+	s.store.Limits = mvcc.Limits{Expired: max(s.store.Horizon[s.home], s.env.Now-2*staleAfter)}
+	// A copy may hold a lower version that only the tombstone would beat.
+	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing {
+		s.store.Limits.Purge = s.purgeLine()
 	}
-	if s.env.Full {
-		sweep.Steps = int(stamp.Second / step)
-	}
-	// A copy, or the disk, may hold a lower version that only the tombstone would beat.
-	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing && s.spilled.Empty() {
-		sweep.Purge = s.purgeLine()
-	}
-	s.env.Counters.Evictions += uint64(s.store.Sweep(sweep))
+	return s.store
 }

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
 // writer is a request whose entry waits for its acknowledgement.
@@ -41,6 +43,9 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	case record.Flags&mvcc.Dead == 0 && s.anyFull():
 		s.refuse(from, req.ID, wire.Full)
 		return
+	case record.Flags&mvcc.Dead != 0 && !s.mayDelete(key):
+		s.refuse(from, req.ID, wire.Throttled)
+		return
 	case s.store.Crowded(key):
 		s.refuse(from, req.ID, wire.Crowded)
 		return
@@ -53,6 +58,20 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	e.Own(key, record.Value)
 	s.coordinate(e)
 	s.writers = append(s.writers, writer{seq: e.Seq, node: from, id: req.ID})
+}
+
+// mayDelete reports whether key has a value, or else takes its tombstone out of the
+// allowance for absent keys.
+func (s *Replica) mayDelete(key []byte) bool {
+	record, _ := s.findHeld(keyspace.Hash(key), key, &mvcc.Everything)
+	if record.Flags&mvcc.Dead == 0 {
+		return true
+	}
+	if s.env.AbsentBytes <= 0 {
+		return false
+	}
+	s.env.AbsentBytes -= int64(table.Footprint(key, &record))
+	return true
 }
 
 // coordinate appends e to the replica's own log. Nobody sees it until a peer has it.

@@ -116,6 +116,8 @@ const (
 	Held
 	// Behind means that it waited too long, and was not made.
 	Behind
+	// Throttled means that too many absent keys have been deleted lately.
+	Throttled
 	// Undecided is Elsewhere for a write that the replica has logged, and that may commit.
 	Undecided
 	outcomes

@@ -18,6 +18,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 	"github.com/waypoint-cache/waypoint/internal/token"
@@ -26,7 +28,7 @@ import (
 
 // Config is what a Host is made from.
 type Config struct {
-	// Node needs no Arena.
+	// Node needs no Arena and no Scratch.
 	Node node.Config
 	// Dir holds the journal.
 	Dir string
@@ -77,6 +79,13 @@ type Host struct {
 
 // Open replays the journal and starts the node. Call Run next.
 func Open(cfg Config) (*Host, error) {
+	err := durable.MkdirAll(cfg.Dir, 0o700)
+	if err == nil {
+		cfg.Node.Scratch, err = scratch.Open(cfg.Dir)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("scratch file in %s: %w", cfg.Dir, err)
+	}
 	h := &Host{
 		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
 		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), roundDue: make(chan struct{}, 1),
@@ -93,6 +102,7 @@ func Open(cfg Config) (*Host, error) {
 	if err := h.recover(); err != nil {
 		h.stopped = true
 		h.arena.Close()
+		cfg.Node.Scratch.Close()
 		return nil, fmt.Errorf("journal in %s: %w", cfg.Dir, err)
 	}
 	return h, nil
@@ -117,6 +127,7 @@ func (h *Host) Run(ctx context.Context) (err error) {
 	h.writeJournal()
 	h.stop()
 	h.arena.Close()
+	h.cfg.Node.Scratch.Close()
 	h.mu.Unlock()
 	if closeErr := h.journal.Close(); err == nil {
 		err = closeErr

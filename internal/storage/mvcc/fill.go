@@ -95,7 +95,7 @@ func (c *chain) rival(key []byte, view *View, miss *Miss) *Entry {
 }
 
 // Missed describes a read of key by a view that found no value, but for the times.
-// The version is zero if the key has no tombstone.
+// The version is zero if the key has no tombstone. It may read the disk.
 func (s *Store) Missed(hash uint64, key []byte, view *View) (miss Miss) {
 	add := func(h *history) {
 		miss.Seen.Merge(&h.own)
@@ -105,6 +105,11 @@ func (s *Store) Missed(hash uint64, key []byte, view *View) (miss Miss) {
 	miss.Version = shown.Version
 	settled, _ := s.settled.Get(hash, key)
 	add(historyOf(&settled))
+	archived := s.archived(hash, key, always)
+	add(historyOf(&archived))
+	if miss.Version.Less(archived.Version) {
+		miss.Version = archived.Version
+	}
 	for _, list := range s.chains.get(hash).lists() {
 		links := list.links
 		if list.lane.kind != repeatLane {

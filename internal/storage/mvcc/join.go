@@ -50,14 +50,18 @@ func (s *Store) put(hash uint64, key []byte, r *Record, h *history) {
 		joined.Expires = max(joined.Expires, s.Horizon.Max())
 	}
 	if had {
-		s.tally(key, &old, -1)
+		s.tally(hash, key, &old, -1)
 	}
-	s.tally(key, &joined, 1)
+	s.tally(hash, key, &joined, 1)
 	s.settled.Put(hash, key, joined)
 }
 
 // Put takes a version that has settled elsewhere. Horizon must cover it.
-func (s *Store) Put(key []byte, r Record) { s.put(keyspace.Hash(key), key, &r, historyOf(&r)) }
+func (s *Store) Put(key []byte, r Record) {
+	hash := keyspace.Hash(key)
+	s.recall(hash, key, &r)
+	s.put(hash, key, &r, historyOf(&r))
+}
 
 // Lacks reports whether a record would change what has settled for its key.
 func (s *Store) Lacks(key []byte, r *Record) bool { return s.lacks(key, r, historyOf(r)) }

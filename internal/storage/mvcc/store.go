@@ -10,6 +10,7 @@ import (
 	"iter"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/archive"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -19,13 +20,15 @@ import (
 type Store struct {
 	// Horizon only rises. Every view must cover it.
 	Horizon stamp.Vector
+	Limits  Limits
 
 	settled *table.Table
-	dead    int // settled records with no value
-	mortal  int // settled records that are dead or will expire
-	sweepAt uint64
-	// sweptAhead is how far the last steps went past their share.
-	sweptAhead int
+	archive *archive.Archive
+	// dead counts the tombstones in the table, and deadBytes their memory.
+	dead      int
+	deadBytes int64
+	// expiries has the table's values that will expire, and lapses its tombstones.
+	expiries, lapses sweeper
 
 	chains         chains
 	due            [stamp.MaxRegions]queue
@@ -38,13 +41,14 @@ type Store struct {
 
 // New returns an empty Store.
 func New(arena *slab.Arena) *Store {
-	return &Store{settled: table.New(arena)}
+	return &Store{settled: table.New(arena), archive: archive.New(tombstoneRules{})}
 }
 
 // Clear empties the store.
 func (s *Store) Clear() {
 	s.settled.Clear()
-	*s = Store{settled: s.settled}
+	s.archive.Clear()
+	*s = Store{settled: s.settled, archive: s.archive}
 }
 
 // View says which entries a read may show: those with From and Deps within At.
@@ -155,6 +159,7 @@ func (s *Store) Has(e *Entry) bool {
 
 // Add takes a committed entry.
 func (s *Store) Add(e *Entry) {
+	s.recall(e.Hash, e.Key, &e.Record)
 	s.countNewcomer(e)
 	s.chains.add(e)
 	s.due[e.Origin].push(queued{e.Safe, e})
@@ -206,15 +211,6 @@ func (s *Store) settle(e *Entry) {
 	s.newcomers.remove(e)
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
-}
-
-func (s *Store) tally(_ []byte, r *Record, n int) {
-	if r.Flags&Dead != 0 {
-		s.dead += n
-	}
-	if r.Flags&Dead != 0 || r.Expires != 0 {
-		s.mortal += n
-	}
 }
 
 // Scan visits a few settled records, as table.Table's Scan does.

@@ -1,78 +1,127 @@
 package mvcc
 
 import (
-	"bytes"
-
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// Sweep is one step of the walk that frees memory nobody asks about.
-type Sweep struct {
-	// Steps is the number of steps that a walk over every key should take.
-	Steps int
-	// Expired is a time that every read has reached. Values that lapsed by
-	// then are dropped; their versions stay, so that older ones still lose.
+// A value that expires leaves a tombstone, so that older values still lose to it.
+// A tombstone is purged once nothing that it beats can arrive any more.
+
+// Limits say what a store may forget. Its replica keeps them current.
+type Limits struct {
+	// Expired is a time that every read has reached.
 	Expired stamp.Time
-	// Purge is a time below which no write can arrive any more, anywhere.
-	// Dead versions older than it are dropped whole.
+	// Purge is a time below which no write can arrive any more, anywhere. It is
+	// zero while tombstones must stay.
 	Purge stamp.Time
-	// Evict, if set, picks live values to drop, until EvictBytes have gone.
-	Evict      func(hash uint64) bool
-	EvictBytes int
 }
 
-// maxEvictVisits bounds a step that finds little to evict.
-const maxEvictVisits = 8192
+// sweepEvery is how far a limit must have moved for another pass over a calendar.
+const sweepEvery = 250 * stamp.Millisecond
 
-// maxSweptAhead is about what one scan visits.
-const maxSweptAhead = 32
+// sweeper walks a calendar in passes, a few buckets at a time.
+type sweeper struct {
+	calendar
+	// sweptTo is the limit at the end of the last pass.
+	sweptTo stamp.Time
+}
 
-// Sweep takes the step, and returns how many values it evicted.
-func (s *Store) Sweep(step Sweep) (evicted int) {
-	s.joiner.forgotten = max(s.joiner.forgotten, step.Purge)
-	if s.mortal == 0 && step.EvictBytes <= 0 {
-		return 0
+func (w *sweeper) dueFor(limit stamp.Time) bool {
+	return w.anyBefore(limit) && limit >= w.sweptTo+sweepEvery
+}
+
+// Lapse returns the time after which a tombstone is not needed.
+func Lapse(r *Record) stamp.Time { return max(LastTouched(r), r.Expires) }
+
+// tally keeps count of a record that is put in the table (n = 1) or taken out (-1).
+func (s *Store) tally(hash uint64, key []byte, r *Record, n int) {
+	if r.Flags&Dead != 0 {
+		s.dead, s.deadBytes = s.dead+n, s.deadBytes+int64(n*table.Footprint(key, r))
 	}
-	type victim struct {
-		key    []byte
-		record Record
+	switch {
+	case n < 0:
+	case r.Flags&Dead != 0:
+		s.lapses.note(hash, Lapse(r), s.settled.Len())
+	case r.Expires != 0:
+		s.expiries.note(hash, r.Expires, s.settled.Len())
 	}
-	var victims []victim
-	visits := 0
-	visit := func(key []byte, r Record) {
-		visits++
-		switch {
-		case r.Flags&Dead != 0:
-			if max(LastTouched(&r), r.Expires) >= step.Purge {
-				return
-			}
-		case !Live(&r, step.Expired):
-		case step.EvictBytes > 0 && step.Evict(keyspace.Hash(key)):
-			step.EvictBytes -= len(r.Value)
-			r.Expires = step.Expired
-			evicted++
-		default:
-			return
-		}
-		r.History = bytes.Clone(r.History)
-		victims = append(victims, victim{bytes.Clone(key), r})
-	}
-	quota := s.settled.Len()/step.Steps + 1 - s.sweptAhead
-	for visits < quota || step.EvictBytes > 0 && visits < maxEvictVisits {
-		if s.sweepAt = s.settled.Scan(s.sweepAt, visit); s.sweepAt == 0 {
+}
+
+// expire frees the values that have expired. It looks at about budget records,
+// and returns how much of that is left.
+func (s *Store) expire(budget int, buffer *[]byte) int {
+	for budget > 0 && s.expiries.dueFor(s.Limits.Expired) {
+		from, end, ok := s.expiries.next(s.Limits.Expired)
+		if !ok {
+			s.expiries.sweptTo = s.Limits.Expired
 			break
 		}
-	}
-	s.sweptAhead = min(max(visits-quota, 0), maxSweptAhead)
-	for _, v := range victims {
-		hash := keyspace.Hash(v.key)
-		if v.record.Flags&Dead == 0 {
-			s.Put(v.key, Tombstone(&v.record, v.record.Expires))
-		} else if s.chains.get(hash) == nil { // or a lower entry could settle in its place
-			s.settled.Delete(hash, v.key)
-			s.tally(v.key, &v.record, -1)
+		ended := (*buffer)[:0]
+		s.settled.Range(from, end, func(key []byte, r Record) {
+			budget--
+			switch {
+			case r.Flags&Dead != 0 || r.Expires == 0:
+			case r.Expires < s.Limits.Expired:
+				ended = table.Append(ended, key, new(Tombstone(&r, r.Expires)))
+			default:
+				s.expiries.note(keyspace.Hash(key), r.Expires, s.settled.Len())
+			}
+		})
+		for key, tombstone := range table.Records(ended) {
+			s.put(keyspace.Hash(key), key, &tombstone, historyOf(&tombstone))
+			budget -= changeCost
 		}
+		*buffer = ended
 	}
-	return evicted
+	return budget
+}
+
+// changeCost is how many records can be looked at in the time that changing one takes.
+const changeCost = 8
+
+// purge drops the tombstones that have lapsed, within a budget as expire does.
+func (s *Store) purge(budget int, buffer *[]byte) int {
+	s.joiner.forgotten = max(s.joiner.forgotten, s.Limits.Purge)
+	s.archive.Purge(s.Limits.Purge)
+	for budget > 0 && s.lapses.dueFor(s.Limits.Purge) {
+		lapsed, visits, ok := s.nextTombstones((*buffer)[:0], s.Limits.Purge)
+		if !ok {
+			s.lapses.sweptTo = s.Limits.Purge
+		}
+		budget -= visits + changeCost*s.dropAll(lapsed)
+		*buffer = lapsed
+	}
+	return budget
+}
+
+// nextTombstones appends to dst those of the next bucket that lapse before a time,
+// and that the caller must drop or note again. It returns false after the last bucket.
+func (s *Store) nextTombstones(dst []byte, before stamp.Time) (_ []byte, visits int, ok bool) {
+	from, end, ok := s.lapses.next(before)
+	s.settled.Range(from, end, func(key []byte, r Record) {
+		visits++
+		if r.Flags&Dead == 0 {
+			return
+		}
+		// While a key has entries, its tombstone may be all that hides one.
+		hash, lapse := keyspace.Hash(key), Lapse(&r)
+		if lapse < before && s.chains.get(hash) == nil {
+			dst = table.Append(dst, key, &r)
+		} else {
+			s.lapses.note(hash, lapse, s.settled.Len())
+		}
+	})
+	return dst, visits, ok
+}
+
+func (s *Store) dropAll(tombstones []byte) (dropped int) {
+	for key, r := range table.Records(tombstones) {
+		hash := keyspace.Hash(key)
+		s.settled.Delete(hash, key)
+		s.tally(hash, key, &r, -1)
+		dropped++
+	}
+	return dropped
 }

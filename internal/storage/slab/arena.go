@@ -75,6 +75,11 @@ func (a *Arena) Close() {
 // Bytes returns the resident memory of the Arena and of what is charged to it.
 func (a *Arena) Bytes() int64 { return a.resident }
 
+// LiveBytes returns what Bytes would be after compaction.
+func (a *Arena) LiveBytes() int64 {
+	return a.resident - a.holes - a.slack - int64((len(a.pool.fresh)+len(a.pool.idle))*pieceBytes)
+}
+
 // Charge adds to Bytes memory that an Owner holds elsewhere. A negative number
 // takes it off again.
 func (a *Arena) Charge(bytes int) { a.resident += int64(bytes) }

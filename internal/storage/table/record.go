@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -67,12 +68,23 @@ func Append(dst, key []byte, r *Record) []byte {
 	return dst
 }
 
-// Next reads the first record that Append put in data, which it then aliases.
-func Next(data []byte) (key []byte, r Record, rest []byte) {
-	b := block(data)
-	b.read(&r)
-	return b.key(), r, data[b.size():]
+// First returns the first record that Append put in data, which it aliases.
+func First(data []byte) (key []byte, r Record) {
+	block(data).read(&r)
+	return block(data).key(), r
 }
+
+// Records yields each record of data, as First does.
+func Records(data []byte) iter.Seq2[[]byte, Record] {
+	return func(yield func([]byte, Record) bool) {
+		for len(data) > 0 && yield(First(data)) {
+			data = data[block(data).size():]
+		}
+	}
+}
+
+// Footprint returns about the memory that a key and its record take in a Table.
+func Footprint(key []byte, r *Record) int { return Size(key, r) + slotBytes*100/newLoad }
 
 func (b block) word(at int) uint64 { return binary.LittleEndian.Uint64(b[at:]) }
 

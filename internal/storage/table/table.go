@@ -154,6 +154,33 @@ func (t *Table) Scan(cursor uint64, visit func(key []byte, r Record)) (next uint
 	return uint64(from % endTag)
 }
 
+// Cursors is the end of the range of Scan's cursors.
+const Cursors = uint64(endTag)
+
+// CursorOf returns the place of a hash in that range.
+func CursorOf(hash uint64) uint64 { return uint64(tagOf(hash)) }
+
+// Range visits the keys from one cursor up to another, as Scan does.
+func (t *Table) Range(from, end uint64, visit func(key []byte, r Record)) {
+	for t.keys > 0 && from < end {
+		s := t.index.segment(tag(from))
+		slots := s.slots[s.seek(tag(from)):]
+		if end < uint64(s.end()) {
+			slots = slots[:max(len(slots)-len(s.slots[s.seek(tag(end)):]), 0)]
+		}
+		t.warmScan(slots)
+		for _, slot := range slots {
+			if slot != 0 {
+				var r Record
+				b := block(t.arena.Block(slot.ref()))
+				b.read(&r)
+				visit(b.key(), r)
+			}
+		}
+		from = uint64(s.end())
+	}
+}
+
 // Clear empties the table at once. The memory of a small table is freed now,
 // and that of a large one by later changes and by Compact.
 func (t *Table) Clear() {

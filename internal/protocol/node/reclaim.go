@@ -1,0 +1,58 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// How the node gives memory back: expiry, eviction, and tombstones on disk.
+
+// Shares of the memory limit, in percent.
+const (
+	// tombstoneShare is what tombstones take before they move to disk.
+	tombstoneShare = 3
+	// evictShare is the use from which values are evicted. A burst of writes counts
+	// towards it with at most burstShare, or it would evict values for nothing.
+	evictShare, burstShare = 95, 10
+)
+
+// minAbsentBytes is the least allowance for deletes of absent keys; see allowDeletes.
+const minAbsentBytes = 256 << 20
+
+// reclaim runs after the replicas' ticks, and between the batches of a replay. It
+// reports whether work is left.
+func (n *Node) reclaim() (more bool) {
+	stores := n.stores[:0]
+	for _, s := range n.replicas {
+		stores = append(stores, s.Store())
+	}
+	n.stores = stores
+	goal := mvcc.Goal{TombstoneBytes: min(n.limit*tombstoneShare/100, n.env.Tuning.TombstoneBytes)}
+	if n.evicts {
+		others := min(max(n.used-n.env.Arena.Bytes(), 0), n.limit*burstShare/100)
+		goal.Excess = n.env.Arena.LiveBytes() + others - n.limit*evictShare/100
+	}
+	// A disk that takes no more tombstones soon stops the journal, and so the node.
+	out := n.env.Reclaimer.Reclaim(stores, goal)
+	n.env.Counters.Evictions += uint64(out.Evicted)
+	return out.More && out.Err == nil
+}
+
+// allowDeletes renews the allowance for deletes of keys that have no value. Each
+// leaves a tombstone for Grace and frees nothing, so those could fill the disk.
+func (n *Node) allowDeletes(elapsed stamp.Time) {
+	allowance, grace := min(max(n.limit, minAbsentBytes), 1<<40), n.env.Tuning.Grace
+	renewed := allowance / int64(grace/ms) * int64(min(elapsed, grace)) / int64(ms)
+	n.env.AbsentBytes = min(n.env.AbsentBytes+renewed, allowance)
+}
+
+// reclaimInReplay keeps a replay within the limit. The journal holds every value
+// that has since expired or been evicted, and every tombstone.
+func (n *Node) reclaimInReplay(batchBytes int) {
+	n.replayed += int64(batchBytes)
+	for n.replayed > n.limit/100 {
+		if !n.reclaim() {
+			n.replayed = 0
+		}
+	}
+}

@@ -1,0 +1,124 @@
+package mvcc
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/archive"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// Tombstones that take too much memory move to an archive on disk. A read finds
+// their keys absent, which is the same miss. A write or a fill that one of them
+// may beat first brings it back.
+//
+// Invariant: a key's record or entries in memory are never below its archived
+// tombstones, unless the table has those too.
+
+// tombstoneRules is archive.Rules.
+type tombstoneRules struct{}
+
+func (tombstoneRules) Lapse(r *Record) stamp.Time { return Lapse(r) }
+
+func (tombstoneRules) Join(a, b Record) Record {
+	joined, _ := new(joiner).join(&a, &b, historyOf(&b))
+	return joined
+}
+
+// maxRunBytes bounds the time that archiving takes in one go.
+const maxRunBytes = 128 << 10
+
+// archiveSome moves tombstones to disk, and returns the bytes of memory that frees.
+func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, err error) {
+	// A pass that was under way is finished, and followed by a whole one.
+	tombstones, passes := (*buffer)[:0], 0
+	for passes < 2 && len(tombstones) < maxRunBytes && s.lapses.anyBefore(s.Limits.Expired) {
+		var ok bool
+		tombstones, _, ok = s.nextTombstones(tombstones, s.Limits.Expired)
+		if !ok && len(tombstones) > 0 {
+			break
+		} else if !ok {
+			passes++
+		}
+	}
+	*buffer = tombstones
+	var items []archive.Item
+	for key, r := range table.Records(tombstones) {
+		if Lapse(&r) >= s.Limits.Purge {
+			items = append(items, archive.NewItem(key, r))
+		}
+	}
+	if len(items) > 0 {
+		err = s.archive.Add(space, items, s.Horizon.Max())
+	}
+	if err != nil {
+		for key, r := range table.Records(tombstones) {
+			s.lapses.note(keyspace.Hash(key), Lapse(&r), s.settled.Len())
+		}
+		return 0, err
+	}
+	before := s.deadBytes
+	s.dropAll(tombstones)
+	return before - s.deadBytes, nil
+}
+
+// recall brings back the archived tombstones that may beat or spoil r.
+func (s *Store) recall(hash uint64, key []byte, r *Record) {
+	if s.archive.Empty() {
+		return
+	}
+	matters := func(b *archive.Bounds) bool {
+		if b.Version.Less(r.Version) {
+			return false
+		}
+		_, inTable := s.settled.Get(hash, key)
+		return !inTable
+	}
+	if r.Flags == Filled {
+		// A fill's version is above all that its miss saw.
+		through := MissOf(r).Through
+		matters = func(b *archive.Bounds) bool { return b.Settled > through }
+	}
+	if tombstone := s.archived(hash, key, matters); tombstone.Flags != 0 {
+		s.put(hash, key, &tombstone, historyOf(&tombstone))
+	}
+}
+
+// archived returns the join of a key's archived tombstones, or a zero Record. It
+// reads the disk.
+func (s *Store) archived(hash uint64, key []byte, matters func(*archive.Bounds) bool) (joined Record) {
+	s.archive.Find(hash, key, matters, func(tombstone Record) { joined = tombstoneRules{}.Join(joined, tombstone) })
+	return joined
+}
+
+func always(*archive.Bounds) bool { return true }
+
+// ArchivedUpTo returns a time that covers the version and the expiry of every
+// archived tombstone. Whoever finds a key absent must take it on.
+func (s *Store) ArchivedUpTo() stamp.Time { return s.archive.Lapse() }
+
+// ArchivedBytes returns the disk that the archive takes.
+func (s *Store) ArchivedBytes() int64 { return s.archive.Bytes() }
+
+// inArchive marks the cursors of ScanAll's second part.
+const inArchive = archive.End
+
+// ScanAll is Scan followed by the archive. A key may be visited in both. The
+// records of the archive are the caller's to keep.
+func (s *Store) ScanAll(cursor uint64, visit func(key []byte, r Record)) (next uint64) {
+	if cursor < inArchive {
+		next = s.settled.Scan(cursor, visit)
+		if next == 0 && !s.archive.Empty() {
+			return inArchive
+		}
+		return next
+	}
+	items, next := s.archive.Scan(cursor % inArchive)
+	for _, item := range items {
+		visit(item.Key, item.Record)
+	}
+	if next == archive.End {
+		return 0
+	}
+	return inArchive + next
+}
