@@ -9,7 +9,7 @@ import (
 
 // sameAs reports whether a draft has no change.
 func (s *State) sameAs(o *State) bool {
-	return s.Founding == o.Founding && slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
+	return s.Founding == o.Founding && s.Closed == o.Closed && slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
 		slices.Equal(s.Target, o.Target) && slices.Equal(s.Draining, o.Draining) && slices.Equal(s.Voters, o.Voters) &&
 		slices.Equal(s.Invited, o.Invited) && slices.EqualFunc(s.Charters, o.Charters, func(p, q packet) bool { return p.Index == q.Index })
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 const (
@@ -204,6 +205,9 @@ func (m *member) Status() node.Status {
 	status := node.Status{Ready: m.view != nil}
 	if m.view == nil {
 		return status
+	}
+	for r := range status.Cut {
+		status.Cut[r] = stamp.Never
 	}
 	for shard, g := range m.view.Regions[m.id.Region()].Groups {
 		if _, claim, ok := g.Find(m.id); ok {

@@ -31,6 +31,8 @@ const (
 	DoRecover Verb = "recover"
 	// DoInvite lets the nodes of a new Region found it.
 	DoInvite Verb = "invite"
+	// DoClose has a Region refuse all clients, so that it can be retired with no loss.
+	DoClose Verb = "close"
 	// DoRetire ends a Region for good.
 	DoRetire Verb = "retire"
 
@@ -91,7 +93,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	switch c.Do {
 	case DoSurvey:
 		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
-	case DoDrain, DoUndrain, DoRecover:
+	case DoDrain, DoUndrain, DoRecover, DoClose:
 		return nil, a.toLeader(ctx, s, c)
 	case DoRetire:
 		return nil, a.retire(ctx, s)
@@ -166,6 +168,8 @@ func (t *tenure) execute(c Command) (err error) {
 			next.Invited = append(next.Invited, c.Region)
 			_, err = all.freeIndex()
 		}
+	case DoClose:
+		next.Closed = true
 	case doCharter:
 		err = next.register(all, c.Charter)
 	default:

@@ -3,8 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
@@ -41,8 +39,13 @@ func (a *Admin) awaitServing(ctx context.Context, name string) error {
 	})
 }
 
-// quietFor is how long a region must have taken no write before it is retired.
-const quietFor = 2 * time.Second
+const (
+	// quietFor is how long a region must have taken no write before it is closed.
+	quietFor = 2 * time.Second
+	// lastStampWithin bounds how far a closed region's tokens can be ahead of the
+	// clocks at its closing, with time for other regions to journal their watermarks.
+	lastStampWithin = 2 * stamp.Second
+)
 
 // RetireRegion ends a region for good. One that runs must first be out of use,
 // and its last writes must have reached the others. Gone is the operator's word
@@ -58,7 +61,7 @@ func (a *Admin) RetireRegion(ctx context.Context, name string, gone bool) error 
 	case out.Region == name:
 		return fmt.Errorf("the node asked is in region %q itself; ask a node of a region that stays", name)
 	case !s.Retired && !gone:
-		if err := a.awaitQuiet(ctx, name); err != nil {
+		if err := a.windDown(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -66,44 +69,76 @@ func (a *Admin) RetireRegion(ctx context.Context, name string, gone bool) error 
 		return err
 	}
 	// A survey brings the news to each node that it calls.
-	err = a.everyOther(ctx, name, func(*control.Report) bool { return true })
+	err = a.everyOther(ctx, name, func(region) bool { return true })
 	if err == nil {
 		a.say("%s: retired", name)
 	}
 	return err
 }
 
-func (a *Admin) awaitQuiet(ctx context.Context, name string) error {
-	var writes uint64
-	var since time.Time
-	var until stamp.Time
-	delivered := false
-	return a.watch(ctx, name, func(r region) (bool, error) {
-		if len(plan.Down(r.Groups, r.nodes)) > 0 {
-			return false, fmt.Errorf("region %q has groups that do not serve, so its last writes may be nowhere else; if it is gone for good, add --gone", name)
+// windDown closes a region that is out of use, and waits until the other regions
+// cover every token that it gave.
+func (a *Admin) windDown(ctx context.Context, s *control.State) error {
+	if !s.Closed {
+		if err := a.awaitQuiet(ctx, s.Name); err != nil {
+			return err
 		}
-		var sum uint64
-		var now stamp.Time
+		if _, err := a.do(ctx, control.Command{Do: control.DoClose, Region: s.Name}); err != nil {
+			return err
+		}
+	}
+	var closedAt stamp.Time
+	err := a.watch(ctx, s.Name, func(r region) (bool, error) {
 		for _, report := range r.present {
-			sum, now = sum+report.Vitals.Writes, max(now, report.Vitals.Now)
+			closedAt = max(closedAt, report.Vitals.Now)
 		}
-		switch {
-		case sum != writes || since.IsZero():
-			writes, since, until, delivered = sum, time.Now(), now, false
-			a.say("%s: waiting until clients have stopped writing there", name)
-		case delivered:
-			return true, nil
-		case time.Since(since) >= quietFor:
-			a.say("%s: waiting until the other regions hold its last writes", name)
-			delivered = true
-			return false, a.everyOther(ctx, name, func(other *control.Report) bool { return other.Vitals.Cut[r.Index] >= until })
-		}
-		return false, nil
+		return r.Closed && !r.any(func(node *control.Report) bool { return node.Versions[r.Index] < r.Version }), r.checkServing()
+	})
+	if err != nil {
+		return err
+	}
+	a.say("%s: closed to clients; waiting until the other regions hold its last writes", s.Name)
+	return a.everyOther(ctx, s.Name, func(r region) bool {
+		// The cut does not wait for a group that is out.
+		return r.checkServing() == nil && r.any(func(node *control.Report) bool { return node.Vitals.Cut[s.Index] >= closedAt+lastStampWithin })
 	})
 }
 
-// everyOther waits until each region but one has a node for which ok holds.
-func (a *Admin) everyOther(ctx context.Context, name string, ok func(*control.Report) bool) error {
+func (a *Admin) awaitQuiet(ctx context.Context, name string) error {
+	var writes uint64
+	var since time.Time
+	return a.watch(ctx, name, func(r region) (bool, error) {
+		var sum uint64
+		for _, report := range r.present {
+			sum += report.Vitals.Writes
+		}
+		if sum != writes || since.IsZero() {
+			writes, since = sum, time.Now()
+			a.say("%s: waiting until clients have stopped writing there", name)
+		}
+		return time.Since(since) >= quietFor, r.checkServing()
+	})
+}
+
+func (r region) checkServing() error {
+	if len(plan.Down(r.Groups, r.nodes)) > 0 {
+		return fmt.Errorf("region %q has groups that do not serve, so its last writes may be nowhere else; if it is gone for good, add --gone", r.Name)
+	}
+	return nil
+}
+
+// any reports whether ok holds for one of the region's nodes that answer.
+func (r region) any(ok func(*control.Report) bool) bool {
+	for _, report := range r.present {
+		if ok(report) {
+			return true
+		}
+	}
+	return false
+}
+
+// everyOther waits until ok holds for each region but one.
+func (a *Admin) everyOther(ctx context.Context, name string, ok func(region) bool) error {
 	regions, err := a.live(ctx)
 	for _, s := range regions {
 		if err != nil || s.Name == name {
@@ -113,7 +148,7 @@ func (a *Admin) everyOther(ctx context.Context, name string, ok func(*control.Re
 			if len(r.present) == 0 {
 				a.say("%s: skipping region %q, which does not answer", name, s.Name)
 			}
-			return len(r.present) == 0 || slices.ContainsFunc(slices.Collect(maps.Values(r.present)), ok), nil
+			return len(r.present) == 0 || ok(r), nil
 		})
 	}
 	return err
