@@ -19,7 +19,7 @@ A seat sends a new entry to one peer at once, and to the other with the next hea
 | 300,000 | one | 10.0 | 112, 111, 111 | 52.7, 36.9, 43.3 | 8.8, 4.7, 6.2 |
 | | both | 14.3 | 109, 109, 109 | 72.7, 35.1, 37.1 | 9.0, 4.3, 5.0 |
 
-One peer stays. Both cost 35 to 43% more messages and 2 to 5% more CPU, and gave no better tail with a node paused in the two quiet rounds. The few writes that meet the pause before the swap are too few for a p99.
+One peer stayed, until [a write had to reach all three or a disk](waiting-for-the-disk.md). Both cost 35 to 43% more messages and 2 to 5% more CPU, and gave no better tail with a node paused in the two quiet rounds. The few writes that meet the pause before the swap are too few for a p99.
 
 Against the choice: in the first round at 150,000, while the host was taking the cores away, both peers halved the tail. That is what a race between two peers should do for many short stalls, but the disturbed round at 300,000 went the other way.
 

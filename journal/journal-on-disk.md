@@ -1,4 +1,6 @@
-# The journal on disk: write(2), chained checksums and two witnesses
+# The journal on disk: write(2), chained checksums and a witness
+
+Today each batch is one `write`, and the witness lies beside the segments: see [one path](#one-path). The sections before that one tell how we got there, by way of shared memory.
 
 ## The problem
 
@@ -34,7 +36,7 @@ back-to-back sync from 350 to 150 µs, but it writes every byte twice. It is the
 next thing to try if syncing before every acknowledgement has to be cheaper; the
 reader already takes a tail of zeros for a torn one.
 
-So an append was at first one plain `write`; [a ring](#appends-did-block) stands before it now. As built then, with checksums, a sync every 100 ms
+So an append was at first one plain `write`; [a ring](#appends-did-block) stood before it later. As built then, with checksums, a sync every 100 ms
 and a compaction every 256 MB (`go test ./internal/disk -run '^$' -bench .`):
 
 | | |
@@ -101,7 +103,7 @@ The price is 2 MiB a node. At first a killed container with a fresh `/dev/shm` a
 
 With a seat out, ten nodes syncing 5 ms apart made 1,300 to 1,400 syncs a second and used about 0.2 of a core more than at one a second. At 25 ms they make 360 and use about 0.07. The pause now also grows to four times the last sync's length. Checkpoints rest four times as long as each step took and sync every 4 MiB; their effect on the tail was not measured.
 
-## Why there are still two paths
+## Why two paths stayed for a time
 
 A ring on hosts and a `write` elsewhere, chosen by detection, is one path too many. We looked for a single one that loses nothing when every container is killed.
 
@@ -125,9 +127,43 @@ What it does buy is a node that goes on answering while its disk is blocked. `Te
 
 If a blocked disk may ever count as a pause, take that commit.
 
+## One path
+
+Shared memory failed in two ways. Its sweep took the inode number of a mount namespace for an identity, Linux reused the number, and a stopped node's ring was deleted: 62 of 100 writes remained. And a container comes back with a new `/dev/shm`, so killing two gave old sessions `LOST` though every byte was there. Both come from keeping part of a journal somewhere else than its directory.
+
+One thread appended every 100 µs on ext4, on a virtual machine that other work kept fully busy. Cells are median / mean / p99 in µs, each the median of three runs of 4,000 appends, without checksums.
+
+| | 300 B, a sync every 250 ms | 300 B, syncing without pause | 4 KB, every 250 ms | 4 KB, without pause |
+| --- | --- | --- | --- | --- |
+| `write` | 1.3 / 2.1 / 12 | 3.5 / 6.5 / 57 | 4.8 / 5.5 / 17 | 6.0 / 9.1 / 72 |
+| **`write`, and a mapped witness** | 1.3 / 2.1 / 11 | 3.1 / 5.0 / 57 | 4.6 / 5.9 / 19 | 5.7 / 9.3 / 71 |
+| `write`, and `pwrite` of the witness | 2.3 / 3.4 / 24 | 4.3 / 6.1 / 52 | 5.3 / 6.1 / 19 | 7.0 / 10 / 76 |
+| the segment mapped, after `fallocate` | under 0.1 / 0.9 / 13 | 0.1 / 4.1 / 63 | 3.8 / 5.1 / 22 | 5.0 / 11 / 92 |
+| a copy into shared memory, never drained | under 0.1 / 0.1 / 0.3 | under 0.1 / 0.1 / 0.4 | 0.2 / 0.3 / 0.9 | 0.3 / 0.4 / 1.0 |
+
+A mapped segment saves about a microsecond on small batches and nothing on those of a busy node, and needs a format that tells unused zeros from lost writes. A mapped witness is free. A store to it that faults, as on a full copy-on-write disk, is caught and stops the journal like any other error.
+
+The price is the one named above: a blocked disk counts as a pause at once, as it already did in containers. 29 reads on the frozen node timed out in `TestBlockedDisk`, which now excuses that node. A runtime that hands batches to a writer thread could win this back, since [the node can now wait for a position of its journal](waiting-for-the-disk.md).
+
+### What the witness is good for
+
+Our first idea was that the boot ID is proof enough: the page cache outlives a process. It does not outlive its file system. A volume that is torn away and mounted again loses its unsynced batches, and a witness on it goes back with them, so the two agree. The fault suite cuts the power in just that way. No file's contents can tell that from a kill, since the disk then holds what the cache held at some earlier time. The proof has to come from the kernel's memory.
+
+| names the life of the cache | outcome |
+| --- | --- |
+| the boot ID alone | believes a volume that was mounted again |
+| the device number | the same: it is reused |
+| the mount's ID | differs in every container |
+| a mark on the inode in memory (`F_SET_RW_HINT`) | sound on any file system, but memory pressure evicts it, and sessions then get `LOST` for nothing |
+| **the inode number of the file system's directory in sysfs** | made at the first mount, the same in every container, and not reused. It covers ext4, XFS, F2FS, NFS and FUSE by our reading; only ext4 is tested. |
+
+The witness also records its own inode and birth time, so a copy of a directory that was not closed is never whole: it may have been made while the node ran on. An old copy of a closed journal looks whole, as it always did after a reboot, and finding that out is left to other replicas.
+
+A node of 4eca8de that was killed has its last bytes in a ring. `release.go` finishes the segment from it, believes the old witness once, and deletes both.
+
 ## Other journals
 
-`Open` used to sweep the machine's witnesses and rings, which reads every other journal's manifest. With 30,000 left over, an empty journal took 4 to 21 s to open, and a neighbour's frozen disk could have held it for good. The sweep now runs in the background.
+`Open` used to sweep the machine's witnesses and rings, which reads every other journal's manifest. With 30,000 left over, an empty journal took 4 to 21 s to open, and a neighbour's frozen disk could have held it for good. The sweep then ran in the background, until it went with the shared memory.
 
 ## Names
 

@@ -20,6 +20,8 @@ Each fix has a test.
 
 ## Choosing where the ring may be used
 
+The ring has [since gone](journal-on-disk.md#one-path).
+
 | option | why not |
 | --- | --- |
 | A warning or a flag | The default would still lose data. |
