@@ -57,9 +57,7 @@ func (h *Host) tickIfDue() {
 	}
 }
 
-// setTimer ends every use of the node, and sets going what that now waits for.
 func (h *Host) setTimer() {
-	h.askForSync()
 	if at := min(h.node.NextTick(), h.mono+tidyIdleEvery); at < h.timerAt {
 		h.timerAt = at
 		h.timer.Reset((at - h.mono).Duration())

@@ -38,9 +38,10 @@ func (h *Host) unlockAndSend(mayYield bool) {
 		return
 	}
 	dirty := h.node.Dirty() || h.canAdmit() || h.mustPoll
-	inRounds := h.cfg.SyncAlways || h.Round() > 0
+	inRounds := h.Round() > 0
+	h.askForSync()
 	// Behind thousands of ready clients, the one that yielded may be long in coming back.
-	late := h.flushing && !h.cfg.SyncAlways && h.mono-h.flushingSince > maxYield
+	late := h.flushing && h.mono-h.flushingSince > maxYield
 	if h.flushing && !late || !dirty && len(h.finished) == 0 {
 		h.setTimer()
 		h.mu.Unlock()
@@ -79,6 +80,7 @@ func (h *Host) collect() *output {
 	if h.node.JournalDue() {
 		h.writeJournal()
 	}
+	h.askForSync()
 	out.calls, h.finished = h.finished, out.calls
 	if h.canAdmit() {
 		signal(h.nudged)
