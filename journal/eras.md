@@ -46,4 +46,4 @@ After a group is destroyed, other shards show writes whose dependencies are gone
 | While the group is out | Refusing sessions whose past the silent group has not vouched for | Nobody knows yet whether the group is dead or cut off, and that is soon every session. One group's outage would stop all writes. |
 | After the recovery | Spreading the recovered watermark with the era, and giving `LOST` on every shard | A token has times and no shards. Every session that was in use during the outage is past that watermark, whether it touched the lost shard or not. |
 
-Only the third could be built. It would end every long-lived session and plain connection in every region, and leave the first two as they are, so the promise would be no stronger. Naming shards in the token would spare those sessions, but its size would then depend on their number. `TestADisasterTakesNothingFromOtherShards` plays the first case, beside an old session that keeps writing.
+Only the third could be built. It would end every long-lived session and plain connection in every region, and leave the first two as they are, so the promise would be no stronger. Naming shards in the token would spare those sessions, but its size would then depend on their number. `TestADisasterTakesNothingFromOtherShards` plays the first case, beside an old session that keeps writing. What is left is for the lost shard to [hide the values that those writes had replaced](after-a-loss.md#a-destroyed-group).

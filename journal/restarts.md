@@ -76,4 +76,12 @@ A seat that copied from one with strays, or from one in mid-search, got its writ
 - A seat in office takes the strays, but not a search under way, nor a retired region's strays, which start one. A search fills the logs and so causes copies, and two seats could hand it back and forth for ever.
 - Strays from before the source's own epoch are left out. A founder has those, and every later newcomer would search for them.
 
-By reading, two cases remain, in which the source alone owes the salvage and must be destroyed before it is done: a seat in office copies from one in mid-search, or a seat copies from one that has yet to hear of an epoch that it knows.
+That left two gaps, in which the source alone owed the salvage and was destroyed: a seat in office copied from one in mid-search, or from one that had yet to hear of an epoch. The second left three replicas with 12, 26 and 0 of 120 keys. `TestASalvageOutlastsTheSourceOfACopy` diverged in 4 of 6 timings for each.
+
+### One fact in place of three
+
+The gaps came from keeping a duty (the search) apart from its cause (the strays), each with its own exceptions. Now there are only strays: a search is owed while they name an epoch that is over, and they are cleared once its last entry is acknowledged. Every copy passes them on, and a source's older epoch counts as one. A replica in office commits just what a step brought that was new to it, so no copy starts another search. A retired region needs none, since its history [ends at a time that all replicas reach](after-a-loss.md).
+
+Searching at every change of epoch would need no strays at all, but each of up to 18 replicas would then write all the shard's fills again.
+
+Closing the gap made clients' writes `BUSY` in 5 of 20 timings of the older test. Pacing the search by the other regions' window did not help, nor did pacing the copy. It took two more changes together: the salvage leaves part of the window to clients, and what is logged while a region is excused stays excused if that region falls silent again.

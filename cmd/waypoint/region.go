@@ -27,7 +27,7 @@ type regionRetireCmd struct {
 }
 
 func (*regionRetireCmd) Help() string {
-	return `Move clients away first. This waits until the region takes no writes and the others hold its last ones; its nodes then exit. It cannot be undone.`
+	return `Move clients away first. This waits until the region takes no writes, closes it to clients, and waits until the others hold its last ones; its nodes then exit. It cannot be undone.`
 }
 
 func (c *regionRetireCmd) Run(ctx context.Context) error {

@@ -1,0 +1,42 @@
+# What is shown after writes are really lost
+
+## A region that is gone
+
+At 4eca8de the survivors waited 10 s after `region retire --gone`, and then showed everything. A booking wrote a fare of 455 in a region that was cut off, and a hold in another. The region died, and a snapshot gave the hold beside the fare of 399. The simulator had been taught to excuse this.
+
+Keeping such a write hidden is easy: the regional cut just stops. Dropping it needs a time that every survivor agrees on. Until it is dropped it pins memory, and no tombstone is purged.
+
+| option | verdict |
+| --- | --- |
+| A timer, and then each node's own cut | A replica that was out of reach may have more. Its return moves some cuts past writes that others have dropped. |
+| A quorum of each group | Different quorums give different times, so it needs consensus between regions, and replicas that promise not to catch up meanwhile. Retiring must work with no council. |
+| The operator's command gathers the watermarks | An interrupted or repeated command decides nothing, or twice, and the simulator would not run it. |
+| **Fence the region, and wait until every replica of each shard holds the same** | Chosen. That state cannot change any more, so every aggregator computes the same time, with no election. |
+
+The price is that one absent replica delays the seal. Meanwhile only the doomed sessions notice, by `TRYAGAIN` in place of `LOST`. The purge of tombstones already waits for every replica.
+
+A sealed region's time now stands still at its final time. Before, its horizon ran on with the clock, which took exceptions in reads, gaps, tokens and salvage. A journal with such a seal is reopened at the start, and gets a final time like any other.
+
+**A wrong guess:** that no cut can be past the lowest watermark. A restart forgets up to 400 ms of watermarks, and the cut passes a group that is out. What has settled cannot be hidden again, so the final time is at least every cut. We first raised the short shard's watermark on trust, which is the same wrong answer by another way. That shard now records a loss, as below. The stricter simulator then showed needless `LOST` in 4 of 30,000 schedules. The one that we traced came from a restarted aggregator, which passed groups that it had not yet heard.
+
+If every survivor restarts within those 400 ms, the final time can fall before times that local sessions had been shown. They get `LOST`, and their writes are dropped. Entries from other regions are journalled lazily, so those may really be gone.
+
+## A clean retirement
+
+A session that only reads still moves its token, until the last node exits. That is later than the last watermark that the others receive, by about the one-way delay. From 75 ms away the token got `LOST` in both of two runs, and from 32 ms away it did not in one. Marking the retirement as lossless would hide a write that slipped in after the last check. So the region is first closed to clients, and retired once the others have passed that moment.
+
+## A destroyed group
+
+[Other shards keep their writes](eras.md#writes-that-depend-on-a-lost-one), so the shard that lost some has to answer for them. Nobody knows which keys they had.
+
+| option | verdict |
+| --- | --- |
+| Mark the sessions that have read a suspect write | Settled values keep no dependencies. Every value, fill and tombstone of that time would be suspect, for good. |
+| Empty the shard in every region | Simple, and would end the salvage. But it destroys what was recovered, on the word of one group. |
+| **A miss for older values, to any read that is past the recovered watermark** | Chosen. It is the test that gives older sessions `LOST`, and changes no stored data. |
+
+Nearly every session is past that watermark, so the shard is as good as cold. But a new session's first `WP.GET` depends on nothing, and still reads what was recovered. A fill's version is lifted above the loss. A write whose ID is from before it gets `BADID`, since it would be acknowledged and then hidden.
+
+We first hid values after every refounding. That failed the test of two machines losing power while the third stands still, where no acknowledged write is lost. So nothing is hidden if one copy was whole and the other two came back with their disks.
+
+Two cases are not covered, by reading. In the one just named, a write may have been read before it was acknowledged, or the two disks may be old ones. And a group that is rebuilt while cut off, on slow clocks, dates its loss before values that other regions hold.
