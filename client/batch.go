@@ -27,6 +27,8 @@ func (r *reply) copyFrom(o *reply) {
 // connections; the first outcome settles it.
 type call struct {
 	batch  *batch
+	name   string  // the command's, for Options.Trace
+	key    string  // of a write that may lapse
 	text   []byte  // the encoded command; constant once sent
 	idAt   int     // where in text the write ID starts; 0 if there is none
 	id     writeID // the latest, which a retry may have put in place of that in text
@@ -44,7 +46,14 @@ type call struct {
 
 // start begins the text of a command with so many arguments.
 func (c *call) start(name string, args int) {
-	c.text = resp.AppendBulk(resp.AppendArray(c.text[:0], 1+args), name)
+	c.name, c.text = name, resp.AppendBulk(resp.AppendArray(c.text[:0], 1+args), name)
+}
+
+// writeDel makes the command a delete.
+func (c *call) writeDel(key, token string, id writeID) {
+	c.start("WP.DEL", 4)
+	c.text = resp.AppendBulk(resp.AppendBulk(c.text, key), token)
+	c.addID(id)
 }
 
 // addID ends the command with a write ID.

@@ -53,6 +53,9 @@ type Options struct {
 	Timeout time.Duration
 	// DialContext replaces the TCP dialer. TLS is layered over its connections.
 	DialContext func(ctx context.Context, network, addr string) (net.Conn, error)
+	// Trace, if set, is told of each call as it ends, on the caller's goroutine.
+	// wpotel.Spans makes one for OpenTelemetry.
+	Trace func(context.Context, Call)
 }
 
 // Client talks to the servers of one region. It is safe for concurrent use.

@@ -107,19 +107,25 @@ func TestWriteOutlastsASuspensionThatNoLocalClockShows(t *testing.T) {
 	}
 }
 
-func TestTTLThatRunsOutDuringRetriesStartsAgain(t *testing.T) {
+func TestWriteWhoseTTLRunsOutDuringRetriesBecomesADelete(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		healed := time.Now().Add(2500 * time.Millisecond)
 		f.answerWith(func(r request) string {
-			if refusal := judgeID(r, 0); refusal != "" || r.words[0] != "WP.SET" || time.Now().After(healed) {
+			if refusal := judgeID(r, 0); refusal != "" || len(r.words) < 3 || time.Now().After(healed) {
 				return refusal
 			}
-			return "-TRYAGAIN the region does not cover the token\r\n"
+			return "-TRYAGAIN it may have taken effect\r\n"
 		})
 		must(t, c.Set(ctx, "hold", nil, time.Second))
-		ids := slices.CompactFunc(f.received("WP.SET"), func(a, b request) bool { return slices.Equal(a.words, b.words) })
-		if len(ids) != 3 {
-			t.Errorf("it used %d IDs, want one for each second", len(ids))
+		same := func(a, b request) bool { return slices.Equal(a.words, b.words) }
+		sets, dels := slices.CompactFunc(f.received("WP.SET"), same), slices.CompactFunc(f.received("WP.DEL"), same)
+		if len(sets) != 1 || len(dels) != 1 {
+			t.Fatalf("it sent %v and %v, want one of each", sets, dels)
+		}
+		id := []byte(sets[0].words[len(sets[0].words)-1])
+		id[len(id)-1]++
+		if want := []string{"WP.DEL", "hold", "new", "ID", string(id)}; !slices.Equal(dels[0].words, want) {
+			t.Errorf("got %v, want %v", dels[0].words, want)
 		}
 	})
 }

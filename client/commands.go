@@ -86,10 +86,7 @@ func (c *Client) Del(ctx context.Context, key string) error {
 		return err
 	}
 	defer b.release()
-	cmd := b.add(mainLane, b.routes.of(key), 0)
-	cmd.start("WP.DEL", 4)
-	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
-	cmd.addID(c.newID(ctx, 0))
+	b.add(mainLane, b.routes.of(key), 0).writeDel(key, b.token, c.newID(ctx, 0))
 	return b.exchange(ctx)
 }
 
@@ -188,6 +185,7 @@ func (b *batch) addStore(name, key string, value []byte, ttl time.Duration, late
 		lane = bulkLane
 	}
 	cmd := b.add(lane, b.routes.of(key), 0)
+	cmd.key = key
 	cmd.start(name, args)
 	cmd.text = resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(cmd.text, key), value), b.token)
 	for _, arg := range extra {
@@ -200,7 +198,10 @@ func (b *batch) addStore(name, key string, value []byte, ttl time.Duration, late
 }
 
 // exchange runs the batch and moves its session past the replies.
-func (b *batch) exchange(ctx context.Context) error {
+func (b *batch) exchange(ctx context.Context) (err error) {
+	if b.client.opts.Trace != nil && len(b.calls) > 0 {
+		defer func(start time.Time) { b.trace(ctx, start, err) }(time.Now())
+	}
 	if err := b.run(ctx); err != nil || len(b.calls) == 0 {
 		return err
 	}

@@ -75,7 +75,9 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.text, cmd.avoid = append(cmd.text, old.text...), old.from
-		if old.idAt != 0 {
+		if old.id.lapsed {
+			cmd.writeDel(old.key, b.token, old.id)
+		} else if old.idAt != 0 {
 			cmd.text = old.id.appendBulk(cmd.text[:old.idAt])
 		}
 	}
@@ -123,7 +125,7 @@ func (b *batch) finalError(cmd *call) error {
 
 // planRenewals corrects the clock by each BADID. It returns the writes that get a new
 // ID, and how far ahead to date each: a TTL shorter than the way to the server would
-// otherwise run out every time.
+// otherwise run out every time. An expired write that may have landed lapses instead.
 func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
 	clock, leads := &b.client.clock, map[*call]time.Duration{}
 	for _, cmd := range failed {
@@ -135,12 +137,13 @@ func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
 		if told {
 			clock.follow(server, b.sentAt)
 		}
-		if !cmd.id.spent(server) {
-			continue
-		}
-		leads[cmd] = 0
-		if cmd.id.expired(server) {
+		switch spent, expired := cmd.id.spent(server), cmd.id.expired(server); {
+		case spent && expired:
 			leads[cmd] = min(2*(clock.now()-b.sentAt), maxIDLead)
+		case spent:
+			leads[cmd] = 0
+		case expired:
+			cmd.id.lapse()
 		}
 	}
 	return leads

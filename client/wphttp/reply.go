@@ -99,6 +99,14 @@ func (r *reply) readFrom(src io.Reader, next httpsnoop.ReadFromFunc) (int64, err
 	return head + rest, err
 }
 
+// replace answers with an error instead, if the response is still held.
+func (r *reply) replace(status int, err error) {
+	if !r.released() {
+		r.header, r.status, r.body = nil, 0, nil
+		http.Error(r.writer(), err.Error(), status)
+	}
+}
+
 // release passes on what is held, with the token as it stands.
 func (r *reply) release() {
 	if r.released() {

@@ -6,6 +6,7 @@
 package wphttp
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -23,13 +24,17 @@ import (
 // A request with a bad token, or with none, gets 400 Bad Request. Only one that
 // matches an entry point, a pattern as for http.ServeMux, may come without a
 // token; it starts a new session.
+//
+// A proxy needs a Transport if the session changes before it is called. Without
+// one it would forward a token that is out of date, so that request is stopped,
+// and the caller gets 502 Bad Gateway with ErrStaleToken.
 func Handler(next http.Handler, entryPoints ...string) http.Handler {
 	entries := http.NewServeMux()
 	for _, pattern := range entryPoints {
 		entries.Handle(pattern, next)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		tokens := r.Header.Values(client.Header)
+		tokens := tokensSent(r)
 		ctx, session, err := client.Accept(r.Context(), tokens, len(tokens) == 0 && matches(entries, r))
 		if errors.Is(err, client.ErrNoToken) {
 			err = fmt.Errorf("%w, and this is no entry point; send the task's token", err)
@@ -40,7 +45,12 @@ func Handler(next http.Handler, entryPoints ...string) http.Handler {
 		}
 		reply := &reply{w: w, session: session}
 		defer reply.end() // also in a panic, which other middleware may answer
-		next.ServeHTTP(reply.writer(), r.WithContext(ctx))
+		guarded, cancel := guardForwarding(r.WithContext(ctx), session, len(tokens) == 0)
+		defer cancel(nil)
+		next.ServeHTTP(reply.writer(), guarded)
+		if errors.Is(context.Cause(guarded.Context()), ErrStaleToken) {
+			reply.replace(http.StatusBadGateway, ErrStaleToken) // the proxy may know only of a closed connection
+		}
 	})
 }
 

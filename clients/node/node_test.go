@@ -5,6 +5,7 @@
 package node
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -45,9 +46,18 @@ func TestNodePackage(t *testing.T) {
 		t.Fatal(err)
 	}
 	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec",
-		"dist/test/client.test.js", "dist/test/clock.test.js", "dist/test/http.test.js")
+		"dist/test/client.test.js", "dist/test/clock.test.js", "dist/test/fake.test.js", "dist/test/http.test.js")
 	tests.Env = append(os.Environ(), "WAYPOINT_TEST="+string(setup))
 	run(t, tests)
+}
+
+func TestPackageHasItsLicenceAndReadme(t *testing.T) {
+	packed, err := exec.Command("npm", "pack", "--dry-run", "--json", "--ignore-scripts").Output()
+	for _, name := range []string{"LICENSE", "README.md"} {
+		if err != nil || !bytes.Contains(packed, []byte(`"path": "`+name+`"`)) {
+			t.Errorf("npm pack leaves out %s (%v)", name, err)
+		}
+	}
 }
 
 // copyKey copies one key to another, or has the service at "via" do it.

@@ -1,5 +1,5 @@
 import { hasCode, WaypointError } from "./errors.js";
-import { type Options, Region, type Stats } from "./region.js";
+import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
 
@@ -23,7 +23,7 @@ const MAX_JOINED = 64;
 export class Client {
   readonly #compacting = new WeakMap<Session, Promise<void>>();
 
-  private constructor(private readonly region: Region) {}
+  protected constructor(private readonly region: Backend, private readonly trace?: Options["trace"]) {}
 
   /** Connects, and resolves once a server has answered. */
   static async connect(options: Options): Promise<Client> {
@@ -34,7 +34,7 @@ export class Client {
       region.close();
       throw error;
     }
-    return new Client(region);
+    return new Client(region, options.trace);
   }
 
   close(): void {
@@ -113,11 +113,25 @@ export class Client {
     }
     await this.compact(session);
     const sent = session.tokens();
-    const reply = await this.region.run(name, [...before, session.export(), ...after], write);
+    const asSent = session.export();
+    const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent]];
+    const reply = await this.#run(name, [...before, asSent, ...after], write && { ...write, lapsed });
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
     await this.compact(session);
     return values;
+  }
+
+  async #run(command: string, args: Argument[], write?: Write): Promise<unknown> {
+    const start = performance.now();
+    try {
+      const reply = await this.region.run(command, args, write);
+      this.trace?.({ command, start, waitedMs: Math.max(0, performance.now() - start - this.region.roundTripMs) });
+      return reply;
+    } catch (error) {
+      this.trace?.({ command, start, waitedMs: performance.now() - start, error });
+      throw error;
+    }
   }
 }
 

@@ -47,28 +47,36 @@ export class Clock {
 export class WriteId {
   /** Whether some copy was not refused outright. */
   mayLand = false;
-  readonly text: string;
+  /** Whether the TTL ran out during retries, and this is the ID of the delete that stands in for the write. */
+  lapsed = false;
+  readonly #random = randomUUID();
   readonly #time: number;
   readonly #made = { monotonic: performance.now(), wall: Date.now() };
 
   /** @param ttlMs The write's TTL, which counts from the ID's time. */
   constructor(private readonly clock: Clock, private readonly ttlMs = Infinity, leadMs = 0) {
-    const random = randomUUID();
     this.#time = clock.now + leadMs;
-    this.text = `${Math.floor(1000 * this.#time)}-${random.slice(0, 8)}${random.slice(-8)}`;
+  }
+
+  /** A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later. */
+  get text(): string {
+    return `${Math.floor(1000 * this.#time)}-${this.#random.slice(0, 8)}${this.#random.slice(-7)}${Number(this.lapsed)}`;
   }
 
   /**
    * Takes the BADID that answered a copy sent at `sent`, and returns what makes the ID for the next. That is a
-   * new ID only if no copy of this one can show a value from now on, since the write would otherwise happen twice.
+   * new ID only if no copy of this one can ever have shown a value, since the write would otherwise happen twice.
    */
   refused(message: string, sent: number): () => WriteId {
     const server = Number(/server time (\d+)$/.exec(message)?.[1] ?? 0) / 1000;
     if (server > 0) this.clock.follow(server, sent);
     const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
-    const tooOldWhenMade = this.#time + ID_LIFE_MS + age < server;
+    const tooOldWhenMade = this.#time + Math.min(ID_LIFE_MS, age < this.ttlMs ? this.ttlMs : Infinity) + age < server;
     const expired = this.#time + this.ttlMs <= server;
-    if (this.mayLand && !tooOldWhenMade && !expired) return () => this;
+    if (this.lapsed || (this.mayLand && !tooOldWhenMade)) {
+      this.lapsed ||= expired;
+      return () => this;
+    }
     // Without a lead, a TTL shorter than the way to the server would run out every time.
     const leadMs = expired ? Math.min(2 * (performance.now() - sent), MAX_LEAD_MS) : 0;
     return () => new WriteId(this.clock, this.ttlMs, leadMs);

@@ -1,5 +1,7 @@
 export { Client, type Options, type Stats, type WriteOptions } from "./client.js";
 export { WaypointError } from "./errors.js";
+export { FakeClient } from "./fake.js";
 export { sessionFetch } from "./fetch.js";
 export { middleware, type MiddlewareOptions } from "./middleware.js";
 export { HEADER, Session } from "./session.js";
+export { type Call, spans, type Tracer } from "./trace.js";

@@ -9,6 +9,8 @@ export interface MiddlewareOptions {
 
 /** A request has one session, however many layers of middleware it passes. */
 const sessions = new WeakMap<IncomingMessage, Session>();
+/** Requests that came without a token. Their header is this middleware's own, and counts for nothing in another layer. */
+const tokenless = new WeakSet<IncomingMessage>();
 
 /**
  * Middleware for node:http, Express or Connect. It runs `next` in the caller's session. The response has the
@@ -17,7 +19,7 @@ const sessions = new WeakMap<IncomingMessage, Session>();
  */
 export function middleware({ isEntryPoint }: MiddlewareOptions = {}) {
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
-    const token = request.headers[HEADER]?.toString();
+    const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
     const session = sessions.get(request) ?? new Session();
     try {
       if (token !== undefined || !isEntryPoint?.(request)) session.merge(token);
@@ -28,7 +30,8 @@ export function middleware({ isEntryPoint }: MiddlewareOptions = {}) {
     session.run(() => {
       if (!sessions.has(request)) {
         sessions.set(request, session);
-        if (token !== undefined) keepCurrent(request, session);
+        if (token === undefined) tokenless.add(request);
+        keepCurrent(request, session);
         answerWithToken(response, session);
         // Otherwise their listeners would run in the socket's context.
         request.emit = AsyncResource.bind(request.emit.bind(request));
@@ -42,6 +45,8 @@ export function middleware({ isEntryPoint }: MiddlewareOptions = {}) {
 /** Lets a proxy that forwards the request's headers send the token as it stands then. */
 function keepCurrent(request: IncomingMessage, session: Session): void {
   Object.defineProperty(request.headers, HEADER, {
+    configurable: true,
+    enumerable: true,
     get: () => session.export(),
     set: (token: string) => session.relay(token),
   });

@@ -2,12 +2,15 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Clock, WriteId } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { type Argument, type Credentials, Server } from "./server.js";
+import type { Call } from "./trace.js";
 
 export interface Options extends Credentials {
   /** Servers of one region as host:port, the nearest first. Fallbacks are also learned from the cluster. */
   addrs: readonly string[];
   /** Bounds a call, retries included. The default is 5,000. */
   timeoutMs?: number;
+  /** Told of each call as it ends, in the caller's async context. `spans` makes one for OpenTelemetry. */
+  trace?: (call: Call) => void;
 }
 
 export interface Stats {
@@ -15,6 +18,22 @@ export interface Stats {
   retries: number;
   /** Failed attempts by error code, including those that a retry cured. */
   failures: Record<string, number>;
+}
+
+/** A command that needs an ID. */
+export interface Write {
+  ttlMs?: number;
+  /** The command that does what this one would have, once its TTL has run out. */
+  lapsed?: [name: string, args: Argument[]];
+}
+
+/** What a client sends its commands to: a region, or a fake. */
+export interface Backend {
+  readonly stats: Stats;
+  /** The quickest round trip to a server. */
+  readonly roundTripMs: number;
+  run(name: string, args: Argument[], write?: Write): Promise<unknown>;
+  close(): void;
 }
 
 /** How many servers are kept ready. */
@@ -29,7 +48,7 @@ const WRITES = new Set(["WP.SET", "WP.DEL", "WP.FILL"]);
 type SlotRange = [first: number, last: number, ...seats: [host: Buffer | null, port: number][]];
 
 /** Sends commands to the best server of a region, and again to others until one answers. */
-export class Region {
+export class Region implements Backend {
   readonly stats: Stats = { retries: 0, failures: {} };
   #servers: Server[] = [];
   readonly #clock = new Clock();
@@ -55,6 +74,10 @@ export class Region {
     this.#refresher = setInterval(() => this.#refresh().catch(() => {}), REFRESH_MS).unref();
   }
 
+  get roundTripMs(): number {
+    return Math.min(...this.#servers.map((server) => server.roundTripMs));
+  }
+
   close(): void {
     this.#closed = true;
     clearInterval(this.#refresher);
@@ -62,7 +85,7 @@ export class Region {
   }
 
   /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
-  async run(name: string, args: Argument[], write?: { ttlMs?: number }): Promise<unknown> {
+  async run(name: string, args: Argument[], write?: Write): Promise<unknown> {
     const deadline = performance.now() + (this.options.timeoutMs ?? 5000);
     if (write && this.#clock.jumped) await this.#readTime().catch(() => {}); // the write reports an outage itself
     let nextId = () => write && new WriteId(this.#clock, write.ttlMs && Math.ceil(write.ttlMs));
@@ -72,6 +95,7 @@ export class Region {
       if (this.#closed) throw new WaypointError("CLOSED", "the client is closed");
       server = this.#pick(server);
       const id = nextId();
+      if (id?.lapsed && write?.lapsed) [name, args] = write.lapsed;
       const sent = performance.now();
       try {
         const reply = await server.send(WRITES.has(name), name, id ? [...args, "ID", id.text] : args, deadline);

@@ -73,6 +73,11 @@ export class Server {
     return [this.#reads, this.#writes, this.#probe];
   }
 
+  /** The quickest round trip yet. */
+  get roundTripMs(): number {
+    return this.#roundTripMs;
+  }
+
   get healthy(): boolean {
     return this.#connections.every((c) => c.status === "ready") && performance.now() >= this.#restUntil;
   }

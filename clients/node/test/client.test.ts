@@ -5,7 +5,8 @@ import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer as createRelay } from "node:net";
 import { after, test } from "node:test";
 import { inspect } from "node:util";
-import { Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
+import { Client, HEADER, middleware, Session, sessionFetch, spans } from "../src/index.js";
 import { inSession, serve } from "./serve.js";
 
 interface Setup {
@@ -157,4 +158,18 @@ inSession("OOM is only for a write that cannot have landed", async (t) => {
   });
   await assert.rejects(client.set("k", "v"), { code: "TRYAGAIN" });
   await assert.rejects(client.set("k", "v"), { code: "OOM" });
+});
+
+inSession("each call has a span, with its wait and its failure", async (t) => {
+  const exporter = new InMemorySpanExporter();
+  const tracer = new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test");
+  const traced = await Client.connect({ addrs: [setup.west], trace: spans(tracer) });
+  t.after(() => traced.close());
+  await east.set("traced", "v");
+  await traced.get("traced");
+  await assert.rejects(Session.import("junk").run(() => traced.del("traced")));
+  const [read, failed] = exporter.getFinishedSpans();
+  assert.deepEqual([read?.name, read?.status.code, failed?.name, failed?.status.code], ["WP.GET", 0, "WP.DEL", 2]);
+  const [waited, took] = [Number(read!.attributes["waypoint.wait_ms"]), read!.duration[0] * 1e3 + read!.duration[1] / 1e6];
+  assert.ok(waited > 0 && waited < took, `it waited ${waited} ms of ${took}`);
 });

@@ -28,7 +28,7 @@ class Fake {
       socket.on("error", () => {}).on("data", (data) => {
         for (const command of String(data).split(/\*\d+\r\n/).slice(1)) {
           const words = command.split("\r\n").filter((_, i) => i % 2 === 1);
-          if (words[0] === "WP.SET") fake.sets.push(words);
+          if (["WP.SET", "WP.DEL"].includes(words[0]!)) fake.sets.push(words);
           socket.write(fake.script(words, socket) ?? fake.answer(words));
         }
       }),
@@ -109,18 +109,19 @@ inSession("a write outlasts a suspension that no local clock shows, and broken c
   }
 });
 
-inSession("an ID is kept while a copy may land, and replaced once its TTL has run out", async (t) => {
+inSession("an ID is kept while a copy may land, and the write becomes a delete once its TTL has run out", async (t) => {
   const fake = await Fake.start(t);
   const client = await connect(t, fake);
   fake.script = (words) => {
     if (words[0] !== "WP.SET" || fake.sets.length > 2) return undefined;
     if (fake.sets.length === 1) return "-TRYAGAIN the region does not cover the token\r\n";
     const refusal = `-BADID for no lasting reason; server time ${Math.floor(1000 * fake.now)}\r\n`;
-    fake.aheadMs = 20_000;
+    stall(300);
     return refusal;
   };
-  await client.set("hold", "12A", { ttlMs: 10_000 });
+  await client.set("hold", "12A", { ttlMs: 250 });
   assert.deepEqual(fake.sets.map((words) => words.at(-1) === fake.sets[0]!.at(-1)), [true, true, true, false]);
+  assert.deepEqual(fake.sets[3], ["WP.DEL", "hold", "new", "ID", fake.sets[0]!.at(-1)!.replace(/0$/, "1")]);
 });
 
 inSession("a server that is cut off is left", async (t) => {

@@ -1,0 +1,105 @@
+package wphttp
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/waypoint-cache/waypoint/client"
+)
+
+// ErrStaleToken ends a request whose handler forwarded the incoming token after its
+// session had moved on. The forwarded request was not delivered.
+var ErrStaleToken = errors.New("waypoint: the incoming " + client.Header +
+	" header was forwarded after the session had moved on, so the callee could read stale data; give the proxy a wphttp.Transport")
+
+// incomingMark ends the token in the header that a handler sees. Joining a new
+// session changes nothing, but tells a copy of that header from an exported token.
+const incomingMark = ".new"
+
+// forwardGuard stops a copy of the incoming header from leaving the process once it
+// is out of date.
+//
+// The header cannot follow the session, since a cache call on another goroutine
+// would race with a proxy's copy of it. But net/http reports each field that it is
+// about to send for a context, in time to close the connection instead.
+type forwardGuard struct {
+	session *client.Session
+	header  string // as the handler sees it
+	cancel  context.CancelCauseFunc
+
+	mu sync.Mutex
+	// A report names no connection, so conns has all that have been handed out since
+	// writing, the number of requests yet to finish their header, was last zero.
+	conns   []net.Conn
+	writing int
+}
+
+// tokenlessKey marks the context of a request that came without a token.
+type tokenlessKey struct{}
+
+// tokensSent returns the tokens that the caller sent, without one that an outer Handler added.
+func tokensSent(r *http.Request) []string {
+	tokens := r.Header[headerKey]
+	if added, ok := r.Context().Value(tokenlessKey{}).(string); ok && slices.Equal(tokens, []string{added}) {
+		return nil
+	}
+	return tokens
+}
+
+// guardForwarding returns the request for a handler to see. It has a token even at
+// an entry point, or the service behind a proxy might start a session of its own.
+func guardForwarding(r *http.Request, session *client.Session, tokenless bool) (*http.Request, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(r.Context())
+	g := &forwardGuard{session: session, header: session.Export() + incomingMark, cancel: cancel}
+	if tokenless {
+		ctx = context.WithValue(ctx, tokenlessKey{}, g.header)
+	}
+	guarded := r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: g.gotConn, WroteHeaderField: g.check, WroteHeaders: g.wroteHeaders,
+	}))
+	guarded.Header = make(http.Header, len(r.Header)+1)
+	maps.Copy(guarded.Header, r.Header)
+	guarded.Header[headerKey] = []string{g.header}
+	return guarded, cancel
+}
+
+func (g *forwardGuard) gotConn(info httptrace.GotConnInfo) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.conns = append(g.conns, info.Conn)
+	g.writing++
+}
+
+func (g *forwardGuard) wroteHeaders() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.writing--; g.writing == 0 {
+		g.conns = nil
+	}
+}
+
+func (g *forwardGuard) check(name string, values []string) {
+	if !strings.EqualFold(name, client.Header) || !slices.Equal(values, []string{g.header}) || !g.outdated() {
+		return
+	}
+	g.cancel(ErrStaleToken)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, conn := range g.conns {
+		_ = conn.Close()
+	}
+}
+
+// outdated compares the tokens as merged, since one past may be spelled in two ways.
+func (g *forwardGuard) outdated() bool {
+	then, errThen := client.Import(g.header)
+	now, errNow := client.Import(g.session.Export() + incomingMark)
+	return errThen != nil || errNow != nil || then.Export() != now.Export()
+}

@@ -1,0 +1,140 @@
+package wptest
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// past is a set of writes, with a bit for each by its place in the model's list. A
+// real token only bounds such a set, which could hide a dropped one.
+type past = *big.Int
+
+type write struct {
+	key     string
+	value   []byte        // nil for a delete
+	expires time.Duration // zero is never
+}
+
+// model answers the commands that a client sends.
+type model struct {
+	writes  []write
+	settled int             // so many of the first writes are visible to all
+	pasts   map[string]past // by token
+	now     time.Duration
+}
+
+func (m *model) answer(name string, args []string) ([]byte, error) {
+	switch name {
+	case "PING", "WP.UNORDERED":
+		return resp.AppendOK(nil), nil
+	case "WP.READY":
+		return resp.AppendSimple(nil, "YES"), nil
+	case "TIME":
+		now := time.Now().UnixMicro()
+		return resp.AppendCommand(nil, fmt.Sprint(now/1e6), fmt.Sprint(now%1e6)), nil
+	case "WP.GET", "WP.MGET", "WP.LOAD":
+		return m.read(args[:len(args)-1], args[len(args)-1], name == "WP.LOAD")
+	case "WP.SET":
+		return m.write(args[2], m.stored(args[0], args[1], args[3:]))
+	case "WP.DEL":
+		return m.write(args[1], write{key: args[0]})
+	case "WP.FILL":
+		if args[3] != strconv.Itoa(m.newest(args[0], func(int) bool { return true })) {
+			return m.write(args[2]) // it loses to a write that its miss did not see
+		}
+		return m.write(args[2], m.stored(args[0], args[1], args[4:]))
+	}
+	return nil, fmt.Errorf("ERR the fake has no %s", name)
+}
+
+func (m *model) stored(key, value string, options []string) write {
+	w := write{key: key, value: []byte(value)}
+	if at := slices.Index(options, "PX"); at >= 0 {
+		millis, _ := strconv.Atoi(options[at+1])
+		w.expires = m.now + time.Duration(millis)*time.Millisecond
+	}
+	return w
+}
+
+// read answers with the values of keys. A miss's ticket is the write that it saw.
+func (m *model) read(keys []string, tokens string, withTicket bool) ([]byte, error) {
+	seen, err := m.pastOf(tokens)
+	if err != nil {
+		return nil, err
+	}
+	fields := 1 + len(keys)
+	if withTicket {
+		fields++
+	}
+	out := resp.AppendBulk(resp.AppendArray(nil, fields), m.tokenOf(seen))
+	for _, key := range keys {
+		at := m.newest(key, func(i int) bool { return i < m.settled || seen.Bit(i) == 1 })
+		if at >= 0 && m.writes[at].liveAt(m.now) {
+			out = resp.AppendBulk(out, m.writes[at].value)
+		} else {
+			out = resp.V2.AppendNull(out)
+		}
+		if withTicket {
+			out = resp.AppendBulk(out, strconv.Itoa(at))
+		}
+	}
+	return out, nil
+}
+
+func (w write) liveAt(now time.Duration) bool {
+	return w.value != nil && (w.expires == 0 || w.expires > now)
+}
+
+func (m *model) write(tokens string, writes ...write) ([]byte, error) {
+	seen, err := m.pastOf(tokens)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range writes {
+		seen.SetBit(seen, len(m.writes), 1)
+		m.writes = append(m.writes, w)
+	}
+	return resp.AppendBulk(nil, m.tokenOf(seen)), nil
+}
+
+// newest returns the place of the last visible write of key, or -1.
+func (m *model) newest(key string, visible func(int) bool) int {
+	for i, w := range slices.Backward(m.writes) {
+		if w.key == key && visible(i) {
+			return i
+		}
+	}
+	return -1
+}
+
+func (m *model) pastOf(tokens string) (past, error) {
+	joined := new(big.Int)
+	for part := range strings.SplitSeq(tokens, ".") {
+		if p, ok := m.pasts[part]; ok {
+			joined.Or(joined, p)
+		} else if part != token.New {
+			return nil, errors.New("BADTOKEN the token is not from this fake")
+		}
+	}
+	return joined, nil
+}
+
+// tokenOf gives equal pasts one token, so that a session's reads do not lengthen its export.
+func (m *model) tokenOf(p past) string {
+	if p.Sign() == 0 {
+		return token.New
+	}
+	text := token.Opaque(xxhash.Sum64(p.Bytes()))
+	m.pasts[text] = p
+	return text
+}

@@ -1,0 +1,71 @@
+package wptest_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/wptest"
+)
+
+func begin(t *testing.T) context.Context { return client.WithSession(t.Context(), client.NewSession()) }
+
+func set(ctx context.Context, t *testing.T, cache *wptest.Fake, key, value string) {
+	t.Helper()
+	if err := cache.Set(ctx, key, []byte(value), time.Hour); err != nil {
+		t.Error(err)
+	}
+}
+
+func want(ctx context.Context, t *testing.T, cache *wptest.Fake, key, value string) {
+	t.Helper()
+	if got, _, err := cache.Get(ctx, key); err != nil || string(got) != value {
+		t.Errorf("%s is %q (%v), want %q", key, got, err, value)
+	}
+}
+
+func TestDroppedTokenReadsTheOldValue(t *testing.T) {
+	cache := wptest.New(t)
+	set(begin(t), t, cache, "fare", "480")
+	cache.Settle()
+	booking, dropped := begin(t), begin(t)
+	set(booking, t, cache, "fare", "399")
+	set(dropped, t, cache, "other", "a later write hides nothing")
+	want(booking, t, cache, "fare", "399")
+	want(dropped, t, cache, "fare", "480")
+	cache.Advance(time.Hour)
+	want(booking, t, cache, "fare", "")
+}
+
+func TestWideFanOutIsSeenWhole(t *testing.T) {
+	cache, ctx := wptest.New(t), begin(t)
+	var wg sync.WaitGroup
+	for i := range 300 {
+		wg.Go(func() { set(ctx, t, cache, fmt.Sprint(i), "v") })
+	}
+	wg.Wait()
+	for i := range 300 {
+		want(ctx, t, cache, fmt.Sprint(i), "v")
+	}
+}
+
+func TestFillLosesToAWriteThatItsMissDidNotSee(t *testing.T) {
+	cache, reader := wptest.New(t), begin(t)
+	for key, raced := range map[string]bool{"raced": true, "alone": false} {
+		_, err := cache.GetOrLoad(reader, key, 0, func(context.Context) ([]byte, error) {
+			if raced {
+				set(begin(t), t, cache, key, "new")
+			}
+			return []byte("row"), nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	cache.Settle()
+	want(reader, t, cache, "raced", "new")
+	want(reader, t, cache, "alone", "row")
+}

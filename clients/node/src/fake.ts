@@ -1,0 +1,108 @@
+import { Client } from "./client.js";
+import { WaypointError } from "./errors.js";
+import type { Backend } from "./region.js";
+import type { Argument } from "./server.js";
+
+/**
+ * A cache for unit tests, which needs no cluster. It is as stale as Waypoint is allowed to be: a session sees
+ * a write only if its token covers it, or after `settle`. So code that drops a token reads the old value every time.
+ */
+export class FakeClient extends Client {
+  readonly #model: Model;
+
+  constructor() {
+    const model = new Model();
+    super(model);
+    this.#model = model;
+  }
+
+  /** Shows the writes so far to every session, as replication does in time. */
+  settle(): void {
+    this.#model.settled = this.#model.writes.length;
+  }
+
+  /** Lets time pass for TTLs. Nothing expires otherwise. */
+  advance(ms: number): void {
+    this.#model.now += ms;
+  }
+}
+
+interface Write {
+  key: string;
+  value: Buffer | null;
+  expires: number;
+}
+
+/** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
+class Model implements Backend {
+  readonly stats = { retries: 0, failures: {} };
+  readonly roundTripMs = 0;
+  readonly writes: Write[] = [];
+  /** So many of the first writes are visible to all. */
+  settled = 0;
+  now = 0;
+
+  close(): void {}
+
+  async run(name: string, args: Argument[]): Promise<unknown> {
+    const key = String(args[0]);
+    switch (name) {
+      case "WP.GET":
+      case "WP.MGET": {
+        const past = pastOf(args.at(-1));
+        return [tokenOf(past), ...args.slice(0, -1).map((key) => this.#value(this.#newest(String(key), past)))];
+      }
+      case "WP.LOAD": {
+        const past = pastOf(args[1]);
+        const seen = this.#newest(key, past);
+        return [tokenOf(past), this.#value(seen), Buffer.from(String(seen))]; // the ticket is the write that it saw
+      }
+      case "WP.SET":
+        return this.#write(args[2], this.#stored(args));
+      case "WP.DEL":
+        return this.#write(args[1], { key, value: null, expires: Infinity });
+      case "WP.FILL": {
+        const raced = String(args[3]) !== String(this.#newest(key, EVERY_WRITE));
+        return raced ? tokenOf(pastOf(args[2])) : this.#write(args[2], this.#stored(args));
+      }
+      case "WP.MERGE":
+        return tokenOf(pastOf(args[0]));
+      default:
+        throw new WaypointError("ERR", `the fake has no ${name}`);
+    }
+  }
+
+  #stored([key, value, ...rest]: Argument[]): Write {
+    const ttlMs = rest.includes("PX") ? Number(rest[rest.indexOf("PX") + 1]) : Infinity;
+    return { key: String(key), value: Buffer.from(value as string | Buffer), expires: this.now + ttlMs };
+  }
+
+  #write(token: Argument | undefined, write: Write): string {
+    const past = pastOf(token);
+    return tokenOf(past | (1n << BigInt(this.writes.push(write) - 1)));
+  }
+
+  /** The place of the last visible write of a key, or -1. */
+  #newest(key: string, past: bigint): number {
+    return this.writes.map((w, i) => w.key === key && (i < this.settled || ((past >> BigInt(i)) & 1n) === 1n)).lastIndexOf(true);
+  }
+
+  #value(place: number): Buffer | null {
+    const write = this.writes[place];
+    return write?.value && write.expires > this.now ? Buffer.from(write.value) : null;
+  }
+}
+
+const EVERY_WRITE = -1n;
+
+const tokenOf = (past: bigint) => `fake-${past.toString(16)}`;
+
+function pastOf(tokens: Argument | undefined): bigint {
+  let past = 0n;
+  for (const token of String(tokens).split(".")) {
+    const bits = token === "new" ? "0" : /^fake-([\da-f]+)$/.exec(token)?.[1];
+    if (!bits) throw new WaypointError("BADTOKEN", "the token is not from a fake");
+    past |= BigInt(`0x${bits}`);
+  }
+  return past;
+}
