@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +75,68 @@ func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
 		for i, got := range r.session(n).mustRead(keys...) {
 			if got != want[keys[i]] {
 				t.Errorf("%q is %q on %s, want %q", keys[i], got, n.Name, want[keys[i]])
+			}
+		}
+	}
+}
+
+// The rival loses to a delete that comes long after it, on the other side of a cut.
+func TestFillLosesToAWriteThatADeleteBeat(t *testing.T) {
+	t.Parallel()
+	r := start(t, 2, 3, limitFlag)
+	east, west := r.session(r.nodesIn("us-east")...), r.session(r.nodesIn("us-west")...)
+	for _, flood := range []int{0, keysAtLimit} { // enough to outrun the logs
+		keys := names(r.unique("fare"), 10)
+		r.fault("cut", "us-west")
+		var tokens []string
+		for _, key := range keys {
+			tokens = append(tokens, string(west.mustCall("WP.SET", key, "455", "new", "ID", rawresp.NewID(0)).Text))
+		}
+		time.Sleep(500 * time.Millisecond)
+		for _, key := range keys {
+			east.fillAfter(string(east.mustCall("WP.DEL", key, "new", "ID", rawresp.NewID(0)).Text), key, "399", 0)
+		}
+		for i := range flood {
+			west.mustCall("WP.SET", fmt.Sprint("other ", i%100), strings.Repeat("x", valueBytes), "new", "ID", rawresp.NewID(0))
+		}
+		r.fault("heal")
+		r.eventually("every node shows a miss", func() bool {
+			misses := 0
+			for _, n := range r.file.Nodes {
+				for i, key := range keys {
+					switch got := string(west.on(n).mustCall("WP.GET", key, tokens[i]).Elems[1].Text); got {
+					case "":
+						misses++
+					case "399":
+						t.Fatalf("%s gave the fill to the session that wrote 455", n.Name)
+					}
+				}
+			}
+			return misses == len(keys)*len(r.file.Nodes)
+		})
+	}
+}
+
+// fillAfter misses key, and fills it after a pause. It returns the token.
+func (s *session) fillAfter(token, key, value string, pause time.Duration) string {
+	miss := s.mustCall("WP.LOAD", key, token).Elems
+	time.Sleep(pause)
+	return string(s.mustCall("WP.FILL", key, value, string(miss[0].Text), string(miss[2].Text)).Text)
+}
+
+func TestFillWithNoRivalLands(t *testing.T) {
+	t.Parallel()
+	r := start(t, 2, 3)
+	s, tokens := r.session(r.nodesIn("us-east")...), map[string]string{}
+	for _, key := range names("fare", 10) {
+		set := s.mustCall("WP.SET", key, "1", "new", "ID", rawresp.NewID(0))
+		deleted := s.mustCall("WP.DEL", key, string(set.Text), "ID", rawresp.NewID(0))
+		tokens[key] = s.fillAfter(string(deleted.Text), key, "row", 200*time.Millisecond)
+	}
+	for _, n := range r.file.Nodes {
+		for key, token := range tokens {
+			if got := s.on(n).mustCall("WP.GET", key, token).Elems[1]; string(got.Text) != "row" {
+				t.Errorf("%q is %q on %s", key, got.Text, n.Name)
 			}
 		}
 	}

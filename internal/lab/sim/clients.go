@@ -157,7 +157,7 @@ func (c *client) afterRead(read *call) {
 		return
 	}
 	c.turn++
-	missed := w.moment()
+	missed := w.missAt(read.m)
 	w.after(w.spread(100, 60*ms), func() {
 		if !w.mayWrite() {
 			c.rest()

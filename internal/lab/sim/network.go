@@ -49,6 +49,8 @@ type link struct {
 
 // item is a batch, or else the news that a connection has begun or (if zero) ended.
 type item struct {
+	// writes is how many had been issued when a batch was sent.
+	writes     int
 	at         stamp.Time
 	batch      []byte
 	connection int
@@ -99,7 +101,7 @@ func (m *machine) Send(to topology.NodeID, frames []byte) {
 		buf, w.spare = w.spare[n-1][:0], w.spare[:n-1]
 	}
 	p.bytes += len(frames)
-	p.put(item{at: w.now + p.transit(), batch: append(buf, frames...)})
+	p.put(item{at: w.now + p.transit(), batch: append(buf, frames...), writes: len(w.writes)})
 }
 
 // Queued implements node.Links.
@@ -160,6 +162,7 @@ func (p *pipe) hand(it item) {
 		if w.opts.Traffic {
 			w.logf("%v > %v: %s", p.from, m, describe(it.batch))
 		}
+		w.noteHeard(p.from, m, it.writes)
 		if err := m.node.Receive(p.from.id, it.batch); err != nil {
 			w.failf("bad frames: %v refused a batch from %v: %v", m, p.from, err)
 		}

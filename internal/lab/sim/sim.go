@@ -46,6 +46,7 @@ type Result struct {
 
 // world is one run.
 type world struct {
+	heard heard
 	dice
 	plan
 	opts   Options

@@ -47,6 +47,8 @@ type Moment struct {
 	Writes int
 	// Clock is at least every clock and ID in the cluster.
 	Clock stamp.Time
+	// Unheard, for a miss, holds writes that cannot have reached its region yet.
+	Unheard Set
 }
 
 // History is all the writes of one run, and what is known of their order.

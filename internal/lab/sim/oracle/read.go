@@ -169,9 +169,9 @@ func (h *History) checkFill(n int, due Set) error {
 	for other := range due.All() {
 		var only Set
 		only.Add(other)
-		// The miss cannot have seen a write that came later, nor a value that
-		// nothing had erased.
-		if other >= fill.Fill.Writes || h.erasers(fill.Key, only, *fill.Fill) == (Set{}) {
+		// The miss cannot have seen a write that came later or was still on its
+		// way, nor a value that nothing had erased.
+		if other >= fill.Fill.Writes || fill.Fill.Unheard.Has(other) || h.erasers(fill.Key, only, *fill.Fill) == (Set{}) {
 			return fmt.Errorf("fill won: got w%d, but had to reflect w%d, which its miss did not see", n, other)
 		}
 	}
