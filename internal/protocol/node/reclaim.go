@@ -13,7 +13,7 @@ const (
 	tombstoneShare = 3
 	// evictShare is the use from which values are evicted. A burst of writes counts
 	// towards it with at most burstShare, or it would evict values for nothing.
-	evictShare, burstShare = 95, 10
+	evictShare, burstShare = 90, 15
 )
 
 // minAbsentBytes is the least allowance for deletes of absent keys; see allowDeletes.
