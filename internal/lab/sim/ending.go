@@ -29,6 +29,9 @@ func (w *world) finish() {
 	}
 	// The second counts from when the network is sound, or, if a node has lost
 	// its state or its replica is changing hands, from when all are ready again.
+	if w.rollsBack {
+		w.runFor(second) // nodes that look ready may be about to be found out
+	}
 	from := w.now
 	rebuilding := slices.ContainsFunc(w.machines, (*machine).rebuilding)
 	if w.reckless && w.doomed != 0 && !w.runUntil(w.now+recoverWithin/2, w.settled) {

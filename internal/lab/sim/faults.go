@@ -36,6 +36,8 @@ func (w *world) startFaults() {
 		w.mild = w.some(harmless, 20)
 		if w.faults = w.mild; w.reckless {
 			w.faults = slices.Concat(w.mild, budgeted)
+		} else if w.rollsBack {
+			w.after(w.between(0, w.length/8), w.rollBack)
 		} else {
 			w.after(w.between(0, w.length/2), w.disaster)
 		}
@@ -57,7 +59,11 @@ func (w *world) startFaults() {
 		w.after(w.between(0, w.length), w.loseRegion)
 	}
 	for _, m := range w.machines {
-		w.after(w.between(0, w.length/2), func() { m.disk.backup = slices.Clip(m.disk.batches) })
+		w.after(w.between(0, w.length/2), func() {
+			if !w.rollsBack {
+				m.disk.backup = slices.Clip(m.disk.batches)
+			}
+		})
 	}
 	// Most faults strike one region, where they can meet.
 	focus := pick(w.dice, w.regions...)
@@ -258,6 +264,9 @@ func (w *world) crashMany(m *machine) {
 }
 
 func (w *world) stepClock(m *machine) {
+	if w.rollsBack {
+		return
+	}
 	m.skew = pick(w.dice, -1, stamp.Time(1)) * pick(w.dice, 50*ms, 5*second, 8*3600*second)
 	w.strike("clock step", m, m.skew.Duration())
 }

@@ -59,6 +59,8 @@ type plan struct {
 	faultGap stamp.Time
 	// reckless lets any number of replicas lose their data, at any time.
 	reckless bool
+	// rollsBack makes the disaster one of disks that are restored from a backup.
+	rollsBack bool
 	// exodus moves a whole group away from nodes that do not hear of it for seconds.
 	exodus bool
 	// memory is each node's limit, if that is not memoryLimit.
@@ -103,6 +105,7 @@ func newPlan(d dice) plan {
 	switch n := d.IntN(100); {
 	case n < 10:
 		p.scenario, p.reckless = Disaster, d.percent(40)
+		p.rollsBack = n == 0 && !p.reckless
 	case n < 13:
 		p.scenario = Outage
 	case n < 14:
@@ -122,6 +125,13 @@ func newPlan(d dice) plan {
 	}
 	if p.exodus = p.scenario == Chaos && d.IntN(200) == 0; p.exodus {
 		p.nodes[0], p.shards, p.length, p.lateRegion = 6, 1, d.between(2*second, 4*second), false
+		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
+	}
+	if p.rollsBack {
+		// A token's times are all that gives its history away. A merge can hide
+		// them, and wrong clocks can go over them again.
+		p.merges, p.skew = 0, 0
+		p.length = d.between(2*second, 5*second)
 		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
 	}
 	p.think = p.length * stamp.Time(p.clients) / pick[stamp.Time](d, 100, 300, 800)

@@ -153,7 +153,7 @@ func (w *world) undisturbed(c *call) bool {
 // mustSucceed reports whether a call had all that it needed.
 func (w *world) mustSucceed(c *call) bool {
 	if c.final {
-		return true
+		return !w.rolledBack(&c.session)
 	}
 	if !w.gentle() || c.repeat || !w.undisturbed(c) {
 		return false

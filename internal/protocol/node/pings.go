@@ -69,10 +69,13 @@ func (n *Node) tickClock() {
 
 func (n *Node) ping(p *peer) {
 	p.pingedAt = n.env.Mono
-	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono)})
+	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono), Uptime: n.env.Uptime})
 }
 
 func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
+	if from.Region() == n.home {
+		n.env.Uptime = n.env.Uptime.Union(m.Uptime...)
+	}
 	if m.Time == 0 {
 		n.send(n.peer(from), 0, n.pong(m.Sent))
 		return
@@ -98,7 +101,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 func (n *Node) pong(sent uint64) *wire.Ping {
 	return &wire.Ping{
 		Sent: sent, Report: n.clock.Report(),
-		Era: n.env.Era, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(),
+		Era: n.env.Era, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(), Uptime: n.env.Uptime,
 	}
 }
 

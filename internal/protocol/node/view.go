@@ -47,6 +47,7 @@ func (n *Node) floor() stamp.Vector {
 // returns the furthest that such a snapshot can hold.
 func (n *Node) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) {
 	floor := n.floor()
+	req.TokenCut = t.Cut
 	req.Cut.Merge(&floor)
 	req.Cut.Merge(&t.Cut)
 	req.Now = max(req.Now, t.Now, n.env.Now, req.Cut.Max())

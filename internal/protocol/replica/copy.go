@@ -149,6 +149,7 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 		s.Clear()
 		s.saveMeta()
 	}
+	s.dropPurged(m)
 	bytes, cost := stepBytes(m)
 	s.env.CopyCredit += int64(s.request.Bytes) - cost
 	s.env.Counters.CopiedBytes += uint64(bytes)
@@ -258,7 +259,7 @@ func (s *Replica) adopt(m *wire.State) {
 		if mark.Epoch > o.epoch {
 			s.leaveEpoch(region, &mark.Loss)
 		}
-		s.setMark(region, &mark)
+		s.adoptMark(region, &mark)
 	}
 	// Copies of an active replica go on, unless one of the logs that they follow has jumped.
 	if s.phase != wire.Active {
@@ -270,7 +271,7 @@ func (s *Replica) adopt(m *wire.State) {
 func (s *Replica) setMark(r stamp.Region, mark *wire.Mark) {
 	o := &s.origins[r]
 	if mark.Epoch != o.epoch {
-		o.epoch, o.logs = mark.Epoch, [topology.Replicas]log{}
+		o.epoch, o.logs, o.forked = mark.Epoch, [topology.Replicas]log{}, false
 		s.subs = dropOrigin(s.subs, r)
 		if r == s.home {
 			s.id.Complete = false

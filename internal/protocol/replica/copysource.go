@@ -47,6 +47,9 @@ func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
 	s.env.SourceCredit -= cost / s.bargain(from)
 	s.env.Counters.SourcedBytes += uint64(bytes)
 	s.noteCopier(from, m.Origins, state, walk)
+	if state.Cursor == 0 {
+		s.send(from, s.describeHistory())
+	}
 	s.send(from, state)
 }
 

@@ -44,7 +44,7 @@ func (o *lastStep) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
 	w.Put(0, m)
 	o.bytes = w.Len()
 	_, m, _, _ = new(wire.Reader).Next(w.Take())
-	o.state = m.(*wire.State)
+	o.state, _ = m.(*wire.State)
 }
 
 func TestEveryStepOfACopyIsBounded(t *testing.T) {

@@ -101,11 +101,15 @@ func (s *Replica) coverWatermark() {
 }
 
 // saveMeta journals a change in the replica's standing.
-func (s *Replica) saveMeta() { s.journal(s.nextMeta()) }
+func (s *Replica) saveMeta() {
+	s.journal(s.nextMeta())
+	s.saveHistory()
+}
 
 // renewMeta journals times that have moved on. No message need wait for its sync.
 func (s *Replica) renewMeta() {
 	s.note(s.nextMeta())
+	s.saveHistory()
 	s.env.Promised = true
 	if s.env.Syncs.Always {
 		s.awaitSync()

@@ -31,6 +31,8 @@ type Env struct {
 	// says whether the region's other nodes bear out the map.
 	StuckAt    stamp.Time
 	MapCurrent bool
+	// Uptime is when some group of this region is known to have been serving.
+	Uptime stamp.Intervals
 	// Cut is the regional cut.
 	Cut stamp.Vector
 	// Retired has a bit for each region that is gone for good.
@@ -58,6 +60,9 @@ type Env struct {
 	Counters Counters
 
 	turns turns
+	// replayedUp is where the uptime in the journal ended when the node started,
+	// and journalledUp is the last local watermark that has been written since.
+	replayedUp, journalledUp stamp.Time
 
 	// Messages of the hot path are built here, so that they are not allocated.
 	sync     wire.Sync
@@ -135,6 +140,8 @@ type Counters struct {
 	// Taken counts the entries that came from other replicas, and Repeated those
 	// that came again. Paced counts the writes that waited for other regions.
 	Taken, Repeated, Paced uint64
+	// Forks counts the times that a group's logs were found to have two histories.
+	Forks uint64
 }
 
 const (

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -32,6 +34,7 @@ func (s *Replica) want(node topology.NodeID, r stamp.Region) {
 func (s *Replica) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
 	o, m := &s.origins[r], &s.env.want
 	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
+	m.Watermark, m.Purged = s.watermark[r], s.purged
 	if m.Rewind {
 		o.missed = 0
 	}
@@ -80,6 +83,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	for _, j := range s.others() {
 		s.send(s.id.Members[j].Node, m)
 	}
+	m.Refused = s.refused[s.home]
 	m.Stable, m.Full, m.Silent = s.groupStable(), s.groupFull(), silent
 	for r := range s.remotes {
 		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
@@ -96,6 +100,7 @@ func (s *Replica) onProgress(from topology.NodeID, m *wire.Progress) {
 	if r := from.Region(); r != s.home && m.Replica == s.id.Replica {
 		f := &s.origins[r].feed
 		f.far, f.farNode, f.farAt = *m, from, s.env.Mono
+		s.refuseTimes(r, slices.Clone(m.Refused))
 		s.noteReach(&f.follower, m.Reach)
 	} else if m.Replica != s.id.Replica && s.id.Members[m.Replica].Node == from {
 		s.peers[m.Replica].progress = *m
@@ -105,7 +110,7 @@ func (s *Replica) onProgress(from topology.NodeID, m *wire.Progress) {
 func (s *Replica) onAppend(from topology.NodeID, m *wire.Append) {
 	r, o := m.Origin, &s.origins[m.Origin]
 	near := from.Region() == s.home
-	if m.Epoch < o.epoch || r == s.home && !near {
+	if m.Epoch < o.epoch || r == s.home && !near || o.forked && m.Epoch == o.epoch {
 		return
 	}
 	if m.Gone || m.Epoch > o.epoch {
@@ -125,6 +130,9 @@ func (s *Replica) onAppend(from topology.NodeID, m *wire.Append) {
 		if r == s.home && j == s.id.Replica && s.phase == wire.Active || !committed(run) {
 			whole = false
 			continue
+		}
+		if !s.followBranches(r, j, run, m.Branches[j]) {
+			return
 		}
 		if r == s.home && run.Last > o.logs[j].firm {
 			// Holding these counts as acknowledging them, and it starts now.

@@ -89,6 +89,12 @@ func (s *Replica) onSync(from topology.NodeID, m *wire.Sync) {
 		return
 	}
 	p := &s.peers[j]
+	if s.phase == wire.Active && s.acknowledgesOtherHistory(m) {
+		s.noteFork(s.home)
+	}
+	if !s.followBranches(s.home, j, &m.Run, m.Branches) {
+		return
+	}
 	s.receiveRun(j, &m.Run)
 	if m.Gone {
 		s.beginCopy(from, wholeCopy)
@@ -199,6 +205,7 @@ func (s *Replica) flushGroup() (backlog bool) {
 			Replica: s.id.Replica, Inc: s.inc(), ToInc: s.id.Members[j].Inc, Run: run,
 			Closed: closed, Held: held, Late: p.late, Ask: s.asked, Echo: p.ask,
 			Rewind: p.rewind, Gone: gone && p.heard != 0,
+			Branches: own.lineage.Over(&run), HeldBranch: s.local().logs[j].branch(),
 		}
 		if s.close > s.watermark[s.home] {
 			s.env.sync.Close = s.close

@@ -46,7 +46,7 @@ func continues(id *wire.Identity, inc uint64) bool {
 }
 
 func (s *Replica) probe(j int, purpose wire.Purpose, target uint64) {
-	m := &wire.Probe{Purpose: purpose, Round: s.round, Epoch: s.local().epoch, Identity: s.id, Held: s.local().held(), Target: target}
+	m := &wire.Probe{Purpose: purpose, Round: s.round, Epoch: s.local().epoch, Identity: s.id, Held: s.local().held(), Target: target, Doubts: s.doubts.Doubts}
 	replica := s.env.Map.Group(s.home, s.shard)[j]
 	for node := range claimants(replica) {
 		s.send(node, m)
@@ -66,7 +66,13 @@ func (s *Replica) onProbe(from topology.NodeID, m *wire.Probe) {
 	peer := from.Region() == s.home && j != s.id.Replica
 	inOffice := peer && s.phase == wire.Active && m.Epoch == s.local().epoch
 	switch {
+	case m.Purpose == wire.Forked:
+		if m.Epoch == s.local().epoch {
+			s.noteFork(s.home)
+		}
+		return
 	case inOffice && inc > known.Inc && admissible(m, known.Inc):
+		s.addDoubts(&m.Doubts)
 		s.fence(j, wire.Member{Node: from, Inc: inc})
 		fallthrough
 	case inOffice && inc == known.Inc && m.Purpose == wire.Fence:
@@ -77,7 +83,9 @@ func (s *Replica) onProbe(from topology.NodeID, m *wire.Probe) {
 	case peer && m.Purpose == wire.StepDown && m.Target == s.inc() && s.id.Complete && s.LivePeers() == 0:
 		s.stepDown()
 	}
-	s.send(from, s.describe(m.Round))
+	answer := s.describe(m.Round)
+	answer.Lineages = s.origins[from.Region()].lineages()
+	s.send(from, answer)
 }
 
 // admissible reports whether a probe may replace incarnation known. A copy that
@@ -106,6 +114,7 @@ func (s *Replica) describe(round uint64) *wire.Answer {
 	return &wire.Answer{
 		Round: round, Phase: s.phase, Identity: s.id, Closed: closed,
 		Logged: s.logged(), Marks: s.marks(), Stable: s.stable, Purged: s.purged,
+		Doubts: s.doubts.Doubts, Since: s.waitingSince(), Reached: s.reached(),
 	}
 }
 
@@ -128,7 +137,7 @@ func (s *Replica) leaveOffice() {
 	}
 	s.phase, s.current, s.source = wire.Waiting, false, 0
 	s.reads, s.streams = reads{}, streams{}
-	s.joining = joining{round: s.env.Rand.Uint64(), since: s.env.Mono}
+	s.joining = joining{round: s.env.Rand.Uint64(), since: s.env.Mono, left: s.marks()[s.home]}
 }
 
 // activate takes office, having closed at least closed.
@@ -144,6 +153,7 @@ func (s *Replica) activate(closed stamp.Time) {
 			s.lastFrom = max(s.lastFrom, e.From)
 		}
 	}
+	s.beginBranch()
 	s.phase, s.id.Complete, s.source = wire.Active, true, 0
 	s.joining = joining{round: s.env.Rand.Uint64()}
 	for r := range s.origins {

@@ -42,10 +42,15 @@ func (s *Replica) onAnswer(from topology.NodeID, m *wire.Answer) {
 		}
 	}
 	mine, epoch := m.Members[s.id.Replica].Inc, m.Marks[s.home].Epoch
+	if epoch == s.local().epoch && s.local().contradicts(m.Marks[s.home].Held, &m.Lineages) {
+		s.noteFork(s.home)
+	}
 	if s.phase == wire.Active {
 		replaced := epoch == s.local().epoch && s.interrupted(mine) || epoch > s.local().epoch
 		if near && m.Round == s.round && m.Phase == wire.Active && replaced {
 			s.stepDown()
+		} else {
+			s.audit(from, m)
 		}
 		return
 	}
@@ -60,7 +65,8 @@ func (s *Replica) onAnswer(from topology.NodeID, m *wire.Answer) {
 		s.caughtUp = s.caughtUp || s.holds(&last.Marks)
 	}
 	s.answers[i] = answer{Answer: *m, node: from, askedAt: s.roundAt[m.Round%keptRounds], heardAt: s.env.Mono}
-	s.answers[i].Earlier = slices.Clone(m.Earlier)
+	kept := &s.answers[i]
+	kept.Earlier, kept.Doubts, kept.Lineages = slices.Clone(m.Earlier), cloneDoubts(&m.Doubts), wire.Lineages{}
 	s.decide()
 }
 

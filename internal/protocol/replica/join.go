@@ -11,7 +11,7 @@ import (
 //
 //   - Both are active: it catches up, has both fence its last incarnation,
 //     closes above what they had closed, and copies all that they then held.
-//   - It and another have provably complete copies: it resumes.
+//   - It and another have provably complete copies, and nobody knows better: it resumes.
 //   - Another has just founded an epoch that names it: it copies and starts.
 //   - None of those can happen: the three refound the group.
 type joining struct {
@@ -25,6 +25,10 @@ type joining struct {
 	caughtUp   bool
 	superseded bool
 	wantedAt   stamp.Time
+	// Other regions were first asked at askedFarSince, and last at askedFarAt.
+	askedFarSince, askedFarAt stamp.Time
+	// left is how much of its own region's logs the replica held when it left office.
+	left wire.Mark
 
 	// fencers are the peers that were active when taking began.
 	fencers [2]topology.NodeID
@@ -51,6 +55,7 @@ const (
 func (s *Replica) Start(whole bool) {
 	s.reopenReleasedSeals()
 	s.started = true
+	s.replayUptime()
 	if s.hollow {
 		s.distrust()
 		whole = false
@@ -124,18 +129,20 @@ func (s *Replica) decide() {
 		return
 	}
 	both := active(a) && active(b) && a.Marks[s.home].Epoch == b.Marks[s.home].Epoch
+	if both && s.outlived(a, b) {
+		return // they are being told, and will step down
+	}
 	me := s.describe(0)
+	partner := s.partner(me, a, b)
 	switch {
 	case s.phase == wire.Taking:
 		s.continueTaking(a, b, both)
 	case both:
 		s.refounding = refounding{}
 		s.prepareTaking(a, b)
-	case s.canResume(me, a, b) || s.canResume(me, b, a):
+	case partner != nil:
 		s.refounding = refounding{}
-		if (a != nil && b != nil || s.env.Mono-s.since > preferTaking) && s.env.Now > s.ceiling {
-			s.activate(s.ceiling)
-		}
+		s.resume(partner, a != nil && b != nil)
 	case namedBy(me, a):
 		s.joinFounder(a)
 	case namedBy(me, b):
@@ -143,26 +150,6 @@ func (s *Replica) decide() {
 	default:
 		s.considerRefounding(me, a, b)
 	}
-}
-
-// pair reports whether two copies are complete, each by the other's word.
-func (s *Replica) pair(x, y *wire.Answer) bool {
-	return x.Marks[s.home].Epoch == y.Marks[s.home].Epoch &&
-		continues(&x.Identity, y.Members[x.Replica].Inc) && continues(&y.Identity, x.Members[y.Replica].Inc)
-}
-
-// canResume reports whether partner vouches for this replica's copy, and the third
-// replica, if it has answered, knows of no later one.
-func (s *Replica) canResume(me *wire.Answer, partner, third *answer) bool {
-	if partner == nil || !s.pair(me, &partner.Answer) && (!me.Complete || !named(&partner.Answer, me)) {
-		return false
-	}
-	if third == nil || !third.Complete {
-		return true
-	}
-	theirs, ours := third.Marks[s.home].Epoch, s.local().epoch
-	known := third.Members[s.id.Replica].Inc
-	return theirs < ours || theirs == ours && (known <= partner.Members[s.id.Replica].Inc || continues(&s.id, known))
 }
 
 // namedBy reports whether founder's epoch began with this incarnation in it.
@@ -186,5 +173,6 @@ func (s *Replica) joinFounder(founder *answer) {
 		return
 	}
 	s.id.Members = founder.Members
+	s.addDoubts(&founder.Doubts)
 	s.activate(founder.Closed)
 }

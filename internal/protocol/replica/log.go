@@ -3,6 +3,7 @@ package replica
 import (
 	"sort"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -15,6 +16,7 @@ type log struct {
 	// firm is the last committed position. Only a replica's own log goes further.
 	firm, last uint64
 	bytes      int64
+	lineage    wire.Lineage
 }
 
 // after returns the entries past position seq.

@@ -11,7 +11,8 @@ import (
 // Nobody knows which keys those had. Other shards keep the writes that depend on
 // them, so any session that is past the recovered watermark may have a lost write in
 // its past. One that began before the loss may have seen that write, and gets LOST.
-// A later one gets a miss for every value from before the loss.
+// A later one gets a miss for every value from before the loss, unless the group was
+// only reunited with the history that a backup lacked.
 
 // lost reports whether the token may have seen a write that no longer exists.
 func (s *Replica) lost(req *wire.Request) bool {
@@ -35,7 +36,8 @@ func (s *Replica) lastLoss() (at stamp.Time) {
 // mayBeReplaced reports whether a lost write within cut may have replaced a record.
 func (s *Replica) mayBeReplaced(record *mvcc.Record, cut *stamp.Vector) bool {
 	for r := range regionsIn(s.lossy) {
-		if loss := &s.origins[r].loss; record.Version.Time < loss.At && cut[r] > loss.Recovered {
+		loss := &s.origins[r].loss
+		if loss.Epoch != wire.Reunited && record.Version.Time < loss.At && cut[r] > loss.Recovered {
 			return true
 		}
 	}

@@ -78,6 +78,9 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if s.lost(req) {
 		return s.newReply(req.ID, wire.Lost)
 	}
+	if s.doubted(req) {
+		return s.newReply(req.ID, wire.Elsewhere)
+	}
 	need, floor := s.needs(&req.Cut), s.floor()
 	view, now := mvcc.View{At: need}, req.Now
 	if req.Verb == wire.Snapshot {

@@ -38,7 +38,11 @@ func (s *Replica) considerRefounding(me *wire.Answer, a, b *answer) {
 		s.stuckSince, s.copied, s.hadData = s.env.Mono, 0, !s.blank(me, a, b)
 	}
 	s.hadData, s.env.StuckAt = s.hadData || a.Complete || b.Complete, s.env.Mono
-	if s.hadData && s.env.Mono-s.stuckSince < patience || !s.env.MapCurrent {
+	if s.hadData && !s.local().forked && s.env.Mono-s.stuckSince < patience || !s.env.MapCurrent {
+		return
+	}
+	if !s.local().forked && s.restored(me, a, b) {
+		s.noteFork(s.home)
 		return
 	}
 	ready := true
@@ -90,10 +94,16 @@ func (s *Replica) stuck(me *wire.Answer, a, b *answer) bool {
 	return !s.blank(me, a, b) || s.gathered != nil || s.env.Map.Regions[s.home].Founding
 }
 
+// askOtherRegions probes them while the group has to come back from its disks.
 func (s *Replica) askOtherRegions() {
-	if s.stuckSince == 0 || s.id.Replica != 0 {
+	others := s.others()
+	a, b := s.heard(others[0]), s.heard(others[1])
+	founding := s.stuckSince != 0 && s.id.Replica == 0
+	onDisks := s.local().epoch != 0 && (a != nil || b != nil) && (!active(a) || !active(b))
+	if !founding && (!onDisks || s.env.Mono-s.askedFarAt < renewEvery) {
 		return
 	}
+	s.askedFarSince, s.askedFarAt = earliest(s.askedFarSince, s.env.Mono), s.env.Mono
 	m := &wire.Probe{Round: s.round, Identity: s.id}
 	for r := range s.remotes {
 		for _, replica := range s.env.Map.Group(r, s.shard) {
@@ -151,6 +161,13 @@ func (s *Replica) gather(a, b *answer) bool {
 			return false
 		}
 	}
+	// Such a copy counts all the same if it has served since: see dropPurged.
+	for _, x := range []*answer{a, b} {
+		if x.Doubts.Restarted > purged && !slices.Contains(s.gathered, x.node) {
+			s.beginCopy(x.node, wholeCopy)
+			return false
+		}
+	}
 	return true
 }
 
@@ -177,7 +194,8 @@ func (s *Replica) found(a, b *answer) {
 		if o.loss.At != 0 {
 			recovered = min(recovered, o.loss.Recovered)
 		}
-		s.noteLoss(s.home, wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()})
+		loss := wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()}
+		s.noteLoss(s.home, s.reunite(loss, closed))
 	}
 	o.epoch, o.logs = epoch, [topology.Replicas]log{}
 	s.id.Earlier = nil

@@ -74,6 +74,8 @@ func (s *Replica) Replay(m wire.Message) error {
 		s.replayState(m)
 	case *wire.Seals:
 		s.env.Seal(m)
+	case *wire.History:
+		s.replayHistory(m)
 	case *wire.Cleared:
 		s.forget()
 	default:

@@ -56,6 +56,9 @@ type Replica struct {
 	durable
 	replaying
 	checkpoint
+	history history
+	doubts  doubts
+	tokenGate
 
 	origins [stamp.MaxRegions]origin
 }
@@ -66,6 +69,8 @@ type origin struct {
 	logs  [topology.Replicas]log
 	loss  wire.Loss
 	poll  poll
+	// forked says that the logs have two histories in this epoch.
+	forked bool
 	feed
 }
 
@@ -90,6 +95,7 @@ func New(env *Env, shard keyspace.Shard) *Replica {
 // forget drops all data, and the standing that came with it.
 func (s *Replica) forget() {
 	s.store.Clear()
+	s.history.unsaved, s.doubts, s.tokenGate = true, doubts{}, tokenGate{}
 	s.spilled.Clear()
 	s.spilling = spilling{spilled: spill.New(s.env.Scratch, &s.env.buffers)}
 	s.salvaging = salvaging{}
@@ -167,6 +173,8 @@ func (s *Replica) Receive(from topology.NodeID, m wire.Message) {
 		s.onHolding(from, m)
 	case *wire.Copy:
 		s.holdCopy(from, m)
+	case *wire.History:
+		s.onHistory(from, m)
 	case *wire.State:
 		s.onState(from, m)
 	}
@@ -194,9 +202,14 @@ func (s *Replica) Tick(stream bool) {
 		s.tickFeeds(stream)
 		s.expireReads()
 		s.tickSalvage()
+		s.noteUptime()
+		s.coverUptime()
+		s.tickAudit()
+		s.tickDoubts()
 	} else {
 		s.tickJoin()
 	}
+	s.tellForks()
 	s.tickCopy()
 	s.tickUpkeep()
 	s.wake()

@@ -56,7 +56,7 @@ func (s *Replica) onSubscribe(from topology.NodeID, m *wire.Subscribe) {
 	if s.phase == wire.Active && m.Origin == s.home && from.Region() != s.home && m.Epoch > o.epoch {
 		s.stepDown() // this epoch is over, or slow clocks dated it before the last
 	}
-	if s.phase != wire.Active || m.Epoch > o.epoch {
+	if s.phase != wire.Active || m.Epoch > o.epoch || s.awaitsAudit(from, m) {
 		return
 	}
 	i := slices.IndexFunc(s.subs, func(sub subscription) bool { return sub.node == from && sub.origin == m.Origin })
@@ -215,6 +215,7 @@ func (s *Replica) ship(sub *subscription, limit int) (visits int) {
 			m.Skipped.Merge(&s.store.Horizon)
 			m.Skipped.Merge(&s.gap.High)
 		}
+		m.Branches[j] = o.logs[j].lineage.Over(run)
 		moved = moved || run.Last > run.Prev
 		sub.sent[j] = max(sub.sent[j], run.Last)
 	}

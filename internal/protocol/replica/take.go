@@ -84,6 +84,7 @@ func (s *Replica) admit(e *mvcc.Entry) {
 	s.batch++
 	if e.Origin == s.home {
 		s.commits++
+		s.noteStamp(e.Safe)
 	}
 }
 

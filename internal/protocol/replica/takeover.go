@@ -22,6 +22,10 @@ func (s *Replica) follow(node topology.NodeID) {
 // is only being moved keeps working meanwhile.
 func (s *Replica) prepareTaking(a, b *answer) {
 	if s.local().epoch > a.Marks[s.home].Epoch {
+		if a.Doubts.Restarted != 0 && s.env.Map.Group(s.home, s.shard)[s.id.Replica].Holder.Node == s.env.Self {
+			s.tellFork(s.home, a.Marks[s.home].Epoch) // their disks are from before this epoch
+			return
+		}
 		s.Clear()
 		s.saveMeta()
 	}
@@ -99,6 +103,7 @@ func (s *Replica) afterFence(a, b *answer) {
 		s.id.Members[x.Replica] = wire.Member{Node: x.node, Inc: x.Members[x.Replica].Inc}
 	}
 	s.fenced, s.wantedAt = true, 0
+	s.inheritDoubts()
 	s.saveMeta()
 	s.ask() // has both peers send their logs from what is held
 }

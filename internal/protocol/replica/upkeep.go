@@ -89,7 +89,7 @@ func (s *Replica) groupStable() stamp.Time {
 }
 
 func (s *Replica) advancePurge() {
-	if s.phase != wire.Active {
+	if s.phase != wire.Active || s.doubts.auditing() {
 		return
 	}
 	stable, everywhere := min(s.store.Horizon[s.home], s.watermark[s.home]), s.groupStable()

@@ -34,7 +34,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	case s.lost(req): // it would be visible without what it depends on
 		s.refuse(from, req.ID, wire.Lost)
 		return
-	case s.unconfirmedBytes > maxUnconfirmedBytes:
+	case s.doubted(req), s.unconfirmedBytes > maxUnconfirmedBytes:
 		s.refuse(from, req.ID, wire.Elsewhere)
 		return
 	case born < max(s.closed-s.env.Tuning.Grace, s.lastLoss()):

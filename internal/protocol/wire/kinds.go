@@ -25,6 +25,7 @@ const (
 	kindSeals
 	kindHolding
 	kindDrained
+	kindHistory
 	kinds
 )
 
@@ -50,6 +51,7 @@ var makers = [kinds]func() Message{
 	kindHolding:   func() Message { return new(Holding) },
 	kindDrained:   func() Message { return new(Drained) },
 	kindCut:       func() Message { return new(Cut) },
+	kindHistory:   func() Message { return new(History) },
 }
 
 func (*Logged) kind() kind    { return kindLogged }
@@ -72,4 +74,5 @@ func (*Seals) kind() kind     { return kindSeals }
 func (*Holding) kind() kind   { return kindHolding }
 func (*Drained) kind() kind   { return kindDrained }
 func (*Cut) kind() kind       { return kindCut }
+func (*History) kind() kind   { return kindHistory }
 func (*WallError) kind() kind { return kindWallError }

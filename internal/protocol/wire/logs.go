@@ -155,6 +155,10 @@ type Sync struct {
 	// Rewind says that a run was missed. Gone says that the sender's log no
 	// longer reaches back to what the receiver holds.
 	Rewind, Gone bool
+
+	// Branches are those of Run. HeldBranch is that of the receiver's log at Held.
+	Branches   Lineage
+	HeldBranch uint32
 }
 
 func (m *Sync) walk(c *codec) {
@@ -169,6 +173,8 @@ func (m *Sync) walk(c *codec) {
 	c.uint(&m.Echo)
 	c.flags(&m.Rewind, &m.Gone)
 	c.run(&m.Run)
+	c.lineage(&m.Branches)
+	c.name(&m.HeldBranch)
 }
 
 // Subscribe subscribes to one region's committed entries, or renews the subscription.
@@ -183,6 +189,8 @@ type Subscribe struct {
 	Until stamp.Time
 	// Rewind says that a run was missed.
 	Rewind bool
+	// Watermark is the sender's for the Origin, and Purged is as in an Answer.
+	Watermark, Purged stamp.Time
 }
 
 // AllLogs is Subscribe.Logs for all three.
@@ -195,6 +203,8 @@ func (m *Subscribe) walk(c *codec) {
 	small(c, &m.Logs, AllLogs+1)
 	c.time(&m.Until)
 	c.flags(&m.Rewind)
+	c.time(&m.Watermark)
+	c.time(&m.Purged)
 }
 
 // Append answers a Subscribe. It is valid whoever delivers it.
@@ -211,6 +221,8 @@ type Append struct {
 	Gone bool
 	// Standby says that the backlog comes to a peer, and is to be taken from there.
 	Standby bool
+	// Branches are those of the Runs.
+	Branches Lineages
 }
 
 func (m *Append) walk(c *codec) {
@@ -222,6 +234,7 @@ func (m *Append) walk(c *codec) {
 	for i := range m.Runs {
 		c.run(&m.Runs[i])
 	}
+	c.lineages(&m.Branches)
 }
 
 // Gap is a stretch of history that a replica took in compacted form. A view that
@@ -271,6 +284,8 @@ type Progress struct {
 	Silent uint8
 	// Reach, to another region, is how far two replicas hold that region's writes.
 	Reach stamp.Time
+	// Refused are the times of the sender's region for which it refuses tokens.
+	Refused stamp.Intervals
 }
 
 func (m *Progress) walk(c *codec) {
@@ -281,4 +296,5 @@ func (m *Progress) walk(c *codec) {
 	c.flags(&m.Full)
 	small(c, &m.Silent, 1<<stamp.MaxRegions)
 	c.time(&m.Reach)
+	c.intervals(&m.Refused)
 }

@@ -22,6 +22,8 @@ type Ping struct {
 	Serving bool
 	// MapVersion is that of its own region, as it knows it.
 	MapVersion uint64
+	// Uptime is when some group of the sender's region is known to have been serving.
+	Uptime stamp.Intervals
 }
 
 func (m *Ping) walk(c *codec) {
@@ -35,6 +37,7 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Era)
 	m.Seals.walk(c)
 	c.uint(&m.MapVersion)
+	c.intervals(&m.Uptime)
 }
 
 // Reach tells an aggregator how far two replicas of each of Shards have come.

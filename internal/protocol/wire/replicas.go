@@ -98,6 +98,8 @@ const (
 	Resume
 	// StepDown asks the receiver to give up its epoch, so that all can refound.
 	StepDown
+	// Forked says that the logs of the receiver's group have two histories in Epoch.
+	Forked
 	purposes
 )
 
@@ -110,6 +112,8 @@ type Probe struct {
 	Held Positions
 	// Target is the incarnation that is asked to step down.
 	Target uint64
+	// Doubts are taken on by a peer that fences for the sender.
+	Doubts Doubts
 }
 
 func (m *Probe) walk(c *codec) {
@@ -119,6 +123,7 @@ func (m *Probe) walk(c *codec) {
 	c.identity(&m.Identity)
 	c.positions(&m.Held)
 	c.fixed(&m.Target)
+	c.doubts(&m.Doubts)
 }
 
 // Phase is where a replica is in being taken.
@@ -148,6 +153,13 @@ type Answer struct {
 	// Stable is as in Progress. Purged is the Stable that a copy needs, if it is
 	// not to bring back keys whose tombstones are gone.
 	Stable, Purged stamp.Time
+	// Lineages are those of the logs of the asker's region.
+	Lineages Lineages
+	Doubts   Doubts
+	// Since is when the replica left office, or zero if it is active.
+	Since stamp.Time
+	// Reached is the last time at which it is known to have been serving.
+	Reached stamp.Time
 }
 
 func (m *Answer) walk(c *codec) {
@@ -159,6 +171,10 @@ func (m *Answer) walk(c *codec) {
 	c.marks(&m.Marks)
 	c.time(&m.Stable)
 	c.time(&m.Purged)
+	c.lineages(&m.Lineages)
+	c.doubts(&m.Doubts)
+	c.time(&m.Since)
+	c.time(&m.Reached)
 }
 
 // Copy asks for one step of a replica's state. The sender keeps no record of a

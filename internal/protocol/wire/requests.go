@@ -55,6 +55,8 @@ type Request struct {
 	Load bool
 	// Homebound is as in an entry.
 	Homebound bool
+	// TokenCut, for a Snapshot, is Cut before the floor raised it.
+	TokenCut stamp.Vector
 }
 
 // Own names a session's latest write by the log that has it. Without that write,
@@ -89,6 +91,9 @@ func (m *Request) walk(c *codec) {
 		for i := range m.Keys {
 			c.bytes(&m.Keys[i], keyspace.MaxKeyBytes)
 		}
+	}
+	if m.Verb == Snapshot {
+		c.vector(&m.TokenCut)
 	}
 }
 

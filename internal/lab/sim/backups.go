@@ -1,0 +1,57 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// restoreWhole kills machines, and gives them backups that look like whole journals.
+func (w *world) restoreWhole(machines []*machine) {
+	w.strike("backup restored", machines)
+	w.rebuiltFrom, w.rebuiltBy = w.now+1, stamp.Never
+	for _, m := range machines {
+		m.stop(ms)
+		m.disk.batches, m.disk.whole, m.damaged = m.disk.backup, true, true
+		for _, g := range w.groups(m.region) {
+			if _, _, ok := g.Find(m.id); ok {
+				w.destroyed(m.region, g)
+			}
+		}
+	}
+}
+
+// backupTakes is how long nodes are stopped for a backup.
+const backupTakes = 500 * ms
+
+// rollBack is the disaster of a region, or of all, whose disks are put back to a
+// backup.
+func (w *world) rollBack() {
+	r := w.IntN(len(w.regions))
+	victims := pick(w.dice, w.regions[r], w.regions[r], w.machines)
+	w.strike("backup taken", victims)
+	for _, m := range victims {
+		m.stop(ms)
+		m.disk.backup, m.keptDown = slices.Clip(m.disk.batches), true
+	}
+	w.after(backupTakes, func() {
+		for _, m := range victims {
+			m.keptDown = false
+			m.start()
+		}
+	})
+	w.undoAfter(backupTakes+w.between(w.length/8, w.length), func() {
+		w.restoreWhole(victims)
+		if len(victims) < len(w.machines) && !w.healed && w.percent(60) {
+			others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.region == r })
+			w.separate("region cut off", victims, others, w.between(0, w.length))
+		}
+		for _, m := range victims {
+			w.after(w.spread(100, 30*ms), m.start)
+		}
+	})
+}
+
+// rolledBack reports whether a session may be of a history that was lost to a
+// backup. If no replica knows that history, it is refused for good.
+func (w *world) rolledBack(s *session) bool { return w.rollsBack && s.began < w.rebuiltFrom }

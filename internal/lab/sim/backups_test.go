@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// The keys of these stories.
+const (
+	fare = iota
+	hold
+	cancelled
+)
+
+// takeBackup copies the disks of stopped machines, and starts them again.
+func (w *world) takeBackup(machines []*machine) {
+	stopAll(machines)
+	backUp(machines)
+	startAll(machines)
+}
+
+// setSoon makes a write as soon as the group takes one, and returns it.
+func (w *world) setSoon(m *machine, key int) *call {
+	for deadline := w.now + recoverWithin; w.now < deadline; w.runFor(20 * ms) {
+		if c := w.ask(w.issue(node.Op{Kind: node.Set}, key, m, newSession(), nil)); c.op.Err == nil {
+			return c
+		}
+	}
+	w.failf("%v takes no writes", m)
+	return nil
+}
+
+// expectRefusals reads for a while with a token of the history that machines lack.
+func (w *world) expectRefusals(machines []*machine, wrote *call) {
+	for range 10 {
+		w.runFor(200 * ms)
+		m := pick(w.dice, machines...)
+		w.expect(node.ErrTryAgain, w.get(m, wrote.keys[0], wrote.session))
+		w.expect(node.ErrTryAgain, w.ask(&call{m: m, keys: []int{fare, hold}, session: wrote.session}))
+	}
+}
+
+// expectEverywhere checks that every node shows these writes to a new session.
+func (w *world) expectEverywhere(writes ...*call) {
+	w.runFor(3 * second)
+	w.awaitReady()
+	w.runFor(second)
+	for _, wrote := range writes {
+		want := wrote.write.number
+		if wrote.write.Delete {
+			want = oracle.Miss
+		}
+		for _, m := range w.machines {
+			read := w.get(m, wrote.keys[0], newSession())
+			if w.expect(nil, read); !slices.Equal(read.got, []int{want}) {
+				w.failf("%v got w%v, not w%d", read, read.got, want)
+			}
+		}
+	}
+}
+
+func shortGrace(p *plan) { p.tuning.Grace = 400 * ms }
+
+func TestARestoredRegionIsFoundOut(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		for _, stopped := range []bool{false, true} {
+			t.Run(fmt.Sprintf("cut off %t, stopped for the backup %t", cutOff, stopped), func(t *testing.T) {
+				direct(t, Disaster, []int{3, 3, 3}, shortGrace, func(w *world) { restoreRegion(w, cutOff, stopped) })
+			})
+		}
+	}
+}
+
+func restoreRegion(w *world, cutOff, stopped bool) {
+	east := w.regions[0]
+	w.setSoon(east[0], fare)
+	w.setSoon(east[0], cancelled)
+	w.runFor(second)
+	if stopped {
+		w.takeBackup(east)
+	} else {
+		backUp(east)
+	}
+	w.runFor(2 * second)
+	before := w.setSoon(east[0], fare)
+	deleted := w.ask(w.issue(node.Op{Kind: node.Del}, cancelled, w.regions[1][0], newSession(), nil))
+	w.runFor(4 * second) // its tombstone is purged
+	mend := func() {}
+	if cutOff {
+		mend = w.isolateRegion(0)
+	}
+	w.restoreWhole(east)
+	startAll(east)
+	after := w.setSoon(east[0], hold)
+	if cutOff {
+		w.expectRefusals(east, before)
+	}
+	mend()
+	w.expectEverywhere(before, after, deleted)
+	for _, m := range w.machines {
+		w.expect(nil, w.get(m, fare, before.session))
+	}
+}
+
+// One replica is down from before the backup of another, and those two come back first.
+func TestARestoredNodeIsFoundOut(t *testing.T) {
+	for name, story := range map[string]struct{ paused, snapshot bool }{
+		"stopped for the backup":  {},
+		"beside a paused partner": {paused: true},
+		"a snapshot":              {snapshot: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+				restored, partner, third := w.machines[0], w.machines[1], w.machines[2]
+				w.setSoon(restored, fare)
+				w.runFor(second)
+				if story.paused {
+					partner.pause()
+					w.runFor(5 * second) // its links time out, and bring it nothing later
+				} else {
+					partner.stop(ms)
+				}
+				if story.snapshot {
+					w.runFor(ms)
+					backUp(w.machines[:1])
+					w.runFor(ms)
+				} else {
+					w.takeBackup(w.machines[:1])
+				}
+				before := w.setSoon(restored, fare)
+				w.runFor(second)
+				third.stop(ms)
+				w.restoreWhole(w.machines[:1])
+				partner.resume()
+				startAll(w.machines[:2])
+				after := w.setSoon(restored, hold)
+				w.expectRefusals(w.machines[:2], before)
+				third.start()
+				w.expectEverywhere(before, after)
+				w.expect(nil, w.get(restored, fare, before.session))
+			})
+		})
+	}
+}
+
+// With another region to ask, the two wait for the third, and no session is lost.
+func TestARestoredNodeWaitsForTheReplicaThatKnowsBetter(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		east := w.regions[0]
+		east[1].stop(ms)
+		w.takeBackup(east[:1])
+		before := w.setSoon(east[0], fare)
+		w.runFor(second)
+		stopAll(east)
+		east[0].disk.batches = east[0].disk.backup
+		startAll(east[:2])
+		w.expectRefusals(east[:2], before)
+		east[2].start()
+		w.expectEverywhere(before)
+		w.expect(nil, w.get(east[0], fare, before.session))
+	})
+}
+
+func TestATokenOfAHistoryThatNobodyKnowsIsRefused(t *testing.T) {
+	for _, nodes := range [][]int{{3}, {6, 3}} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			direct(t, Disaster, nodes, func(p *plan) { p.shards = 2 }, func(w *world) {
+				older := w.setSoon(w.machines[0], hold)
+				w.runFor(second)
+				w.takeBackup(w.machines)
+				before := w.setSoon(w.machines[0], fare)
+				w.runFor(second)
+				w.restoreWhole(w.machines)
+				for range 2 {
+					startAll(w.machines)
+					w.awaitReady()
+					w.expectRefusals(w.machines, before)
+					w.expect(nil, w.get(w.machines[1], hold, older.session))
+					w.runFor(second)
+					stopAll(w.machines)
+				}
+				startAll(w.machines)
+			})
+		})
+	}
+}
+
+func (w *world) copies() (n uint64) {
+	for _, m := range w.machines {
+		n += m.node.Status().Counters.Copies
+	}
+	return n
+}
+
+// A session that went on with one shard while the other was down has a time in
+// that outage, and nothing is wrong with it.
+func TestAPlainRestartServesOldSessionsAndCopiesNothing(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		s := w.set(w.machines[0], hold, newSession())
+		w.runFor(second)
+		stopAll(w.machines[3:6])
+		w.runFor(2 * second)
+		s = w.get(w.machines[0], fare, w.set(w.machines[0], fare, s)).session
+		stopAll(w.machines)
+		w.runFor(second)
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(second)
+		for _, m := range w.machines {
+			w.expect(nil, w.get(m, hold, s))
+		}
+		if n := w.copies(); n != 0 {
+			w.failf("%d copies were made", n)
+		}
+	})
+}
+
+func TestEitherOfTwoKilledNodesBringsItsGroupBack(t *testing.T) {
+	for _, first := range []int{3, 4} {
+		t.Run(fmt.Sprint(first), func(t *testing.T) {
+			direct(t, Chaos, []int{6, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+				s := w.set(w.machines[0], hold, newSession())
+				stopAll(w.machines[3:5])
+				w.runFor(2 * second)
+				s = w.get(w.machines[0], fare, w.set(w.machines[0], fare, s)).session
+				w.machines[first].start()
+				w.setSoon(w.machines[0], 3)
+				w.runFor(second)
+				w.expect(nil, w.get(w.machines[0], hold, s))
+				startAll(w.machines)
+			})
+		})
+	}
+}

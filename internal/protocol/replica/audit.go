@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The audit: a group that has started from its disks asks every other replica of its
+// shard, in every region and for as long as that takes, whether it holds a committed
+// write that the group lacks. One that does has seen a history after those disks.
+
+// suspect is a replica that held more of the logs than this one did. That is no
+// proof, until a peer has reported since: any two replicas hold every committed write.
+type suspect struct {
+	node      topology.NodeID
+	held      wire.Positions
+	watermark stamp.Time
+	// fresh is what echoed must reach.
+	fresh uint64
+}
+
+// witnesses yields the holders of the shard's other replicas.
+func (s *Replica) witnesses(yield func(topology.NodeID) bool) {
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if !s.env.Map.Live(r) {
+			continue
+		}
+		for j, replica := range s.env.Map.Group(r, s.shard) {
+			node := replica.Holder.Node
+			if r == s.home && j == s.id.Replica || node == 0 || node == s.env.Self {
+				continue
+			}
+			if !yield(node) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Replica) tickAudit() {
+	d := &s.doubts
+	if !d.auditing() {
+		return
+	}
+	for _, x := range d.suspects {
+		if x.fresh > s.echoed {
+			break
+		}
+		if !s.logged().Covers(x.held) {
+			s.noteFork(s.home)
+			return
+		}
+		d.suspects = d.suspects[1:]
+		s.pass(x.node, x.watermark)
+	}
+	due, open := s.env.Mono-d.askedAt >= renewEvery, false
+	for node := range s.witnesses {
+		if slices.Contains(d.passed, node) {
+			continue
+		}
+		if open = true; due {
+			d.askedAt = s.env.Mono
+			s.send(node, &wire.Probe{Round: s.round, Identity: s.id})
+		}
+	}
+	if !open {
+		s.env.Uptime = s.env.Uptime.Union(d.Margins...)
+		s.doubts, s.history.unsaved = doubts{Doubts: wire.Doubts{Outages: d.Outages}}, true
+	}
+}
+
+// audit judges an answer that an active replica has got.
+func (s *Replica) audit(from topology.NodeID, m *wire.Answer) {
+	d, mark := &s.doubts, &m.Marks[s.home]
+	if !d.auditing() || m.Round != s.round || slices.Contains(d.passed, from) {
+		return
+	}
+	switch epoch := s.local().epoch; {
+	case s.purgedPastDisk(min(m.Purged, mark.Watermark)), mark.Epoch > epoch && from.Region() != s.home:
+		s.noteFork(s.home)
+	case mark.Epoch > epoch: // it says so itself, if it is a member; see prepareTaking
+	case mark.Epoch < epoch:
+		s.pass(from, 0)
+	case s.logged().Covers(mark.Held):
+		s.pass(from, mark.Watermark)
+	case !slices.ContainsFunc(d.suspects, func(x suspect) bool { return x.node == from }):
+		d.suspects = append(d.suspects, suspect{from, mark.Held, mark.Watermark, s.askFresh()})
+	}
+}
+
+func (s *Replica) pass(node topology.NodeID, watermark stamp.Time) {
+	s.doubts.passed = append(s.doubts.passed, node)
+	s.vouch(watermark)
+}
+
+// purgedPastDisk reports whether tombstones have been purged on the word of a later
+// state of this replica. Its stable time stands still during an audit, so that no
+// purge can pass it by rights.
+func (s *Replica) purgedPastDisk(purged stamp.Time) bool {
+	return purged > max(s.doubts.ceiling, s.stable)
+}
+
+// awaitsAudit reports whether a subscriber may know better, and so must not be
+// given a watermark or a copy yet.
+func (s *Replica) awaitsAudit(from topology.NodeID, m *wire.Subscribe) bool {
+	if !s.doubts.auditing() || m.Origin != s.home || slices.Contains(s.doubts.passed, from) {
+		return false
+	}
+	level := m.Epoch == s.local().epoch
+	if s.purgedPastDisk(min(m.Purged, m.Watermark)) || level && !s.logged().Covers(m.Held) {
+		return true
+	}
+	if level && m.Logs == wire.AllLogs {
+		s.vouch(m.Watermark) // the stream will soon have raised it
+	}
+	return false
+}

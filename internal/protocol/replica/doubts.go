@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// doubts keeps a group that has resumed from answering for a history that it may lack.
+//
+// By its disks, the group stamped nothing between their last time and its restart.
+// A token with a time in that outage got it from another shard, or from a history
+// that the disks lack. It is refused unless some group of the region is known to
+// have been serving at that time. If neither replica that resumed was running then,
+// it also waits for the audit.
+type doubts struct {
+	wire.Doubts
+	// ceiling is how far this replica had come when the audit became due.
+	ceiling stamp.Time
+	// passed lists the nodes that were found to hold nothing that the group lacks.
+	passed []topology.NodeID
+	// suspects are those that held more than this replica, when they answered.
+	suspects []suspect
+	askedAt  stamp.Time
+}
+
+// auditing reports whether some replica of the shard has yet to be heard from.
+func (d *doubts) auditing() bool { return d.Restarted != 0 }
+
+func (d *doubts) merge(more *wire.Doubts) {
+	d.Outages = d.Outages.Union(more.Outages...)
+	d.Margins = d.Margins.Union(more.Margins...)
+	d.Unwitnessed = d.Unwitnessed.Union(more.Unwitnessed...)
+	d.Known, d.Restarted = earliest(d.Known, more.Known), earliest(d.Restarted, more.Restarted)
+}
+
+// vouch takes the watermark of a replica whose writes are all held. One from before
+// the restart shortens the outage that it lies in. A later one is of the new history.
+func (s *Replica) vouch(t stamp.Time) {
+	d := &s.doubts
+	if t >= d.Restarted {
+		return
+	}
+	for _, set := range []*stamp.Intervals{&d.Outages, &d.Unwitnessed} {
+		i := slices.IndexFunc(*set, func(in stamp.Interval) bool { return in.From < t && t < in.To })
+		if i >= 0 {
+			served := stamp.Interval{From: (*set)[i].From, To: t}
+			*set, s.env.Uptime = set.Without(served), s.env.Uptime.Union(served)
+		}
+	}
+}
+
+func cloneDoubts(d *wire.Doubts) wire.Doubts {
+	var clone doubts
+	clone.merge(d)
+	return clone.Doubts
+}
+
+// addDoubts takes on doubts, and begins the audit again if they call for one.
+func (s *Replica) addDoubts(more *wire.Doubts) {
+	d := &s.doubts
+	if more.Restarted != 0 {
+		if !d.auditing() {
+			d.ceiling = s.Ceiling()
+		}
+		d.passed, d.suspects, d.askedAt = nil, nil, 0
+	}
+	d.merge(more)
+	s.history.unsaved = true
+	s.tickDoubts()
+}
+
+// inheritDoubts takes on those of the peers that the replica joins.
+func (s *Replica) inheritDoubts() {
+	for _, j := range s.others() {
+		if a := s.heard(j); a != nil {
+			s.addDoubts(&a.Doubts)
+		}
+	}
+}
+
+// tickDoubts works out which times to refuse, now that more may be known.
+func (s *Replica) tickDoubts() {
+	d := &s.doubts
+	if len(d.Outages)+len(d.Unwitnessed)+len(s.refused[s.home]) == 0 {
+		return
+	}
+	d.Outages = d.Outages.Without(s.env.Uptime...)
+	s.refuseTimes(s.home, d.Outages.Union(d.Unwitnessed...))
+}
+
+// tokenGate holds the times for which tokens are refused: by the replica's own
+// doubts, and by those that its counterparts in other regions report.
+type tokenGate struct {
+	refused [stamp.MaxRegions]stamp.Intervals
+	// refusing has a bit for each region that has any.
+	refusing uint8
+}
+
+func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
+	g.refused[r] = times
+	g.refusing &^= 1 << r
+	if len(times) > 0 {
+		g.refusing |= 1 << r
+	}
+}
+
+// doubted reports whether the token may be of a history that the replica lacks.
+func (s *Replica) doubted(req *wire.Request) bool {
+	cut := &req.Cut
+	if req.Verb == wire.Snapshot {
+		cut = &req.TokenCut
+	}
+	for r := range regionsIn(s.refusing &^ s.env.Retired) {
+		if s.refused[r].Has(cut[r]) {
+			return true
+		}
+	}
+	return false
+}
+
+// uptimeStep is how far before a watermark its group is taken to have been
+// serving, if it had stood still until then.
+const uptimeStep = 2 * IdleBeat
+
+// noteUptime adds the times that tokens can have got from this replica lately.
+func (s *Replica) noteUptime() {
+	for i, t := range [...]stamp.Time{s.watermark[s.home], s.history.newest} {
+		last := s.history.upAt[i]
+		if t <= last {
+			continue
+		}
+		if t-last > silence {
+			last = t - uptimeStep
+		}
+		s.history.upAt[i] = t
+		s.env.Uptime.Extend(stamp.Interval{From: last, To: t})
+	}
+}
+
+// noteStamp adds the stamp of a write of this region. One that was acknowledged
+// again after a restart may lie in the outage.
+func (s *Replica) noteStamp(safe stamp.Time) {
+	h := &s.history
+	if s.started && (safe <= s.env.uptimeBegan() || safe-h.newest > silence) && !s.env.Uptime.Has(safe) {
+		s.env.Uptime.Extend(stamp.Interval{From: safe - 1, To: safe})
+	}
+	h.newest = max(h.newest, safe)
+}
+
+// uptimeDigest changes with the uptime, unless only its end has moved on.
+func (e *Env) uptimeDigest() (sum stamp.Time) {
+	for i, in := range e.Uptime {
+		sum += in.From
+		if i > 0 {
+			sum -= e.Uptime[i-1].To
+		}
+	}
+	return sum
+}
+
+func (e *Env) uptimeBegan() stamp.Time {
+	if len(e.Uptime) == 0 {
+		return 0
+	}
+	return e.Uptime[len(e.Uptime)-1].From
+}
+
+// coverUptime journals a watermark of the node every few ticks. That is more often
+// than horizons, which tokens take on, trail it. So a disk shows where its history
+// ended, and the ceiling's lead does not hide the writes after a snapshot.
+func (s *Replica) coverUptime() {
+	if s.watermark[s.home]-s.env.journalledUp >= step {
+		s.note(s.nextMeta())
+		s.saveHistory()
+		s.env.Promised = true
+	}
+}
+
+// reached returns the last time at which the replica is known to have been serving.
+func (s *Replica) reached() stamp.Time {
+	return max(s.env.replayedUp, s.watermark[s.home], s.history.newest)
+}
+
+// replayUptime ends the uptime that the journal shows where its replica stopped.
+func (s *Replica) replayUptime() {
+	// Its last entries may have been acknowledged before the journal noted that.
+	s.history.newest = max(s.history.newest, s.lastFrom)
+	s.env.replayedUp = s.reached()
+	s.env.Uptime.Extend(stamp.Interval{From: s.env.uptimeBegan(), To: s.watermark[s.home]})
+	s.noteUptime()
+}

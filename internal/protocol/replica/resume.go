@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The way into office on the strength of two disks; see joining. Either may be a
+// backup. Those who could tell are asked first, and the rest by the audit.
+
+// pair reports whether two copies are complete, each by the other's word, and no
+// replica that has answered knows better.
+func (s *Replica) pair(x, y *wire.Answer) bool {
+	return s.vouchForEachOther(x, y) && !s.knowsBetter(s.describe(0), x, y) &&
+		!slices.ContainsFunc(s.answers, func(z answer) bool { return s.knowsBetter(&z.Answer, x, y) })
+}
+
+func (s *Replica) vouchForEachOther(x, y *wire.Answer) bool {
+	return x.Marks[s.home].Epoch == y.Marks[s.home].Epoch &&
+		continues(&x.Identity, y.Members[x.Replica].Inc) && continues(&y.Identity, x.Members[y.Replica].Inc)
+}
+
+// restored reports whether a group that cannot resume would have, had nobody
+// known better.
+func (s *Replica) restored(me *wire.Answer, a, b *answer) bool {
+	outdated := func(x, y *wire.Answer) bool { return s.vouchForEachOther(x, y) && !s.pair(x, y) }
+	return outdated(me, &a.Answer) || outdated(me, &b.Answer) || outdated(&a.Answer, &b.Answer)
+}
+
+// knowsBetter reports whether z has seen the group go on after the disk of x or y.
+func (s *Replica) knowsBetter(z, x, y *wire.Answer) bool {
+	mark := &z.Marks[s.home]
+	if epoch := x.Marks[s.home].Epoch; mark.Epoch != epoch {
+		return mark.Epoch > epoch
+	}
+	for j, held := range mark.Held {
+		if held > max(x.Logged[j], y.Logged[j]) {
+			return true
+		}
+	}
+	outdated := func(x *wire.Answer) bool {
+		return x.Phase != wire.Active &&
+			(mark.Held[x.Replica] > x.Logged[x.Replica] || min(z.Purged, mark.Watermark) > max(x.Closed, x.Stable))
+	}
+	return outdated(x) || outdated(y)
+}
+
+// partner returns the peer that vouches for this replica's copy, if there is one.
+func (s *Replica) partner(me *wire.Answer, a, b *answer) *answer {
+	switch {
+	case s.canResume(me, a, b):
+		return a
+	case s.canResume(me, b, a):
+		return b
+	}
+	return nil
+}
+
+// canResume reports whether partner vouches for this replica's copy, and the third
+// replica, if it has answered, knows of no later one.
+func (s *Replica) canResume(me *wire.Answer, partner, third *answer) bool {
+	if partner == nil || !s.pair(me, &partner.Answer) && (!me.Complete || !named(&partner.Answer, me)) {
+		return false
+	}
+	if third == nil || !third.Complete {
+		return true
+	}
+	theirs, ours := third.Marks[s.home].Epoch, s.local().epoch
+	known := third.Members[s.id.Replica].Inc
+	return theirs < ours || theirs == ours && (known <= partner.Members[s.id.Replica].Inc || continues(&s.id, known))
+}
+
+// resume takes office, once the others have had time to object.
+func (s *Replica) resume(partner *answer, heardBoth bool) {
+	if !heardBoth && s.env.Mono-s.since <= preferTaking || s.env.Now <= s.ceiling || !s.heardOtherRegions() {
+		return
+	}
+	reached, restarted := max(s.reached(), partner.Reached), max(s.waitingSince(), partner.Since)
+	more := wire.Doubts{Outages: stamp.Intervals{{From: reached, To: s.env.Now}}, Known: max(s.watermark[s.home], 1), Restarted: restarted}
+	ceiling := s.ceiling
+	if !active(partner) {
+		ceiling = max(ceiling, partner.Closed)
+	}
+	// A partner that had lost touch before this replica stopped is no witness either.
+	if !active(partner) || partner.Reached < reached-silence {
+		more.Unwitnessed = stamp.Intervals{{From: reached, To: restarted}}
+	}
+	// It may have served just after the last watermark on the disks, and under the last
+	// ceiling. If those are far apart, it was down or had no peer in between.
+	more.Margins = stamp.Intervals{
+		{From: reached, To: min(ceiling, reached+CeilingLead+silence)},
+		{From: max(reached, ceiling-CeilingLead), To: ceiling},
+	}
+	s.inheritDoubts()
+	s.addDoubts(&more)
+	for i := range s.answers {
+		if mark := &s.answers[i].Marks[s.home]; mark.Epoch == s.local().epoch {
+			s.vouch(mark.Watermark)
+		}
+	}
+	s.activate(s.ceiling)
+}
+
+// waitingSince returns the cluster time at which the replica left office.
+func (s *Replica) waitingSince() stamp.Time {
+	if s.phase == wire.Active {
+		return 0
+	}
+	return max(s.env.Now-(s.env.Mono-s.since), 1)
+}
+
+// heardOtherRegions reports whether each has answered, or has had the time to.
+func (s *Replica) heardOtherRegions() bool {
+	if s.askedFarSince != 0 && s.env.Mono-s.askedFarSince > farPatience {
+		return true
+	}
+	for r := range s.remotes {
+		heard := slices.ContainsFunc(s.answers, func(a answer) bool { return a.node.Region() == r })
+		if !heard && s.env.Map.Live(r) {
+			return false
+		}
+	}
+	return true
+}

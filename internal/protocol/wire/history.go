@@ -1,0 +1,186 @@
+package wire
+
+import (
+	"math"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Branch names the entries that a replica adds to its log from one activation to
+// the next, as a term does in Raft. A disk that was restored from a backup goes
+// over the same positions again, but never under the same name.
+type Branch struct {
+	// After is the position before the branch's first entry.
+	After uint64
+	Name  uint32
+}
+
+// The names that no activation chooses.
+const (
+	// Unnamed is the branch of entries that were written before branches had names.
+	Unnamed uint32 = iota
+	// Forgotten stands for the branches that no longer fit in a Lineage.
+	Forgotten
+	// FirstName is the lowest name of any other branch.
+	FirstName
+)
+
+// Reunited is the Epoch of a Loss whose group had whole disks that were old, and
+// was refounded from both of its histories.
+const Reunited = math.MaxUint64
+
+const maxBranches = 32
+
+// Lineage lists the branches of one log, in order. Its methods never change an
+// array that a copy of the slice may share.
+type Lineage []Branch
+
+// Lineages has a Lineage for each of a group's logs.
+type Lineages [topology.Replicas]Lineage
+
+// before returns how many branches begin at or before position seq.
+func (l Lineage) before(seq uint64) int {
+	n := len(l)
+	for n > 0 && l[n-1].After >= seq {
+		n--
+	}
+	return n
+}
+
+// NameAt returns the branch of the entry at position seq.
+func (l Lineage) NameAt(seq uint64) uint32 {
+	if n := l.before(seq); n > 0 {
+		return l[n-1].Name
+	}
+	return Unnamed
+}
+
+// Contradicts reports whether the entry at position seq is not of the named
+// branch. Two logs that agree at a position agree on all before it.
+func (l Lineage) Contradicts(seq uint64, name uint32) bool {
+	mine := l.NameAt(seq)
+	return mine != name && mine != Forgotten && name != Forgotten
+}
+
+// Over returns the branches of a run's entries, and of the entry before them.
+func (l Lineage) Over(run *Run) Lineage {
+	return l[max(l.before(run.Prev)-1, 0):l.before(run.Last)]
+}
+
+// Begin returns the lineage of the log up to position after, and a new branch.
+func (l Lineage) Begin(after uint64, name uint32) Lineage {
+	l = append(slices.Clone(l[:l.before(after)]), Branch{after, name})
+	if len(l) > maxBranches {
+		l[1] = Branch{Name: Forgotten}
+		l = l[1:]
+	}
+	return l
+}
+
+// Graft returns the lineage with the positions past after, up to last, as they
+// are in from. It reports whether that differs.
+func (l Lineage) Graft(from Lineage, after, last uint64) (grafted Lineage, changed bool) {
+	later := from[from.before(after+1):from.before(last)]
+	first := from.NameAt(after + 1)
+	if len(later) == 0 && l.NameAt(after+1) == first && l.before(after+1) == l.before(last) {
+		return l, false
+	}
+	grafted = slices.Clone(l[:l.before(after)])
+	if grafted.NameAt(after+1) != first {
+		grafted = grafted.Begin(after, first)
+	}
+	for _, b := range slices.Concat(later, l[l.before(last):]) {
+		grafted = grafted.Begin(b.After, b.Name)
+	}
+	return grafted, true
+}
+
+func (c *codec) name(name *uint32) {
+	wide := uint64(*name)
+	if c.uint(&wide); c.reading {
+		c.require(wide <= math.MaxUint32)
+		*name = uint32(wide)
+	}
+}
+
+func (c *codec) lineage(l *Lineage) {
+	sized(c, (*[]Branch)(l))
+	for i := range *l {
+		b := &(*l)[i]
+		c.uint(&b.After)
+		c.name(&b.Name)
+		c.require(i == 0 || b.After > (*l)[i-1].After)
+		if c.bad {
+			return
+		}
+	}
+}
+
+func (c *codec) lineages(all *Lineages) {
+	for j := range all {
+		c.lineage(&all[j])
+	}
+}
+
+// Clone returns lineages that outlive the message that they were read from.
+func (all Lineages) Clone() Lineages {
+	for j := range all {
+		all[j] = slices.Clone(all[j])
+	}
+	return all
+}
+
+func (c *codec) intervals(set *stamp.Intervals) {
+	sized(c, (*[]stamp.Interval)(set))
+	for i := range *set {
+		c.time(&(*set)[i].From)
+		c.time(&(*set)[i].To)
+	}
+}
+
+// Doubts is what a group cannot rule out after it has started from its disks:
+// that one of them is a backup, and that the group had gone on after it was made.
+type Doubts struct {
+	// Outages are the times after the last at which those disks show it serving.
+	Outages stamp.Intervals
+	// Margins are their beginnings, in which it may have served without writing.
+	// Unwitnessed are the outages in which none of the replicas that resumed was
+	// running. Both are dropped once every other replica of the shard has been asked.
+	Margins, Unwitnessed stamp.Intervals
+	// Known is a time up to which the disks lacked nothing, and Restarted is when
+	// they were started. Both are of the first start that has yet to be audited.
+	Known, Restarted stamp.Time
+}
+
+func (c *codec) doubts(d *Doubts) {
+	c.intervals(&d.Outages)
+	c.intervals(&d.Margins)
+	c.intervals(&d.Unwitnessed)
+	c.time(&d.Known)
+	c.time(&d.Restarted)
+}
+
+// History says which history a replica's logs are of. In a journal it follows a
+// Meta, and in a copy it comes before the last State.
+type History struct {
+	Lineages [stamp.MaxRegions]Lineages
+	// Forked has a bit for each region whose logs are known to have two histories.
+	Forked uint8
+	Doubts Doubts
+	// Ceiling is how far the replica had come when its doubts began.
+	Ceiling stamp.Time
+	// Uptime is the node's.
+	Uptime stamp.Intervals
+}
+
+func (m *History) walk(c *codec) {
+	for r := range m.Lineages {
+		c.lineages(&m.Lineages[r])
+	}
+	small(c, &m.Forked, 1<<stamp.MaxRegions)
+	c.doubts(&m.Doubts)
+	c.time(&m.Ceiling)
+	c.intervals(&m.Uptime)
+}
