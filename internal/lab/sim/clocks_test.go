@@ -161,3 +161,16 @@ func TestEntriesRecoveredAfterALossOfPowerPutNoTokenAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestAReadIsJudgedByItsEntryServersClockToo(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		w.keys[0].ttls = true
+		wrote := w.ask(w.issue(node.Op{Kind: node.Set, TTL: 60 * second}, 0, w.machines[0], newSession(), nil)).session
+		w.runFor(100 * ms)
+		// Its monotonic clock leaps, and the replicas hear of that only with a ping.
+		entry := w.machines[3]
+		entry.monoOrigin += 100 * second
+		w.expect(nil, w.get(entry, 0, wrote))
+		w.runFor(2 * second)
+	})
+}

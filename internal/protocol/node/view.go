@@ -25,7 +25,8 @@ func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 			req.Own = wire.Own{Before: before, Log: w.Replica + 1}
 		}
 	}
-	req.Cut, req.Now, req.Era, req.Homebound = t.Cut, t.Now, 0, t.Visited == 1<<n.home
+	req.Cut, req.Era, req.Homebound = t.Cut, 0, n.homebound(t)
+	req.Now = max(t.Now, n.env.Now) // the replica's clock may have yet to follow a leap of this one
 	if t.Era == n.env.Era {
 		req.Era = t.Era
 	}

@@ -1,0 +1,45 @@
+# Wrong wall clocks, and suspended machines
+
+## The problems
+
+Cluster time cannot go back, so a node that is behind adopts its neighbour's. That let the worst clock win.
+
+- A region that restarted agreed on the median of its own wall clocks after 300 ms, before a far link was up. With two of them 8 hours fast, every region leapt 8 hours, and all TTLs ended.
+- Another region still counted it as in touch for 2 s, and so answered its good tokens with `BADTOKEN`.
+- Monotonic clocks stand still in a suspension. After all machines slept for an hour, cluster time stayed an hour behind, and each restarted node adopted that.
+
+## Starting
+
+Being early is cured on meeting, and being late never is. So a start errs early, in three steps.
+
+1. It waits 3 s for a word from every other region. A running one gives it the time. That is longer than a region counts as in touch, which also ends the false `BADTOKEN`: a region heard in the last 2 s has not begun a time of its own.
+2. Each node journals how far its wall clock is from cluster time, and allows for that. If the clock has been put right meanwhile, the corrected time lies before the journal's last, and the plain one counts.
+3. If it is still cut off, it takes the earliest of its clocks that the journals do not refute, rather than the median.
+
+The price is 3 s more for a start while another region is down. And a clock that was set back while its node was down makes a cut-off region early, by no more than it was down, until it heals.
+
+## When the two meet
+
+One case is left: every clock of a region is set forward while it is down, and it then starts cut off. Nothing in it can know. When it meets the others, they follow it, and their TTLs end early, which shows as misses. We found nothing better that keeps the other promises.
+
+| option | why not |
+| --- | --- |
+| Take the region's time back | Its writes have versions in the future, and acknowledged tokens name them. |
+| Keep both times | Whoever reads one of its writes takes on its time, and must write above it. |
+| Refuse its writes until the others' clocks get there | Replicas differ, and its sessions are refused, for 8 hours. |
+| Let it stamp from its journal's last time, and use its clocks only for IDs and TTLs | A version comes from an `ID`. Shifting it in one region makes a retry in another a later write, also with right clocks. |
+| Let stamps leap everywhere, and keep a second time for IDs and TTLs | It could work, but every deadline, sweep and `ID` needs converting by an offset that changes while retries are under way. The keys that the fast region has already swept would still be gone there. Not built. |
+
+Journals may also be all that is right: a region rebuilt on slow clocks must follow one that restarts later. So "the older time wins" is no rule either.
+
+## Catching up
+
+To a process, a suspension is a step of the wall clock that the monotonic clock lacks. A paused virtual machine's boot clock lacks it too, so only agreement tells it from a wrong step. Pings now carry each node's wall clock and the earliest around it. Cluster time leaps once every one of them leads it by 200 ms, in every region. A node or a minority of regions that is silent keeps its say for 10 s.
+
+A median would also get past one slow clock, but would let two wrong clocks of three end every TTL.
+
+The first version also counted the clocks of nodes that are heard only when a link comes up. Their old readings held back the leap for 10 s.
+
+For 3 s after its own wall clock has leapt, a node gives `TRYAGAIN` and not `BADTOKEN` to a token from about that time, since it may be the one that slept.
+
+Nodes do not leap together. One schedule in 30,000 had an entry server that had leapt forward a read to a replica that had not, which showed an expired value. A read is now judged by the later of their clocks.
