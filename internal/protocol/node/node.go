@@ -95,6 +95,7 @@ type Node struct {
 	memory
 	pacing   pacing
 	cutQuery cutQuery
+	upgrade  upgrade
 	pauses   pauses
 	// chosenIDs counts up from a random start, so that the IDs which the node
 	// chooses within one microsecond are in the order of their writes.

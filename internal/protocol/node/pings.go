@@ -20,7 +20,6 @@ type pings struct {
 	toldSealed uint8
 	// wallError is as last journalled, or nil if this run has not.
 	wallError *wire.WallError
-	upgrade   upgrade
 	quorumCheck
 }
 
