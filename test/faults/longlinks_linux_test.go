@@ -134,14 +134,18 @@ func TestLongLinkHealsAfterMinutes(t *testing.T) {
 	healsInTime(t, 0, 8e6, 30*time.Second, 120*time.Second)
 }
 
-// TestLongBacklogs prints how long larger backlogs take. No time is promised for them.
-func TestLongBacklogs(t *testing.T) {
+// These two print how long larger backlogs take, and check only the answers and the refusals.
+func TestLongBacklogs(t *testing.T) { drains(t, longPath.BitsPerSecond, 16e6, 64e6, 128e6) }
+
+func TestLongBacklogsOnANarrowLink(t *testing.T) { drains(t, 100e6, 8e6, 64e6, 128e6) }
+
+func drains(t *testing.T, bitsPerSecond float64, backlogs ...int) {
 	needLong(t)
 	if !isolate(t) {
 		return
 	}
-	d := startDistant(t, longPath)
-	for _, bytes := range []int{16e6, 64e6, 192e6} {
+	d := startDistant(t, netem.Path{RTT: longPath.RTT, BitsPerSecond: bitsPerSecond})
+	for _, bytes := range backlogs {
 		d.cutAndHeal(5*time.Second, bytes)
 	}
 	d.served(func(a attempt) bool { return !a.moved() })

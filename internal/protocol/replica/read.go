@@ -81,6 +81,9 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if s.doubted(req) {
 		return s.newReply(req.ID, wire.Elsewhere)
 	}
+	if s.leavesToPeer(&req.Cut) {
+		return s.newReply(req.ID, wire.Elsewhere)
+	}
 	need, floor := s.needs(&req.Cut), s.floor()
 	view, now := mvcc.View{At: need}, req.Now
 	if req.Verb == wire.Snapshot {

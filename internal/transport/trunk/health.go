@@ -47,6 +47,11 @@ func (p *path) measure(rtt time.Duration) {
 // queued reports whether a flight that took so long has waited on the way.
 func (p *path) queued(took time.Duration) bool { return took > p.rtt*7/4+tickEvery }
 
+// firstTrip reports whether a time lies in the round trip after the last stall.
+func (p *path) firstTrip(at time.Duration) bool {
+	return p.resumedAt != 0 && at >= p.resumedAt && at < p.resumedAt+p.rtt
+}
+
 // timeout is how long an acknowledgement may take.
 func (p *path) timeout() time.Duration { return max(p.smoothed*3/2, p.rtt+minTimeout) + 2*tickEvery }
 
@@ -89,6 +94,9 @@ func (t *Trunk) unanswered(now time.Duration) (waited time.Duration) {
 		if !l.suspect || allSuspect {
 			waited = max(waited, l.waited(now))
 		}
+	}
+	if now < t.path.reserveUntil { // acknowledgements queue behind the peer's own backlog
+		return min(waited, now-max(t.path.answeredAt, t.path.heardAt))
 	}
 	return min(waited, now-t.path.answeredAt)
 }

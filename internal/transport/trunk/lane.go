@@ -13,6 +13,7 @@ import (
 const (
 	// firstWindow fits TCP's initial window, of ten packets at an MTU of 1,500.
 	firstWindow = 14_000
+	twoFlights  = 3 * firstWindow
 	// maxWindow is what Linux lets a connection have in flight by default.
 	maxWindow = 4 << 20
 )
@@ -94,7 +95,7 @@ func (l *lane) acknowledge(received uint32, now time.Duration, p *path) error {
 	for _, f := range l.flights[:n] {
 		p.measure(now - f.sentAt)
 		p.arrivedUpTo = max(p.arrivedUpTo, f.sentAt)
-		if p.queued(now - f.sentAt) {
+		if p.queued(now-f.sentAt) && !p.firstTrip(f.sentAt) {
 			l.window = max(l.window-f.bytes/2, firstWindow)
 		} else if l.fullAt >= f.sentAt && !l.suspect {
 			l.window = min(l.window+f.bytes, maxWindow)

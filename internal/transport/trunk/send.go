@@ -72,27 +72,50 @@ func (t *Trunk) transmit(now time.Duration) {
 		return
 	}
 	before := len(s.out.stream)
+	for more := true; more; {
+		more = t.fillLanes(now) && t.writeAhead(now)
+	}
+	s.queued.Store(int64(len(s.out.stream)))
+	if before >= largeBytes && len(s.out.stream) < before {
+		t.handler.Drained()
+	}
+}
+
+// fillLanes reports whether the reserve is in use, and even that is full.
+func (t *Trunk) fillLanes(now time.Duration) bool {
 	full := 0
 	for _, l := range t.lanes {
 		if l.suspect {
 			continue
 		}
 		if !t.fill(l, now) {
-			break
+			return false
 		}
 		if full++; full != workingLanes {
 			continue
 		}
 		// The reserve serves the backlog of a stall, until the working lanes keep up.
 		if now >= t.path.reserveUntil {
-			break
+			return false
 		}
 		t.path.reserveUntil = max(t.path.reserveUntil, now+t.path.timeout())
 	}
-	s.queued.Store(int64(len(s.out.stream)))
-	if before >= largeBytes && len(s.out.stream) < before {
-		t.handler.Drained()
+	return true
+}
+
+// writeAhead widens every lane by a chunk, in the first round trip after a stall,
+// and reports whether any grew. The second flight then lies evenly in the sockets,
+// and leaves on TCP's own acknowledgements. Ours would wait behind the peer's backlog.
+func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
+	if !t.path.firstTrip(now) {
+		return false
 	}
+	for _, l := range t.lanes {
+		if !l.suspect && l.window < twoFlights {
+			l.window, grew = l.window+maxChunkBytes, true
+		}
+	}
+	return grew
 }
 
 // fill gives l chunks, and reports whether it had to turn one away.
