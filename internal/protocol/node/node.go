@@ -61,7 +61,7 @@ type Tuning = replica.Tuning
 func DefaultTuning() Tuning {
 	return Tuning{
 		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
-		LogBytes: 1 << 30, CompactAfter: stamp.Second, BacklogStep: 128, ShareBytes: 8 << 20,
+		LogBytes: 1 << 30, CompactAfter: stamp.Second, BacklogStep: 128, ShareBytes: 3 << 20,
 		CopyBytes: 128 << 10, CopyRate: 128 << 20, FullRound: 512, TombstoneBytes: 256 << 20,
 	}
 }
