@@ -11,8 +11,8 @@ import (
 // Nobody knows which keys those had. Other shards keep the writes that depend on
 // them, so any session that is past the recovered watermark may have a lost write in
 // its past. One that began before the loss may have seen that write, and gets LOST.
-// A later one gets a miss for every value from before the loss, unless the group was
-// only reunited with the history that a backup lacked.
+// A later one gets a miss for every value from before the loss, unless the group is
+// known to have kept all the writes that it acknowledged.
 
 // lost reports whether the token may have seen a write that no longer exists.
 func (s *Replica) lost(req *wire.Request) bool {
@@ -24,11 +24,11 @@ func (s *Replica) lost(req *wire.Request) bool {
 	return s.env.Exceeded(&req.Cut)
 }
 
-// lastLoss returns the time of the shard's latest loss, or zero. Every lost write
-// has an earlier version, and every write that the shard takes now a later one.
+// lastLoss returns the time of the shard's latest loss that hides values, or zero. Lost
+// writes have earlier versions, and those that the shard takes now later ones.
 func (s *Replica) lastLoss() (at stamp.Time) {
 	for r := range regionsIn(s.lossy) {
-		at = max(at, s.origins[r].loss.At)
+		at = max(at, s.origins[r].loss.Hides)
 	}
 	return at
 }
@@ -37,7 +37,7 @@ func (s *Replica) lastLoss() (at stamp.Time) {
 func (s *Replica) mayBeReplaced(record *mvcc.Record, cut *stamp.Vector) bool {
 	for r := range regionsIn(s.lossy) {
 		loss := &s.origins[r].loss
-		if loss.Epoch != wire.Reunited && record.Version.Time < loss.At && cut[r] > loss.Recovered {
+		if record.Version.Time < loss.Hides && cut[r] > loss.Recovered {
 			return true
 		}
 	}
@@ -60,4 +60,20 @@ func (s *Replica) aboveLosses(v stamp.Version) stamp.Version {
 		return stamp.Version{Time: at}
 	}
 	return v
+}
+
+// noteSurvivor remembers that a group which must refound has one whole copy, and that
+// the other two have their disks. The whole one gives up that standing before the end.
+func (s *Replica) noteSurvivor(me *wire.Answer, a, b *answer) {
+	epoch := me.Marks[s.home].Epoch
+	if (me.Complete || a.Complete || b.Complete) && a.Marks[s.home].Epoch == epoch && b.Marks[s.home].Epoch == epoch {
+		s.survived = epoch
+	}
+}
+
+// keptAcknowledged reports whether the group refounds after a loss of power that spared
+// one replica. Each acknowledged write was then on that one, or synced to a disk.
+func (s *Replica) keptAcknowledged(a, b *answer) bool {
+	epoch := s.local().epoch
+	return epoch != 0 && s.survived == epoch && a.Marks[s.home].Epoch == epoch && b.Marks[s.home].Epoch == epoch
 }

@@ -34,6 +34,7 @@ func (s *Replica) considerRefounding(me *wire.Answer, a, b *answer) {
 		s.refounding = refounding{}
 		return
 	}
+	s.noteSurvivor(me, a, b)
 	if s.stuckSince == 0 {
 		s.stuckSince, s.copied, s.hadData = s.env.Mono, 0, !s.blank(me, a, b)
 	}
@@ -195,6 +196,10 @@ func (s *Replica) found(a, b *answer) {
 			recovered = min(recovered, o.loss.Recovered)
 		}
 		loss := wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()}
+		loss.Hides = loss.At
+		if s.keptAcknowledged(a, b) {
+			loss.Hides = o.loss.Hides
+		}
 		s.noteLoss(s.home, s.reunite(loss, closed))
 	}
 	o.epoch, o.logs = epoch, [topology.Replicas]log{}

@@ -76,25 +76,13 @@ func (s *Replica) pollRetired() {
 		if s.ended(r, s.watermark[r]) || s.env.Mono-p.at < pollEvery {
 			continue
 		}
-		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: s.everyOtherReplica()}
+		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: slices.Collect(s.witnesses)}
 		p.mine.Ask, p.mine.Round = true, s.env.Rand.Uint64()
 		p.shown = p.mine.Shown
 		for _, node := range p.awaited {
 			s.send(node, &p.mine)
 		}
 	}
-}
-
-// everyOtherReplica lists the shard's holders in all live regions, but for this node.
-func (s *Replica) everyOtherReplica() (nodes []topology.NodeID) {
-	for r := range stamp.Region(stamp.MaxRegions) {
-		for _, replica := range s.env.Map.Group(r, s.shard) {
-			if node := replica.Holder.Node; node != 0 && node != s.env.Self {
-				nodes = append(nodes, node)
-			}
-		}
-	}
-	return nodes
 }
 
 func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
@@ -135,6 +123,7 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 func (s *Replica) giveUpRest(r stamp.Region) {
 	o, final := &s.origins[r], s.env.Final[r]
 	loss := wire.Loss{At: max(final+MaxLead, o.loss.At+1), Recovered: s.watermark[r], Epoch: o.epoch, Held: o.held()}
+	loss.Hides = loss.At
 	if o.loss.At != 0 {
 		loss.Recovered = min(loss.Recovered, o.loss.Recovered)
 	}

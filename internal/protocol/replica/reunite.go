@@ -37,8 +37,8 @@ func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 			loss.Recovered = min(loss.Recovered, earlier)
 		}
 	}
-	if o.forked && (o.loss.At == 0 || o.loss.Epoch == wire.Reunited) {
-		loss.Epoch = wire.Reunited
+	if o.forked { // both histories are kept
+		loss.Hides = o.loss.Hides
 	}
 	// A region that was not asked may have purged tombstones that these disks lack.
 	gatheredFar := slices.ContainsFunc(s.answers, func(a answer) bool {

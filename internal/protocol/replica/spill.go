@@ -150,15 +150,6 @@ func (s *Replica) findHeld(hash uint64, key []byte, view *mvcc.View) (mvcc.Recor
 	return s.store.Find(hash, key, view)
 }
 
-// allUnsettled returns every entry that has not settled, and so reads all that
-// are spilled into memory.
-func (s *Replica) allUnsettled() (entries []*mvcc.Entry) {
-	for walk := s.walkUnsettled(allOrigins); !walk.Done(); {
-		walk.Step(func(e *mvcc.Entry) { entries = append(entries, e) })
-	}
-	return entries
-}
-
 // unsettledWalk visits the entries that were unsettled when it began: those in the
 // store, and then those on disk. The zero unsettledWalk has ended.
 type unsettledWalk struct {

@@ -27,10 +27,6 @@ const (
 	FirstName
 )
 
-// Reunited is the Epoch of a Loss whose group had whole disks that were old, and
-// was refounded from both of its histories.
-const Reunited = math.MaxUint64
-
 const maxBranches = 32
 
 // Lineage lists the branches of one log, in order. Its methods never change an

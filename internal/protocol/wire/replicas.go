@@ -26,6 +26,26 @@ type Loss struct {
 	// Epoch and Held say what was recovered of the logs before.
 	Epoch uint64
 	Held  Positions
+	// Hides is the At of the latest loss that may have taken acknowledged writes, or
+	// zero. Any of those may have replaced a value from before.
+	Hides stamp.Time
+}
+
+// lossEpoch walks Epoch and Hides. Journal 1 has only the first, which is a time or
+// less, so its top bit is free to say that the second follows.
+func (c *codec) lossEpoch(loss *Loss) {
+	const hides = 1 << 63
+	word := loss.Epoch
+	if loss.Hides != 0 {
+		word |= hides
+	}
+	c.uint(&word)
+	if c.reading {
+		loss.Epoch, loss.Hides = word&^hides, 0
+	}
+	if word&hides != 0 {
+		c.time(&loss.Hides)
+	}
 }
 
 // Marks has a Mark for each region.
@@ -42,7 +62,7 @@ func (c *codec) marks(marks *Marks) {
 			continue
 		}
 		c.time(&m.Loss.Recovered)
-		c.uint(&m.Loss.Epoch)
+		c.lossEpoch(&m.Loss)
 		c.positions(&m.Loss.Held)
 	}
 }
