@@ -167,6 +167,10 @@ func (s *Replica) dropBeyondSeals() {
 			if e.Deps[r] > final || e.From > final {
 				continue
 			}
+			// A restart replays one that has been committed again, and perhaps deleted.
+			if s.purged > final {
+				continue
+			}
 			// It was made in time and stored late. Reads may have shown it, and
 			// no watermark promises that other replicas have it.
 			kept := *e
