@@ -172,7 +172,7 @@ func (t *Trunk) replaceLateLanes(now time.Duration) {
 		switch behind := l.waited(now) - (now - p.answeredAt); {
 		case min(behind, p.answeredAt-p.resumedAt) > giveUpAfter:
 			t.closeLane(l, errSilent)
-		case behind > p.timeout() && !l.suspect:
+		case behind > 2*p.timeout() && !l.suspect:
 			l.distrust()
 			t.takeBack(l)
 			t.report(now)

@@ -11,8 +11,11 @@ import (
 )
 
 const (
-	// firstWindow fits TCP's initial window, of ten packets at an MTU of 1,500.
-	firstWindow = 14_000
+	// TCP counts its window in packets, so flights are counted in whole ones too.
+	// At an MTU of 1,500 each takes packetBytes of a chunk, with room for all headers.
+	packetBytes = 1350
+	// firstWindow is TCP's initial window.
+	firstWindow = 10 * packetBytes
 	twoFlights  = 3 * firstWindow
 	// maxWindow is what Linux lets a connection have in flight by default.
 	maxWindow = 4 << 20
@@ -72,7 +75,7 @@ func (l *lane) room(now, rtt time.Duration) int {
 	if len(l.flights) == 0 && now-l.wroteAt > 2*rtt+minTimeout {
 		l.window = firstWindow // as TCP does after a pause
 	}
-	return l.window - l.inFlight
+	return (l.window - l.inFlight) / packetBytes * packetBytes
 }
 
 // waited returns how long the oldest flight has gone unacknowledged.
@@ -128,7 +131,8 @@ func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
 
 // ping writes a frame that the peer acknowledges at once.
 func (t *Trunk) ping(l *lane, now time.Duration) {
-	l.flights = append(l.flights, flight{sentAt: now})
+	l.flights = append(l.flights, flight{bytes: packetBytes, sentAt: now})
+	l.inFlight += packetBytes
 	t.write(l, ping, nil, now)
 }
 

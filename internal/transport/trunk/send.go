@@ -7,9 +7,7 @@ import (
 )
 
 const (
-	// maxChunkBytes is half of a first window, and minChunkBytes the least room
-	// that is worth cutting a chunk for.
-	maxChunkBytes, minChunkBytes = firstWindow / 2, 1000
+	maxChunkBytes = firstWindow / 2
 	// duplicateAfter lets the caller hand over all of a backlog before lanes are
 	// spent on second copies.
 	duplicateAfter = 30 * time.Millisecond
@@ -54,7 +52,7 @@ func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full boo
 	if size == 0 || o.sent-o.consumed >= credit {
 		return nil, false
 	}
-	if room < min(size, minChunkBytes) {
+	if room <= 0 {
 		return nil, true
 	}
 	size = min(size, room)
@@ -135,8 +133,9 @@ func (t *Trunk) fill(l *lane, now time.Duration) (full bool) {
 
 func (t *Trunk) launch(l *lane, c *chunk, now time.Duration) {
 	c.lane = l
-	l.flights = append(l.flights, flight{c, len(c.data), now})
-	l.inFlight += len(c.data)
+	bytes := (len(c.data) + packetBytes - 1) / packetBytes * packetBytes
+	l.flights = append(l.flights, flight{c, bytes, now})
+	l.inFlight += bytes
 	t.write(l, c.seq, c.data, now)
 }
 
@@ -166,22 +165,33 @@ func (t *Trunk) duplicate(now time.Duration) {
 	if t.session.out.released > 0 {
 		return
 	}
-	spare := len(t.lanes) - 1
-	for i := 0; i < spare; i++ {
-		l := t.lanes[i]
+	for grew := true; grew; {
+		grew = t.writeAhead(now)
+	}
+	next := len(t.lanes) / 2
+	for _, l := range t.lanes {
 		for _, f := range l.flights {
 			if !t.pending(l, f) || f.chunk.repeated || now-f.sentAt < duplicateAfter {
 				continue
 			}
-			for spare > i && t.lanes[spare].room(now, t.path.rtt) < f.bytes {
-				t.lanes[spare].fullAt = now
-				spare--
-			}
-			if spare == i {
+			i := t.withRoom(next, l, f.bytes, now)
+			if i < 0 {
 				return
 			}
-			f.chunk.repeated = true
-			t.launch(t.lanes[spare], f.chunk, now)
+			f.chunk.repeated, next = true, i+1
+			t.launch(t.lanes[i], f.chunk, now)
 		}
 	}
+}
+
+// withRoom returns the index of the first lane from start on, but for one, that
+// has room for so many bytes, or -1.
+func (t *Trunk) withRoom(start int, but *lane, bytes int, now time.Duration) int {
+	for n := range t.lanes {
+		i := (start + n) % len(t.lanes)
+		if l := t.lanes[i]; l != but && l.room(now, t.path.rtt) >= bytes {
+			return i
+		}
+	}
+	return -1
 }

@@ -329,7 +329,7 @@ func TestMalformedFramesEndTheLane(t *testing.T) {
 }
 
 func TestLanesFollowTheRoundTrip(t *testing.T) {
-	for rtt, want := range map[int]int{0: 8, 70: 8, 100: 9, 150: 24, 170: 47, 225: 104, 2000: 104} {
+	for rtt, want := range map[int]int{0: 8, 70: 8, 100: 9, 150: 25, 170: 49, 225: 104, 2000: 104} {
 		if got := lanesFor(time.Duration(rtt) * time.Millisecond); got != want {
 			t.Errorf("%d ms got %d lanes, want %d", rtt, got, want)
 		}
