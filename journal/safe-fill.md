@@ -12,15 +12,52 @@ A reader misses, loads the row, and fills the cache. Meanwhile a writer updates 
 
 3 leaves one hole. A write that the miss did not see can be lower than the tombstone that it did see, because its ID was old or its clock behind. It loses to the tombstone, and the fill beats the tombstone.
 
-So the fill also carries the vector that its miss reflected. A seat that holds both a fill and a lower write outside that vector withdraws the fill, by committing a delete with the very next version. Turning a fill into a miss is always allowed in a cache, so the test may err towards withdrawing, and seats need not agree on it: the delete replicates like any write.
+Call that write the fill's *rival*. The first release inferred rivals from times, and withdrew their fills; [that account](#the-first-rule-times-and-withdrawals) is below. It was wrong in both directions.
 
-## Details that were nearly missed
+| story, on real processes | first rule | now |
+| --- | --- | --- |
+| a rival made 500 ms before the delete, across a cut | the fill won, after a copy for good | 0 of 20 keys showed the fill: by logs, by a copy, and with a one-way cut |
+| `SET`, `DEL`, miss, and a fill 200 ms later with no rival | dropped | 0 of 20 dropped |
+| 160,000 unsettled fills of one key | 74 s to converge | 2.2 µs to add and read each, in the store alone |
+| memory for late writes | 244 MiB that no limit counted | 3 bytes a key, in the table |
+
+## The rule: a version vector for each key
+
+A write's *dot* is the log that took it and its stamp there. Each record keeps the highest dot of each log among its key's writes. A miss carries the dots that its replica held. A fill is shown only if no write in view has a dot beyond those. Stamps rise within a log, so a write at or below a seen dot was logged before the miss, whatever the clocks say.
+
+Histories join commutatively, and the verdict is a function of the writes in view. So replicas agree with no message. Withdrawals, the two generations of losers, the 20 and 300 ms, and the special cases in replay and copies all went.
+
+| option | verdict |
+| --- | --- |
+| Remember every write's stamp for a minute, beside the table | Exact, but memory follows the write rate: 360 MB at 300,000 a second. By arithmetic. |
+| One stamp and a mask of regions in each record | A key written in one region and deleted in another drops its next fill, which is the common case. |
+| Each region's highest `Safe`, against the miss's watermarks | **Built first, and wrong.** It passed 20,000 random orders in the store, and diverged at simulator seed 1941. Replicas do not agree on an entry's `Safe`: the third stores it later, and an acknowledgement after a restart is later still. One replica saw a rival where the others saw none. |
+| The same with `From`, which they do agree on | A write that was stored late has a `From` below a watermark that did not include it. |
+| `From` for each log, against the dots that the miss held | Chosen. The ticket needs no watermark, and a typical one has one or two dots. |
+
+What the rule needed besides:
+
+- **The write that the miss found is known by its version.** A retry gives it a second dot, which must not spoil the fill. So a history keeps the highest write's dots apart from the beaten ones'.
+- **A repeat keeps its original dots.** Salvage and stand-ins commit a version again. Seed 50186621 of the first release dropped a fill because salvage gave an old value a new stamp; that cannot happen now.
+- **A compacted backlog keeps each log's last beaten write** of a key. So a hot key costs two values where it cost one.
+- **Dots are forgotten past the purge line.** A fill carries a floor, below which writes count as seen, and its coordinator drops it if the floor is below anything that may have been purged. Reasoning about this found a hole in the first rule: a miss made late in a cut of over a minute could be filled after healing, when its rival's tombstone had just been purged.
+- **A later miss takes a higher version**, by 16 ms steps. Otherwise a spoilt fill could hide a later, sound one, and a read of a key with many fills had to look through them all.
+
+A fill is still dropped with no true rival if a retry of an *earlier, beaten* write arrives after the miss. Nothing distinguishes that from a rival without a list of versions.
+
+The simulator's oracle had let a fill beat any write issued before its miss, and so could not see the fault. It now knows which writes cannot have reached the miss's region.
+
+## The first rule: times and withdrawals
+
+The fill carried the vector that its miss reflected. A replica that held both a fill and a lower write outside that vector committed a delete with the very next version.
+
+### Details that were nearly missed
 
 - Two fills of one miss would have equal versions and different values, and replicas would keep different ones. The version's low bits come from a hash of the value and deadline.
 - A fill's version is old, so the age limit on writes applies to the time of its miss.
 - A tombstone is kept from when it was made, not from its version's time. Otherwise a delete with a 59 s old ID could be purged while a fill that it should beat was still valid.
 
-## Fills that were dropped with no rival
+### Fills that were dropped with no rival
 
 About 4 simulated schedules in a million ended with a fill withdrawn that nothing had raced. Printing which test had spoilt it showed two causes.
 
@@ -34,11 +71,11 @@ About 4 simulated schedules in a million ended with a fill withdrawn that nothin
 
 **A copy from another region gave an old value a new stamp.** A settled record has none, and took the source's horizon, which a miss had not reached. Our first guess was that tickets claim too little, since they stop at the view and not at the watermark. Raising them did not help: the copy's entries arrive before its watermark. The entry now gets the lowest stamp that is sure to cover the true one.
 
-## Fills that are still dropped with no rival
+### Fills that are still dropped with no rival
 
 A settled version keeps no stamp and no history, so a seat cannot always tell a write that the miss saw from one that it did not. It then withdraws the fill. The next miss gets a new ticket.
 
-### A value that was deleted at once
+#### A value that was deleted at once
 
 A seat takes a settled value to have been stamped up to 20 ms after its version's time, in any region. If the delete came within 20 ms, that bound is remembered. If it came within 320 ms, the bound counts while the fill is there and the delete has not settled. A miss hears from each region a one-way delay late, and from one that is cut off not at all. So that region finds its own time in the bound, and withdraws the fill.
 
@@ -58,13 +95,13 @@ We had thought that the miss too must come within 20 ms. With three regions, the
 | Keep the exact stamps of all that settles while the key has other entries | It would spare most of these fills. But a compacted backlog and a copy leave out replaced writes, and only the bound covers those. Not built. |
 | Compare the bound with the time of the miss | It lets a rival through when its region's clock is behind. |
 
-### An earlier write that comes again
+#### An earlier write that comes again
 
 Seed 50186621 (at 27bc820): after a disaster, a seat of the other region salvaged a value that every replica had. That gave it a new stamp, 10 ms before the delete's, which the miss had not reached. A salvaged write may as well be one that the miss's region never had, and once the delete has settled nothing tells the two apart. A late retry of an earlier write is the same case. The simulator still reports this one as `fill lost`.
 
 By reading, a copy between seats does it too, if it brings an older version of a key whose fill has settled, or word of a late delete, which travels without its version.
 
-## Fills that a restart withdrew
+### Fills that a restart withdrew
 
 A replay [settles early](restarts.md), under a horizon from later in the journal. We had taken that to change no answer. A reading found two ways in which it withdrew a fill that had no rival, and each has a story of 40 timings.
 

@@ -10,10 +10,10 @@ import (
 // Shares of the memory limit, in percent.
 const (
 	// tombstoneShare is what tombstones take before they move to disk.
-	tombstoneShare = 3
+	tombstoneShare = 1
 	// evictShare is the use from which values are evicted. A burst of writes counts
 	// towards it with at most burstShare, or it would evict values for nothing.
-	evictShare, burstShare = 90, 15
+	evictShare, burstShare = 97, 25
 )
 
 // minAbsentBytes is the least allowance for deletes of absent keys; see allowDeletes.
@@ -34,7 +34,10 @@ func (n *Node) reclaim() (more bool) {
 	}
 	// A disk that takes no more tombstones soon stops the journal, and so the node.
 	out := n.env.Reclaimer.Reclaim(stores, goal)
-	n.env.Counters.Evictions += uint64(out.Evicted)
+	if out.Evicted > 0 {
+		n.env.Counters.Evictions += uint64(out.Evicted)
+		n.measureMemory()
+	}
 	return out.More && out.Err == nil
 }
 

@@ -34,7 +34,7 @@ type candidate struct {
 const (
 	// One in victimShare of a sample is evicted, and a sample is about as large as
 	// that calls for.
-	victimShare          = 4
+	victimShare          = 6
 	minSample, maxSample = 128, 4096
 
 	// A rank's index has room for a sample of keys whose hashes are crowded.

@@ -16,18 +16,20 @@ type frequency struct {
 const (
 	lineWords = 8
 	maxCount  = 15
-	// keysPerLine leaves each key about eight counters.
-	keysPerLine = 16
-	// readsPerLine makes counts halve after about twenty reads for each key.
-	readsPerLine = 20 * keysPerLine
+	// A line serves keysPerLine keys, or bytesPerLine of smaller ones: the memory
+	// is then worth more as values.
+	keysPerLine, bytesPerLine = 8, 3 << 10
+	// readsPerLine makes counts halve after about fifty reads for each key.
+	readsPerLine = 50 * keysPerLine
 )
 
-// fit grows the sketch for so many keys. Both halves of a line inherit its counts.
-func (f *frequency) fit(keys int) {
+// fit grows the sketch for so many keys and bytes. Both halves of a line inherit
+// its counts.
+func (f *frequency) fit(keys int, bytes int64) {
 	if f.lines == nil {
 		f.lines = make([][lineWords]uint64, 64)
 	}
-	for keys > keysPerLine*len(f.lines) {
+	for keys > keysPerLine*len(f.lines) && bytes > bytesPerLine*int64(len(f.lines)) {
 		f.lines = append(f.lines[:len(f.lines):len(f.lines)], f.lines...)
 	}
 }

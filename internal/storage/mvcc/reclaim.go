@@ -18,7 +18,7 @@ func NewReclaimer(space *scratch.Space, evicts bool) *Reclaimer {
 	r := &Reclaimer{space: space}
 	if evicts {
 		r.evictor = new(evictor)
-		r.evictor.frequency.fit(0)
+		r.evictor.frequency.fit(0, 0)
 	}
 	return r
 }
@@ -63,8 +63,8 @@ const reclaimBudget = 8192
 func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 	out.More = !r.inTurn(stores, func(s *Store, budget int) int { return s.purge(s.expire(budget, &r.buffer), &r.buffer) })
 	keys, dead := sizesOf(stores)
-	if r.evictor != nil {
-		r.evictor.frequency.fit(keys)
+	if r.evictor != nil && keys > 0 {
+		r.evictor.frequency.fit(keys, stores[0].settled.Arena().Bytes())
 		// Values are evicted only once all that has expired is gone.
 		if excess := goal.Excess - max(dead-goal.TombstoneBytes, 0); excess > 0 && !out.More {
 			out.Evicted = r.evictor.evict(stores, keys, excess, reclaimBudget)

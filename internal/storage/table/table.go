@@ -32,6 +32,9 @@ type Table struct {
 // New returns an empty Table.
 func New(arena *slab.Arena) *Table { return &Table{arena: arena} }
 
+// Arena returns the arena that holds the table.
+func (t *Table) Arena() *slab.Arena { return t.arena }
+
 // Len returns the number of keys.
 func (t *Table) Len() int { return t.keys }
 
