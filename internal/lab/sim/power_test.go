@@ -45,10 +45,14 @@ func TestAWriteOnTwoReplicasOutlastsTheirLossOfPower(t *testing.T) {
 				}
 				w.awaitReady()
 				w.runFor(second)
+				// One session, since only its later reads are past the refounding.
+				s := newSession()
 				for _, m := range w.machines {
-					if read := w.get(m, 0, newSession()); read.op.Err != nil || read.got[0] != c.write.number {
+					read := w.get(m, 0, s)
+					if read.op.Err != nil || read.got[0] != c.write.number {
 						w.failf("lost: %v got %v, %v", read, read.got, read.op.Err)
 					}
+					s = read.session
 				}
 			})
 		})
@@ -58,6 +62,15 @@ func TestAWriteOnTwoReplicasOutlastsTheirLossOfPower(t *testing.T) {
 func TestAHealthyGroupWaitsForNoDisk(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		w.runFor(second)
+		thaw := w.now + second
+		for _, m := range w.machines {
+			m.disk.slowTill, m.disk.slowSync = thaw, second
+			w.set(m, 0, newSession()) // a log's first write changes its replica's standing
+		}
+		if w.now >= thaw {
+			w.failf("a write waited for a disk")
+		}
+		w.runFor(2 * second)
 		before := w.result.Counts["syncs"]
 		for range 20 {
 			w.set(pick(w.dice, w.machines...), 0, newSession())

@@ -94,17 +94,25 @@ func (s *Replica) awaitSync() syncNumber {
 	return n
 }
 
-// guard keeps back, with Syncs.Always, the promise that was just journalled.
+// guard asks for the sync that a record just journalled needs, and with Syncs.Always
+// keeps back its promise until then.
 func (s *Replica) guard(m wire.Message) {
-	if !s.env.Syncs.Always || !s.started {
+	if !s.started {
 		return
 	}
+	syncs := &s.env.Syncs
 	switch m.(type) {
 	case *wire.State: // its data is vouched for by the Meta that ends the copy
 	case *wire.Logged:
-		s.awaitSync()
+		if syncs.Always {
+			s.awaitSync()
+		}
 	default:
-		s.env.Syncs.barrier = s.awaitSync()
+		// Even if nothing waits, a disk that lacks its epoch would pass for a lost one.
+		syncs.want(syncs.next())
+		if syncs.Always {
+			syncs.barrier = s.awaitSync()
+		}
 	}
 }
 
