@@ -25,15 +25,9 @@ func (c *conn) wpView(args [][]byte) error {
 	return c.wpRead(tokenView, args[1:last], args[last])
 }
 
-func (c *conn) wpLoad(args [][]byte) error {
-	r := newRequest(tokenTicket)
-	r.Load = true
-	return c.start(r, node.Get, args[1:2], args[2])
-}
-
 func (c *conn) wpSet(args [][]byte) error {
 	r := newRequest(tokenOnly)
-	if err := c.parseOptions(r, args[0], args[4:], takesTTL|takesID); err != nil {
+	if err := c.parseOptions(r, args[0], args[4:], takesTTL|takesID|takesRevision); err != nil {
 		return err
 	}
 	r.Value = r.keep(args[2])
@@ -42,22 +36,10 @@ func (c *conn) wpSet(args [][]byte) error {
 
 func (c *conn) wpDel(args [][]byte) error {
 	r := newRequest(tokenOnly)
-	if err := c.parseOptions(r, args[0], args[3:], takesID); err != nil {
+	if err := c.parseOptions(r, args[0], args[3:], takesID|takesRevision); err != nil {
 		return err
 	}
 	return c.start(r, node.Del, args[1:2], args[2])
-}
-
-func (c *conn) wpFill(args [][]byte) (err error) {
-	r := newRequest(tokenOnly)
-	if err = c.parseOptions(r, args[0], args[5:], takesTTL); err != nil {
-		return err
-	}
-	if r.Ticket, err = parseTicket(args[4], c.host.Map().Cluster, args[1]); err != nil {
-		return err
-	}
-	r.Value = r.keep(args[2])
-	return c.start(r, node.Fill, args[1:2], args[3])
 }
 
 func (c *conn) wpMerge(args [][]byte) error {
@@ -99,6 +81,7 @@ type options uint8
 const (
 	takesTTL options = 1 << iota
 	takesID
+	takesRevision
 )
 
 var errNoID = errors.New("ERR a write needs ID <unix microseconds>-<16 random hex digits>, so that sending it twice is safe; at a prompt, use ID *")
@@ -113,14 +96,21 @@ func (c *conn) parseOptions(r *request, command []byte, args [][]byte, takes opt
 		case len(args) > 1 && is(args[0], "ID") && takes&takesID != 0:
 			takes &^= takesID
 			r.ID, err = c.parseID(args[1])
+		case len(args) > 1 && is(args[0], "REV") && takes&takesRevision != 0:
+			takes &^= takesRevision
+			r.Revision, err = parseRevision(args[1])
 		default:
-			return fmt.Errorf("%w: option %s is unknown, is repeated or lacks its value", errSyntax, quote(args[0]))
+			return badOption(args[0])
 		}
 	}
 	if err == nil && takes&takesID != 0 {
 		return errNoID
 	}
 	return err
+}
+
+func badOption(name []byte) error {
+	return fmt.Errorf("%w: option %s is unknown, is repeated or lacks its value", errSyntax, quote(name))
 }
 
 func (c *conn) parseID(text []byte) (stamp.Version, error) {

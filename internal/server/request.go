@@ -23,7 +23,7 @@ const (
 	tokenOnly                // the new token
 	tokenValues              // the new token, then each value
 	tokenView                // the new token, a token for how far the values hold, then each value
-	tokenTicket              // the new token, the value, and a ticket if that is missing
+	tokenTicket              // the new token, the value, and a ticket if that is the caller's to load
 )
 
 // maxKeptBytes is the most that a pooled request keeps in buffers. It leaves
@@ -141,7 +141,7 @@ func appendTail(dst []byte, r *request) []byte {
 	switch {
 	case r.shape != tokenTicket:
 		return dst
-	case r.Results[0].Found:
+	case r.Results[0].Found || r.Results[0].Ticket.Miss == nil:
 		return r.version.AppendNull(dst)
 	}
 	return resp.AppendBulk(dst, appendTicket(nil, &r.Results[0].Ticket, r.Token.Cluster, r.Keys[0]))

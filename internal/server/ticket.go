@@ -1,25 +1,31 @@
 package server
 
 import (
+	"bytes"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // A ticket's text is URL-safe base64 of a format byte, the version's random
-// part, its times as varints, and a CRC-32. That also covers the cluster and the
-// key, so a ticket is good only for the miss that it came from.
+// part, its times and its revision as varints, and a CRC-32. That also covers the
+// cluster and the key, so a ticket is good only for the miss that it came from.
+//
+// In its place, a fill may have "@" and the time at which its row was current.
 const (
 	ticketFormat = 2
 	ticketHeader = 9
 )
 
 var errTicket = errors.New("ERR the ticket is damaged, or is for another key or cluster; pass the one that WP.LOAD gave for this key")
+
+var errRowTime = errors.New("ERR in place of a ticket, @ must be followed by a time in unix microseconds")
 
 func ticketSum(body []byte, cluster uint32, key []byte) uint32 {
 	return crc32.Update(crc32.Update(cluster, crc32.IEEETable, key), crc32.IEEETable, body)
@@ -34,10 +40,22 @@ func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte
 	for _, at := range times {
 		b = binary.AppendUvarint(b, uint64(at))
 	}
+	b = binary.AppendUvarint(b, uint64(t.Miss.Revision))
 	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, ticketSum(b, cluster, key)))
 }
 
+func parseRowTime(digits []byte) (node.Ticket, error) {
+	micros, ok := resp.ParseInt(digits)
+	if !ok || micros <= 0 || stamp.Time(micros) >= stamp.Never {
+		return node.Ticket{}, errRowTime
+	}
+	return node.Ticket{At: stamp.Time(micros)}, nil
+}
+
 func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err error) {
+	if digits, dated := bytes.CutPrefix(text, []byte{'@'}); dated {
+		return parseRowTime(digits)
+	}
 	b, err := base64.RawURLEncoding.Strict().AppendDecode(nil, text)
 	end := len(b) - crc32.Size
 	if err != nil || end < ticketHeader || b[0] != ticketFormat || binary.LittleEndian.Uint32(b[end:]) != ticketSum(b[:end], cluster, key) {
@@ -52,10 +70,11 @@ func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err er
 		}
 		times[i], b = stamp.Time(v), b[n:]
 	}
-	if len(b) > 0 {
+	revision, n := binary.Uvarint(b)
+	if n <= 0 || n != len(b) {
 		return t, errTicket
 	}
-	t.At, t.Miss = times[0], &mvcc.Miss{Version: stamp.Version{Time: times[1], Rand: random}, Through: times[2]}
+	t.At, t.Miss = times[0], &mvcc.Miss{Version: stamp.Version{Time: times[1], Rand: random}, Through: times[2], Revision: mvcc.Revision(revision)}
 	for log, at := range times[3:] {
 		t.Miss.Seen.Raise(stamp.Log(log), at)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
@@ -81,6 +82,9 @@ func (c *call) String() string {
 	if c.op.TTL != 0 {
 		text += fmt.Sprintf(" ttl %v", c.op.TTL.Duration())
 	}
+	if c.op.Revision != 0 {
+		text += fmt.Sprintf(" rev %d", c.op.Revision)
+	}
 	if c.op.ID.Time != 0 {
 		text += fmt.Sprintf(" id %d", c.op.ID.Time-epoch)
 	}
@@ -134,7 +138,9 @@ func (w *world) submit(c *call) {
 	c.start, m.calls = w.now, append(m.calls, c)
 	w.pending++
 	if !w.localRead(c) {
-		c.op.Load = len(c.keys) == 1 && (c.final || w.keys[c.keys[0]].fills)
+		if len(c.keys) == 1 && (c.final || w.keys[c.keys[0]].fills) {
+			c.op.Load = new(wire.LoadOptions)
+		}
 		m.node.Submit(&c.op)
 	}
 	m.leave()
@@ -216,6 +222,8 @@ func (w *world) acknowledge(c *call) {
 		wr.ackedAt, wr.Latest = min(wr.ackedAt, w.now), min(wr.Latest, w.moment().Clock)
 		w.acked[c.m.region].Add(wr.number)
 		w.history.Follow(&c.session.past, wr.number)
+	} else {
+		w.judgeFill(c)
 	}
 }
 

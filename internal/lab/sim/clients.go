@@ -25,6 +25,7 @@ type client struct {
 
 func (w *world) startClients() {
 	w.clientsFrom, w.firstOffset = w.now, w.offset
+	w.history.ForgetsRevisions = w.tuning.Grace < node.DefaultTuning().Grace
 	for range w.clients {
 		c := &client{w: w, session: newSession(), at: pick(w.dice, w.machines...)}
 		w.users = append(w.users, c)
@@ -169,6 +170,9 @@ func (c *client) afterRead(read *call) {
 
 func (c *client) update() {
 	w, key := c.w, c.someKey()
+	if c.warm(key) {
+		return
+	}
 	op := node.Op{Kind: node.Set, Plain: w.percent(w.plain)}
 	if w.keys[key].deletes && w.percent(40) {
 		op.Kind = node.Del
@@ -213,6 +217,7 @@ func (c *client) write(op node.Op, key int, missed *oracle.Moment) {
 			op.ID.Time += pick(w.dice, -w.spread(ms, 300*ms), w.spread(ms, 300*ms))
 		}
 	}
+	op.Revision = w.someRevision(key)
 	first := w.issue(op, key, c.at, c.session, missed)
 	tries := 0
 	var try func()
@@ -267,6 +272,7 @@ func (c *client) afterWrite(done *call) {
 func (w *world) issue(op node.Op, key int, at *machine, s session, missed *oracle.Moment) *call {
 	wr := &write{visited: s.visited, ackedAt: stamp.Never}
 	wr.Write = oracle.Write{Key: key, Delete: op.Kind == node.Del, TTL: op.TTL, Fill: missed, Past: s.past, Latest: stamp.Never}
+	wr.Revision = uint64(op.Revision)
 	wr.Past.Regions |= 1 << at.region
 	if op.ID.Time != 0 && missed == nil {
 		w.highest = max(w.highest, op.ID.Time)

@@ -195,6 +195,8 @@ func (w *world) judgeRefusal(c *call) {
 		}
 	case errors.Is(err, node.ErrBadID) && (w.lapsed(c) || w.expiredOnArrival(c)):
 		w.count("refused: BADID")
+	case w.rightlyStale(c):
+		w.count("refused: STALE")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
 	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:

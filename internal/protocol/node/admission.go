@@ -68,7 +68,7 @@ func (n *Node) admitWrite(op *Op) error {
 	// The write's stamp will lie above the past, and later writes' above that.
 	stamped, version := past.Max(), t.Now
 	if op.Kind == Fill {
-		stamped, version = t.Now, max(t.Now, op.Ticket.Miss.Version.Time)
+		stamped, version = t.Now, max(t.Now, op.Ticket.latest())
 	}
 	if stamped > n.env.Present() || version > n.env.Now+idLead {
 		// Admit and checkTicket bound the wait for the clock.

@@ -107,7 +107,7 @@ func (n *Node) begin(op *Op) {
 		}
 	}
 	op.started = true
-	if op.reads() || op.Plain && op.Kind == Del {
+	if op.reads() || op.Plain && op.Kind == Del || op.probes() {
 		n.requestFor(t, op.Keys, &op.request)
 	} else {
 		n.requestFor(t, nil, &op.request)
@@ -123,8 +123,10 @@ func (n *Node) begin(op *Op) {
 	case op.Kind == Count:
 		op.Cursor = 0
 		n.startRound(op, wire.Count)
+	case op.probes():
+		n.startProbe(op)
 	case op.Kind == Fill:
-		n.startFill(op)
+		n.startFill(op, &op.Ticket)
 	case op.Kind == Outbid || op.Plain && op.Kind == Set:
 		op.request.Cut = stamp.Vector{}
 		n.startRound(op, wire.Peek)

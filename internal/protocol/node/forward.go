@@ -108,6 +108,9 @@ func (n *Node) proceed() {
 func (n *Node) dispatch(op *Op, i int) {
 	p := &op.parts[i]
 	to, place := n.choose(p.shard, p.tried)
+	if op.request.Leases() {
+		to, place = n.chooseLessor(op.Keys[0], p)
+	}
 	if to == nil {
 		return
 	}

@@ -46,6 +46,9 @@ func (n *Node) overdue(op *Op, p *part) bool {
 		return n.mayAskAgain(p)
 	}
 	age := n.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime()
+	if op.request.Leases() && age < rescueAfter { // another replica would grant a second lease
+		return false
+	}
 	if age < n.patience(p.to) || !n.hasUntried(p) || !n.worthACopy(op, p, age) {
 		return false
 	}

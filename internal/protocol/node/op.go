@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/token"
@@ -51,14 +52,16 @@ type Op struct {
 	// write beats, every write acknowledged in the region before it began. A
 	// plain write also reports in Results what it replaced.
 	Plain bool
-	// Load asks a Get of one key for a Ticket if it misses.
-	Load  bool
+	// Load, unless nil, asks a Get of one key for a Ticket if it misses.
+	Load  *wire.LoadOptions
 	Keys  [][]byte
 	Value []byte
 	// TTL is how long a written value lives; zero is for ever.
 	TTL stamp.Time
 	// ID identifies a write across retries. Zero lets this node choose.
 	ID stamp.Version
+	// Revision, unless zero, is that of the row which a write or a fill is about.
+	Revision mvcc.Revision
 	// Ticket comes from the Result of the miss that a Fill answers.
 	Ticket Ticket
 	// Token is the session's token, and after success its new token.
@@ -105,14 +108,6 @@ type Result struct {
 	Ticket Ticket
 }
 
-// Ticket records what a miss saw.
-type Ticket struct {
-	// Miss is nil unless the read found no value.
-	Miss *mvcc.Miss
-	// At is when the miss happened.
-	At stamp.Time
-}
-
 // Until returns, after a View, the greatest token that its results would also
 // have been right for.
 func (op *Op) Until() token.Token {
@@ -157,6 +152,8 @@ var (
 	ErrLost = errors.New("LOST")
 	// ErrOOM means that a replica is near its memory limit. Nothing was written.
 	ErrOOM = errors.New("OOM")
+	// ErrStale means that a fill's row is older than one that the cache knows of.
+	ErrStale = errors.New("STALE")
 	// ErrTooLarge means that a read's values are over keyspace.MaxReadBytes.
 	ErrTooLarge = fmt.Errorf("ERR the values add up to over the limit of %d bytes for one read; ask for fewer keys", keyspace.MaxReadBytes)
 )

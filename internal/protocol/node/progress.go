@@ -138,6 +138,8 @@ func (n *Node) endRound(op *Op) {
 			t.Wrote(op.wrote)
 		}
 		n.finish(op, nil)
+	case op.Kind == Fill:
+		n.endProbe(op)
 	case req.Verb != wire.Peek:
 		for i := range op.Results {
 			op.Withheld += op.Results[i].Withheld

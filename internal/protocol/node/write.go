@@ -3,13 +3,12 @@ package node
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// How the entry server fixes the version of a write or a fill.
+// How the entry server fixes the version of a write.
 
 // startWrite fixes the version, above floor, before any copy of the write is sent.
 func (n *Node) startWrite(op *Op, floor stamp.Time) {
@@ -36,34 +35,11 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, n.badID("ID is so old that the write has already expired"))
 		return
 	}
+	mvcc.SetRevision(&record, op.Revision)
 	op.request.Record, op.request.Cut = record, op.Token.Past()
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
 	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
 	n.startRound(op, wire.Write)
-}
-
-func (n *Node) startFill(op *Op) {
-	ticket := &op.Ticket
-	var expires stamp.Time
-	if op.TTL != 0 {
-		expires = ticket.At + op.TTL
-	}
-	// Replicas forget dots from before Grace ago. The rest is for the way to one.
-	miss, grace := *ticket.Miss, n.env.Tuning.Grace
-	miss.Floor = min(miss.Through, n.env.Now-grace+grace/16)
-	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires)
-	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
-	// A fill's version is low, so it is its stamp that must lift readers above
-	// every version in its past.
-	op.request.Cut.Raise(n.home, op.Token.Now)
-	n.startRound(op, wire.Write)
-}
-
-func (n *Node) checkTicket(ticket *Ticket) error {
-	if latest := max(ticket.Miss.Version.Time, ticket.Miss.Seen.Max(), ticket.Miss.Through); latest > n.env.Now+replica.MaxLead {
-		return n.checkAge("ticket", latest)
-	}
-	return n.checkAge("ticket", ticket.At)
 }
 
 func (n *Node) checkAge(what string, at stamp.Time) error {

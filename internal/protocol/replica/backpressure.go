@@ -137,6 +137,7 @@ func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
 	}
 	w := s.newWaiter(from, req)
 	w.req.Record.Value = bytes.Clone(req.Record.Value)
+	w.req.Record.History = bytes.Clone(req.Record.History)
 	s.heldWrites = append(s.heldWrites, w)
 	s.env.Counters.Paced++
 	s.refuse(from, req.ID, wire.Held)

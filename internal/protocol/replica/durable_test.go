@@ -110,7 +110,7 @@ func TestReplayTakesNoWriteThatAMissSawForARival(t *testing.T) {
 		fill := &mvcc.Entry{From: at, Safe: at, Origin: 2, Seq: 1, Deps: stamp.Vector{1: at}}
 		miss := mvcc.Miss{Version: stamp.Version{Time: at - ms}}
 		miss.Seen.Raise(stamp.LogOf(1, write.Log), seen.From)
-		fill.Record = mvcc.NewFill(miss, at, nil, 0)
+		fill.Record = mvcc.NewFill(miss, at, nil, 0, 0)
 		fill.Own(seen.Key, nil)
 		seen.Origin = 1
 		if foresee {

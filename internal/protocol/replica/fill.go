@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -14,13 +16,38 @@ import (
 // replaced for rivals.
 func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) (ready bool) {
 	ready = s.showKeys(req, view, now, reply)
-	if !ready || !req.Load || len(reply.Values) != 1 || reply.Values[0].Found {
+	if !ready || req.Load == nil || len(reply.Values) != 1 {
 		return ready
 	}
-	if !s.covers(s.needs(&reply.Past)) {
+	load, value, key := req.Load, &reply.Values[0], req.Keys[0]
+	hash := keyspace.Hash(key)
+	if value.Found && len(load.Prefix) > 0 {
+		if record, _ := s.store.Find(hash, key, view); !bytes.HasPrefix(record.Value, load.Prefix) {
+			*value = wire.Value{}
+		}
+	}
+	switch {
+	case load.Release:
+		s.leases.release(hash, load.Loader, s.env.Mono)
+		return true
+	case load.Probe:
+		*value = wire.Value{Found: value.Found}
+	case value.Found:
+		return true
+	}
+	if !value.Found && !s.covers(s.needs(&reply.Past)) {
 		return false
 	}
-	miss := s.store.Missed(keyspace.Hash(req.Keys[0]), req.Keys[0], view)
+	miss := s.store.Missed(hash, key, view)
+	if load.Loader == 0 || s.leases.acquire(hash, load.Loader, miss.Version, s.env.Mono) {
+		s.dateMiss(&miss, view)
+		reply.Miss = &miss
+	}
+	return true
+}
+
+// dateMiss gives a miss the times that the store does not know.
+func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
 	if miss.Version == (stamp.Version{}) {
 		miss.Version.Time = s.purgeLine()
 	}
@@ -31,14 +58,13 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 			miss.Through = min(miss.Through, view.At[r], s.watermark[r])
 		}
 	}
-	reply.Miss = &miss
-	return true
 }
 
 // fillHasLost reports whether a fill need not be logged. Either a write beats it, or
 // its miss had seen so little that some replica may have purged a rival's tombstone.
+// A beaten fill is still logged for its revision, which its session now knows of.
 func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
 	top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
-	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
+	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0 && mvcc.RevisionOf(fill) == 0
 	return beaten || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
 }

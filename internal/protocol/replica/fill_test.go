@@ -58,7 +58,7 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 			s, _ := activeReplica()
 			miss := mvcc.Miss{Version: deleted}
 			miss.Seen.Raise(stamp.LogOf(1, 0), c.seen)
-			fill := entry(0, start, mvcc.NewFill(miss, start, nil, 0))
+			fill := entry(0, start, mvcc.NewFill(miss, start, nil, 0, 0))
 			if c.early {
 				s.admit(fill)
 			}

@@ -17,6 +17,7 @@ type reads struct {
 	// needed is the most that a waiting read needs of each region.
 	needed   stamp.Vector
 	standIns map[string][]*mvcc.Entry
+	leases   leases
 	backPressure
 }
 
@@ -95,8 +96,9 @@ func (s *Replica) retryReads() {
 	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
 }
 
-// expireReads drops reads that their entry servers have given up on.
+// expireReads drops reads that their entry servers have given up on, and lapsed leases.
 func (s *Replica) expireReads() {
+	s.leases.expire(s.env.Mono)
 	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
 	if len(s.waiters) == 0 {
 		s.needed = stamp.Vector{}

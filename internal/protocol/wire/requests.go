@@ -51,8 +51,8 @@ type Request struct {
 	Own Own
 	// Record is what a Write writes. For a fill, Now is the time of its miss.
 	Record mvcc.Record
-	// Load asks a Read that misses for what a fill needs to know.
-	Load bool
+	// Load, unless nil, asks a read that misses for what a fill needs to know.
+	Load *LoadOptions
 	// Homebound is as in an entry.
 	Homebound bool
 	// TokenCut, for a Snapshot, is Cut before the floor raised it.
@@ -84,7 +84,7 @@ func (m *Request) walk(c *codec) {
 		c.uint(&m.Cursor)
 	default:
 		small(c, &m.MaxValue, keyspace.MaxValueBytes+1)
-		c.flags(&m.Load)
+		c.loadOptions(&m.Load)
 		if small(c, &m.Own.Log, topology.Replicas+2); m.Own.Log != 0 {
 			c.time(&m.Own.Before)
 		}
@@ -197,6 +197,7 @@ func (c *codec) miss(m **mvcc.Miss) {
 	miss := *m
 	c.version(&miss.Version)
 	c.time(&miss.Through)
+	c.uint((*uint64)(&miss.Revision))
 	for log := range stamp.Log(stamp.MaxLogs) {
 		t := miss.Seen.At(log)
 		c.time(&t)

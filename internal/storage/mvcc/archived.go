@@ -75,9 +75,13 @@ func (s *Store) recall(hash uint64, key []byte, r *Record) {
 		return !inTable
 	}
 	if r.Flags == Filled {
-		// A fill's version is above all that its miss saw.
-		through := MissOf(r).Through
-		matters = func(b *archive.Bounds) bool { return b.Settled > through }
+		// A fill's version is above all that its miss saw, but its revision may not be.
+		fill := historyOf(r)
+		after := fill.miss.Through
+		if fill.revision != 0 {
+			after = fill.miss.Floor - 1
+		}
+		matters = func(b *archive.Bounds) bool { return b.Settled > after }
 	}
 	if tombstone := s.archived(hash, key, matters); tombstone.Flags != 0 {
 		s.put(hash, key, &tombstone, historyOf(&tombstone))

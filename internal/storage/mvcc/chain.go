@@ -27,6 +27,8 @@ type lists []list
 type list struct {
 	lane  lane
 	links []link
+	// revision is at least the highest that the links' entries bring.
+	revision Revision
 }
 
 // lane sorts a region's entries by the dots that they bring.
@@ -99,6 +101,7 @@ func (c *lists) add(e *Entry) {
 		links[i].peak = l.peak
 	}
 	(*c)[which].links = links
+	(*c)[which].revision = max((*c)[which].revision, e.highestRevision())
 }
 
 func (c *lists) remove(e *Entry) {
@@ -132,7 +135,7 @@ func (c *chain) lists() lists {
 	case c.many != nil:
 		return *c.many
 	}
-	return lists{{c.top.lane(), []link{{from: c.top.From, peak: c.top.Version, entry: c.top}}}}
+	return lists{{c.top.lane(), []link{{from: c.top.From, peak: c.top.Version, entry: c.top}}, c.top.highestRevision()}}
 }
 
 // shows reports whether the view admits e's dependencies.

@@ -30,6 +30,8 @@ type Miss struct {
 	// Floor, at or before Through, is the time before which writes count as seen,
 	// since replicas may have forgotten their dots.
 	Floor stamp.Time
+	// Revision is the highest that its replica held. A fill's record leaves it out.
+	Revision Revision
 }
 
 // A fill's version lies a step above its miss's. The step's high bits are the
@@ -42,12 +44,13 @@ const (
 )
 
 // NewFill returns the record that answers a miss, which happened at a given time.
-func NewFill(miss Miss, at stamp.Time, value []byte, expires stamp.Time) Record {
-	about := (&history{miss: miss}).appendTo(binary.AppendVarint(nil, int64(expires)), &Record{Flags: Filled})
+func NewFill(miss Miss, at stamp.Time, value []byte, expires stamp.Time, revision Revision) Record {
+	h := history{miss: miss, revision: revision}
+	about := h.appendTo(binary.AppendVarint(nil, int64(expires)), &Record{Flags: Filled})
 	hash := (xxhash.Sum64(value) + xxhash.Sum64(about)) % (1 << stepHashBits)
 	step := (uint64(at/stepTimeUnit)<<stepHashBits | hash | 1) % maxFillStep
 	r := Record{Version: miss.Version.Plus(step), Expires: expires, Flags: Filled, Value: value}
-	SetMiss(&r, miss)
+	r.History = h.appendTo(nil, &r)
 	return r
 }
 
@@ -75,18 +78,26 @@ func (m *Miss) overlooks(h *history) bool {
 	return !m.sawAll(&h.beaten) || h.write != m.Version && !m.sawAll(&h.own)
 }
 
-// rival returns an unsettled write of key that the view shows and that the miss
-// did not see, or nil. It passes over other fills, and the writes that were seen.
-func (c *chain) rival(key []byte, view *View, miss *Miss) *Entry {
+// losesTo reports whether the fill whose history is h has a rival in o.
+func (h *history) losesTo(o *history) bool {
+	return h.miss.overlooks(o) || h.revision.Below(o.revisions.highestSince(h.miss.Floor))
+}
+
+// rival returns an unsettled entry of key that the view shows and that the fill
+// loses to, or nil. Unless a lane has a higher revision, it passes over other fills,
+// and the writes that were seen.
+func (c *chain) rival(key []byte, view *View, fill *history) *Entry {
 	for _, list := range c.lists() {
 		var seen stamp.Time
-		if list.lane.kind == fillLane {
+		switch kind := list.lane.kind; {
+		case fill.revision.Below(list.revision) || kind == repeatLane:
+		case kind == fillLane:
 			continue
-		} else if list.lane.kind != repeatLane {
-			seen = miss.saw(stamp.LogOf(list.lane.origin, int(list.lane.kind)))
+		default:
+			seen = fill.miss.saw(stamp.LogOf(list.lane.origin, int(kind)))
 		}
 		for i := upTo(list.links, view.At[list.lane.origin]) - 1; i >= 0 && list.links[i].from > seen; i-- {
-			if e := list.links[i].entry; view.shows(e) && bytes.Equal(e.Key, key) && miss.overlooks(e.history()) {
+			if e := list.links[i].entry; view.shows(e) && bytes.Equal(e.Key, key) && fill.losesTo(e.history()) {
 				return e
 			}
 		}
@@ -100,6 +111,7 @@ func (s *Store) Missed(hash uint64, key []byte, view *View) (miss Miss) {
 	add := func(h *history) {
 		miss.Seen.Merge(&h.own)
 		miss.Seen.Merge(&h.beaten)
+		miss.Revision = max(miss.Revision, h.revisions.highest())
 	}
 	shown, _ := s.Find(hash, key, view)
 	miss.Version = shown.Version
@@ -119,6 +131,7 @@ func (s *Store) Missed(hash uint64, key []byte, view *View) (miss Miss) {
 			add(l.entry.history())
 		}
 	}
+	miss.Revision = s.chains.get(hash).raiseRevision(key, miss.Revision)
 	return miss
 }
 
@@ -129,13 +142,12 @@ func (s *Store) Rival(hash uint64, key []byte, fill *Record, view *View) *Entry 
 	if c == nil || fill.Flags&Filled == 0 {
 		return nil
 	}
-	miss := MissOf(fill)
-	return c.rival(key, view, &miss)
+	return c.rival(key, view, historyOf(fill))
 }
 
 // spoilt reports whether a fill has a rival, in the key's settled record or among
 // the entries that the view shows.
 func (c *chain) spoilt(key []byte, fill, settled *Record, view *View) bool {
-	miss := MissOf(fill)
-	return miss.overlooks(historyOf(settled)) || c.rival(key, view, &miss) != nil
+	h := historyOf(fill)
+	return h.losesTo(historyOf(settled)) || c.rival(key, view, h) != nil
 }

@@ -27,16 +27,18 @@ func story(r *rand.Rand) (entries []*Entry) {
 	someTime := func() stamp.Time { return longAgo + stamp.Time(r.IntN(20))*stamp.Second }
 	for range 1 + r.IntN(4) {
 		write := Record{Version: stamp.Version{Time: someTime(), Rand: r.Uint64()}, Flags: uint8(r.IntN(2)) * Dead}
+		SetRevision(&write, Revision(r.IntN(4)))
 		for range 1 + r.IntN(3)/2 {
 			entries = append(entries, stamped(stamp.Log(r.IntN(5)), someTime(), write))
 		}
 	}
 	for range 1 + r.IntN(3) {
 		miss := Miss{Version: entries[r.IntN(len(entries))].Version}
+		miss.Floor = min(someTime(), someTime(), someTime())
 		for log := range stamp.Log(5) {
 			miss.Seen.Raise(log, max(someTime(), someTime(), someTime()))
 		}
-		entries = append(entries, stamped(stamp.Log(r.IntN(5)), someTime(), NewFill(miss, someTime(), []byte("row"), 0)))
+		entries = append(entries, stamped(stamp.Log(r.IntN(5)), someTime(), NewFill(miss, someTime(), []byte("row"), 0, Revision(r.IntN(5)))))
 	}
 	return entries
 }
@@ -55,14 +57,17 @@ func verdict(entries []*Entry) (version stamp.Version, live bool) {
 	}
 	writes := slices.DeleteFunc(slices.Clone(entries), func(e *Entry) bool { return e.Flags == Filled })
 	miss, highest := MissOf(&top.Record), slices.MaxFunc(writes, byVersion).Version
-	return top.Version, !slices.ContainsFunc(writes, func(e *Entry) bool {
-		followed := e.Version == miss.Version && e.Version == highest
-		return e.From > miss.Seen.At(e.log()) && !followed
+	outdated := slices.ContainsFunc(entries, func(e *Entry) bool {
+		return e.From >= miss.Floor && RevisionOf(&top.Record).Below(RevisionOf(&e.Record))
+	})
+	return top.Version, !outdated && !slices.ContainsFunc(writes, func(e *Entry) bool {
+		followed := e.Version == highest && miss.Version == highest
+		return e.From > miss.Seen.At(e.log()) && e.From >= miss.Floor && !followed
 	})
 }
 
 // Entries come in any order, and some settle or come by a copy on the way.
-func TestAFillIsShownExactlyIfItsMissSawEveryWrite(t *testing.T) {
+func TestAFillIsShownExactlyIfItsMissSawEveryWriteAndNoRevisionIsHigher(t *testing.T) {
 	arena, spoilt := slab.NewOnHeap(), 0
 	for seed := range uint64(20000) {
 		r := rand.New(rand.NewPCG(seed, 0))
@@ -113,7 +118,7 @@ func BenchmarkFillsOfOneKey(b *testing.B) {
 	s, deleted := New(slab.NewOnHeap()), stamp.Version{Time: longAgo}
 	s.Add(stamped(0, longAgo, Record{Version: deleted, Flags: Dead}))
 	for at := longAgo; b.Loop(); at += 50 {
-		s.Add(stamped(0, at, NewFill(Miss{Version: deleted}, at, nil, 0)))
+		s.Add(stamped(0, at, NewFill(Miss{Version: deleted}, at, nil, 0, 1)))
 		s.Find(keyspace.Hash(fare), fare, &View{At: stamp.Vector{at - stamp.Second}})
 	}
 }

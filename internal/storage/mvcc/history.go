@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -16,6 +17,19 @@ type history struct {
 	own, beaten stamp.Dots
 	// miss is set if the record is a fill.
 	miss Miss
+	// revision is the record's own, if it is a fill or has yet to be joined.
+	// Revisions has those that the key's writes and fills gave; see revision.go.
+	revision  Revision
+	revisions revisions
+}
+
+func (h *history) equal(o *history) bool {
+	return h.write == o.write && h.miss == o.miss && h.revision == o.revision && h.hasWritesOf(o)
+}
+
+// hasWritesOf reports whether h has exactly the dots and the revisions of o.
+func (h *history) hasWritesOf(o *history) bool {
+	return h.own == o.own && h.beaten == o.beaten && slices.Equal(h.revisions, o.revisions)
 }
 
 // A history is stored as a run of varints, each a signed number above a label.
@@ -34,6 +48,10 @@ const (
 	// itemWrite is the time of a fill's write, unless that is what its miss saw.
 	// The random part follows, in eight bytes.
 	itemWrite = itemStep + 1
+	// A revision follows each of these two, as a varint. itemRevision is the record's
+	// own, and its number is zero. itemGiven is the time of one of the revisions.
+	itemRevision = itemWrite + 1
+	itemGiven    = itemRevision + 1
 
 	labelBits = 7
 	// maxTime keeps an item within a varint.
@@ -70,6 +88,8 @@ func (h *history) read(r *Record) {
 		case label == itemWrite && len(data) >= 8:
 			h.write, hasWrite = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, true
 			data = data[8:]
+		case label == itemRevision || label == itemGiven:
+			data = h.readRevision(label, last, data)
 		}
 	}
 	switch {
@@ -78,6 +98,20 @@ func (h *history) read(r *Record) {
 	case !hasWrite && !h.own.Empty():
 		h.write = h.miss.Version
 	}
+}
+
+// readRevision reads the number that follows an item, and returns the rest of data.
+func (h *history) readRevision(label uint64, at stamp.Time, data []byte) []byte {
+	revision, n := binary.Uvarint(data)
+	switch {
+	case n <= 0:
+		return nil
+	case label == itemRevision:
+		h.revision = Revision(revision)
+	default:
+		h.revisions = h.revisions.with(given{Revision(revision), at})
+	}
+	return data[n:]
 }
 
 func historyOf(r *Record) *history {
@@ -91,8 +125,14 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	w := historyWriter{dst, r.Version.Time}
 	w.dots(itemOwn, &h.own)
 	w.dots(itemBeaten, &h.beaten)
+	for _, g := range h.revisions {
+		w.revision(itemGiven, w.stepTo(g.at), g.revision)
+	}
 	if r.Flags&Filled == 0 {
 		return w.data
+	}
+	if h.revision != 0 {
+		w.revision(itemRevision, 0, h.revision)
 	}
 	w.dots(itemSeen, &h.miss.Seen)
 	w.time(itemThrough, h.miss.Through)
@@ -114,10 +154,18 @@ func (w *historyWriter) number(label uint64, n int64) {
 	w.data = binary.AppendUvarint(w.data, uint64(n<<1^n>>63)<<labelBits|label)
 }
 
-func (w *historyWriter) time(label uint64, t stamp.Time) {
-	t = min(max(t, 0), maxTime)
-	w.number(label, int64(t-w.last))
-	w.last = t
+// stepTo returns how far t is from the last time, which it becomes.
+func (w *historyWriter) stepTo(t stamp.Time) int64 {
+	last := w.last
+	w.last = min(max(t, 0), maxTime)
+	return int64(w.last - last)
+}
+
+func (w *historyWriter) time(label uint64, t stamp.Time) { w.number(label, w.stepTo(t)) }
+
+func (w *historyWriter) revision(label uint64, n int64, revision Revision) {
+	w.number(label, n)
+	w.data = binary.AppendUvarint(w.data, uint64(revision))
 }
 
 func (w *historyWriter) dots(first uint64, d *stamp.Dots) {
@@ -128,6 +176,9 @@ func (w *historyWriter) dots(first uint64, d *stamp.Dots) {
 
 // addWrites makes h cover the writes of o too.
 func (h *history) addWrites(o *history) {
+	for _, g := range o.revisions {
+		h.revisions = h.revisions.with(g)
+	}
 	h.beaten.Merge(&o.beaten)
 	switch {
 	case h.write == o.write:
@@ -140,10 +191,11 @@ func (h *history) addWrites(o *history) {
 	}
 }
 
-// forget drops the dots from before a time that is below every fill's Floor.
+// forget drops the dots and lower revisions from before a time that is below every fill's Floor.
 func (h *history) forget(before stamp.Time) {
 	h.own.DropBefore(before)
 	h.beaten.DropBefore(before)
+	h.revisions = h.revisions.without(before)
 }
 
 // history returns what the entry adds to its key's. One that was made from a
@@ -159,10 +211,17 @@ func (h *history) readEntry(e *Entry) {
 	if e.hasOwnDot() {
 		h.own.Raise(e.log(), e.From)
 	}
+	if h.revision != 0 && len(h.revisions) == 0 {
+		h.revisions = revisions{{h.revision, e.From}}
+	}
+	if e.Flags&Filled == 0 {
+		h.revision = 0
+	}
 }
 
 func (e *Entry) hasOwnDot() bool {
-	return e.Flags&Filled == 0 && len(e.History) == 0 && e.Coordinator != 0
+	// A new write's history has at most its revision.
+	return e.Flags&Filled == 0 && (len(e.History) == 0 || e.History[0] == itemRevision) && e.Coordinator != 0
 }
 
 func (e *Entry) log() stamp.Log { return stamp.LogOf(e.Origin, int(e.Coordinator-1)) }
@@ -178,5 +237,5 @@ func (e *Entry) Original() Record {
 // LastTouched returns the latest time in a record's version and history.
 func LastTouched(r *Record) stamp.Time {
 	h := historyOf(r)
-	return max(r.Version.Time, h.own.Max(), h.beaten.Max(), h.miss.Through)
+	return max(r.Version.Time, h.own.Max(), h.beaten.Max(), h.miss.Through, h.revisions.latest())
 }

@@ -22,15 +22,15 @@ func (j *joiner) join(old, r *Record, h *history) (top Record, added bool) {
 	before.forget(j.forgotten)
 	top = *r
 	if r.Version.Less(old.Version) || r.Version == old.Version && old.Flags&Dead != 0 {
-		top, h.miss = *old, before.miss
+		top, h.miss, h.revision = *old, before.miss, before.revision
 	}
 	h.addWrites(before)
-	if top.Flags == Filled && h.miss.overlooks(h) {
+	if top.Flags == Filled && h.losesTo(h) {
 		top = Tombstone(&top, 0)
 	}
 	h.forget(j.forgotten)
 	top.History = h.appendTo(j.buffer[:0], &top)
-	return top, top.Version != old.Version || top.Flags != old.Flags || h.own != before.own || h.beaten != before.beaten
+	return top, top.Version != old.Version || top.Flags != old.Flags || !h.hasWritesOf(before)
 }
 
 // Tombstone returns r without its value, which ended at the given time.
@@ -76,10 +76,14 @@ func (s *Store) lacks(key []byte, r *Record, h *history) bool {
 }
 
 // Replaced reports whether others can do without e, since a settled version beats
-// it. Of the writes that lost, they need each log's last, to judge fills by.
+// it. Of the writes that lost, they need each log's last and the highest
+// revisions, to judge fills by.
 func (s *Store) Replaced(e *Entry) bool {
 	record, ok := s.settled.Get(e.Hash, e.Key)
 	if !ok || !e.Version.Less(record.Version) {
+		return false
+	}
+	if len(e.History) > 0 && !historyOf(&record).revisions.outdo(e.history().revisions) {
 		return false
 	}
 	if e.lane().kind == fillLane {

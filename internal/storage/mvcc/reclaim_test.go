@@ -97,6 +97,7 @@ func TestTombstonesOnDiskBeatWhatThoseInMemoryDo(t *testing.T) {
 		plain.write(0, key, record)
 		archived.write(0, key, record)
 	}
+	someRevision := func(step int) Revision { return Revision(r.IntN(2) * (step/5000 + r.IntN(3))) }
 	misses := map[string]Miss{}
 	for step := range 60000 {
 		key := fmt.Sprint("key ", r.IntN(3000))
@@ -104,7 +105,7 @@ func TestTombstonesOnDiskBeatWhatThoseInMemoryDo(t *testing.T) {
 		record := Record{Version: stamp.Version{Time: plain.now - late, Rand: r.Uint64()}, Flags: uint8(r.IntN(2)) * Dead}
 		switch miss, missed := misses[key]; {
 		case missed && r.IntN(2) == 0:
-			both(key, NewFill(miss, plain.now, nil, 0))
+			both(key, NewFill(miss, plain.now, nil, 0, someRevision(step)))
 			delete(misses, key)
 		case !plain.has(0, key) && plain.find(0, key).Version.Time != 0 && r.IntN(2) == 0:
 			miss = archived.stores[0].Missed(hash, []byte(key), &Everything)
@@ -114,6 +115,7 @@ func TestTombstonesOnDiskBeatWhatThoseInMemoryDo(t *testing.T) {
 			miss.Through = plain.now
 			misses[key] = miss
 		default:
+			SetRevision(&record, someRevision(step))
 			both(key, record)
 		}
 		if step%50 == 0 {

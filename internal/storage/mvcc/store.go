@@ -150,7 +150,7 @@ func (s *Store) Has(e *Entry) bool {
 	links := lists[at].links
 	for i := upTo(links, e.From) - 1; i >= 0 && !links[i].peak.Less(e.Version); i-- {
 		if held := links[i].entry; held.Version == e.Version && e.Deps.Covers(&held.Deps) &&
-			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) && *held.history() == *e.history() {
+			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) && held.history().equal(e.history()) {
 			return true
 		}
 	}

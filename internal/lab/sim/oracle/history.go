@@ -18,6 +18,8 @@ type Past struct {
 	Writes Set
 	// Gone holds values that were seen to be deleted or expired.
 	Gone Set
+	// Filled holds fills that were made. They may have lost, but their revisions count.
+	Filled Set
 	// Regions has a bit for each region that may have contributed.
 	Regions uint8
 }
@@ -25,6 +27,7 @@ type Past struct {
 // Merge makes p the join of p and o.
 func (p *Past) Merge(o *Past) {
 	p.Writes, p.Gone, p.Regions = p.Writes.Or(o.Writes), p.Gone.Or(o.Gone), p.Regions|o.Regions
+	p.Filled = p.Filled.Or(o.Filled)
 }
 
 // Write is one write, however often it is sent.
@@ -34,7 +37,9 @@ type Write struct {
 	TTL    stamp.Time
 	// Fill is the miss that a fill answers, and nil for any other write.
 	Fill *Moment
-	Past Past
+	// Revision is that of its row, or zero.
+	Revision uint64
+	Past     Past
 	// Earliest and Latest bound the time of its version.
 	Earliest, Latest stamp.Time
 
@@ -57,6 +62,8 @@ type History struct {
 	// Evicting says that any replica may drop any value. A miss then still hides
 	// older values for good, but not the one that was dropped.
 	Evicting bool
+	// ForgetsRevisions says that the run is longer than a revision is remembered.
+	ForgetsRevisions bool
 	// A fill has no fixed place in the order: any write that its miss did not
 	// see cancels it. So each key's fills are kept apart from its other writes.
 	ordered, fills []Set

@@ -1,6 +1,7 @@
 package oracle
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -66,7 +67,7 @@ func (h *History) Check(r *Read, p *Past) error {
 		case p.Gone.Without(r.Excused).Has(n):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
 		case h.Writes[n].Fill != nil:
-			err = h.checkFill(n, due().And(h.ordered[key]))
+			err = errors.Join(h.checkFill(n, due().And(h.ordered[key])), h.CheckRevision(n, due().Or(p.Filled.Without(r.Excused))))
 		default:
 			err = h.order(n, due().And(h.ordered[key]))
 		}
@@ -155,6 +156,7 @@ func (h *History) learnFromMiss(m miss, p *Past) error {
 			common, first = via, false
 		}
 		common.Writes, common.Gone = common.Writes.And(via.Writes), common.Gone.And(via.Gone)
+		common.Filled = common.Filled.And(via.Filled)
 		if causes.Len() == 1 {
 			err = h.order(n, m.due.And(h.ordered[m.key]))
 		}
@@ -181,7 +183,7 @@ func (h *History) checkFill(n int, due Set) error {
 // checkFillsMissed judges a miss of a key of which only fills had been seen.
 func (h *History) checkFillsMissed(m miss) error {
 	for n := range h.ordered[m.key].Or(h.fills[m.key]).All() {
-		if w := h.Writes[n]; n < m.end.Writes && (w.Fill == nil || h.erases(w, m.end)) {
+		if w := h.Writes[n]; n < m.end.Writes && (w.Fill == nil || h.erases(w, m.end) || h.Outdating(n) != Set{}) {
 			return nil
 		}
 	}

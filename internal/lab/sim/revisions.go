@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// revised reports whether a key's writes and fills give revisions.
+func (w *world) revised(key int) bool { return w.keys[key].fills && key%3 != 2 }
+
+// someRevision returns one that tends to rise, but is often out of order or absent.
+func (w *world) someRevision(key int) mvcc.Revision {
+	if !w.revised(key) || w.percent(15) {
+		return 0
+	}
+	return mvcc.Revision(1 + len(w.writes)/16 + w.IntN(3))
+}
+
+// warm reads the database now, and fills later with no miss. It reports whether it does.
+func (c *client) warm(key int) bool {
+	w := c.w
+	// It counts on clocks that agree, which only a gentle run has for sure.
+	if !w.revised(key) || !w.gentle() || c.at.clock() == 0 || !w.percent(30) {
+		return false
+	}
+	c.turn++
+	// The server's own miss comes later, when more may have expired.
+	read, ticket := oracle.Moment{Writes: len(w.writes), Clock: stamp.Never}, node.Ticket{At: w.now + w.offset}
+	w.after(w.spread(100, 600*ms), func() {
+		if w.mayWrite() {
+			c.write(node.Op{Kind: node.Fill, Ticket: ticket}, key, &read)
+		}
+	})
+	return true
+}
+
+// judgeFill checks a fill that was taken. Its session then knows of its revision,
+// unless it had no miss, and so may have found a value.
+func (w *world) judgeFill(c *call) {
+	past := &c.session.past
+	known := past.Writes.Or(past.Filled).Without(w.atRisk)
+	if err := w.history.CheckRevision(c.write.number, known); err != nil {
+		w.failf("%v: %v was not refused", err, c)
+	}
+	if c.op.Ticket.Miss != nil {
+		past.Filled.Add(c.write.number)
+	}
+}
+
+// rightlyStale reports whether a call got STALE, and had a reason to.
+func (w *world) rightlyStale(c *call) bool {
+	if !errors.Is(c.op.Err, node.ErrStale) || c.op.Kind != node.Fill {
+		return false
+	}
+	if w.history.Outdating(c.write.number) != (oracle.Set{}) {
+		return true
+	}
+	for _, wr := range w.writes {
+		if c.op.Ticket.Miss == nil && wr.Key == c.write.Key && wr.Fill == nil {
+			return true
+		}
+	}
+	return false
+}

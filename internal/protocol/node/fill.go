@@ -1,0 +1,120 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A fill's way through its entry server. One that has a revision, or no miss, first
+// probes its key. That read covers the session's token, so STALE accounts for every
+// revision that the session knows of. Replicas judge the fill again by all that
+// reaches them later; see package mvcc.
+
+var (
+	probe = &wire.LoadOptions{Probe: true}
+
+	errWrittenSince = fmt.Errorf("%w the key was written after the row was read; nothing was cached", ErrStale)
+)
+
+// Ticket records what a miss saw.
+type Ticket struct {
+	// Miss is nil unless the read found no value.
+	Miss *mvcc.Miss
+	// At is when the miss happened. A Fill with no Miss is of a row that was current
+	// at this time, and is made only if its key has had no value and no write since.
+	At stamp.Time
+}
+
+// latest returns the time of the version that the miss saw, or zero.
+func (t *Ticket) latest() stamp.Time {
+	if t.Miss == nil {
+		return 0
+	}
+	return t.Miss.Version.Time
+}
+
+// since returns the earliest stamp of a write that followed At, on any node's clock.
+func (t *Ticket) since() stamp.Time { return t.At - idLead }
+
+func (n *Node) checkTicket(ticket *Ticket) error {
+	if ticket.Miss == nil {
+		// Any tombstone from before Grace ago may have been purged.
+		if ticket.since() < n.env.Now-n.env.Tuning.Grace {
+			return n.badID("row was read too long ago")
+		}
+	} else if latest := max(ticket.latest(), ticket.Miss.Seen.Max(), ticket.Miss.Through); latest > n.env.Now+replica.MaxLead {
+		return n.checkAge("ticket", latest)
+	}
+	return n.checkAge("ticket", ticket.At)
+}
+
+// probes reports whether the Op is a fill that begins with a read.
+func (op *Op) probes() bool { return op.Kind == Fill && (op.Revision != 0 || op.Ticket.Miss == nil) }
+
+func (n *Node) startProbe(op *Op) {
+	op.request.Load = probe
+	if op.Ticket.Miss == nil {
+		n.startRound(op, wire.Read)
+	} else {
+		n.startRound(op, wire.Fresh)
+	}
+}
+
+// endProbe refuses a fill, or makes it.
+func (n *Node) endProbe(op *Op) {
+	found, ticket := &op.Results[0], &op.Ticket
+	if found.Ticket.Miss == nil {
+		n.finish(op, errReadLate)
+		return
+	}
+	known := found.Ticket.Miss.Revision
+	if ticket.Miss != nil {
+		known = max(known, ticket.Miss.Revision)
+	}
+	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
+	switch {
+	case op.Revision.Below(known):
+		n.finish(op, fmt.Errorf("%w the row has revision %d, and the cache knows of %d; load it again from the primary", ErrStale, op.Revision-1, known-1))
+	case ticket.Miss != nil:
+		n.startFill(op, ticket)
+	default:
+		n.fillUnlessWritten(op, found)
+	}
+}
+
+// fillUnlessWritten takes the probe for the miss of a fill that had none. That is
+// sound if every write which it saw came before the row was read.
+func (n *Node) fillUnlessWritten(op *Op, found *Result) {
+	op.Token.Saw(&op.past, op.now)
+	err := n.checkTicket(&op.Ticket)
+	switch {
+	case err != nil:
+		n.finish(op, err)
+	case max(found.Ticket.latest(), found.Ticket.Miss.Seen.Max()) >= op.Ticket.since():
+		n.finish(op, errWrittenSince)
+	case found.Found:
+		n.finish(op, nil)
+	default:
+		n.startFill(op, &found.Ticket)
+	}
+}
+
+func (n *Node) startFill(op *Op, ticket *Ticket) {
+	var expires stamp.Time
+	if op.TTL != 0 {
+		expires = ticket.At + op.TTL
+	}
+	// Replicas forget dots from before Grace ago. The rest is for the way to one.
+	miss, grace := *ticket.Miss, n.env.Tuning.Grace
+	miss.Floor = min(miss.Through, n.env.Now-grace+grace/16)
+	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires, op.Revision)
+	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
+	// A fill's version is low, so it is its stamp that must lift readers above
+	// every version in its past.
+	op.request.Cut.Raise(n.home, op.Token.Now)
+	n.startRound(op, wire.Write)
+}

@@ -1,0 +1,28 @@
+package node
+
+import "github.com/waypoint-cache/waypoint/internal/keyspace"
+
+// chooseLessor is choose for a request about a key's lease. Every node of the region
+// ranks the key's replicas alike, by rendezvous hashing, so one of them grants it.
+// It passes over a node only after a long silence, since each that is asked may let
+// another client load.
+func (n *Node) chooseLessor(key []byte, p *part) (best *peer, place int) {
+	hash, highest := keyspace.Hash(key), uint64(0)
+	for i, to := range n.routes[p.shard] {
+		usable := to.up && (!to.silent || n.env.Mono-to.heardAt < rescueAfter)
+		if to == n.self {
+			usable = n.replicaOf[p.shard] != nil && n.replicaOf[p.shard].Serving()
+		} else if !to.up {
+			n.open(to)
+		}
+		const oddMixer = 0x9e3779b97f4a7c15
+		rank := hash * (2*uint64(to.id)*oddMixer + 1)
+		if usable && p.tried&(1<<i) == 0 && rank >= highest {
+			best, place, highest = to, i, rank
+		}
+	}
+	if best == nil {
+		return n.choose(p.shard, p.tried)
+	}
+	return best, place
+}

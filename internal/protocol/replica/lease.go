@@ -1,0 +1,81 @@
+package replica
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// leases lets one of the clients that miss a key load it, while the others ask
+// again. They only spare the database: no promise depends on them, so they are
+// neither replicated nor journalled.
+type leases struct {
+	// Keys are known by their hashes. Every lease of older lapses by turnAt.
+	newer, older map[uint64]loadLease
+	turnAt       stamp.Time
+}
+
+type loadLease struct {
+	loader uint64
+	until  stamp.Time
+	// missed is the version that the loader's miss saw. Its fill cannot answer a
+	// miss that has seen a higher one.
+	missed stamp.Version
+	// failures counts the loaders that gave it up.
+	failures int
+}
+
+const (
+	// leaseTerm is how long a dead loader holds up the others.
+	leaseTerm = 500 * ms
+	// After maxFailures the row probably cannot be loaded, and nobody waits for it.
+	maxFailures = 2
+	// maxLeases bounds those of one term. Further keys are loaded by all who miss.
+	maxLeases = 4096
+)
+
+func (ls *leases) find(hash uint64, now stamp.Time) loadLease {
+	l, ok := ls.newer[hash]
+	if !ok {
+		l = ls.older[hash]
+	}
+	if l.until <= now {
+		return loadLease{}
+	}
+	return l
+}
+
+func (ls *leases) put(hash uint64, l loadLease) {
+	if ls.newer == nil {
+		ls.newer = map[uint64]loadLease{}
+	}
+	if _, has := ls.newer[hash]; has || len(ls.newer) < maxLeases {
+		ls.newer[hash] = l
+	}
+}
+
+// acquire reports whether the loader should load the key. It may ask more than once.
+func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, now stamp.Time) bool {
+	l := ls.find(hash, now)
+	switch {
+	case l.missed.Less(missed):
+		l = loadLease{missed: missed}
+	case l.loader == loader || l.failures >= maxFailures:
+		return true
+	case l.loader != 0:
+		return false
+	}
+	l.loader, l.until = loader, now+leaseTerm
+	ls.put(hash, l)
+	return true
+}
+
+// release ends the loader's lease, if it has one.
+func (ls *leases) release(hash, loader uint64, now stamp.Time) {
+	if l := ls.find(hash, now); l.loader == loader {
+		ls.put(hash, loadLease{until: now + leaseTerm, missed: l.missed, failures: l.failures + 1})
+	}
+}
+
+// expire frees the leases that have lapsed, a term's at a time.
+func (ls *leases) expire(now stamp.Time) {
+	if now >= ls.turnAt {
+		*ls = leases{older: ls.newer, turnAt: now + leaseTerm}
+	}
+}

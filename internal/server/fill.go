@@ -1,0 +1,70 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// The commands that fill the cache from a database.
+
+var (
+	errRevision = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
+	errPrefix   = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
+)
+
+func (c *conn) wpLoad(args [][]byte) (err error) {
+	r := newRequest(tokenTicket)
+	r.Load, err = parseLoadOptions(args[3:])
+	if err != nil {
+		return err
+	}
+	return c.start(r, node.Get, args[1:2], args[2])
+}
+
+func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
+	options := new(wire.LoadOptions)
+	for ; len(args) > 0; args = args[2:] {
+		switch {
+		case len(args) > 1 && is(args[0], "PREFIX") && options.Prefix == nil:
+			if len(args[1]) > keyspace.MaxKeyBytes {
+				return nil, errPrefix
+			}
+			options.Prefix = append([]byte{}, args[1]...)
+		case len(args) > 1 && (is(args[0], "LEASE") || is(args[0], "RELEASE")) && options.Loader == 0:
+			options.Loader, options.Release = xxhash.Sum64(args[1])|1, is(args[0], "RELEASE")
+		default:
+			return nil, badOption(args[0])
+		}
+	}
+	return options, nil
+}
+
+func (c *conn) wpFill(args [][]byte) (err error) {
+	r := newRequest(tokenOnly)
+	err = c.parseOptions(r, args[0], args[5:], takesTTL|takesRevision)
+	if err != nil {
+		return err
+	}
+	r.Ticket, err = parseTicket(args[4], c.host.Map().Cluster, args[1])
+	if err != nil {
+		return err
+	}
+	r.Value = r.keep(args[2])
+	return c.start(r, node.Fill, args[1:2], args[3])
+}
+
+func parseRevision(text []byte) (mvcc.Revision, error) {
+	n, ok := resp.ParseInt(text)
+	if !ok || n < 0 {
+		return 0, errRevision
+	}
+	return mvcc.Revision(n) + 1, nil
+}

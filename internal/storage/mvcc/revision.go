@@ -1,0 +1,124 @@
+package mvcc
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A write or a fill may give the revision of its row in the user's database. A fill
+// that gives one is dead wherever a higher one has been given too, so a row from a
+// lagging standby cannot be cached. Revisions do not order sets and deletes.
+//
+// Replicas purge a tombstone at different moments, and must still agree on a fill.
+// So only revisions that were given from the fill's Floor on count against it here.
+// Its miss had seen the earlier ones, and its entry server judged it by those.
+
+// Revision is a row's revision plus one. Zero stands for none.
+type Revision uint64
+
+// Below reports whether r is given, and is lower than known.
+func (r Revision) Below(known Revision) bool { return r != 0 && r < known }
+
+// given is a revision with the stamp of the entry that gave it.
+type given struct {
+	revision Revision
+	at       stamp.Time
+}
+
+func (g given) covers(o given) bool { return g.revision >= o.revision && g.at >= o.at }
+
+// revisions is a Pareto front: each element is lower and later than the one before.
+// It has one element while a key's revisions arrive in order.
+type revisions []given
+
+// maxRevisions keeps a history within table.MaxHistoryBytes.
+const maxRevisions = 16
+
+// with returns the front that also covers g. It may change the elements of rs.
+func (rs revisions) with(g given) revisions {
+	if slices.ContainsFunc(rs, func(o given) bool { return o.covers(g) }) {
+		return rs
+	}
+	rs = slices.DeleteFunc(rs, g.covers)
+	at := 0
+	for at < len(rs) && rs[at].at < g.at {
+		at++
+	}
+	rs = slices.Insert(rs, at, g)
+	if len(rs) > maxRevisions {
+		// The highest revision then counts for a little longer.
+		rs[1].revision = rs[0].revision
+		rs = rs[1:]
+	}
+	return rs
+}
+
+// highestSince returns the highest revision that was given at or after t.
+func (rs revisions) highestSince(t stamp.Time) Revision {
+	for _, g := range rs {
+		if g.at >= t {
+			return g.revision
+		}
+	}
+	return 0
+}
+
+func (rs revisions) highest() Revision { return rs.highestSince(0) }
+
+func (rs revisions) latest() stamp.Time {
+	if len(rs) == 0 {
+		return 0
+	}
+	return rs[len(rs)-1].at
+}
+
+// without drops what was given before t, except the highest, which misses report.
+func (rs revisions) without(t stamp.Time) revisions {
+	for len(rs) > 1 && rs[1].at < t {
+		rs = slices.Delete(rs, 1, 2)
+	}
+	return rs
+}
+
+// outdo reports whether each of others is covered by a different element of rs.
+func (rs revisions) outdo(others revisions) bool {
+	for _, o := range others {
+		if !slices.ContainsFunc(rs, func(g given) bool { return g != o && g.covers(o) }) {
+			return false
+		}
+	}
+	return true
+}
+
+// SetRevision gives a new set or delete its revision, if it has one.
+func SetRevision(write *Record, revision Revision) {
+	if revision != 0 {
+		w := historyWriter{}
+		w.revision(itemRevision, 0, revision)
+		write.History = w.data
+	}
+}
+
+// RevisionOf returns the revision of a fill's row.
+func RevisionOf(fill *Record) Revision { return historyOf(fill).revision }
+
+// highestRevision returns the highest revision that the entry brings.
+func (e *Entry) highestRevision() Revision {
+	if len(e.History) == 0 {
+		return 0
+	}
+	return e.history().revisions.highest()
+}
+
+// raiseRevision returns the highest of known and the revisions of key's entries.
+func (c *chain) raiseRevision(key []byte, known Revision) Revision {
+	for _, list := range c.lists() {
+		for i := len(list.links) - 1; i >= 0 && list.revision > known; i-- {
+			if e := list.links[i].entry; string(e.Key) == string(key) {
+				known = max(known, e.highestRevision())
+			}
+		}
+	}
+	return known
+}
