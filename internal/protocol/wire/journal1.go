@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -44,12 +46,37 @@ func (c *codec) migrateFillEntry(r *mvcc.Record) {
 	}
 }
 
-// migrateState takes settled fills to have seen all that had settled with them.
+// migrateSettled takes a fill to have seen all that had settled with it. A write
+// that some region may not have heard of is a rival to that region's fills, so it
+// gets a dot in each region that can have made it.
+func migrateSettled(r *mvcc.Record, horizon *stamp.Vector) {
+	if isOldFill(r) {
+		migrateFill(r, horizon)
+	}
+	unheard := func(t stamp.Time) bool { return t != 0 && t < r.Version.Time }
+	if len(r.History) > 0 || !slices.ContainsFunc(horizon[:], unheard) {
+		return
+	}
+	var dots stamp.Dots
+	for region, t := range horizon {
+		if t >= r.Version.Time {
+			dots.Raise(stamp.LogOf(stamp.Region(region), 0), r.Version.Time)
+		}
+	}
+	mvcc.SetDots(r, dots)
+}
+
+// migrateState gives a checkpoint's records and entries what fills are judged by.
 // It passes over the list that ends a State, which is empty but in journal 1.
 func (c *codec) migrateState(m *State) {
-	for i := 0; c.reading && i < len(m.Records); i++ {
-		if r := &m.Records[i].Record; isOldFill(r) {
-			migrateFill(r, &m.Horizon)
+	for i := 0; c.reading && !c.bad && i < len(m.Records); i++ {
+		migrateSettled(&m.Records[i].Record, &m.Horizon)
+	}
+	for i := 0; c.reading && !c.bad && i < len(m.Entries); i++ {
+		// An old fill's miss covers all of a region's logs alike, so any will do.
+		// An entry that was made from a settled record depends on its own stamp.
+		if e := m.Entries[i]; e.Coordinator == 0 && e.Deps[e.Origin] < e.From {
+			e.Coordinator = 1
 		}
 	}
 	var losers int

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
 
@@ -30,7 +32,7 @@ func (f *frequency) fit(keys int, bytes int64) {
 		f.lines = make([][lineWords]uint64, 64)
 	}
 	for keys > keysPerLine*len(f.lines) && bytes > bytesPerLine*int64(len(f.lines)) {
-		f.lines = append(f.lines[:len(f.lines):len(f.lines)], f.lines...)
+		f.lines = slices.Repeat(f.lines, 2)
 	}
 }
 
