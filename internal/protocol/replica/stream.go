@@ -74,7 +74,7 @@ func (s *Replica) onSubscribe(from topology.NodeID, m *wire.Subscribe) {
 		sub.vouched = 0 // it may have missed a watermark that will not rise again
 	}
 	if s.noteAbsence(sub); sub.standing && m.Held != sub.acked {
-		sub.standbyTill = s.env.Mono + standbyFor
+		sub.standbyTill = s.env.Mono + 3*standbyFor // a large backlog arrives in fits
 	}
 	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
 	if m.Epoch < o.epoch || s.gone(sub) {

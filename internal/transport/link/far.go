@@ -35,13 +35,14 @@ type farLink struct {
 	staged, closed bool
 }
 
-// Trunks may use one in descriptorShare of the process's descriptors, and maxLanes at most.
-const descriptorShare, maxLanes = 4, 1024
-
+// newFarLinks gives the trunks half of the descriptors that clients cannot take:
+// a sixteenth of the limit, or 256 if that is more, but never over a quarter.
 func newFarLinks() farLinks {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
-	return farLinks{trunks: trunk.NewGroup(int(min(limit.Cur/descriptorShare, maxLanes))), links: map[topology.NodeID]*farLink{}}
+	const enough = 1024
+	lanes := min(max(limit.Cur/16, 256), limit.Cur/4, enough)
+	return farLinks{trunks: trunk.NewGroup(int(lanes)), links: map[topology.NodeID]*farLink{}}
 }
 
 func (m *Mesh) isFar(id topology.NodeID) bool { return id.Region() != m.id.Region() }
