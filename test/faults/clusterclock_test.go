@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -23,8 +24,9 @@ func (r *rig) clusterTime(n node) time.Time {
 }
 
 // restartWestCutOff starts us-west again, cut off, with so many of its clocks stepped
-// while it was down. It returns the token of a write that is then made there.
-func (r *rig) restartWestCutOff(stepped int, by string) (wrote string) {
+// while it was down, and its first node so long ahead of the others. It returns the
+// token of a write that is then made there.
+func (r *rig) restartWestCutOff(stepped int, by string, headStart time.Duration) (wrote string) {
 	west := r.nodesIn("us-west")
 	r.fault("cut", "us-west")
 	for _, n := range west {
@@ -33,7 +35,9 @@ func (r *rig) restartWestCutOff(stepped int, by string) (wrote string) {
 	for _, n := range west[:stepped] {
 		r.fault("skew", n.Name, by)
 	}
-	for _, n := range west {
+	r.fault("restart", west[0].Name)
+	time.Sleep(headStart)
+	for _, n := range west[1:] {
 		r.fault("restart", n.Name)
 	}
 	r.eventually("a write in us-west", func() bool {
@@ -45,17 +49,32 @@ func (r *rig) restartWestCutOff(stepped int, by string) (wrote string) {
 }
 
 func TestARegionThatStartsCutOffMovesNoOthersTime(t *testing.T) {
-	r := start(t, 2, 3)
-	east := r.node("us-east-1")
-	held, _ := r.once(east, "WP.SET", "hold", "12A", "new", "EX", "3600", "ID", "*")
-	wrote := r.restartWestCutOff(2, "8h")
-	r.fault("heal")
-	r.eventually("the write to reach us-east", func() bool {
-		fare, _ := r.once(east, "WP.GET", "fare", wrote)
-		return fare == "455"
-	})
-	if hold, _ := r.once(east, "WP.GET", "hold", held); hold != "12A" {
-		t.Errorf("a key that had an hour to live is %q, and the clock is off by %v", hold, time.Until(r.clusterTime(east)))
+	for _, c := range []struct {
+		stepped   int
+		by        string
+		headStart time.Duration
+	}{{2, "8h", 5 * time.Second}, {3, "8h", 0}, {3, "-8h", 0}} {
+		t.Run(fmt.Sprint(c.stepped, " by ", c.by), func(t *testing.T) {
+			r := start(t, 2, 3)
+			east := r.node("us-east-1")
+			held, _ := r.once(east, "WP.SET", "hold", "12A", "new", "EX", "3600", "ID", "*")
+			wrote := r.restartWestCutOff(c.stepped, c.by, c.headStart)
+			r.fault("heal")
+			r.eventually("the write to reach us-east", func() bool {
+				fare, _ := r.once(east, "WP.GET", "fare", wrote)
+				return fare == "455"
+			})
+			for _, n := range r.file.Nodes {
+				var hold, refusal string
+				r.eventually("an answer from "+n.Name, func() bool {
+					hold, refusal = r.once(n, "WP.GET", "hold", held)
+					return refusal == ""
+				})
+				if hold != "12A" {
+					t.Errorf("a key that had an hour to live is %q on %s, whose clock is off by %v", hold, n.Name, time.Until(r.clusterTime(n)))
+				}
+			}
+		})
 	}
 }
 
@@ -66,7 +85,7 @@ func TestAGoodTokenIsNotBadEarlyInAPartition(t *testing.T) {
 		_, refusal := r.once(east, "WP.GET", "fare", r.tokenFromTheFuture(time.Hour))
 		return refusal == "BADTOKEN"
 	})
-	wrote := r.restartWestCutOff(3, "60s")
+	wrote := r.restartWestCutOff(3, "60s", 0)
 	if text, refusal := r.once(east, "WP.GET", "fare", wrote); refusal != "TRYAGAIN" {
 		t.Errorf("during the cut, the token got %s", text)
 	}

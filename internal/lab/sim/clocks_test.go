@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -16,6 +17,14 @@ func stepClocks(machines []*machine, skew stamp.Time) {
 func stopAll(machines []*machine) {
 	for _, m := range machines {
 		m.stop(ms)
+	}
+}
+
+// rebootAll stops the nodes, and has their machines forget how long they have been up.
+func rebootAll(machines []*machine) {
+	stopAll(machines)
+	for _, m := range machines {
+		m.reboots++
 	}
 }
 
@@ -55,7 +64,7 @@ func TestARestartedRegionMovesNoOthersTime(t *testing.T) {
 					w.runFor(3 * second)
 				}
 				mend := w.isolateRegion(1)
-				stopAll(west)
+				rebootAll(west)
 				stepClocks(west[:c.fast], 8*hour)
 				w.runFor(2 * second)
 				startAll(west)
@@ -71,6 +80,43 @@ func TestARestartedRegionMovesNoOthersTime(t *testing.T) {
 	}
 }
 
+func TestClocksSteppedWhileARegionIsDownAndCutOffMoveNoTime(t *testing.T) {
+	for _, by := range []stamp.Time{8 * hour, 2 * second, -8 * hour} {
+		for stepped := 1; stepped <= 3; stepped++ {
+			// One wall clock that is right, or one machine that stayed up, is enough.
+			for _, rebooted := range []int{0, 2, 3} {
+				if stepped == 3 && rebooted == 3 {
+					continue
+				}
+				t.Run(fmt.Sprintf("%d by %v, %d rebooted", stepped, by.Duration(), rebooted), func(t *testing.T) {
+					direct(t, Chaos, []int{3, 3}, farApart, func(w *world) {
+						east, west := w.regions[0][0], w.regions[1]
+						w.keys[1].ttls = true
+						held := w.ask(w.issue(node.Op{Kind: node.Set, TTL: hour}, 1, east, newSession(), nil)).session
+						w.runFor(second)
+						mend := w.isolateRegion(1)
+						stopAll(west)
+						rebootAll(west[:rebooted])
+						stepClocks(west[:stepped], by)
+						for i, pause := range []stamp.Time{2 * second, 5 * second, second} {
+							w.runFor(pause)
+							west[i].start()
+						}
+						w.awaitReady()
+						w.expectTime(0)
+						wrote := w.set(west[0], 0, newSession())
+						mend()
+						w.runFor(3 * second)
+						w.expectTime(0)
+						w.expect(nil, w.get(east, 0, wrote))
+						w.expect(nil, w.get(west[0], 1, held))
+					})
+				})
+			}
+		}
+	}
+}
+
 // Nothing can tell this region that its clocks are wrong. The other follows it when
 // they meet, and until then must not call its tokens bad.
 func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
@@ -78,7 +124,7 @@ func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
 		east, west := w.regions[0][0], w.regions[1]
 		w.awaitSpread(w.now + second)
 		mend := w.isolateRegion(1)
-		stopAll(west)
+		rebootAll(west)
 		stepClocks(west, 60*second)
 		startAll(west)
 		w.awaitReady()

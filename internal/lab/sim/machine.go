@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -26,6 +27,7 @@ type machine struct {
 	node     *node.Node // nil while it is down
 	arena    *slab.Arena
 	boots    int
+	reboots  uint64        // of the machine, not just the process
 	view     *topology.Map // nil until its region is added
 	disk     disk
 	paused   bool
@@ -98,6 +100,7 @@ func (m *machine) start() {
 	m.node = node.New(node.Config{
 		ID: m.id, Map: m.view, Arena: m.arena, Seed: w.Uint64(), Tuning: w.tuning,
 		MemoryLimit: cmp.Or(w.memory, memoryLimit), Evict: w.evict,
+		Boot: clock.Boot{ID: m.reboots + 1, Lead: -m.monoOrigin},
 	}, m)
 	foreseen, lead := 0, 1<<(m.boots%5*3)
 	for i, batch := range m.disk.batches {

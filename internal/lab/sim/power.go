@@ -49,6 +49,7 @@ func (m *machine) syncIfDue() {
 func (m *machine) cutPower(kept int) {
 	d := &m.disk
 	m.stop(pick(m.w.dice, ms, 300*ms))
+	m.reboots++
 	lost := min(max(d.unsynced-kept, 0), len(d.batches))
 	d.batches, d.unsynced = slices.Clip(d.batches[:len(d.batches)-lost]), 0
 	d.whole = d.whole && m.w.syncAlways

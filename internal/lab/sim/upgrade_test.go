@@ -19,7 +19,7 @@ func (m *machine) poisonJournal() {
 				m.w.failf("%v", err)
 			}
 			switch frame := frame.(type) {
-			case *wire.WallError:
+			case *wire.ClockOffsets:
 				continue
 			case *wire.Logged:
 				frame.Run.Encoded = nil

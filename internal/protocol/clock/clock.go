@@ -55,10 +55,12 @@ type Clock struct {
 	shortest map[topology.NodeID]stamp.Time
 	around   Neighbourhood
 
-	walls         map[topology.NodeID]wallReading
-	recalledError stamp.Time
+	walls map[topology.NodeID]wallReading
 	// wallLeaptUntil is when a forward step of the wall clock stops being recent.
 	wallLeaptUntil stamp.Time
+	// aloneAt is when a starting node last had no reading from its own region.
+	aloneAt stamp.Time
+	past
 }
 
 // Neighbourhood says whom a clock can expect to hear from.
@@ -78,7 +80,7 @@ type Report struct {
 	// Agreed says that Time is no longer just the node's own wall clock.
 	Agreed bool
 	// Until then, Least is a time that the node's journal shows cluster time to have
-	// passed, and Estimate is its wall clock less the error that the journal recalls.
+	// passed, and Estimate is what it makes of its own clocks; see restart.go.
 	Least, Estimate stamp.Time
 	// Wall is its wall clock, and RegionWall the earliest around it, or zero.
 	Wall, RegionWall stamp.Time
@@ -100,7 +102,7 @@ func (c *Clock) Start(mono, wall, notBefore stamp.Time) {
 	*c = Clock{
 		mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono, least: notBefore - mono,
 		shortest: map[topology.NodeID]stamp.Time{}, walls: map[topology.NodeID]wallReading{},
-		recalledError: c.recalledError, journalled: notBefore > 0,
+		past: c.past, aloneAt: mono, journalled: notBefore > 0,
 	}
 }
 
@@ -225,10 +227,9 @@ func (c *Clock) Steer(around Neighbourhood) {
 // cluster time to adopt.
 func (c *Clock) found() {
 	offsets, estimates := []stamp.Time{c.offset}, []stamp.Time{c.estimate() - c.mono}
-	near, unheard := 0, c.around.Others
+	near, cutOff := 0, c.cutOff()
 	for _, r := range c.readings {
 		offsets, estimates = append(offsets, r.offset), append(estimates, r.estimate)
-		unheard &^= 1 << r.node.Region()
 		if r.node.Region() == c.around.Region {
 			near++
 		}
@@ -238,32 +239,34 @@ func (c *Clock) found() {
 	wait := waitForAgreed
 	switch {
 	case near == 0:
+		c.aloneAt = c.mono
 		return
+	case cutOff && near < c.around.Near && c.mono-c.aloneAt < waitForAll:
+		return // the clock that is right may start just after the others
 	case len(offsets) == 2 && upper-lower > stamp.Second:
 		wait = waitForThird
 	case near < c.around.Near || !c.around.Reference:
 		wait = waitForAll
 	}
-	if unheard != 0 {
+	if cutOff {
 		wait = max(wait, WaitForRegions+min(wait, waitForAll)-waitForAgreed)
 	}
 	if c.mono-c.started >= wait {
-		c.offset = max(min(lower, c.bestEstimate(estimates, unheard != 0)), c.least)
+		c.offset = max(c.bestEstimate(estimates, lower), c.least)
 		c.agreed, c.leapt = true, true
 	}
 }
 
-// bestEstimate returns the median of the estimates that the journals allow. A region
-// that is cut off takes the earliest instead: the others may be running, and it can
-// catch up with them later, but would take them with it if it were ahead.
-func (c *Clock) bestEstimate(estimates []stamp.Time, cutOff bool) stamp.Time {
+// bestEstimate returns the earliest of the estimates that the journals allow if the
+// region is cut off, and otherwise their median or that of the wall clocks.
+func (c *Clock) bestEstimate(estimates []stamp.Time, wallMedian stamp.Time) stamp.Time {
 	estimates = slices.DeleteFunc(estimates, c.refuted)
 	slices.Sort(estimates)
 	switch {
 	case !c.journalled || len(estimates) == 0:
-		return stamp.Never
-	case cutOff:
+		return wallMedian
+	case c.cutOff():
 		return estimates[0]
 	}
-	return estimates[(len(estimates)-1)/2]
+	return min(estimates[(len(estimates)-1)/2], wallMedian)
 }

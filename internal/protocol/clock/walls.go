@@ -73,24 +73,6 @@ func (c *Clock) catchUp() {
 	}
 }
 
-// WallError returns how far the wall clock is ahead of cluster time.
-func (c *Clock) WallError() stamp.Time { return c.wall - c.Now() }
-
-// RecallWallError takes the last WallError from before a restart. Start keeps it.
-func (c *Clock) RecallWallError(err stamp.Time) { c.recalledError = err }
-
-// estimate returns the wall clock less its error before the restart, unless the
-// journals show that it has been put right since.
-func (c *Clock) estimate() stamp.Time {
-	if corrected := c.wall - c.recalledError; !c.refuted(corrected - c.mono) {
-		return corrected
-	}
-	return c.wall
-}
-
-// refuted reports whether the journals show an offset to be too early.
-func (c *Clock) refuted(offset stamp.Time) bool { return offset < c.least-stamp.Second }
-
 // MayBeBehind reports whether the wall clock has lately leapt to about t or beyond.
 // The machine may then have been suspended, and t be the others' cluster time.
 func (c *Clock) MayBeBehind(t stamp.Time) bool {

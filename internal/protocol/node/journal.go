@@ -31,8 +31,8 @@ func (n *Node) Replay(batch []byte) error {
 			return err
 		}
 		batch = rest
-		if recalled, ok := m.(*wire.WallError); ok {
-			n.clock.RecallWallError(recalled.Lead)
+		if recalled, ok := m.(*wire.ClockOffsets); ok {
+			n.clock.Recall(recalled.Offsets)
 			n.upgrade.over = true
 			continue
 		}
@@ -55,7 +55,7 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 	if int(shard) >= len(n.replicaOf) {
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
-	if _, ok := m.(*wire.WallError); ok {
+	if _, ok := m.(*wire.ClockOffsets); ok {
 		return nil, m, rest, nil
 	}
 	if s = n.replicaOf[shard]; s == nil {
@@ -105,7 +105,7 @@ func (n *Node) CheckpointBytes() int64 {
 // BeginCheckpoint starts to write the node's whole state to the journal again.
 // Take the journal, start a new segment, and call this, with nothing between.
 func (n *Node) BeginCheckpoint() {
-	n.env.Journal.Put(0, cmp.Or(n.wallError, &wire.WallError{}))
+	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
 	for _, s := range n.replicas {
 		s.BeginCheckpoint()
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	Scratch *scratch.Space
 	// Seed must differ each time the node starts.
 	Seed uint64
+	// Boot relates the monotonic clock that Advance is given to the machine's.
+	Boot clock.Boot
 	// MemoryLimit bounds values, unsettled versions and logs, in bytes.
 	MemoryLimit int64
 	// Evict drops values near the limit, in place of refusing writes.
@@ -113,6 +115,7 @@ func New(cfg Config, links Links) *Node {
 		Rand: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.ID))), Out: (*replicaOutbox)(n), //nolint:gosec // the simulator needs a seeded source
 	}
 	n.tuned = cfg.Tuning
+	n.clock.SetBoot(clock.Boot{ID: cfg.Boot.ID, Lead: cfg.Boot.Lead - monoOrigin})
 	if cfg.Scratch == nil {
 		cfg.Scratch = scratch.InMemory()
 	}

@@ -18,17 +18,14 @@ type pings struct {
 	// toldEra and toldSealed are what other nodes were last told of.
 	toldEra    stamp.Time
 	toldSealed uint8
-	// wallError is as last journalled, or nil if this run has not.
-	wallError *wire.WallError
+	// offsets are as last journalled, or nil if this run has not.
+	offsets *wire.ClockOffsets
 	quorumCheck
 }
 
 // inTouch is how old the last word from a neighbour or another region may be.
 // It is less than clock.WaitForRegions.
 const inTouch = 4 * clock.Interval
-
-// wallErrorStep is the least change of the wall clock's error that is journalled.
-const wallErrorStep = 250 * ms
 
 func (n *Node) neighbourhood() clock.Neighbourhood {
 	around := clock.Neighbourhood{Region: n.home, Near: n.near}
@@ -41,12 +38,11 @@ func (n *Node) neighbourhood() clock.Neighbourhood {
 	return around
 }
 
-// journalWallError lets a restart allow for a wall clock that is known to be wrong.
-func (n *Node) journalWallError() {
-	lead := n.clock.WallError()
-	if last := n.wallError; last == nil || max(lead-last.Lead, last.Lead-lead) > wallErrorStep {
-		n.wallError = &wire.WallError{Lead: lead}
-		n.env.Journal.Put(0, n.wallError)
+// journalOffsets lets a restart allow for a wall clock that is wrong.
+func (n *Node) journalOffsets() {
+	if now := n.clock.Offsets(); n.offsets == nil || !n.offsets.Near(now) {
+		n.offsets = &wire.ClockOffsets{Offsets: now}
+		n.env.Journal.Put(0, n.offsets)
 		n.env.Promised = true
 	}
 }
@@ -108,7 +104,7 @@ func (n *Node) pong(sent uint64) *wire.Ping {
 func (n *Node) followClock() (leapt bool) {
 	n.env.Now = n.clock.Now()
 	if n.clock.Agreed() {
-		n.journalWallError()
+		n.journalOffsets()
 	}
 	if !n.clock.Leapt() {
 		return false

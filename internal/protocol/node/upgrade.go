@@ -12,7 +12,7 @@ import (
 // Later entries are left alone, since a region that they name may be one that this
 // node has yet to hear of.
 type upgrade struct {
-	// over is set by the first wire.WallError. The first release wrote none, and
+	// over is set by the first wire.ClockOffsets. The first release wrote none, and
 	// later ones write one ahead of any entry.
 	over bool
 	// heardFrom has a bit for each region that the journal has a watermark of.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -81,13 +82,16 @@ type Cleared struct{}
 
 func (*Cleared) walk(*codec) {}
 
-// WallError records how far the node's wall clock is ahead of cluster time. It belongs
-// to no shard.
-type WallError struct{ Lead stamp.Time }
+// ClockOffsets records how the machine's clocks stand to cluster time. It belongs to
+// no shard.
+type ClockOffsets struct{ clock.Offsets }
 
-func (m *WallError) walk(c *codec) {
-	bits := uint64(m.Lead)
-	c.fixed(&bits)
-	m.Lead = stamp.Time(bits)
-	c.require(m.Lead > -stamp.Never/2 && m.Lead < stamp.Never/2)
+func (m *ClockOffsets) walk(c *codec) {
+	for _, offset := range [...]*stamp.Time{&m.Wall, &m.Boot} {
+		bits := uint64(*offset)
+		c.fixed(&bits)
+		*offset = stamp.Time(bits)
+		c.require(*offset > -stamp.Never/2 && *offset < stamp.Never/2)
+	}
+	c.fixed(&m.BootID)
 }

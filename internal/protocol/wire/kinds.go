@@ -21,7 +21,7 @@ const (
 	kindPing
 	kindReach
 	kindCut
-	kindWallError
+	kindClockOffsets
 	kindSeals
 	kindHolding
 	kindDrained
@@ -30,49 +30,49 @@ const (
 )
 
 var makers = [kinds]func() Message{
-	kindLogged:    func() Message { return new(Logged) },
-	kindAcked:     func() Message { return new(Acked) },
-	kindMeta:      func() Message { return new(Meta) },
-	kindState:     func() Message { return new(State) },
-	kindCleared:   func() Message { return new(Cleared) },
-	kindSync:      func() Message { return new(Sync) },
-	kindAppend:    func() Message { return new(Append) },
-	kindSubscribe: func() Message { return new(Subscribe) },
-	kindProgress:  func() Message { return new(Progress) },
-	kindProbe:     func() Message { return new(Probe) },
-	kindAnswer:    func() Message { return new(Answer) },
-	kindCopy:      func() Message { return new(Copy) },
-	kindRequest:   func() Message { return new(Request) },
-	kindReply:     func() Message { return new(Reply) },
-	kindPing:      func() Message { return new(Ping) },
-	kindReach:     func() Message { return new(Reach) },
-	kindWallError: func() Message { return new(WallError) },
-	kindSeals:     func() Message { return new(Seals) },
-	kindHolding:   func() Message { return new(Holding) },
-	kindDrained:   func() Message { return new(Drained) },
-	kindCut:       func() Message { return new(Cut) },
-	kindHistory:   func() Message { return new(History) },
+	kindLogged:       func() Message { return new(Logged) },
+	kindAcked:        func() Message { return new(Acked) },
+	kindMeta:         func() Message { return new(Meta) },
+	kindState:        func() Message { return new(State) },
+	kindCleared:      func() Message { return new(Cleared) },
+	kindSync:         func() Message { return new(Sync) },
+	kindAppend:       func() Message { return new(Append) },
+	kindSubscribe:    func() Message { return new(Subscribe) },
+	kindProgress:     func() Message { return new(Progress) },
+	kindProbe:        func() Message { return new(Probe) },
+	kindAnswer:       func() Message { return new(Answer) },
+	kindCopy:         func() Message { return new(Copy) },
+	kindRequest:      func() Message { return new(Request) },
+	kindReply:        func() Message { return new(Reply) },
+	kindPing:         func() Message { return new(Ping) },
+	kindReach:        func() Message { return new(Reach) },
+	kindClockOffsets: func() Message { return new(ClockOffsets) },
+	kindSeals:        func() Message { return new(Seals) },
+	kindHolding:      func() Message { return new(Holding) },
+	kindDrained:      func() Message { return new(Drained) },
+	kindCut:          func() Message { return new(Cut) },
+	kindHistory:      func() Message { return new(History) },
 }
 
-func (*Logged) kind() kind    { return kindLogged }
-func (*Acked) kind() kind     { return kindAcked }
-func (*Meta) kind() kind      { return kindMeta }
-func (*State) kind() kind     { return kindState }
-func (*Cleared) kind() kind   { return kindCleared }
-func (*Sync) kind() kind      { return kindSync }
-func (*Append) kind() kind    { return kindAppend }
-func (*Subscribe) kind() kind { return kindSubscribe }
-func (*Progress) kind() kind  { return kindProgress }
-func (*Probe) kind() kind     { return kindProbe }
-func (*Answer) kind() kind    { return kindAnswer }
-func (*Copy) kind() kind      { return kindCopy }
-func (*Request) kind() kind   { return kindRequest }
-func (*Reply) kind() kind     { return kindReply }
-func (*Ping) kind() kind      { return kindPing }
-func (*Reach) kind() kind     { return kindReach }
-func (*Seals) kind() kind     { return kindSeals }
-func (*Holding) kind() kind   { return kindHolding }
-func (*Drained) kind() kind   { return kindDrained }
-func (*Cut) kind() kind       { return kindCut }
-func (*History) kind() kind   { return kindHistory }
-func (*WallError) kind() kind { return kindWallError }
+func (*Logged) kind() kind       { return kindLogged }
+func (*Acked) kind() kind        { return kindAcked }
+func (*Meta) kind() kind         { return kindMeta }
+func (*State) kind() kind        { return kindState }
+func (*Cleared) kind() kind      { return kindCleared }
+func (*Sync) kind() kind         { return kindSync }
+func (*Append) kind() kind       { return kindAppend }
+func (*Subscribe) kind() kind    { return kindSubscribe }
+func (*Progress) kind() kind     { return kindProgress }
+func (*Probe) kind() kind        { return kindProbe }
+func (*Answer) kind() kind       { return kindAnswer }
+func (*Copy) kind() kind         { return kindCopy }
+func (*Request) kind() kind      { return kindRequest }
+func (*Reply) kind() kind        { return kindReply }
+func (*Ping) kind() kind         { return kindPing }
+func (*Reach) kind() kind        { return kindReach }
+func (*Seals) kind() kind        { return kindSeals }
+func (*Holding) kind() kind      { return kindHolding }
+func (*Drained) kind() kind      { return kindDrained }
+func (*Cut) kind() kind          { return kindCut }
+func (*History) kind() kind      { return kindHistory }
+func (*ClockOffsets) kind() kind { return kindClockOffsets }

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/boot"
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -28,7 +30,7 @@ import (
 
 // Config is what a Host is made from.
 type Config struct {
-	// Node needs no Arena and no Scratch.
+	// Node needs no Arena, Scratch or Boot.
 	Node node.Config
 	// Dir holds the journal.
 	Dir string
@@ -79,7 +81,14 @@ type Host struct {
 
 // Open replays the journal and starts the node. Call Run next.
 func Open(cfg Config) (*Host, error) {
-	err := durable.MkdirAll(cfg.Dir, 0o700)
+	bootID, idErr := boot.ID()
+	booted, err := boot.Clock()
+	if err = errors.Join(idErr, err); err != nil {
+		return nil, err
+	}
+	born := time.Now()
+	cfg.Node.Boot = clock.Boot{ID: bootID, Lead: stamp.Span(booted)}
+	err = durable.MkdirAll(cfg.Dir, 0o700)
 	if err == nil {
 		cfg.Node.Scratch, err = scratch.Open(cfg.Dir)
 	}
@@ -87,7 +96,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, fmt.Errorf("scratch file in %s: %w", cfg.Dir, err)
 	}
 	h := &Host{
-		cfg: cfg, born: time.Now(), arena: slab.New(), timer: time.NewTimer(0),
+		cfg: cfg, born: born, arena: slab.New(), timer: time.NewTimer(0),
 		nudged: make(chan struct{}, 1), mustSync: make(chan struct{}, 1), roundDue: make(chan struct{}, 1),
 		mayCheckpoint: make(chan struct{}, 1), backlogged: make(chan struct{}, 1), failure: make(chan error, 1),
 	}

@@ -7,8 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func bootID() (string, error) { return unix.Sysctl("kern.bootsessionuuid") }
-
 // fileIdentity tells a file from its copies.
 func fileIdentity(f *os.File) (string, error) {
 	var stat unix.Stat_t

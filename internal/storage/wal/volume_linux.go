@@ -8,11 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func bootID() (string, error) {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id), err
-}
-
 // fileIdentity tells a file from its copies, and from itself after its file system
 // was mounted anew. It is the same in every container.
 func fileIdentity(f *os.File) (string, error) {

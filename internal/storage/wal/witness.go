@@ -14,6 +14,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/boot"
 )
 
 // The witness is a small mapped file beside the segments, which says how far the
@@ -47,11 +49,11 @@ type machine struct {
 }
 
 func thisMachine() (machine, error) {
-	boot, err := bootID()
+	id, err := boot.ID()
 	if err != nil {
-		return machine{}, fmt.Errorf("read the boot ID: %w", err)
+		return machine{}, err
 	}
-	return machine{boot: xxhash.Sum64String(boot), releaseDir: releaseDir()}, nil
+	return machine{boot: id, releaseDir: releaseDir()}, nil
 }
 
 // testimony is what a witness says. One that cannot be believed says noChain.
