@@ -17,9 +17,11 @@ The price is that one absent replica delays the seal. Meanwhile only the doomed 
 
 A sealed region's time now stands still at its final time. Before, its horizon ran on with the clock, which took exceptions in reads, gaps, tokens and salvage. A journal with such a seal is reopened at the start, and gets a final time like any other.
 
-**A wrong guess:** that no cut can be past the lowest watermark. A restart forgets up to 400 ms of watermarks, and the cut passes a group that is out. What has settled cannot be hidden again, so the final time is at least every cut. We first raised the short shard's watermark on trust, which is the same wrong answer by another way. That shard now records a loss, as below. The stricter simulator then showed needless `LOST` in 4 of 30,000 schedules. The one that we traced came from a restarted aggregator, which passed groups that it had not yet heard.
+**A wrong guess:** that no cut can be past the lowest watermark. A restart forgets up to 400 ms of watermarks, and the cut passes a group that is out. What has settled cannot be hidden again, so the final time is at least every cut. It is also at least the end of every [gap](compacted-backlogs.md), which the simulator found: a copy's entries carry their source's horizon, and were dropped at one replica alone. We first raised the short shard's watermark on trust, which is the same wrong answer by another way. That shard now records a loss, as below. The stricter simulator then showed needless `LOST` in 4 of 30,000 schedules. The one that we traced came from a restarted aggregator, which passed groups that it had not yet heard.
 
-If every survivor restarts within those 400 ms, the final time can fall before times that local sessions had been shown. They get `LOST`, and their writes are dropped. Entries from other regions are journalled lazily, so those may really be gone.
+If two replicas of a group restart within those 400 ms, and no other has as much, the shard records a loss, or the final time falls before what local sessions had been shown. They get `LOST`, and in the second case their writes are dropped. Entries from other regions are journalled lazily, so those may really be gone.
+
+A write that was made before the final time and stored after it is committed again, since no watermark vouches for it. With every chaos schedule retiring a region, a restart replayed such a write and committed it once more, after its tombstone had been purged elsewhere. Guarding by the purge time failed too, as that is journalled late. The replica's own stable time is journalled before anyone hears of it.
 
 ## A clean retirement
 

@@ -133,7 +133,7 @@ func (w *world) owed(c *call) (owed oracle.Set) {
 
 // excused returns the writes of a session's past that it may fail to see.
 func (w *world) excused(s *session) oracle.Set {
-	if w.forgetful {
+	if w.forgetful && w.lostRegion != 0 {
 		return w.atRisk
 	}
 	if s.began < w.rebuiltFrom || w.lostRegion != 0 {

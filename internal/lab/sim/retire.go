@@ -44,7 +44,7 @@ func (w *world) retire() {
 	w.strike("region retired")
 	w.stopLastRegion()
 	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired = true })
-	w.retired, w.forgetful = true, w.allRestarted()
+	w.retired, w.forgetful = true, w.twoRestarted()
 }
 
 // retireCleanly is the operator's command for a region that runs. Its clients read
@@ -73,6 +73,7 @@ func (w *world) awaitSeal() bool {
 		return false
 	}
 	last := len(w.regions) - 1
+	w.forgetful = w.twoRestarted()
 	survivors := w.machines[:w.regions[last][0].index]
 	if !w.runUntil(w.now+sealWithin, func() bool { return !slices.ContainsFunc(survivors, (*machine).awaitsSeal) }) {
 		w.failf("not sealed: some node has no final time, or keeps writes unsettled, after %v", sealWithin.Duration())
@@ -104,21 +105,20 @@ func (m *machine) awaitsSeal() bool {
 // lost region's final time. One that never went there is only if the survivors
 // restarted before they had journalled what the cut had shown it.
 func (w *world) mayBeCutShort(visited uint8) bool {
-	return visited&w.lostRegion != 0 || w.lostRegion != 0 && w.forgetful
+	unsealed := w.lostRegion>>(len(w.regions)-1) == 1
+	return visited&w.lostRegion != 0 || w.lostRegion != 0 && w.forgetful || unsealed && w.twoRestarted()
 }
 
-// allRestarted reports whether each surviving region has restarted a group's worth of nodes.
-func (w *world) allRestarted() bool {
-	for _, machines := range w.regions[:len(w.regions)-1] {
+// twoRestarted reports whether a surviving region has restarted two nodes, which may
+// be the two replicas that its cut went by.
+func (w *world) twoRestarted() bool {
+	return slices.ContainsFunc(w.regions[:len(w.regions)-1], func(machines []*machine) bool {
 		restarted := 0
 		for _, m := range machines {
 			if m.boots > 1 || m.node == nil {
 				restarted++
 			}
 		}
-		if restarted < topology.Replicas {
-			return false
-		}
-	}
-	return true
+		return restarted >= 2
+	})
 }

@@ -74,6 +74,7 @@ func (s *Replica) Replay(m wire.Message) error {
 		s.replayState(m)
 	case *wire.Seals:
 		s.env.Seal(m)
+		s.replayed = !first // they go before a Meta, which may begin a checkpoint
 	case *wire.History:
 		s.replayHistory(m)
 	case *wire.Cleared:

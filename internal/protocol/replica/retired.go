@@ -60,7 +60,8 @@ func (s *Replica) holding(r stamp.Region) wire.Holding {
 	}
 	s.env.Promised = true
 	o := &s.origins[r]
-	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
+	// History cannot end inside a gap, where replaced versions are missing.
+	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r], s.gap.High[r])}
 	return wire.Holding{Origin: r, Epoch: o.epoch, Held: o.held(), Extent: extent}
 }
 
@@ -151,6 +152,13 @@ func (s *Replica) TakeDrained() (drained []wire.Drained) {
 	return drained
 }
 
+// doneWith reports whether no write of retired region r is left to settle or to
+// commit again. Until then the replica's stable time does not pass that region's.
+func (s *Replica) doneWith(r stamp.Region) bool {
+	final := s.env.Final[r]
+	return s.ended(r, s.watermark[r]) && (s.stable > final || s.store.Horizon[r] >= final && !s.store.WaitsFor(r))
+}
+
 // dropBeyondSeals frees the writes that no view will ever show.
 func (s *Replica) dropBeyondSeals() {
 	if s.env.Sealed == 0 {
@@ -167,16 +175,15 @@ func (s *Replica) dropBeyondSeals() {
 			if e.Deps[r] > final || e.From > final {
 				continue
 			}
-			// A restart replays one that has been committed again, and perhaps deleted.
-			if s.purged > final {
-				continue
-			}
 			// It was made in time and stored late. Reads may have shown it, and
 			// no watermark promises that other replicas have it.
 			kept := *e
 			kept.Safe = final
 			s.store.Add(&kept)
-			s.commitAgain(&kept)
+			// If not, a restart has replayed it, and others may have purged its rival.
+			if s.stable <= final {
+				s.commitAgain(&kept)
+			}
 		}
 	}
 }

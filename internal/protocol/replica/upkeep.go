@@ -97,7 +97,7 @@ func (s *Replica) advancePurge() {
 		if s.env.Map.Live(r) {
 			stable = min(stable, s.store.Horizon[r], s.watermark[r])
 			everywhere = min(everywhere, s.origins[r].far.Stable)
-		} else if s.env.Sealed&(1<<r) == 0 {
+		} else if !s.doneWith(r) {
 			stable = min(stable, s.store.Horizon[r])
 		}
 	}

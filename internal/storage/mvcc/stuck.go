@@ -22,6 +22,9 @@ func (s *Store) TakeStuck(r stamp.Region, final stamp.Time, limit int) (stuck []
 	return stuck
 }
 
+// WaitsFor reports whether some entry waits for region r's horizon.
+func (s *Store) WaitsFor(r stamp.Region) bool { return len(s.due[r]) > 0 }
+
 // highest returns the entry with the highest version.
 func (c *chain) highest() (top *Entry) {
 	for _, list := range c.lists() {
