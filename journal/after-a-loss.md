@@ -23,6 +23,8 @@ If two replicas of a group restart within those 400 ms, and no other has as much
 
 A write that was made before the final time and stored after it is committed again, since no watermark vouches for it. With every chaos schedule retiring a region, a restart replayed such a write and committed it once more, after its tombstone had been purged elsewhere. Guarding by the purge time failed too, as that is journalled late. The replica's own stable time is journalled before anyone hears of it.
 
+So a region that dies while its backlog is half delivered costs the slower shards their values. Ending the history before the gap would spare them, if no cut had passed it. That is not built.
+
 ## A clean retirement
 
 A session that only reads still moves its token, until the last node exits. That is later than the last watermark that the others receive, by about the one-way delay. From 75 ms away the token got `LOST` in both of two runs, and from 32 ms away it did not in one. Marking the retirement as lossless would hide a write that slipped in after the last check. So the region is first closed to clients, and retired once the others have passed that moment.

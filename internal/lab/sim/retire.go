@@ -44,7 +44,7 @@ func (w *world) retire() {
 	w.strike("region retired")
 	w.stopLastRegion()
 	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired = true })
-	w.retired, w.forgetful = true, w.twoRestarted()
+	w.retired, w.forgetful = true, w.mayFallShort()
 }
 
 // retireCleanly is the operator's command for a region that runs. Its clients read
@@ -73,7 +73,7 @@ func (w *world) awaitSeal() bool {
 		return false
 	}
 	last := len(w.regions) - 1
-	w.forgetful = w.twoRestarted()
+	w.forgetful = w.mayFallShort()
 	survivors := w.machines[:w.regions[last][0].index]
 	if !w.runUntil(w.now+sealWithin, func() bool { return !slices.ContainsFunc(survivors, (*machine).awaitsSeal) }) {
 		w.failf("not sealed: some node has no final time, or keeps writes unsettled, after %v", sealWithin.Duration())
@@ -102,11 +102,18 @@ func (m *machine) awaitsSeal() bool {
 }
 
 // mayBeCutShort reports whether a session that has used these regions may be past a
-// lost region's final time. One that never went there is only if the survivors
-// restarted before they had journalled what the cut had shown it.
+// lost region's final time. One that never went there is only if some shard
+// falls short.
 func (w *world) mayBeCutShort(visited uint8) bool {
 	unsealed := w.lostRegion>>(len(w.regions)-1) == 1
-	return visited&w.lostRegion != 0 || w.lostRegion != 0 && w.forgetful || unsealed && w.twoRestarted()
+	return visited&w.lostRegion != 0 || w.lostRegion != 0 && w.forgetful || unsealed && w.mayFallShort()
+}
+
+// mayFallShort reports whether a shard may lack some of a lost region's history that
+// another has shown, or has taken in compacted form.
+func (w *world) mayFallShort() bool {
+	usual := node.DefaultTuning()
+	return w.twoRestarted() || w.tuning.LogBytes < usual.LogBytes || w.tuning.CompactAfter < usual.CompactAfter
 }
 
 // twoRestarted reports whether a surviving region has restarted two nodes, which may
