@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
@@ -26,17 +27,18 @@ func (r *reply) copyFrom(o *reply) {
 // call is one command. Once sent, it may sit in the queues of several
 // connections; the first outcome settles it.
 type call struct {
-	batch  *batch
-	name   string  // the command's, for Options.Trace
-	key    string  // of a write that may lapse
-	text   []byte  // the encoded command; constant once sent
-	idAt   int     // where in text the write ID starts; 0 if there is none
-	id     writeID // the latest, which a retry may have put in place of that in text
-	values int     // how many values follow the token in a good reply
-	lane   lane
-	route  *route
-	avoid  *server // the server that failed the last attempt
-	conn   *conn   // where the caller is about to queue it
+	batch   *batch
+	name    string   // the command's, for Options.Trace
+	key     string   // of a write that may lapse
+	options [][]byte // those of a write that its delete must keep too
+	text    []byte   // the encoded command; constant once sent
+	idAt    int      // where in text the write ID starts; 0 if there is none
+	id      writeID  // the latest, which a retry may have put in place of that in text
+	values  int      // how many values follow the token in a good reply
+	lane    lane
+	route   *route
+	avoid   *server // the server that failed the last attempt
+	conn    *conn   // where the caller is about to queue it
 
 	hedgedTo *conn        // where the watcher, which owns this field, last sent it
 	copies   atomic.Int32 // hedges sent
@@ -50,10 +52,18 @@ func (c *call) start(name string, args int) {
 }
 
 // writeDel makes the command a delete.
-func (c *call) writeDel(key, token string, id writeID) {
-	c.start("WP.DEL", 4)
+func (c *call) writeDel(key, token string, options [][]byte, id writeID) {
+	c.start("WP.DEL", 4+len(options))
 	c.text = resp.AppendBulk(resp.AppendBulk(c.text, key), token)
+	for _, option := range options {
+		c.text = resp.AppendBulk(c.text, option)
+	}
 	c.addID(id)
+}
+
+// addRevision adds the option REV.
+func (c *call) addRevision(revision int64) {
+	c.text = resp.AppendBulkInt(resp.AppendBulk(c.text, "REV"), revision)
 }
 
 // addID ends the command with a write ID.
@@ -86,6 +96,12 @@ type batch struct {
 	deadline instant
 	// failFast gives up once every known server has failed once.
 	failFast bool
+	// timeout, unless zero, replaces the client's.
+	timeout time.Duration
+	// turn, unless zero, spreads the batches of a bulk load over their keys' replicas.
+	turn int
+	// takesStale leaves STALE in the calls that got it, and does not fail.
+	takesStale bool
 
 	pending atomic.Int32
 	done    chan struct{}
@@ -143,7 +159,7 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 	b.pending.Store(int32(len(b.calls)))
 	for i := range b.calls {
 		c := &b.calls[i]
-		c.conn = c.route.pick(c.avoid).conn(c.lane)
+		c.conn = c.route.pickInTurn(b.turn, c.avoid).conn(c.lane)
 	}
 	for i := range b.calls {
 		if conn := b.calls[i].conn; conn != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -67,6 +68,20 @@ func (c *Client) MGet(ctx context.Context, keys ...string) ([][]byte, error) {
 // Set stores value under key, and returns once two replicas hold it. The key
 // expires after ttl, rounded up to a millisecond, or never if ttl is zero.
 func (c *Client) Set(ctx context.Context, key string, value []byte, ttl time.Duration) error {
+	return c.set(ctx, key, value, ttl, nil)
+}
+
+// SetRow is Set for a row that the database has committed with a revision. No
+// GetOrLoadRow then caches a lower one. Revisions do not order writes, so where two
+// writers may race, use DelRow.
+func (c *Client) SetRow(ctx context.Context, key string, value []byte, ttl time.Duration, revision int64) error {
+	if err := checkRevision(revision); err != nil {
+		return err
+	}
+	return c.set(ctx, key, value, ttl, revisionOption(revision))
+}
+
+func (c *Client) set(ctx context.Context, key string, value []byte, ttl time.Duration, options [][]byte) error {
 	if err := errors.Join(checkValue(value), checkTTL(ttl)); err != nil {
 		return err
 	}
@@ -75,69 +90,35 @@ func (c *Client) Set(ctx context.Context, key string, value []byte, ttl time.Dur
 		return err
 	}
 	defer b.release()
-	b.addStore("WP.SET", key, value, ttl, 2).addID(c.newID(ctx, ttl))
+	cmd := b.addStore("WP.SET", key, value, ttl, 2, options...)
+	cmd.options = options
+	cmd.addID(c.newID(ctx, ttl))
 	return b.exchange(ctx)
 }
 
 // Del deletes key, and returns once two replicas hold the deletion.
-func (c *Client) Del(ctx context.Context, key string) error {
+func (c *Client) Del(ctx context.Context, key string) error { return c.del(ctx, key, nil) }
+
+// DelRow is Del for a row that the database has changed or deleted, and committed
+// with a revision. No GetOrLoadRow then caches a lower one.
+func (c *Client) DelRow(ctx context.Context, key string, revision int64) error {
+	if err := checkRevision(revision); err != nil {
+		return err
+	}
+	return c.del(ctx, key, revisionOption(revision))
+}
+
+func revisionOption(revision int64) [][]byte {
+	return [][]byte{[]byte("REV"), strconv.AppendInt(nil, revision, 10)}
+}
+
+func (c *Client) del(ctx context.Context, key string, options [][]byte) error {
 	b, err := c.begin(ctx, key)
 	if err != nil {
 		return err
 	}
 	defer b.release()
-	b.add(mainLane, b.routes.of(key), 0).writeDel(key, b.token, c.newID(ctx, 0))
-	return b.exchange(ctx)
-}
-
-// GetOrLoad returns the value of key. On a miss it calls load, caches the
-// result for ttl and returns it. That fill loses to every write or delete that
-// the miss did not see, so a slow load cannot bring back a replaced value.
-//
-// An error from load is returned as it is, and nothing is cached. If load takes
-// over a minute, or the cache is full or unavailable, its value is returned without being cached.
-func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
-	if err := checkTTL(ttl); err != nil {
-		return nil, err
-	}
-	value, ticket, err := c.lookUp(ctx, key)
-	if err != nil || value != nil {
-		return value, err
-	}
-	if value, err = load(ctx); err != nil {
-		return nil, err
-	}
-	err = c.fill(ctx, key, value, ttl, ticket)
-	if err != nil && !errors.Is(err, ErrBadID) && !errors.Is(err, ErrOOM) && !Retryable(err) {
-		return nil, err
-	}
-	return value, nil
-}
-
-// lookUp returns the value of key, or else the ticket that allows a fill.
-func (c *Client) lookUp(ctx context.Context, key string) (value, ticket []byte, err error) {
-	b, err := c.begin(ctx, key)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer b.release()
-	b.addRead("WP.LOAD", key, 2)
-	if err := b.exchange(ctx); err != nil {
-		return nil, nil, err
-	}
-	return b.calls[0].rest[0].Text, b.calls[0].rest[1].Text, nil
-}
-
-func (c *Client) fill(ctx context.Context, key string, value []byte, ttl time.Duration, ticket []byte) error {
-	if err := checkValue(value); err != nil {
-		return err
-	}
-	b, err := c.begin(ctx, key)
-	if err != nil {
-		return err
-	}
-	defer b.release()
-	b.addStore("WP.FILL", key, value, ttl, 0, ticket)
+	b.add(mainLane, b.routes.of(key), 0).writeDel(key, b.token, options, c.newID(ctx, 0))
 	return b.exchange(ctx)
 }
 
@@ -148,8 +129,8 @@ func (c *Client) begin(ctx context.Context, keys ...string) (*batch, error) {
 		return nil, err
 	}
 	for _, key := range keys {
-		if len(key) > keyspace.MaxKeyBytes {
-			return nil, fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(key), keyspace.MaxKeyBytes)
+		if err := checkKey(key); err != nil {
+			return nil, err
 		}
 	}
 	b := c.newBatch()
@@ -157,10 +138,13 @@ func (c *Client) begin(ctx context.Context, keys ...string) (*batch, error) {
 	return b, nil
 }
 
-func (b *batch) addRead(name, key string, values int) {
+func (b *batch) addRead(name, key string, values int, options ...string) {
 	cmd := b.add(mainLane, b.routes.of(key), values)
-	cmd.start(name, 2)
+	cmd.start(name, 2+len(options))
 	cmd.text = resp.AppendBulk(resp.AppendBulk(cmd.text, key), b.token)
+	for _, option := range options {
+		cmd.text = resp.AppendBulk(cmd.text, option)
+	}
 }
 
 // addReads adds "name key... token", whose reply has so many values.
@@ -225,6 +209,20 @@ func (b *batch) values(ctx context.Context, n int) ([][]byte, error) {
 		}
 	}
 	return values, nil
+}
+
+func checkKey(key string) error {
+	if len(key) > keyspace.MaxKeyBytes {
+		return fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(key), keyspace.MaxKeyBytes)
+	}
+	return nil
+}
+
+func checkRevision(revision int64) error {
+	if revision < 0 {
+		return fmt.Errorf("%w: the revision is negative (%d)", ErrInvalid, revision)
+	}
+	return nil
 }
 
 func checkValue(value []byte) error {

@@ -127,11 +127,11 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 func TestGetOrLoad(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		down := errors.New("the database is down")
-		_, err := c.GetOrLoad(ctx, "k", 0, func(context.Context) ([]byte, error) { return nil, down })
+		_, err := c.GetOrLoad(ctx, "absent", 0, func(context.Context) ([]byte, error) { return nil, down })
 		wantError(t, err, down)
 		for i, answer := range []string{"", "-BADID the ticket is too old; server time 5\r\n", "-OOM full\r\n"} {
 			f.answerWith(func(r request) string { return map[string]string{"WP.FILL": answer}[r.words[0]] })
-			value, err := c.GetOrLoad(ctx, "k", time.Second, func(context.Context) ([]byte, error) { return []byte("row"), nil })
+			value, err := c.GetOrLoad(ctx, "absent", time.Second, func(context.Context) ([]byte, error) { return []byte("row"), nil })
 			fills := f.received("WP.FILL")
 			if string(value) != "row" || err != nil || len(fills) != i+1 || !slices.Equal(fills[i].words[4:], []string{"ticket", "PX", "1000"}) {
 				t.Errorf("answer %q: got %q, %v after %v", answer, value, err, fills)

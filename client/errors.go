@@ -25,6 +25,9 @@ var (
 	ErrLost = errors.New("waypoint: LOST")
 	// ErrOOM means that the memory limit is reached. Deletes still work.
 	ErrOOM = errors.New("waypoint: OOM")
+	// ErrStale means that a Loader's row from the primary was below a revision that
+	// the cache knows of. Either it read a standby, or the key's revisions went down.
+	ErrStale = errors.New("waypoint: STALE")
 	// ErrAuth means that the password is missing or wrong.
 	ErrAuth = errors.New("waypoint: authentication failed")
 )
@@ -56,6 +59,7 @@ var sentinels = map[string]error{
 	"BADTOKEN":    ErrBadToken,
 	"LOST":        ErrLost,
 	"OOM":         ErrOOM,
+	"STALE":       ErrStale,
 	"NOAUTH":      ErrAuth,
 	"WRONGPASS":   ErrAuth,
 }

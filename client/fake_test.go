@@ -174,6 +174,9 @@ func (f *fakeRegion) answer(words []string) []byte {
 		}
 		return out
 	case "WP.GET", "WP.MGET":
+		if words[1] == "absent" {
+			return resp.V2.AppendNull(resp.AppendBulk(resp.AppendArray(nil, 2), text))
+		}
 		return resp.AppendCommand(nil, append([]string{text}, words[1:len(words)-1]...)...)
 	case "WP.VIEW":
 		return resp.AppendCommand(nil, append([]string{text, tokenAt(0, f.time+f.viewSlack)}, words[1:len(words)-1]...)...)

@@ -72,7 +72,7 @@ func TestConnectionClosedAfterLostFailsOnlyThatSession(t *testing.T) {
 func TestLoadedRowIsReturnedThoughItsFillIsRefused(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		f.answerWith(func(r request) string { return map[string]string{"WP.FILL": "-TRYAGAIN later\r\n"}[r.words[0]] })
-		row, err := c.GetOrLoad(ctx, "k", 0, func(context.Context) ([]byte, error) { return []byte("row"), nil })
+		row, err := c.GetOrLoad(ctx, "absent", 0, func(context.Context) ([]byte, error) { return []byte("row"), nil })
 		if string(row) != "row" || err != nil {
 			t.Errorf("got %q, %v", row, err)
 		}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,7 @@ func (b *batch) run(ctx context.Context) error {
 	}
 	c := b.client
 	now := c.clock.now()
-	b.deadline = now + c.opts.Timeout
+	b.deadline = now + cmp.Or(b.timeout, c.opts.Timeout)
 	c.counters.commands.Add(uint64(len(b.calls)))
 	if err := b.attempt(ctx, now); err != nil {
 		return err
@@ -35,7 +36,8 @@ func (b *batch) run(ctx context.Context) error {
 	for round := 0; ; round++ {
 		var failed []*call
 		for i := range b.calls {
-			if b.calls[i].err != nil {
+			err := b.calls[i].err
+			if err != nil && (!b.takesStale || !errors.Is(err, ErrStale)) {
 				failed = append(failed, &b.calls[i])
 			}
 		}
@@ -76,7 +78,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.text, cmd.avoid = append(cmd.text, old.text...), old.from
 		if old.id.lapsed {
-			cmd.writeDel(old.key, b.token, old.id)
+			cmd.writeDel(old.key, b.token, old.options, old.id)
 		} else if old.idAt != 0 {
 			cmd.text = old.id.appendBulk(cmd.text[:old.idAt])
 		}

@@ -73,6 +73,14 @@ func (r *route) pick(failed *server) *server {
 	return servers[next%len(servers)]
 }
 
+// pickInTurn is pick, but for a turn above zero each replica that is there has its share.
+func (r *route) pickInTurn(turn int, failed *server) *server {
+	if turn > 0 && r.replicas > 0 && !r.servers[turn%r.replicas].away.Load() {
+		return r.servers[turn%r.replicas]
+	}
+	return r.pick(failed)
+}
+
 // routes is the Client's view of its region. It never changes once published.
 type routes struct {
 	servers []*server // all that are known

@@ -20,9 +20,11 @@ import (
 type past = *big.Int
 
 type write struct {
-	key     string
-	value   []byte        // nil for a delete
-	expires time.Duration // zero is never
+	key      string
+	value    []byte        // nil for a delete
+	expires  time.Duration // zero is never
+	revision int64         // -1 is none
+	madeAt   int64         // in unix microseconds; zero for a fill
 }
 
 // model answers the commands that a client sends.
@@ -42,53 +44,52 @@ func (m *model) answer(name string, args []string) ([]byte, error) {
 	case "TIME":
 		now := time.Now().UnixMicro()
 		return resp.AppendCommand(nil, fmt.Sprint(now/1e6), fmt.Sprint(now%1e6)), nil
-	case "WP.GET", "WP.MGET", "WP.LOAD":
-		return m.read(args[:len(args)-1], args[len(args)-1], name == "WP.LOAD")
+	case "WP.GET", "WP.MGET":
+		return m.read(args[:len(args)-1], args[len(args)-1])
+	case "WP.LOAD":
+		return m.load(args[0], args[1], args[2:])
 	case "WP.SET":
-		return m.write(args[2], m.stored(args[0], args[1], args[3:]))
+		return m.write(args[2], m.newWrite(args[0], []byte(args[1]), args[3:]))
 	case "WP.DEL":
-		return m.write(args[1], write{key: args[0]})
+		return m.write(args[1], m.newWrite(args[0], nil, args[2:]))
 	case "WP.FILL":
-		if args[3] != strconv.Itoa(m.newest(args[0], func(int) bool { return true })) {
-			return m.write(args[2]) // it loses to a write that its miss did not see
-		}
-		return m.write(args[2], m.stored(args[0], args[1], args[4:]))
+		return m.fill(m.newWrite(args[0], []byte(args[1]), args[4:]), args[2], args[3])
 	}
 	return nil, fmt.Errorf("ERR the fake has no %s", name)
 }
 
-func (m *model) stored(key, value string, options []string) write {
-	w := write{key: key, value: []byte(value)}
-	if at := slices.Index(options, "PX"); at >= 0 {
-		millis, _ := strconv.Atoi(options[at+1])
+func (m *model) newWrite(key string, value []byte, options []string) write {
+	w := write{key: key, value: value, revision: revisionIn(options), madeAt: time.Now().UnixMicro()}
+	if millis, _ := strconv.Atoi(option(options, "PX")); millis > 0 {
 		w.expires = m.now + time.Duration(millis)*time.Millisecond
 	}
 	return w
 }
 
-// read answers with the values of keys. A miss's ticket is the write that it saw.
-func (m *model) read(keys []string, tokens string, withTicket bool) ([]byte, error) {
+// read answers with the values of keys.
+func (m *model) read(keys []string, tokens string) ([]byte, error) {
 	seen, err := m.pastOf(tokens)
 	if err != nil {
 		return nil, err
 	}
-	fields := 1 + len(keys)
-	if withTicket {
-		fields++
-	}
-	out := resp.AppendBulk(resp.AppendArray(nil, fields), m.tokenOf(seen))
+	out := resp.AppendBulk(resp.AppendArray(nil, 1+len(keys)), m.tokenOf(seen))
 	for _, key := range keys {
-		at := m.newest(key, func(i int) bool { return i < m.settled || seen.Bit(i) == 1 })
-		if at >= 0 && m.writes[at].liveAt(m.now) {
-			out = resp.AppendBulk(out, m.writes[at].value)
+		if _, value := m.shown(key, seen); value != nil {
+			out = resp.AppendBulk(out, value)
 		} else {
 			out = resp.V2.AppendNull(out)
 		}
-		if withTicket {
-			out = resp.AppendBulk(out, strconv.Itoa(at))
-		}
 	}
 	return out, nil
+}
+
+// shown returns the place of the write that a session reads, or -1, and its value or nil.
+func (m *model) shown(key string, seen past) (at int, value []byte) {
+	at = m.newest(key, func(i int) bool { return i < m.settled || seen.Bit(i) == 1 })
+	if at >= 0 && m.writes[at].liveAt(m.now) {
+		value = m.writes[at].value
+	}
+	return at, value
 }
 
 func (w write) liveAt(now time.Duration) bool {

@@ -14,6 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
@@ -49,7 +50,7 @@ func (f clusterFlags) addrs(last string) ([]string, error) {
 	return append(first, rest...), nil
 }
 
-func (f clusterFlags) survey(ctx context.Context) (*survey.Survey, error) {
+func (f clusterFlags) findMap(ctx context.Context) (*topology.Map, error) {
 	addrs, err := f.addrs("")
 	if err != nil {
 		return nil, err
@@ -58,7 +59,15 @@ func (f clusterFlags) survey(ctx context.Context) (*survey.Survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	m, err := asker.FindMap(ctx, addrs)
+	return asker.FindMap(ctx, addrs)
+}
+
+func (f clusterFlags) survey(ctx context.Context) (*survey.Survey, error) {
+	m, err := f.findMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	asker, err := survey.WithKeys(f.Keys)
 	if err != nil {
 		return nil, err
 	}

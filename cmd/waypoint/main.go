@@ -28,6 +28,7 @@ type cli struct {
 	Serve      serveCmd      `cmd:"" help:"Run one node of a real cluster."`
 	Keys       keysCmd       `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
 	Bench      benchCmd      `cmd:"" help:"Run the booking workload, with every answer checked."`
+	Fill       fillCmd       `cmd:"" help:"Fill the cache in bulk from JSON lines, without undoing any write."`
 	Add        addCmd        `cmd:"" group:"Operating a cluster" help:"Wait until new nodes have their share of the seats."`
 	Drain      drainCmd      `cmd:"" group:"Operating a cluster" help:"Move all seats off nodes, so that they can leave."`
 	Restart    restartCmd    `cmd:"" group:"Operating a cluster" help:"Restart nodes in turn, each when that is safe."`

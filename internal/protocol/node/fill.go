@@ -78,7 +78,7 @@ func (n *Node) endProbe(op *Op) {
 	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
 	switch {
 	case op.Revision.Below(known):
-		n.finish(op, fmt.Errorf("%w the row has revision %d, and the cache knows of %d; load it again from the primary", ErrStale, op.Revision-1, known-1))
+		n.finish(op, fmt.Errorf("%w the row has revision %d, so load it again from the primary; known revision %d", ErrStale, op.Revision-1, known-1))
 	case ticket.Miss != nil:
 		n.startFill(op, ticket)
 	default:

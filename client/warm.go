@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Row is one of those that Warm caches. Revision and Group are as for GetOrLoadRow.
+type Row struct {
+	Key      string
+	Value    []byte
+	Revision int64
+	Group    string
+}
+
+// WarmOptions configure Warm.
+type WarmOptions struct {
+	// TTL is zero for none.
+	TTL time.Duration
+	// Age is how far the rows may be behind the primary database as of Warm's first
+	// pull: a standby's lag, or the time since the query began.
+	Age time.Duration
+	// Progress, if set, is told the totals after each batch, by one goroutine at a time.
+	Progress func(Warmed)
+}
+
+// Warmed counts the rows that Warm has dealt with.
+type Warmed struct {
+	// Cached rows were filled, or their keys had values already.
+	Cached int
+	// Skipped rows may be outdated by a write, an invalidation or a revision.
+	Skipped int
+}
+
+const (
+	// Warm keeps warmBatches in flight, each of up to warmRows or warmBytes.
+	warmBatches, warmRows, warmBytes = 16, maxPooledCalls, 256 << 10
+	// clockDoubt is a little over what servers allow for clocks that disagree.
+	clockDoubt = 300 * time.Millisecond
+)
+
+// Warm fills the cache in bulk. Each row loses to every write, delete or invalidation
+// that came after it was read, and replaces no value. So rows must start its query
+// when it is first pulled, or opts.Age must say how much earlier. Warm copies each row.
+//
+// Servers remember deletes for a minute. Once the rows are that old, Warm stops with
+// ErrBadID, so warm a larger table a range at a time. Rows before an error stay cached.
+func (c *Client) Warm(ctx context.Context, rows iter.Seq2[Row, error], opts WarmOptions) (Warmed, error) {
+	session, err := SessionFrom(ctx)
+	if opts.Age < 0 {
+		err = fmt.Errorf("%w: the age is negative (%v)", ErrInvalid, opts.Age)
+	}
+	err = errors.Join(err, checkTTL(opts.TTL))
+	if err != nil {
+		return Warmed{}, err
+	}
+	// The pause keeps the writes that came before the call from counting against it.
+	if opts.Age == 0 && !ctxtime.Sleep(ctx, clockDoubt) {
+		return Warmed{}, ctx.Err()
+	}
+	w := &warmer{client: c, opts: opts, session: session, token: session.Export(), generations: map[string]generation{}}
+	w.readAt = c.clusterNow() - stamp.Span(opts.Age)
+	w.ticket = fmt.Appendf(nil, "@%d", w.readAt)
+	senders, ctx := errgroup.WithContext(ctx)
+	senders.SetLimit(warmBatches)
+	err = w.feed(ctx, rows, senders)
+	if sendErr := senders.Wait(); sendErr != nil {
+		err = sendErr
+	}
+	return w.totals, err
+}
+
+// warmer is one call of Warm.
+type warmer struct {
+	client  *Client
+	opts    WarmOptions
+	session *Session
+	// token goes with every batch, so that none waits for another.
+	token string
+	// readAt is when the rows were current, and ticket says so to servers.
+	readAt stamp.Time
+	ticket []byte
+	// generations has nil for a group that may have been invalidated since.
+	generations map[string]generation
+	batches     int
+
+	mu     sync.Mutex
+	totals Warmed
+}
+
+func (w *warmer) newBatch() *batch {
+	b := w.client.newBatch()
+	w.batches++
+	b.session, b.token = w.session, w.token
+	b.turn, b.takesStale = w.batches, true
+	return b
+}
+
+func (w *warmer) feed(ctx context.Context, rows iter.Seq2[Row, error], senders *errgroup.Group) error {
+	b, size := w.newBatch(), 0
+	flush := func() {
+		full := b
+		senders.Go(func() error { return w.send(ctx, full) })
+		b, size = w.newBatch(), 0
+	}
+	defer flush()
+	for row, err := range rows {
+		if err == nil {
+			err = w.add(ctx, b, &row)
+		}
+		if err != nil {
+			return err
+		}
+		size += len(row.Value)
+		if len(b.calls) == warmRows || size >= warmBytes {
+			flush()
+		}
+	}
+	return nil
+}
+
+func (w *warmer) add(ctx context.Context, b *batch, row *Row) error {
+	value := row.Value
+	if row.Group != "" {
+		g, err := w.generationOf(ctx, row.Group)
+		if err != nil {
+			return err
+		}
+		if g == nil {
+			w.count(Warmed{Skipped: 1})
+			return nil
+		}
+		value = g.tag(value)
+	}
+	err := errors.Join(ctx.Err(), checkKey(row.Key), checkValue(value), checkRevision(row.Revision))
+	if err != nil {
+		return fmt.Errorf("the row of %.100q: %w", row.Key, err)
+	}
+	b.addStore("WP.FILL", row.Key, value, w.opts.TTL, 2, w.ticket).addRevision(row.Revision)
+	return nil
+}
+
+// generationOf returns a group's generation, if that is older than the rows.
+func (w *warmer) generationOf(ctx context.Context, group string) (generation, error) {
+	g, known := w.generations[group]
+	if known {
+		return g, nil
+	}
+	key, before := groupKey(group), w.readAt-stamp.Span(clockDoubt)
+	ctx = WithSession(ctx, &Session{text: w.token})
+	b, err := w.client.begin(ctx, key)
+	if err != nil {
+		return nil, err
+	}
+	defer b.release()
+	b.addStore("WP.FILL", key, newGeneration(before), 0, 0, w.ticket)
+	err = b.exchange(ctx)
+	if err == nil {
+		g, _, err = w.client.Get(ctx, key)
+	}
+	if err != nil && !errors.Is(err, ErrStale) {
+		return nil, err
+	}
+	if g.began() > before {
+		g = nil
+	}
+	w.generations[group] = g
+	return g, w.session.Merge(b.session.Export())
+}
+
+func (w *warmer) send(ctx context.Context, b *batch) error {
+	defer b.release()
+	err := b.run(ctx)
+	if err != nil || len(b.calls) == 0 {
+		return err
+	}
+	var done Warmed
+	for i := range b.calls {
+		if cmd := &b.calls[i]; cmd.err == nil {
+			done.Cached++
+		} else {
+			cmd.head = append(cmd.head[:0], b.token...)
+			done.Skipped++
+		}
+	}
+	w.count(done)
+	return b.session.advance(b.token, b.calls)
+}
+
+func (w *warmer) count(done Warmed) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.totals.Cached += done.Cached
+	w.totals.Skipped += done.Skipped
+	if w.opts.Progress != nil {
+		w.opts.Progress(w.totals)
+	}
+}

@@ -1,0 +1,71 @@
+package wptest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// option returns the argument that follows a name, or "".
+func option(options []string, name string) string {
+	for pair := range slices.Chunk(options, 2) {
+		if len(pair) == 2 && pair[0] == name {
+			return pair[1]
+		}
+	}
+	return ""
+}
+
+// revisionIn returns the revision among options, or -1.
+func revisionIn(options []string) int64 {
+	revision, err := strconv.ParseInt(option(options, "REV"), 10, 64)
+	if err != nil {
+		return -1
+	}
+	return revision
+}
+
+// load gives every miss a ticket, which is the place of the write that it saw.
+func (m *model) load(key, tokens string, options []string) ([]byte, error) {
+	seen, err := m.pastOf(tokens)
+	if err != nil {
+		return nil, err
+	}
+	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
+	at, value := m.shown(key, seen)
+	if value != nil && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
+		return resp.V2.AppendNull(resp.AppendBulk(out, value)), nil
+	}
+	return resp.AppendBulk(resp.V2.AppendNull(out), strconv.Itoa(at)), nil
+}
+
+func (m *model) fill(fill write, tokens, ticket string) ([]byte, error) {
+	known := int64(-1)
+	for _, w := range m.writes {
+		if w.key == fill.key {
+			known = max(known, w.revision)
+		}
+	}
+	if fill.revision >= 0 && fill.revision < known {
+		return nil, fmt.Errorf("STALE load the row again from the primary; known revision %d", known)
+	}
+	last := m.newest(fill.key, func(int) bool { return true })
+	lost := ticket != strconv.Itoa(last)
+	if digits, dated := strings.CutPrefix(ticket, "@"); dated {
+		readAt, _ := strconv.ParseInt(digits, 10, 64)
+		if slices.ContainsFunc(m.writes, func(w write) bool { return w.key == fill.key && w.madeAt >= readAt }) {
+			return nil, errors.New("STALE the key was written after the row was read")
+		}
+		lost = last >= 0 && m.writes[last].liveAt(m.now)
+	}
+	if lost {
+		return m.write(tokens)
+	}
+	fill.madeAt = 0
+	return m.write(tokens, fill)
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/jsonrows"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+)
+
+type fillCmd struct {
+	clusterFlags
+	Region string         `help:"The region to write in (default: the first). The others get every row too."`
+	TTL    time.Duration  `help:"How long each value lives (default: for ever)."`
+	Age    *time.Duration `help:"How far the rows may be behind the primary database as this starts (default: 5s, plus the age of a file)."`
+}
+
+func (*fillCmd) Help() string {
+	return `Each line of the standard input is {"key": "fare:1", "value": "399"}, and may have "rev" and "group". ` +
+		`A value that is not a string is stored as JSON. A row is skipped if its key was written, or its group invalidated, ` +
+		`after the rows were read. Servers remember that for a minute, so fill a larger table a range at a time.`
+}
+
+// defaultAge allows for a query that begins just before this command does, on a standby.
+const defaultAge = 5 * time.Second
+
+func (c *fillCmd) Run(ctx context.Context) error {
+	started := time.Now()
+	age, err := c.age()
+	if err != nil {
+		return err
+	}
+	cache, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer cache.Close()
+	report := func(done client.Warmed) string {
+		elapsed := time.Since(started).Seconds()
+		return fmt.Sprintf("%d cached, %d skipped as outdated, in %.1f s (%.0f rows/s)", done.Cached, done.Skipped, elapsed, float64(done.Cached+done.Skipped)/elapsed)
+	}
+	reportedAt := started
+	opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: func(done client.Warmed) {
+		if time.Since(reportedAt) >= time.Second {
+			reportedAt = time.Now()
+			fmt.Fprintln(os.Stderr, report(done))
+		}
+	}}
+	done, err := cache.Warm(client.WithSession(ctx, client.NewSession()), jsonrows.Read(os.Stdin), opts)
+	fmt.Println(report(done))
+	if errors.Is(err, client.ErrBadID) {
+		return fmt.Errorf("rows that were read a minute ago could undo deletes; read the rest again, a range at a time: %w", err)
+	}
+	return err
+}
+
+func (c *fillCmd) age() (time.Duration, error) {
+	if c.Age != nil && *c.Age < 0 {
+		return 0, fmt.Errorf("--age is negative (%v)", *c.Age)
+	}
+	if c.Age != nil {
+		return *c.Age, nil
+	}
+	input, err := os.Stdin.Stat()
+	if err != nil || !input.Mode().IsRegular() {
+		return defaultAge, err
+	}
+	return defaultAge + max(time.Since(input.ModTime()), 0), nil
+}
+
+func (c *fillCmd) dial(ctx context.Context) (*client.Client, error) {
+	m, err := c.findMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	opts := client.Options{Routing: client.Direct, Addrs: clientAddrs(m, c.Region)}
+	if len(opts.Addrs) == 0 {
+		return nil, fmt.Errorf("the cluster has no open region %q", c.Region)
+	}
+	opts.TLS, opts.Password, err = secure.Credentials(c.Keys, secure.ClientPasswordFile)
+	if err != nil {
+		return nil, fmt.Errorf("--keys: %w", err)
+	}
+	return client.Dial(ctx, opts)
+}
+
+// clientAddrs returns the addresses of a region's nodes, or with no name the first's.
+func clientAddrs(m *topology.Map, name string) (addrs []string) {
+	for _, region := range m.Regions {
+		if region != nil && !region.Closed && (name == "" || name == region.Name) {
+			for _, node := range region.Nodes {
+				addrs = append(addrs, node.Addr)
+			}
+			break
+		}
+	}
+	return addrs
+}
