@@ -1,0 +1,20 @@
+# A region whose addresses all change
+
+## The problem
+
+Restarted with its disks at new addresses, a region served after 12.9 s, with its only seed 225 ms away. Most of that was deliberate. A voter that answers from a new address might still run at the old one, so the members waited 9 s without a leader before they bootstrapped a new quorum.
+
+## What was changed
+
+| change | what it saves |
+| --- | --- |
+| Each process writes its ID into its directory, and a voter's ID begins with that of its process. The next process there reports its predecessor, which proves that the voter has ended. | the 9 s |
+| A node that has moved calls its seeds at once, beside the check of its name, and keeps calling. | a round of the search |
+| A survey takes up contacts as they come, and does not wait for the old address of a node that has answered from a new one. | two timeouts of 1 s |
+| A link to another region begins with the time, unasked. | one round trip: from 2.15 to 1.93 s |
+
+The first three were measured only together. What is left is eight round trips: five to meet through the seed, and three to link to a region whose clock runs.
+
+Serving from the cached map with the contacts' addresses, with no quorum, was dropped on paper: nothing would then choose between two processes with one name.
+
+A copied directory forges the proof, if the original still runs and is out of reach. It forges the journal's proofs too, so copying was already ruled out. A node that comes back empty, or that ended again before it was a voter, still waits out the timeouts.

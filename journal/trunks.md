@@ -1,0 +1,65 @@
+# Trunks: a backlog within a second of healing
+
+## The problem
+
+Promise 4 held on one machine and [failed on real links](final-check.md#slow-start-after-healing). A connection that sent anything during a cut has backed off by seconds. A new one spends two round trips on handshakes, and then starts at 14 KB. At 225 ms that leaves 43 KB within the second.
+
+No test could see it, so the test came first: `test/faults/netem` forwards packets between TUN devices, and the kernel's TCP runs over it. There 4eca8de took 2.8 s for 8 MB a side, and 3.6 s for 4 MB with 0.1% loss.
+
+## Options
+
+These were compared beforehand, as bare transports on one link of 215 ms and 1 Gbit/s. Only the last was built into a node.
+
+| transport | MB within 1 s | why not |
+| --- | --- | --- |
+| redial | 0.03 to 0.08 | |
+| 64 raced redials, with TLS resumption | 2.1 | A node needs 3.1 MB. It stays as the fallback, without resumption. |
+| QUIC with 0-RTT, 16 connections | 4.5 to 6.5 | It needs a UDP port that no existing firewall rule opens, and 3 to 5 times the CPU. |
+| a warmed QUIC or BBR connection | 32 to 56 | It must be kept warm with traffic, and BBR is a system setting. |
+| **idle TCP connections, striped** | 10 with 128 | chosen |
+
+## The design, and what each part is for
+
+- **Only a round trip ends a stall.** A probe is a connection attempt, every 20 ms. Waiting for it costs half a round trip more than a datagram would, but a one-way cut cannot spend the reserve.
+- **Four lanes work, and the reserve is closed outside a recovery.** Spilling onto any free lane was dropped on paper: a burst in a cut's first moments would put every lane into back-off.
+- **Both ends number their sessions alike**, so after a long cut each sends from what the other last acknowledged, with no handshake.
+- **A paused peer's system answers probes.** If the very first probe succeeds, one spare lane is pinged, and nothing is sent again.
+- **The reserve follows the round trip**: 104 lanes at 225 ms, 25 at 150, 8 at 70. Only counterparts get one.
+
+## Steps
+
+8 MB a side at 225 ms. Single runs on a 32-core machine whose load average was 20 to 60, so differences under 0.1 s mean little.
+
+| change | seconds | what the lanes showed |
+| --- | --- | --- |
+| 64 lanes, sized for 2.6 flights | 1.05, 1.16 | A fraction of a flight is worth nothing. The third arrived at 1.0 s. |
+| 104 lanes, two flights | 0.82 to 0.96; 0.91 and 1.00 with CUBIC | The second flight waited for our acknowledgements, which queue behind the peer's backlog. BBR then paced 28 KB over 150 ms. |
+| the second flight written ahead, evenly | 0.85, 0.97; 1.03 and 1.11 with CUBIC, on a saturated machine | No gain yet. The stream's first chunk missed the first flight, so nothing could be applied before the second. |
+| windows counted in packets, not bytes | 0.71, 0.91; 0.82 and 0.96 with CUBIC | A ping and a few small frames had each taken one of the first lane's ten packets. |
+
+With 0.1% loss, 4 MB took 1.13 s. That was below the size at which the three streams share a backlog, so each carried all of it, and no lane was free for second copies. Sharing from 3 MiB in memory, not 8, gave 0.78 to 1.10 s. Spreading the copies over all lanes, with the windows in packets, gave 0.69.
+
+With 128 MB, one node sent 74 MB for its share of 49. Holes held up delivery for over 500 ms, and the streams that stood by took that for a dead carrier. Once they have seen headway they now wait three times as long, and it sent 49.
+
+## Wrong guesses
+
+- **Any link in use should get a reserve.** Nodes also call strangers in other regions while they start. Each such errand made a hundred handshakes, and left the real counterpart 85 of 256 descriptors.
+- **Every lane written to lately should be pinged at a stall.** After a second cut 0.35 s behind a recovery, those pings put 104 lanes into back-off, and it took 2.2 s. Now a lane is suspect only if nothing written later was acknowledged, and is pinged once the path is back. A cut that falls within a recovery still spoils the lanes in use.
+- **Small system buffers on links within a region** would keep a relayed backlog from delaying acknowledgements. With 256 KiB, 128 MB gave 21 refusals, as without. They coincided with garbage collections that marked for 200 to 370 ms.
+
+## Not solved: narrow links
+
+At 100 Mbit/s with a buffer of 50 ms, a hundred lanes in slow start lose many packets, and about 70% of the link carries new data. A window for the whole trunk was tried: 1.25 times what a round trip delivered once the quickest flight showed a queue, and else 3 times. It made 128 MB slower, 10.7 s against 7.5 and 8.0. Acknowledgements come in bunches after a hole is filled, so the estimate swung between 1.4 and 13 MB, and each rise left as one burst. Pacing the trunk is the next thing to try.
+
+## The idle cost
+
+Six regions of three nodes under `waypoint dev`, with TLS and 1,024 descriptors, with and without reserves. A node has five counterparts at 600 nodes too, but that size was not run.
+
+| a node, on average | one lane a link | with reserves |
+| --- | --- | --- |
+| descriptors | 56 | 230, and 305 at most |
+| resident memory | 52 MB | 64 MB |
+| idle CPU | 5.1% | 5.3% |
+| CPU of the start and 6 s more | 0.77 s | 1.01 s |
+
+A restart makes those 174 handshakes, at most 80 a second with each counterpart.
