@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
@@ -46,9 +47,26 @@ func (a *Agent) announce(ctx context.Context, seed string) {
 			reports, _ := a.exchangeAll(ctx, meetingPlaces(list), a.lostMessage(true))
 			if r := firstAnswer(reports); r != nil {
 				pause = surveyPoll + crowdPause(r)
+				a.tasks.Go(func() { a.greetSenior(ctx) })
 			}
 		}
 		a.sleep(pause, ctx.Done())
+	}
+}
+
+// greetSenior calls the first member among the contacts, which is the one to convene
+// a council. The seed may be far away, and would tell it of this node only later.
+func (a *Agent) greetSenior(ctx context.Context) {
+	home := a.home()
+	contacts := a.neighbours(home.Name)
+	for _, m := range home.Nodes {
+		if m.Name == a.cfg.Self.Name {
+			return
+		}
+		if i := slices.IndexFunc(contacts, func(c contact) bool { return c.Node.Name == m.Name }); i >= 0 {
+			_, _ = a.exchange(ctx, contacts[i].address(), message{Lost: true}) // the next answer brings another try
+			return
+		}
 	}
 }
 
