@@ -67,20 +67,28 @@ func shortGrace(p *plan) { p.tuning.Grace = 400 * ms }
 
 func TestARestoredRegionIsFoundOut(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
-		for _, stopped := range []bool{false, true} {
-			t.Run(fmt.Sprintf("cut off %t, stopped for the backup %t", cutOff, stopped), func(t *testing.T) {
-				direct(t, Disaster, []int{3, 3, 3}, shortGrace, func(w *world) { restoreRegion(w, cutOff, stopped) })
+		for _, kind := range []backupKind{ofStoppedNodes, wholeSnapshot, tornSnapshot} {
+			t.Run(fmt.Sprintf("%s, cut off %t", kind, cutOff), func(t *testing.T) {
+				direct(t, Disaster, []int{3, 3, 3}, shortGrace, func(w *world) { restoreRegion(w, kind, cutOff) })
 			})
 		}
 	}
 }
 
-func restoreRegion(w *world, cutOff, stopped bool) {
+type backupKind string
+
+const (
+	ofStoppedNodes backupKind = "of stopped nodes"
+	wholeSnapshot  backupKind = "a snapshot that looks whole"
+	tornSnapshot   backupKind = "a snapshot that looks like a loss of power"
+)
+
+func restoreRegion(w *world, kind backupKind, cutOff bool) {
 	east := w.regions[0]
 	w.setSoon(east[0], fare)
 	w.setSoon(east[0], cancelled)
 	w.runFor(second)
-	if stopped {
+	if kind == ofStoppedNodes {
 		w.takeBackup(east)
 	} else {
 		backUp(east)
@@ -94,15 +102,25 @@ func restoreRegion(w *world, cutOff, stopped bool) {
 		mend = w.isolateRegion(0)
 	}
 	w.restoreWhole(east)
+	for _, m := range east {
+		m.disk.whole = kind != tornSnapshot
+	}
 	startAll(east)
 	after := w.setSoon(east[0], hold)
-	if cutOff {
+	if cutOff && kind == tornSnapshot {
+		w.expect(node.ErrLost, w.get(east[0], fare, before.session))
+	} else if cutOff {
 		w.expectRefusals(east, before)
 	}
 	mend()
 	w.expectEverywhere(before, after, deleted)
 	for _, m := range w.machines {
-		w.expect(nil, w.get(m, fare, before.session))
+		// Sessions of both histories go on.
+		for _, wrote := range []*call{before, after} {
+			read := w.get(m, wrote.keys[0], wrote.session)
+			w.expect(nil, read)
+			w.expect(nil, w.ask(&call{m: m, keys: []int{fare, hold}, session: read.session}))
+		}
 	}
 }
 

@@ -255,7 +255,7 @@ func (w *world) judgeRead(c *call) {
 func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
-		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session),
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session), Restored: w.rollsBack,
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)

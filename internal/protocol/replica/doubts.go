@@ -34,6 +34,7 @@ func (d *doubts) merge(more *wire.Doubts) {
 	d.Margins = d.Margins.Union(more.Margins...)
 	d.Unwitnessed = d.Unwitnessed.Union(more.Unwitnessed...)
 	d.Known, d.Restarted = earliest(d.Known, more.Known), earliest(d.Restarted, more.Restarted)
+	d.Provisional = d.Provisional || more.Provisional
 }
 
 // vouch takes the watermark of a replica whose writes are all held. One from before
@@ -77,6 +78,9 @@ func (s *Replica) inheritDoubts() {
 	for _, j := range s.others() {
 		if a := s.heard(j); a != nil {
 			s.addDoubts(&a.Doubts)
+			if a.Doubts.Provisional {
+				s.doubts.ceiling = a.Ceiling // its own is of the new epoch
+			}
 		}
 	}
 }
@@ -109,16 +113,20 @@ func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
 
 // doubted reports whether the token may be of a history that the replica lacks.
 func (s *Replica) doubted(req *wire.Request) bool {
-	cut := &req.Cut
-	if req.Verb == wire.Snapshot {
-		cut = &req.TokenCut
-	}
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
-		if s.refused[r].Has(cut[r]) {
+		if s.refused[r].Has(tokenTime(req, r)) {
 			return true
 		}
 	}
 	return false
+}
+
+// tokenTime returns the token's own time for region r, which no floor has raised.
+func tokenTime(req *wire.Request, r stamp.Region) stamp.Time {
+	if req.Verb == wire.Snapshot {
+		return req.TokenCut[r]
+	}
+	return req.Cut[r]
 }
 
 // uptimeStep is how far before a watermark its group is taken to have been
@@ -172,6 +180,7 @@ func (e *Env) uptimeBegan() stamp.Time {
 // than horizons, which tokens take on, trail it. So a disk shows where its history
 // ended, and the ceiling's lead does not hide the writes after a snapshot.
 func (s *Replica) coverUptime() {
+	s.history.activeAt = s.env.Mono
 	if s.watermark[s.home]-s.env.journalledUp >= step {
 		s.note(s.nextMeta())
 		s.saveHistory()
@@ -186,9 +195,10 @@ func (s *Replica) reached() stamp.Time {
 
 // replayUptime ends the uptime that the journal shows where its replica stopped.
 func (s *Replica) replayUptime() {
+	s.history.activeAt = s.env.Mono
 	// Its last entries may have been acknowledged before the journal noted that.
 	s.history.newest = max(s.history.newest, s.lastFrom)
-	s.env.replayedUp = s.reached()
+	s.env.replayedUp, s.env.replayedCeiling = s.reached(), max(s.env.replayedCeiling, s.ceiling)
 	s.env.Uptime.Extend(stamp.Interval{From: s.env.uptimeBegan(), To: s.watermark[s.home]})
 	s.noteUptime()
 }

@@ -63,6 +63,8 @@ type Env struct {
 	// replayedUp is where the uptime in the journal ended when the node started,
 	// and journalledUp is the last local watermark that has been written since.
 	replayedUp, journalledUp stamp.Time
+	// replayedCeiling is the highest in the journal. Replicas that wait for it resume together.
+	replayedCeiling stamp.Time
 
 	// Messages of the hot path are built here, so that they are not allocated.
 	sync     wire.Sync

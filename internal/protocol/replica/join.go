@@ -174,5 +174,6 @@ func (s *Replica) joinFounder(founder *answer) {
 	}
 	s.id.Members = founder.Members
 	s.addDoubts(&founder.Doubts)
+	s.doubts.ceiling = founder.Ceiling
 	s.activate(founder.Closed)
 }

@@ -28,6 +28,8 @@ type history struct {
 	newest stamp.Time
 	// upAt has the local watermark and newest, as last added to the uptime.
 	upAt [2]stamp.Time
+	// activeAt is the monotonic time at which the replica started, or last ticked in office.
+	activeAt stamp.Time
 	// ofSource is that of the replica being copied.
 	ofSource wire.History
 	// toldForksAt is when forked groups were last told.

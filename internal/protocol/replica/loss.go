@@ -17,7 +17,13 @@ import (
 // lost reports whether the token may have seen a write that no longer exists.
 func (s *Replica) lost(req *wire.Request) bool {
 	for r := range regionsIn(s.lossy) {
-		if loss := &s.origins[r].loss; req.Era < loss.At && req.Cut[r] > loss.Recovered {
+		loss := &s.origins[r].loss
+		past := req.Cut[r] > loss.Recovered
+		if loss.Until != 0 {
+			t := tokenTime(req, r)
+			past = t > loss.Recovered && t <= loss.Until
+		}
+		if past && req.Era < loss.At {
 			return true
 		}
 	}

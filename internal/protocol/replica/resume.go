@@ -22,11 +22,19 @@ func (s *Replica) vouchForEachOther(x, y *wire.Answer) bool {
 		continues(&x.Identity, y.Members[x.Replica].Inc) && continues(&y.Identity, x.Members[y.Replica].Inc)
 }
 
-// restored reports whether a group that cannot resume would have, had nobody
-// known better.
+// restored reports whether a group that cannot resume has backups for disks. Either it
+// would have resumed had nobody known better, or it went on for longer after them
+// than a loss of power can take.
 func (s *Replica) restored(me *wire.Answer, a, b *answer) bool {
 	outdated := func(x, y *wire.Answer) bool { return s.vouchForEachOther(x, y) && !s.pair(x, y) }
-	return outdated(me, &a.Answer) || outdated(me, &b.Answer) || outdated(&a.Answer, &b.Answer)
+	if outdated(me, &a.Answer) || outdated(me, &b.Answer) || outdated(&a.Answer, &b.Answer) {
+		return true
+	}
+	epoch, ceiling := me.Marks[s.home].Epoch, max(me.Closed, a.Closed, b.Closed)
+	if epoch == 0 || a.Marks[s.home].Epoch != epoch || b.Marks[s.home].Epoch != epoch || min(me.Closed, a.Closed, b.Closed) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(s.answers, func(z answer) bool { return min(z.Purged, z.Marks[s.home].Watermark) > ceiling })
 }
 
 // knowsBetter reports whether z has seen the group go on after the disk of x or y.
@@ -74,7 +82,7 @@ func (s *Replica) canResume(me *wire.Answer, partner, third *answer) bool {
 
 // resume takes office, once the others have had time to object.
 func (s *Replica) resume(partner *answer, heardBoth bool) {
-	if !heardBoth && s.env.Mono-s.since <= preferTaking || s.env.Now <= s.ceiling || !s.heardOtherRegions() {
+	if !heardBoth && s.env.Mono-s.since <= preferTaking || s.env.Now <= max(s.ceiling, s.env.replayedCeiling) || !s.heardOtherRegions() {
 		return
 	}
 	reached, restarted := max(s.reached(), partner.Reached), max(s.waitingSince(), partner.Since)
@@ -103,12 +111,12 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	s.activate(s.ceiling)
 }
 
-// waitingSince returns the cluster time at which the replica left office.
+// waitingSince returns the cluster time at which the replica started, or was last active.
 func (s *Replica) waitingSince() stamp.Time {
 	if s.phase == wire.Active {
 		return 0
 	}
-	return max(s.env.Now-(s.env.Mono-s.since), 1)
+	return max(s.env.Now-(s.env.Mono-s.history.activeAt), 1)
 }
 
 // heardOtherRegions reports whether each has answered, or has had the time to.

@@ -15,44 +15,82 @@ import (
 // nothing, and the watermark vouches only for the later history.
 func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 	// The later history began with a restart that is yet to be audited.
-	restarted := s.doubts.Restarted
+	restarted, intact := s.doubts.Restarted, true
 	for _, j := range s.others() {
-		restarted = max(restarted, s.heard(j).Doubts.Restarted)
+		peer := s.heard(j)
+		restarted, intact = max(restarted, peer.Doubts.Restarted), intact && peer.Marks[s.home].Epoch == s.local().epoch
 	}
 	s.inheritDoubts()
-	d, heardAll := &s.doubts, s.heardEveryFarReplica()
+	o, d := s.local(), &s.doubts
 	d.Restarted = restarted
-	earlier := max(d.Known, 1)
-	for i := range s.answers {
-		a := &s.answers[i]
-		if watermark := a.Marks[s.home].Watermark; watermark < restarted && slices.Contains(s.gathered, a.node) {
-			s.vouch(watermark)
-			earlier = max(earlier, watermark)
-		}
-	}
-	o := s.local()
-	if o.forked || d.auditing() && !heardAll {
-		loss.Epoch, loss.Held = 0, wire.Positions{}
-		if d.auditing() {
-			loss.Recovered = min(loss.Recovered, earlier)
-		}
-	}
-	if o.forked { // both histories are kept
-		loss.Hides = o.loss.Hides
+	earlier := s.earlierHistoryEnd()
+	far, heardAll := s.gatheredFar(), s.heardEveryFarReplica()
+	switch {
+	case o.forked && d.Provisional && far != nil:
+		loss = afterRestore(loss.At, &far.Marks[s.home].Loss, earlier, restarted)
+	case o.forked && d.auditing():
+		loss = afterRestore(loss.At, &o.loss, earlier, restarted)
+	case o.forked:
+		loss = afterRestore(loss.At, &o.loss, s.watermark[s.home], s.stoppedAt())
+	case d.auditing() && !heardAll:
+		loss.Recovered, loss.Epoch, loss.Held = min(loss.Recovered, earlier), 0, wire.Positions{}
 	}
 	// A region that was not asked may have purged tombstones that these disks lack.
-	gatheredFar := slices.ContainsFunc(s.answers, func(a answer) bool {
-		return a.node.Region() != s.home && slices.Contains(s.gathered, a.node)
-	})
 	next := doubts{Doubts: wire.Doubts{Outages: d.Outages}}
-	if !heardAll && !gatheredFar && s.watermark[s.home] != 0 {
+	if !heardAll && far == nil && s.watermark[s.home] != 0 {
 		next.Known, next.Restarted, next.ceiling = max(loss.Recovered, 1), s.env.Now, closed
+		next.Provisional = intact && o.loss.At == 0
 		if d.auditing() {
 			next.ceiling = d.ceiling
 		}
 	}
 	s.doubts, o.forked = next, false
 	return loss
+}
+
+// afterRestore returns the loss of a group that has kept both of its histories, the
+// earlier one as far as recovered. A loss from before stays in force.
+func afterRestore(at stamp.Time, before *wire.Loss, recovered, restarted stamp.Time) wire.Loss {
+	loss := wire.Loss{At: at, Recovered: recovered, Hides: before.Hides, Until: restarted}
+	if before.At != 0 {
+		loss.Recovered = min(recovered, before.Recovered)
+		if before.Until == 0 {
+			loss.Until = 0
+		}
+	}
+	return loss
+}
+
+// stoppedAt returns a time after which no two replicas of the group have been active.
+func (s *Replica) stoppedAt() stamp.Time {
+	others := s.others()
+	since := []stamp.Time{s.waitingSince(), s.heard(others[0]).Since, s.heard(others[1]).Since}
+	slices.Sort(since)
+	return since[1]
+}
+
+// earlierHistoryEnd returns how far the gathered copies hold the history from before
+// the restart that is being audited.
+func (s *Replica) earlierHistoryEnd() stamp.Time {
+	end := max(s.doubts.Known, 1)
+	for i := range s.answers {
+		a := &s.answers[i]
+		if watermark := a.Marks[s.home].Watermark; watermark < s.doubts.Restarted && slices.Contains(s.gathered, a.node) {
+			s.vouch(watermark)
+			end = max(end, watermark)
+		}
+	}
+	return end
+}
+
+// gatheredFar returns the replica of another region that has been copied, or nil.
+func (s *Replica) gatheredFar() *answer {
+	for i := range s.answers {
+		if a := &s.answers[i]; a.node.Region() != s.home && slices.Contains(s.gathered, a.node) {
+			return a
+		}
+	}
+	return nil
 }
 
 func (s *Replica) heardEveryFarReplica() bool {

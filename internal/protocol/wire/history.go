@@ -148,6 +148,9 @@ type Doubts struct {
 	// Known is a time up to which the disks lacked nothing, and Restarted is when
 	// they were started. Both are of the first start that has yet to be audited.
 	Known, Restarted stamp.Time
+	// Provisional says that the group was refounded from disks that all had data, with
+	// no other region to ask. If those prove to be backups, its Loss is withdrawn.
+	Provisional bool
 }
 
 func (c *codec) doubts(d *Doubts) {
@@ -156,6 +159,7 @@ func (c *codec) doubts(d *Doubts) {
 	c.intervals(&d.Unwitnessed)
 	c.time(&d.Known)
 	c.time(&d.Restarted)
+	c.flags(&d.Provisional)
 }
 
 // History says which history a replica's logs are of. In a journal it follows a

@@ -29,19 +29,28 @@ type Loss struct {
 	// Hides is the At of the latest loss that may have taken acknowledged writes, or
 	// zero. Any of those may have replaced a value from before.
 	Hides stamp.Time
+	// Until is set if the group had only been restored from a backup. It is when the
+	// later history began, of which nothing is lost.
+	Until stamp.Time
 }
 
-// lossEpoch walks Epoch and Hides. Journal 1 has only the first, which is a time or
-// less, so its top bit is free to say that the second follows.
+// lossEpoch walks Epoch, Hides and Until. Journal 1 has only the first, which is a time
+// or less, so its top bits are free to say that the others follow.
 func (c *codec) lossEpoch(loss *Loss) {
-	const hides = 1 << 63
+	const hides, until = 1 << 63, 1 << 62
 	word := loss.Epoch
 	if loss.Hides != 0 {
 		word |= hides
 	}
+	if loss.Until != 0 {
+		word |= until
+	}
 	c.uint(&word)
 	if c.reading {
-		loss.Epoch, loss.Hides = word&^hides, 0
+		loss.Epoch, loss.Hides, loss.Until = word&^(hides|until), 0, 0
+	}
+	if word&until != 0 {
+		c.time(&loss.Until)
 	}
 	if word&hides != 0 {
 		c.time(&loss.Hides)
@@ -176,6 +185,8 @@ type Answer struct {
 	// Lineages are those of the logs of the asker's region.
 	Lineages Lineages
 	Doubts   Doubts
+	// Ceiling is how far the replica had come when its doubts began.
+	Ceiling stamp.Time
 	// Since is when the replica left office, or zero if it is active.
 	Since stamp.Time
 	// Reached is the last time at which it is known to have been serving.
@@ -195,6 +206,7 @@ func (m *Answer) walk(c *codec) {
 	c.doubts(&m.Doubts)
 	c.time(&m.Since)
 	c.time(&m.Reached)
+	c.time(&m.Ceiling)
 }
 
 // Copy asks for one step of a replica's state. The sender keeps no record of a

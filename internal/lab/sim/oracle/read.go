@@ -23,6 +23,9 @@ type Read struct {
 	Excused Set
 	// End is when it was answered.
 	End Moment
+	// Restored says that writes were lost to a backup. The values that those had
+	// replaced are shown again, since that is what the backup was restored for.
+	Restored bool
 }
 
 // miss is kept so that it can be judged again once more of the order is known.
@@ -62,7 +65,7 @@ func (h *History) Check(r *Read, p *Past) error {
 			if !h.Evicting {
 				p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
 			}
-		case h.replaced(n, p.Writes.And(r.Excused)):
+		case !r.Restored && h.replaced(n, p.Writes.And(r.Excused)):
 			err = fmt.Errorf("replaced: got w%d, and depends on a lost write that followed it", n)
 		case p.Gone.Without(r.Excused).Has(n):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
