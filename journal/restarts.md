@@ -11,7 +11,7 @@ A replica that acknowledged a write, crashed and came back with less than it had
 
 We chose 2, and kept new epochs for the case where data may really be gone.
 
-What makes 2 dangerous is a disk that looks whole and is old. So it is the last resort: with both peers active, a seat always fences its past and copies, and its disk only shortens that. A seat resumes only when a peer that is itself complete knows it by an incarnation that its copy continues, and the reverse. Each start takes a new incarnation, so a disk from an earlier start fails that test.
+What makes 2 dangerous is a disk that looks whole and is old. So it is the last resort: with both peers active, a seat always fences its past and copies, and its disk only shortens that. A seat resumes only when a peer that is itself complete knows it by an incarnation that its copy continues, and the reverse. Each start takes a new incarnation, so a disk from an earlier start fails that test, unless the peer is as old. [backups.md](backups.md) has what is done about that.
 
 ## Smaller choices
 

@@ -82,6 +82,7 @@ func (s sink) counters(report *survey.Report) {
 	s.counter("copies", "Copies of a whole shard begun, to catch up.", c.Copies)
 	s.counter("copied_bytes", "Bytes of such copies.", c.CopiedBytes)
 	s.counter("recommits", "Writes committed again, so that a read could depend on them.", c.Recommits)
+	s.counter("forks", "Times that a group was found to have started from a restored disk.", c.Forks)
 	s.counter("evictions", "Values dropped near the memory limit.", c.Evictions)
 	s.counter("peer_messages_sent", "Messages to other nodes.", c.MessagesSent)
 	s.counter("peer_sent_bytes", "Bytes to other nodes.", c.BytesSent)

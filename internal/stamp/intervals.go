@@ -22,6 +22,18 @@ func (set Intervals) Has(t Time) bool {
 	return false
 }
 
+// Meets reports whether some time is in both sets.
+func (set Intervals) Meets(other Intervals) bool {
+	for _, a := range set {
+		for _, b := range other {
+			if a.From < b.To && b.From < a.To {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Union returns the times that are in the set or in more. If that takes over
 // MaxIntervals, the oldest gaps are filled in.
 func (set Intervals) Union(more ...Interval) Intervals {

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -21,8 +22,8 @@ func (w *world) restoreWhole(machines []*machine) {
 	}
 }
 
-// backupTakes is how long nodes are stopped for a backup.
-const backupTakes = 500 * ms
+// How long nodes are stopped for a backup, and for putting it back.
+const backupTakes, restoreTakes = 500 * ms, 100 * ms
 
 // rollBack is the disaster of a region, or of all, whose disks are put back to a
 // backup.
@@ -36,7 +37,7 @@ func (w *world) rollBack() {
 	}
 	w.after(backupTakes, func() {
 		for _, m := range victims {
-			m.keptDown = false
+			m.keptDown = w.rebuiltFrom != stamp.Never // the run has healed, and restored them
 			m.start()
 		}
 	})
@@ -47,7 +48,11 @@ func (w *world) rollBack() {
 			w.separate("region cut off", victims, others, w.between(0, w.length))
 		}
 		for _, m := range victims {
-			w.after(w.spread(100, 30*ms), m.start)
+			m.keptDown = true
+			w.after(restoreTakes+w.spread(100, 30*ms), func() {
+				m.keptDown = false
+				m.start()
+			})
 		}
 	})
 }
@@ -55,3 +60,15 @@ func (w *world) rollBack() {
 // rolledBack reports whether a session may be of a history that was lost to a
 // backup. If no replica knows that history, it is refused for good.
 func (w *world) rolledBack(s *session) bool { return w.rollsBack && s.began < w.rebuiltFrom }
+
+// excusedAfterRestore returns the writes that an older session may fail to see. It is
+// owed all that it had seen, but may go on to see what depends on a destroyed write.
+func (w *world) excusedAfterRestore(s *session) oracle.Set {
+	if !w.rolledBack(s) || w.now <= w.rebuiltFrom {
+		return oracle.Set{}
+	}
+	if s.atRestore == nil {
+		s.atRestore = new(s.past.Writes.Or(oracle.Set{}))
+	}
+	return w.atRisk.Without(*s.atRestore)
+}

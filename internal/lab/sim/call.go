@@ -25,6 +25,8 @@ type session struct {
 	began stamp.Time
 	// outbid holds writes that its own must beat, though it has not seen them.
 	outbid oracle.Set
+	// atRestore is its past as it was when backups were put back, once they have been.
+	atRestore *oracle.Set
 }
 
 func newSession() session { return session{token: token.New, began: stamp.Never} }
@@ -255,7 +257,8 @@ func (w *world) judgeRead(c *call) {
 func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
-		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session), Restored: w.rollsBack,
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session).Or(w.excusedAfterRestore(&c.session)),
+		Restored: w.rollsBack,
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)

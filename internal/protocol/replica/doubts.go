@@ -88,7 +88,7 @@ func (s *Replica) inheritDoubts() {
 // tickDoubts works out which times to refuse, now that more may be known.
 func (s *Replica) tickDoubts() {
 	d := &s.doubts
-	if len(d.Outages)+len(d.Unwitnessed)+len(s.refused[s.home]) == 0 {
+	if len(d.Unwitnessed) == 0 && !d.Outages.Meets(s.env.Uptime) && slices.Equal(d.Outages, s.refused[s.home]) {
 		return
 	}
 	d.Outages = d.Outages.Without(s.env.Uptime...)
@@ -115,6 +115,17 @@ func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
 func (s *Replica) doubted(req *wire.Request) bool {
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
 		if s.refused[r].Has(tokenTime(req, r)) {
+			return true
+		}
+	}
+	return req.Verb == wire.Write && s.doubts.auditing() && s.namesUnheardTime(&req.Cut)
+}
+
+// namesUnheardTime reports whether cut is past the watermark of a region that has yet
+// to say which times it refuses. Readers of a write would take that time on.
+func (s *Replica) namesUnheardTime(cut *stamp.Vector) bool {
+	for r := range s.remotes {
+		if s.origins[r].farAt == 0 && cut[r] > s.watermark[r] && s.env.Map.Live(r) {
 			return true
 		}
 	}

@@ -108,7 +108,7 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 			s.vouch(mark.Watermark)
 		}
 	}
-	s.activate(s.ceiling)
+	s.activate(s.env.Now)
 }
 
 // waitingSince returns the cluster time at which the replica started, or was last active.

@@ -15,16 +15,20 @@ import (
 // nothing, and the watermark vouches only for the later history.
 func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 	// The later history began with a restart that is yet to be audited.
-	restarted, intact := s.doubts.Restarted, true
+	restarted, intact, served := s.doubts.Restarted, true, false
 	for _, j := range s.others() {
 		peer := s.heard(j)
 		restarted, intact = max(restarted, peer.Doubts.Restarted), intact && peer.Marks[s.home].Epoch == s.local().epoch
+		served = served || peer.Since-peer.Reached < staleAfter
 	}
 	s.inheritDoubts()
 	o, d := s.local(), &s.doubts
 	d.Restarted = restarted
 	earlier := s.earlierHistoryEnd()
 	far, heardAll := s.gatheredFar(), s.heardEveryFarReplica()
+	if !served { // the audit may have been under way when the backup was made
+		restarted = max(restarted, s.stoppedAt())
+	}
 	switch {
 	case o.forked && d.Provisional && far != nil:
 		loss = afterRestore(loss.At, &far.Marks[s.home].Loss, earlier, restarted)
