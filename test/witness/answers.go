@@ -41,6 +41,8 @@ func (lanes keyWrites) latest(in func(*event) bool) iter.Seq[*event] {
 // replaces reports whether v must beat w, which is another write to its key.
 func replaces(v, w *event) bool { return v.Kind != fill && (w.Kind == fill || v.past.has(w)) }
 
+func (e *event) isSnapshot() bool { return len(e.Keys) > 1 && e.Kind != listing }
+
 // checkAnswers judges every value that was read. Nothing excuses a wrong one.
 func (r *run) checkAnswers() {
 	r.trace()
@@ -56,7 +58,7 @@ func (r *run) checkAnswers() {
 		for _, id := range e.After {
 			carried = carried.union(r.byID[id].past)
 		}
-		if len(e.Keys) > 1 {
+		if e.isSnapshot() {
 			r.count(snapshots)
 		}
 		for i, key := range e.Keys {
@@ -94,7 +96,7 @@ func (r *run) checkValue(e *event, i int, lanes keyWrites, carried past) {
 		}
 		return missed == nil
 	}
-	if !judge(own, carried.has) || len(e.Keys) > 1 && !judge(snapshots, e.past.has) || !e.Plain {
+	if !judge(own, carried.has) || e.isSnapshot() && !judge(snapshots, e.past.has) || !e.Plain {
 		return
 	}
 	// The record cannot tell when another region's writes arrived, so a plain read

@@ -73,6 +73,7 @@ const (
 	get      kind = "get"      // a read; one of several keys is a snapshot
 	watch    kind = "watch"    // a new session's read of the latest rounds
 	readBack kind = "readback" // a read after the load, with every session's token
+	listing  kind = "listing"  // a whole SCAN, which gets the write of each key that it lists
 	set      kind = "set"
 	del      kind = "del"
 	fill     kind = "fill"  // of a key that nobody had written when it was missed

@@ -18,7 +18,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 	for _, e := range r.events {
 		if r.count(noAbort); e.Stuck || !e.answered() && !e.last().retryable() {
 			r.fail(noAbort, "a call that no retry cured", e)
-		} else if e.answered() && len(e.Tries) > 1 {
+		} else if e.answered() && e.Tries[0].Outcome != "" {
 			retried++
 		}
 		if longest = max(longest, e.Token); e.Token > 0 {

@@ -29,6 +29,28 @@ done
 mapfile -t regions < <(jq -r '[.nodes[].region] | unique[]' cluster/cluster.json)
 mapfile -t all < <(jq -r '.nodes[].name' cluster/cluster.json)
 
+fault() { ./waypoint fault --dir cluster "$@" >/dev/null; }
+
+# A wipe is within the promises only once the last victim has caught up.
+recover() {
+	sleep 3
+	local node
+	for node in $(jq -r '.nodes[].http' cluster/cluster.json); do
+		curl -fsS -o /dev/null --retry 30 --retry-delay 1 --retry-all-errors "http://$node/readyz"
+	done
+}
+
+# The old disks are of nodes that stopped cleanly, so their journals look whole.
+mkdir backups
+for node in "${all[@]}"; do
+	pid=$(jq -r --arg n "$node" '.nodes[] | select(.name == $n).pid' cluster/cluster.json)
+	kill "$pid"
+	while kill -0 "$pid" 2>/dev/null; do sleep 0.05; done
+	cp -a "cluster/$node" backups/
+	fault restart "$node"
+done
+recover
+
 start=$(($(date +%s) + 3))
 recorders=() loads=()
 for i in "${!regions[@]}"; do recorders+=(--recorders "${regions[i]}=127.0.0.1:$((PORT + 190 + i))"); done
@@ -40,35 +62,29 @@ done
 ./waypoint bench --dir cluster --duration "${DURATION}s" --rate "$BENCH_RATE" --timeout 30s --verify >bench.txt 2>bench.log &
 bench=$!
 
-fault() { ./waypoint fault --dir cluster "$@" >/dev/null; }
 each() { for node in "${@:2}"; do fault "$1" "$node"; done; }
 
 # strike ACTION SECONDS NODE... causes a fault, undoes it and notes it.
 strike() {
 	local action=$1 seconds=$2 from=$EPOCHREALTIME
 	shift 2
-	each "${action/wipe/kill}" "$@"
+	case $action in
+	wipe | restore) each kill "$@" ;;
+	*) each "$action" "$@" ;;
+	esac
 	sleep "$seconds"
 	case $action in
 	kill) each restart "$@" ;;
 	wipe) each wipe "$@" ;;
+	restore) for node; do rm -r "cluster/$node" && cp -a "backups/$node" cluster/ && fault restart "$node"; done ;;
 	pause) each resume "$@" ;;
 	cut) fault heal ;;
 	esac
 	echo "$from $EPOCHREALTIME $action $*" | tee -a faults.txt
 }
 
-# A wipe is within the promises only once the last victim has caught up.
-recover() {
-	sleep 3
-	local node
-	for node in $(jq -r '.nodes[].http' cluster/cluster.json); do
-		curl -fsS -o /dev/null --retry 30 --retry-delay 1 --retry-all-errors "http://$node/readyz"
-	done
-}
-
 : >faults.txt
-actions=([2]=kill [3]=wipe [5]=pause [6]=cut) turn=$RANDOM
+actions=([2]=kill [3]=wipe [5]=pause [6]=cut [7]=restore) turn=$RANDOM
 sleep 6
 while (($(date +%s) < start + DURATION - 22)); do
 	region=${regions[RANDOM % ${#regions[@]}]} seconds=$((RANDOM % 5)).$((RANDOM % 9 + 1))
@@ -76,7 +92,7 @@ while (($(date +%s) < start + DURATION - 22)); do
 	mapfile -t zone < <(jq -r --arg n "$node" '.nodes as $all | $all[] | select(.name == $n) as $v |
 		$all[] | select(.region == $v.region and .zone == $v.zone).name' cluster/cluster.json)
 	# The kinds of fault take turns, so that a short run has them all.
-	turn=$(((turn + 1) % 7))
+	turn=$(((turn + 1) % 8))
 	case $turn in
 	0) strike kill 0.5 "${all[@]}" ;;
 	1 | 4) strike cut "$((RANDOM % 8 + 2))" "$region" ;;

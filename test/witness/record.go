@@ -133,6 +133,7 @@ func (r *recorder) run() {
 	start(travellers, func(s *session, i int) { (&task{session: s, travels: true, waits: i == 0}).run(r.relay.forTravellers) })
 	start(plainSessions, func(s *session, _ int) { s.feedPlainReader() })
 	start(1, func(s *session, _ int) { s.writeRounds() })
+	start(1, func(s *session, _ int) { s.listFreshKeys() })
 	work.Go(r.watchRounds)
 	work.Wait()
 	// A recorder whose clock is behind is still writing.

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// listFreshKeys writes keys and at once lists them. It never reads, so its writes
+// wait for no other region, and a scan that omits one is a stale plain read.
+func (s *session) listFreshKeys() {
+	for ; s.running(); time.Sleep(s.pause(20)) {
+		prefix := s.ownKey() + ":"
+		var writes []*Call
+		for i := range 8 {
+			w, _ := s.write(set, fmt.Sprint(prefix, i))
+			writes = append(writes, w)
+		}
+		s.list(prefix, writes)
+	}
+}
+
+// list records a whole scan as one plain read of the writes' keys, each of which
+// must have no other write.
+func (s *session) list(prefix string, writes []*Call) {
+	c := &Call{ID: ref(s.next(&s.calls)), Session: s.id, Kind: listing, Plain: true}
+	defer s.out.add(line{Call: c})
+	names := s.scan(c, s.name(prefix)+"*")
+	if !c.answered() {
+		return
+	}
+	for _, w := range writes {
+		got := miss
+		if slices.Contains(names, s.name(w.Keys[0])) {
+			got = w.ID
+		}
+		c.Keys, c.Got = append(c.Keys, w.Keys[0]), append(c.Got, got)
+	}
+}
+
+// scan asks any node for each page, and notes every try in c.
+func (s *session) scan(c *Call, pattern string) (names []string) {
+	for cursor := "0"; ; {
+		t, reply := s.try([]string{"SCAN", cursor, "MATCH", pattern, "COUNT", "1000"})
+		if t.Outcome == "" && len(reply.Elems) != 2 {
+			t.Outcome = malformed
+		}
+		c.Tries = append(c.Tries, t)
+		if t.retryable() && s.running() {
+			time.Sleep(20 * time.Millisecond)
+			continue
+		}
+		if t.Outcome != "" {
+			return nil
+		}
+		for _, name := range reply.Elems[1].Elems {
+			names = append(names, string(name.Text))
+		}
+		if cursor = string(reply.Elems[0].Text); cursor == "0" {
+			return names
+		}
+	}
+}
