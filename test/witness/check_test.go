@@ -212,6 +212,12 @@ var stories = []struct {
 		s.add(set, east, nil, "k")
 		s.get(east+1, nil, "k", nil).Plain = true
 	}},
+	{"a scan that omits a key", only(fresh), func(s *story) {
+		w := s.add(set, east, nil, "j")
+		s.add(set, east, w, "k")
+		scan := s.get(east+1, nil, "j k", w, nil)
+		scan.Kind, scan.Plain = listing, true
+	}},
 	{"nor is one fresh that misses another recorder's write", only(fresh), func(s *story) {
 		s.add(set, east, nil, "k").Session = west
 		s.now += s.reach()
