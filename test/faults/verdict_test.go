@@ -3,6 +3,7 @@ package faults
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/test/faults/history"
@@ -109,6 +110,9 @@ func (r *rig) checkAnswers() {
 	r.t.Helper()
 	complain(r, "wrong answer", history.Check(r.ops))
 	complain(r, "unexpected error", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool {
+		if a.outcome == "CLUSTERDOWN" && strings.HasPrefix(a.command, "WP.") {
+			return false // only a plain command may get it
+		}
 		return a.outcome == "" || retryable(a.outcome) || slices.Contains(r.expected, a.outcome)
 	}))
 	r.t.Logf("checked %d operations", len(r.ops))

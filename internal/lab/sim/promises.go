@@ -169,9 +169,10 @@ func (w *world) lapsed(c *call) bool {
 	return c.write != nil && w.highest-cmp.Or(c.op.Ticket.At, c.clock) > w.tuning.Grace
 }
 
-// expiredOnArrival reports whether a write's TTL, counted from its ID, has ended.
+// expiredOnArrival reports whether a write's TTL, counted from its ID, has ended by
+// the clock of the node that refused it.
 func (w *world) expiredOnArrival(c *call) bool {
-	return c.op.Kind == node.Set && c.op.TTL != 0 && c.op.ID.Time != 0 && c.op.ID.Time+c.op.TTL <= w.highest
+	return c.op.Kind == node.Set && c.op.TTL != 0 && c.op.ID.Time != 0 && c.op.ID.Time+c.op.TTL <= c.m.clock()
 }
 
 // clock returns the node's last reading, if that is agreed.

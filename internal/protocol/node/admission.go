@@ -66,11 +66,11 @@ func (n *Node) admitWrite(op *Op) error {
 		return errNoRegion // it would never become visible
 	}
 	// The write's stamp will lie above the past, and later writes' above that.
-	stamped, version := past.Max(), t.Now
+	version := t.Now
 	if op.Kind == Fill {
-		stamped, version = t.Now, max(t.Now, op.Ticket.latest())
+		version = max(version, op.Ticket.latest())
 	}
-	if stamped > n.env.Present() || version > n.env.Now+idLead {
+	if past.Max() > n.env.Present() || version > n.env.Now+idLead {
 		// Admit and checkTicket bound the wait for the clock.
 		op.deadline = n.env.Mono + n.writeWait(op)
 		return errAhead

@@ -113,8 +113,11 @@ func (n *Node) startFill(op *Op, ticket *Ticket) {
 	miss.Floor = min(miss.Through, n.env.Now-grace+grace/16)
 	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires, op.Revision)
 	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
-	// A fill's version is low, so it is its stamp that must lift readers above
-	// every version in its past.
-	op.request.Cut.Raise(n.home, op.Token.Now)
+	// Readers must be lifted above every version in its past, and its own is low.
+	if now := op.Token.Now; now > n.env.Present() {
+		mvcc.CarryLead(&op.request.Record, now)
+	} else {
+		op.request.Cut.Raise(n.home, now)
+	}
 	n.startRound(op, wire.Write)
 }

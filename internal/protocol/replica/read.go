@@ -193,7 +193,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		if record.Version == (stamp.Version{}) {
 			reply.Now = max(reply.Now, s.store.ArchivedUpTo())
 		}
-		reply.Now = max(reply.Now, record.Version.Time)
+		reply.Now = max(reply.Now, mvcc.Reached(&record))
 		if req.Verb == wire.Snapshot {
 			s.store.KeepHidden(hash, key, &record, view, &reply.Until)
 		}

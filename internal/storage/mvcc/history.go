@@ -17,6 +17,8 @@ type history struct {
 	own, beaten stamp.Dots
 	// miss is set if the record is a fill.
 	miss Miss
+	// lead is set if the fill's past was ahead of the clock; see lead.go.
+	lead stamp.Time
 	// revision is the record's own, if it is a fill or has yet to be joined.
 	// Revisions has those that the key's writes and fills gave; see revision.go.
 	revision  Revision
@@ -24,7 +26,7 @@ type history struct {
 }
 
 func (h *history) equal(o *history) bool {
-	return h.write == o.write && h.miss == o.miss && h.revision == o.revision && h.hasWritesOf(o)
+	return h.write == o.write && h.miss == o.miss && h.lead == o.lead && h.revision == o.revision && h.hasWritesOf(o)
 }
 
 // hasWritesOf reports whether h has exactly the dots and the revisions of o.
@@ -52,6 +54,8 @@ const (
 	// own, and its number is zero. itemGiven is the time of one of the revisions.
 	itemRevision = itemWrite + 1
 	itemGiven    = itemRevision + 1
+	// itemLead can only come first. Its number is zero, and the time follows as a varint.
+	itemLead = itemGiven + 1
 
 	labelBits = 7
 	// maxTime keeps an item within a varint.
@@ -90,6 +94,8 @@ func (h *history) read(r *Record) {
 			data = data[8:]
 		case label == itemRevision || label == itemGiven:
 			data = h.readRevision(label, last, data)
+		case label == itemLead:
+			h.lead, data = readLead(data)
 		}
 	}
 	switch {
@@ -123,6 +129,9 @@ func historyOf(r *Record) *history {
 // appendTo encodes h as the history of r.
 func (h *history) appendTo(dst []byte, r *Record) []byte {
 	w := historyWriter{dst, r.Version.Time}
+	if h.lead != 0 && r.Flags&Filled != 0 {
+		w.data = binary.AppendUvarint(append(w.data, itemLead), uint64(h.lead))
+	}
 	w.dots(itemOwn, &h.own)
 	w.dots(itemBeaten, &h.beaten)
 	for _, g := range h.revisions {
@@ -191,11 +200,14 @@ func (h *history) addWrites(o *history) {
 	}
 }
 
-// forget drops the dots and lower revisions from before a time that is below every fill's Floor.
+// forget drops the dots, lower revisions and lead from before a time that is below every fill's Floor.
 func (h *history) forget(before stamp.Time) {
 	h.own.DropBefore(before)
 	h.beaten.DropBefore(before)
 	h.revisions = h.revisions.without(before)
+	if h.lead < before {
+		h.lead = 0
+	}
 }
 
 // history returns what the entry adds to its key's. One that was made from a

@@ -22,7 +22,7 @@ func (j *joiner) join(old, r *Record, h *history) (top Record, added bool) {
 	before.forget(j.forgotten)
 	top = *r
 	if r.Version.Less(old.Version) || r.Version == old.Version && old.Flags&Dead != 0 {
-		top, h.miss, h.revision = *old, before.miss, before.revision
+		top, h.miss, h.revision, h.lead = *old, before.miss, before.revision, before.lead
 	}
 	h.addWrites(before)
 	if top.Flags == Filled && h.losesTo(h) {
