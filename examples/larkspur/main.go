@@ -1,12 +1,13 @@
-// Larkspur books flights through five small services, each on a different
-// server of a two-region Waypoint cluster. It runs the bookings twice: with the
+// Larkspur books flights through six small services, on different
+// servers of a two-region Waypoint cluster. It runs the bookings twice: with the
 // token dropped at the queue, and with it carried all the way.
 //
 // Run it from a checkout, with Go and Node.js installed:
 //
 //	go run ./examples/larkspur
 //
-// services.go and payment/payment.mjs are the parts to copy from.
+// The seat service also needs Python 3.11 with redis-py, as python3 or in $PYTHON.
+// services.go, payment/payment.mjs and seats/seats.py are the parts to copy from.
 package main
 
 import (
@@ -41,6 +42,9 @@ func run(ctx context.Context, out io.Writer) error {
 	defer stage.close()
 	if err := stage.open(ctx); err != nil {
 		return err
+	}
+	if stage.seatsURL == "" {
+		fmt.Fprintln(out, "Leaving out the seat service, which needs Python 3.11 with redis-py.")
 	}
 	fmt.Fprintf(out, "Each booking cuts a $%s fare to $%s in us-east, and is charged in us-west.\n", listFare, saleFare)
 	for _, carry := range []bool{false, true} {

@@ -3,14 +3,19 @@
 package main
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
 
 // The count with the token off is a race by nature, so only its presence is checked.
 func TestEveryChargeIsRightWithTheToken(t *testing.T) {
+	t.Setenv("PYTHON", os.Getenv("TEST_PYTHON"))
 	var out strings.Builder
 	err := run(t.Context(), &out)
+	if os.Getenv("TEST_PYTHON") != "" && strings.Contains(out.String(), "Leaving out") {
+		t.Errorf("the Python service did not run:\n%s", &out)
+	}
 	for _, want := range []string{"were wrong with the token off", "on-5: quoted $399, charged $399", "0 of 5 charges were wrong with the token on"} {
 		if err != nil || !strings.Contains(out.String(), want) {
 			t.Fatalf("got %v, and want %q in:\n%s", err, want, &out)

@@ -18,12 +18,13 @@ const listFare, saleFare = "480", "399"
 // but a booking's past reaches each only as a token in a header, message or record.
 //
 //	us-east:  storefront --HTTP--> pricing            receipts
-//	               | queue                               ^ booking record
+//	               | \----HTTP--> seats (Python)         ^
+//	               | queue                               | booking record
 //	us-west:  billing ----HTTP--> payment (Node.js)      |
 //	               +-------------------------------------+
 type larkspur struct {
-	storefrontCache, pricingCache, billingCache, receiptsCache *client.Client
-	storefrontURL, pricingURL, paymentURL, receiptsURL         string
+	storefrontCache, pricingCache, billingCache, receiptsCache   *client.Client
+	storefrontURL, pricingURL, seatsURL, paymentURL, receiptsURL string
 
 	// carry is whether billing continues the session of each message.
 	carry bool
@@ -56,6 +57,15 @@ func (l *larkspur) storefront() http.Handler {
 		quote, _, err := l.storefrontCache.Get(ctx, "fare:"+id)
 		if err != nil {
 			return nil, err
+		}
+		if l.seatsURL != "" {
+			held, err := call(ctx, services, http.MethodPost, l.seatsURL+"/hold/"+id)
+			if err != nil {
+				return nil, err
+			}
+			if held != string(quote) {
+				return nil, fmt.Errorf("the seat is held at $%s, but the quote is $%s", held, quote)
+			}
 		}
 		m := message{Headers: client.MapCarrier{}, Booking: id}
 		if err := client.Inject(ctx, m.Headers); err != nil {

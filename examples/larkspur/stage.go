@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,11 +21,12 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 )
 
-// stage is what the services run on: the cluster, its clients and the Node.js
-// process. In a real system, deployment provides all this.
+// stage is what the services run on: the cluster, its clients, and the Node.js and
+// Python processes. In a real system, deployment provides all this.
 type stage struct {
 	caches     []*client.Client // of the three servers in the east, and one in the west
 	paymentURL string
+	seatsURL   string        // empty without Python
 	oneWay     time.Duration // from east to west
 	cleanups   []func()
 }
@@ -70,7 +72,18 @@ func (s *stage) open(ctx context.Context) error {
 		s.onClose(func() { _ = cache.Close() })
 		s.caches = append(s.caches, cache)
 	}
-	return s.startPayment(ctx, filepath.Join(root, "examples", "larkspur", "payment", "payment.mjs"), west[1])
+	here := filepath.Join(root, "examples", "larkspur")
+	if s.paymentURL, err = s.start(exec.CommandContext(ctx, "node", filepath.Join(here, "payment", "payment.mjs"), west[1])); err != nil {
+		return err
+	}
+	python := cmp.Or(os.Getenv("PYTHON"), "python3")
+	if exec.CommandContext(ctx, python, "-c", "import redis, wsgiref.types").Run() != nil {
+		return nil //nolint:nilerr // the example can do without its seat service
+	}
+	seats := exec.CommandContext(ctx, python, "-B", filepath.Join(here, "seats", "seats.py"), cluster.Addrs("us-east")[2])
+	seats.Env = append(os.Environ(), "PYTHONPATH="+filepath.Join(root, "clients", "python", "src"))
+	s.seatsURL, err = s.start(seats)
+	return err
 }
 
 func (s *stage) startCluster(ctx context.Context, binary, dir string) (*clusterfile.File, error) {
@@ -97,28 +110,26 @@ func (s *stage) startCluster(ctx context.Context, binary, dir string) (*clusterf
 	}
 }
 
-func (s *stage) startPayment(ctx context.Context, script, cacheAddr string) error {
-	payment := exec.CommandContext(ctx, "node", script, cacheAddr)
-	payment.Stderr = os.Stderr
-	stdin, errIn := payment.StdinPipe()
-	stdout, errOut := payment.StdoutPipe()
-	if err := errors.Join(errIn, errOut, payment.Start()); err != nil {
-		return err
+// start runs a service that prints its URL, and stops when its input closes.
+func (s *stage) start(service *exec.Cmd) (url string, err error) {
+	service.Stderr = os.Stderr
+	stdin, errIn := service.StdinPipe()
+	stdout, errOut := service.StdoutPipe()
+	if err := errors.Join(errIn, errOut, service.Start()); err != nil {
+		return "", err
 	}
-	s.onClose(func() { _ = stdin.Close(); _ = payment.Wait() })
-	url, err := bufio.NewReader(stdout).ReadString('\n')
-	if err != nil {
-		return fmt.Errorf("the payment service did not start: %w", err)
+	s.onClose(func() { _ = stdin.Close(); _ = service.Wait() })
+	if url, err = bufio.NewReader(stdout).ReadString('\n'); err != nil {
+		return "", fmt.Errorf("%v did not start: %w", service.Args, err)
 	}
-	s.paymentURL = strings.TrimSpace(url)
-	return nil
+	return strings.TrimSpace(url), nil
 }
 
 // deploy starts the Go services, and the queue between storefront and billing.
 func (s *stage) deploy(ctx context.Context, carry bool) *larkspur {
 	l := &larkspur{
 		storefrontCache: s.caches[0], pricingCache: s.caches[1], receiptsCache: s.caches[2], billingCache: s.caches[3],
-		paymentURL: s.paymentURL, carry: carry, billed: make(chan error, 1),
+		paymentURL: s.paymentURL, seatsURL: s.seatsURL, carry: carry, billed: make(chan error, 1),
 	}
 	// A message crosses the same distance as the cache's own replication.
 	l.publish = func(m message) { time.AfterFunc(s.oneWay, func() { l.billed <- l.billing(ctx, m) }) }

@@ -1,0 +1,199 @@
+//go:build node
+
+package conformance
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
+
+// program is a request to a driver. The path /enter is an entry point, and no other is.
+type program struct {
+	Cache []string `json:"cache"` // the client's addresses; a driver keeps one client for each list
+	Steps []step   `json:"steps"`
+}
+
+// step is one call. Its result is text: a value, "nil" for a miss, or "ok". A failure
+// gives "!" and the error's code, and ends the program.
+type step struct {
+	// Op is get, mget (whose values are joined with commas), set, del, or one of:
+	//
+	//	load    a safe fill, whose loader gets URL with a plain HTTP client
+	//	spread  sets each of Keys to its own name, in parallel
+	//	call    posts Value to URL with the token, and gives the response's body
+	Op    string   `json:"op"`
+	Key   string   `json:"key"`
+	Keys  []string `json:"keys"`
+	Value string   `json:"value"`
+	TTLMs int      `json:"ttlMs"`
+	URL   string   `json:"url"`
+}
+
+// drivers start a service and return its URL.
+var drivers = map[string]func(*testing.T) string{
+	"go":   func(t *testing.T) string { return serve(t, wphttp.Handler(&goDriver{t: t}, "/enter")) },
+	"node": func(t *testing.T) string { return startService(t, exec.Command("node", "../node/dist/test/driver.js")) },
+	"python": func(t *testing.T) string {
+		return startService(t, devtest.InstallPython(t).Command("../python/tests/driver.py", "wsgi"))
+	},
+	"python-asyncio": func(t *testing.T) string {
+		return startService(t, devtest.InstallPython(t).Command("../python/tests/driver.py", "asgi"))
+	},
+}
+
+func serve(t *testing.T, handler http.Handler) string {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// startService runs a program that prints its URL, until the test ends.
+func startService(t *testing.T, cmd *exec.Cmd) string {
+	t.Helper()
+	cmd.Stderr = t.Output()
+	_, errIn := cmd.StdinPipe() // some run only while it is open
+	out, errOut := cmd.StdoutPipe()
+	must(t, errors.Join(errIn, errOut, cmd.Start()))
+	t.Cleanup(func() { _ = cmd.Process.Kill(); _ = cmd.Wait() })
+	url, err := bufio.NewReader(out).ReadString('\n')
+	must(t, err)
+	return strings.TrimSpace(url)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+type goDriver struct {
+	t      *testing.T
+	mu     sync.Mutex
+	caches map[string]*client.Client
+}
+
+func (d *goDriver) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	var p program
+	if err := json.NewDecoder(r.Body).Decode(&p); err != nil {
+		http.Error(w, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	var results []string
+	for _, s := range p.Steps {
+		result, err := d.run(r.Context(), p.Cache, s)
+		if err != nil {
+			results = append(results, "!"+codeOf(err))
+			break
+		}
+		results = append(results, result)
+	}
+	_, _ = io.WriteString(w, strings.Join(results, " "))
+}
+
+func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	name := strings.Join(addrs, ",")
+	if cache, ok := d.caches[name]; ok {
+		return cache, nil
+	}
+	cache, err := client.Dial(ctx, client.Options{Addrs: addrs})
+	if err != nil {
+		return nil, err
+	}
+	d.t.Cleanup(func() { _ = cache.Close() })
+	if d.caches == nil {
+		d.caches = map[string]*client.Client{}
+	}
+	d.caches[name] = cache
+	return cache, nil
+}
+
+func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, error) {
+	cache, err := d.cache(ctx, addrs)
+	if err != nil {
+		return "", err
+	}
+	ttl := time.Duration(s.TTLMs) * time.Millisecond
+	switch s.Op {
+	case "get":
+		value, _, err := cache.Get(ctx, s.Key)
+		return show(value), err
+	case "mget":
+		values, err := cache.MGet(ctx, s.Keys...)
+		return show(values...), err
+	case "set":
+		return "ok", cache.Set(ctx, s.Key, []byte(s.Value), ttl)
+	case "del":
+		return "ok", cache.Del(ctx, s.Key)
+	case "load":
+		value, err := cache.GetOrLoad(ctx, s.Key, ttl, func(ctx context.Context) ([]byte, error) {
+			return fetch(ctx, http.DefaultClient, http.MethodGet, s.URL, "")
+		})
+		return show(value), err
+	case "spread":
+		var all errgroup.Group
+		for _, key := range s.Keys {
+			all.Go(func() error { return cache.Set(ctx, key, []byte(key), 0) })
+		}
+		return "ok", all.Wait()
+	case "call":
+		body, err := fetch(ctx, carrying, http.MethodPost, s.URL, s.Value)
+		return string(body), err
+	}
+	return "", errors.New("no such step")
+}
+
+var carrying = &http.Client{Transport: wphttp.Transport{}}
+
+func fetch(ctx context.Context, caller *http.Client, method, url, body string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := caller.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
+}
+
+func show(values ...[]byte) string {
+	for i := range values {
+		if values[i] == nil {
+			values[i] = []byte("nil")
+		}
+	}
+	return string(bytes.Join(values, []byte(",")))
+}
+
+func codeOf(err error) string {
+	for code, sentinel := range map[string]error{
+		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
+		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost,
+	} {
+		if errors.Is(err, sentinel) {
+			return code
+		}
+	}
+	return err.Error()
+}

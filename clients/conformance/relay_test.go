@@ -1,0 +1,92 @@
+//go:build node
+
+package conformance
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// relay stands between a client and a real server, and lets a story meddle. It hides
+// the map, so that the client uses no other server.
+type relay struct {
+	server string
+	// meddle returns the reply to a command, or nil to drop the connection. Calling
+	// pass sends the command to the server. It is called for one command at a time.
+	meddle func(words []string, pass func() []byte) []byte
+	mu     sync.Mutex
+}
+
+// relayTo returns the addresses of a client that reaches server only through meddle.
+func (s *stage) relayTo(server string, meddle func(words []string, pass func() []byte) []byte) []string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(s.T, err)
+	s.Cleanup(func() { _ = listener.Close() })
+	r := &relay{server: server, meddle: meddle}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			stop := context.AfterFunc(s.Context(), func() { _ = conn.Close() })
+			go func() { r.serve(conn); stop() }()
+		}
+	}()
+	return []string{listener.Addr().String()}
+}
+
+func (r *relay) serve(conn net.Conn) {
+	defer conn.Close()
+	server, err := net.Dial("tcp", r.server)
+	if err != nil {
+		return
+	}
+	defer server.Close()
+	commands, replies := resp.NewReader(conn), resp.NewReader(server)
+	for command, err := commands.Read(); err == nil; command, err = commands.Read() {
+		var words []string
+		for _, word := range command.Elems {
+			words = append(words, string(word.Text))
+		}
+		reply := r.answer(words, func() []byte {
+			_, _ = server.Write(resp.AppendCommand(nil, words...))
+			value, _ := replies.Read()
+			return appendValue(nil, value)
+		})
+		if reply == nil {
+			return
+		}
+		_, _ = conn.Write(reply)
+	}
+}
+
+func (r *relay) answer(words []string, pass func() []byte) []byte {
+	switch words[0] {
+	case "CLUSTER":
+		return resp.AppendArray(nil, 0)
+	case "PING", "WP.UNORDERED", "WP.READY":
+		return pass()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.meddle(words, pass)
+}
+
+func appendValue(dst []byte, v resp.Value) []byte {
+	switch v.Kind {
+	case resp.Simple:
+		return resp.AppendSimple(dst, string(v.Text))
+	case resp.Error:
+		return resp.AppendError(dst, string(v.Text))
+	case resp.Bulk:
+		return resp.AppendBulk(dst, v.Text)
+	case resp.Array:
+		dst = resp.AppendArray(dst, len(v.Elems))
+		for _, elem := range v.Elems {
+			dst = appendValue(dst, elem)
+		}
+		return dst
+	default:
+		return resp.V2.AppendNull(dst)
+	}
+}

@@ -1,0 +1,101 @@
+//go:build node
+
+package conformance
+
+import (
+	"encoding/json"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
+
+func TestEveryClientPassesEveryStory(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	for _, name := range slices.Sorted(maps.Keys(drivers)) {
+		t.Run(name, func(t *testing.T) {
+			driver := drivers[name](t)
+			for _, story := range stories {
+				t.Run(story.name, func(t *testing.T) {
+					story.tell(&stage{
+						T: t, cluster: cluster, driver: driver, token: "new",
+						east: []string{cluster.Node("us-east-2").Addr}, west: []string{cluster.Node("us-west-2").Addr},
+					})
+				})
+			}
+		})
+	}
+}
+
+// stage is one story's task, which calls one driver. The regions are 32 ms apart,
+// so a read in the west is stale unless its token covers a write in the east.
+type stage struct {
+	*testing.T
+	cluster    *devtest.Cluster
+	driver     string
+	east, west []string
+	token      string
+}
+
+// key returns a key that no other story uses.
+func (s *stage) key(name string) string { return s.Name() + ":" + name }
+
+func (s *stage) get(key string) step        { return step{Op: "get", Key: s.key(key)} }
+func (s *stage) del(key string) step        { return step{Op: "del", Key: s.key(key)} }
+func (s *stage) set(key, value string) step { return step{Op: "set", Key: s.key(key), Value: value} }
+
+func (s *stage) setFor(key, value string, ttlMs int) step {
+	return step{Op: "set", Key: s.key(key), Value: value, TTLMs: ttlMs}
+}
+
+func (s *stage) mget(keys ...string) step {
+	read := step{Op: "mget"}
+	for _, key := range keys {
+		read.Keys = append(read.Keys, s.key(key))
+	}
+	return read
+}
+
+func encode(cache []string, steps ...step) string {
+	text, _ := json.Marshal(program{Cache: cache, Steps: steps}) // it holds only strings and numbers
+	return string(text)
+}
+
+// want runs steps in the task's session, and requires these results.
+func (s *stage) want(results string, cache []string, steps ...step) {
+	s.Helper()
+	status, body, token := s.post("/run", []string{s.token}, encode(cache, steps...))
+	if status != http.StatusOK || body != results {
+		s.Fatalf("got %d %.300q, want %.300q", status, body, results)
+	}
+	s.token = token
+}
+
+func (s *stage) post(path string, tokens []string, program string) (status int, body, token string) {
+	s.Helper()
+	request, err := http.NewRequestWithContext(s.Context(), http.MethodPost, s.driver+path, strings.NewReader(program))
+	must(s.T, err)
+	request.Header[http.CanonicalHeaderKey(client.Header)] = tokens
+	response, err := http.DefaultClient.Do(request)
+	must(s.T, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	must(s.T, err)
+	tokens = append(response.Header.Values(client.Header), response.Trailer.Values(client.Header)...)
+	return response.StatusCode, string(text), strings.Join(tokens, ".")
+}
+
+// another returns a function that sets a key in a session of its own, and the session.
+func (s *stage) another(node string) (set func(key, value string), session *client.Session) {
+	cache, session := s.cluster.Client(node), client.NewSession()
+	return func(key, value string) {
+		if err := cache.Set(client.WithSession(s.Context(), session), s.key(key), []byte(value), 0); err != nil {
+			s.Error(err)
+		}
+	}, session
+}

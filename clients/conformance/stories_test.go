@@ -1,0 +1,259 @@
+//go:build node
+
+package conformance
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+)
+
+var stories = []struct {
+	name string
+	tell func(*stage)
+}{
+	{"writes and deletes follow the token", writesFollowTheToken},
+	{"a wide fan-out keeps the token short", wideFanOut},
+	{"a fill is cached", fillIsCached},
+	{"a fill loses to a write that its miss did not see", fillLoses},
+	{"only entry points go without a token", entryPoints},
+	{"bad input gets its error", badInput},
+	{"a callee's write comes back however it answers", calleesWritesComeBack},
+	{"a response without a token is noticed", droppedToken},
+	{"a resent write is the same write", resentWrite},
+	{"a write whose TTL runs out does not return", lapsedWrite},
+	{"a write that expires undelivered still replaces", lapsedWriteReplaces},
+	{"a TTL may be shorter than a round trip", briefTTL},
+	{"a slow reading of the clock is not trusted", slowClock},
+	{"refusals are retried or reported", refusals},
+	{"a paused server is left", pausedServer},
+}
+
+func writesFollowTheToken(s *stage) {
+	s.want("ok ok ok ok", s.east, s.set("a", "1\r\né"), s.setFor("empty", "", 60_000), s.set("gone", "x"), s.del("gone"))
+	s.want("1\r\né,,nil 1\r\né nil", s.west, s.mget("a", "empty", "gone"), s.get("a"), s.get("never"))
+}
+
+func wideFanOut(s *stage) {
+	var keys []string
+	for i := range 300 {
+		keys = append(keys, s.key(strconv.Itoa(i)))
+	}
+	s.want("ok", s.east, step{Op: "spread", Keys: keys})
+	if parts := strings.Count(s.token, ".") + 1; parts > 8 {
+		s.Errorf("the token has %d parts", parts)
+	}
+	s.want(strings.Join(keys, ","), s.west, step{Op: "mget", Keys: keys})
+}
+
+func (s *stage) load(key string, loader func() string) step {
+	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, loader()) }))
+	return step{Op: "load", Key: s.key(key), URL: url, TTLMs: 60_000}
+}
+
+func fillIsCached(s *stage) {
+	s.want("row", s.east, s.load("k", func() string { return "row" }))
+	s.want("row", s.west, s.load("k", func() string { return "loaded twice" }))
+}
+
+func fillLoses(s *stage) {
+	set, updater := s.another("us-west-1")
+	s.want("old", s.east, s.load("k", func() string { set("k", "new"); return "old" }))
+	s.token += "." + updater.Export()
+	s.want("new", s.east, s.get("k"))
+}
+
+func entryPoints(s *stage) {
+	for _, c := range []struct {
+		path   string
+		tokens []string
+		want   int
+	}{
+		{"/enter", nil, http.StatusOK},
+		{"/run", nil, http.StatusBadRequest},
+		{"/run", []string{"new, new", "new"}, http.StatusOK},
+		{"/enter", []string{""}, http.StatusBadRequest},
+		{"/enter", []string{"new", "not a token"}, http.StatusBadRequest},
+	} {
+		status, body, token := s.post(c.path, c.tokens, encode(s.east, s.get("k")))
+		if status != c.want || status == http.StatusOK && token == "" {
+			s.Errorf("%v: got %d %q with the token %q", c, status, body, token)
+		}
+	}
+}
+
+func badInput(s *stage) {
+	s.want("!INVALID", s.east, s.setFor("k", "v", -1))
+	s.want("!INVALID", s.east, s.set("k", strings.Repeat("x", 4<<20+1)))
+	s.want("!INVALID", s.east, step{Op: "mget", Keys: make([]string, 4097)})
+	s.want("ok", s.east, s.set("k", strings.Repeat("x", 4<<20)))
+}
+
+func calleesWritesComeBack(s *stage) {
+	east := s.cluster.Client("us-east-1")
+	callee := serve(s.T, wphttp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		how := r.URL.Path[1:]
+		write := func() {
+			if err := east.Set(r.Context(), s.key(how), []byte(how), 0); err != nil {
+				s.Error(err)
+			}
+		}
+		status, _ := strconv.Atoi(how)
+		switch {
+		case how == "target":
+			_, _ = io.WriteString(w, "done")
+		case how == "stream":
+			_, _ = io.WriteString(w, "do")
+			_ = http.NewResponseController(w).Flush()
+			write()
+			_, _ = io.WriteString(w, "ne")
+		case status/100 == 3:
+			write()
+			http.Redirect(w, r, "/target", status)
+		default:
+			write()
+			w.WriteHeader(status)
+			_, _ = io.WriteString(w, "done")
+		}
+	})))
+	for _, how := range []string{"200", "409", "500", "302", "303", "307", "stream", "stream"} {
+		s.want("ok", s.east, s.del(how))
+		s.want("done "+how, s.west, step{Op: "call", URL: callee + "/" + how}, s.get(how))
+	}
+	s.want("ok self", s.west, step{Op: "call", URL: s.driver + "/run", Value: encode(s.east, s.set("k", "self"))}, s.get("k"))
+}
+
+func droppedToken(s *stage) {
+	plain := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		status, _ := strconv.Atoi(r.URL.Path[1:])
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, "answer")
+	}))
+	s.want("answer !NOTOKEN", s.east, step{Op: "call", URL: plain + "/502"}, step{Op: "call", URL: plain + "/200"})
+}
+
+// The first copy lands and its reply is lost. Another session writes before the second comes.
+func resentWrite(s *stage) {
+	set, other := s.another("us-east-1")
+	var copies atomic.Int32
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		reply := pass()
+		if words[0] == "WP.SET" && copies.Add(1) == 1 {
+			time.Sleep(100 * time.Millisecond) // more than the clients' clocks can differ by
+			set("k", "later")
+			return nil
+		}
+		return reply
+	})
+	s.want("ok", cache, s.set("k", "first"))
+	s.token += "." + other.Export()
+	s.want("later", s.east, s.get("k"))
+	if copies.Load() < 2 {
+		s.Error("the write was not sent again")
+	}
+}
+
+func lapsedWrite(s *stage) {
+	set, other := s.another("us-east-1")
+	var copies atomic.Int32
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		reply := pass()
+		if words[0] == "WP.SET" && copies.Add(1) == 1 {
+			time.Sleep(600 * time.Millisecond) // the TTL runs out
+			set("hold", "later")
+			return []byte("-TRYAGAIN it may have taken effect\r\n")
+		}
+		return reply
+	})
+	s.want("ok", cache, s.setFor("hold", "first", 500))
+	s.token += "." + other.Export()
+	s.want("later", s.east, s.get("hold"))
+}
+
+func lapsedWriteReplaces(s *stage) {
+	s.want("ok", s.east, s.set("hold", "old"))
+	var copies atomic.Int32
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.SET" && copies.Add(1) == 1 {
+			time.Sleep(600 * time.Millisecond)
+			return []byte("-TRYAGAIN it may have taken effect\r\n")
+		}
+		return pass()
+	})
+	s.want("ok nil", cache, s.setFor("hold", "new", 500), s.get("hold"))
+	s.want("nil", s.west, s.get("hold"))
+}
+
+func briefTTL(s *stage) {
+	s.want(strings.TrimSpace(strings.Repeat("ok ", 20)), s.east, slices.Repeat([]step{s.setFor("k", "v", 1)}, 20)...)
+}
+
+func slowClock(s *stage) {
+	const stall = time.Second
+	var stalled sync.Once
+	var lag atomic.Int64
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.DEL" {
+			micros, _, _ := strings.Cut(words[len(words)-1], "-")
+			made, _ := strconv.ParseInt(micros, 10, 64)
+			lag.CompareAndSwap(0, int64(time.Since(time.UnixMicro(made))))
+		}
+		reply := pass()
+		if words[0] == "TIME" {
+			stalled.Do(func() { time.Sleep(stall) })
+		}
+		return reply
+	})
+	s.want("ok", cache, s.del("k"))
+	if lag := time.Duration(lag.Load()); lag.Abs() > stall/3 {
+		s.Errorf("the write's ID was %v old", lag)
+	}
+}
+
+func refusals(s *stage) {
+	for _, c := range []struct{ replies, want string }{
+		{"TRYAGAIN BUSY CLUSTERDOWN", "ok"},
+		{"OOM", "!OOM"},
+		{"TRYAGAIN OOM", "!TRYAGAIN"}, // OOM would promise that nothing was written
+		{"LOST", "!LOST"},
+		{"BADTOKEN", "!BADTOKEN"},
+	} {
+		replies, first := strings.Fields(c.replies), []string(nil)
+		cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+			if words[0] != "WP.SET" {
+				return pass()
+			}
+			if first == nil {
+				first = words
+			} else if !slices.Equal(words, first) {
+				s.Errorf("%v was sent again as %v", first, words)
+			}
+			if len(replies) == 0 {
+				return pass()
+			}
+			reply := fmt.Appendf(nil, "-%s as the story has it\r\n", replies[0])
+			replies = replies[1:]
+			return reply
+		})
+		s.want(c.want, cache, s.set("k", "v"))
+	}
+}
+
+func pausedServer(s *stage) {
+	only := []string{s.cluster.Node("us-east-1").Addr}
+	s.want("ok", only, s.set("k", "before"))
+	s.cluster.Fault("pause us-east-1")
+	defer s.cluster.Fault("resume us-east-1")
+	for i := range 20 {
+		value := strconv.Itoa(i)
+		s.want("ok "+value, only, s.set("k", value), s.get("k"))
+	}
+}

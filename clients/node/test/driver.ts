@@ -1,0 +1,56 @@
+// This client's driver for the stories in clients/conformance, which describe its requests.
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { json } from "node:stream/consumers";
+import { Client, middleware, sessionFetch, WaypointError } from "../src/index.js";
+
+interface Step {
+  op: string;
+  key: string;
+  keys: string[];
+  value: string;
+  ttlMs: number;
+  url: string;
+}
+
+const show = (...values: (Buffer | null)[]) => values.map((value) => value?.toString() ?? "nil").join(",");
+
+async function run(cache: Client, { op, key, keys, value, ttlMs, url }: Step): Promise<string | void> {
+  const options = { ttlMs: ttlMs || undefined };
+  switch (op) {
+    case "get":
+      return show(await cache.get(key));
+    case "mget":
+      return show(...(await cache.mget(keys)));
+    case "set":
+      return cache.set(key, value, options);
+    case "del":
+      return cache.del(key);
+    case "load":
+      return show(await cache.getOrLoad(key, async () => (await fetch(url)).text(), options));
+    case "spread":
+      return void (await Promise.all(keys.map((key) => cache.set(key, key))));
+    case "call":
+      return (await sessionFetch(cache)(url, { method: "POST", body: value })).text();
+    default:
+      throw new Error(`there is no step ${op}`);
+  }
+}
+
+const caches = new Map<string, Client>();
+const carry = middleware({ isEntryPoint: (request) => request.url === "/enter" });
+
+const server = createServer((request, response) =>
+  carry(request, response, async () => {
+    const { cache: addrs, steps } = (await json(request)) as { cache: string[]; steps: Step[] };
+    const results: string[] = [];
+    try {
+      const cache = caches.get(addrs.join()) ?? (await Client.connect({ addrs }));
+      caches.set(addrs.join(), cache);
+      for (const step of steps) results.push((await run(cache, step)) ?? "ok");
+    } catch (error) {
+      results.push(`!${error instanceof WaypointError ? error.code : error}`);
+    }
+    response.end(results.join(" "));
+  }),
+).listen(0, "127.0.0.1", () => console.log(`http://127.0.0.1:${(server.address() as AddressInfo).port}`));

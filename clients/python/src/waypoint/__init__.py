@@ -1,0 +1,12 @@
+"""Waypoint's Python client.
+
+Make one Client or AsyncClient for the process, and run each task in a Session. The modules wsgi, asgi,
+requests, httpx and celery carry the session from one service to the next.
+"""
+
+from ._commands import Call
+from .client import AsyncClient, Client
+from .errors import WaypointError
+from .session import HEADER, Session
+
+__all__ = ["HEADER", "AsyncClient", "Call", "Client", "Session", "WaypointError"]

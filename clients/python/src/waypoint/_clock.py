@@ -1,0 +1,83 @@
+"""Cluster time, in seconds, and the write IDs that are made from it."""
+
+import math
+import re
+import secrets
+import time
+
+MAX_DOUBT = 0.05
+"""The longest round trip that tells the time well enough, and the largest jump of the wall clock that is ignored."""
+
+_REFRESH = 10.0
+_ID_LIFE = 60.0  # how long after its time servers take an ID
+_MAX_LEAD = 0.1  # the most that an ID is dated ahead; servers allow 250 ms
+
+
+def _wall_lead() -> float:
+    return time.time() - time.monotonic()
+
+
+class Clock:
+    """Follows cluster time on the monotonic clock. The wall clock only tells it when to ask again."""
+
+    def __init__(self) -> None:
+        self._offset = -math.inf
+        self._read_at = -math.inf
+        self._wall_lead = _wall_lead()
+
+    def now(self) -> float:
+        return self._offset + time.monotonic()
+
+    def due(self) -> bool:
+        """Whether the last reading is old, or the machine was suspended, which the monotonic clock leaves out."""
+        return time.monotonic() - self._read_at > _REFRESH or _wall_lead() - self._wall_lead > MAX_DOUBT
+
+    def mark_read(self) -> None:
+        self._read_at, self._wall_lead = time.monotonic(), _wall_lead()
+
+    def follow(self, server: float, sent: float) -> None:
+        """Takes in a server's time, which it read at some moment between `sent` and now.
+
+        The clock moves only as far as that proves it wrong, so a reply that sat out a stall does no harm.
+        """
+        self._offset = min(max(self._offset, server - time.monotonic()), server - sent)
+
+
+class WriteId:
+    """Makes all the copies of a write one write. The write's TTL counts from the ID's time."""
+
+    def __init__(self, clock: Clock, ttl: float) -> None:
+        self._clock, self._ttl = clock, ttl
+        self.lapsed = False
+        """Whether the TTL ran out during retries, and this is the ID of the delete that stands in for the write."""
+        self._renew(lead=0)
+
+    def _renew(self, lead: float) -> None:
+        self.may_land = False
+        """Whether some copy was not refused outright."""
+        self._time = self._clock.now() + lead
+        self._random = secrets.randbits(63) << 1
+        self._made = (time.monotonic(), time.time())
+
+    def __str__(self) -> str:
+        # A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later.
+        return f"{int(self._time * 1e6)}-{self._random | self.lapsed:016x}"
+
+    def refused(self, message: str, sent: float) -> None:
+        """Takes the BADID that answered a copy sent at `sent`.
+
+        The ID is replaced only if no copy of it can ever have shown a value, or the write would happen twice.
+        """
+        told = re.search(r"server time (\d+)$", message)
+        server = int(told[1]) / 1e6 if told else 0
+        if told:
+            self._clock.follow(server, sent)
+        age = max(time.monotonic() - self._made[0], time.time() - self._made[1])
+        life = min(_ID_LIFE, self._ttl) if age < self._ttl else _ID_LIFE
+        too_old_when_made = self._time + life + age < server
+        expired = self._time + self._ttl <= server
+        if self.lapsed or (self.may_land and not too_old_when_made):
+            self.lapsed |= expired
+        else:
+            # Without a lead, a TTL shorter than the way to the server would run out every time.
+            self._renew(lead=min(2 * (time.monotonic() - sent), _MAX_LEAD) if expired else 0)

@@ -1,0 +1,87 @@
+"""The rules for tokens in HTTP, which the middleware and the transports share."""
+
+from collections.abc import Iterable
+from fnmatch import fnmatchcase
+from weakref import WeakKeyDictionary
+
+from .errors import WaypointError
+from .session import HEADER, Session, current_or_none
+
+WITHHELD = "withheld: forward requests through waypoint.requests or waypoint.httpx"
+"""The token that an application sees in its request's headers.
+
+Frameworks copy the headers, so the real one could not be kept current, and a proxy would forward it after it had
+gone stale. Every service refuses this one, and the transports replace it.
+"""
+
+_sent_with: WeakKeyDictionary[Session, str | None] = WeakKeyDictionary()
+
+
+class EntryPoints:
+    """The requests that may come without a token, as globs of "METHOD /path" or "/path"."""
+
+    def __init__(self, patterns: Iterable[str]) -> None:
+        if isinstance(patterns, str):
+            raise WaypointError("INVALID", 'entry_points is a list, such as ["POST /search"]')
+        self._patterns = [f"* {pattern}" if pattern.startswith(("/", "*")) else pattern for pattern in patterns]
+
+    def match(self, method: str, path: str) -> bool:
+        # Apart, or a path could supply the text that the method's glob lets through.
+        pairs = (pattern.partition(" ") for pattern in self._patterns)
+        return any(fnmatchcase(method, methods) and fnmatchcase(path, paths) for methods, _, paths in pairs)
+
+
+class Exchange:
+    """A request that is being served. It fails with NOTOKEN or BADTOKEN if the request is to be refused."""
+
+    def __init__(self, token: str | None, entry_point: bool) -> None:
+        outer = current_or_none()
+        if token == WITHHELD and outer is not None and outer in _sent_with:
+            # A request has one session, however many layers of middleware it passes.
+            self.session, token = outer, _sent_with[outer]
+        else:
+            self.session = Session()
+        if token is None and not entry_point:
+            raise WaypointError("NOTOKEN", f"the {HEADER} header is missing, and this is no entry point")
+        if token is not None and self.session is not outer:
+            self.session.merge(token)
+        _sent_with[self.session] = self._token = token
+        self._arrived_with = self.session.export()
+
+    def response_headers(self, headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+        """Adds the token, joined with any that the application relays from another service."""
+        others = []
+        for name, value in headers:
+            if name.lower() == HEADER:
+                self.session._relay(value)
+            else:
+                others.append((name, value))
+        return [*others, (HEADER, self.session.export())]
+
+    def set_streaming(self, streaming: bool) -> None:
+        """Neither WSGI nor the usual ASGI servers have trailers, so a caller that awaits a token has had its last."""
+        self.session._streaming = streaming and self._token is not None
+
+    def owes_token(self) -> bool:
+        """Whether the caller would miss something if it got a response without a token."""
+        return self._token is not None and self.session.export() != self._arrived_with
+
+
+def plain_headers(body: bytes) -> list[tuple[str, str]]:
+    return [("content-type", "text/plain; charset=utf-8"), ("content-length", str(len(body)))]
+
+
+def content_length(headers: Iterable[tuple[str, str]]) -> int | None:
+    return next((int(value) for name, value in headers if name.lower() == "content-length" and value.isdigit()), None)
+
+
+def merge_response(session: Session, status: int, token: str | None) -> None:
+    """A successful response must have a token. Others may come from a proxy, and pass."""
+    if token is not None or 200 <= status < 300:
+        session.merge(token)
+
+
+def merge_trailer(session: Session, line: bytes) -> None:
+    name, _, value = line.decode("latin-1").partition(":")
+    if name.lower() == HEADER:
+        session._relay(value.strip())

@@ -1,0 +1,160 @@
+"""Sends commands to the best server of a region, and again to others until one answers."""
+
+import math
+import random
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from ._clock import MAX_DOUBT, Clock, WriteId
+from ._io import IO, Word
+from ._server import Credentials, Server
+from .errors import WaypointError
+
+_FALLBACKS = 3  # how many servers are learned from the cluster
+_MAP_LIFE, _MAP_RETRY = 10.0, 1.0
+
+
+@dataclass(frozen=True)
+class Write:
+    """Marks a command that needs an ID."""
+
+    ttl: float = math.inf
+    lapsed: Sequence[Word] = ()
+    """The command that does what this one would have, once its TTL has run out."""
+
+
+class Backend(Protocol):
+    """What a client sends its commands to: a region, or a fake."""
+
+    def round_trip(self) -> float:
+        """The quickest to any server."""
+
+    async def run(self, words: Sequence[Word], write: Write | None = None) -> Any: ...
+
+    async def close(self) -> None: ...
+
+
+class Region:
+    """It has no thread or task of its own, so it survives a fork. Calls refresh the time and the map as they go."""
+
+    def __init__(self, addrs: Sequence[str], credentials: Credentials, timeout: float, io: IO) -> None:
+        if isinstance(addrs, str) or not addrs:
+            raise WaypointError("INVALID", 'give a list of at least one server, such as ["10.0.0.7:7001"]')
+        if not 0 < timeout < math.inf:
+            raise WaypointError("INVALID", f"the timeout is {timeout}; it must be a positive number of seconds")
+        self._credentials, self._timeout, self._io = credentials, timeout, io
+        self._given = [Server(addr, credentials, io) for addr in addrs]
+        self._learned: list[Server] = []
+        self._map_due = -math.inf
+        self._clock = Clock()
+        self._closed = False
+
+    def round_trip(self) -> float:
+        return min(server.round_trip for server in self._given + self._learned)
+
+    async def close(self) -> None:
+        self._closed = True
+        for server in self._given + self._learned:
+            await server.close()
+
+    async def run(self, words: Sequence[Word], write: Write | None = None) -> Any:
+        deadline = time.monotonic() + self._timeout
+        async with self._io.turn():
+            if time.monotonic() >= deadline:
+                raise WaypointError("UNAVAILABLE", "the calls before this one took all its time")
+            if write and self._clock.due():
+                await self._read_time(deadline)
+            reply = await self._retry(words, write, deadline)
+            if time.monotonic() >= self._map_due:
+                self._map_due = time.monotonic() + _MAP_RETRY
+                with suppress(WaypointError):  # the old map stands
+                    await self._read_map(deadline)
+                    self._map_due = time.monotonic() + _MAP_LIFE
+            return reply
+
+    async def _retry(self, words: Sequence[Word], write: Write | None, deadline: float) -> Any:
+        write_id = WriteId(self._clock, write.ttl) if write else None
+        server: Server | None = None
+        refuser: Server | None = None
+        attempt, began = 0, time.monotonic()
+        while True:
+            if self._closed:
+                raise WaypointError("CLOSED", "the client is closed")
+            server, sent = self._pick(failed=server), time.monotonic()
+            command = (
+                [*(write.lapsed if write_id.lapsed else words), "ID", str(write_id)] if write and write_id else words
+            )
+            try:
+                reply = await server.ask(command, deadline, spent=sent - began)
+            except WaypointError as error:
+                if error.code == "BADID":  # it counts as an answer, or each new ID would run out at the refuser
+                    _avoid_refuser(refuser, server)
+                refuser = server if error.code in ("TRYAGAIN", "CLUSTERDOWN") else None
+                _raise_if_final(error, write_id, sent)
+                pause = _backoff(attempt, error)
+                if time.monotonic() + pause >= deadline:
+                    raise
+            else:
+                _avoid_refuser(refuser, server)
+                return reply
+            await self._io.sleep(pause)
+            attempt += 1
+
+    def _pick(self, failed: Server | None) -> Server:
+        """The nearest well server besides the one that just failed; with none, the one whose rest ends first."""
+        servers = self._given + self._learned
+        for server in servers:
+            if server is not failed and server.claim():
+                return server
+        return min(servers, key=lambda server: (not server.well, server.rest_until))
+
+    async def _read_time(self, deadline: float) -> None:
+        for _ in range(3):
+            sent = time.monotonic()
+            seconds, micros = await self._retry(["TIME"], None, deadline)
+            self._clock.follow(int(seconds) + int(micros) / 1e6, sent)
+            if time.monotonic() - sent <= MAX_DOUBT:
+                break
+        self._clock.mark_read()
+
+    async def _read_map(self, deadline: float) -> None:
+        """Replaces the fallbacks that have failed or left."""
+        ranges = await self._pick(failed=None).ask(["CLUSTER", "SLOTS"], deadline, spent=0)
+        replicas = [(host.decode(), port) for _, _, *replicas in ranges for host, port, *_ in replicas if host]
+        addrs = {f"[{host}]:{port}" if ":" in host else f"{host}:{port}" for host, port in replicas}
+        before = self._learned
+        unused = list(addrs - {server.addr for server in self._given + before})
+        kept = [server for server in before if server.addr in addrs and (server.well or not unused)]
+        added = random.sample(unused, min(len(unused), _FALLBACKS - len(kept)))
+        self._learned = kept + [Server(addr, self._credentials, self._io) for addr in added]
+        for server in before:
+            if server not in kept:
+                await server.close()
+
+
+def _avoid_refuser(refuser: Server | None, answerer: Server) -> None:
+    """A server that refused what another then answered may be cut off from its peers."""
+    if refuser and refuser is not answerer:
+        refuser.avoid()
+
+
+def _raise_if_final(error: WaypointError, write_id: WriteId | None, sent: float) -> None:
+    """Takes note of a failed attempt, and returns only if a retry may cure it."""
+    if write_id and error.code == "BADID":
+        write_id.refused(error.detail, sent)
+    elif write_id and write_id.may_land and error.code == "OOM":  # OOM would promise that nothing was written
+        raise WaypointError("TRYAGAIN", f"one copy of the write may have taken effect, and another got: {error}")
+    elif not error.retryable:
+        raise error
+    elif write_id:
+        write_id.may_land = True
+
+
+def _backoff(attempt: int, error: WaypointError) -> float:
+    """The first retry goes elsewhere at once, unless the cause is load."""
+    if attempt == 0 and error.code != "BUSY":
+        return 0
+    return min(2.0 ** min(attempt, 10), 100) * (1 + random.random()) / 1000

@@ -1,0 +1,144 @@
+"""The connections to one server, and what is known of its health."""
+
+import math
+import re
+import ssl
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+import redis
+
+from ._io import IO, Connection, Word
+from .errors import WaypointError
+
+_QUIET = 0.01  # after this and two round trips a server gets a PING, and after as long again it counts as silent
+_SLOW_STEP = 0.25  # allowed for connecting, or for sending a command
+_MIN_REST, _MAX_REST = 1.0, 8.0
+_MAX_IDLE = 64
+
+
+@dataclass(frozen=True)
+class Credentials:
+    username: str | None
+    password: str | None = field(repr=False)
+    tls: ssl.SSLContext | None
+
+
+class Server:
+    """Threads share it without a lock: the deque is atomic, and a lost update of a time does no harm."""
+
+    def __init__(self, addr: str, credentials: Credentials, io: IO) -> None:
+        parts = re.fullmatch(r"\[?([^/]+?)\]?:(\d{1,5})", addr)
+        if not parts or int(parts[2]) > 65535:
+            raise WaypointError("INVALID", f"the address {addr!r} is not host:port")
+        self.addr, self._host, self._port = addr, parts[1], int(parts[2])
+        self._credentials, self._io = credentials, io
+        self._idle: deque[tuple[object, Connection]] = deque()
+        self._closed = False
+        self._heard = -math.inf
+        self._rest = 0.0  # zero while it is well
+        self.rest_until = -math.inf
+        self.round_trip = math.inf
+        """The quickest yet."""
+
+    @property
+    def well(self) -> bool:
+        return self._rest == 0
+
+    def claim(self) -> bool:
+        """Whether a new call may come here. After a rest only one may, to find out for the others."""
+        now = time.monotonic()
+        if self.well:
+            return True
+        if now < self.rest_until:
+            return False
+        self._rest = min(2 * self._rest, _MAX_REST)
+        self.rest_until = now + self._rest
+        return True
+
+    def avoid(self) -> None:
+        self._rest = max(self._rest, _MIN_REST)
+        self.rest_until = time.monotonic() + self._rest
+
+    async def ask(self, words: Sequence[Word], deadline: float, spent: float) -> Any:
+        """Sends a command once. It fails with UNAVAILABLE if the server is found silent, or at the deadline.
+
+        Each wait grows with the time that the call has spent, so a retry outlasts a server that is merely slow.
+        """
+        try:
+            reply = await self._exchange(words, deadline, spent, probe=True)
+        except redis.ResponseError as refusal:
+            code, _, detail = str(refusal).partition(" ")
+            raise WaypointError(code, detail) from None
+        except (redis.RedisError, OSError) as failure:
+            self.avoid()
+            await self._drop_idle()
+            raise WaypointError("UNAVAILABLE", f"{self.addr}: {str(failure) or 'timed out'}") from failure
+        self._rest = 0
+        return reply
+
+    async def close(self) -> None:
+        self._closed = True
+        await self._drop_idle()
+
+    async def _exchange(self, words: Sequence[Word], deadline: float, spent: float, probe: bool) -> Any:
+        def within(seconds: float) -> float:
+            return max(min(seconds + spent / 4, deadline - time.monotonic()), 0.001)
+
+        connection = self._take_idle() or await self._connect(within(_SLOW_STEP))
+        reusable = False
+        try:
+            sent = time.monotonic()
+            await connection.send(words, within(_SLOW_STEP))
+            quiet = _QUIET + min(2 * self.round_trip, _SLOW_STEP)
+            while not await connection.answered(within(quiet)):
+                if not probe or time.monotonic() >= deadline:
+                    raise TimeoutError("it did not answer in time")
+                # A read that waits for its token is quiet too, but other replies still come.
+                if time.monotonic() - self._heard > quiet:
+                    await self._exchange(["PING"], deadline, spent, probe=False)
+            self._heard = time.monotonic()
+            self.round_trip = min(self.round_trip, self._heard - sent)
+            reply = await connection.take()
+            reusable = True
+            return reply
+        except redis.ResponseError as refusal:
+            reusable = not str(refusal).startswith("LOST")  # for plain commands, the connection is the session
+            raise
+        finally:
+            if reusable and not self._closed and len(self._idle) < _MAX_IDLE:
+                self._idle.append((self._io.owner(), connection))
+            else:
+                await connection.close()
+
+    async def _connect(self, patience: float) -> Connection:
+        username, password = self._credentials.username, self._credentials.password
+        connection = await self._io.connect(self._host, self._port, self._credentials.tls, patience)
+        if password is None:
+            return connection
+        try:
+            await connection.send(["AUTH", username or "default", password], patience)
+            if not await connection.answered(patience):
+                raise TimeoutError("it did not answer AUTH in time")
+            await connection.take()
+        except BaseException:
+            await connection.close()
+            raise
+        return connection
+
+    def _take_idle(self) -> Connection | None:
+        """Connections of another process or event loop are left to the garbage collector."""
+        while True:
+            try:
+                owner, connection = self._idle.pop()
+            except IndexError:
+                return None
+            if owner == self._io.owner():
+                return connection
+
+    async def _drop_idle(self) -> None:
+        while connection := self._take_idle():
+            await connection.close()

@@ -1,0 +1,1 @@
+"""A cache back end and a session engine for Django."""

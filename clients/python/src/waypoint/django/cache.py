@@ -1,0 +1,117 @@
+"""A Django cache back end. What Waypoint cannot do right fails with UNSUPPORTED, and is never approximated."""
+
+import pickle
+from collections.abc import Iterable
+from functools import cache
+from itertools import islice
+from typing import Any, NoReturn
+
+from asgiref.sync import sync_to_async
+from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
+
+from ..client import Client
+from ..errors import WaypointError
+
+_KEYS_PER_READ = 4096
+_ONE_STEP = (
+    "it reads and writes in one step, but replicas take writes independently; keep locks and counters in a database"
+)
+
+
+@cache
+def _shared_client(addrs: tuple[str, ...], options: tuple[tuple[str, Any], ...]) -> Client:
+    """Django makes a back end for each thread or request, and they must share what is known of the servers."""
+    return Client(addrs, **dict(options))
+
+
+def _refuse(method: str, reason: str) -> NoReturn:
+    raise WaypointError("UNSUPPORTED", f"cache.{method} cannot be right: {reason}")
+
+
+class WaypointCache(BaseCache):
+    """LOCATION lists servers, the nearest first. OPTIONS are those of Client, or {"client": a_client}."""
+
+    def __init__(self, location: str | Iterable[str], params: dict[str, Any]) -> None:
+        super().__init__(params)
+        options = params.get("OPTIONS", {})
+        addrs = tuple(location.split(",") if isinstance(location, str) else location)
+        self.client: Client = options.get("client") or _shared_client(addrs, tuple(options.items()))
+
+    def get(self, key: str, default: Any = None, version: int | None = None) -> Any:
+        data = self.client.get(self.make_key(key, version))
+        return default if data is None else pickle.loads(data)
+
+    def get_many(self, keys: Iterable[str], version: int | None = None) -> dict[str, Any]:
+        found: dict[str, Any] = {}
+        rest = iter(keys)
+        while some := list(islice(rest, _KEYS_PER_READ)):
+            values = self.client.mget([self.make_key(key, version) for key in some])
+            found |= {key: pickle.loads(data) for key, data in zip(some, values, strict=True) if data is not None}
+        return found
+
+    def has_key(self, key: str, version: int | None = None) -> bool:
+        return self.client.get(self.make_key(key, version)) is not None
+
+    def set(self, key: str, value: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> None:
+        ttl = self._ttl(timeout)
+        if ttl is not None and ttl <= 0:
+            self.client.delete(self.make_key(key, version))
+        else:
+            self.client.set(self.make_key(key, version), pickle.dumps(value), ttl)
+
+    def get_or_set(self, key: str, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
+        """A safe fill. Pass a callable, so that the database is read after the miss."""
+
+        def load() -> bytes:
+            return pickle.dumps(default() if callable(default) else default)
+
+        ttl = self._ttl(timeout)
+        if ttl is not None and ttl <= 0:
+            return pickle.loads(self.client.get(self.make_key(key, version)) or load())
+        return pickle.loads(self.client.get_or_load(self.make_key(key, version), load, ttl))
+
+    def delete(self, key: str, version: int | None = None) -> bool:
+        """Returns whether this session saw a value. Concurrent deletes may each return True."""
+        existed = self.has_key(key, version)
+        self.client.delete(self.make_key(key, version))
+        return existed
+
+    def delete_many(self, keys: Iterable[str], version: int | None = None) -> None:
+        for key in keys:
+            self.client.delete(self.make_key(key, version))
+
+    def add(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse("add", f"{_ONE_STEP}, and fill with get_or_set")
+
+    def incr(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse("incr", _ONE_STEP)
+
+    def decr(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse("decr", _ONE_STEP)
+
+    def incr_version(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse("incr_version", _ONE_STEP)
+
+    def touch(self, *_: Any, **__: Any) -> NoReturn:
+        _refuse("touch", "a TTL belongs to the write that set the value; set the value again")
+
+    def clear(self) -> NoReturn:
+        _refuse("clear", "no instant divides earlier writes from later ones in every region; change VERSION instead")
+
+    # BaseCache would build these from separate reads and writes.
+
+    async def aget_many(self, *args: Any, **kwargs: Any) -> dict[str, Any]:
+        return await sync_to_async(self.get_many)(*args, **kwargs)
+
+    async def aget_or_set(self, *args: Any, **kwargs: Any) -> Any:
+        return await sync_to_async(self.get_or_set)(*args, **kwargs)
+
+    async def aincr(self, *_: Any, **__: Any) -> NoReturn:
+        self.incr()
+
+    async def aincr_version(self, *_: Any, **__: Any) -> NoReturn:
+        self.incr_version()
+
+    def _ttl(self, timeout: Any) -> float | None:
+        ttl: float | None = self.default_timeout if timeout is DEFAULT_TIMEOUT else timeout
+        return ttl

@@ -1,0 +1,118 @@
+"""A task's causal past, and which one is current."""
+
+import re
+import threading
+from collections.abc import Sequence
+from contextvars import ContextVar
+from typing import NamedTuple, Self
+
+from .errors import WaypointError
+
+HEADER = "waypoint-token"
+"""The name of the token in HTTP headers and messages."""
+
+_NEW = "new"
+_SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas
+_TOKEN = re.compile(r"[A-Za-z0-9_-]+")
+
+
+class Session:
+    """The causal past of one task, such as a booking. Threads and asyncio tasks may share it.
+
+    Cache calls inside `with session:` use it. An asyncio task inherits it, but a thread does not.
+
+    Tokens are opaque here. The session keeps one for each branch that no later reply covers, and a server merges
+    them at the next call.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._tokens: dict[str, None] = {}  # an ordered set
+        self._streaming = False  # its response has left with the token, and has yet to end
+
+    @classmethod
+    def from_token(cls, token: str | None) -> Self:
+        """Continues the task that exported the token. A missing token is an error, never a new session."""
+        session = cls()
+        session.merge(token)
+        return session
+
+    @staticmethod
+    def current() -> "Session":
+        """The session of the enclosing `with`."""
+        session = current_or_none()
+        if session is None:
+            raise WaypointError("NOSESSION", "there is no session here; call this inside `with session:` or middleware")
+        return session
+
+    def __enter__(self) -> Self:
+        push(self)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        pop()
+
+    def export(self) -> str:
+        """The token, as URL-safe text that never expires."""
+        return join(self._branches())
+
+    def fork(self) -> "Session":
+        """An independent copy."""
+        return Session.from_token(self.export())
+
+    def merge(self, token: str | None) -> None:
+        """Adds the causal past of a token. Only its characters are checked here; a server checks the rest."""
+        if token is None:
+            raise WaypointError("NOTOKEN", f"the {HEADER} header is missing")
+        parts = _SEPARATOR.split(token)
+        if not all(_TOKEN.fullmatch(part) for part in parts):
+            raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is empty or damaged")
+        with self._lock:
+            self._tokens.update((part, None) for part in parts if part != _NEW)
+
+    def _relay(self, token: str) -> None:
+        """Merges where nobody could catch an error. A damaged token fails the next call, which would miss writes."""
+        try:
+            self.merge(token)
+        except WaypointError:
+            self.merge("damaged")
+
+    def _branches(self) -> list[str]:
+        with self._lock:
+            return list(self._tokens)
+
+    def _advance(self, sent: Sequence[str], reply: str) -> None:
+        """Replaces the tokens that a command was sent with by that of its reply."""
+        with self._lock:
+            for token in sent:
+                self._tokens.pop(token, None)
+            if reply != _NEW:
+                self._tokens[reply] = None
+
+
+def join(tokens: Sequence[str]) -> str:
+    return ".".join(tokens) or _NEW
+
+
+class _Frame(NamedTuple):
+    session: Session | None
+    outer: "_Frame | None"
+
+
+# The stack is kept here rather than in a Session, which many contexts may have entered at once.
+_top: ContextVar[_Frame | None] = ContextVar("waypoint.session", default=None)
+
+
+def current_or_none() -> Session | None:
+    top = _top.get()
+    return top.session if top else None
+
+
+def push(session: Session | None) -> None:
+    """Makes a session current until `pop`. None hides the one that was."""
+    _top.set(_Frame(session, _top.get()))
+
+
+def pop() -> None:
+    top = _top.get()
+    _top.set(top.outer if top else None)

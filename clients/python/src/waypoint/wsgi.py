@@ -1,0 +1,119 @@
+"""Middleware for WSGI applications, such as Django's and Flask's."""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any
+from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+
+from ._http import WITHHELD, EntryPoints, Exchange, content_length, plain_headers
+from .errors import WaypointError
+
+_ENVIRON_KEY = "HTTP_WAYPOINT_TOKEN"
+_MAX_HELD_BYTES = 64 << 10
+
+
+class Middleware:
+    """Runs each request in its caller's session, and answers with the session's token.
+
+    A request with a bad token, or with none, gets 400 Bad Request. Only one that matches an entry point, such as
+    "POST /search" or "/shop/*", may come without; it starts a new session.
+    """
+
+    def __init__(self, app: WSGIApplication, entry_points: Iterable[str] = ()) -> None:
+        self._app, self._entry_points = app, EntryPoints(entry_points)
+
+    def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
+        try:
+            exchange = Exchange(environ.get(_ENVIRON_KEY), self._entry_points.match(environ["REQUEST_METHOD"], path))
+        except WaypointError as error:
+            body = f"{error}\n".encode()
+            start_response("400 Bad Request", plain_headers(body))
+            return [body]
+        response = _Response(exchange, start_response)
+        try:
+            with exchange.session:
+                response.body = self._app({**environ, _ENVIRON_KEY: WITHHELD}, response.start)
+        except Exception as error:
+            return response.fail(error)
+        return response
+
+
+class _Response:
+    """Holds the header back until the body begins, so that its token covers as much as it can."""
+
+    def __init__(self, exchange: Exchange, start_response: StartResponse) -> None:
+        self._exchange, self._start_response = exchange, start_response
+        self._head: tuple[str, list[tuple[str, str]]] | None = None
+        self._released = False  # the header has been passed on
+        self.body: Iterable[bytes] = ()
+
+    def start(self, status: str, headers: list[tuple[str, str]], exc_info: Any = None) -> Callable[[bytes], object]:
+        if self._released:
+            return self._start_response(status, headers, exc_info)  # the server reports the mistake
+        self._head = (status, headers)
+        return self._write_now
+
+    def __iter__(self) -> Iterator[bytes]:
+        held: list[bytes] = []
+        try:
+            for chunk in self._chunks():
+                if self._released or (chunk and not self._is_short()):
+                    self._release()
+                    yield chunk
+                else:
+                    held.append(chunk)
+        except Exception as error:
+            yield from self.fail(error)
+        self._release()
+        if any(held):
+            yield b"".join(held)
+
+    def close(self) -> None:
+        self._exchange.set_streaming(False)
+        if hasattr(self.body, "close"):
+            with self._exchange.session:
+                self.body.close()
+
+    def fail(self, error: Exception) -> Iterator[bytes]:
+        """The server's own 500 would lack the token. This answers in its place, and then lets it log the error."""
+        if self._released or not self._exchange.owes_token():
+            raise error
+
+        def answer() -> Iterator[bytes]:
+            body = b"Internal Server Error\n"
+            self._head = ("500 Internal Server Error", plain_headers(body))
+            self._release()
+            yield body
+            raise error
+
+        return answer()
+
+    def _chunks(self) -> Iterator[bytes]:
+        """The session is left between chunks, when the server's own code runs."""
+        with self._exchange.session:
+            chunks = iter(self.body)
+        while True:
+            with self._exchange.session:
+                self._exchange.set_streaming(self._released)
+                chunk = next(chunks, None)
+                self._exchange.set_streaming(False)
+            if chunk is None:
+                return
+            yield chunk
+
+    def _is_short(self) -> bool:
+        length = content_length(self._head[1]) if self._head else None
+        return length is not None and length <= _MAX_HELD_BYTES
+
+    def _release(self) -> None:
+        if not self._released:
+            if self._head is None:
+                raise RuntimeError("the application did not call start_response")
+            status, headers = self._head
+            self._write = self._start_response(status, self._exchange.response_headers(headers))
+            self._released = True
+
+    def _write_now(self, data: bytes) -> None:
+        self._release()
+        self._write(data)
+        self._exchange.set_streaming(True)

@@ -1,0 +1,44 @@
+import json
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+import pytest
+
+from waypoint import Session, WaypointError
+from waypoint.testing import Fake
+
+
+@dataclass
+class Cluster:
+    addrs: list[str]
+    pid: int
+    """The first server's process."""
+    secured: str
+    """A server of another cluster, which uses the keys in the directory `keys`."""
+    keys: str
+
+
+@pytest.fixture
+def cluster() -> Cluster:
+    assert "WAYPOINT_TEST" in os.environ, "run these tests with: go test ./clients/python"
+    return Cluster(**json.loads(os.environ["WAYPOINT_TEST"]))
+
+
+@pytest.fixture
+def session() -> Iterator[Session]:
+    with Session() as session:
+        yield session
+
+
+@pytest.fixture
+def fake() -> Fake:
+    return Fake()
+
+
+@contextmanager
+def fails(code: str) -> Iterator[None]:
+    with pytest.raises(WaypointError) as caught:
+        yield
+    assert caught.value.code == code, caught.value

@@ -1,0 +1,138 @@
+"""This client's drivers for the stories in clients/conformance, which describe their requests.
+
+"wsgi" is Flask with Client and requests. "asgi" is FastAPI with AsyncClient and httpx.
+"""
+
+import asyncio
+import logging
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache
+from typing import Any
+
+import fastapi
+import flask
+import httpx
+import requests
+import uvicorn
+import werkzeug.serving
+
+import waypoint.asgi
+import waypoint.httpx
+import waypoint.requests
+import waypoint.wsgi
+from waypoint import AsyncClient, Client, Session, WaypointError
+
+Step = dict[str, Any]
+
+
+def show(*values: bytes | None) -> str:
+    return ",".join("nil" if value is None else value.decode() for value in values)
+
+
+@cache
+def blocking(*addrs: str) -> tuple[Client, requests.Session]:
+    client = Client(addrs)
+    return client, waypoint.requests.session(client)
+
+
+def run(client: Client, services: requests.Session, step: Step) -> str:
+    key, ttl, session = step["key"], step["ttlMs"] / 1000 or None, Session.current()
+
+    def set_in_thread(key: str) -> None:
+        with session:
+            client.set(key, key)
+
+    match step["op"]:
+        case "get":
+            return show(client.get(key))
+        case "mget":
+            return show(*client.mget(step["keys"]))
+        case "set":
+            client.set(key, step["value"], ttl)
+        case "del":
+            client.delete(key)
+        case "load":
+            return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl))
+        case "spread":
+            with ThreadPoolExecutor(16) as threads:
+                list(threads.map(set_in_thread, step["keys"]))
+        case "call":
+            return services.post(step["url"], data=step["value"].encode()).text
+        case other:
+            raise ValueError(other)
+    return "ok"
+
+
+@cache
+def asynchronous(*addrs: str) -> tuple[AsyncClient, httpx.AsyncClient]:
+    client = AsyncClient(addrs)
+    return client, httpx.AsyncClient(transport=waypoint.httpx.AsyncTransport(client), follow_redirects=True)
+
+
+async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step) -> str:
+    key, ttl = step["key"], step["ttlMs"] / 1000 or None
+
+    async def load() -> bytes:
+        return (await asyncio.to_thread(requests.get, step["url"])).content
+
+    match step["op"]:
+        case "get":
+            return show(await client.get(key))
+        case "mget":
+            return show(*await client.mget(step["keys"]))
+        case "set":
+            await client.set(key, step["value"], ttl)
+        case "del":
+            await client.delete(key)
+        case "load":
+            return show(await client.get_or_load(key, load, ttl))
+        case "spread":
+            await asyncio.gather(*(client.set(key, key) for key in step["keys"]))
+        case "call":
+            return (await services.post(step["url"], content=step["value"])).text
+        case other:
+            raise ValueError(other)
+    return "ok"
+
+
+def serve_wsgi(listener: socket.socket) -> None:
+    app = flask.Flask(__name__)
+
+    @app.post("/<_>")
+    def program(_: str) -> str:
+        body, results = flask.request.get_json(force=True), []
+        try:
+            for step in body["steps"]:
+                results.append(run(*blocking(*body["cache"]), step))
+        except WaypointError as error:
+            results.append(f"!{error.code}")
+        return " ".join(results)
+
+    logging.getLogger("werkzeug").setLevel(logging.WARNING)
+    carried = waypoint.wsgi.Middleware(app, entry_points=["/enter"])
+    werkzeug.serving.make_server("127.0.0.1", 0, carried, threaded=True, fd=listener.fileno()).serve_forever()
+
+
+def serve_asgi(listener: socket.socket) -> None:
+    app = fastapi.FastAPI()
+    app.add_middleware(waypoint.asgi.Middleware, entry_points=["/enter"])
+
+    @app.post("/{_}")
+    async def program(request: fastapi.Request) -> fastapi.Response:
+        body, results = await request.json(), []
+        try:
+            for step in body["steps"]:
+                results.append(await run_async(*asynchronous(*body["cache"]), step))
+        except WaypointError as error:
+            results.append(f"!{error.code}")
+        return fastapi.Response(" ".join(results))
+
+    uvicorn.Server(uvicorn.Config(app, log_level="warning")).run([listener])
+
+
+if __name__ == "__main__":
+    listener = socket.create_server(("127.0.0.1", 0))
+    print(f"http://127.0.0.1:{listener.getsockname()[1]}", flush=True)
+    {"wsgi": serve_wsgi, "asgi": serve_asgi}[sys.argv[1]](listener)

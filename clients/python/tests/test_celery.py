@@ -1,0 +1,74 @@
+from collections.abc import Iterator
+from typing import Any
+
+import pytest
+from celery import Celery, chord
+from celery.contrib.testing.worker import start_worker
+
+import waypoint.celery
+from waypoint import Session, WaypointError
+from waypoint.testing import Fake
+
+cache = Fake().client
+app = Celery(broker="memory://", backend="cache+memory://")
+app.conf.update(broker_transport_options={"polling_interval": 0.01}, broker_connection_retry_on_startup=True)
+waypoint.celery.install()
+
+
+@app.task
+def write(key: str) -> str:
+    cache.set(key, "v")
+    return Session.current().export()
+
+
+@app.task
+def read(key: str) -> str:
+    try:
+        return (cache.get(key) or b"stale").decode()
+    except WaypointError as error:
+        return error.code
+
+
+@app.task
+def join_and_read(tokens: list[str], keys: list[str]) -> bool:
+    with Session.from_token(".".join(tokens)):
+        return all(cache.mget(keys))
+
+
+@app.task(bind=True)
+def write_and_retry(task: Any, key: str) -> bool:
+    if task.request.retries == 0:
+        cache.set(key, "v")
+        raise task.retry(countdown=0)
+    return cache.get(key) == b"v"
+
+
+@pytest.fixture(autouse=True, scope="module")
+def worker() -> Iterator[None]:
+    with start_worker(app, perform_ping_check=False):
+        yield
+
+
+def outcome(result: Any) -> Any:
+    return result.get(timeout=60, interval=0.01)
+
+
+def test_task_continues_the_senders_session_and_no_other() -> None:
+    with Session():
+        cache.set("sent", "v")
+        assert outcome(read.delay("sent")) == outcome(read.apply(["sent"])) == "v"
+    with Session():
+        assert outcome(read.delay("sent")) == "stale"
+    assert outcome(read.delay("sent")) == "NOSESSION"
+
+
+def test_chains_and_retries_carry_what_was_written() -> None:
+    with Session():
+        assert outcome((write.si("chained") | read.si("chained")).delay()) == "v"
+        assert outcome(write_and_retry.delay("retried"))
+
+
+def test_chord_callback_must_join_its_branches() -> None:
+    with Session():
+        assert outcome(chord([write.si("a"), write.si("b")])(read.si("a"))) == "NOSESSION"
+        assert outcome(chord([write.si("c"), write.si("d")])(join_and_read.s(["c", "d"])))

@@ -1,0 +1,101 @@
+import asyncio
+from collections.abc import Iterator
+from typing import Any
+
+import django
+import pytest
+from conftest import Cluster, fails
+from django.conf import settings
+from django.contrib.sessions.backends.base import UpdateError
+from django.core.cache import caches
+from django.test import override_settings
+
+from waypoint import Session, WaypointError
+from waypoint.django.sessions import SessionStore
+from waypoint.testing import Fake
+
+settings.configure(SECRET_KEY="for tests", USE_TZ=True)
+django.setup()
+
+BACKEND = "waypoint.django.cache.WaypointCache"
+
+
+@pytest.fixture(params=["cluster", "fake"])
+def cache(request: pytest.FixtureRequest, cluster: Cluster, session: Session) -> Iterator[Any]:
+    where = {"LOCATION": cluster.addrs} if request.param == "cluster" else {"OPTIONS": {"client": Fake().client}}
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "KEY_PREFIX": request.node.name, **where}}):
+        yield caches["default"]
+
+
+def test_values_come_back_as_they_were(cache: Any) -> None:
+    cache.set_many({"seats": 1000, "none": None, "gone": 1, "zero": 1})
+    cache.set("zero", 2, timeout=0)
+    assert cache.delete("gone") and not cache.delete("gone")
+    assert cache.get_many(["seats", "none", "gone", "zero"]) == {"seats": 1000, "none": None}
+    assert "none" in cache and cache.get("seats", version=2, default="miss") == "miss"
+
+
+def test_get_or_set_is_a_safe_fill(cache: Any) -> None:
+    updater = Session()
+
+    def load() -> str:
+        with updater:
+            cache.delete("raced")
+        return "old"
+
+    assert cache.get_or_set("raced", load) == "old"
+    Session.current().merge(updater.export())
+    assert cache.get("raced") is None
+    assert cache.get_or_set("alone", lambda: "row") == asyncio.run(cache.aget_or_set("alone", "again")) == "row"
+
+
+def test_what_cannot_be_right_raises_and_changes_nothing(cache: Any) -> None:
+    cache.set("seats", 1000)
+    for method in ("add", "incr", "decr", "incr_version", "decr_version", "touch", "clear"):
+        args = () if method == "clear" else ("seats", 1)
+        with fails("UNSUPPORTED"):
+            getattr(cache, method)(*args)
+        if hasattr(cache, f"a{method}"):  # Django has these from 4.0
+            with fails("UNSUPPORTED"):
+                asyncio.run(getattr(cache, f"a{method}")(*args))
+    assert cache.get("seats") == 1000
+
+
+def logged_in() -> SessionStore:
+    store = SessionStore()
+    store["user"] = "ada"
+    store.save()
+    return store
+
+
+def test_session_is_seen_without_a_token_until_it_ends(cache: Any) -> None:
+    store = logged_in()
+    old_key = store.session_key
+    store.cycle_key()
+    with Session():
+        assert SessionStore(store.session_key)["user"] == "ada"
+        for unknown in (old_key, "x" * 5000, "neverissued"):
+            assert SessionStore(unknown).load() == {}
+    store.set_expiry(-1)
+    store.save()
+    assert SessionStore(store.session_key).load() == {}
+
+
+def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    slow = logged_in()
+    key, encode = slow.session_key, slow.encode
+
+    def log_out_between_check_and_write(data: Any) -> Any:
+        SessionStore(key).flush()
+        return encode(data)
+
+    monkeypatch.setattr(slow, "encode", log_out_between_check_and_write)
+    with pytest.raises(UpdateError):
+        slow.save()
+    assert SessionStore(key).load() == {}
+
+
+def test_outage_is_an_error_and_no_logout(cluster: Cluster) -> None:
+    wrong = {"BACKEND": BACKEND, "LOCATION": cluster.secured, "OPTIONS": {"timeout": 0.2}}
+    with override_settings(CACHES={"default": wrong}), pytest.raises(WaypointError):
+        SessionStore("a" * 32).load()

@@ -1,0 +1,232 @@
+"""The ways of answering that are particular to WSGI and ASGI. The fake shows any write that a token leaves out."""
+
+import asyncio
+import threading
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
+from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
+
+import fastapi
+import httpx
+import pytest
+import requests
+import urllib3
+from conftest import fails
+from fastapi.responses import StreamingResponse
+from werkzeug.serving import make_server
+
+import waypoint.requests
+from waypoint import HEADER, Session, asgi, wsgi
+from waypoint.httpx import AsyncTransport, Transport
+from waypoint.testing import Fake
+
+pytestmark = pytest.mark.usefixtures("session")
+
+Serve = Callable[[WSGIApplication], str]
+
+
+@pytest.fixture
+def serve() -> Iterator[Serve]:
+    servers = []
+
+    def start(app: WSGIApplication) -> str:
+        servers.append(make_server("127.0.0.1", 0, app, threaded=True))
+        threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
+        return f"http://127.0.0.1:{servers[-1].server_port}"
+
+    yield start
+    for server in servers:
+        server.shutdown()
+
+
+@pytest.fixture(params=["requests", "httpx"])
+def caller(request: pytest.FixtureRequest, fake: Fake) -> Any:
+    if request.param == "requests":
+        return waypoint.requests.session(fake.client)
+    return httpx.Client(transport=Transport(fake.client), follow_redirects=True)
+
+
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize("when", ["first", "after-start", "after-short-body", "then-crash", "redirect"])
+def test_wsgi_write_comes_back(fake: Fake, serve: Serve, caller: Any, when: str, nested: bool) -> None:
+    def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+        def write(*times: str) -> None:
+            if when in times and environ["PATH_INFO"] == "/":
+                fake.client.set("k", "v")
+
+        write("first", "then-crash", "redirect")
+        if when == "then-crash":
+            raise RuntimeError("after writing")
+        moved = when == "redirect" and environ["PATH_INFO"] == "/"
+        start_response("303 See Other" if moved else "200 OK", [("Content-Length", "2"), ("Location", "/moved")])
+        write("after-start")
+        yield b"ok"
+        write("after-short-body")
+
+    response = caller.get(serve(wsgi.Middleware(wsgi.Middleware(app) if nested else app)))
+    assert response.status_code == (500 if when == "then-crash" else 200)
+    assert fake.client.get("k") == b"v"
+
+
+def test_wsgi_stream_refuses_a_write_that_the_caller_would_miss(fake: Fake, serve: Serve, caller: Any) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+        start_response("200 OK", [])
+        yield b"begun "
+        with Session.current().fork():
+            fake.client.set("on purpose", "v")
+        try:
+            fake.client.set("k", "v")
+            yield b"written"
+        except waypoint.WaypointError as error:
+            yield error.code.encode()
+
+    url = serve(wsgi.Middleware(app, entry_points=["GET /*"]))
+    assert caller.get(url).text == "begun LATEWRITE"
+    assert requests.get(url).text == "begun written"  # a browser awaits no token
+    assert requests.post(url).status_code == 400
+
+
+def test_proxy_never_forwards_an_old_token(fake: Fake, serve: Serve, caller: Any) -> None:
+    def upstream(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        start_response("200 OK", [])
+        fake.client.set("upstream", "v")
+        return [fake.client.get("gateway") or b"stale"]
+
+    url = serve(wsgi.Middleware(upstream, entry_points=["*"]))
+
+    def gateway(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        fake.client.set("gateway", "fresh")
+        forwarder = requests if environ["PATH_INFO"] == "/plain" else caller
+        response = forwarder.get(url, headers={HEADER: environ["HTTP_WAYPOINT_TOKEN"]})
+        start_response(f"{response.status_code} Relayed", [])
+        return [response.content]
+
+    front = serve(wsgi.Middleware(gateway))
+    refused = caller.get(f"{front}/plain")
+    assert refused.status_code == 400 and "waypoint.requests" in refused.text
+    assert caller.get(front).text == "fresh"
+    assert fake.client.get("upstream") == b"v"
+
+
+def test_relayed_token_is_joined(fake: Fake, serve: Serve, caller: Any) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        fake.client.set("own", "v")
+        with Session() as other:
+            fake.client.set("relayed", "v")
+        start_response("204 No Content", [("Waypoint-Token", other.export())])
+        return []
+
+    caller.get(serve(wsgi.Middleware(app)))
+    assert fake.client.mget(["own", "relayed"]) == [b"v", b"v"]
+
+
+def test_many_hops_keep_the_token_short(fake: Fake, serve: Serve, caller: Any) -> None:
+    def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        fake.client.set(environ["PATH_INFO"], "v")
+        start_response("200 OK", [])
+        return []
+
+    url = serve(wsgi.Middleware(app))
+    for hop in range(30):
+        caller.get(f"{url}/{hop}")
+    assert Session.current().export().count(".") <= 8
+    assert fake.client.mget([f"/{hop}" for hop in range(30)]) == [b"v"] * 30
+
+
+def test_trailer_is_merged_but_not_its_likeness_in_the_body(fake: Fake, caller: Any) -> None:
+    with Session() as callee:
+        fake.client.set("k", "v")
+    body = b"x" * 100_000 + b"\r\n0\r\nwaypoint-token: junk"
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nWaypoint-Token: new\r\nTransfer-Encoding: chunked\r\n\r\n")
+            self.wfile.write(
+                b"%x\r\n%s\r\n0\r\nWaypoint-Token: %s\r\n\r\n" % (len(body), body, callee.export().encode())
+            )
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.handle_request).start()
+        assert caller.get(f"http://127.0.0.1:{server.server_port}").content == body
+    assert fake.client.get("k") == b"v"
+
+
+def test_retries_that_would_hide_a_token_are_refused(fake: Fake) -> None:
+    with fails("UNSUPPORTED"):
+        waypoint.requests.Adapter(fake.client, max_retries=urllib3.Retry(3, status_forcelist=[503]))
+
+
+@pytest.fixture
+def api(fake: Fake) -> fastapi.FastAPI:
+    app = fastapi.FastAPI()
+
+    @app.get("/async")
+    async def in_the_loop() -> None:
+        await fake.async_client.set("k", "v")
+
+    @app.get("/thread")
+    def in_a_thread() -> None:
+        fake.client.set("k", "v")
+
+    @app.get("/conflict")
+    def conflict() -> None:
+        fake.client.set("k", "v")
+        raise fastapi.HTTPException(409)
+
+    @app.get("/crash")
+    def crash() -> None:
+        fake.client.set("k", "v")
+        raise RuntimeError("after writing")
+
+    @app.get("/background")
+    def background(tasks: fastapi.BackgroundTasks) -> None:
+        fake.client.set("k", "v")
+        tasks.add_task(fake.client.set, "afterwards", "v")
+
+    @app.get("/stream")
+    def stream() -> StreamingResponse:
+        async def chunks() -> AsyncIterator[str]:
+            await fake.async_client.set("k", "v")
+            yield "begun "
+            with fails("LATEWRITE"):
+                await fake.async_client.set("late", "v")
+            yield "refused"
+
+        return StreamingResponse(chunks())
+
+    app.add_middleware(asgi.Middleware)
+    return app
+
+
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize("path", ["async", "thread", "conflict", "crash", "background", "stream"])
+def test_asgi_write_comes_back(fake: Fake, api: fastapi.FastAPI, path: str, nested: bool) -> None:
+    async def call() -> httpx.Response:
+        base = httpx.ASGITransport(asgi.Middleware(api) if nested else api, raise_app_exceptions=path != "crash")
+        async with httpx.AsyncClient(transport=AsyncTransport(fake.async_client, base)) as caller:
+            return await caller.get(f"http://service/{path}")
+
+    response = asyncio.run(call())
+    assert response.status_code == {"conflict": 409, "crash": 500}.get(path, 200)
+    assert path != "stream" or response.text == "begun refused"
+    assert fake.client.get("k") == b"v"
+
+
+def test_websocket_runs_in_the_callers_session(fake: Fake) -> None:
+    sent: list[asgi.Message] = []
+
+    async def app(_: asgi.Message, __: asgi.Receive, send: asgi.Send) -> None:
+        await fake.async_client.set("copy", await fake.async_client.get("k") or "stale")
+        await send({"type": "websocket.accept"})
+
+    async def send(message: asgi.Message) -> None:
+        sent.append(message)
+
+    fake.client.set("k", "v")
+    for headers in ([], [(HEADER.encode(), Session.current().export().encode())]):
+        scope = {"type": "websocket", "path": "/", "headers": headers}
+        asyncio.run(asgi.Middleware(app)(scope, asyncio.Queue[asgi.Message]().get, send))
+    assert sent[0]["type"] == "websocket.close"
+    Session.current().merge(sent[1]["headers"][0][1].decode())
+    assert fake.client.get("copy") == b"v"
