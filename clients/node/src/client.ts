@@ -1,13 +1,31 @@
-import { hasCode, WaypointError } from "./errors.js";
+import { WaypointError } from "./errors.js";
+import { groupKey } from "./group.js";
+import { type Cache, Filler, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
+import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
 
 export type { Options, Stats };
 
 export interface WriteOptions {
   /** The key expires after this long; by default, never. */
   ttlMs?: number;
+}
+
+export interface RevisionOptions {
+  /** The revision with which the database committed the change. No `getOrLoadRow` then caches a lower one. */
+  revision?: Revision;
+}
+
+export interface RowOptions extends WriteOptions {
+  /** Lets `invalidate` drop the row. Every read of the key must then name it. */
+  group?: string;
+}
+
+interface CallOptions {
+  write?: WriteOptions & RevisionOptions;
+  quick?: boolean;
 }
 
 type Value = Buffer | null;
@@ -22,6 +40,10 @@ const MAX_JOINED = 64;
 /** Talks to the servers of one region. Every call uses `Session.current()`. */
 export class Client {
   readonly #compacting = new WeakMap<Session, Promise<void>>();
+  readonly #quick: Cache = {
+    now: () => this.region.now,
+    call: (name, before, after) => this.#call(name, before, after, { quick: true }),
+  };
 
   protected constructor(private readonly region: Backend, private readonly trace?: Options["trace"]) {}
 
@@ -57,31 +79,58 @@ export class Client {
   }
 
   /** Stores a value, and resolves once two replicas hold it. */
-  async set(key: string, value: string | Buffer, options: WriteOptions = {}): Promise<void> {
-    await this.#call("WP.SET", [key, value], expiry(options), options);
+  async set(key: string, value: string | Buffer, options: WriteOptions & RevisionOptions = {}): Promise<void> {
+    await this.#call("WP.SET", [key, value], [...expiry(options), ...revisionOption(options.revision)], { write: options });
   }
 
-  async del(key: string): Promise<void> {
-    await this.#call("WP.DEL", [key], [], {});
+  async del(key: string, options: RevisionOptions = {}): Promise<void> {
+    await this.#call("WP.DEL", [key], revisionOption(options.revision), { write: {} });
   }
 
   /**
-   * The value of a key; on a miss, the result of `load`, which is then cached.
-   * That fill loses to every write or delete that the miss did not see. If
-   * `load` takes over a minute, or the cache is full or unavailable, its result is not cached.
+   * The value of a key; on a miss, the result of `load`, which is then cached. That fill loses to every write or
+   * delete that the miss did not see. `load` must read the primary database; to read standbys, use `getOrLoadRow`.
+   *
+   * Of the callers in a region that miss a key together, one loads it and the others wait. If `load` takes over a
+   * minute, or the cache is full or unreachable, its result is not cached.
    */
   async getOrLoad(key: string, load: () => Promise<string | Buffer>, options: WriteOptions = {}): Promise<Buffer> {
-    const ttl = expiry(options);
-    const [cached, ticket] = await this.#call("WP.LOAD", [key]);
-    if (cached) return cached;
-    const value = Buffer.from(await load());
-    try {
-      await this.#call("WP.FILL", [key, value], [ticket ?? "", ...ttl]);
-    } catch (error) {
-      const harmless = error instanceof WaypointError && (error.retryable || hasCode(error, "BADID", "OOM"));
-      if (!harmless) throw error;
-    }
-    return value;
+    return new Filler(this.#quick, key, expiry(options), async () => ({ value: await load() }), "primary").get();
+  }
+
+  /**
+   * `getOrLoad` for a row with a revision, which may come from a standby. It neither returns nor caches a row below
+   * a revision that the session knows of. It calls `load` again with "primary" instead, and fails with STALE if even
+   * that row is lower.
+   */
+  async getOrLoadRow(key: string, load: (from: Source) => Promise<Loaded>, options: RowOptions = {}): Promise<Buffer> {
+    const checked = async (from: Source) => {
+      const row = await load(from);
+      if (row.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
+      return row;
+    };
+    return new Filler(this.#quick, key, expiry(options), checked, "any").get(options.group);
+  }
+
+  /** Drops every row of a group in one write, which beats loads that are under way. Call it once the database has committed. */
+  async invalidate(group: string): Promise<void> {
+    if (!group) throw new WaypointError("INVALID", "the group's name is empty");
+    await this.del(groupKey(group));
+  }
+
+  /**
+   * Fills the cache in bulk. Each row loses to every write, delete or invalidation that came after it was read, and
+   * replaces no value. So `rows` must start its query when it is first pulled, as a generator does, or `ageMs` must say
+   * how much earlier. Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
+   */
+  async warm(rows: Iterable<Row> | AsyncIterable<Row>, options: WarmOptions = {}): Promise<Warmed> {
+    const session = Session.current();
+    const merge = async (token: string) => {
+      session.merge(token);
+      await this.compact(session);
+    };
+    await this.compact(session);
+    return new Warmer({ region: this.region, token: session.export(), expiry: expiry(options), check: checkSizes, merge }, options).run(rows);
   }
 
   /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. */
@@ -102,35 +151,39 @@ export class Client {
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
-  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], write?: WriteOptions): Promise<Value[]> {
+  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick }: CallOptions = {}): Promise<Value[]> {
     const session = Session.current();
-    let total = 0;
-    for (const argument of before) {
-      const bytes = Buffer.byteLength(argument);
-      if (bytes > MAX_BYTES || (total += bytes) > 4 * MAX_BYTES) {
-        throw new WaypointError("INVALID", `a key or value of ${bytes} bytes is too large; a value may have ${MAX_BYTES}`);
-      }
-    }
+    checkSizes(before);
     await this.compact(session);
     const sent = session.tokens();
     const asSent = session.export();
-    const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent]];
-    const reply = await this.#run(name, [...before, asSent, ...after], write && { ...write, lapsed });
+    const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
+    const reply = await this.#run(name, [...before, asSent, ...after], write && { ...write, lapsed }, quick);
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
     await this.compact(session);
     return values;
   }
 
-  async #run(command: string, args: Argument[], write?: Write): Promise<unknown> {
+  async #run(command: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown> {
     const start = performance.now();
     try {
-      const reply = await this.region.run(command, args, write);
+      const reply = await this.region.run(command, args, write, quick);
       this.trace?.({ command, start, waitedMs: Math.max(0, performance.now() - start - this.region.roundTripMs) });
       return reply;
     } catch (error) {
       this.trace?.({ command, start, waitedMs: performance.now() - start, error });
       throw error;
+    }
+  }
+}
+
+function checkSizes(parts: readonly (string | Buffer)[]): void {
+  let total = 0;
+  for (const part of parts) {
+    const bytes = Buffer.byteLength(part);
+    if (bytes > MAX_BYTES || (total += bytes) > 4 * MAX_BYTES) {
+      throw new WaypointError("INVALID", `a key or value of ${bytes} bytes is too large; a value may have ${MAX_BYTES}`);
     }
   }
 }

@@ -23,7 +23,7 @@ export class FakeClient extends Client {
 
   /** Lets time pass for TTLs. Nothing expires otherwise. */
   advance(ms: number): void {
-    this.#model.now += ms;
+    this.#model.elapsed += ms;
   }
 }
 
@@ -31,6 +31,10 @@ interface Write {
   key: string;
   value: Buffer | null;
   expires: number;
+  /** -1 for none. */
+  revision: bigint;
+  /** When it was made, or 0 for a fill. */
+  madeAt: number;
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -40,7 +44,11 @@ class Model implements Backend {
   readonly writes: Write[] = [];
   /** So many of the first writes are visible to all. */
   settled = 0;
-  now = 0;
+  elapsed = 0;
+
+  get now(): number {
+    return performance.timeOrigin + performance.now();
+  }
 
   close(): void {}
 
@@ -55,16 +63,16 @@ class Model implements Backend {
       case "WP.LOAD": {
         const past = pastOf(args[1]);
         const seen = this.#newest(key, past);
-        return [tokenOf(past), this.#value(seen), Buffer.from(String(seen))]; // the ticket is the write that it saw
+        const value = this.#value(seen);
+        const hit = value !== null && String(value).startsWith(String(option(args.slice(2), "PREFIX") ?? ""));
+        return hit ? [tokenOf(past), value, null] : [tokenOf(past), null, Buffer.from(String(seen))]; // the ticket is the write that it saw
       }
       case "WP.SET":
-        return this.#write(args[2], this.#stored(args));
+        return this.#write(args[2], this.#newWrite(key, args[1], args.slice(3)));
       case "WP.DEL":
-        return this.#write(args[1], { key, value: null, expires: Infinity });
-      case "WP.FILL": {
-        const raced = String(args[3]) !== String(this.#newest(key, EVERY_WRITE));
-        return raced ? tokenOf(pastOf(args[2])) : this.#write(args[2], this.#stored(args));
-      }
+        return this.#write(args[1], this.#newWrite(key, undefined, args.slice(2)));
+      case "WP.FILL":
+        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]));
       case "WP.MERGE":
         return tokenOf(pastOf(args[0]));
       default:
@@ -72,9 +80,25 @@ class Model implements Backend {
     }
   }
 
-  #stored([key, value, ...rest]: Argument[]): Write {
-    const ttlMs = rest.includes("PX") ? Number(rest[rest.indexOf("PX") + 1]) : Infinity;
-    return { key: String(key), value: Buffer.from(value as string | Buffer), expires: this.now + ttlMs };
+  #newWrite(key: string, value: Argument | undefined, options: Argument[]): Write {
+    return {
+      key,
+      value: value === undefined ? null : Buffer.from(value as string | Buffer),
+      expires: this.elapsed + Number(option(options, "PX") ?? Infinity),
+      revision: BigInt(String(option(options, "REV") ?? -1)),
+      madeAt: this.now,
+    };
+  }
+
+  #fill(fill: Write, token: Argument | undefined, ticket: string): string {
+    const earlier = this.writes.filter((w) => w.key === fill.key);
+    const known = earlier.reduce((highest, w) => (w.revision > highest ? w.revision : highest), -1n);
+    if (fill.revision >= 0 && fill.revision < known) throw new WaypointError("STALE", `load the row again from the primary; known revision ${known}`);
+    const dated = ticket.startsWith("@");
+    if (dated && earlier.some((w) => 1000 * w.madeAt >= Number(ticket.slice(1)))) throw new WaypointError("STALE", "the key was written after the row was read");
+    const last = this.#newest(fill.key, EVERY_WRITE);
+    const lost = dated ? this.#value(last) !== null : ticket !== String(last);
+    return lost ? tokenOf(pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
   }
 
   #write(token: Argument | undefined, write: Write): string {
@@ -89,9 +113,11 @@ class Model implements Backend {
 
   #value(place: number): Buffer | null {
     const write = this.writes[place];
-    return write?.value && write.expires > this.now ? Buffer.from(write.value) : null;
+    return write?.value && write.expires > this.elapsed ? Buffer.from(write.value) : null;
   }
 }
+
+const option = (options: Argument[], name: string) => options.find((_, i) => i % 2 === 1 && options[i - 1] === name);
 
 const EVERY_WRITE = -1n;
 

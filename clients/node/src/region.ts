@@ -32,7 +32,10 @@ export interface Backend {
   readonly stats: Stats;
   /** The quickest round trip to a server. */
   readonly roundTripMs: number;
-  run(name: string, args: Argument[], write?: Write): Promise<unknown>;
+  /** Cluster time in milliseconds. */
+  readonly now: number;
+  /** A `quick` call can turn to the database, and so soon gives up. */
+  run(name: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown>;
   close(): void;
 }
 
@@ -43,6 +46,7 @@ const REFRESH_MS = 10_000;
 const HEAD_START_MS = 250;
 /** How long a server is avoided after it refused what another then answered. It may be cut off from its peers. */
 const REFUSER_REST_MS = 1000;
+const QUICK_MS = 300;
 const WRITES = new Set(["WP.SET", "WP.DEL", "WP.FILL"]);
 
 type SlotRange = [first: number, last: number, ...seats: [host: Buffer | null, port: number][]];
@@ -74,6 +78,10 @@ export class Region implements Backend {
     this.#refresher = setInterval(() => this.#refresh().catch(() => {}), REFRESH_MS).unref();
   }
 
+  get now(): number {
+    return this.#clock.now;
+  }
+
   get roundTripMs(): number {
     return Math.min(...this.#servers.map((server) => server.roundTripMs));
   }
@@ -85,8 +93,8 @@ export class Region implements Backend {
   }
 
   /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
-  async run(name: string, args: Argument[], write?: Write): Promise<unknown> {
-    const deadline = performance.now() + (this.options.timeoutMs ?? 5000);
+  async run(name: string, args: Argument[], write?: Write, quick = false): Promise<unknown> {
+    const deadline = performance.now() + Math.min(this.options.timeoutMs ?? 5000, quick ? QUICK_MS : Infinity);
     if (write && this.#clock.jumped) await this.#readTime().catch(() => {}); // the write reports an outage itself
     let nextId = () => write && new WriteId(this.#clock, write.ttlMs && Math.ceil(write.ttlMs));
     let server: Server | undefined;
@@ -119,7 +127,7 @@ export class Region implements Backend {
           nextId = () => id;
         }
         const pause = round === 0 && error.code !== "BUSY" ? 0 : Math.min(2 ** round, 100) * (1 + Math.random());
-        if (performance.now() + pause >= deadline) throw error;
+        if (performance.now() + pause >= deadline || (quick && round + 1 >= this.#servers.length)) throw error;
         if (pause > 0) await sleep(pause);
         this.stats.retries++;
       }

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { FakeClient, middleware, Session } from "../src/index.js";
+import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
 inSession("the fake shows a dropped token", async () => {
@@ -37,4 +38,9 @@ inSession("a gateway at an entry point forwards the session that it began", asyn
   );
   assert.equal(await (await fetch(gateway)).text(), "399");
   assert.equal((await fetch(`${gateway}/strict`)).status, 400);
+});
+
+inSession("the fake follows revisions, groups and writes made while warming", () => {
+  const cache = new FakeClient();
+  return rowStory(cache, cache);
 });

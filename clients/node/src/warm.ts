@@ -1,0 +1,134 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { hasCode, WaypointError } from "./errors.js";
+import { beganMs, groupKey, newGeneration } from "./group.js";
+import { type Revision, revisionOption } from "./load.js";
+import type { Backend } from "./region.js";
+import type { Argument } from "./server.js";
+
+export interface Row {
+  key: string;
+  value: string | Buffer;
+  revision?: Revision;
+  group?: string;
+}
+
+export interface Warmed {
+  /** Rows that were filled, or whose keys had values already. */
+  cached: number;
+  /** Rows that may be outdated by a write, an invalidation or a revision. */
+  skipped: number;
+}
+
+export interface WarmOptions {
+  ttlMs?: number;
+  /** How far the rows may be behind the primary database when they are first pulled. */
+  ageMs?: number;
+  /** Told the totals after each batch. */
+  onProgress?: (totals: Warmed) => void;
+}
+
+/** What warming needs of its client. */
+export interface Target {
+  region: Backend;
+  /** The session's token at the start. It goes with every row, so that none waits for another. */
+  token: string;
+  expiry: Argument[];
+  /** Refuses a key or a value that is too large. */
+  check(parts: (string | Buffer)[]): void;
+  /** Adds a token to the session. */
+  merge(token: string): Promise<void>;
+}
+
+const BATCHES = 8;
+const BATCH_ROWS = 256;
+const BATCH_BYTES = 256 << 10;
+/** A little over what servers allow for clocks that disagree. */
+const CLOCK_DOUBT_MS = 300;
+
+/** One call of `warm`. */
+export class Warmer {
+  readonly #totals: Warmed = { cached: 0, skipped: 0 };
+  /** Null for a group that may have been invalidated since the rows were read. */
+  readonly #generations = new Map<string, Buffer | null>();
+  #readAtMs = 0;
+
+  constructor(private readonly target: Target, private readonly options: WarmOptions) {}
+
+  async run(rows: Iterable<Row> | AsyncIterable<Row>): Promise<Warmed> {
+    const { ageMs = 0 } = this.options;
+    if (!(ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must not be negative`);
+    // The pause keeps the writes that came before the call from counting against it.
+    if (ageMs === 0) await sleep(CLOCK_DOUBT_MS);
+    this.#readAtMs = this.target.region.now - ageMs;
+    const sending: Promise<void>[] = [];
+    try {
+      for await (const batch of batches(rows)) {
+        const sent = this.#send(await this.#commands(batch));
+        sent.catch(() => {}); // it is awaited in its turn
+        if (sending.push(sent) === BATCHES) await sending.shift();
+      }
+      await Promise.all(sending);
+    } finally {
+      await Promise.allSettled(sending);
+    }
+    return this.#totals;
+  }
+
+  async #commands(batch: Row[]): Promise<Argument[][]> {
+    const commands: Argument[][] = [];
+    for (const { key, value, revision = 0, group } of batch) {
+      const generation = group ? await this.#generationOf(group) : undefined;
+      if (generation === null) {
+        this.#totals.skipped++;
+        continue;
+      }
+      const stored = generation ? Buffer.concat([generation, Buffer.from(value)]) : value;
+      this.target.check([key, stored]);
+      commands.push([...this.#fillArguments(key, stored), ...this.target.expiry, ...revisionOption(revision)]);
+    }
+    return commands;
+  }
+
+  #fillArguments(key: string, value: string | Buffer): Argument[] {
+    return [key, value, this.target.token, `@${Math.floor(1000 * this.#readAtMs)}`];
+  }
+
+  /** The reply's token, or null if the row is outdated. */
+  #fill(args: Argument[]): Promise<string | null> {
+    return this.target.region.run("WP.FILL", args).then(String, (error: unknown) => (hasCode(error, "STALE") ? null : Promise.reject(error)));
+  }
+
+  async #send(commands: Argument[][]): Promise<void> {
+    const tokens = (await Promise.all(commands.map((args) => this.#fill(args)))).filter((token) => token !== null);
+    if (tokens.length > 0) await this.target.merge(String(await this.target.region.run("WP.MERGE", [[...new Set(tokens)].join(".")])));
+    this.#totals.cached += tokens.length;
+    this.#totals.skipped += commands.length - tokens.length;
+    this.options.onProgress?.({ ...this.#totals });
+  }
+
+  /** A group's generation, if that is older than the rows. */
+  async #generationOf(group: string): Promise<Buffer | null> {
+    let generation = this.#generations.get(group);
+    if (generation !== undefined) return generation;
+    const beforeMs = this.#readAtMs - CLOCK_DOUBT_MS;
+    const filled = await this.#fill(this.#fillArguments(groupKey(group), newGeneration(beforeMs)));
+    const [token, found] = filled ? ((await this.target.region.run("WP.GET", [groupKey(group), filled])) as (Buffer | null)[]) : [];
+    if (token) await this.target.merge(String(token));
+    generation = found && beganMs(found) <= beforeMs ? found : null;
+    this.#generations.set(group, generation);
+    return generation;
+  }
+}
+
+async function* batches(rows: Iterable<Row> | AsyncIterable<Row>): AsyncGenerator<Row[]> {
+  let batch: Row[] = [];
+  let bytes = 0;
+  for await (const row of rows) {
+    bytes += row.value.length;
+    if (batch.push(row) === BATCH_ROWS || bytes >= BATCH_BYTES) {
+      yield batch;
+      [batch, bytes] = [[], 0];
+    }
+  }
+  yield batch;
+}
