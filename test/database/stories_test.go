@@ -1,0 +1,186 @@
+package database
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
+
+var fares = flag.Int("fares", 20000, "how many fares the table has")
+
+// Fares 1 to 100 are of the airline BA, and each fare's price is its ID plus 100.
+const schema = `
+	CREATE SEQUENCE revisions;
+	CREATE TABLE fares (id int PRIMARY KEY, airline text, price int, revision bigint DEFAULT nextval('revisions'));
+	INSERT INTO fares SELECT id, CASE WHEN id <= 100 THEN 'BA' ELSE 'AF' END, id + 100 FROM generate_series(1, %d) id`
+
+// agency is a travel agency's database and cache.
+type agency struct {
+	db         *postgres
+	cluster    *devtest.Cluster
+	east, west *client.Client
+	// everywhere has a client of each node.
+	everywhere []*client.Client
+}
+
+func TestNoOldPriceComesFromTheDatabase(t *testing.T) {
+	a := &agency{db: startPostgres(t, fmt.Sprintf(schema, *fares))}
+	a.cluster = devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
+	a.east, a.west = a.cluster.Client("us-east-1"), a.cluster.Client("us-west-1")
+	for _, node := range a.cluster.File().Nodes {
+		a.everywhere = append(a.everywhere, a.cluster.Client(node.Name))
+	}
+	t.Run("a fill from a standby", a.fillFromAStandby)
+	t.Run("a purge with a fill in flight", a.purgeWithAFillInFlight)
+	t.Run("a change while warming", a.changeWhileWarming)
+}
+
+func begin(t *testing.T) context.Context { return client.WithSession(t.Context(), client.NewSession()) }
+
+func key(id int) string { return fmt.Sprint("fare:", id) }
+
+func (a *agency) loader(id int) client.Loader {
+	return func(ctx context.Context, from client.Source) (price []byte, revision int64, err error) {
+		pool := map[client.Source]*pgxpool.Pool{client.AnyCopy: a.db.standby, client.Primary: a.db.primary}[from]
+		err = pool.QueryRow(ctx, "SELECT price::text, revision FROM fares WHERE id = $1", id).Scan(&price, &revision)
+		return price, revision, err
+	}
+}
+
+// raise adds 1,000 to the prices of some fares, and returns the highest new revision.
+func (a *agency) raise(t *testing.T, which string) (revision int64) {
+	t.Helper()
+	must(t, a.db.primary.QueryRow(t.Context(), `
+		WITH changed AS (UPDATE fares SET price = price + 1000, revision = nextval('revisions') WHERE `+which+` RETURNING revision)
+		SELECT max(revision) FROM changed`).Scan(&revision))
+	return revision
+}
+
+// expectRaised checks what each node gives a session.
+func (a *agency) expectRaised(session context.Context, t *testing.T, group string, ids ...int) {
+	t.Helper()
+	origin, err := client.SessionFrom(session)
+	must(t, err)
+	for _, cache := range a.everywhere {
+		for _, id := range ids {
+			// Each read has a fork, so that it gains nothing from the one before.
+			ctx := client.WithSession(session, origin.Fork())
+			price, err := cache.GetOrLoadRow(ctx, key(id), client.RowOptions{TTL: time.Hour, Group: group}, a.loader(id))
+			if string(price) != fmt.Sprint(id+1100) || err != nil {
+				t.Errorf("fare %d costs %s (%v), but the database has %d", id, price, err, id+1100)
+			}
+		}
+	}
+}
+
+// aSecondAfter waits until everyone must see a change.
+func aSecondAfter(changed time.Time) { time.Sleep(time.Until(changed.Add(time.Second))) }
+
+func (a *agency) fillFromAStandby(t *testing.T) {
+	const followed, raced, untouched = 111, 112, 113
+	ctx, options := begin(t), client.RowOptions{TTL: time.Hour}
+	revision := a.raise(t, "id = 112")
+	// This fill comes between the commit and the delete.
+	_, err := a.west.GetOrLoadRow(begin(t), key(raced), options, a.loader(raced))
+	must(t, err)
+	must(t, a.east.DelRow(ctx, key(raced), revision))
+	must(t, a.east.DelRow(ctx, key(followed), a.raise(t, "id = 111")))
+	must(t, a.east.DelRow(ctx, key(untouched), a.raise(t, "id = 113")))
+	changed := time.Now()
+
+	var loaded []string
+	price, err := a.west.GetOrLoadRow(ctx, key(followed), options, func(ctx context.Context, from client.Source) ([]byte, int64, error) {
+		price, revision, err := a.loader(followed)(ctx, from)
+		loaded = append(loaded, string(price))
+		return price, revision, err
+	})
+	if string(price) != "1211" || err != nil || loaded[0] != "211" && time.Since(changed) < standbyDelay/2 {
+		t.Errorf("got %s (%v) after loading %v; want the standby's 211 refused, and then 1211", price, err, loaded)
+	}
+	a.expectRaised(ctx, t, "", followed, raced)
+	aSecondAfter(changed)
+	a.expectRaised(begin(t), t, "", followed, raced, untouched)
+}
+
+func (a *agency) purgeWithAFillInFlight(t *testing.T) {
+	const inFlight = 7
+	ctx, options := begin(t), client.RowOptions{TTL: time.Hour, Group: "BA"}
+	for id := 8; id <= 100; id++ {
+		_, err := a.west.GetOrLoadRow(ctx, key(id), options, a.loader(id))
+		must(t, err)
+	}
+	var changed time.Time
+	_, err := a.west.GetOrLoadRow(begin(t), key(inFlight), options, func(loadCtx context.Context, from client.Source) ([]byte, int64, error) {
+		price, revision, err := a.loader(inFlight)(loadCtx, from)
+		if changed.IsZero() {
+			a.raise(t, "airline = 'BA'")
+			must(t, a.east.Invalidate(ctx, "BA"))
+			changed = time.Now()
+		}
+		return price, revision, err
+	})
+	must(t, err)
+	a.expectRaised(ctx, t, "BA", 1, inFlight, 8, 50)
+	aSecondAfter(changed)
+	a.expectRaised(begin(t), t, "BA", 1, 2, inFlight, 8, 9, 100)
+}
+
+// The query's snapshot has the old prices of its first and last fares. They change
+// once it has begun, so one after it was filled and one before. Neither line has a revision.
+func (a *agency) changeWhileWarming(t *testing.T) {
+	first, last, ctx := 199, *fares, begin(t)
+	query := a.db.command("psql", a.db.url(1), "-Atc",
+		"SELECT json_build_object('key', 'fare:' || id, 'value', price) FROM fares WHERE id >= 199 ORDER BY id")
+	rows, err := query.StdoutPipe()
+	must(t, err)
+	fill := exec.CommandContext(t.Context(), devtest.Binary(t), "fill", "--dir", a.cluster.Dir(), "--ttl", "1h", "--region", "us-east")
+	var report strings.Builder
+	fill.Stdout, fill.Stderr = &report, t.Output()
+	input, err := fill.StdinPipe()
+	must(t, err)
+	must(t, query.Start())
+	must(t, fill.Start())
+
+	lines := bufio.NewReader(rows)
+	_, err = io.CopyN(input, lines, 200<<10)
+	must(t, err)
+	for _, id := range []int{first, last} {
+		a.raise(t, fmt.Sprint("id = ", id))
+		must(t, a.west.Del(ctx, key(id)))
+	}
+	changed := time.Now()
+	_, err = io.Copy(input, lines)
+	must(t, err)
+	must(t, input.Close())
+	must(t, query.Wait())
+	must(t, fill.Wait())
+	t.Log(&report)
+
+	a.expectCached(ctx, t, []int{first, last}, "", "")
+	aSecondAfter(changed)
+	a.expectCached(begin(t), t, []int{first, last, first + 1}, "", "", "300")
+}
+
+// expectCached checks what each node holds for some fares. An empty price is a miss.
+func (a *agency) expectCached(session context.Context, t *testing.T, ids []int, want ...string) {
+	t.Helper()
+	for _, cache := range a.everywhere {
+		for i, id := range ids {
+			price, _, err := cache.Get(session, key(id))
+			if string(price) != want[i] || err != nil {
+				t.Errorf("fare %d is cached as %q (%v), want %q", id, price, err, want[i])
+			}
+		}
+	}
+}
