@@ -38,12 +38,27 @@ Writes through random nodes of a `dev` cluster of two regions of six, one at a t
 
 The 99th percentiles ran from 0.9 to 4.5 ms and followed the machine's load. `TestHonestWritesAreNotHeld` makes the same three writes in the simulator. It found that an aggregator which raised its own cut did not wake the writes that it held, which cost 4 ms in one timing of ten.
 
-## What a forger still can do
+## A plain read of a visitor's write
 
-Both are open to any honest session too.
+A plain read must show a local write once its dependencies have arrived, and the regional cut learns of that some 20 ms late. So the read waited up to 50 ms for the cut, and a forger could cause that at will. The fuzzer found it in 23 s, and was at first loosened to allow it, which was wrong.
 
-- A plain read waits up to 50 ms for a write of its key whose dependencies have just arrived, since it must show it. The fuzzer found this in 23 s. Only option 1 removes it.
-- A version may lead the clock by 250 ms, as an `ID` may. Whoever reads it judges expiry by that time, and a fill of theirs waits for it, because a fill's stamp must lie above every version in its past. Holding such writes instead would put the whole error of a client's clock on each of its writes. Taking 250 ms off every `ID` would let a write lose to one made 200 ms earlier. A fill that carried its session's `Now` in its entry would not need to wait.
+| option | result |
+| --- | --- |
+| Every write waits for the cut | Option 1 above. |
+| Show the write at once | The reader waits at another shard instead, in a partition for good. |
+| Hide it until the cut passes | No wait. But `WP.GET` could return a write, and a plain `GET` after it miss it. |
+| Hurry the reports when such a write is stored | It puts messages on every booking that moves, and misses dependencies that arrive after the write. |
+| Poll the region | Chosen. |
+
+A read whose answer depends on it has its node ask every node for its watermarks, and goes by the first two answers for each shard. That is one round trip, a paused node is not waited for, and the answer stands whichever way it falls. A node polls once for each rise of its watermarks, and no oftener than it reports, so a partition costs one poll. If a whole group is silent, the read goes on after 12 ms.
+
+A read that comes while no poll is allowed goes by the cut that the node has. The first two answers may also include the one replica that is behind. Either way the write shows when the aggregators' cut passes it.
+
+## A version that leads
+
+A version may lead the clock by 250 ms, as an `ID` may, and whoever reads it judges expiry by that time. Holding such writes would put the whole error of a client's clock on each of its writes. Taking 250 ms off every `ID` would let a write lose to one made 200 ms earlier.
+
+A reader's fill used to wait for that time, since its stamp had to lift its own readers above every version in its past. It now carries the time as the first item of its history, only when it leads, so other reads look at one byte. The item must outlive settling, which comes after 60 ms.
 
 ## Stored writes
 

@@ -14,13 +14,17 @@ Being early is cured on meeting, and being late never is. So a start errs early,
 
 1. It waits 3 s for a word from every other region. A running one gives it the time. That is longer than a region counts as in touch, which also ends the false `BADTOKEN`: a region heard in the last 2 s has not begun a time of its own.
 2. Each node journals how far its wall clock is from cluster time, and allows for that. If the clock has been put right meanwhile, the corrected time lies before the journal's last, and the plain one counts.
-3. If it is still cut off, it takes the earliest of its clocks that the journals do not refute, rather than the median.
+3. If it is still cut off, it takes the earliest of its clocks that the journals do not refute, rather than the median. Those include each machine's boot clock, which cannot be set: a node journals the boot's ID and that clock's offset, and so measures how long it was down. One machine that stayed up, or one wall clock that is right, keeps the region's time.
 
-The price is 3 s more for a start while another region is down. And a clock that was set back while its node was down makes a cut-off region early, by no more than it was down, until it heals.
+The price is 3 s more for a start while another region is down.
+
+The first version had only wall clocks, and counted its waits from each node's own start. When the second of two wrong nodes started 5 s after the first, they agreed at once, before the right one was up, and the other region moved 8 hours in 4 runs of 4. A cut-off node now also waits 1.5 s for the third from when it hears the second.
+
+The boot clock counts sleep, so that a laptop's stopped cluster does not start a night early. The node's own monotonic clock does not, so an offset journalled after a sleep is too late by as much. Taking the earliest clock makes that harmless while the wall clock is right.
 
 ## When the two meet
 
-One case is left: every clock of a region is set forward while it is down, and it then starts cut off. Nothing in it can know. When it meets the others, they follow it, and their TTLs end early, which shows as misses. We found nothing better that keeps the other promises.
+One case is left: the machines of a region reboot, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. When it meets the others, they follow it, and their TTLs end early, which shows as misses. We found nothing better that keeps the other promises.
 
 | option | why not |
 | --- | --- |
@@ -28,6 +32,7 @@ One case is left: every clock of a region is set forward while it is down, and i
 | Keep both times | Whoever reads one of its writes takes on its time, and must write above it. |
 | Refuse its writes until the others' clocks get there | Replicas differ, and its sessions are refused, for 8 hours. |
 | Let it stamp from its journal's last time, and use its clocks only for IDs and TTLs | A version comes from an `ID`. Shifting it in one region makes a retry in another a later write, also with right clocks. |
+| After a reboot, trust no clock until another region is heard | No region could move another. But with right clocks, which is the usual case, it would show expired values and refuse right `ID`s for as long as it was cut off. |
 | Let stamps leap everywhere, and keep a second time for IDs and TTLs | It could work, but every deadline, sweep and `ID` needs converting by an offset that changes while retries are under way. The keys that the fast region has already swept would still be gone there. Not built. |
 
 Journals may also be all that is right: a region rebuilt on slow clocks must follow one that restarts later. So "the older time wins" is no rule either.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -28,20 +29,31 @@ func (w *world) askWithin(limit stamp.Time, c *call) session {
 }
 
 // expectUnharmed has a session hop through region 0, and read and write every shard.
-// Its plain reads may take up to plainWithin.
-func (w *world) expectUnharmed(plainWithin stamp.Time) session {
+func (w *world) expectUnharmed() session {
 	s := newSession()
 	for i := range 8 {
 		m, key := pick(w.dice, w.regions[0]...), i%len(w.keys)
 		if i < 4 {
-			s = w.askWithin(plainWithin, &call{m: m, keys: []int{key}, session: s, op: node.Op{Plain: true}})
+			s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s, op: node.Op{Plain: true}})
 		}
 		s = w.askWithin(promptly, &call{m: m, keys: []int{key}, session: s})
+		if i == 2 {
+			s = w.fillPromptly(m, 2, s)
+		}
 		if i%2 == 1 {
 			s = w.askWithin(promptly, w.issue(node.Op{Kind: node.Set}, key, pick(w.dice, w.regions[0]...), s, nil))
 		}
 	}
 	return s
+}
+
+// fillPromptly has a session delete a key, miss it and fill it.
+func (w *world) fillPromptly(m *machine, key int, s session) session {
+	deleted := w.askWithin(promptly, w.issue(node.Op{Kind: node.Del}, key, m, s, nil))
+	miss := &call{m: m, keys: []int{key}, session: deleted}
+	w.finalCall(miss)
+	missed := w.moment()
+	return w.askWithin(promptly, w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, key, m, miss.session, &missed))
 }
 
 // forgery is what a fuzzer chooses. Times are in microseconds from the node's clock.
@@ -82,15 +94,9 @@ func (f *forgery) play(w *world) {
 		}
 		w.send(c, 0)
 	}
-	// A plain read must show a write whose dependencies have just arrived, and waits
-	// for the regional cut to pass them. It does so for any session that has moved.
-	plainWithin := promptly
-	if f.write && !f.cutOff && f.region%stamp.MaxRegions == 1 {
-		plainWithin += 50 * ms
-	}
 	for range 4 {
 		w.runFor(w.between(0, 60*ms))
-		if s := w.expectUnharmed(plainWithin); !f.cutOff {
+		if s := w.expectUnharmed(); !f.cutOff {
 			w.runFor(w.wan[0][1])
 			w.askWithin(2*promptly, &call{m: w.regions[1][0], keys: []int{0, 1}, session: s})
 		}
@@ -163,4 +169,57 @@ func TestHonestWritesAreNotHeld(t *testing.T) {
 			write(i%4, read.session)
 		}
 	})
+}
+
+func TestAFillCarriesTheLeadOfItsPast(t *testing.T) {
+	for name, age := range map[string]stamp.Time{"unsettled": 30 * ms, "settled": 130 * ms} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				m := w.machines[0]
+				w.runFor(second)
+				miss := &call{m: m, keys: []int{1}, session: newSession()}
+				w.finalCall(miss)
+				missed := w.moment()
+				ahead := stamp.Version{Time: m.clock() + 245*ms, Rand: 1}
+				w.highest = ahead.Time
+				w.askWithin(promptly, w.issue(node.Op{Kind: node.Set, ID: ahead}, 0, m, newSession(), nil))
+				filler := w.askWithin(promptly, &call{m: m, keys: []int{0}, session: miss.session, op: node.Op{Plain: true}})
+				fill := w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, 1, m, filler, &missed)
+				w.askWithin(promptly, fill)
+				w.runFor(age)
+				read := w.get(w.machines[1], 1, newSession())
+				if read.got[0] != fill.write.number {
+					w.failf("%v missed the fill", read)
+				}
+				// This write follows the one that leads, and so must beat it.
+				later := w.issue(node.Op{Kind: node.Set}, 0, m, read.session, nil)
+				if got := w.get(m, 0, w.askWithin(promptly, later)).got[0]; got != later.write.number {
+					w.failf("w%d lost to w%d, which is in its past", later.write.number, got)
+				}
+			})
+		})
+	}
+}
+
+func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
+	for _, nodes := range []int{3, 6} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			direct(t, Chaos, []int{nodes, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+				w.awaitSpread(w.now + second)
+				for i := range 40 {
+					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
+					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
+					past := w.askWithin(promptly, wrote)
+					for _, m := range w.regions[0] {
+						for w.ask(&call{m: m, keys: []int{0, 1}, session: past}).op.Err != nil {
+						}
+					}
+					read := &call{m: pick(w.dice, w.regions[0]...), keys: wrote.keys, session: newSession(), op: node.Op{Plain: true}}
+					if w.askWithin(5*ms, read); read.got[0] != wrote.write.number {
+						w.failf("%v missed w%d", read, wrote.write.number)
+					}
+				}
+			})
+		})
+	}
 }

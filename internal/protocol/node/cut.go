@@ -16,6 +16,8 @@ import (
 type regionalCut struct {
 	aggregator *cut.Aggregator
 	listeners  []*peer
+	// poll is set while one is under way.
+	poll *cut.Poll
 	// cutDue says that a report has come since the cut was last computed.
 	cutDue                  bool
 	published               stamp.Vector
@@ -101,6 +103,10 @@ func (n *Node) tell(aggregator topology.Replica, listen bool) {
 
 func (n *Node) onReach(from *peer, m *wire.Reach) {
 	if from.id.Region() != n.home {
+		return
+	}
+	if m.Polled != 0 {
+		n.onPollAnswer(m)
 		return
 	}
 	if n.aggregator == nil {

@@ -59,6 +59,9 @@ func (n *Node) onCut(from topology.NodeID, m *wire.Cut) {
 	if m.Query && !m.Cut.Covers(&n.env.Cut) {
 		n.sendCut(from, false)
 	}
+	if m.Poll {
+		n.answerPoll(func(answer *wire.Reach) { n.send(n.peer(from), 0, answer) })
+	}
 	n.env.Cut.Merge(&m.Cut)
 	if n.cutQuery.open && n.env.Cut != n.cutQuery.short {
 		n.cutQuery.open = false

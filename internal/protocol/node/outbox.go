@@ -159,6 +159,7 @@ func (n *Node) Flush() {
 	}
 	n.spare = due
 	n.publishCut()
+	n.sendPoll()
 	if !n.env.Syncs.Barred() {
 		n.sendLoaded()
 	}

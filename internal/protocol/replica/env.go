@@ -34,7 +34,8 @@ type Env struct {
 	// Uptime is when some group of this region is known to have been serving.
 	Uptime stamp.Intervals
 	// Cut is the regional cut.
-	Cut stamp.Vector
+	Cut     stamp.Vector
+	CutPoll CutPoll
 	// Retired has a bit for each region that is gone for good.
 	Retired uint8
 	wire.Seals

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"math/bits"
-	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -107,7 +106,7 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	if req.Verb >= wire.Fresh {
 		view.At[s.home] = stamp.Never
 		view.Fresh, view.Region = true, s.home
-		if waited < cutWait && s.cutHides(req.Keys, &view) {
+		if s.awaitsPoll(req.Keys, &view, waited) {
 			return nil
 		}
 	}
@@ -135,33 +134,6 @@ func (s *Replica) covers(need stamp.Vector) bool {
 		s.closeNow(min(need[s.home], s.env.Now+MaxLead))
 	}
 	return false
-}
-
-// cutWait is how long a fresh read waits for the cut to pass what a local write
-// depends on. Showing the write sooner could give the session a dependency that
-// another shard never covers while a partition lasts.
-const cutWait = 50 * ms
-
-// cutHides reports whether view hides a local write of one of the keys, though
-// its dependencies have reached this replica and the cut is on its way there. A cut
-// that the horizon has caught up with stands still, and is not waited for.
-func (s *Replica) cutHides(keys [][]byte, view *mvcc.View) bool {
-	arrived := s.arrived(view)
-	if arrived == view.At {
-		return false
-	}
-	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
-}
-
-// arrived returns how far the view will reach once the cut has caught up.
-func (s *Replica) arrived(view *mvcc.View) stamp.Vector {
-	arrived := view.At
-	for r, cut := range s.env.Cut {
-		if cut == 0 || cut != s.store.Horizon[r] {
-			arrived[r] = max(arrived[r], s.watermark[r])
-		}
-	}
-	return arrived
 }
 
 // showKeys fills in the reply, unless a stand-in has yet to commit.

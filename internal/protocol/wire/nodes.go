@@ -3,6 +3,7 @@ package wire
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -51,6 +52,9 @@ type Reach struct {
 	Starved uint8
 	// Overflowing says that the sender cannot keep much more waiting for the cut.
 	Overflowing bool
+	// Polled, unless zero, makes this the answer to a poll. It is one more than the
+	// index of the sender's replicas of Shards, and Watermark is theirs alone.
+	Polled int
 }
 
 func (m *Reach) walk(c *codec) {
@@ -62,6 +66,7 @@ func (m *Reach) walk(c *codec) {
 	c.gap(&m.Gap)
 	c.flags(&m.Listen, &m.Overflowing)
 	small(c, &m.Starved, 1<<stamp.MaxRegions)
+	small(c, &m.Polled, topology.Replicas+1)
 }
 
 // Cut carries the regional cut.
@@ -69,9 +74,11 @@ type Cut struct {
 	Cut stamp.Vector
 	// Query asks for the receiver's cut, if that is ahead.
 	Query bool
+	// Poll asks how far the receiver's replicas have come.
+	Poll bool
 }
 
 func (m *Cut) walk(c *codec) {
 	c.vector(&m.Cut)
-	c.flags(&m.Query)
+	c.flags(&m.Query, &m.Poll)
 }
