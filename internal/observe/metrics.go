@@ -23,6 +23,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out.gauge("memory_bytes", "Memory that counts against the limit.", float64(report.MemoryBytes))
 	out.gauge("memory_limit_bytes", "The memory limit.", float64(report.MemoryLimit))
 	out.gauge("log_bytes", "Memory that holds writes for seats that are behind.", float64(report.LogBytes))
+	out.gauge("spilled_bytes", "Writes of other regions that wait on disk, for the regional cut or for room.", float64(report.SpilledBytes))
 	out.gauge("round_seconds", "How long the node gathers work before it answers, because processors are short.", seconds(report.Round))
 	if report.Ready {
 		out.gauge("clock_offset_seconds", "The wall clock minus cluster time.", seconds(stamp.Of(report.Wall)-report.Now))

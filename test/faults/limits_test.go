@@ -24,9 +24,8 @@ const (
 	freeLimit = 15 * time.Second
 )
 
-// residentLimit is the most that a node's process may occupy. The default memory
-// limit is 60% of the machine, and the program itself needs some.
-func residentLimit(memoryLimit int64) int64 { return memoryLimit*100/60 + 64<<20 }
+// residentLimit is the most that a node's process may occupy.
+func residentLimit(memoryLimit int64) int64 { return memoryLimit*5/4 + 100<<20 }
 
 // The suite's own allowances.
 const (

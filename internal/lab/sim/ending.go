@@ -61,6 +61,9 @@ func (w *world) finish() {
 		// Other regions hear that there is room again with the next Progress.
 		w.runFor(max(w.convergeBy-w.now, 0))
 	}
+	if len(w.fillerKeys) > 0 {
+		w.removeFillers()
+	}
 	// A write is a rival to a fill until its version's time has passed.
 	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
 	if err := w.useEveryShard(); err != nil {

@@ -233,6 +233,7 @@ func (m *machine) onTick() {
 	if m.mono() >= m.node.NextTick() {
 		m.noteWaits()
 		m.node.Tick()
+		m.tendMemory()
 	}
 	m.leave()
 }

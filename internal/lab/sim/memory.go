@@ -1,18 +1,108 @@
 package sim
 
-const memoryLimit = 1 << 30
+import (
+	"fmt"
+	"slices"
 
-// squeeze fills most of a node's memory with ballast for a while, so that it
-// evicts, or has writes refused, or both.
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+const (
+	// memoryLimit is out of any run's reach. Runs that squeeze have tightMemory, which
+	// thirty fillers take up.
+	memoryLimit, tightMemory = 1 << 30, 512 << 10
+	fillerBytes              = 16 << 10
+	fillerGap                = 4 * ms
+	// freedWithin is how soon deleted values must give their memory back.
+	freedWithin = 3 * second
+)
+
+// fillers are the keys that take up memory. The oracle knows nothing of them.
+type fillers struct {
+	fillerKeys [][]byte
+	filling    bool
+}
+
+// squeeze has m write large values for a while, so that nodes spill, evict or refuse
+// writes by their own accounts. The values go again, some by expiry, unless the
+// node fails first.
 func (w *world) squeeze(m *machine) {
-	if m.node == nil {
+	if m.node == nil || w.filling {
 		return
 	}
-	arena, bytes, d := m.arena, memoryLimit/100*pick(w.dice, 75, 90), w.faultSpan()
-	w.strike("short of memory", m, d.Duration())
-	w.squeezed, w.history.Evicting = true, w.evict
-	arena.Charge(bytes)
-	w.undoAfter(d, func() { arena.Charge(-bytes) })
+	d := w.spread(100*ms, w.length)
+	w.strike("flood of large values", m, d.Duration())
+	w.squeezed, w.history.Evicting, w.filling = true, w.evict, true
+	first, ttl := len(w.fillerKeys), pick(w.dice, 0, 0, d)
+	w.addFillers(m, ttl, new(node.Op))
+	w.undoAfter(d, func() {
+		w.filling = false
+		for _, key := range w.fillerKeys[first:] {
+			m.submit(&node.Op{Kind: node.Del, Keys: [][]byte{key}, Done: func(*node.Op) {}})
+		}
+	})
+}
+
+// addFillers writes one after another, as a client would. Last is the one before,
+// which has no Done once it is answered.
+func (w *world) addFillers(m *machine, ttl stamp.Time, last *node.Op) {
+	if !w.filling {
+		return
+	}
+	if last.Done == nil && m.running() {
+		key := fmt.Appendf(nil, "filler:%d", len(w.fillerKeys))
+		w.fillerKeys = append(w.fillerKeys, key)
+		last = &node.Op{Kind: node.Set, Keys: [][]byte{key}, Value: make([]byte, fillerBytes), TTL: ttl, Done: func(op *node.Op) { op.Done = nil }}
+		m.submit(last)
+	}
+	w.after(fillerGap, func() { w.addFillers(m, ttl, last) })
+}
+
+// submit gives a running node an operation that the oracle does not judge.
+func (m *machine) submit(op *node.Op) {
+	if m.running() {
+		m.enter()
+		m.node.Submit(op)
+		m.leave()
+	}
+}
+
+// tendMemory packs the arena, as a host does between ticks. It fails the run if settled
+// values have gone far past the limit. They may go a little past, since the group's
+// own writes cannot wait on disk, and several may be on their way.
+func (m *machine) tendMemory() {
+	m.arena.Groom(fillerBytes * 16)
+	if w := m.w; w.squeezes && m.arena.LiveBytes() > w.memory*5/4 {
+		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arena.LiveBytes(), w.memory)
+	}
+}
+
+// removeFillers deletes them all from a sound cluster, and checks that every node gets
+// its memory back.
+func (w *world) removeFillers() {
+	roomy := func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+			status := m.node.Status()
+			return status.Full || status.SpilledBytes > 0 || m.arena.Bytes() > w.memory/4
+		})
+	}
+	// Their versions may lead the clocks.
+	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
+	m := pick(w.dice, w.machines...)
+	for _, key := range w.fillerKeys {
+		m.submit(&node.Op{Kind: node.Del, Plain: true, Keys: [][]byte{key}, Done: func(op *node.Op) {
+			if op.Err != nil {
+				w.failf("refused: deleting %s at %v: %v", key, m, op.Err)
+			}
+		}})
+		w.runFor(100)
+	}
+	if !w.runUntil(w.now+freedWithin, roomy) {
+		w.failf("memory pinned: not every node has room %v after the fillers were deleted", freedWithin.Duration())
+	}
+	// Other regions hear that there is room again with the next Progress.
+	w.runFor(convergeWithin / 2)
 }
 
 // reviewOOM checks that OOM meant that nothing was written.

@@ -69,8 +69,7 @@ func (w *world) watchMemory(span stamp.Time, do func()) {
 	}
 }
 
-// The cut lowers the write limit just when the logs have borrowed the most. When that
-// is depends on where it falls between two of a node's marks.
+// Logs borrow memory during a cut, and that must not count as data.
 func TestOverwritesDuringACutGetNoOOM(t *testing.T) {
 	for delay := stamp.Time(0); delay < 170*ms; delay += 35 * ms {
 		t.Run(delay.Duration().String(), func(t *testing.T) {
@@ -100,8 +99,8 @@ func TestLogsKeptForASilentCopierCountAsMemory(t *testing.T) {
 	})
 }
 
-// Logs have borrowed memory for a node that is down when the cut begins. What they
-// give back is no room of this side's own: both sides must fit after the healing.
+// Logs have borrowed memory for a node that is down when the cut begins. Each side then
+// fills up, and every node must stay within its limit after the healing.
 func TestBothSidesOfACutFitThoughLogsHadBorrowed(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, littleMemory, func(w *world) {
 		for _, region := range w.regions {
@@ -111,7 +110,7 @@ func TestBothSidesOfACutFitThoughLogsHadBorrowed(t *testing.T) {
 		mend := w.isolateRegion(1)
 		w.runFor(second)
 		for _, region := range w.regions {
-			if w.pour(region[0], 1<<30, 2*second) == 0 {
+			if w.pour(region[0], 1<<30, 3*second) == 0 {
 				w.failf("%v has not filled up", region[0])
 			}
 		}

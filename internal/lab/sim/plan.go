@@ -147,6 +147,9 @@ func (p *plan) roughen(d dice) {
 	p.retires = p.scenario == Chaos && len(p.nodes) > 1 && !p.lateRegion && d.percent(4)
 	p.gone = p.retires && d.percent(70)
 	p.squeezes = d.percent(10)
+	if p.squeezes {
+		p.memory = tightMemory
+	}
 	p.evict = p.squeezes && d.percent(40)
 	p.lan = pick(d, 100, 300, ms, 4*ms)
 	p.stallOdds, p.stall = pick(d, 0, 10, 50, 300), pick(d, 5*ms, 30*ms, 150*ms)
@@ -162,7 +165,11 @@ func (p *plan) roughen(d dice) {
 	t.BacklogStep = pick(d, t.BacklogStep, 1, 3)
 	t.ShareBytes = pick(d, t.ShareBytes, 1)
 	t.TombstoneBytes = pick(d, t.TombstoneBytes, 0)
+	t.SpillAfter, t.SpillBytes = pick(d, t.SpillAfter, 0, 0, 150*ms), pick(d, t.SpillBytes, 0, 0, 1000)
 	t.CopyBytes = pick(d, t.CopyBytes, 1, 200)
+	if p.squeezes { // or a copy of the fillers would take longer than convergence may
+		t.CopyBytes = node.DefaultTuning().CopyBytes
+	}
 }
 
 func (p *plan) chooseKeys(d dice) {

@@ -67,6 +67,7 @@ type world struct {
 	ops         int
 	pending     int // operations that nodes have yet to answer
 	promises
+	fillers
 
 	// faults are those that this run draws from, and mild the harmless ones among them.
 	faults, mild []fault

@@ -2,88 +2,104 @@ package node
 
 import (
 	"math"
-	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // memory keeps the node within its limit.
 //
-// Writes are refused, in every region, from 80% of the limit at any replica.
-// The rest is for writes that other replicas have already taken, and for logs.
+// Writes are refused, in every region, once data takes 80% of the limit at any
+// replica. The rest is for logs and for writes that other replicas have already
+// taken. Those of other regions wait on disk if they do not fit, so nothing need be
+// set aside for a region that is out of touch.
 type memory struct {
-	limit, used, logBytes int64
-	// marks are taken every markEvery, the latest first. Base is what was used
-	// before the cut last stopped for some region.
-	marks [2]mark
-	base  int64
-	// absent has a bit for each region that fell silent, until its cut moves again.
-	absent uint8
-	evicts bool
+	limit, used, logBytes, spilledBytes int64
+	evicts                              bool
 	// replayed counts the journal's bytes since a replay last reclaimed memory.
 	replayed int64
 	// stores is a buffer for reclaim.
 	stores []*mvcc.Store
 }
 
-type mark struct {
-	at    stamp.Time
-	owned int64
-	cut   stamp.Vector
-}
-
-const markEvery = 150 * ms
-
+// Shares of the limit, in percent.
 const (
-	// The shares of the limit, in percent.
-	fullShare    = 80
-	logShare     = 10
-	heapOverhead = 2 // the collector lets garbage grow as large as what is live
+	// From fullShare of data writes are refused, and from arenaShare other regions'
+	// values stay on disk. A node that evicts does either only if eviction falls behind.
+	fullShare, arenaShare                 = 80, 84
+	evictingFullShare, evictingArenaShare = 110, 100
+	// logShare is what logs may take without borrowing, and unsettledShare is for
+	// entries that wait for a stalled cut.
+	logShare, unsettledShare = 10, 4
+	// From crammedShare of unsettled entries, they spill even while the cut moves.
+	crammedShare = 15
+	// From brimShare of everything together, writes are refused too.
+	brimShare = 95
+	// A node overflows once its spilled entries take overflowShare on disk, or
+	// indexShare in memory. If that does not stop them, writes are refused from diskShare.
+	overflowShare, indexShare, diskShare = 200, 10, 400
 )
 
+// heapOverhead is because the collector lets garbage grow as large as what is live.
+const heapOverhead = 2
+
 func (n *Node) setLimit(limit int64, evict bool) {
-	if n.limit = limit; limit <= 0 {
-		n.limit = math.MaxInt64 / 100
+	n.limit, n.evicts = limit, evict
+	if limit <= 0 {
+		n.limit = math.MaxInt64 / diskShare
+	}
+	n.env.ArenaBytes = n.share(arenaShare)
+	if evict {
+		n.env.ArenaBytes = n.share(evictingArenaShare)
 	}
 	n.shareLogBytes()
-	n.evicts = evict
 	n.allowDeletes(n.env.Tuning.Grace)
 }
 
+func (n *Node) share(percent int64) int64 { return n.limit * percent / 100 }
+
+func (n *Node) perReplica(bytes int64) int64 { return bytes / int64(max(len(n.replicas), 1)) }
+
+// shareLogBytes divides the node's budgets among its replicas.
 func (n *Node) shareLogBytes() {
-	n.env.ShareBytes = n.env.Tuning.ShareBytes / int64(max(len(n.replicas), 1))
+	n.env.ShareBytes = n.perReplica(n.env.Tuning.ShareBytes)
+	n.env.UnsettledBytes = n.perReplica(min(n.env.Tuning.SpillBytes, n.share(unsettledShare)/heapOverhead))
 	n.env.LogBytes = n.ownLogBytes()
 }
 
 // ownLogBytes is what each replica's logs may hold without borrowing.
 func (n *Node) ownLogBytes() int64 {
-	return min(n.env.Tuning.LogBytes, n.limit*logShare/100/heapOverhead) / int64(max(len(n.replicas), 1))
+	return n.perReplica(min(n.env.Tuning.LogBytes, n.share(logShare)/heapOverhead))
 }
 
 func (n *Node) measureMemory() {
-	var heap, borrowed int64
-	own := n.ownLogBytes()
-	n.logBytes = 0
+	var heap, waiting, index int64
+	n.logBytes, n.spilledBytes = 0, 0
 	for _, s := range n.replicas {
 		logs, unsettled := s.HeapBytes()
+		inMemory, onDisk := s.SpilledBytes()
+		// Unsettled entries are mostly the logs' newest, unless they have waited long.
+		if onDisk == 0 {
+			heap += max(logs, unsettled)
+		} else {
+			heap += logs + unsettled
+		}
+		waiting += unsettled
+		index += inMemory
 		n.logBytes += logs
-		heap += max(logs, unsettled)
-		borrowed += max(logs-max(unsettled, own), 0)
+		n.spilledBytes += onDisk
 	}
-	n.used = n.env.Arena.Bytes() + n.env.Reclaimer.Bytes() + heapOverhead*heap
+	settled := n.env.Arena.Bytes() + n.env.Reclaimer.Bytes()
+	n.used = settled + heapOverhead*heap + index
+	n.env.Crammed = heapOverhead*waiting > n.share(crammedShare)
+	n.env.Overflowing = n.spilledBytes > n.share(overflowShare) || index > n.share(indexShare)
+	diskFull := n.spilledBytes > n.share(diskShare)
 	if n.evicts {
-		// Writes are refused only if eviction falls behind.
-		n.env.Full = n.env.Arena.Bytes() > n.limit+n.limit/10
+		n.env.Full = diskFull || n.env.Arena.Bytes() > n.share(evictingFullShare)
 		return
 	}
-	// Logs give back what they have borrowed, so it has no part in sharing out the
-	// room. But that takes up to seconds if a neighbour is being sent those entries.
-	owned := n.used - heapOverhead*borrowed
-	limit := n.writeLimit(owned)
-	n.env.Full = owned > limit || n.used > n.fullAt()
-	n.lendToLogs(limit - n.env.Arena.Bytes())
+	room := n.share(fullShare) - settled - waiting
+	n.env.Full = diskFull || room < 0 || n.used > n.share(brimShare)
+	n.lendToLogs(room - index)
 }
 
 // lendToLogs lets logs use half of the room that values have left, since a backlog
@@ -92,52 +108,7 @@ func (n *Node) measureMemory() {
 func (n *Node) lendToLogs(room int64) {
 	budget := min(n.env.Tuning.LogBytes, room/2/heapOverhead)
 	if n.logBytes > budget {
-		budget /= int64(max(len(n.replicas), 1))
+		budget = n.perReplica(budget)
 	}
 	n.env.LogBytes = max(n.ownLogBytes(), budget)
-}
-
-func (n *Node) fullAt() int64 { return n.limit * fullShare / 100 }
-
-// writeLimit returns the use, less what logs have borrowed, at which writes are
-// refused. While regions are out of touch they fill up too, and all of it must fit
-// when they are back. So the room that was left is shared out by region. The absent
-// count double, because their writes wait on the heap until the cut has passed them.
-func (n *Node) writeLimit(owned int64) int64 {
-	if n.env.Mono-n.marks[0].at >= markEvery {
-		n.marks = [2]mark{{n.env.Mono, owned, n.env.Cut}, n.marks[0]}
-	}
-	var present, absent, returning int64
-	for r := range stamp.Region(stamp.MaxRegions) {
-		if !n.env.Map.Live(r) {
-			continue
-		}
-		// A cut that stalls while the region is heard from only shows an overload.
-		switch {
-		case r == n.home || n.env.Cut[r] > n.marks[1].cut[r]:
-			n.absent &^= 1 << r
-		case !slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return s.Hears(r) }):
-			n.absent |= 1 << r
-		case n.absent&(1<<r) != 0:
-			returning++
-		}
-		if n.absent&(1<<r) == 0 {
-			present++
-		} else {
-			absent++
-		}
-	}
-	full := n.fullAt()
-	if absent == 0 {
-		n.base = n.marks[1].owned
-	} else if slices.ContainsFunc(n.replicas, func(s *replica.Replica) bool { return !s.Current() }) {
-		n.base = owned // it is only catching up with its group
-	}
-	if absent == 0 || n.base >= full {
-		return full
-	}
-	// The backlog of a region that is back takes up the room that was kept for it.
-	// A quarter of that stays kept, for what has yet to come.
-	share := (full - n.base) / (present + heapOverhead*absent)
-	return n.base + share*present + share*heapOverhead*returning*3/4
 }

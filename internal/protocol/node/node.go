@@ -65,6 +65,7 @@ func DefaultTuning() Tuning {
 		Heartbeat: 4 * ms, Stream: 12 * ms, WriteWait: replica.ReadWait, Grace: 60 * stamp.Second,
 		LogBytes: 1 << 30, CompactAfter: stamp.Second, BacklogStep: 128, ShareBytes: 3 << 20,
 		CopyBytes: 128 << 10, CopyRate: 128 << 20, FullRound: 512, TombstoneBytes: 256 << 20,
+		SpillAfter: stamp.Second, SpillBytes: 256 << 20,
 	}
 }
 
@@ -119,6 +120,7 @@ func New(cfg Config, links Links) *Node {
 	if cfg.Scratch == nil {
 		cfg.Scratch = scratch.InMemory()
 	}
+	n.env.Scratch = cfg.Scratch
 	n.env.Reclaimer = mvcc.NewReclaimer(cfg.Scratch, cfg.Evict)
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
 	n.round, n.chosenIDs = n.env.Rand.Uint32(), n.env.Rand.Uint64()>>1

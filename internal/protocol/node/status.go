@@ -21,6 +21,8 @@ type Status struct {
 	// MemoryBytes is what counts against the limit, LogBytes among it.
 	MemoryBytes int64 `json:"memory_bytes"`
 	LogBytes    int64 `json:"log_bytes"`
+	// SpilledBytes is the size of the entries that wait on disk.
+	SpilledBytes int64 `json:"spilled_bytes"`
 	// Full says that writes to the node's shards are refused for want of memory.
 	Full bool `json:"full"`
 	// Round is how far apart the node's flushes are for want of processors, or zero.
@@ -37,7 +39,8 @@ type Counters = replica.Counters
 // Status describes the node for operators and the control plane.
 func (n *Node) Status() Status {
 	status := Status{
-		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, Full: n.env.Full, Counters: n.env.Counters,
+		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, SpilledBytes: n.spilledBytes,
+		Full: n.env.Full, Counters: n.env.Counters,
 		Sealed: n.env.Sealed, Closed: n.closed(),
 		Ready: n.clock.Agreed() && n.Linked() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
 	}

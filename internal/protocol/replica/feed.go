@@ -182,9 +182,6 @@ func (s *Replica) openGap(r stamp.Region, high *stamp.Vector) {
 	}
 }
 
-// Hears reports whether region r's plane delivers.
-func (s *Replica) Hears(r stamp.Region) bool { return s.phase == wire.Active && !s.silent(r) }
-
 // Reach returns how far two replicas of the group hold each region's writes, and
 // the gaps that any of the three has.
 func (s *Replica) Reach() (reach stamp.Vector, gap wire.Gap) {

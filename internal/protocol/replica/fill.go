@@ -15,6 +15,9 @@ import (
 // its tombstone depends on, or a fill would take the values that the tombstone
 // replaced for rivals.
 func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) (ready bool) {
+	if req.Load != nil && len(req.Keys) == 1 {
+		s.recall(keyspace.Hash(req.Keys[0]))
+	}
 	ready = s.showKeys(req, view, now, reply)
 	if !ready || req.Load == nil || len(reply.Values) != 1 {
 		return ready

@@ -17,7 +17,11 @@ func (s *Replica) Stranded() bool {
 func (s *Replica) Starved() (regions uint8) {
 	since := s.env.Now - 2*staleAfter
 	for r := range s.remotes {
-		if s.watermark[r] < since && s.knownReach(r) < since {
+		if s.watermark[r] >= since {
+			continue
+		}
+		// A replica that has just started has yet to learn what the others have.
+		if known := s.knownReach(r); known != 0 && known < min(since, s.watermark[r]+staleAfter) {
 			regions |= 1 << r
 		}
 	}
@@ -33,4 +37,16 @@ func (s *Replica) knownReach(r stamp.Region) (t stamp.Time) {
 		t = max(t, s.origins[q].far.Watermark[r])
 	}
 	return t
+}
+
+// behindOnlyWhereStarved reports whether the replica is near the cut for every region
+// whose writes are to be had. No other replica could then give a newer answer.
+func (s *Replica) behindOnlyWhereStarved() bool {
+	excused := s.Starved() | s.env.Sealed
+	for r := range s.remotes {
+		if excused&(1<<r) == 0 && s.watermark[r]+staleAfter < s.env.Cut[r] {
+			return false
+		}
+	}
+	return true
 }

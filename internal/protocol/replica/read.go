@@ -150,7 +150,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		if hash == 0 {
 			hash = keyspace.Hash(key)
 		}
-		record, e := s.store.Find(hash, key, view)
+		record, e := s.findHeld(hash, key, view)
 		if e != nil {
 			ready = s.dependOn(e, view, reply) && ready
 		}
@@ -167,6 +167,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		}
 		reply.Now = max(reply.Now, mvcc.Reached(&record))
 		if req.Verb == wire.Snapshot {
+			s.spilled.KeepHidden(&view.At, &reply.Until)
 			s.store.KeepHidden(hash, key, &record, view, &reply.Until)
 		}
 		s.env.Reclaimer.Touch(hash)
@@ -178,7 +179,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 			reply.Now = max(reply.Now, min(record.Expires, now))
 		}
 		if req.Verb == wire.Peek {
-			top, _ := s.store.Find(hash, key, &mvcc.Everything)
+			top, _ := s.findHeld(hash, key, &mvcc.Everything)
 			top.Version.Time = cmp.Or(top.Version.Time, s.store.ArchivedUpTo())
 			value.Bytes, value.Version = nil, top.Version
 		}

@@ -238,7 +238,7 @@ func (s *Replica) Serving() bool {
 	for r := range s.watermark {
 		short |= s.watermark[r] + staleAfter - s.env.Cut[r]
 	}
-	return short >= 0
+	return short >= 0 || s.behindOnlyWhereStarved()
 }
 
 // Current reports whether the replica is active, and has worked out a watermark since.

@@ -25,12 +25,17 @@ func (s *Replica) trimLogs() {
 func (s *Replica) heldEverywhere() stamp.Vector {
 	held := s.watermark
 	for _, j := range s.others() {
-		held.Limit(&s.peers[j].progress.Watermark)
+		if p := &s.peers[j]; !s.pastServing(&p.progress, p.heard) {
+			held.Limit(&p.progress.Watermark)
+		}
 	}
 	for r := range s.remotes {
-		if f := &s.origins[r].feed; s.env.Map.Live(r) {
+		if f := &s.origins[r].feed; s.env.Map.Live(r) && !s.pastServing(&f.far, f.farAt) {
 			held.Limit(&f.far.Watermark)
-			held[s.home] = min(held[s.home], f.far.Reach)
+			// The counterpart speaks for its peers too, who may be the silent ones.
+			if s.env.Mono-f.movedAt <= stepTimeout || f.far.Reach >= s.cappedThrough {
+				held[s.home] = min(held[s.home], f.far.Reach)
+			}
 		}
 	}
 	for r := range regionsIn(s.env.Sealed) {
@@ -39,6 +44,12 @@ func (s *Replica) heldEverywhere() stamp.Vector {
 		}
 	}
 	return held
+}
+
+// pastServing reports whether a neighbour has fallen silent, and the cap has since
+// taken an entry that was made after its last report.
+func (s *Replica) pastServing(last *wire.Progress, heard stamp.Time) bool {
+	return s.env.Mono-heard > stepTimeout && last.Watermark.Max() < s.cappedThrough
 }
 
 // dropUnneeded drops the committed entries that lie well before needed.

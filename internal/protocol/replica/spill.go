@@ -22,6 +22,9 @@ type Spilling struct {
 	// UnsettledBytes is how much each replica keeps in memory of what waits for a
 	// stalled cut. No more values enter an arena of ArenaBytes.
 	UnsettledBytes, ArenaBytes int64
+	// Crammed says that unsettled entries take far more than their budget, so that
+	// any cut counts as stalled.
+	Crammed bool
 	// Overflowing says that so much has been spilled that it must not go on.
 	Overflowing bool
 	// RefillCredit is how much work is left in this tick for taking entries back.
@@ -68,6 +71,9 @@ func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
 	horizon, stalled := s.spillHorizon(), max(s.env.Now, e.From)-s.env.Tuning.SpillAfter
 	if !s.started {
 		horizon.Merge(&s.later.horizon)
+	}
+	if s.env.Crammed {
+		stalled = stamp.Never
 	}
 	for r, due := range spill.Due(e) {
 		if horizon[r] < min(due, stalled) {
@@ -121,7 +127,7 @@ func (s *Replica) refill() {
 // tendSpilled gives back disk. A replica that has no group has no session to protect
 // either, so rather than overflow it settles what it has spilled.
 func (s *Replica) tendSpilled() {
-	if !s.checkpointing && !s.beingCopied() {
+	if !s.checkpointing && !s.beingCopied() && s.search.walk.Done() {
 		s.spilled.Trim()
 	}
 	if s.env.Overflowing && s.phase == wire.Active && s.Stranded() {
@@ -137,17 +143,25 @@ func (s *Replica) findHeld(hash uint64, key []byte, view *mvcc.View) (mvcc.Recor
 	if !s.spilled.MayShow(&view.At) {
 		return record, e
 	}
+	doubtful := false
 	if best := s.spilled.Best(hash, key, &view.At, record.Version); best != nil {
+		// Only the store can tell whether a tombstone that it has on disk beats it.
+		doubtful = record.Version == (stamp.Version{}) && best.Version.Time <= s.store.ArchivedUpTo()
 		record, e = best.Record, best
 	}
-	if record.Flags&mvcc.Filled == 0 {
+	if !doubtful && record.Flags&mvcc.Filled == 0 {
 		return record, e
 	}
-	// A fill is judged against all of its key's writes, which only the store can do.
-	for _, recalled := range s.spilled.Recall(hash) {
-		s.store.Add(recalled)
-	}
+	s.recall(hash)
 	return s.store.Find(hash, key, view)
+}
+
+// recall moves a key's spilled entries to the store. A fill and its miss are judged
+// against all of their key's writes, which only the store can do.
+func (s *Replica) recall(hash uint64) {
+	for _, e := range s.spilled.Recall(hash) {
+		s.store.Add(e)
+	}
 }
 
 // unsettledWalk visits the entries that were unsettled when it began: those in the

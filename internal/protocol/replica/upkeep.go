@@ -120,8 +120,8 @@ func (s *Replica) purgeLine() stamp.Time { return max(s.purged-s.env.Tuning.Grac
 func (s *Replica) Store() *mvcc.Store {
 	// A replica whose horizon stands still for so long serves no read.
 	s.store.Limits = mvcc.Limits{Expired: max(s.store.Horizon[s.home], s.env.Now-2*staleAfter)}
-	// A copy may hold a lower version that only the tombstone would beat.
-	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing {
+	// A copy, or the disk, may hold a lower version that only the tombstone would beat.
+	if s.phase == wire.Active && s.source == 0 && !s.beingCopied() && !s.checkpointing && s.spilled.Empty() {
 		s.store.Limits.Purge = s.purgeLine()
 	}
 	return s.store

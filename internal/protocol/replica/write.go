@@ -26,6 +26,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	born := record.Version.Time
 	if fill {
 		born = req.Now
+		s.recall(keyspace.Hash(key))
 	}
 	switch {
 	case !s.current || s.LivePeers() == 0:

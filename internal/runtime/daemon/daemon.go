@@ -55,8 +55,12 @@ type daemon struct {
 // returns control.ErrRestart, when an operator asks for a restart.
 func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err error) {
 	hostname, _ := os.Hostname() // if there is none, --name is asked for
+	asked := cfg.MemoryLimit
 	if err := cfg.complete(hostname); err != nil {
 		return err
+	}
+	if cfg.MemoryLimit < asked {
+		log.Warn("lowering --memory-limit, so that the process fits its cgroup", "asked", asked.String(), "memory_limit", cfg.MemoryLimit.String())
 	}
 	if hooks.Configured != nil {
 		hooks.Configured(cfg)

@@ -45,6 +45,8 @@ func (s *Store) tally(hash uint64, key []byte, r *Record, n int) {
 	case r.Flags&Dead != 0:
 		s.lapses.note(hash, Lapse(r), s.settled.Len())
 	case r.Expires != 0:
+		// A replay or a backlog brings values that expired before the last pass.
+		s.expiries.sweptTo = min(s.expiries.sweptTo, r.Expires)
 		s.expiries.note(hash, r.Expires, s.settled.Len())
 	}
 }

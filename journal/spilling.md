@@ -1,0 +1,49 @@
+# Writes that cannot be shown yet wait on disk
+
+## The problem
+
+A replica cannot refuse a write that another region has acknowledged, and cannot settle it until the regional cut has passed it. At 4eca8de such writes waited on the Go heap, at twice their size. Three faults came from that.
+
+| what was done | at 4eca8de |
+| --- | --- |
+| one of six regions cut off, 100 keys overwritten | `OOM` after 10 s, at 7% of the limit: room was set aside for what five absent regions might write |
+| two replicas of one group down | the cut stood still, nothing settled, and in 30 s every region refused every write |
+| data at 52%, every key overwritten during a cut, then healed | up to 183% of the limit, since each key was held twice |
+
+The third cannot be avoided by settling early. Sessions that stay in their region read at the cut. One that was lifted past it would wait at the shards whose backlog had yet to come.
+
+## Options
+
+Only the last was built. The others were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| Send backlogs in order from logs on disk, so that the cut advances as they come | A region that is down for hours still needs a copy, which comes in hash order. It does nothing for a cut that a stopped group holds. |
+| Stop taking a stream while too much is unsettled | The cut may not stop inside a gap, so paused shards and the cut can wait for each other. Sessions that change region would be refused on healthy shards. |
+| Put only the values on disk | An entry costs about 260 B without its value, against about 40 B once settled. Small values would still pass the limit. |
+| A second table on disk, with one version a key | Dropping versions opens a gap, whose end moves with every write. The cut can then only race it. |
+| **Whole entries on disk, in order of arrival, with an offset in memory for each key** | |
+
+The last changes nothing in the protocol: to the store, a spilled entry has yet to arrive, and a read that may need one looks it up. Each origin's queue knows a time before which none of its entries shows. Views that follow a stalled cut lie before it, and never touch the disk. Fills are the exception to reading in place. They are judged against all of a key's writes, so that key's entries are moved to the store first.
+
+## No room is set aside for absent regions
+
+A side of a cut cannot know what the others write. If each must take writes while its own data is under 60% of the limit, two sides can reach 120% together, and no sharing rule prevents it. So the rule is gone. Values that would take the table past 84% stay on disk, where they are read in place, and writes get `OOM` until enough is deleted. The queue keeps turning slowly meanwhile, so that a delete is not stuck behind a value that does not fit.
+
+## Leaving a group out of the cut
+
+In its own region, a group that serves nobody is left out after about two seconds, which costs nothing. It is left out only where the other groups are up to date. In a partition the groups stop a few milliseconds apart, and passing the slowest would refuse its sessions until the healing.
+
+In other regions the choice is harder. The stopped group closes no time, so their replicas of its shards never advance for that region. Passing them refuses those keys everywhere, and waiting hides the whole region's writes. They wait, since a booking that stays in its region can then finish. Only when a node has spilled twice its limit do they pass.
+
+## Results
+
+Real processes on one busy machine, single runs.
+
+RESULTS
+
+## Wrong guesses
+
+- **A second is soon enough to start spilling.** At 16 MB/s under a limit of 48 MiB, a node counted 61 MiB before that. Entries now also spill whenever they take 15% of the limit.
+- **A group far behind the cut is one that was left out.** To an aggregator that has just restarted, so is a group that it has not heard, or has heard only from a replica that also restarted. It passed a healthy group. A group must now trail for a second of the aggregator's own listening.
+- **Two entries with one version are the same.** A retried write has two stamps, and a fill is judged by those. Dropping one as a repeat lost fills with no rival in 5 of 15,000 schedules.
