@@ -119,9 +119,10 @@ const (
 
 func (t try) span() span { return span{t.At, t.At + t.Took} }
 
-func (t try) retryable() bool {
-	word, _, _ := strings.Cut(t.Outcome, " ")
-	return word == silent || word == broken || word == "TRYAGAIN" || word == "CLUSTERDOWN" || word == "BUSY"
+// retryable reports whether the call's last try may be cured by another.
+func (c *Call) retryable() bool {
+	word, _, _ := strings.Cut(c.last().Outcome, " ")
+	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY" || word == "CLUSTERDOWN" && c.Plain
 }
 
 func (c *Call) last() try      { return c.Tries[len(c.Tries)-1] }

@@ -16,7 +16,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 	var slowest micros
 	var longest, retried, excused, refusals, timed, inStall, stallsUsed int
 	for _, e := range r.events {
-		if r.count(noAbort); e.Stuck || !e.answered() && !e.last().retryable() {
+		if r.count(noAbort); e.Stuck || !e.answered() && !e.retryable() {
 			r.fail(noAbort, "a call that no retry cured", e)
 		} else if e.answered() && e.Tries[0].Outcome != "" {
 			retried++

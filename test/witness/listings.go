@@ -46,7 +46,7 @@ func (s *session) scan(c *Call, pattern string) (names []string) {
 			t.Outcome = malformed
 		}
 		c.Tries = append(c.Tries, t)
-		if t.retryable() && s.running() {
+		if c.retryable() && s.running() {
 			time.Sleep(20 * time.Millisecond)
 			continue
 		}

@@ -123,7 +123,7 @@ func (s *session) send(c *Call, elements int, words ...string) []resp.Value {
 		var t try
 		t, reply = s.try(words)
 		c.Tries = append(c.Tries, t)
-		if !t.retryable() || len(c.Tries) == s.tries || c.Kind.writes() && s.now()-c.began() > idLife {
+		if !c.retryable() || len(c.Tries) == s.tries || c.Kind.writes() && s.now()-c.began() > idLife {
 			break
 		}
 		if s.now() > s.deadline {

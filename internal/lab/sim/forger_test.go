@@ -119,6 +119,7 @@ func FuzzForgedTokens(f *testing.F) {
 		{write: true, now: 299_900},
 		{write: true, id: 249_000},
 		{seed: 22, write: true, visited: 79, region: 1, recent: 104}, // a time that is about to arrive
+		{seed: 194, write: true, visited: 199, region: 129, now: 33, recent: 20, id: 249_080},
 	} {
 		f.Add(c.seed, c.cutOff, c.write, c.visited, c.region, c.now, c.cut, c.recent, c.id)
 	}
@@ -204,15 +205,15 @@ func TestAFillCarriesTheLeadOfItsPast(t *testing.T) {
 func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
 	for _, nodes := range []int{3, 6} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
-			direct(t, Chaos, []int{nodes, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+			direct(t, Chaos, []int{nodes, 3}, func(p *plan) { p.shards, p.wan[0][1], p.wan[1][0] = 2, 13*ms, 13*ms }, func(w *world) {
 				w.awaitSpread(w.now + second)
 				for i := range 40 {
 					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
 					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
 					past := w.askWithin(promptly, wrote)
+					// Once these are answered, every replica has its past.
 					for _, m := range w.regions[0] {
-						for w.ask(&call{m: m, keys: []int{0, 1}, session: past}).op.Err != nil {
-						}
+						w.askWithin(readWithin, &call{m: m, keys: []int{0, 1}, session: past})
 					}
 					read := &call{m: pick(w.dice, w.regions[0]...), keys: wrote.keys, session: newSession(), op: node.Op{Plain: true}}
 					if w.askWithin(5*ms, read); read.got[0] != wrote.write.number {
