@@ -31,7 +31,7 @@ func (w *world) squeeze(m *machine) {
 	if m.node == nil || w.filling {
 		return
 	}
-	d := w.spread(100*ms, w.length)
+	d := w.between(w.length/2, w.length)
 	w.strike("flood of large values", m, d.Duration())
 	w.squeezed, w.history.Evicting, w.filling = true, w.evict, true
 	first, ttl := len(w.fillerKeys), pick(w.dice, 0, 0, d)
@@ -73,7 +73,12 @@ func (m *machine) submit(op *node.Op) {
 // own writes cannot wait on disk, and several may be on their way.
 func (m *machine) tendMemory() {
 	m.arena.Groom(fillerBytes * 16)
-	if w := m.w; w.squeezes && m.arena.LiveBytes() > w.memory*5/4 {
+	w := m.w
+	if !w.squeezes || m.arena.LiveBytes() <= w.memory*5/4 {
+		return
+	}
+	// Unlike the real control plane, its model moves a replica to a node with no room.
+	if !slices.ContainsFunc(m.node.Status().Replicas, func(s node.ReplicaStatus) bool { return s.Grant > 1 }) {
 		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arena.LiveBytes(), w.memory)
 	}
 }

@@ -200,6 +200,8 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: STALE")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
+	case errors.Is(err, node.ErrBusy) && w.squeezed && c.write != nil && !c.write.Delete:
+		w.count("refused: BUSY")
 	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
 		w.count("refused: OOM")
 		c.write.open--

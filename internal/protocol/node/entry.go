@@ -25,7 +25,7 @@ var (
 	errUnacked   = fmt.Errorf("%w two replicas did not confirm the write in time; it may have taken effect, so send it again with the same token and ID", ErrTryAgain)
 	errBusy      = fmt.Errorf("%w the node has too many operations in hand", ErrBusy)
 	errThrottled = fmt.Errorf("%w too many keys that have no value were deleted in the last minute; nothing was written", ErrBusy)
-	errBehind    = fmt.Errorf("%w other regions cannot apply writes as fast as they are made; nothing was written", ErrBusy)
+	errBehind    = fmt.Errorf("%w replicas cannot apply writes as fast as they are made; nothing was written", ErrBusy)
 	errLost      = fmt.Errorf("%w the token may depend on writes that were destroyed with their replicas", ErrLost)
 	errFull      = fmt.Errorf("%w a replica of this key is near its memory limit; nothing was written, and deletes still work", ErrOOM)
 	errKeys      = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)

@@ -32,7 +32,7 @@ const (
 	logShare, unsettledShare = 10, 4
 	// From crammedShare of unsettled entries, they spill even while the cut moves.
 	crammedShare = 15
-	// From brimShare of everything together, writes are refused too.
+	// From brimShare of everything together, writers are asked to wait.
 	brimShare = 95
 	// A node overflows once its spilled entries take overflowShare on disk, or
 	// indexShare in memory. If that does not stop them, writes are refused from diskShare.
@@ -97,9 +97,9 @@ func (n *Node) measureMemory() {
 		n.env.Full = diskFull || n.env.Arena.Bytes() > n.share(evictingFullShare)
 		return
 	}
-	room := n.share(fullShare) - settled - waiting
-	n.env.Full = diskFull || room < 0 || n.used > n.share(brimShare)
-	n.lendToLogs(room - index)
+	room := n.share(fullShare) - settled
+	n.env.Full, n.env.Brimming = diskFull || room < 0, n.used > n.share(brimShare)
+	n.lendToLogs(room - waiting - index)
 }
 
 // lendToLogs lets logs use half of the room that values have left, since a backlog

@@ -70,7 +70,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	s.dropLapsed()
 	s.pollRetired()
 	m := &s.env.progress
-	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full}
+	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full, Brimming: s.env.Brimming}
 	var silent uint8
 	for r := range s.remotes {
 		if s.silent(r) {
@@ -84,7 +84,8 @@ func (s *Replica) tickFeeds(stream bool) {
 		s.send(s.id.Members[j].Node, m)
 	}
 	m.Refused = s.refused[s.home]
-	m.Stable, m.Full, m.Silent = s.groupStable(), s.groupFull(), silent
+	m.Stable, m.Silent = s.groupStable(), silent
+	m.Full, m.Brimming = s.groupMemory()
 	for r := range s.remotes {
 		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
 			f.wantedAt, m.Reach = s.env.Mono, s.reach(r)

@@ -28,6 +28,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 		born = req.Now
 		s.recall(keyspace.Hash(key))
 	}
+	full, brimming := s.shardMemory()
 	switch {
 	case !s.current || s.LivePeers() == 0:
 		s.refuse(from, req.ID, wire.Elsewhere)
@@ -41,8 +42,11 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	case born < max(s.closed-s.env.Tuning.Grace, s.lastLoss()):
 		s.refuse(from, req.ID, wire.TooOld)
 		return
-	case record.Flags&mvcc.Dead == 0 && s.anyFull():
+	case record.Flags&mvcc.Dead == 0 && full:
 		s.refuse(from, req.ID, wire.Full)
+		return
+	case record.Flags&mvcc.Dead == 0 && brimming:
+		s.refuse(from, req.ID, wire.Behind)
 		return
 	case record.Flags&mvcc.Dead != 0 && !s.mayDelete(key):
 		s.refuse(from, req.ID, wire.Throttled)
@@ -149,25 +153,25 @@ func (s *Replica) retireStandIns() {
 	}
 }
 
-// anyFull reports whether any replica of the shard, in any region that is in
-// touch, is short of memory.
-func (s *Replica) anyFull() bool {
-	if s.groupFull() {
-		return true
-	}
+// shardMemory reports whether any replica of the shard, in any region that is in
+// touch, is full, and whether any is brimming.
+func (s *Replica) shardMemory() (full, brimming bool) {
+	full, brimming = s.groupMemory()
 	for r := range s.remotes {
-		if f := &s.origins[r].feed; f.far.Full && s.env.Mono-f.farAt < stamp.Second {
-			return true
+		if f := &s.origins[r].feed; s.env.Mono-f.farAt < stamp.Second {
+			full, brimming = full || f.far.Full, brimming || f.far.Brimming
 		}
 	}
-	return false
+	return full, brimming
 }
 
-func (s *Replica) groupFull() bool {
+// groupMemory is shardMemory for this region alone.
+func (s *Replica) groupMemory() (full, brimming bool) {
+	full, brimming = s.env.Full, s.env.Brimming
 	for _, j := range s.others() {
-		if p := &s.peers[j]; p.progress.Full && s.env.Mono-p.heard < stamp.Second {
-			return true
+		if p := &s.peers[j]; s.env.Mono-p.heard < stamp.Second {
+			full, brimming = full || p.progress.Full, brimming || p.progress.Brimming
 		}
 	}
-	return s.env.Full
+	return full, brimming
 }

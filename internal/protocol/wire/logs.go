@@ -279,6 +279,8 @@ type Progress struct {
 	// says that memory is short. To another region they speak for the group.
 	Stable stamp.Time
 	Full   bool
+	// Brimming says that writes in flight take all the memory that data leaves.
+	Brimming bool
 	// Silent has a bit for each region whose plane to this replica has stopped. To
 	// a local peer it includes those that are about to.
 	Silent uint8
@@ -293,7 +295,7 @@ func (m *Progress) walk(c *codec) {
 	c.vector(&m.Watermark)
 	c.gap(&m.Gap)
 	c.time(&m.Stable)
-	c.flags(&m.Full)
+	c.flags(&m.Full, &m.Brimming)
 	small(c, &m.Silent, 1<<stamp.MaxRegions)
 	c.time(&m.Reach)
 	c.intervals(&m.Refused)
