@@ -40,10 +40,18 @@ In other regions the choice is harder. The stopped group closes no time, so thei
 
 Real processes on one busy machine, single runs.
 
-RESULTS
+| what was done | limit | counted at most | resident at most | refusals for memory |
+| --- | --- | --- | --- | --- |
+| data at 52% in values of 10 KB, all overwritten during a cut, then healed | 512 MiB | 287 MiB | 418 MiB | none |
+| the same at 55% in values of 100 B (136 MiB counted at 4eca8de) | 48 MiB | 43 MiB | 106 MiB | none |
+| one of six regions cut off, and filled to 58% | 48 MiB | 35 MiB | 109 MiB | none |
+| two replicas down, and 11 times the limit written over 200 keys | 48 MiB | 30 MiB | 75 MiB | none |
+| three regions apart, each filled to 60% with its own keys, then healed | 48 MiB | 45 MiB | 124 MiB | from the healing on, as they should |
 
 ## Wrong guesses
 
 - **A second is soon enough to start spilling.** At 16 MB/s under a limit of 48 MiB, a node counted 61 MiB before that. Entries now also spill whenever they take 15% of the limit.
 - **A group far behind the cut is one that was left out.** To an aggregator that has just restarted, so is a group that it has not heard, or has heard only from a replica that also restarted. It passed a healthy group. A group must now trail for a second of the aggregator's own listening.
 - **Two entries with one version are the same.** A retried write has two stamps, and a fill is judged by those. Dropping one as a repeat lost fills with no rival in 5 of 15,000 schedules.
+- **A replay frees expired values as it goes.** It takes its horizon from far ahead in the journal, so the horizon then stood still, and no further pass was due. The soak found a restarted node at 133 MiB of 128. A value that arrives expired now makes a pass due.
+- **Memory that is nearly all taken means `OOM`.** On a saturated machine, small writes at 40,000 a second got it once with the data near 55%. The likely cause was logs and unsettled entries, which soon go again, so those now give `BUSY`.
