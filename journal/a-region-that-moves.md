@@ -11,9 +11,11 @@ Restarted with its disks at new addresses, a region served after 12.9 s, with it
 | Each process writes its ID into its directory, and a voter's ID begins with that of its process. The next process there reports its predecessor, which proves that the voter has ended. | the 9 s |
 | A node that has moved calls its seeds at once, beside the check of its name, and keeps calling. | a round of the search |
 | A survey takes up contacts as they come, and does not wait for the old address of a node that has answered from a new one. | two timeouts of 1 s |
+| A node that learns of a senior member from the seed calls it at once. | one round trip: the quorum formed after 0.97 s, not 1.16 |
+| A control call follows its hello without waiting for the answer. | one round trip |
 | A link to another region begins with the time, unasked. | one round trip: from 2.15 to 1.93 s |
 
-The first three were measured only together. What is left is eight round trips: five to meet through the seed, and three to link to a region whose clock runs.
+The first three were measured only together. What is left is seven round trips: three to meet through the seed, three to link to a region whose clock runs, and one to ask it whether the disks are current.
 
 Serving from the cached map with the contacts' addresses, with no quorum, was dropped on paper: nothing would then choose between two processes with one name.
 

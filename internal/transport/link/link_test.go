@@ -382,6 +382,14 @@ func TestStreamsAndTheirRefusals(t *testing.T) {
 	if got := must(io.ReadAll(must(newPort(t, "newcomer", 0, keys).Dial(t.Context(), addr, "echo")))); string(got) != "welcome" {
 		t.Errorf("the stream carried %q", got)
 	}
+	use := func(from *Port, kind Kind) error {
+		c, err := from.Dial(t.Context(), addr, kind)
+		if err == nil {
+			defer c.Close()
+			_, err = io.ReadAll(c)
+		}
+		return err
+	}
 	for _, c := range []struct {
 		from *Port
 		kind Kind
@@ -392,13 +400,13 @@ func TestStreamsAndTheirRefusals(t *testing.T) {
 		{newPort(t, "keyless", 1, nil), "echo", "only one end uses keys"},
 		{newPort(t, "stranger", 1, newKeys(t)), "echo", "certificate"},
 	} {
-		if _, err := c.from.Dial(t.Context(), addr, c.kind); err == nil || !strings.Contains(err.Error(), c.want) {
+		if err := use(c.from, c.kind); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("%s got %v; want %s", c.from.cfg.Self.Name, err, c.want)
 		}
 	}
 	// One that trusts the cluster, but holds no key of it.
 	trusting := func() *tls.Config { c := keys().Clone(); c.Certificates = nil; return c }
-	if _, err := newPort(t, "client", 1, trusting).Dial(t.Context(), addr, "echo"); err == nil {
+	if use(newPort(t, "client", 1, trusting), "echo") == nil {
 		t.Error("a dialler without a certificate got a stream")
 	}
 }

@@ -13,8 +13,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
-// Dial opens a stream, an ordinary connection, to the node at addr, and waits
-// until that has taken it. It works before either node has joined a cluster.
+// Dial opens a stream, an ordinary connection, to the node at addr. It works before
+// either node has joined a cluster. To save a round trip it does not wait for the
+// node's answer, so a refusal is the error of the first Read.
 func (p *Port) Dial(ctx context.Context, addr string, kind Kind) (net.Conn, error) {
 	raw, err := p.cfg.Dial(ctx, addr)
 	if err != nil {
@@ -22,13 +23,31 @@ func (p *Port) Dial(ctx context.Context, addr string, kind Kind) (net.Conn, erro
 	}
 	c := socket.New(raw)
 	if err = p.secure(ctx, c, tls.Client); err == nil {
-		_, err = exchange(ctx, c, p.hello(kind))
+		_, err = c.Write(p.hello(kind).encode())
 	}
 	if err != nil {
 		c.Abort()
 		return nil, fmt.Errorf("peer %s: %w", addr, err)
 	}
-	return c.Conn, nil
+	return answerPending{c.Conn, sync.OnceValue(func() error {
+		if _, err := readHello(c); err != nil {
+			return fmt.Errorf("peer %s: %w", addr, err)
+		}
+		return nil
+	})}, nil
+}
+
+// answerPending is a stream that begins with the other end's hello.
+type answerPending struct {
+	net.Conn
+	readAnswer func() error
+}
+
+func (c answerPending) Read(p []byte) (int, error) {
+	if err := c.readAnswer(); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(p)
 }
 
 // exchange sends a hello and waits for the answer.
