@@ -147,6 +147,7 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 	moving, arrived := context.WithCancel(a.ctx)
 	defer arrived()
 	if m, ok := a.home().Member(a.cfg.Self.Name); ok && m.PeerAddr != a.cfg.Self.PeerAddr {
+		a.tasks.Go(func() { a.greetSeniors(moving) })
 		for _, seed := range a.cfg.Seeds {
 			a.tasks.Go(func() { a.announce(moving, seed) })
 		}

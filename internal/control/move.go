@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
@@ -47,27 +46,35 @@ func (a *Agent) announce(ctx context.Context, seed string) {
 			reports, _ := a.exchangeAll(ctx, meetingPlaces(list), a.lostMessage(true))
 			if r := firstAnswer(reports); r != nil {
 				pause = surveyPoll + crowdPause(r)
-				a.tasks.Go(func() { a.greetSenior(ctx) })
 			}
 		}
 		a.sleep(pause, ctx.Done())
 	}
 }
 
-// greetSenior calls the first member among the contacts, which is the one to convene
-// a council. The seed may be far away, and would tell it of this node only later.
-func (a *Agent) greetSenior(ctx context.Context) {
-	home := a.home()
-	contacts := a.neighbours(home.Name)
-	for _, m := range home.Nodes {
-		if m.Name == a.cfg.Self.Name {
-			return
-		}
-		if i := slices.IndexFunc(contacts, func(c contact) bool { return c.Node.Name == m.Name }); i >= 0 {
-			_, _ = a.exchange(ctx, contacts[i].address(), message{Lost: true}) // the next answer brings another try
-			return
+// greetSeniors calls the first member among the contacts, which is the one to convene
+// a council, until ctx ends. The seed may be far away, and would tell it of this
+// node only later.
+func (a *Agent) greetSeniors(ctx context.Context) {
+	var greeted address
+	for a.sleep(surveyPoll/2, ctx.Done()) && ctx.Err() == nil {
+		if senior, ok := a.seniorContact(); ok && senior != greeted {
+			greeted = senior
+			a.tasks.Go(func() { _, _ = a.exchange(ctx, senior, message{Lost: true}) }) // the seed makes up for a failure
 		}
 	}
+}
+
+// seniorContact returns the contact of the first member, if that is not this node.
+func (a *Agent) seniorContact() (senior address, ok bool) {
+	home := a.home()
+	best := home.find(a.cfg.Self.Name)
+	for _, c := range a.neighbours(home.Name) {
+		if rank := home.find(c.Node.Name); rank >= 0 && rank < best {
+			best, senior, ok = rank, c.address(), true
+		}
+	}
+	return senior, ok
 }
 
 func firstAnswer(reports []*Report) *Report {
