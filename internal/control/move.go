@@ -65,12 +65,12 @@ func (a *Agent) greetSeniors(ctx context.Context) {
 	}
 }
 
-// seniorContact returns the contact of the first member, if that is not this node.
+// seniorContact returns the new address of the first member that has one, if that is not this node.
 func (a *Agent) seniorContact() (senior address, ok bool) {
 	home := a.home()
 	best := home.find(a.cfg.Self.Name)
 	for _, c := range a.neighbours(home.Name) {
-		if rank := home.find(c.Node.Name); rank >= 0 && rank < best {
+		if rank := home.find(c.Node.Name); rank >= 0 && rank < best && c.Node.PeerAddr != home.Nodes[rank].PeerAddr {
 			best, senior, ok = rank, c.address(), true
 		}
 	}
