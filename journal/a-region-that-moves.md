@@ -15,7 +15,7 @@ Restarted with its disks at new addresses, a region served after 12.9 s, with it
 | A control call follows its hello without waiting for the answer. | one round trip |
 | A link to another region begins with the time, unasked. | one round trip: from 2.15 to 1.93 s |
 
-The first three were measured only together. What is left is seven round trips: three to meet through the seed, three to link to a region whose clock runs, and one to ask it whether the disks are current.
+The first three were measured only together. With all of them, six runs took 1.78 to 1.98 s on a saturated machine. What is left is seven round trips: three to meet through the seed, three to link to a region whose clock runs, and one to ask it whether the disks are current.
 
 Serving from the cached map with the contacts' addresses, with no quorum, was dropped on paper: nothing would then choose between two processes with one name.
 
