@@ -8,7 +8,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"iter"
 	"net/http"
 	"net/http/httptest"
 	"os/exec"
@@ -33,17 +35,21 @@ type program struct {
 // step is one call. Its result is text: a value, "nil" for a miss, or "ok". A failure
 // gives "!" and the error's code, and ends the program.
 type step struct {
-	// Op is get, mget (whose values are joined with commas), set, del, or one of:
+	// Op is get, mget (whose values are joined with commas), set, del (with Revision, if set), invalidate, or one of:
 	//
 	//	load    a safe fill, whose loader gets URL with a plain HTTP client
+	//	row     one by revision, in Group if set, whose loader gets "value revision" from URL/any or URL/primary
+	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped"
 	//	spread  sets each of Keys to its own name, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
-	Op    string   `json:"op"`
-	Key   string   `json:"key"`
-	Keys  []string `json:"keys"`
-	Value string   `json:"value"`
-	TTLMs int      `json:"ttlMs"`
-	URL   string   `json:"url"`
+	Op       string   `json:"op"`
+	Key      string   `json:"key"`
+	Keys     []string `json:"keys"`
+	Value    string   `json:"value"`
+	TTLMs    int      `json:"ttlMs"`
+	URL      string   `json:"url"`
+	Group    string   `json:"group"`
+	Revision int64    `json:"revision,omitempty"`
 }
 
 // drivers start a service and return its URL.
@@ -143,7 +149,18 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	case "set":
 		return "ok", cache.Set(ctx, s.Key, []byte(s.Value), ttl)
 	case "del":
+		if s.Revision != 0 {
+			return "ok", cache.DelRow(ctx, s.Key, s.Revision)
+		}
 		return "ok", cache.Del(ctx, s.Key)
+	case "invalidate":
+		return "ok", cache.Invalidate(ctx, s.Group)
+	case "row":
+		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, Group: s.Group}, s.loadRow)
+		return show(value), err
+	case "warm":
+		done, err := cache.Warm(ctx, s.rows(ctx), client.WarmOptions{TTL: ttl})
+		return fmt.Sprint(done.Cached, "/", done.Skipped), err
 	case "load":
 		value, err := cache.GetOrLoad(ctx, s.Key, ttl, func(ctx context.Context) ([]byte, error) {
 			return fetch(ctx, http.DefaultClient, http.MethodGet, s.URL, "")
@@ -160,6 +177,25 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 		return string(body), err
 	}
 	return "", errors.New("no such step")
+}
+
+func (s step) loadRow(ctx context.Context, from client.Source) (value []byte, revision int64, err error) {
+	body, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL+map[client.Source]string{client.AnyCopy: "/any", client.Primary: "/primary"}[from], "")
+	if err == nil {
+		_, err = fmt.Sscan(string(body), &value, &revision)
+	}
+	return value, revision, err
+}
+
+func (s step) rows(ctx context.Context) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		value, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL, "")
+		for _, key := range s.Keys {
+			if !yield(client.Row{Key: key, Value: value, Group: s.Group}, err) {
+				return
+			}
+		}
+	}
 }
 
 var carrying = &http.Client{Transport: wphttp.Transport{}}
@@ -189,7 +225,7 @@ func show(values ...[]byte) string {
 func codeOf(err error) string {
 	for code, sentinel := range map[string]error{
 		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
-		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost,
+		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost, "STALE": client.ErrStale,
 	} {
 		if errors.Is(err, sentinel) {
 			return code

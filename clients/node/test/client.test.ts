@@ -4,11 +4,9 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer as createRelay } from "node:net";
 import { after, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
 import { Client, HEADER, middleware, Session, sessionFetch, spans } from "../src/index.js";
-import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
 interface Setup {
@@ -54,15 +52,6 @@ inSession("a fill is cached, but loses to a write that its miss did not see", as
   Session.current().merge(updater.export());
   assert.equal(String(await east.get("raced")), "new");
 });
-
-inSession("a crowd shares one load", async () => {
-  let loads = 0;
-  const load = () => sleep(50, String(++loads));
-  const rows = await Promise.all(Array.from({ length: 100 }, () => new Session().run(() => east.getOrLoad("hot", load))));
-  assert.ok(loads <= 3 && rows.every((row) => Number(row) >= 1), `${loads} loads`);
-});
-
-inSession("rows follow revisions, groups and writes made while warming", () => rowStory(east, west));
 
 inSession("the token goes to a Go service, on to a Node one, and all the way back", async (t) => {
   const carry = middleware();

@@ -11,11 +11,23 @@ interface Step {
   value: string;
   ttlMs: number;
   url: string;
+  group: string;
+  revision?: number;
 }
 
 const show = (...values: (Buffer | null)[]) => values.map((value) => value?.toString() ?? "nil").join(",");
 
-async function run(cache: Client, { op, key, keys, value, ttlMs, url }: Step): Promise<string | void> {
+async function row(url: string) {
+  const [value = "", revision] = (await (await fetch(url)).text()).split(" ");
+  return { value, revision: Number(revision) };
+}
+
+async function* rows(url: string, keys: string[], group: string) {
+  const value = await (await fetch(url)).text();
+  yield* keys.map((key) => ({ key, value, group }));
+}
+
+async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, revision }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined };
   switch (op) {
     case "get":
@@ -25,7 +37,13 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url }: Step): P
     case "set":
       return cache.set(key, value, options);
     case "del":
-      return cache.del(key);
+      return cache.del(key, { revision });
+    case "row":
+      return show(await cache.getOrLoadRow(key, (from) => row(`${url}/${from}`), { ...options, group }));
+    case "invalidate":
+      return cache.invalidate(group);
+    case "warm":
+      return Object.values(await cache.warm(rows(url, keys, group), options)).join("/");
     case "load":
       return show(await cache.getOrLoad(key, async () => (await fetch(url)).text(), options));
     case "spread":

@@ -7,6 +7,7 @@ import asyncio
 import logging
 import socket
 import sys
+from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
 from typing import Any
@@ -22,13 +23,23 @@ import waypoint.asgi
 import waypoint.httpx
 import waypoint.requests
 import waypoint.wsgi
-from waypoint import AsyncClient, Client, Session, WaypointError
+from waypoint import AsyncClient, Client, Row, Session, Source, WaypointError
 
 Step = dict[str, Any]
 
 
 def show(*values: bytes | None) -> str:
     return ",".join("nil" if value is None else value.decode() for value in values)
+
+
+def row(step: Step, source: Source) -> tuple[str, int]:
+    value, revision = requests.get(f"{step['url']}/{source}").text.split()
+    return value, int(revision)
+
+
+def rows(step: Step) -> Iterator[Row]:
+    value = requests.get(step["url"]).text
+    yield from (Row(key, value, group=step["group"]) for key in step["keys"])
 
 
 @cache
@@ -52,7 +63,13 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
         case "set":
             client.set(key, step["value"], ttl)
         case "del":
-            client.delete(key)
+            client.delete(key, revision=step.get("revision"))
+        case "row":
+            return show(client.get_or_load_row(key, lambda source: row(step, source), ttl, group=step["group"]))
+        case "invalidate":
+            client.invalidate(step["group"])
+        case "warm":
+            return "/".join(map(str, client.warm(rows(step), ttl)))
         case "load":
             return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl))
         case "spread":
@@ -77,6 +94,13 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
     async def load() -> bytes:
         return (await asyncio.to_thread(requests.get, step["url"])).content
 
+    async def load_row(source: Source) -> tuple[str, int]:
+        return await asyncio.to_thread(row, step, source)
+
+    async def pulled() -> AsyncIterator[Row]:
+        for each in await asyncio.to_thread(list, rows(step)):
+            yield each
+
     match step["op"]:
         case "get":
             return show(await client.get(key))
@@ -85,7 +109,13 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
         case "set":
             await client.set(key, step["value"], ttl)
         case "del":
-            await client.delete(key)
+            await client.delete(key, revision=step.get("revision"))
+        case "row":
+            return show(await client.get_or_load_row(key, load_row, ttl, group=step["group"]))
+        case "invalidate":
+            await client.invalidate(step["group"])
+        case "warm":
+            return "/".join(map(str, await client.warm(pulled(), ttl)))
         case "load":
             return show(await client.get_or_load(key, load, ttl))
         case "spread":

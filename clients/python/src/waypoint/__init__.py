@@ -5,8 +5,10 @@ requests, httpx and celery carry the session from one service to the next.
 """
 
 from ._commands import Call
+from ._load import Source
+from ._warm import Row, Warmed
 from .client import AsyncClient, Client
 from .errors import WaypointError
 from .session import HEADER, Session
 
-__all__ = ["HEADER", "AsyncClient", "Call", "Client", "Session", "WaypointError"]
+__all__ = ["HEADER", "AsyncClient", "Call", "Client", "Row", "Session", "Source", "Warmed", "WaypointError"]

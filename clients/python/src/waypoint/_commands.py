@@ -2,22 +2,20 @@
 
 import math
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from datetime import timedelta
 from typing import Any
 
+from ._group import group_key
 from ._io import Word
+from ._load import Filler, Loader, Source
 from ._region import Backend, Write
+from ._warm import Progress, Row, Warmed, Warmer
+from ._words import TTL, Value, key_word, px_option, revision_option, ttl_millis, value_word
 from .errors import WaypointError
 from .session import Session, join
 
-Value = str | bytes
-TTL = float | timedelta | None
-
-_MAX_KEY_BYTES = 4096
-_MAX_VALUE_BYTES = 4 << 20
 _MAX_KEYS = 4096
 _FEW_TOKENS = 8  # how many a session may hold before they are merged
 _MAX_JOINED = 64  # how many go in one WP.MERGE
@@ -43,37 +41,54 @@ class Commands:
         self.backend, self._trace = backend, trace
 
     async def get(self, key: str) -> bytes | None:
-        return (await self._call(["WP.GET", _key(key)]))[0]
+        return (await self._call(["WP.GET", key_word(key)]))[0]
 
     async def mget(self, keys: Sequence[str]) -> list[bytes | None]:
         if isinstance(keys, str) or len(keys) > _MAX_KEYS:
             raise WaypointError("INVALID", f"mget takes a list of up to {_MAX_KEYS} keys")
-        return await self._call(["WP.MGET", *map(_key, keys)]) if keys else []
+        return await self._call(["WP.MGET", *map(key_word, keys)]) if keys else []
 
-    async def set(self, key: str, value: Value, ttl: TTL) -> None:
-        millis = _millis(ttl)
+    async def set(self, key: str, value: Value, ttl: TTL, revision: int | None = None) -> None:
+        millis, options = ttl_millis(ttl), revision_option(revision)
         session = _writing_session()
         await self.compact(session)
         sent = session._branches()
-        write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", _key(key), join(sent)])
-        await self._exchange(session, sent, ["WP.SET", _key(key), _value(value), join(sent), *_px(millis)], write)
+        write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", key_word(key), join(sent), *options])
+        words: list[Word] = ["WP.SET", key_word(key), value_word(value), join(sent), *px_option(millis), *options]
+        await self._exchange(session, sent, words, write)
 
-    async def delete(self, key: str) -> None:
+    async def delete(self, key: str, revision: int | None = None) -> None:
         _writing_session()
-        await self._call(["WP.DEL", _key(key)], write=Write())
+        await self._call(["WP.DEL", key_word(key)], revision_option(revision), Write())
+
+    async def invalidate(self, group: str) -> None:
+        if not group:
+            raise WaypointError("INVALID", "the group's name is empty")
+        await self.delete(group_key(group).decode())
 
     async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL) -> bytes:
-        expiry = _px(_millis(ttl))
-        cached, ticket = await self._call(["WP.LOAD", _key(key)])
-        if cached is not None:
-            return cached
-        value = _value(await load())
-        try:
-            await self._call(["WP.FILL", _key(key), value], [ticket or b"", *expiry])
-        except WaypointError as error:
-            if not error.retryable and error.code not in ("BADID", "OOM"):
-                raise
-        return value
+        async def unrevised(_: Source) -> tuple[Value, None]:
+            return await load(), None
+
+        return await Filler(self, key_word(key), px_option(ttl_millis(ttl)), unrevised, "primary").get()
+
+    async def get_or_load_row(self, key: str, load: Loader, ttl: TTL, group: str | None) -> bytes:
+        async def revised(source: Source) -> tuple[Value, int]:
+            value, revision = await load(source)
+            if revision is None:
+                raise WaypointError("INVALID", "the row has no revision")
+            return value, revision
+
+        return await Filler(self, key_word(key), px_option(ttl_millis(ttl)), revised, "any").get(group)
+
+    async def warm(self, rows: AsyncIterator[Row], ttl: TTL, age: float, progress: Progress | None) -> Warmed:
+        session = Session.current()
+        await self.compact(session)
+        return await Warmer(self.backend, session, px_option(ttl_millis(ttl)), progress).run(rows, age)
+
+    async def call_quickly(self, before: Sequence[Word], after: Sequence[Word] = ()) -> list[bytes | None]:
+        """For a call that can turn to the database, and so soon gives up on a cache that is out of reach."""
+        return await self._call(before, after, quick=True)
 
     async def compact(self, session: Session) -> None:
         """Keeps a session's token short after a wide fan-out. In an outage it stays long, which is still right."""
@@ -86,12 +101,12 @@ class Commands:
                     return
                 raise
 
-    async def run(self, words: Sequence[Word], write: Write | None = None) -> Any:
+    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
         if self._trace is None:
-            return await self.backend.run(words, write)
+            return await self.backend.run(words, write, quick)
         start_ns, began = time.time_ns(), time.monotonic()
         try:
-            reply = await self.backend.run(words, write)
+            reply = await self.backend.run(words, write, quick)
         except BaseException as error:
             self._trace(Call(str(words[0]), start_ns, time.monotonic() - began, error))
             raise
@@ -99,19 +114,19 @@ class Commands:
         return reply
 
     async def _call(
-        self, before: Sequence[Word], after: Sequence[Word] = (), write: Write | None = None
+        self, before: Sequence[Word], after: Sequence[Word] = (), write: Write | None = None, quick: bool = False
     ) -> list[bytes | None]:
         """Runs "before... token after..." in the current session."""
         session = Session.current()
         await self.compact(session)
         sent = session._branches()
-        return await self._exchange(session, sent, [*before, join(sent), *after], write)
+        return await self._exchange(session, sent, [*before, join(sent), *after], write, quick)
 
     async def _exchange(
-        self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None
+        self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None, quick: bool = False
     ) -> list[bytes | None]:
         """Moves the session past the reply, and returns what follows its token."""
-        reply = await self.run(words, write)
+        reply = await self.run(words, write, quick)
         token, *values = reply if isinstance(reply, list) else [reply]
         session._advance(sent, token.decode())
         with suppress(WaypointError):  # the call has succeeded, and the next one reports a bad branch
@@ -128,33 +143,3 @@ def _writing_session() -> Session:
             "write before the first chunk, or inside `with Session.current().fork():`",
         )
     return session
-
-
-def _key(key: str) -> bytes:
-    return _bytes("key", key, _MAX_KEY_BYTES)
-
-
-def _value(value: Value) -> bytes:
-    return _bytes("value", value, _MAX_VALUE_BYTES)
-
-
-def _bytes(what: str, text: object, limit: int) -> bytes:
-    data = text.encode() if isinstance(text, str) else text
-    if not isinstance(data, bytes):
-        raise WaypointError("INVALID", f"a {what} must be str or bytes, not {type(text).__name__}")
-    if len(data) > limit:
-        raise WaypointError("INVALID", f"a {what} of {len(data)} bytes is over the limit of {limit}")
-    return data
-
-
-def _millis(ttl: TTL) -> int | None:
-    if ttl is None:
-        return None
-    seconds = ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
-    if not 0 < seconds < math.inf:
-        raise WaypointError("INVALID", f"the TTL is {ttl}; it must be positive, or None for no expiry")
-    return math.ceil(seconds * 1000)
-
-
-def _px(millis: int | None) -> list[Word]:
-    return ["PX", millis] if millis else []

@@ -24,7 +24,7 @@ _MAX_IN_FLIGHT = 32  # for each event loop, since each call has a connection to 
 
 
 class Connection(Protocol):
-    """Carries one command at a time."""
+    """Carries one command, or one pipeline, at a time."""
 
     async def send(self, words: Sequence[Word], patience: float) -> None: ...
 
@@ -32,6 +32,9 @@ class Connection(Protocol):
         """Waits so long for the reply, without taking it."""
 
     async def take(self) -> Any: ...
+
+    async def pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
+        """Sends many commands and returns their replies, with each refusal in its place."""
 
     async def close(self) -> None: ...
 
@@ -90,6 +93,18 @@ class _BlockingConnection(redis.connection.Connection):
     async def take(self) -> Any:
         return self.read_response()
 
+    async def pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
+        sock: Any = self._sock
+        sock.settimeout(patience)
+        self.send_packed_command(self.pack_commands(commands))
+        replies: list[Any] = []
+        for _ in commands:
+            try:
+                replies.append(self.read_response())
+            except redis.ResponseError as refusal:
+                replies.append(refusal)
+        return replies
+
     async def close(self) -> None:
         self.disconnect()
 
@@ -140,6 +155,17 @@ class _AsyncConnection(redis.asyncio.connection.Connection):
     async def take(self) -> Any:
         assert self._reply
         return await self._reply
+
+    async def pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
+        async with asyncio.timeout(patience):
+            await self.send_packed_command(self.pack_commands(commands))
+            replies: list[Any] = []
+            for _ in commands:
+                try:
+                    replies.append(await self.read_response())
+                except redis.ResponseError as refusal:
+                    replies.append(refusal)
+            return replies
 
     async def close(self) -> None:
         if self._reply:

@@ -14,6 +14,7 @@ from ._server import Credentials, Server
 from .errors import WaypointError
 
 _FALLBACKS = 3  # how many servers are learned from the cluster
+_QUICK = 0.3
 _MAP_LIFE, _MAP_RETRY = 10.0, 1.0
 
 
@@ -32,7 +33,16 @@ class Backend(Protocol):
     def round_trip(self) -> float:
         """The quickest to any server."""
 
-    async def run(self, words: Sequence[Word], write: Write | None = None) -> Any: ...
+    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
+        """A quick call soon gives up."""
+
+    async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        """Pipelines commands that may be sent twice. A refusal that is final takes its reply's place."""
+
+    async def now(self) -> float:
+        """Cluster time."""
+
+    async def sleep(self, seconds: float) -> None: ...
 
     async def close(self) -> None: ...
 
@@ -60,14 +70,16 @@ class Region:
         for server in self._given + self._learned:
             await server.close()
 
-    async def run(self, words: Sequence[Word], write: Write | None = None) -> Any:
+    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
         deadline = time.monotonic() + self._timeout
         async with self._io.turn():
             if time.monotonic() >= deadline:
                 raise WaypointError("UNAVAILABLE", "the calls before this one took all its time")
+            if quick:
+                deadline = min(deadline, time.monotonic() + _QUICK)
             if write and self._clock.due():
                 await self._read_time(deadline)
-            reply = await self._retry(words, write, deadline)
+            reply = await self._retry(words, write, deadline, quick)
             if time.monotonic() >= self._map_due:
                 self._map_due = time.monotonic() + _MAP_RETRY
                 with suppress(WaypointError):  # the old map stands
@@ -75,7 +87,28 @@ class Region:
                     self._map_due = time.monotonic() + _MAP_LIFE
             return reply
 
-    async def _retry(self, words: Sequence[Word], write: Write | None, deadline: float) -> Any:
+    async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        async with self._io.turn():
+            replies = await self._pick(failed=None).ask_all(commands, self._timeout)
+        for i, reply in enumerate(replies):
+            if isinstance(reply, WaypointError) and reply.retryable:
+                try:
+                    replies[i] = await self.run(commands[i])
+                except WaypointError as error:
+                    if error.retryable:
+                        raise
+                    replies[i] = error
+        return replies
+
+    async def now(self) -> float:
+        if self._clock.due():
+            await self._read_time(time.monotonic() + _QUICK)
+        return self._clock.now()
+
+    async def sleep(self, seconds: float) -> None:
+        await self._io.sleep(seconds)
+
+    async def _retry(self, words: Sequence[Word], write: Write | None, deadline: float, quick: bool = False) -> Any:
         write_id = WriteId(self._clock, write.ttl) if write else None
         server: Server | None = None
         refuser: Server | None = None
@@ -95,7 +128,7 @@ class Region:
                 refuser = server if error.code in ("TRYAGAIN", "CLUSTERDOWN") else None
                 _raise_if_final(error, write_id, sent)
                 pause = _backoff(attempt, error)
-                if time.monotonic() + pause >= deadline:
+                if time.monotonic() + pause >= deadline or (quick and attempt >= len(self._given + self._learned)):
                     raise
             else:
                 _avoid_refuser(refuser, server)

@@ -27,6 +27,11 @@ class Credentials:
     tls: ssl.SSLContext | None
 
 
+def _refused(refusal: redis.ResponseError) -> WaypointError:
+    code, _, detail = str(refusal).partition(" ")
+    return WaypointError(code, detail)
+
+
 class Server:
     """Threads share it without a lock: the deque is atomic, and a lost update of a time does no harm."""
 
@@ -71,14 +76,36 @@ class Server:
         try:
             reply = await self._exchange(words, deadline, spent, probe=True)
         except redis.ResponseError as refusal:
-            code, _, detail = str(refusal).partition(" ")
-            raise WaypointError(code, detail) from None
+            raise _refused(refusal) from None
         except (redis.RedisError, OSError) as failure:
-            self.avoid()
-            await self._drop_idle()
-            raise WaypointError("UNAVAILABLE", f"{self.addr}: {str(failure) or 'timed out'}") from failure
+            raise await self._fail(failure) from failure
         self._rest = 0
         return reply
+
+    async def ask_all(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
+        """Sends commands once, in a pipeline. A failure takes its reply's place."""
+        try:
+            connection = self._take_idle() or await self._connect(_SLOW_STEP)
+            try:
+                replies = await connection.pipeline(commands, patience)
+            except BaseException:
+                await connection.close()
+                raise
+        except (redis.RedisError, OSError) as failure:
+            return [await self._fail(failure)] * len(commands)
+        await self._keep(connection)
+        return [_refused(reply) if isinstance(reply, redis.ResponseError) else reply for reply in replies]
+
+    async def _fail(self, failure: Exception) -> WaypointError:
+        self.avoid()
+        await self._drop_idle()
+        return WaypointError("UNAVAILABLE", f"{self.addr}: {str(failure) or 'timed out'}")
+
+    async def _keep(self, connection: Connection) -> None:
+        if not self._closed and len(self._idle) < _MAX_IDLE:
+            self._idle.append((self._io.owner(), connection))
+        else:
+            await connection.close()
 
     async def close(self) -> None:
         self._closed = True
@@ -109,8 +136,8 @@ class Server:
             reusable = not str(refusal).startswith("LOST")  # for plain commands, the connection is the session
             raise
         finally:
-            if reusable and not self._closed and len(self._idle) < _MAX_IDLE:
-                self._idle.append((self._io.owner(), connection))
+            if reusable:
+                await self._keep(connection)
             else:
                 await connection.close()
 

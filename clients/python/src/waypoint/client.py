@@ -1,13 +1,16 @@
 """Client and AsyncClient. Their calls use `Session.current()`."""
 
 import ssl
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import ClassVar, Self
 
-from ._commands import TTL, Call, Commands, Value
+from ._commands import Call, Commands
 from ._io import IO, AsyncIO, BlockingIO, finish
+from ._load import Source
 from ._region import Region
 from ._server import Credentials
+from ._warm import Progress, Row, Warmed
+from ._words import TTL, Value
 
 
 class _Base:
@@ -47,24 +50,59 @@ class Client(_Base):
         """The values of several keys, from one causal snapshot."""
         return finish(self._commands.mget(keys))
 
-    def set(self, key: str, value: Value, ttl: TTL = None) -> None:
-        """Stores a value for `ttl` seconds, and returns once two replicas hold it."""
-        finish(self._commands.set(key, value, ttl))
+    def set(self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None) -> None:
+        """Stores a value for `ttl` seconds, and returns once two replicas hold it. For `revision`, see `delete`."""
+        finish(self._commands.set(key, value, ttl, revision))
 
-    def delete(self, key: str) -> None:
-        finish(self._commands.delete(key))
+    def delete(self, key: str, *, revision: int | None = None) -> None:
+        """Given the revision with which the database committed the change, no `get_or_load_row` caches a lower one."""
+        finish(self._commands.delete(key, revision))
+
+    def invalidate(self, group: str) -> None:
+        """Drops every row of a group in one write, which beats loads that are under way."""
+        finish(self._commands.invalidate(group))
 
     def get_or_load(self, key: str, load: Callable[[], Value], ttl: TTL = None) -> bytes:
         """The value of a key; on a miss, the result of `load`, which is then cached.
 
-        That fill loses to every write or delete that the miss did not see. If `load` takes over a minute, or the
-        cache is full or unavailable by then, its result is returned without being cached.
+        That fill loses to every write or delete that the miss did not see. `load` must read the primary database. Of
+        the callers in a region that miss a key together, one loads it and the others wait. If `load` takes over a
+        minute, or the cache is full or unreachable, its result is returned without being cached.
         """
 
         async def loaded() -> Value:
             return load()
 
         return finish(self._commands.get_or_load(key, loaded, ttl))
+
+    def get_or_load_row(
+        self, key: str, load: Callable[[Source], tuple[Value, int]], ttl: TTL = None, *, group: str | None = None
+    ) -> bytes:
+        """`get_or_load` for a row and its revision, which may come from a standby.
+
+        It neither returns nor caches a row below a revision that the session knows of. It calls `load` again with
+        "primary" instead, and fails with STALE if even that row is lower. A group lets `invalidate` drop the row, and
+        every read of the key must then name it.
+        """
+
+        async def loaded(source: Source) -> tuple[Value, int]:
+            return load(source)
+
+        return finish(self._commands.get_or_load_row(key, loaded, ttl, group))
+
+    def warm(self, rows: Iterable[Row], ttl: TTL = None, *, age: float = 0, progress: Progress | None = None) -> Warmed:
+        """Fills the cache in bulk.
+
+        Each row loses to every write, delete or invalidation that came after it was read, and replaces no value. So
+        `rows` must start its query when it is first pulled, as a generator does, or `age` must say how many seconds
+        earlier. Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
+        """
+
+        async def pulled() -> AsyncIterator[Row]:
+            for row in rows:
+                yield row
+
+        return finish(self._commands.warm(pulled(), ttl, age, progress))
 
     def close(self) -> None:
         finish(self._commands.backend.close())
@@ -87,14 +125,32 @@ class AsyncClient(_Base):
     async def mget(self, keys: Sequence[str]) -> list[bytes | None]:
         return await self._commands.mget(keys)
 
-    async def set(self, key: str, value: Value, ttl: TTL = None) -> None:
-        await self._commands.set(key, value, ttl)
+    async def set(self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None) -> None:
+        await self._commands.set(key, value, ttl, revision)
 
-    async def delete(self, key: str) -> None:
-        await self._commands.delete(key)
+    async def delete(self, key: str, *, revision: int | None = None) -> None:
+        await self._commands.delete(key, revision)
+
+    async def invalidate(self, group: str) -> None:
+        await self._commands.invalidate(group)
 
     async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL = None) -> bytes:
         return await self._commands.get_or_load(key, load, ttl)
+
+    async def get_or_load_row(
+        self,
+        key: str,
+        load: Callable[[Source], Awaitable[tuple[Value, int]]],
+        ttl: TTL = None,
+        *,
+        group: str | None = None,
+    ) -> bytes:
+        return await self._commands.get_or_load_row(key, load, ttl, group)
+
+    async def warm(
+        self, rows: AsyncIterable[Row], ttl: TTL = None, *, age: float = 0, progress: Progress | None = None
+    ) -> Warmed:
+        return await self._commands.warm(aiter(rows), ttl, age, progress)
 
     async def close(self) -> None:
         await self._commands.backend.close()

@@ -3,6 +3,7 @@
 import math
 import re
 import threading
+import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -31,13 +32,15 @@ class Fake:
 
     def advance(self, seconds: float) -> None:
         """Lets time pass for TTLs. Nothing expires otherwise."""
-        self._model.now += seconds
+        self._model.elapsed += seconds
 
 
 class _Write(NamedTuple):
     key: Word
     value: Word | None
     expires: float
+    revision: int  # -1 for none
+    made_at: float  # zero for a fill
 
 
 _EVERY_WRITE = -1
@@ -49,7 +52,8 @@ class _Model:
     def __init__(self) -> None:
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
-        self.now = 0.0
+        self.elapsed = 0.0
+        self._slept = 0.0
         self._lock = threading.Lock()
 
     def round_trip(self) -> float:
@@ -58,24 +62,42 @@ class _Model:
     async def close(self) -> None:
         pass
 
-    async def run(self, words: Sequence[Word], write: Write | None = None) -> Any:
+    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
         with self._lock:
             return self._answer(words)
+
+    async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        replies: list[Any] = []
+        for words in commands:
+            try:
+                replies.append(await self.run(words))
+            except WaypointError as refusal:
+                replies.append(refusal)
+        return replies
+
+    async def now(self) -> float:
+        return time.time() + self._slept
+
+    async def sleep(self, seconds: float) -> None:
+        self._slept += seconds
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
             case ["WP.GET" | "WP.MGET", *keys, token]:
                 return [_token(_past(token)), *(self._value(self._newest(key, _past(token))) for key in keys)]
-            case ["WP.LOAD", key, token]:
+            case ["WP.LOAD", key, token, *options]:
                 seen = self._newest(key, _past(token))
-                return [_token(_past(token)), self._value(seen), b"%d" % seen]  # the ticket is the write that it saw
+                cached: Any = self._value(seen)
+                if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
+                    return [_token(_past(token)), cached, None]
+                return [_token(_past(token)), None, b"%d" % seen]  # the ticket is the write that it saw
             case ["WP.SET", key, value, token, *options]:
                 return _token(_past(token) | self._store(key, value, options))
-            case ["WP.DEL", key, token]:
-                return _token(_past(token) | self._store(key, None, []))
+            case ["WP.DEL", key, token, *options]:
+                return _token(_past(token) | self._store(key, None, options))
             case ["WP.FILL", key, value, token, ticket, *options]:
-                raced = int(ticket) != self._newest(key, _EVERY_WRITE)
-                return _token(_past(token) | (0 if raced else self._store(key, value, options)))
+                lost = self._has_lost(key, ticket, _option(options, "REV", -1))
+                return _token(_past(token) | (0 if lost else self._store(key, value, options, fill=True)))
             case ["WP.MERGE", token]:
                 return _token(_past(token))
             case ["MGET", *keys]:
@@ -86,10 +108,22 @@ class _Model:
                 return self._store(key, None, [])
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
 
-    def _store(self, key: Word, value: Word | None, options: Sequence[Word]) -> int:
+    def _has_lost(self, key: Word, ticket: Word, revision: int) -> bool:
+        earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)
+        known = max((write.revision for write in earlier), default=-1)
+        if 0 <= revision < known:
+            raise WaypointError("STALE", f"load the row again from the primary; known revision {known}")
+        if not isinstance(ticket, str):
+            return int(ticket) != last
+        if any(write.made_at * 1e6 >= int(ticket.removeprefix("@")) for write in earlier):
+            raise WaypointError("STALE", "the key was written after the row was read")
+        return self._value(last) is not None
+
+    def _store(self, key: Word, value: Word | None, options: Sequence[Word], fill: bool = False) -> int:
         """Returns the write's bit."""
-        ttl = int(options[options.index("PX") + 1]) / 1000 if "PX" in options else math.inf
-        self.writes.append(_Write(key, value, self.now + ttl))
+        expires = self.elapsed + _option(options, "PX", math.inf) / 1000
+        made_at = 0 if fill else time.time() + self._slept
+        self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at))
         return 1 << (len(self.writes) - 1)
 
     def _newest(self, key: Word, past: int) -> int:
@@ -98,7 +132,11 @@ class _Model:
         return max((i for i, write in enumerate(self.writes) if write.key == key and visible >> i & 1), default=-1)
 
     def _value(self, place: int) -> Word | None:
-        return self.writes[place].value if place >= 0 and self.writes[place].expires > self.now else None
+        return self.writes[place].value if place >= 0 and self.writes[place].expires > self.elapsed else None
+
+
+def _option(options: Sequence[Word], name: str, default: object) -> Any:
+    return dict(zip(options[::2], options[1::2], strict=False)).get(name, default)
 
 
 def _token(past: int) -> bytes:

@@ -1,0 +1,97 @@
+"""One call of warm."""
+
+import math
+from collections.abc import AsyncIterator, Callable, Sequence
+from typing import NamedTuple
+
+from ._group import began, group_key, new_generation
+from ._io import Word
+from ._region import Backend
+from ._words import Value, key_word, revision_option, value_word
+from .errors import WaypointError
+from .session import Session, join
+
+_BATCH_ROWS, _BATCH_BYTES = 512, 256 << 10
+_CLOCK_DOUBT = 0.3  # a little over what servers allow for clocks that disagree
+
+
+class Row(NamedTuple):
+    key: str
+    value: Value
+    revision: int = 0
+    group: str | None = None
+
+
+class Warmed(NamedTuple):
+    cached: int = 0
+    """Rows that were filled, or whose keys had values already."""
+    skipped: int = 0
+    """Rows that may be outdated by a write, an invalidation or a revision."""
+
+
+Progress = Callable[[Warmed], None]
+
+
+class Warmer:
+    def __init__(self, backend: Backend, session: Session, expiry: Sequence[Word], progress: Progress | None) -> None:
+        self._backend, self._session, self._expiry, self._progress = backend, session, expiry, progress
+        self._start = session.export()  # it goes with every row, so that none waits for another
+        self._end = self._start  # it covers the rows so far
+        self._read_at = 0.0
+        self._generations: dict[str, bytes | None] = {}
+        self._cached = self._rows = 0
+
+    async def run(self, rows: AsyncIterator[Row], age: float) -> Warmed:
+        if not 0 <= age < math.inf:
+            raise WaypointError("INVALID", f"the age is {age}; it must be zero or more seconds")
+        if age == 0:  # the pause keeps the writes that came before the call from counting against it
+            await self._backend.sleep(_CLOCK_DOUBT)
+        self._read_at = await self._backend.now() - age
+        batch: list[list[Word]] = []
+        size = 0
+        try:
+            async for row in rows:
+                self._rows += 1
+                generation = await self._generation_of(row.group) if row.group else b""
+                if generation is None:
+                    continue
+                value = value_word(generation + value_word(row.value))
+                batch.append([*self._fill(key_word(row.key), value), *self._expiry, *revision_option(row.revision)])
+                size += len(value)
+                if len(batch) == _BATCH_ROWS or size >= _BATCH_BYTES:
+                    await self._flush(batch)
+                    batch, size = [], 0
+            return await self._flush(batch)
+        finally:
+            self._session.merge(self._end)
+
+    def _fill(self, key: bytes, value: bytes) -> list[Word]:
+        return ["WP.FILL", key, value, self._start, f"@{math.floor(self._read_at * 1e6)}"]
+
+    async def _flush(self, batch: Sequence[Sequence[Word]]) -> Warmed:
+        self._cached += await self._send(batch)
+        totals = Warmed(self._cached, self._rows - self._cached)
+        if self._progress:
+            self._progress(totals)
+        return totals
+
+    async def _send(self, fills: Sequence[Sequence[Word]]) -> int:
+        """Returns how many were not outdated."""
+        tokens = []
+        for reply in await self._backend.run_all(fills):
+            if not isinstance(reply, WaypointError):
+                tokens.append(reply.decode())
+            elif reply.code != "STALE":
+                raise reply
+        self._end = (await self._backend.run(["WP.MERGE", join([self._end, *set(tokens)])])).decode()
+        return len(tokens)
+
+    async def _generation_of(self, group: str) -> bytes | None:
+        """A group's generation, if that is older than the rows."""
+        if group not in self._generations:
+            key, before, found = group_key(group), self._read_at - _CLOCK_DOUBT, None
+            if await self._send([self._fill(key, new_generation(before))]):
+                token, found = await self._backend.run(["WP.GET", key, self._end])
+                self._end = token.decode()
+            self._generations[group] = found if found and began(found) <= before else None
+        return self._generations[group]

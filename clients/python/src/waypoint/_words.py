@@ -1,0 +1,51 @@
+"""Checks a call's arguments, and turns them into the words of a command."""
+
+import math
+from datetime import timedelta
+
+from ._io import Word
+from .errors import WaypointError
+
+Value = str | bytes
+TTL = float | timedelta | None
+
+_MAX_KEY_BYTES = 4096
+_MAX_VALUE_BYTES = 4 << 20
+
+
+def key_word(key: str) -> bytes:
+    return _bytes("key", key, _MAX_KEY_BYTES)
+
+
+def value_word(value: Value) -> bytes:
+    return _bytes("value", value, _MAX_VALUE_BYTES)
+
+
+def _bytes(what: str, text: object, limit: int) -> bytes:
+    data = text.encode() if isinstance(text, str) else text
+    if not isinstance(data, bytes):
+        raise WaypointError("INVALID", f"a {what} must be str or bytes, not {type(text).__name__}")
+    if len(data) > limit:
+        raise WaypointError("INVALID", f"a {what} of {len(data)} bytes is over the limit of {limit}")
+    return data
+
+
+def ttl_millis(ttl: TTL) -> int | None:
+    if ttl is None:
+        return None
+    seconds = ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
+    if not 0 < seconds < math.inf:
+        raise WaypointError("INVALID", f"the TTL is {ttl}; it must be positive, or None for no expiry")
+    return math.ceil(seconds * 1000)
+
+
+def px_option(millis: int | None) -> list[Word]:
+    return ["PX", millis] if millis else []
+
+
+def revision_option(revision: int | None) -> list[Word]:
+    if revision is None:
+        return []
+    if not isinstance(revision, int) or not 0 <= revision < 1 << 63:
+        raise WaypointError("INVALID", f"the revision is {revision!r}; it must be a whole number from 0 to 2**63 - 1")
+    return ["REV", revision]

@@ -1,0 +1,35 @@
+"""The fake follows revisions, groups and warming. The stories in clients/conformance try them on real servers."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from waypoint import Row, Session, Source, Warmed, WaypointError
+from waypoint.testing import Fake
+
+
+def load(source: Source) -> tuple[str, int]:
+    return ("new", 2) if source == "primary" else ("old", 1)
+
+
+def test_the_fake_refuses_a_row_below_a_known_revision() -> None:
+    cache = Fake().client
+    with Session():
+        cache.delete("k", revision=2)
+        with pytest.raises(WaypointError, match="STALE"):
+            cache.get_or_load_row("k", lambda _: ("old", 1))
+        assert cache.get_or_load_row("k", load) == cache.get("k") == b"new"
+
+
+def test_warming_the_fake_loses_to_deletes_and_invalidations() -> None:
+    cache = Fake().client
+
+    def rows() -> Iterator[Row]:
+        cache.delete("a")
+        yield from (Row("a", "warm"), Row("b", "warm", group="g"))
+
+    with Session():
+        assert cache.warm(rows()) == Warmed(cached=1, skipped=1)
+        assert (cache.get("a"), cache.get_or_load_row("b", load, group="g")) == (None, b"warm")
+        cache.invalidate("g")
+        assert cache.get_or_load_row("b", load, group="g") == b"new"
