@@ -23,7 +23,7 @@ const (
 )
 
 // book keeps making bookings in a region, each of which leaves a few short-lived keys.
-// It counts no refusal but one for memory, which ends the test.
+// One that a fault gets in the way of is dropped, and any other error ends the test.
 func (l *load) book(region string) {
 	const hops = 10
 	nodes, token := l.nodesIn(region), "new"
@@ -38,7 +38,7 @@ func (l *load) book(region string) {
 		for _, words := range [][]string{{"WP.SET", key, value, token, "PX", ttl, "ID", rawresp.NewID(0)}, {"WP.GET", key, token}} {
 			reply, err := c.Do(dialWait, words...)
 			switch got := outcome(reply, err); {
-			case retryable(got):
+			case retryable(got), got == "BADID": // the write waited in a paused node for longer than its TTL
 				return
 			case got != "":
 				l.t.Errorf("%v: %s in %s: %s", l.now(), words[0], region, reply.Text)
