@@ -254,3 +254,21 @@ func TestEitherOfTwoKilledNodesBringsItsGroupBack(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotsGoOnAfterARestartWhileCutOff(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, func(p *plan) { p.shards = 4 }, func(w *world) {
+		east, keys := w.regions[0], []int{0, 1, 2, 3}
+		w.set(w.regions[1][0], fare, newSession())
+		w.runFor(second + w.between(0, second))
+		old := w.ask(&call{m: east[0], keys: keys, session: newSession()}).session
+		stopAll(east)
+		mend := w.isolateRegion(0)
+		startAll(east)
+		w.runFor(6 * second)
+		for _, m := range east {
+			w.expect(nil, w.ask(&call{m: m, keys: keys, session: old}))
+			w.expect(nil, w.ask(&call{m: m, keys: keys, session: newSession()}))
+		}
+		mend()
+	})
+}

@@ -26,6 +26,7 @@ func (n *Node) sendPoll() {
 
 // answerPoll sums up the node's replicas of each index, but for those that serve nobody.
 func (n *Node) answerPoll(answer func(*wire.Reach)) {
+	n.journalWatermarks()
 	for i := range topology.Replicas {
 		m := &n.reach
 		*m = wire.Reach{Shards: m.Shards[:0], Polled: i + 1}

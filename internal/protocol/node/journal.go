@@ -36,6 +36,10 @@ func (n *Node) Replay(batch []byte) error {
 			n.upgrade.over = true
 			continue
 		}
+		if run, ok := m.(*wire.Watermarks); ok {
+			n.replayWatermarks(s.Shard(), run)
+			continue
+		}
 		n.upgradeJournalled(m)
 		if err := s.Replay(m); err != nil {
 			return err

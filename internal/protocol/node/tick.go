@@ -62,6 +62,7 @@ func (n *Node) Tick() {
 		for _, s := range n.replicas {
 			s.Tick(streaming)
 		}
+		n.journalWatermarks()
 		if n.reclaim() {
 			n.busyAt = env.Mono
 		}

@@ -193,7 +193,9 @@ func (e *Env) uptimeBegan() stamp.Time {
 func (s *Replica) coverUptime() {
 	s.history.activeAt = s.env.Mono
 	if s.watermark[s.home]-s.env.journalledUp >= step {
-		s.note(s.nextMeta())
+		m := wire.Watermarks{Last: s.shard}
+		m.Watermark[s.home] = s.watermark[s.home]
+		s.note(&m)
 		s.saveHistory()
 		s.env.Promised = true
 	}

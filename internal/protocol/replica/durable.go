@@ -18,6 +18,8 @@ type durable struct {
 	// savedWatermark and journalledStable are as last journalled.
 	savedWatermark   stamp.Vector
 	journalledStable stamp.Time
+	// journalledRemote is what TakeWatermark last returned.
+	journalledRemote stamp.Vector
 	// savedStable is what a whole journal would show. Others are told only that, or
 	// they could purge past it, and the replica would drop a complete copy as too old.
 	savedStable stamp.Time
@@ -97,6 +99,24 @@ func (s *Replica) coverWatermark() {
 		if s.watermark[r]-s.savedWatermark[r] > 3*staleAfter/4 {
 			s.renewMeta()
 		}
+	}
+}
+
+// TakeWatermark returns the watermark for other regions. If that has risen since it
+// was last journalled, the caller must journal it.
+func (s *Replica) TakeWatermark() (watermark stamp.Vector, risen bool) {
+	watermark = s.watermark
+	watermark[s.home] = 0
+	risen = watermark != s.journalledRemote
+	s.journalledRemote = watermark
+	return watermark, risen
+}
+
+// ReplayWatermark applies a wire.Watermarks. A replica that was closed has no data,
+// and the frame was not written for it.
+func (s *Replica) ReplayWatermark(watermark *stamp.Vector) {
+	if s.local().epoch != 0 {
+		s.watermark.Merge(watermark)
 	}
 }
 

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -75,6 +76,18 @@ func (m *Meta) walk(c *codec) {
 	c.epochs(&m.Strays)
 	c.time(&m.Era)
 	small(c, &m.Sealed, 1<<stamp.MaxRegions)
+}
+
+// Watermarks raises the watermark of each replica that has data, from the frame's
+// shard up to Last. It takes a few bytes where their Metas would take thousands.
+type Watermarks struct {
+	Last      keyspace.Shard
+	Watermark stamp.Vector
+}
+
+func (m *Watermarks) walk(c *codec) {
+	small(c, &m.Last, keyspace.Slots)
+	c.vector(&m.Watermark)
 }
 
 // Cleared records that the replica dropped everything.

@@ -26,6 +26,7 @@ const (
 	kindHolding
 	kindDrained
 	kindHistory
+	kindWatermarks
 	kinds
 )
 
@@ -51,6 +52,7 @@ var makers = [kinds]func() Message{
 	kindHolding:      func() Message { return new(Holding) },
 	kindDrained:      func() Message { return new(Drained) },
 	kindCut:          func() Message { return new(Cut) },
+	kindWatermarks:   func() Message { return new(Watermarks) },
 	kindHistory:      func() Message { return new(History) },
 }
 
@@ -74,5 +76,6 @@ func (*Seals) kind() kind        { return kindSeals }
 func (*Holding) kind() kind      { return kindHolding }
 func (*Drained) kind() kind      { return kindDrained }
 func (*Cut) kind() kind          { return kindCut }
+func (*Watermarks) kind() kind   { return kindWatermarks }
 func (*History) kind() kind      { return kindHistory }
 func (*ClockOffsets) kind() kind { return kindClockOffsets }
