@@ -140,6 +140,8 @@ func (n *Node) addReplica(shard keyspace.Shard) *replica.Replica {
 // Start begins to take replicas. Whole says that the journal provably holds every
 // batch that was written to it.
 func (n *Node) Start(mono, wall stamp.Time, whole bool) {
+	// The journal's last frames, however small, may have settled many values.
+	n.reclaimInReplay(int(n.share(1)) + 1)
 	var ceiling stamp.Time
 	for _, s := range n.replicas {
 		ceiling = max(ceiling, s.Ceiling())
