@@ -92,13 +92,18 @@ func book(ctx context.Context, out io.Writer, l *larkspur, id string) (right boo
 	if err != nil {
 		return false, err
 	}
+	if quote != saleFare {
+		return false, fmt.Errorf("booking %s was quoted the standby's fare of $%s; that is a bug in Waypoint", id, quote)
+	}
 	fmt.Fprintf(out, "  booking %s: quoted $%s, charged $%s%s\n", id, quote, charge, map[bool]string{false: "  WRONG"}[charge == quote])
 	return charge == quote, nil
 }
 
-// listFlight caches the list fare, and waits until even a new session in the
-// west reads it, like a fare that has been on sale for a while.
+// listFlight begins a booking at the list fare, and waits until the standby has that
+// and even a new session in the west reads it, like a fare that has been on sale for a while.
 func listFlight(ctx context.Context, l *larkspur, id string) error {
+	l.flights.update(id, listFare)
+	time.Sleep(standbyLag)
 	err := l.pricingCache.Set(client.WithSession(ctx, client.NewSession()), "fare:"+id, []byte(listFare), time.Hour)
 	for found := false; err == nil && !found; {
 		time.Sleep(100 * time.Millisecond)

@@ -30,6 +30,7 @@ type larkspur struct {
 	carry bool
 	// publish sends a message to billing.
 	publish func(message)
+	flights flights
 	// records stands for the bookings table: booking ID -> record.
 	records sync.Map
 	// billed tells the customer that the receipt is ready.
@@ -53,9 +54,13 @@ func (l *larkspur) storefront() http.Handler {
 		if _, err := call(ctx, services, http.MethodPost, l.pricingURL+"/discount/"+id); err != nil {
 			return nil, err
 		}
-		// The token came back with the response, so this reads what pricing wrote.
-		quote, _, err := l.storefrontCache.Get(ctx, "fare:"+id)
+		// The token came back with the response, so this misses, refuses the standby's
+		// old fare, and loads the new one from the primary.
+		quote, err := l.storefrontCache.GetOrLoadRow(ctx, "flight:"+id, client.RowOptions{TTL: time.Hour}, l.flights.loader(id))
 		if err != nil {
+			return nil, err
+		}
+		if err := l.storefrontCache.Set(ctx, "fare:"+id, quote, time.Hour); err != nil {
 			return nil, err
 		}
 		if l.seatsURL != "" {
@@ -76,10 +81,11 @@ func (l *larkspur) storefront() http.Handler {
 	}), book)
 }
 
-// pricing applies a promotion. It is no entry point: a request needs a token.
+// pricing cuts a fare in the database. It is no entry point: a request needs a token.
 func (l *larkspur) pricing() http.Handler {
 	return wphttp.Handler(route("POST /discount/{id}", func(ctx context.Context, id string) ([]byte, error) {
-		return nil, l.pricingCache.Set(ctx, "fare:"+id, []byte(saleFare), time.Hour)
+		revision := l.flights.update(id, saleFare)
+		return nil, l.pricingCache.DelRow(ctx, "flight:"+id, revision)
 	}))
 }
 

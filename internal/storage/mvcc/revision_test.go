@@ -1,0 +1,70 @@
+package mvcc
+
+import (
+	"math"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+func deleted(at stamp.Time, revision Revision) *Entry {
+	r := Record{Version: stamp.Version{Time: at}, Flags: Dead}
+	SetRevision(&r, revision)
+	return stamped(0, at, r)
+}
+
+func settledStore(entries ...*Entry) *Store {
+	s := New(slab.NewOnHeap())
+	s.Horizon = Everything.At
+	for _, e := range entries {
+		s.Add(e)
+		s.Settle(math.MaxInt)
+	}
+	return s
+}
+
+// The row was made again with a lower revision. One replica has purged the old
+// tombstone, and so reported no revision, while another has yet to.
+func TestReplicasAgreeOnAFillWhetherOrNotTheyHavePurgedARevision(t *testing.T) {
+	later := longAgo + 70*stamp.Second
+	miss := Miss{Version: stamp.Version{Time: longAgo + 1}, Floor: later - 56*stamp.Second}
+	fill := func(at stamp.Time, revision Revision) *Entry {
+		return stamped(1, at, NewFill(miss, at, []byte("row"), 0, revision))
+	}
+	for _, old := range [][]*Entry{nil, {deleted(longAgo, 9)}} {
+		s := settledStore(append(old, fill(later, 2))...)
+		if got, _ := s.Find(keyspace.Hash(fare), fare, &Everything); !Live(&got, 0) {
+			t.Errorf("with %d old tombstones, the fill is dead", len(old))
+		}
+		s.Add(fill(later+stamp.Second, 1))
+		if got, _ := s.Find(keyspace.Hash(fare), fare, &Everything); Live(&got, 0) {
+			t.Errorf("with %d old tombstones, a later fill of a lower revision is shown", len(old))
+		}
+	}
+}
+
+func TestACompactedBacklogKeepsTheHighestRevision(t *testing.T) {
+	log := []*Entry{deleted(longAgo, 3), deleted(longAgo+1, 9), deleted(longAgo+2, 0), deleted(longAgo+3, 0), deleted(longAgo+4, 5)}
+	s := settledStore(log...)
+	for i, want := range []bool{true, false, true, false, false} {
+		if s.Replaced(log[i]) != want {
+			t.Errorf("entry %d is left out: %t, want %t", i, !want, want)
+		}
+	}
+}
+
+func TestFallingRevisionsLeaveAHistoryBounded(t *testing.T) {
+	s := settledStore()
+	for i := range 1000 {
+		s.Add(deleted(longAgo+stamp.Time(i)*stamp.Second, math.MaxInt64-Revision(i)))
+		s.Settle(math.MaxInt)
+	}
+	record, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
+	miss := s.Missed(keyspace.Hash(fare), fare, &Everything)
+	if len(record.History) > table.MaxHistoryBytes/4 || miss.Revision != math.MaxInt64 {
+		t.Errorf("the history takes %d bytes, and a miss reports revision %d", len(record.History), miss.Revision)
+	}
+}
