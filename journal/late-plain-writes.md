@@ -22,6 +22,12 @@ After a pause the server peeks at each idle socket and at the backlog, so a conn
 
 A pause is a tick that is 75 ms overdue, so any of 100 ms is noticed. A lower bound would refuse writes on every busy machine, to protect clients whose timeout is shorter than a write may take anyway. The price is that a bulk load through a node that stalls so long gets `TRYAGAIN` until its backlog has drained.
 
+## Behind commands that time out
+
+Counting pauses was not the whole kind. On a node that was cut off for 400 ms, six `SET`s ahead in a pipeline timed out one after another, and the seventh ran after healing. It undid a later write in 14 of 14 tries. So a connection also adds up the time that its input has waited behind timeouts, and over 100 ms counts as a pause. Writes to a shard that did not answer are refused together, so one dead shard costs a run of writes one timeout and spares the others.
+
+Waiting behind commands that succeed does not count. A bulk load does that for minutes, as it does in Redis.
+
 ## Order on one connection
 
 `SET b`, `WP.SET c new ID *`, `GET` could give b, since a plain write's version may lead the clock. Two pipelined `ID *` writes also shared a microsecond, and their random halves decided. Now an `ID *` write starts above the connection's session, and the node's IDs count up.

@@ -15,6 +15,9 @@ import (
 // arrived, which may be long before it is read. So each place where input waits
 // keeps the node's count of pauses from when it was last seen empty, and a command
 // inherits the count from the listener's backlog, through its socket, to its Op.
+//
+// Input also stands still behind commands that time out, as on a node that is cut
+// off. That counts as a pause of the one connection.
 
 // arrival dates a connection's input.
 type arrival struct {
@@ -24,15 +27,36 @@ type arrival struct {
 	// The connection's goroutine owns the rest. These date the commands being run,
 	// the latest read, and an unfinished command, which is zero if there is none.
 	inHand, latest, unfinished uint32
+	// stalled is how long the input in hand has waited behind commands that timed
+	// out, and unreadStalled the same for what is in the socket.
+	stalled, unreadStalled time.Duration
 }
 
 // tooLate is a count of pauses that no node has.
 const tooLate = math.MaxUint32
 
+// maxStall lets a pipeline outlast one timeout, so that a dead shard fails no others.
+const maxStall = 100 * time.Millisecond
+
+// stall notes that the connection's input has waited for a command that timed out.
+func (c *conn) stall(waited time.Duration) {
+	a := &c.arrival
+	a.stalled += waited
+	if !c.sock.Exhausted() {
+		a.unreadStalled += waited
+	}
+	if a.stalled > maxStall {
+		a.inHand, a.latest = tooLate, tooLate
+	}
+	if a.unreadStalled > maxStall {
+		a.unread.Store(tooLate)
+	}
+}
+
 // begin dates the input of a new read.
 func (a *arrival) begin() {
 	a.latest = a.unread.Load()
-	a.inHand = a.latest
+	a.inHand, a.stalled = a.latest, a.unreadStalled
 	if a.unfinished != 0 {
 		a.inHand = a.unfinished
 	}
@@ -50,7 +74,8 @@ func (a *arrival) end(used, left int) {
 
 // renewArrival is for the connection's goroutine, while it handles input.
 func (c *conn) renewArrival() {
-	if pauses := c.server.pauses(); pauses != c.arrival.unread.Load() && c.sock.Exhausted() {
+	if pauses := c.server.pauses(); (pauses != c.arrival.unread.Load() || c.arrival.unreadStalled > 0) && c.sock.Exhausted() {
+		c.arrival.unreadStalled = 0
 		c.arrival.unread.Store(pauses)
 	}
 }

@@ -52,8 +52,6 @@ func (c *conn) plainFailure(err error) error {
 	if !errors.Is(err, node.ErrTryAgain) || !c.host.CutOff() {
 		return err
 	}
-	// The writes behind this one could outlast the cut, and their client's patience.
-	c.arrival.inHand = tooLate
 	c.refusing.Store(true)
 	switch c.library {
 	case heedsReadOnly:

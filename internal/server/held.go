@@ -113,10 +113,21 @@ func (c *conn) runStretches(keys [][]byte, sizes []node.Result) {
 // runWrites cannot overlap the writes themselves: each depends on the one
 // before, whose stamp is known only once that is acknowledged.
 func (c *conn) runWrites(h *held) {
-	// If one shard does not answer, the writes to the others ask for themselves.
-	outbid := len(h.keys) > 1 && c.run(func(*request) {}, plain(node.Outbid, h.keys...)) == nil
-	for _, r := range h.writes {
-		r.Plain = !outbid
+	var err error
+	unanswered := make([]bool, len(h.keys))
+	if len(h.keys) > 1 {
+		outbid := plain(node.Outbid, h.keys...)
+		if err = c.run(func(*request) {}, outbid); errors.Is(err, node.ErrTryAgain) {
+			unanswered = outbid.Unanswered()
+		}
+	}
+	for i, r := range h.writes {
+		// If one shard does not answer, the writes to the others ask for themselves.
+		if unanswered[i] {
+			c.fail(err.Error())
+			continue
+		}
+		r.Plain = len(h.keys) == 1 || err != nil
 		if err := c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r); err != nil {
 			c.fail(err.Error())
 		}

@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -37,6 +39,7 @@ func (c *conn) run(then func(*request), all ...*request) error {
 // step waits for every earlier command, and then runs the requests side by side as
 // the session's next step.
 func (c *conn) step(all ...*request) (err error) {
+	began := time.Now()
 	idle := func() bool { return c.pending.n == 0 && !c.backedUp() }
 	// Replies that are ready stay back meanwhile, to leave in one write.
 	out := c.out
@@ -62,6 +65,9 @@ func (c *conn) step(all ...*request) (err error) {
 		if err = cmp.Or(err, r.Err); r.Err == nil {
 			c.session.Merge(&r.Token)
 		}
+	}
+	if errors.Is(err, node.ErrTryAgain) {
+		c.stall(time.Since(began))
 	}
 	return c.plainFailure(err)
 }

@@ -100,3 +100,35 @@ func TestWritesInFlightAtAPauseUndoNothing(t *testing.T) {
 		}
 	}
 }
+
+// The write waits behind others that time out, until after the node is back in touch.
+func TestWriteThatWaitedInACutOffNodeUndoesNothing(t *testing.T) {
+	r := start(t, 1, 3)
+	victim, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	r.fault("cut", victim.Name)
+	waiting := map[string]*rawresp.Conn{}
+	for _, command := range []string{"SET %s 399", "DEL %s", "WP.SET %s 399 new ID *"} {
+		for _, ahead := range []string{"SET a 1\n", "DEL a\n", "GET a\nSET b 1\n", "MGET " + strings.Repeat("k", 4000) + "\n"} {
+			key := r.unique("fare")
+			waiting[key] = r.connect(victim)
+			_, err := fmt.Fprintf(waiting[key], strings.Repeat(ahead, 20)+command+"\nECHO end\n", key)
+			r.must(err)
+		}
+	}
+	time.Sleep(300 * time.Millisecond) // the clients' timeout
+	for key := range waiting {
+		r.eventually("the key is written again", func() bool { return r.say(other, "SET "+key+" 455") == "+OK" })
+	}
+	r.fault("heal")
+	for key, c := range waiting {
+		r.must(c.SetDeadline(time.Now().Add(patience)))
+		for last := ""; last != "end"; {
+			reply, err := c.Replies.Read()
+			r.must(err)
+			last = string(reply.Text)
+		}
+		if got := r.say(other, "GET "+key); got != "$455" {
+			t.Errorf("%s is %q", key, got)
+		}
+	}
+}

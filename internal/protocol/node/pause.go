@@ -22,7 +22,7 @@ type pauses struct {
 // every pause of 100 ms is noticed. A write may take that long in any case.
 const pauseAfter = 75 * ms
 
-var errPaused = fmt.Errorf("%w the node stood still while this write waited, so it could undo a later one; nothing was written", ErrTryAgain)
+var errPaused = fmt.Errorf("%w this write has waited so long that it could undo a later one; nothing was written", ErrTryAgain)
 
 // note is told when the node should have run, and when it did.
 func (p *pauses) note(due, now stamp.Time) {
