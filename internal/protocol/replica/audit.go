@@ -78,6 +78,7 @@ func (s *Replica) audit(from topology.NodeID, m *wire.Answer) {
 	if !d.auditing() || m.Round != s.round || slices.Contains(d.passed, from) {
 		return
 	}
+	s.checkDate(mark.Epoch, mark.Watermark)
 	switch epoch := s.local().epoch; {
 	case s.purgedPastDisk(min(m.Purged, mark.Watermark)), mark.Epoch > epoch && from.Region() != s.home:
 		s.noteFork(s.home)
@@ -109,8 +110,9 @@ func (s *Replica) awaitsAudit(from topology.NodeID, m *wire.Subscribe) bool {
 	if !s.doubts.auditing() || m.Origin != s.home || slices.Contains(s.doubts.passed, from) {
 		return false
 	}
+	s.checkDate(m.Epoch, m.Watermark)
 	level := m.Epoch == s.local().epoch
-	if s.purgedPastDisk(min(m.Purged, m.Watermark)) || level && !s.logged().Covers(m.Held) {
+	if s.dating.wrong || s.purgedPastDisk(min(m.Purged, m.Watermark)) || level && !s.logged().Covers(m.Held) {
 		return true
 	}
 	if level && m.Logs == wire.AllLogs {

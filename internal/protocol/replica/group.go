@@ -26,7 +26,8 @@ type group struct {
 	// unconfirmedBytes is the size of the own entries that no peer has yet.
 	unconfirmedBytes int64
 	// commits is what TakeCommits will return.
-	commits uint64
+	commits  uint64
+	exposure exposure
 }
 
 type peer struct {
@@ -125,6 +126,7 @@ func (s *Replica) onSync(from topology.NodeID, m *wire.Sync) {
 	if p.first.at == 0 {
 		p.first = p.last
 	}
+	s.releaseReplies()
 	s.advance()
 	s.wakeIfOwing()
 }
@@ -145,6 +147,7 @@ func (s *Replica) wakeIfOwing() {
 
 func (s *Replica) tickGroup() {
 	s.tickAcks()
+	s.releaseReplies()
 	s.trail -= (s.trail + 255) / 256
 	others := s.others()
 	for i, j := range others {

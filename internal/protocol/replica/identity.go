@@ -115,6 +115,7 @@ func (s *Replica) describe(round uint64) *wire.Answer {
 		Round: round, Phase: s.phase, Identity: s.id, Closed: closed,
 		Logged: s.logged(), Marks: s.marks(), Stable: s.stable, Purged: s.purged,
 		Doubts: s.doubts.Doubts, Since: s.waitingSince(), Reached: s.reached(), Ceiling: s.doubts.ceiling,
+		Heard: s.heardClosed(),
 	}
 }
 
@@ -132,6 +133,10 @@ func (s *Replica) leaveOffice() {
 	for _, w := range s.writers {
 		s.refuse(w.node, w.id, wire.Undecided)
 	}
+	for _, held := range s.exposure.replies {
+		s.refuse(held.node, held.reply.ID, wire.Elsewhere)
+	}
+	s.exposure = exposure{}
 	for _, w := range slices.Concat(s.waiters, s.heldWrites) {
 		s.refuse(w.node, w.req.ID, wire.Elsewhere)
 	}
@@ -154,6 +159,7 @@ func (s *Replica) activate(closed stamp.Time) {
 		}
 	}
 	s.beginBranch()
+	s.dating = dating{}
 	s.phase, s.id.Complete, s.source = wire.Active, true, 0
 	s.joining = joining{round: s.env.Rand.Uint64()}
 	for r := range s.origins {

@@ -66,7 +66,7 @@ func (s *Replica) onAnswer(from topology.NodeID, m *wire.Answer) {
 	}
 	s.answers[i] = answer{Answer: *m, node: from, askedAt: s.roundAt[m.Round%keptRounds], heardAt: s.env.Mono}
 	kept := &s.answers[i]
-	kept.Earlier, kept.Doubts, kept.Lineages = slices.Clone(m.Earlier), cloneDoubts(&m.Doubts), wire.Lineages{}
+	kept.Earlier, kept.Doubts, kept.Lineages = slices.Clone(m.Earlier), cloneDoubts(&m.Doubts), m.Lineages.Clone()
 	s.decide()
 }
 

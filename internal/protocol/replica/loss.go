@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -12,7 +15,7 @@ import (
 // them, so any session that is past the recovered watermark may have a lost write in
 // its past. One that began before the loss may have seen that write, and gets LOST.
 // A later one gets a miss for every value from before the loss, unless the group is
-// known to have kept all the writes that it acknowledged.
+// known to have kept all the writes that anyone was told of.
 
 // lost reports whether the token may have seen a write that no longer exists.
 func (s *Replica) lost(req *wire.Request) bool {
@@ -77,9 +80,49 @@ func (s *Replica) noteSurvivor(me *wire.Answer, a, b *answer) {
 	}
 }
 
-// keptAcknowledged reports whether the group refounds after a loss of power that spared
-// one replica. Each acknowledged write was then on that one, or synced to a disk.
-func (s *Replica) keptAcknowledged(a, b *answer) bool {
+// keptAllShown reports whether the group refounds after a loss of power that spared
+// one replica. Each write that was acknowledged or read was then on that one, or
+// synced to a disk.
+func (s *Replica) keptAllShown(a, b *answer) bool {
+	return s.keptDisks(a, b) && s.survived == s.local().epoch && !s.hasOldDisk(a, b)
+}
+
+func (s *Replica) keptDisks(a, b *answer) bool {
 	epoch := s.local().epoch
-	return epoch != 0 && s.survived == epoch && a.Marks[s.home].Epoch == epoch && b.Marks[s.home].Epoch == epoch
+	return epoch != 0 && a.Marks[s.home].Epoch == epoch && b.Marks[s.home].Epoch == epoch
+}
+
+// hasOldDisk reports whether some replica is known to have run for longer after the
+// end of its journal than a loss of power can take. Its peers heard it do so, or a
+// watermark shows that two did.
+func (s *Replica) hasOldDisk(a, b *answer) bool {
+	group := []*wire.Answer{s.describe(0), &a.Answer, &b.Answer}
+	behind := 0
+	for _, x := range group {
+		end := x.Closed + SyncWait
+		if slices.ContainsFunc(group, func(y *wire.Answer) bool { return y.Heard[x.Replica] > end }) {
+			return true
+		}
+		if s.watermark[s.home] > end {
+			behind++
+		}
+	}
+	return behind > 1
+}
+
+func (s *Replica) heardClosed() (closed [topology.Replicas]stamp.Time) {
+	for j := range s.peers {
+		closed[j] = s.peers[j].last.closed
+	}
+	return closed
+}
+
+// servedByRelease reports whether the group has all its disks, and last served under
+// the first release, which named no branches. Once that was killed, its journals cannot
+// show on another boot that they are whole. Its data stays readable, as it would have.
+func (s *Replica) servedByRelease(a, b *answer) bool {
+	unnamed := func(all wire.Lineages) bool {
+		return !slices.ContainsFunc(slices.Concat(all[:]...), func(b wire.Branch) bool { return b.Name != wire.Unnamed })
+	}
+	return s.keptDisks(a, b) && s.watermark[s.home] != 0 && unnamed(s.local().lineages()) && unnamed(a.Lineages) && unnamed(b.Lineages)
 }

@@ -69,11 +69,15 @@ func (s *Replica) LocalRead(req *wire.Request) *wire.Reply {
 	if !s.Serving() {
 		return nil
 	}
-	return s.look(req, 0)
+	if reply := s.look(req, 0); s.showsSecure() {
+		return reply
+	}
+	return nil
 }
 
 // look returns the reply to a read, or nil if it must wait.
 func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
+	s.exposure.shown = wire.Positions{}
 	if s.lost(req) {
 		return s.newReply(req.ID, wire.Lost)
 	}
@@ -152,6 +156,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		}
 		record, e := s.findHeld(hash, key, view)
 		if e != nil {
+			s.expose(e, req)
 			ready = s.dependOn(e, view, reply) && ready
 		}
 		// A fill's rival may have settled, or may be an entry.
@@ -159,6 +164,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 		settled = settled || e == nil || spoilt
 		if spoilt {
 			if rival := s.store.Rival(hash, key, &record, view); rival != nil {
+				s.expose(rival, req)
 				ready = s.dependOn(rival, view, reply) && ready
 			}
 		}

@@ -197,10 +197,10 @@ func (s *Replica) found(a, b *answer) {
 		}
 		loss := wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()}
 		loss.Hides = loss.At
-		if s.keptAcknowledged(a, b) {
+		if s.keptAllShown(a, b) || s.servedByRelease(a, b) {
 			loss.Hides = o.loss.Hides
 		}
-		s.noteLoss(s.home, s.reunite(loss, closed))
+		s.noteLoss(s.home, s.redate(s.reunite(loss, closed)))
 	}
 	o.epoch, o.logs = epoch, [topology.Replicas]log{}
 	s.id.Earlier = nil

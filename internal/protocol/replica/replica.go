@@ -60,6 +60,7 @@ type Replica struct {
 	checkpoint
 	history history
 	doubts  doubts
+	dating  dating
 	tokenGate
 
 	origins [stamp.MaxRegions]origin
@@ -200,6 +201,7 @@ func (s *Replica) LinkUp(node topology.NodeID) {
 // Tick does the work that time brings. Every few ticks, stream says that other
 // regions are due their messages.
 func (s *Replica) Tick(stream bool) {
+	s.tickDating()
 	if s.phase == wire.Active {
 		s.tickGroup()
 		s.tickFeeds(stream)

@@ -36,7 +36,7 @@ func (s *Replica) Serve(from topology.NodeID, req *wire.Request) {
 	switch {
 	case req.Verb == wire.Write:
 		s.writeOrHold(from, req)
-	case !s.Serving() || len(s.waiters) >= maxWaiters:
+	case !s.Serving() || len(s.waiters)+len(s.exposure.replies) >= maxWaiters:
 		s.refuse(from, req.ID, wire.Elsewhere)
 	case req.Verb == wire.Fetch:
 		s.env.Out.Reply(from, s.fetch(req))
@@ -86,10 +86,15 @@ func (s *Replica) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
 // answer replies to a read, or reports that it must wait.
 func (s *Replica) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
 	reply := s.look(req, waited)
-	if reply != nil {
+	switch {
+	case reply == nil:
+		return false
+	case s.showsSecure():
 		s.env.Out.Reply(to, reply)
+	default:
+		s.holdReply(to, reply)
 	}
-	return reply != nil
+	return true
 }
 
 func (s *Replica) retryReads() {

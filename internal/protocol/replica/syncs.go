@@ -7,8 +7,8 @@ import (
 
 // What waits for the journal to reach the disk.
 //
-// By default only the acknowledgement of a write that the third replica lacks does;
-// see heldAcks. A journal that lost power is then not whole.
+// By default only the replies that tell of a write that the third replica lacks do;
+// see heldAcks and exposure. A journal that lost power is then not whole.
 //
 // With Syncs.Always, what is on the disk is by itself a whole journal: the replica
 // could resume from it as if it had been paused. So each promise is kept back until
@@ -129,6 +129,9 @@ func (s *Replica) Synced() {
 		}
 	}
 	s.releaseAcks()
+	if s.phase == wire.Active {
+		s.releaseReplies()
+	}
 }
 
 // promisedClosed returns how much of closed a restart is sure to keep.

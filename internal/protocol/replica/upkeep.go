@@ -39,8 +39,7 @@ const (
 func (s *Replica) tickUpkeep() {
 	if s.env.Mono-s.steppedAt >= step {
 		s.steppedAt = s.env.Mono
-		s.store.Horizon.Merge(&s.floors[1])
-		s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
+		s.stepHorizon()
 		s.dropBeyondSeals()
 		s.closeGap()
 		s.retireStandIns()

@@ -191,6 +191,8 @@ type Answer struct {
 	Since stamp.Time
 	// Reached is the last time at which it is known to have been serving.
 	Reached stamp.Time
+	// Heard is what each of its peers had closed when it last reported.
+	Heard [topology.Replicas]stamp.Time
 }
 
 func (m *Answer) walk(c *codec) {
@@ -207,6 +209,9 @@ func (m *Answer) walk(c *codec) {
 	c.time(&m.Since)
 	c.time(&m.Reached)
 	c.time(&m.Ceiling)
+	for j := range m.Heard {
+		c.time(&m.Heard[j])
+	}
 }
 
 // Copy asks for one step of a replica's state. The sender keeps no record of a

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// These stories have shards on nodes of their own. A write on the doomed one
+// replaces a value, and one on the spared shard depends on it.
+const sparedKey, doomedKey = 0, 1
+
+func twoShards(p *plan) { p.shards = 2 }
+
+// follow has a new session read the dependent write, and then the doomed key. The
+// oracle fails the run if that gives a value that the first had seen replaced.
+func (w *world) follow(m *machine) *call {
+	first := w.get(m, sparedKey, newSession())
+	return w.get(m, doomedKey, first.session)
+}
+
+// restartDamaged starts some machines of the doomed shard, which have lost data.
+func (w *world) restartDamaged(machines []*machine) {
+	w.rebuiltFrom = w.now
+	w.destroyed(0, w.groups(0)[doomedKey])
+	for _, m := range machines {
+		m.damaged = true
+		m.start()
+	}
+	w.awaitReady()
+	w.runFor(second)
+}
+
+func TestNobodyReadsAWriteThatTwoMachinesCanLose(t *testing.T) {
+	for name, slowSync := range map[string]stamp.Time{"quick disks": ms, "slow disks": 600 * ms} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+				other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
+				old := w.set(pair[0], doomedKey, newSession())
+				w.runFor(500 * ms)
+				w.pauseAndSync(third)
+				for _, m := range pair {
+					m.disk.slowTill, m.disk.slowSync = w.now+second, slowSync
+				}
+				w.send(w.issue(node.Op{Kind: node.Set}, doomedKey, pair[0], old, nil), 0)
+				// Long enough for the write to have settled, if nothing held it back.
+				for range 3 {
+					w.runFor(20 * ms)
+					if read := w.get(pick(w.dice, pair...), doomedKey, newSession()); read.op.Err == nil {
+						w.set(other, sparedKey, read.session)
+					} else if slowSync == ms {
+						w.failf("refused: %v: %v", read, read.op.Err)
+					}
+				}
+				for _, m := range pair {
+					m.cutPower(0)
+					m.disk.slowTill = 0
+				}
+				third.resume()
+				w.restartDamaged(pair)
+				if read := w.follow(other); read.op.Err != nil || slices.Contains(read.got, -1) {
+					w.failf("hidden needlessly: %v got %v, %v", read, read.got, read.op.Err)
+				}
+			})
+		})
+	}
+}
+
+// pauseAndSync stops a node for long enough that its peers notice, and sync.
+func (w *world) pauseAndSync(m *machine) {
+	m.pause()
+	w.runFor(400 * ms)
+}
+
+func TestASurvivorFindsOutOldDisks(t *testing.T) {
+	for name, restarts := range map[string]bool{"paused": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{6, 3}, twoShards, func(w *world) {
+				other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
+				old := w.set(pair[0], doomedKey, newSession())
+				w.runFor(second)
+				defer w.isolateRegion(1)() // or a purge of tombstones would give the disks away
+				backUp(pair)
+				w.runFor(2 * second)
+				if restarts {
+					third.stop(ms)
+				} else {
+					w.pauseAndSync(third)
+				}
+				mend := w.cutBetween(pair, []*machine{third})
+				w.set(other, sparedKey, w.set(pair[0], doomedKey, old))
+				restore(pair)
+				mend()
+				if restarts {
+					third.start()
+				} else {
+					third.resume()
+				}
+				w.restartDamaged(pair)
+				w.expect(nil, w.follow(other))
+			})
+		})
+	}
+}
+
+func TestALossOnSlowClocksIsDatedAgain(t *testing.T) {
+	for name, story := range map[string]struct {
+		skew    stamp.Time
+		restart bool
+	}{
+		"seconds":             {skew: -20 * second},
+		"hours":               {skew: -8 * hour},
+		"put right when down": {skew: -hour, restart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{9, 3}, func(p *plan) { p.shards = 3 }, func(w *world) {
+				spared, victims := w.regions[0][:3], w.regions[0][3:]
+				w.runFor(second)
+				old := w.set(w.regions[1][0], doomedKey, newSession())
+				w.runFor(second)
+				mend := w.isolateRegion(0)
+				w.set(spared[0], sparedKey, w.set(victims[0], doomedKey, old))
+				// Their journals would have kept the time.
+				for _, m := range spared {
+					m.stop(ms)
+				}
+				w.restartOnClocks(victims, story.skew, func() {
+					restore(victims)
+					w.rebuiltFrom = w.now
+					for i, group := range slices.Clone(w.groups(0)[1:]) {
+						w.destroyed(0, group)
+						w.giveUp(0, group, victims[3*i:][:3])
+					}
+				})
+				w.runFor(6 * second)
+				if story.restart {
+					w.restartOnClocks(victims, 0, func() {})
+					w.runFor(5 * second)
+				}
+				mend()
+				for _, m := range spared {
+					m.start()
+				}
+				for range 60 {
+					w.follow(pick(w.dice, w.machines...))
+				}
+				w.runFor(2 * second)
+				w.expect(nil, w.follow(pick(w.dice, w.machines...)))
+			})
+		})
+	}
+}
+
+func (w *world) restartOnClocks(machines []*machine, skew stamp.Time, meanwhile func()) {
+	for _, m := range machines {
+		m.stop(ms)
+		m.reboots++
+	}
+	meanwhile()
+	for _, m := range machines {
+		m.skew, m.view = skew, w.control.current
+		m.start()
+	}
+}

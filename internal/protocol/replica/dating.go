@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// dating checks the date of a loss against the other regions. A group that was
+// refounded while cut off took it from its own clocks. If those were slow, values that
+// lost writes had replaced have later versions, and nothing would hide them. So a
+// group that finds that out is refounded once more, at the right time.
+type dating struct {
+	// unchecked says that some region has not been heard from since the loss. It stays
+	// as it is while the replica is out of office.
+	unchecked bool
+	// offset is how far cluster time was ahead of monotonic time when that began.
+	offset stamp.Time
+	// wrong says that the date has proved too early.
+	wrong bool
+}
+
+// tickDating notices when the clock leaps to that of another region. A smaller error
+// does no harm, since a group that is cut off waits farPatience before it is refounded.
+func (s *Replica) tickDating() {
+	d, hides := &s.dating, s.local().loss.Hides
+	if hides == 0 || s.env.Now == 0 {
+		return
+	}
+	offset := s.env.Now - s.env.Mono
+	if !d.unchecked {
+		d.offset = offset
+	} else if offset-d.offset > farPatience {
+		s.misdated()
+	}
+	if s.phase == wire.Active {
+		d.unchecked = false
+		for r := range s.remotes {
+			d.unchecked = d.unchecked || s.env.Map.Live(r) && s.watermark[r] < hides
+		}
+	}
+}
+
+// checkDate takes the word of a replica that still follows an earlier epoch. That is
+// what tells, if the clock was put right while the whole group was down.
+func (s *Replica) checkDate(epoch uint64, watermark stamp.Time) {
+	if o := s.local(); epoch != 0 && epoch != o.epoch && o.loss.Hides != 0 && watermark > o.loss.At && epoch < uint64(o.loss.At) {
+		s.misdated()
+	}
+}
+
+func (s *Replica) misdated() {
+	s.dating.wrong = true
+	if s.phase == wire.Active {
+		s.noteFork(s.home)
+	}
+}
+
+// redate returns the loss of a refounding, mended if the one before it was misdated.
+func (s *Replica) redate(loss wire.Loss) wire.Loss {
+	if s.dating.wrong || s.dating.unchecked && loss.Hides != 0 {
+		loss.Hides, loss.Recovered, loss.Until = loss.At, min(loss.Recovered, s.local().loss.Recovered), 0
+	}
+	return loss
+}

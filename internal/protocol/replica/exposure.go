@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// exposure keeps a committed write from readers until it is secure: on all three
+// replicas, or on this one's disk. Its writer waits for the same; see heldAcks. So no
+// session depends on a write that two machines can lose with their power.
+//
+// A reply that shows such a write is held as it is. Reading again would find a newer
+// one each time, if the key is written often.
+type exposure struct {
+	// shown is how far into the group's logs the reply that is being built reaches.
+	shown   wire.Positions
+	replies []heldReply
+	// synced is how much of the logs is on the disk, and syncing how much will be
+	// once sync has ended.
+	synced, syncing wire.Positions
+	sync            syncNumber
+	// underFloors is how much of the logs was held when each of the floors was taken.
+	underFloors [2]wire.Positions
+}
+
+type heldReply struct {
+	reply wire.Reply
+	node  topology.NodeID
+	shown wire.Positions
+	since stamp.Time
+}
+
+// secure reports whether the group's logs are, up to these positions.
+func (s *Replica) secure(positions wire.Positions) bool {
+	others := s.others()
+	a, b := &s.peers[others[0]].last.held, &s.peers[others[1]].last.held
+	for j, seq := range positions {
+		if seq > max(s.exposure.synced[j], min(a[j], b[j])) {
+			return s.env.Syncs.Always // a commit is then on two disks
+		}
+	}
+	return true
+}
+
+// expose notes that the reply to req shows e. The session's own write has been
+// acknowledged, and one from beyond the logs' ends came with a copy.
+func (s *Replica) expose(e *mvcc.Entry, req *wire.Request) {
+	if e.Origin != s.home || e.Coordinator == 0 {
+		return
+	}
+	j := e.Coordinator - 1
+	own := req.Own.Log == e.Coordinator && e.From == req.Cut[s.home] && e.From > req.Own.Before
+	if !own && e.Seq <= s.local().logs[j].firm {
+		s.exposure.shown[j] = max(s.exposure.shown[j], e.Seq)
+	}
+}
+
+// showsSecure reports whether the reply that has just been built may leave.
+func (s *Replica) showsSecure() bool {
+	return s.exposure.shown == wire.Positions{} || s.secure(s.exposure.shown)
+}
+
+// holdReply keeps a copy of that reply, and asks the peers what they hold.
+func (s *Replica) holdReply(to topology.NodeID, reply *wire.Reply) {
+	held := heldReply{reply: *reply, node: to, shown: s.exposure.shown, since: s.env.Mono}
+	held.reply.Values = slices.Clone(reply.Values)
+	for i := range held.reply.Values {
+		held.reply.Values[i].Bytes = bytes.Clone(reply.Values[i].Bytes)
+	}
+	s.exposure.replies = append(s.exposure.replies, held)
+	s.askFresh()
+	if !s.hearsBothPeers() {
+		s.syncLogs()
+	}
+}
+
+// hearsBothPeers reports whether their reports are likely to come before a sync ends.
+func (s *Replica) hearsBothPeers() bool {
+	others := s.others()
+	return s.env.Mono-min(s.peers[others[0]].heard, s.peers[others[1]].heard) < 2*s.env.Tuning.Heartbeat
+}
+
+// syncLogs asks for a sync of the logs as they stand, unless an earlier one has yet to end.
+func (s *Replica) syncLogs() {
+	x, syncs := &s.exposure, &s.env.Syncs
+	if x.sync == syncs.next() || syncs.done(x.sync) {
+		x.syncing, x.sync = s.local().held(), syncs.next()
+		syncs.want(x.sync)
+	}
+}
+
+// releaseReplies sends those that are secure, and asks for a sync if the rest have
+// waited long enough for the third replica. Entry servers have given up on old ones.
+func (s *Replica) releaseReplies() {
+	x := &s.exposure
+	if s.env.Syncs.done(x.sync) {
+		x.synced = x.syncing
+	}
+	if len(x.replies) == 0 {
+		return
+	}
+	waiting := x.replies
+	x.replies = nil
+	for i := range waiting {
+		switch held := &waiting[i]; {
+		case s.secure(held.shown):
+			s.env.Out.Reply(held.node, &held.reply)
+		case s.env.Mono-held.since < ReadWait:
+			x.replies = append(x.replies, *held)
+		}
+	}
+	if len(x.replies) > 0 && (!s.hearsBothPeers() || s.env.Mono-x.replies[0].since >= s.env.Tuning.Heartbeat/2) {
+		s.syncLogs()
+	}
+}
+
+// stepHorizon moves the horizon to the older floor, once all that would settle is
+// secure. A settled value no longer tells where in the logs it was.
+func (s *Replica) stepHorizon() {
+	x := &s.exposure
+	if s.phase == wire.Active && !s.secure(x.underFloors[1]) {
+		s.syncLogs()
+		return
+	}
+	s.store.Horizon.Merge(&s.floors[1])
+	s.floors = [2]stamp.Vector{s.floor(), s.floors[0]}
+	x.underFloors = [2]wire.Positions{s.local().held(), x.underFloors[0]}
+	if s.phase == wire.Active && !s.secure(x.underFloors[1]) && s.LivePeers() < topology.Replicas-1 {
+		s.syncLogs() // in time for the next step
+	}
+}
