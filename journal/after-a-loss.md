@@ -43,4 +43,34 @@ Nearly every session is past that watermark, so the shard is as good as cold. Bu
 
 We first hid values after every refounding. That failed the test of two machines losing power while the third stands still, where no acknowledged write is lost. So nothing is hidden if one copy was whole and the other two came back with their disks.
 
-Two cases are not covered, by reading. In the one just named, a write may have been read before it was acknowledged, or the two disks may be old ones. And a group that is rebuilt while cut off, on slow clocks, dates its loss before values that other regions hold.
+### Three ways round that
+
+Each was found by reading, and then gave the replaced value in a story of `loss_test.go`.
+
+**A write was read before it was acknowledged**, and the two replicas that held it lost power.
+
+| option | verdict |
+| --- | --- |
+| Hide unless the survivor can prove that it missed nothing | A paused survivor never can, and that is the common case. |
+| Hold the watermark behind such writes | Every read of the group would wait for a disk while a replica is out. |
+| Let the read wait, and look again | A key that is written more often than the disk syncs would never be read. Not built. |
+| **Hold the finished reply until what it shows is on three replicas or this one's disk** | Chosen. Only reads of a key that was just written wait, and not those of a session's own write. The horizon waits too, since a settled value has no position. |
+
+**The two disks were old.** Our first story failed to show it: a disk from before the last purge of tombstones is cleared, and that already counted as a loss. It takes a region that is cut off, so that purges stop. Now a disk is old if a peer heard its replica run more than a second past the ceiling in its journal. A snapshot from after the survivor lost touch, or from its last 1.4 s, cannot be told from a loss of power at that moment: all three disks are then the same in both cases. Hiding there would mean hiding after every such loss.
+
+**The group was rebuilt while cut off, on slow clocks**, and so dated its loss before values that another region held. Any surviving journal in reach keeps the time, so the story must destroy most of a region and keep the rest down. A loss travels only with a new epoch, so the group is refounded again when its clock leaps to another region's, or when that region's watermark is past the loss. What it took on the slow clocks is then hidden too.
+
+### Can a loss of power to a whole group hide less?
+
+It makes the shard cold in every region, to guard against at most a second of writes. We found no sound way that helps a busy cache, and built none of these.
+
+| option | why not |
+| --- | --- |
+| Hide only if a surviving write depends on a time past what was recovered | Disks stop at different moments, and every session takes on the present, so under load there always is one. If any shard was spared, old sessions can make more for ever. |
+| A later `Recovered`, from where the journals end | It narrows that window, and does not empty it. |
+| Sync a bitmap of the key ranges that are about to be written, as RAID does | Each first write to a range waits for a disk, and a busy shard soon has every bit set. |
+| When all groups lost power, hide the dependents: each shard's versions since the earliest recovered time | The most promising, as only the last writes would be missed. But all groups must agree on that time and on having failed together, it hides acknowledged writes that survived, and one group alone still needs today's rule. |
+
+What hides nothing is to lose nothing, with `--sync=always`.
+
+One exception is made on purpose. A killed node of the first release cannot prove its journal whole on another boot, and stored data must open whole. So a group that has all its disks, and last served under that release, is refounded as the release would have done it, with nothing hidden. Its logs have no named branches.
