@@ -30,8 +30,24 @@ We then crossed eight ways of answering with five layers and two HTTP versions. 
 - `fetch` hides redirects and trailers. An undici dispatcher would see both, but needs an undici that matches Node's own. Its diagnostics channels need nothing, but tie a request to its session only by async context, which a pool with a queue can mix up. So redirects are followed by hand, and tested against `fetch` itself. Only trailers use the channel.
 - OpenTelemetry writes members in map order and reads the first 64, which is why the token was dropped only sometimes.
 
-## What we could not fix
+## A proxy that copies the incoming header
 
-A Go gateway that uses the cache and then proxies with a plain transport forwards the header as it came in. Node's middleware makes that header a getter. In Go, updating the header map from cache calls would race with the proxy's copy of it. `httptrace` could notice the old token only once it is on its way, and failing then would break gateways that merely read. The proxy needs `wphttp.Transport`.
+A Go gateway that uses the cache and then proxies with a plain transport forwarded the header as it came in. Node's middleware makes that header a getter, which Go has no way to do. We first left a warning in the docs.
+
+| option | verdict |
+| --- | --- |
+| Update the header from cache calls | Races with the proxy's copy, whenever a call runs on another goroutine. |
+| Replace it with a value that every service refuses | Breaks proxies that make no cache call, which worked. Chosen for Python, where no program depends on it yet. |
+| Hook `http.DefaultTransport` | Changes a global behind the program's back, and misses every other transport. |
+| Cancel the request from an `httptrace` hook | Not tried: by the source, the header is still flushed, so the callee could act on it. |
+| **Close the connection from that hook** | Chosen. The hook runs before the header is complete. None of 80 such requests was delivered, over HTTP/1 and HTTP/2. |
+
+It costs other streams on that HTTP/2 connection, and it fails gateways that only read. We had taken the second for a reason against it, but a read moves the session too, so their callees could go back in time.
+
+Comparing the header with the session is not enough: a token that `Inject` wrote a moment ago is just as old, and harmless. So the handler's copy ends in `.new`. We expected the cancellation's cause to reach the proxy's error handler; HTTP/2 reports only "context canceled" or a closed connection, so the middleware writes the explanation itself.
+
+A request at an entry point now has the header too, in Go and Node.js. Without it, an upstream that was also an entry point began a session of its own.
+
+## What we could not fix
 
 With Express 5, `compression`, `express-session` and `http-proxy-middleware`, every answer came back but one: that proxy drops trailers, and with them a write made after a stream's first byte.

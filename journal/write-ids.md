@@ -20,9 +20,19 @@ The monotonic clock leaves out a suspension. One under a minute gets no `BADID`,
 
 ## A new ID
 
-An ID may be replaced once no copy of it can show a value: every copy was refused, or it was already too old when it was made, or its TTL has run out.
+An ID may be replaced if no copy of it can have shown a value: every copy was refused, or it was already too old when it was made.
 
-In the last case an earlier copy may have been seen while it lived, so the value can appear twice. We considered sending a delete under the same ID, which is exactly an expired write. But the caller would get success and then miss its own hold, and the client cannot always tell this case from a slow clock.
+At first a TTL that had run out was a third reason. But an earlier copy may have been seen while it lived, so the value could appear twice, over a later write.
+
+| for a write that may have landed and has expired | verdict |
+| --- | --- |
+| A new ID | Undoes a later write. |
+| An error | Aborts the booking. |
+| Success, sending nothing | If no copy landed, the value that it replaces stays. |
+| A delete under the same ID | Replicas could hold different records under one version. |
+| **A delete under the next ID** | Chosen. Random parts are even, and the delete adds one, so nothing can come between the two. |
+
+The caller then misses its own hold, as it would had the first copy been answered late. We had feared that the client could not tell this from a slow clock. It can, by its own two clocks: if less than the TTL has passed since the call began, and the ID was expired even then, the clock was slow. That is wrong only if neither clock shows a suspension that began after a copy had landed.
 
 A TTL of 1 ms, at 2 ms from the server, expired on every attempt. The replacement is therefore dated ahead by twice the last round trip, up to 100 ms.
 

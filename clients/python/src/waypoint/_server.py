@@ -14,7 +14,7 @@ import redis
 from ._io import IO, Connection, Word
 from .errors import WaypointError
 
-_QUIET = 0.01  # after this and two round trips a server gets a PING, and after as long again it counts as silent
+_QUIET = 0.01  # after this and three usual round trips a server gets a PING, and after as long again it is silent
 _SLOW_STEP = 0.25  # allowed for connecting, or for sending a command
 _MIN_REST, _MAX_REST = 1.0, 8.0
 _MAX_IDLE = 64
@@ -44,6 +44,7 @@ class Server:
         self._idle: deque[tuple[object, Connection]] = deque()
         self._closed = False
         self._heard = -math.inf
+        self._usual_trip = math.inf  # a running mean, so that a loaded server does not seem silent
         self._rest = 0.0  # zero while it is well
         self.rest_until = -math.inf
         self.round_trip = math.inf
@@ -120,7 +121,7 @@ class Server:
         try:
             sent = time.monotonic()
             await connection.send(words, within(_SLOW_STEP))
-            quiet = _QUIET + min(2 * self.round_trip, _SLOW_STEP)
+            quiet = _QUIET + min(3 * self._usual_trip, _SLOW_STEP)
             while not await connection.answered(within(quiet)):
                 if not probe or time.monotonic() >= deadline:
                     raise TimeoutError("it did not answer in time")
@@ -128,7 +129,7 @@ class Server:
                 if time.monotonic() - self._heard > quiet:
                     await self._exchange(["PING"], deadline, spent, probe=False)
             self._heard = time.monotonic()
-            self.round_trip = min(self.round_trip, self._heard - sent)
+            self._time_trip(self._heard - sent)
             reply = await connection.take()
             reusable = True
             return reply
@@ -140,6 +141,11 @@ class Server:
                 await self._keep(connection)
             else:
                 await connection.close()
+
+    def _time_trip(self, took: float) -> None:
+        self.round_trip = min(self.round_trip, took)
+        usual = took if self._usual_trip == math.inf else self._usual_trip
+        self._usual_trip = usual + (min(took, 2 * usual + 0.001) - usual) / 8  # clipped, so one wait counts for little
 
     async def _connect(self, patience: float) -> Connection:
         username, password = self._credentials.username, self._credentials.password

@@ -1,0 +1,37 @@
+# The Python client
+
+## The problem
+
+Python teams reached for django-redis. When `EVAL` is refused it falls back to `GET` and `SET`, and 800 concurrent decrements of 1,000 seats silently left 720. They needed a client with both blocking and asyncio forms, which does not differ from the other two in what it promises.
+
+## One core for two forms
+
+| option | verdict |
+| --- | --- |
+| Write it twice | The retry and ID rules had already needed the same fixes in two clients. |
+| Run the asyncio client on a thread | A hand-over for each call, and the thread does not survive gunicorn's or Celery's fork. |
+| Generators that yield I/O requests | One copy, but every reply is untyped. |
+| **Coroutines over an I/O interface** | Chosen. The blocking one never suspends, so one `send(None)` runs a whole call. |
+
+There is no background thread for the same reason. Calls read the time and the map when those are due.
+
+Each call in flight has its own connection, which is how redis-py works. Silence is a reply that is late and then a `PING` that is late on another. The limit was first 10 ms plus two of the quickest round trips. On a machine with twice as many runnable threads as cores, round trips took 4 ms at the median and 13 ms at p99, and the client left a healthy server. It now follows a clipped running mean.
+
+## The traps that the other clients fell into
+
+| trap | here |
+| --- | --- |
+| redirects | The hooks are a requests adapter and an httpx transport, which see each hop. |
+| retries beneath the hook | urllib3's retries by status are refused. |
+| a proxy forwards the old header | Django and Starlette copy the headers, so it cannot be kept current. The application sees a stand-in that every service refuses. |
+| a crash answered further out | The middleware sends the 500 itself if the session has moved, and raises again. |
+| trailers from Go and Node.js | Both libraries discard them. For requests we watch the lines that `http.client` reads. For httpx each connection keeps its last 16 KiB, since the parser is four private layers down. |
+| a write after the first chunk | WSGI has no trailers, and uvicorn sends none. Holding the body would break streams, so the write fails. |
+
+A Celery chord was a new one. Its callback is sent by whichever branch ends last, with only that branch's token. Celery's signals cannot raise, so the callback gets no session, and its first cache call fails.
+
+## Django sessions
+
+A browser has no token, so a new session could miss the login of a moment ago. A token in a cookie would cross regions, but a stolen cookie could then read from before its logout, and one `LOST` would lock a user out. The engine uses plain commands instead.
+
+Django's own cache engine checks that a session exists and then sets it, so a logout in between is undone. Without a conditional write, a delete first sets a mark, and a save looks for it after writing. One of the two always sees the other.
