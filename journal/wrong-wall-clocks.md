@@ -24,7 +24,7 @@ The boot clock counts sleep, so that a laptop's stopped cluster does not start a
 
 ## When the two meet
 
-One case is left: the machines of a region reboot, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. When it meets the others, they follow it, and their TTLs end early, which shows as misses. We found nothing better that keeps the other promises.
+One case is left: the machines of a region reboot or lose their disks, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. When it meets the others, they follow it, and their TTLs end early, which shows as misses. We found nothing better that keeps the other promises.
 
 | option | why not |
 | --- | --- |
@@ -33,9 +33,29 @@ One case is left: the machines of a region reboot, and it starts cut off with ev
 | Refuse its writes until the others' clocks get there | Replicas differ, and its sessions are refused, for 8 hours. |
 | Let it stamp from its journal's last time, and use its clocks only for IDs and TTLs | A version comes from an `ID`. Shifting it in one region makes a retry in another a later write, also with right clocks. |
 | After a reboot, trust no clock until another region is heard | No region could move another. But with right clocks, which is the usual case, it would show expired values and refuse right `ID`s for as long as it was cut off. |
-| Let stamps leap everywhere, and keep a second time for IDs and TTLs | It could work, but every deadline, sweep and `ID` needs converting by an offset that changes while retries are under way. The keys that the fast region has already swept would still be gone there. Not built. |
+| Let stamps leap everywhere, and keep a second time for IDs and TTLs | A late copy of a write undoes a later one; see below. |
 
 Journals may also be all that is right: a region rebuilt on slow clocks must follow one that restarts later. So "the older time wins" is no rule either.
+
+### A second time for IDs and TTLs
+
+We guessed that this was only laborious: stamps leap with the fast region, and the running ones add the leap to each `ID` and deadline. We tried the part for `ID`s in the simulator, and it breaks promise 2.
+
+Region A has met the fast region B, and C is cut off from both. A and C tell the same `TIME`, so both take the same `ID`. A session writes twice in C. A late copy of its first write reaches A, which adds 8 hours, and so it beats the second everywhere. That gave a stale read in 3 timings of 3 (`ALateCopyUndoesNothingWhileRegionsDisagreeOnTheTime`). Today A refuses the copy, because its `TIME` has moved. Two nodes of one region that leap a moment apart are in the same position.
+
+So every node that takes an `ID` must make the same version of it, and C cannot know of the leap. A has four choices.
+
+| A's choice | price |
+| --- | --- |
+| add the leap | the stale read above |
+| add nothing | A write with the token `new` loses, for 8 hours, to older writes from B or from any session that has read one. That includes a delete which invalidates a row. |
+| add it from an `ID` time that all regions have agreed on | This is an atomic commit. Until C is back, A pays the price above or keeps B cut off. A partition during the commit stops writes in a healthy region. |
+| move `TIME`, as now | TTLs end early, which shows as misses |
+
+The third is the only sound way that we know to keep `TIME` still. It is not built, and would need two more things.
+
+- B trusts its clocks, so within 2 s it had freed a value with an hour to live, which A still held. A tombstone beats a value of equal version, so the two would differ until the deadline. B would have to keep expired values while it is unsure, and a key that it had shown as expired would come back.
+- Deadlines that B set are 8 hours late in the others' time, and must be told from theirs. A version does not say which is which, since a fill's is old. Records would need to name their time base.
 
 ## Catching up
 
