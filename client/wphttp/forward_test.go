@@ -28,17 +28,20 @@ func TestOutdatedTokenIsNeverForwarded(t *testing.T) {
 				upstream.StartTLS()
 				target, err := url.Parse(upstream.URL)
 				must(t, err)
-				proxy := httputil.NewSingleHostReverseProxy(target)
-				proxy.Transport = upstream.Client().Transport
+				var proxy atomic.Pointer[httputil.ReverseProxy]
 				gateway := serve(t, wphttp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 					if r.URL.Path == "/write" {
 						sessiontest.Write(r.Context(), t, 1)
 					}
-					proxy.ServeHTTP(w, r)
+					proxy.Load().ServeHTTP(w, r)
 				}), "/"))
 				caller := map[bool]http.RoundTripper{false: wphttp.Transport{}, true: http.DefaultTransport}[entry]
 				const rounds = 20
 				for range rounds {
+					// A stopped request takes its connection with it, and HTTP/2 may offer that to the next.
+					fresh := httputil.NewSingleHostReverseProxy(target)
+					fresh.Transport = upstream.Client().Transport.(*http.Transport).Clone()
+					proxy.Store(fresh)
 					if got, body := post(sessiontest.Begin(t), t, caller, gateway.URL+"/pass"); got.StatusCode != http.StatusOK {
 						t.Errorf("a pure proxy got %s: %s", got.Status, body)
 					}

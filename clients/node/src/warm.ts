@@ -110,11 +110,11 @@ export class Warmer {
   async #generationOf(group: string): Promise<Buffer | null> {
     let generation = this.#generations.get(group);
     if (generation !== undefined) return generation;
-    const beforeMs = this.#readAtMs - CLOCK_DOUBT_MS;
-    const filled = await this.#fill(this.#fillArguments(groupKey(group), newGeneration(beforeMs)));
+    const own = newGeneration(this.#readAtMs - CLOCK_DOUBT_MS);
+    const filled = await this.#fill(this.#fillArguments(groupKey(group), own));
     const [token, found] = filled ? ((await this.target.region.run("WP.GET", [groupKey(group), filled])) as (Buffer | null)[]) : [];
     if (token) await this.target.merge(String(token));
-    generation = found && beganMs(found) <= beforeMs ? found : null;
+    generation = found && beganMs(found) <= beganMs(own) ? found : null;
     this.#generations.set(group, generation);
     return generation;
   }

@@ -89,9 +89,9 @@ class Warmer:
     async def _generation_of(self, group: str) -> bytes | None:
         """A group's generation, if that is older than the rows."""
         if group not in self._generations:
-            key, before, found = group_key(group), self._read_at - _CLOCK_DOUBT, None
-            if await self._send([self._fill(key, new_generation(before))]):
+            key, own, found = group_key(group), new_generation(self._read_at - _CLOCK_DOUBT), None
+            if await self._send([self._fill(key, own)]):
                 token, found = await self._backend.run(["WP.GET", key, self._end])
                 self._end = token.decode()
-            self._generations[group] = found if found and began(found) <= before else None
+            self._generations[group] = found if found and began(found) <= began(own) else None
         return self._generations[group]
