@@ -15,6 +15,7 @@ func FuzzParse(f *testing.F) {
 		raw, _ := encoding.DecodeString(text)
 		f.Add([]byte(text + "." + New))
 		f.Add(raw[:len(raw)-sumBytes])
+		sample.Cross(i * now / MaxRecent)
 		sample.Wrote(Write{Safe: now + i, Tag: uint16(i), Region: stamp.Region(i % 3)})
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {

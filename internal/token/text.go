@@ -18,13 +18,20 @@ import (
 //	visited (1), region mask (1), now-cut (varint) for each region in the mask,
 //	for each recent write: region, replica and tag (2), now-safe (varint),
 //	the low half of the XXH64 of all that (4).
+//
+// A token that has heard of a restart is of format 2, and has after now: restart (7),
+// region mask (1), before (7) for each region in the mask.
 const (
-	format      = 1
-	headerBytes = 12
-	sumBytes    = 4
-	timeBits    = 56
+	format        = 1
+	restartFormat = 2
+	headerBytes   = 12
+	sumBytes      = 4
+	timeBits      = 56
 	// maxBytes is the size with every region present and every varint full.
-	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes
+	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes + 1 + timeBytes*(1+stamp.MaxRegions)
+	// promisedBytes is the most that a token of six regions takes. One of format 2
+	// lists only as many recent writes as fit.
+	promisedBytes = 128
 )
 
 // New is the text of a session that has done nothing yet.
@@ -85,12 +92,16 @@ func (t *Token) parseOne(text []byte) error {
 	if checksum(body) != binary.LittleEndian.Uint32(buf[len(body):]) {
 		return ErrDamaged
 	}
-	if body[0] != format {
+	if body[0] != format && body[0] != restartFormat {
 		return ErrFormat
 	}
 	t.Cluster = binary.LittleEndian.Uint32(body[1:])
 	t.Now = stamp.Time(binary.LittleEndian.Uint64(body[4:]) >> 8)
-	if t.Cluster == 0 || !t.parseTimes(body[headerBytes:]) {
+	rest, ok := body[headerBytes:], true
+	if body[0] == restartFormat {
+		rest, ok = t.parseRestart(rest)
+	}
+	if !ok || t.Cluster == 0 || !t.parseTimes(rest) || t.overflows(n) {
 		return ErrDamaged
 	}
 	return nil
@@ -145,7 +156,11 @@ func (t *Token) Append(dst []byte) []byte {
 	binary.LittleEndian.PutUint64(buf[4:], uint64(now)<<8)
 	binary.LittleEndian.PutUint32(buf[1:], t.Cluster)
 	buf[0] = format
-	b := binary.AppendUvarint(buf[:headerBytes], uint64(t.Era))
+	b := buf[:headerBytes]
+	if t.Restart != 0 {
+		buf[0], b = restartFormat, t.appendRestart(b)
+	}
+	b = binary.AppendUvarint(b, uint64(t.Era))
 	b = append(b, t.Visited)
 	mask := len(b)
 	b = append(b, 0)
@@ -159,7 +174,17 @@ func (t *Token) Append(dst []byte) []byte {
 		b = binary.LittleEndian.AppendUint16(b, w.Tag|uint16(w.Replica)<<tagBits|uint16(w.Region)<<(tagBits+2))
 		b = binary.AppendUvarint(b, uint64(now-w.Safe))
 	}
+	if t.overflows(len(b) + sumBytes) {
+		shorter := *t
+		shorter.fold(1)
+		return shorter.Append(dst)
+	}
 	return encoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, checksum(b)))
+}
+
+// overflows reports whether a token of this size must list fewer recent writes.
+func (t *Token) overflows(size int) bool {
+	return t.Restart != 0 && t.nRecent > 0 && size > promisedBytes
 }
 
 // String returns the token's text.

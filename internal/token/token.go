@@ -31,6 +31,10 @@ type Token struct {
 	Cut stamp.Vector
 	// Visited has a bit for each region that the session has used.
 	Visited uint8
+	// Restart is the latest time, that the token has heard of, at which a group started
+	// from its disks alone. Before has the times that it had by then; see Cross.
+	Restart stamp.Time
+	Before  stamp.Vector
 
 	// recent lists the session's latest writes that Cut does not cover yet,
 	// oldest first. It lets a session read other keys right after a write
@@ -77,6 +81,7 @@ func (t *Token) Merge(o *Token) {
 		t.Era = MixedEras
 	}
 	t.Visited |= o.Visited
+	t.mergeBefore(o)
 	t.Saw(&o.Cut, o.Now)
 	if o.nRecent > 0 {
 		t.adopt(o.Recent())

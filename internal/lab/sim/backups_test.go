@@ -107,9 +107,7 @@ func restoreRegion(w *world, kind backupKind, cutOff bool) {
 	}
 	startAll(east)
 	after := w.setSoon(east[0], hold)
-	if cutOff && kind == tornSnapshot {
-		w.expect(node.ErrLost, w.get(east[0], fare, before.session))
-	} else if cutOff {
+	if cutOff {
 		w.expectRefusals(east, before)
 	}
 	mend()
@@ -197,6 +195,9 @@ func TestATokenOfAHistoryThatNobodyKnowsIsRefused(t *testing.T) {
 					startAll(w.machines)
 					w.awaitReady()
 					w.expectRefusals(w.machines, before)
+					merged := call{keys: before.keys, session: w.setSoon(w.machines[0], cancelled).session}
+					merged.session.merge(&before.session)
+					w.expectRefusals(w.machines, &merged)
 					w.expect(nil, w.get(w.machines[1], hold, older.session))
 					w.runFor(second)
 					stopAll(w.machines)
@@ -270,5 +271,27 @@ func TestSnapshotsGoOnAfterARestartWhileCutOff(t *testing.T) {
 			w.expect(nil, w.ask(&call{m: m, keys: keys, session: newSession()}))
 		}
 		mend()
+	})
+}
+
+func TestAShardThatWasNotRestoredDoesNotHideATokensHistory(t *testing.T) {
+	direct(t, Disaster, []int{6, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		restored := w.machines[:3]
+		w.setSoon(restored[0], fare)
+		w.runFor(second)
+		w.takeBackup(restored)
+		before := w.setSoon(restored[0], fare)
+		w.runFor(second)
+		mend := w.isolateRegion(0)
+		w.restoreWhole(restored)
+		startAll(restored)
+		w.setSoon(restored[0], cancelled)
+		w.runFor(second)
+		lifted := w.get(w.machines[3], hold, before.session)
+		w.expect(nil, lifted)
+		w.expectRefusals(w.regions[0], &call{keys: before.keys, session: lifted.session})
+		mend()
+		w.expectEverywhere(before)
+		w.expect(nil, w.get(restored[0], fare, lifted.session))
 	})
 }

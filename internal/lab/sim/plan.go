@@ -128,9 +128,7 @@ func newPlan(d dice) plan {
 		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
 	}
 	if p.rollsBack {
-		// A token's times are all that gives its history away. A merge can hide
-		// them, and wrong clocks can go over them again.
-		p.merges, p.skew = 0, 0
+		p.skew = 0 // wrong clocks can go over the times that give a token's history away
 		p.length = d.between(2*second, 5*second)
 		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
 	}

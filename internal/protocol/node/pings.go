@@ -15,9 +15,9 @@ import (
 type pings struct {
 	// servingAt is when a node of this region last said that it serves by this clock.
 	servingAt stamp.Time
-	// toldEra and toldSealed are what other nodes were last told of.
-	toldEra    stamp.Time
-	toldSealed uint8
+	// toldEra, toldRestart and toldSealed are what other nodes were last told of.
+	toldEra, toldRestart stamp.Time
+	toldSealed           uint8
 	// offsets are as last journalled, or nil if this run has not.
 	offsets *wire.ClockOffsets
 	quorumCheck
@@ -76,6 +76,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		return
 	}
 	n.hearEra(m)
+	n.env.Restart = max(n.env.Restart, m.Restart)
 	n.env.Seal(&m.Seals)
 	if from.Region() == n.home {
 		n.hearMap(from, m.MapVersion)
@@ -96,7 +97,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 func (n *Node) pong(sent uint64) *wire.Ping {
 	return &wire.Ping{
 		Sent: sent, Report: n.clock.Report(),
-		Era: n.env.Era, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(), Uptime: n.env.Uptime,
+		Era: n.env.Era, Restart: n.env.Restart, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(), Uptime: n.env.Uptime,
 	}
 }
 

@@ -88,6 +88,10 @@ func (s *Replica) inheritDoubts() {
 // tickDoubts works out which times to refuse, now that more may be known.
 func (s *Replica) tickDoubts() {
 	d := &s.doubts
+	s.env.Restart = max(s.env.Restart, s.local().loss.Until)
+	for _, outage := range d.Unwitnessed {
+		s.env.Restart = max(s.env.Restart, outage.To)
+	}
 	if len(d.Unwitnessed) == 0 && !d.Outages.Meets(s.env.Uptime) && slices.Equal(d.Outages, s.refused[s.home]) {
 		return
 	}
@@ -114,9 +118,12 @@ func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
 // doubted reports whether the token may be of a history that the replica lacks.
 func (s *Replica) doubted(req *wire.Request) bool {
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
-		if s.refused[r].Has(tokenTime(req, r)) {
+		if s.refused[r].Has(tokenTime(req, r)) || s.refused[r].Has(req.Before[r]) {
 			return true
 		}
+	}
+	if s.doubts.Provisional && s.inLoss(req, s.home) {
+		return true
 	}
 	return req.Verb == wire.Write && s.doubts.auditing() && s.namesUnheardTime(&req.Cut)
 }

@@ -20,17 +20,26 @@ import (
 // lost reports whether the token may have seen a write that no longer exists.
 func (s *Replica) lost(req *wire.Request) bool {
 	for r := range regionsIn(s.lossy) {
-		loss := &s.origins[r].loss
-		past := req.Cut[r] > loss.Recovered
-		if loss.Until != 0 {
-			t := tokenTime(req, r)
-			past = t > loss.Recovered && t <= loss.Until
-		}
-		if past && req.Era < loss.At {
+		// LOST ends a session, so it is not given for a loss that may yet be withdrawn.
+		settled := r != s.home || !s.doubts.Provisional
+		if settled && s.inLoss(req, r) {
 			return true
 		}
 	}
 	return s.env.Exceeded(&req.Cut)
+}
+
+// inLoss reports whether the token may have seen a write that region r's group lost.
+func (s *Replica) inLoss(req *wire.Request, r stamp.Region) bool {
+	loss := &s.origins[r].loss
+	if req.Era >= loss.At {
+		return false
+	}
+	if loss.Until == 0 {
+		return req.Cut[r] > loss.Recovered
+	}
+	window := stamp.Intervals{{From: loss.Recovered, To: loss.Until}}
+	return window.Has(tokenTime(req, r)) || window.Has(req.Before[r])
 }
 
 // lastLoss returns the time of the shard's latest loss that hides values, or zero. Lost

@@ -17,6 +17,8 @@ type Ping struct {
 	clock.Report
 	// Era is the latest loss of data that the sender has heard of.
 	Era stamp.Time
+	// Restart is the latest start of a group from its disks alone that it has heard of.
+	Restart stamp.Time
 	// Seals are all that it knows of.
 	Seals Seals
 	// Serving says that one of its groups is at work by this clock.
@@ -36,6 +38,7 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Wall)
 	c.time(&m.RegionWall)
 	c.time(&m.Era)
+	c.time(&m.Restart)
 	m.Seals.walk(c)
 	c.uint(&m.MapVersion)
 	c.intervals(&m.Uptime)

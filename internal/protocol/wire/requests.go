@@ -57,6 +57,8 @@ type Request struct {
 	Homebound bool
 	// TokenCut, for a Snapshot, is Cut before the floor raised it.
 	TokenCut stamp.Vector
+	// Before has the token's times from before the last restart that it had heard of.
+	Before stamp.Vector
 }
 
 // Own names a session's latest write by the log that has it. Without that write,
@@ -73,6 +75,7 @@ func (m *Request) walk(c *codec) {
 	c.time(&m.Now)
 	c.time(&m.Era)
 	c.vector(&m.Cut)
+	c.vector(&m.Before)
 	sized(c, &m.Keys)
 	switch m.Verb {
 	case Write:
