@@ -33,14 +33,43 @@ A token has times and no history. What gives it away is a time at which, by the 
 
 Wrong guesses, all but the first found by the simulator:
 
-- That the ceiling marks the end of a disk's history. It leads by 400 ms, and a script that wrote just after a snapshot still read 399. A node now journals one watermark every 24 ms, which is less than horizons trail by.
+- That the ceiling marks the end of a disk's history. It leads by 400 ms, and a script that wrote just after a snapshot still read 399. A node now journals one watermark every 24 ms, in a frame of its own, which is less than horizons trail by.
 - That a witness's watermark inside the outage always shortens it. One of the new history wiped the outage out: 138 of 1,985 schedules failed, most of them restores, and 8 of 1,212 after the fix.
 - That a paused partner is a witness. It is running, and knows nothing.
 - That nothing is stamped in an outage. An entry that is acknowledged again after a restart got the first stamp above the old ceiling, and its session was refused for good. A replica now closes the present before it resumes.
 
-## What cannot be told
+## Keeping the time that gives a token away
 
-- A token that was merged with a later one, or lifted by a shard that was not restored, no longer has the time.
+A merge, or a read at a shard that was not restored, replaced that time with a later one. With merges in the simulator's restores, 11 of 300 schedules failed.
+
+| option | verdict |
+| --- | --- |
+| Keep the range of all times that were merged | A parent's token from before a plain restart, merged with a reply from after it, spans the outage. A sound booking would be refused for good. |
+| Name the history, and compare names | Groups restart at different moments, and would have to agree on a name. |
+| A new era at each restart | Eras decide `LOST`, so sessions that began after an old loss would get it. |
+| **Split the token's times at the latest restart** | Chosen. Each saved time is one that the session really had, so no sound token is refused for a time that it never met. Nothing need be agreed or cleared. |
+
+Only the last was built, and 0 of the first 500 schedules failed. It takes 8 bytes, and 7 more for each region in a session from before the restart. Recent writes are folded to stay within 128.
+
+We first spread the restart by pings alone. A node with no replica then acknowledged a write before it had heard, and that token hid another in a merge. Replies now carry the restart too.
+
+## Snapshots after a restart
+
+`WP.MGET` was refused for as long as a restarted region was cut off. Each replica journalled its horizon and watermark when its own ceiling was due, up to 400 ms apart, so one shard came back with a horizon past another's watermark. Tokens had those times too, so lowering horizons would not have been enough. A node now journals its watermarks before it reports them. Shards with the same watermark share a frame.
+
+An idle node with 256 shards, on a saturated machine over 10 s, used 12% of a core and wrote 87 KB/s in one region, and 18% and 91 KB/s with two. Before these frames it was 12% and 86 KB/s, and 17% and 89 KB/s. So neither they nor the Meta every 24 ms matter. By arithmetic, the bytes are the Meta that each replica writes for its ceiling.
+
+## What is not told
+
+Two of these cannot be:
+
+- A merge after a further restart. With n restarts a session can have a time in any subset of the n outages, and any one of those may turn out to be a restore. Telling the subsets apart takes n bits, and a token is bounded. It must either pass some bad tokens or refuse sound ones, such as tokens that were stored across two upgrades. It passes them; with two outages in one merge it keeps the later time.
+- A write that depends on one that only replaced disks held, while no witness knows. Every disk in reach is then what it would be had the destroyed write never been made.
+
+The rest could be, and are not:
+
+- Once a restore is found out, such a write is still shown. Hiding the shard's older values would hide both histories. It would take a poll of every shard for a surviving write whose dependencies lie in the lost window.
+- A session that uses another shard between the restart and that shard's hearing of it crosses too late. Tokens would have to carry the time at which they began.
 - Beside a partner that kept running, a time at which other groups served is accepted. Refusing it would refuse sound sessions whenever one of two dead nodes is started.
-- Clocks that start behind the lost history go over its times again.
-- With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots.
+- Clocks that start behind the lost history go over its times again: 2 of 300 restores fail with skewed clocks. Only names tell those apart, and every node would have to keep the names of all restarts.
+- With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots. Closing it takes a sync before any watermark is used.

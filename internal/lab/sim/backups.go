@@ -10,7 +10,7 @@ import (
 // restoreWhole kills machines, and gives them backups that look like whole journals.
 func (w *world) restoreWhole(machines []*machine) {
 	w.strike("backup restored", machines)
-	w.rebuiltFrom, w.rebuiltBy = w.now+1, stamp.Never
+	w.rebuiltFrom, w.rebuiltBy, w.restoredBoots = w.now+1, stamp.Never, w.boots()+len(machines)
 	for _, m := range machines {
 		m.stop(ms)
 		m.disk.batches, m.disk.whole, m.damaged = m.disk.backup, true, true
@@ -20,6 +20,19 @@ func (w *world) restoreWhole(machines []*machine) {
 			}
 		}
 	}
+}
+
+func (w *world) boots() (n int) {
+	for _, m := range w.machines {
+		n += m.boots
+	}
+	return n
+}
+
+// restartedSinceRestore reports whether a merge could now hide a token's history. A
+// token keeps its times apart across one restart, and has no room for more.
+func (w *world) restartedSinceRestore() bool {
+	return w.restoredBoots != 0 && w.boots() > w.restoredBoots
 }
 
 // How long nodes are stopped for a backup, and for putting it back.

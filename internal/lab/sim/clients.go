@@ -60,7 +60,7 @@ func (c *client) travel() {
 	case w.percent(6):
 		c.session = newSession()
 	case !w.percent(w.merges) || w.hops == 0 && other.at.region != c.at.region:
-	case w.percent(50) || strings.Count(c.token+other.token, ".") > 8:
+	case w.percent(50) || strings.Count(c.token+other.token, ".") > 8 || w.restartedSinceRestore():
 		c.session, c.lastKey, from = other.session, other.lastKey, append(from, other.at.region)
 	default:
 		c.merge(&other.session)

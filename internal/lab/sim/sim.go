@@ -74,6 +74,9 @@ type world struct {
 	undo         []func()
 	// healed is set once faults and clients have stopped.
 	healed bool
+
+	// restoredBoots is how many starts there will have been once restored machines are up.
+	restoredBoots int
 }
 
 // violation is the panic that ends a run at its first broken promise.

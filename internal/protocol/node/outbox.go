@@ -210,6 +210,7 @@ func (o *replicaOutbox) Send(to topology.NodeID, shard keyspace.Shard, m wire.Me
 
 func (o *replicaOutbox) Reply(to topology.NodeID, m *wire.Reply) {
 	n := (*Node)(o)
+	m.Restart = n.env.Restart
 	if to == n.env.Self {
 		n.onReply(n.self, m)
 		return

@@ -149,6 +149,9 @@ type Reply struct {
 	// Past and Now are what the token must be raised to.
 	Past stamp.Vector
 	Now  stamp.Time
+	// Restart is the latest that the replica's node has heard of. A token must cross
+	// it before it is raised.
+	Restart stamp.Time
 	// Safe is the stamp of a write, or zero for a fill that had already lost.
 	Safe stamp.Time
 	// Replica is the one that logged the write.
@@ -165,6 +168,7 @@ func (m *Reply) walk(c *codec) {
 	c.fixed(&m.ID)
 	small(c, &m.Outcome, int(outcomes))
 	c.time(&m.Now)
+	c.time(&m.Restart)
 	c.time(&m.Safe)
 	small(c, &m.Replica, topology.Replicas)
 	c.vector(&m.Past)
