@@ -1,0 +1,44 @@
+# Groups and bulk fills
+
+Both are fills that must lose to something which no miss of their own key saw.
+
+## Groups
+
+Purging an airline by `SCAN` and `DEL` passes over a key whose fill is in flight, and that fill then stays. The options were weighed by reasoning.
+
+| option | verdict |
+| --- | --- |
+| A range tombstone on every shard | Every read would have to look for one. |
+| The generation in the row's key | A delete must first read the generation. If another region has just begun a new one, the delete misses the row that it fills. |
+| The generation in the value, and set by `WP.SET` | Last writer wins, so an invalidation with a lower version is lost. An evicted generation needs a rule too. |
+| The generation in the value, made by a fill, and ended by a delete | Chosen. A fill survives only if its miss saw every delete, which is the very property wanted. Eviction is just an invalidation. |
+
+A row under an old generation is a hit to the server, and a hit gives no ticket. Deleting it first would have each of a crowd kill the others' fills. So `WP.LOAD` takes a `PREFIX`, and a value without it is a miss. That is all that the server knows of groups.
+
+A group has no revision to compare with its rows'. So a generation holds its time, and for a minute its rows come from the primary.
+
+## Bulk fills
+
+Our first plan was a `WP.LOAD` and a `WP.FILL` for each row. That is wrong: the query's snapshot is older than the ticket, so a miss can see the very delete that the row predates.
+
+| option | verdict |
+| --- | --- |
+| Take a batch of tickets, then query those keys | Exact, but it cannot read from a pipe. |
+| Fill only keys that have no record at all | It would skip every key that was purged or expired in the last minute, which is when people warm. |
+| Say when the rows were read, and refuse a key that was written since | Chosen. The entry server probes the key, and the probe is the fill's miss if all that it saw is older. |
+
+This is the one rule here that rests on clocks: it allows 250 ms between nodes. It also ends after a minute, when tombstones may be gone. `Warm` waits 300 ms before it pulls a row, or a purge just before it would count against it. With the check removed, the simulator fails at seed 419.
+
+## Speed
+
+A million rows of 100 bytes went to three nodes on one machine of 32 cores, whose load average was 58 to 105 from other work. So these are floors, and noisy.
+
+| step | rows a second | CPU for each row |
+| --- | --- | --- |
+| all through the client's nearest replica | 65,000 | 13 µs at that node, 6 to 7 at the others |
+| batches take the replicas in turn | 112,000 | 7.4 µs at each node, 9.8 in the command |
+| one JSON decoder for all lines | 76,000 to 88,000 | 10 to 12 µs at each node, 7.1 in the command |
+| 6 or 48 batches in flight, in place of 16 | 96,000 and 104,000 | 12 µs at each node |
+| for comparison, the benchmark's preload by `WP.SET` | 59,000 | 9.5 µs at the mean node |
+
+The probe and the fill's record were about an eighth of a node's profile. The rest is what any write costs.

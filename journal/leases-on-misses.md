@@ -1,0 +1,18 @@
+# One load for a crowd of misses
+
+500 callers that missed one key together made 500 database loads. They now make one in each region: 2 for two regions, over six servers, in `TestLoadsOnRealServers`. The options were weighed by reasoning.
+
+| option | verdict |
+| --- | --- |
+| Share a call within each process | It leaves one load for each process. And the loader's row may be older than a waiter's token. |
+| A lock key, made by a fill | Three replicas each grant it, and it travels to every region. |
+| A lease in one replica's memory | Chosen. No promise rests on it, so it needs no replication. |
+
+- **Which replica.** Each node prefers its own, so a lease request is routed by rendezvous hashing instead. It is hedged only after 40 ms, since each replica that is asked may grant one. Hits never take that route.
+- **Waiters ask again**, each with its own token, after 2 to 32 ms. Nothing is handed from one caller to another, so no waiter can get a value that its token forbids.
+- **The caller names itself.** Clients resend by themselves, and the second copy of a request would otherwise be told to wait for the first.
+- **A lease belongs to the version that its miss saw.** After a delete the holder's fill is doomed, so the next miss takes over at once.
+- **No renewal.** A lease lasts 500 ms, so a load of 2 s is made about four times. Renewal would let a hung loader keep it, and would need a timer in each client.
+- **Failure.** A row that does not exist would make a crowd load one after another. After two failed loads nobody waits.
+
+A caller that cannot reach the cache for 300 ms reads the primary. That moves the cache's load to the database in an outage, which we prefer to aborting the booking.
