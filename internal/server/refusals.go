@@ -16,7 +16,7 @@ const (
 	notAtomic       = "writes to several keys cannot be made atomic; pipeline them, and they become visible in order"
 	noScripts       = "nothing here runs atomically across replicas"
 	noMessages      = "this is a cache of strings, and carries no messages"
-	noFlush         = "no instant divides earlier writes from later ones in every region; SCAN and DEL the keys"
+	noFlush         = "no instant divides earlier writes from later ones in every region; put the keys in a group and invalidate that, as in docs/database.md"
 	noWait          = "every write is already on 2 of 3 replicas when it is acknowledged"
 	noTracking      = "no invalidations are sent, so a client-side cache would go stale; turn it off (in rueidis, set DisableCache)"
 )
