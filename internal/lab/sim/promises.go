@@ -57,10 +57,9 @@ type promises struct {
 	// squeezed says that some node has been short of memory.
 	squeezed bool
 	// lostRegion has a bit for the region, if any, that died with its last writes.
-	// Retired says that a region has left the map, and forgetful that the others
-	// may by then have forgotten how far they had its writes.
-	lostRegion         uint8
-	retired, forgetful bool
+	// Retired says that a region has left the map.
+	lostRegion uint8
+	retired    bool
 }
 
 func newPromises() promises {
@@ -133,9 +132,6 @@ func (w *world) owed(c *call) (owed oracle.Set) {
 
 // excused returns the writes of a session's past that it may fail to see.
 func (w *world) excused(s *session) oracle.Set {
-	if w.forgetful && w.lostRegion != 0 {
-		return w.atRisk
-	}
 	if s.began < w.rebuiltFrom || w.lostRegion != 0 {
 		return oracle.Set{}
 	}

@@ -44,7 +44,7 @@ func (w *world) retire() {
 	w.strike("region retired")
 	w.stopLastRegion()
 	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired = true })
-	w.retired, w.forgetful = true, w.mayFallShort()
+	w.retired = true
 }
 
 // retireCleanly is the operator's command for a region that runs. Its clients read
@@ -73,7 +73,6 @@ func (w *world) awaitSeal() bool {
 		return false
 	}
 	last := len(w.regions) - 1
-	w.forgetful = w.mayFallShort()
 	survivors := w.machines[:w.regions[last][0].index]
 	if !w.runUntil(w.now+sealWithin, func() bool { return !slices.ContainsFunc(survivors, (*machine).awaitsSeal) }) {
 		w.failf("not sealed: some node has no final time, or keeps writes unsettled, after %v", sealWithin.Duration())
@@ -102,30 +101,5 @@ func (m *machine) awaitsSeal() bool {
 }
 
 // mayBeCutShort reports whether a session that has used these regions may be past a
-// lost region's final time. One that never went there is only if some shard
-// falls short.
-func (w *world) mayBeCutShort(visited uint8) bool {
-	unsealed := w.lostRegion>>(len(w.regions)-1) == 1
-	return visited&w.lostRegion != 0 || w.lostRegion != 0 && w.forgetful || unsealed && w.mayFallShort()
-}
-
-// mayFallShort reports whether a shard may lack some of a lost region's history that
-// another has shown, or has taken in compacted form.
-func (w *world) mayFallShort() bool {
-	usual := node.DefaultTuning()
-	return w.twoRestarted() || w.tuning.LogBytes < usual.LogBytes || w.tuning.CompactAfter < usual.CompactAfter
-}
-
-// twoRestarted reports whether a surviving region has restarted two nodes, which may
-// be the two replicas that its cut went by.
-func (w *world) twoRestarted() bool {
-	return slices.ContainsFunc(w.regions[:len(w.regions)-1], func(machines []*machine) bool {
-		restarted := 0
-		for _, m := range machines {
-			if m.boots > 1 || m.node == nil {
-				restarted++
-			}
-		}
-		return restarted >= 2
-	})
-}
+// lost region's final time. One that never went there never is.
+func (w *world) mayBeCutShort(visited uint8) bool { return visited&w.lostRegion != 0 }

@@ -22,6 +22,8 @@ type copying struct {
 	copied topology.NodeID
 	// keepsHome says that the replica lacks nothing of its own region's logs.
 	keepsHome bool
+	// fillsGap says that the source has all that is left of a sealed region's writes.
+	fillsGap bool
 	// copiers are the replicas that this one has lately given a step.
 	copiers []copier
 }
@@ -74,6 +76,7 @@ func (s *Replica) beginCopySince(source topology.NodeID, scope int, since stamp.
 	if s.source == 0 {
 		s.env.Counters.Copies++
 		s.source, s.scope, s.request, s.askedAt, s.keepsHome = source, scope, wire.Copy{Origins: allOrigins, Since: since}, 0, false
+		s.fillsGap = false
 		if scope != wholeCopy {
 			s.request.Origins = 1 << scope
 		}
@@ -241,6 +244,9 @@ func (s *Replica) adopt(m *wire.State) {
 			high := m.Horizon
 			high.Merge(&m.Gap.High)
 			s.openGap(region, &high)
+			if s.fillsGap {
+				s.endGap(region)
+			}
 		} else if low := m.Gap.Low[r]; low != 0 {
 			gap := wire.Gap{High: m.Gap.High}
 			gap.Low[r] = low

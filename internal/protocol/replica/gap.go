@@ -13,6 +13,11 @@ func (s *Replica) leavesToPeer(cut *stamp.Vector) bool {
 	if !s.gap.Entered(cut) {
 		return false
 	}
+	for r := range regionsIn(s.env.Sealed) {
+		if s.endsInGap(r) {
+			return true
+		}
+	}
 	remote, high := *cut, s.gap.High
 	remote[s.home], high[s.home] = 0, 0
 	if floor := s.floor(); floor.Covers(&high) || remote.Covers(&high) {

@@ -15,9 +15,11 @@ import (
 //  2. Each replica polls all others of its shard, in every surviving region, and
 //     fetches from any that has more. When all have the same, the shard is drained.
 //  3. An aggregator that has heard this of every shard seals the region. Its final
-//     time is the lowest of their watermarks, or the highest cut. Pings spread that.
+//     time is the lowest of their watermarks, or the start of a gap that this is in,
+//     but at least the highest cut. Pings spread that.
 //  4. A write that is stamped later in that region, or depends on a later time
 //     there, is dropped. A token that is past it gets LOST.
+//  5. A replica whose own gap spans the final time copies from one whose gap does not.
 //
 // Every aggregator finds the same time, since a drained shard no longer changes. No
 // regional cut has passed it, so no new session was shown what is dropped. A
@@ -46,8 +48,8 @@ type poll struct {
 	mine wire.Holding
 	// awaited are those that have yet to answer that they hold the same.
 	awaited []topology.NodeID
-	// shown is the highest Shown of the answers.
-	shown stamp.Time
+	// shard is the extent of this replica and those that have answered, together.
+	shard wire.Extent
 	// fetching says that one of them has been asked for more, and drained that
 	// all have answered, which the node has yet to report.
 	fetching, drained bool
@@ -60,26 +62,48 @@ func (s *Replica) holding(r stamp.Region) wire.Holding {
 	}
 	s.env.Promised = true
 	o := &s.origins[r]
-	// History cannot end inside a gap, where replaced versions are missing.
-	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r], s.gap.High[r])}
-	return wire.Holding{Origin: r, Epoch: o.epoch, Held: o.held(), Extent: extent}
+	return wire.Holding{Origin: r, Epoch: o.epoch, Held: o.held(), Extent: s.extent(r)}
 }
 
-// ended reports whether the replica holds all that is left of region r's history.
+func (s *Replica) extent(r stamp.Region) wire.Extent {
+	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
+	if low := s.gap.Low[r]; low != 0 {
+		extent.Gap = stamp.Interval{From: low, To: s.gap.High[r]}
+	} else {
+		// The gap is in another region's writes, and their replacements depend on this.
+		extent.Shown = max(extent.Shown, s.gap.High[r])
+	}
+	return extent
+}
+
+// endsInGap reports whether region r is sealed at a time at which the replica lacks
+// writes, since they were left out for replacements that are now dropped.
+func (s *Replica) endsInGap(r stamp.Region) bool {
+	extent := s.extent(r)
+	return s.env.Sealed&(1<<r) != 0 && extent.InGap(s.env.Final[r])
+}
+
+// endGap ends the gap at sealed region r's final time.
+func (s *Replica) endGap(r stamp.Region) { s.gap.High[r] = min(s.gap.High[r], s.env.Final[r]) }
+
+// ended reports whether a watermark has reached the end of region r's history.
 func (s *Replica) ended(r stamp.Region, watermark stamp.Time) bool {
 	return s.env.Sealed&(1<<r) != 0 && watermark >= s.env.Final[r]
 }
+
+// holdsAll reports whether the replica has all that is left of region r's history.
+func (s *Replica) holdsAll(r stamp.Region) bool { return s.ended(r, s.watermark[r]) && !s.endsInGap(r) }
 
 // pollRetired begins a round for each retired region that has not ended here.
 func (s *Replica) pollRetired() {
 	for r := range regionsIn(s.env.Retired) {
 		p := &s.origins[r].poll
-		if s.ended(r, s.watermark[r]) || s.env.Mono-p.at < pollEvery {
+		if s.holdsAll(r) || s.env.Mono-p.at < pollEvery {
 			continue
 		}
 		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: slices.Collect(s.witnesses)}
 		p.mine.Ask, p.mine.Round = true, s.env.Rand.Uint64()
-		p.shown = p.mine.Shown
+		p.shard = p.mine.Extent
 		for _, node := range p.awaited {
 			s.send(node, &p.mine)
 		}
@@ -102,7 +126,10 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 	if i < 0 || m.Round != p.mine.Round {
 		return
 	}
+	final := s.env.Final[r]
 	switch {
+	case s.endsInGap(r) && m.Epoch == p.mine.Epoch && m.Watermark >= final && !m.InGap(final):
+		s.fillGap(from, r)
 	case holdsMore(m, &p.mine):
 		// The nearest answers first, and one source is enough.
 		if !p.fetching {
@@ -110,21 +137,34 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 			s.want(from, r)
 		}
 	case s.env.Sealed&(1<<r) != 0 || !holdsMore(&p.mine, m):
-		p.awaited, p.shown = slices.Delete(p.awaited, i, i+1), max(p.shown, m.Shown)
+		p.awaited = slices.Delete(p.awaited, i, i+1)
+		p.shard.Add(&m.Extent)
 		p.drained = len(p.awaited) == 0
 	}
-	if p.drained && s.env.Sealed&(1<<r) != 0 && !s.ended(r, s.watermark[r]) {
+	if p.drained && s.env.Sealed&(1<<r) != 0 && !s.holdsAll(r) {
 		s.giveUpRest(r)
 	}
 }
 
+// fillGap copies region r's writes from a replica that has all up to the final time.
+func (s *Replica) fillGap(source topology.NodeID, r stamp.Region) {
+	if s.source == 0 {
+		s.beginCopy(source, int(r))
+		s.fillsGap = true
+	}
+}
+
 // giveUpRest records as lost what no replica of the shard has of region r, though
-// other shards have shown what came later. The cut passes a group that is out, and
-// a restart forgets the last watermarks. Replicas that do this at once do the same.
+// other shards have shown what came later. The cut passes a group that is out.
+// Replicas that do this at once do the same.
 func (s *Replica) giveUpRest(r stamp.Region) {
 	o, final := &s.origins[r], s.env.Final[r]
 	loss := wire.Loss{At: max(final+MaxLead, o.loss.At+1), Recovered: s.watermark[r], Epoch: o.epoch, Held: o.held()}
 	loss.Hides = loss.At
+	if s.endsInGap(r) {
+		loss.Recovered = min(loss.Recovered, o.poll.shard.Gap.From)
+	}
+	s.endGap(r)
 	if o.loss.At != 0 {
 		loss.Recovered = min(loss.Recovered, o.loss.Recovered)
 	}
@@ -146,7 +186,7 @@ func (s *Replica) TakeDrained() (drained []wire.Drained) {
 	for r := range regionsIn(s.env.Retired &^ s.env.Sealed) {
 		if p := &s.origins[r].poll; p.drained {
 			p.drained = false
-			drained = append(drained, wire.Drained{Origin: r, Extent: wire.Extent{Watermark: p.mine.Watermark, Shown: p.shown}})
+			drained = append(drained, wire.Drained{Origin: r, Extent: p.shard})
 		}
 	}
 	return drained
@@ -156,7 +196,7 @@ func (s *Replica) TakeDrained() (drained []wire.Drained) {
 // commit again. Until then the replica's stable time does not pass that region's.
 func (s *Replica) doneWith(r stamp.Region) bool {
 	final := s.env.Final[r]
-	return s.ended(r, s.watermark[r]) && (s.stable > final || s.store.Horizon[r] >= final && !s.store.WaitsFor(r))
+	return s.holdsAll(r) && (s.stable > final || s.store.Horizon[r] >= final && !s.store.WaitsFor(r))
 }
 
 // dropBeyondSeals frees the writes that no view will ever show.
@@ -165,7 +205,11 @@ func (s *Replica) dropBeyondSeals() {
 		return
 	}
 	s.env.Clamp(&s.store.Horizon)
-	s.env.Clamp(&s.gap.High)
+	for r := range regionsIn(s.env.Sealed) {
+		if !s.endsInGap(r) {
+			s.endGap(r)
+		}
+	}
 	if s.phase != wire.Active {
 		return
 	}

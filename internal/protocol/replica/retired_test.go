@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -30,9 +31,11 @@ func TestABrokenCheckpointIsNoticedAfterASeal(t *testing.T) {
 
 func TestAHistoryDoesNotEndInsideAGap(t *testing.T) {
 	s, _ := activeReplica()
+	s.watermark[1] = start - stamp.Second
 	s.openGap(1, &stamp.Vector{1: start})
-	if shown := s.holding(1).Shown; shown != start {
-		t.Errorf("it may end at %d, and the gap at %d", shown, start)
+	s.watermark[1] = start - ms
+	if final, _ := (cut.Ending{0: s.holding(1).Extent}).Final(1); final != start-stamp.Second {
+		t.Errorf("it ends at %d, and the gap begins at %d", final, start-stamp.Second)
 	}
 }
 

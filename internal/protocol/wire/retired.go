@@ -30,11 +30,25 @@ type Extent struct {
 	// Watermark is a time up to which all are held, and Shown one up to which
 	// new sessions may have been shown them.
 	Watermark, Shown stamp.Time
+	// Gap is a stretch that came in compacted form. At a time strictly inside it, writes
+	// are missing whose replacements come later.
+	Gap stamp.Interval
+}
+
+// InGap reports whether a history that ended at t would lack writes.
+func (e *Extent) InGap(t stamp.Time) bool { return e.Gap.From < t && t < e.Gap.To }
+
+// Add makes e the extent of two replicas together, which hold the same positions.
+func (e *Extent) Add(o *Extent) {
+	e.Shown = max(e.Shown, o.Shown)
+	e.Gap = stamp.Interval{From: max(e.Gap.From, o.Gap.From), To: min(e.Gap.To, o.Gap.To)}
 }
 
 func (c *codec) extent(e *Extent) {
 	c.time(&e.Watermark)
 	c.time(&e.Shown)
+	c.time(&e.Gap.From)
+	c.time(&e.Gap.To)
 }
 
 // Drained tells an aggregator that every replica of a shard, in every surviving
