@@ -74,7 +74,7 @@ func (s *Replica) PollAnswer() stamp.Vector {
 	if _, gap := s.Reach(); gap.Open() {
 		return stamp.Vector{}
 	}
-	return s.watermark
+	return s.promisedWatermark()
 }
 
 // Polled answers the reads that waited for a poll.

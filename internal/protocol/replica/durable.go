@@ -29,6 +29,7 @@ type durable struct {
 	started bool
 
 	points   syncPoints
+	synced   syncedWatermark
 	staged   [topology.Replicas]staging
 	heldAcks heldAcks
 }
@@ -109,6 +110,9 @@ func (s *Replica) TakeWatermark() (watermark stamp.Vector, risen bool) {
 	watermark[s.home] = 0
 	risen = watermark != s.journalledRemote
 	s.journalledRemote = watermark
+	if s.env.Syncs.Always {
+		s.synced.follow(&watermark, &s.env.Syncs)
+	}
 	return watermark, risen
 }
 

@@ -70,7 +70,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	s.dropLapsed()
 	s.pollRetired()
 	m := &s.env.progress
-	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.watermark, Gap: s.gap, Stable: s.savedStable, Full: s.env.Full, Brimming: s.env.Brimming}
+	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.promisedWatermark(), Gap: s.gap, Stable: s.savedStable, Full: s.env.Full, Brimming: s.env.Brimming}
 	var silent uint8
 	for r := range s.remotes {
 		if s.silent(r) {
@@ -83,7 +83,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	for _, j := range s.others() {
 		s.send(s.id.Members[j].Node, m)
 	}
-	m.Refused = s.refused[s.home]
+	m.Watermark, m.Refused = s.watermark, s.refused[s.home]
 	m.Stable, m.Silent = s.groupStable(), silent
 	m.Full, m.Brimming = s.groupMemory()
 	for r := range s.remotes {
@@ -186,8 +186,8 @@ func (s *Replica) openGap(r stamp.Region, high *stamp.Vector) {
 // Reach returns how far two replicas of the group hold each region's writes, and
 // the gaps that any of the three has.
 func (s *Replica) Reach() (reach stamp.Vector, gap wire.Gap) {
-	for r := range reach {
-		reach[r] = s.reach(stamp.Region(r))
+	for r, mine := range s.promisedWatermark() {
+		reach[r] = s.middle(stamp.Region(r), mine)
 	}
 	gap = s.gap
 	for _, j := range s.others() {
@@ -197,8 +197,10 @@ func (s *Replica) Reach() (reach stamp.Vector, gap wire.Gap) {
 }
 
 // reach returns the middle one of the group's three watermarks for region r.
-func (s *Replica) reach(r stamp.Region) stamp.Time {
+func (s *Replica) reach(r stamp.Region) stamp.Time { return s.middle(r, s.watermark[r]) }
+
+func (s *Replica) middle(r stamp.Region, mine stamp.Time) stamp.Time {
 	others := s.others()
-	mine, x, y := s.watermark[r], s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r]
+	x, y := s.peers[others[0]].progress.Watermark[r], s.peers[others[1]].progress.Watermark[r]
 	return max(min(mine, x), min(max(mine, x), y))
 }

@@ -1,0 +1,75 @@
+package sim
+
+import "testing"
+
+// keepsItsOwn retires the last region, which has died, and checks that a session that
+// never went there still reads its writes everywhere.
+func (w *world) keepsItsOwn(resident session, wrote []int) {
+	w.lostRegion = 1 << (len(w.regions) - 1)
+	w.retire()
+	w.runFor(sealWithin)
+	for _, m := range w.machines[:w.regions[len(w.regions)-1][0].index] {
+		w.shows(w.ask(&call{m: m, keys: []int{0, 1, 2, 3}, session: resident}), wrote...)
+	}
+}
+
+// writeAll has a new session on m read and write each key.
+func (w *world) writeAll(m *machine) (s session, wrote []int) {
+	s = newSession()
+	for key := range w.keys {
+		s = w.set(m, key, w.get(m, key, s).session)
+		wrote = append(wrote, w.lastWrite())
+	}
+	return s, wrote
+}
+
+func TestSurvivorsThatRestartKeepTheirWrites(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, retiring, func(w *world) {
+		w.runFor(second + w.between(0, second))
+		resident, wrote := w.writeAll(w.machines[0])
+		stopAll(w.machines)
+		w.stopLastRegion()
+		startAll(w.regions[0])
+		w.keepsItsOwn(resident, wrote)
+	})
+}
+
+func TestARegionThatDiesHalfWayThroughItsBacklogHidesNothing(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, retiring, func(w *world) {
+		home, dying := w.regions[0], w.regions[1]
+		w.load(dying[0], 8, 20*ms)
+		w.runFor(second)
+		mendHalf := w.cutBetween(dying, home[:3])
+		w.cutBetween(dying, home[3:])
+		w.runFor(3 * second)
+		mendHalf()
+		w.runFor(second)
+		w.keepsItsOwn(w.writeAll(w.machines[0]))
+	})
+}
+
+// The second region shows the update, so the history ends after it. The first had it
+// left out of its backlog, for a replacement that is dropped.
+func TestAGapThatSpansTheFinalTimeIsFilled(t *testing.T) {
+	direct(t, Chaos, []int{6, 3, 3}, retiring, func(w *world) {
+		first, other, dying := w.regions[0], w.regions[1], w.regions[2]
+		w.runFor(second)
+		mendOther := w.cutBetween(first, other)
+		mendHalf := w.cutBetween(dying, first[:3])
+		w.cutBetween(dying, first[3:])
+		w.runFor(second)
+		writer, wrote := w.writeAll(dying[0])
+		w.runFor(second)
+		w.cutBetween(dying, other)
+		for key := range w.keys {
+			writer = w.set(dying[0], key, writer)
+			w.atRisk.Add(w.lastWrite())
+		}
+		w.runFor(3 * second)
+		mendHalf()
+		w.runFor(second)
+		w.stopLastRegion()
+		mendOther()
+		w.keepsItsOwn(w.get(other[0], 0, newSession()).session, wrote)
+	})
+}
