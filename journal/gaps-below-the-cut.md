@@ -20,4 +20,8 @@ The earlier guess was near: the view was raised, but by a replica that was behin
 | have such a replica stop serving | `/readyz` and the planner would see a failure at each healing |
 | **send the read to a peer that has reported the time and no such gap** | chosen |
 
-The two replicas that set the cut held it before any gap, so one of them is there after any one failure. If no peer qualifies, the read is raised as before. No refusal of this kind has been seen since.
+The two replicas that set the cut held it before any gap, so one of them is there after any one failure. If no peer qualifies, the read is raised as before.
+
+## The same replica, with no gap
+
+A backlog that had outrun the logs brought the refusals back, in about one run in three. Printing every read that had waited 50 ms showed the third replica 0.2 to 30 ms behind the cut, in mid-copy, with a peer that had the time. A replica that is a second behind leaves its repair to the backlog, and a busy entry server does not hedge. So such a read goes to the peer too.

@@ -55,7 +55,3 @@ Real processes on one busy machine, single runs.
 - **Two entries with one version are the same.** A retried write has two stamps, and a fill is judged by those. Dropping one as a repeat lost fills with no rival in 5 of 15,000 schedules.
 - **A replay frees expired values as it goes.** It takes its horizon from far ahead in the journal, so the horizon then stood still, and no further pass was due. The soak found a restarted node at 133 MiB of 128. A value that arrives expired now makes a pass due.
 - **Memory that is nearly all taken means `OOM`.** On a saturated machine, small writes at 40,000 a second got it once with the data near 55%. The likely cause was logs and unsettled entries, which soon go again, so those now give `BUSY`.
-
-## Open
-
-`TestHealingAfterEveryKeyWasOverwritten` sometimes has a local session's `WP.MGET` refused while the shards are being copied one by one: 1 run in 4 on a saturated machine. In the one run traced, a replica had stayed 5 ms behind the frozen cut on one shard, and caught up only after the refusals. The suspect is `repair`, which asks no peer while it awaits a backlog, even for a read that needs only the cut.

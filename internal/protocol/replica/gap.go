@@ -3,24 +3,23 @@ package replica
 import "github.com/waypoint-cache/waypoint/internal/stamp"
 
 // leavesToPeer reports whether a read at this cut should go to another replica,
-// because this one's gap would lift the session past the regional cut.
+// because here it would have to wait for the backlog of a partition.
 //
 // The regional cut goes by two replicas of each shard, so the third is usually a
-// little behind it when a partition begins. The gap of that one's backlog then
-// starts below the cut, and takes in every session of the region. Lifted to the
-// gap's end, they would wait at all shards until the whole backlog had come.
+// little behind it when a partition begins. What that one lacks comes only with its
+// backlog or its copy. And the gap of that backlog starts below the cut, so it takes
+// in every session of the region. Lifted to the gap's end, they would wait at all
+// shards until the whole backlog had come.
 func (s *Replica) leavesToPeer(cut *stamp.Vector) bool {
-	if !s.gap.Entered(cut) {
-		return false
-	}
+	entered := s.gap.Entered(cut)
 	for r := range regionsIn(s.env.Sealed) {
-		if s.endsInGap(r) {
+		if entered && s.endsInGap(r) {
 			return true
 		}
 	}
-	remote, high := *cut, s.gap.High
-	remote[s.home], high[s.home] = 0, 0
-	if floor := s.floor(); floor.Covers(&high) || remote.Covers(&high) {
+	remote := *cut
+	remote[s.home] = 0
+	if awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(&remote); !awaitsBacklog {
 		return false
 	}
 	for _, j := range s.others() {
@@ -30,4 +29,22 @@ func (s *Replica) leavesToPeer(cut *stamp.Vector) bool {
 		}
 	}
 	return false
+}
+
+// lacksOld reports whether the replica lacks some of remote, and is so far behind
+// there that it leaves its repair to a backlog.
+func (s *Replica) lacksOld(remote *stamp.Vector) bool {
+	for r, t := range remote {
+		if t > s.watermark[r] && s.env.Now-s.watermark[r] > staleAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// gapLifts reports whether the gap ends beyond both remote and the regional cut.
+func (s *Replica) gapLifts(remote *stamp.Vector) bool {
+	floor, high := s.floor(), s.gap.High
+	high[s.home] = 0
+	return !floor.Covers(&high) && !remote.Covers(&high)
 }
