@@ -37,6 +37,7 @@ var stories = []struct {
 	{"a write whose TTL runs out does not return", lapsedWrite},
 	{"a write that expires undelivered still replaces", lapsedWriteReplaces},
 	{"a TTL may be shorter than a round trip", briefTTL},
+	{"a new ID is dated after the pause before it", renewalAfterPauses},
 	{"a slow reading of the clock is not trusted", slowClock},
 	{"refusals are retried or reported", refusals},
 	{"a paused server is left", pausedServer},
@@ -199,6 +200,17 @@ func lapsedWriteReplaces(s *stage) {
 
 func briefTTL(s *stage) {
 	s.want(strings.TrimSpace(strings.Repeat("ok ", 20)), s.east, slices.Repeat([]step{s.setFor("k", "v", 1)}, 20)...)
+}
+
+func renewalAfterPauses(s *stage) {
+	var copies atomic.Int32
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.SET" && copies.Add(1) <= 7 { // by then each pause is far longer than the TTL
+			return fmt.Appendf(nil, "-BADID as the story has it; server time %d\r\n", time.Now().UnixMicro())
+		}
+		return pass()
+	})
+	s.want("ok", cache, s.setFor("k", "v", 20))
 }
 
 func slowClock(s *stage) {

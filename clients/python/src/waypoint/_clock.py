@@ -50,16 +50,20 @@ class WriteId:
         self._clock, self._ttl = clock, ttl
         self.lapsed = False
         """Whether the TTL ran out during retries, and this is the ID of the delete that stands in for the write."""
-        self._renew(lead=0)
+        self._lead: float | None = 0  # how far ahead to date a new ID, if the next copy needs one
 
     def _renew(self, lead: float) -> None:
+        self._lead = None
         self.may_land = False
         """Whether some copy was not refused outright."""
         self._time = self._clock.now() + lead
         self._random = secrets.randbits(63) << 1
         self._made = (time.monotonic(), time.time())
 
-    def __str__(self) -> str:
+    def for_next_copy(self) -> str:
+        """A new ID is made only now, since a pause before the retry would come out of its TTL."""
+        if self._lead is not None:
+            self._renew(self._lead)
         # A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later.
         return f"{int(self._time * 1e6)}-{self._random | self.lapsed:016x}"
 
@@ -80,4 +84,4 @@ class WriteId:
             self.lapsed |= expired
         else:
             # Without a lead, a TTL shorter than the way to the server would run out every time.
-            self._renew(lead=min(2 * (time.monotonic() - sent), _MAX_LEAD) if expired else 0)
+            self._lead = min(2 * (time.monotonic() - sent), _MAX_LEAD) if expired else 0

@@ -118,7 +118,9 @@ class Region:
                 raise WaypointError("CLOSED", "the client is closed")
             server, sent = self._pick(failed=server), time.monotonic()
             command = (
-                [*(write.lapsed if write_id.lapsed else words), "ID", str(write_id)] if write and write_id else words
+                [*(write.lapsed if write_id.lapsed else words), "ID", write_id.for_next_copy()]
+                if write and write_id
+                else words
             )
             try:
                 reply = await server.ask(command, deadline, spent=sent - began)
