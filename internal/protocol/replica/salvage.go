@@ -142,7 +142,7 @@ func (s *Replica) news(step *wire.State) *wire.State {
 // commitLost commits again all of part that may have been written since then.
 func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
 	for _, e := range part.Entries {
-		if mayBeLost(&e.Record, since) {
+		if mayBeLost(&e.Record, since) && !s.inLiveLog(e) {
 			s.commitAgain(e)
 		}
 	}
@@ -152,6 +152,12 @@ func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
 		}
 	}
 	s.search.through = s.own().last
+}
+
+// inLiveLog reports whether e was logged after its region's last loss, and so reaches
+// every replica anyway. Those that salvage would otherwise repeat each other's repeats.
+func (s *Replica) inLiveLog(e *mvcc.Entry) bool {
+	return e.Coordinator != 0 && e.From > s.origins[e.Origin].loss.At
 }
 
 func (s *Replica) commitAgain(e *mvcc.Entry) {
