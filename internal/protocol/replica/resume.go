@@ -90,6 +90,9 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	ceiling := s.ceiling
 	if !active(partner) {
 		ceiling = max(ceiling, partner.Closed)
+	} else {
+		// The third replica may have taken writes until it missed its peers.
+		ceiling = max(ceiling, reached+silence)
 	}
 	// A partner that had lost touch before this replica stopped is no witness either.
 	if !active(partner) || partner.Reached < reached-silence {
