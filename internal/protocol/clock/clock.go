@@ -56,8 +56,7 @@ type Clock struct {
 	around   Neighbourhood
 
 	walls map[topology.NodeID]wallReading
-	// wallLeaptUntil is when a forward step of the wall clock stops being recent.
-	wallLeaptUntil stamp.Time
+	leap  wallLeap
 	// aloneAt is when a starting node last had no reading from its own region.
 	aloneAt stamp.Time
 	past
@@ -114,7 +113,7 @@ func (c *Clock) Advance(mono, wall stamp.Time) stamp.Time {
 		c.offset, c.debt = c.offset-paid, c.debt-paid
 	}
 	if wall-c.wall > mono-c.mono+stamp.Second {
-		c.wallLeaptUntil = mono + WaitForRegions
+		c.leap = wallLeap{at: mono, borneOut: stamp.Never}
 	}
 	c.mono, c.wall = mono, wall
 	return c.Now()
@@ -149,6 +148,7 @@ func (c *Clock) Hear(node topology.NodeID, sent stamp.Time, r *Report) {
 		c.Adopt(r.Time)
 	}
 	c.hearWalls(node, r)
+	c.leap.hear(sent, r.Wall-c.mono, r)
 	c.observe(node, sent, r)
 }
 

@@ -73,8 +73,24 @@ func (c *Clock) catchUp() {
 	}
 }
 
-// MayBeBehind reports whether the wall clock has lately leapt to about t or beyond.
-// The machine may then have been suspended, and t be the others' cluster time.
+// wallLeap is the last forward step of this machine's wall clock.
+type wallLeap struct {
+	at stamp.Time
+	// borneOut is the earliest wall clock of the neighbours that were asked since, as
+	// an offset from the monotonic clock.
+	borneOut stamp.Time
+}
+
+func (l *wallLeap) hear(sent, offset stamp.Time, r *Report) {
+	if sent >= l.at && r.Agreed && r.Wall != 0 {
+		l.borneOut = min(l.borneOut, offset)
+	}
+}
+
+// MayBeBehind reports whether the wall clock has lately leapt to about t or beyond, and
+// no neighbour's says otherwise. The machine may then have been suspended, and t be the
+// others' cluster time.
 func (c *Clock) MayBeBehind(t stamp.Time) bool {
-	return c.mono < c.wallLeaptUntil && t < c.wall+stamp.Second
+	recent := c.leap.at != 0 && c.mono < c.leap.at+WaitForRegions
+	return recent && t-c.mono < min(c.wall-c.mono, c.leap.borneOut)+stamp.Second
 }
