@@ -143,10 +143,10 @@ func (s *Replica) findHeld(hash uint64, key []byte, view *mvcc.View) (mvcc.Recor
 	if !s.spilled.MayShow(&view.At) {
 		return record, e
 	}
-	doubtful := false
+	doubtful := s.spilled.MayAmend(hash)
 	if best := s.spilled.Best(hash, key, &view.At, record.Version); best != nil {
 		// Only the store can tell whether a tombstone that it has on disk beats it.
-		doubtful = record.Version == (stamp.Version{}) && best.Version.Time <= s.store.ArchivedUpTo()
+		doubtful = doubtful || record.Version == (stamp.Version{}) && best.Version.Time <= s.store.ArchivedUpTo()
 		record, e = best.Record, best
 	}
 	if !doubtful && record.Flags&mvcc.Filled == 0 {

@@ -24,6 +24,8 @@ type Store struct {
 	// queues are by origin, and nil until needed.
 	queues  [stamp.MaxRegions]*queue
 	entries int
+	// amended has the hashes of the keys that have had marks or retimings spilled.
+	amended map[uint64]bool
 }
 
 // Buffers are shared by the Stores of one node. The zero Buffers are ready.
@@ -54,7 +56,17 @@ func (s *Store) Add(e *mvcc.Entry) {
 	}
 	s.queues[e.Origin].push(e)
 	s.entries++
+	if e.Amends() {
+		if s.amended == nil {
+			s.amended = map[uint64]bool{}
+		}
+		s.amended[e.Hash] = true
+	}
 }
+
+// MayAmend reports whether a key may have entries that matter though Best passes
+// over them.
+func (s *Store) MayAmend(hash uint64) bool { return s.amended[hash] }
 
 // hasDepth bounds the search of Has.
 const hasDepth = 16
@@ -155,6 +167,7 @@ func (s *Store) Recall(hash uint64) (entries []*mvcc.Entry) {
 		}
 	}
 	s.entries -= len(entries)
+	delete(s.amended, hash)
 	return entries
 }
 
@@ -178,6 +191,9 @@ func (s *Store) Keys(wanted func(hash uint64) bool) [][]byte {
 // Trim gives back the disk of the entries that were taken out. A Walk that is under
 // way would miss those.
 func (s *Store) Trim() {
+	if s.Empty() {
+		s.amended = nil
+	}
 	for r, q := range &s.queues {
 		if q == nil {
 			continue
@@ -212,5 +228,5 @@ func (s *Store) Bytes() (memory, disk int64) {
 			disk += q.tape.end() - q.head
 		}
 	}
-	return memory, disk
+	return memory + int64(indexBytes*len(s.amended)), disk
 }

@@ -43,11 +43,19 @@ const (
 	repeatLane = stamp.LogsPerRegion + iota
 	// fillLane has the fills that bring none.
 	fillLane
+	// markLane and retimingLane have the marks and the changes of TTL.
+	markLane
+	retimingLane
 )
 
 func (e *Entry) lane() lane {
-	if e.hasOwnDot() {
+	switch {
+	case e.hasOwnDot():
 		return lane{e.Origin, e.Coordinator - 1}
+	case e.isMark():
+		return lane{e.Origin, markLane}
+	case e.isRetiming():
+		return lane{e.Origin, retimingLane}
 	}
 	if h := e.history(); e.Flags&Filled != 0 && h.own.Empty() && h.beaten.Empty() {
 		return lane{e.Origin, fillLane}
@@ -55,13 +63,16 @@ func (e *Entry) lane() lane {
 	return lane{e.Origin, repeatLane}
 }
 
+// mixed reports whether the lane's entries may bring the dots of any log.
+func (l lane) mixed() bool { return l.kind >= repeatLane && l.kind != fillLane }
+
 func indexOf(all lists, l lane) int {
 	return slices.IndexFunc(all, func(list list) bool { return list.lane == l })
 }
 
 type link struct {
 	from stamp.Time
-	// peak is at least the version of this link and of all before it.
+	// peak is at least the rank of this link and of all before it.
 	peak  stamp.Version
 	entry *Entry
 }
@@ -92,7 +103,7 @@ func (c *lists) add(e *Entry) {
 	}
 	links := (*c)[which].links
 	at := upTo(links, e.From)
-	l := link{from: e.From, peak: e.Version, entry: e}
+	l := link{from: e.From, peak: e.rank(), entry: e}
 	if at > 0 && l.peak.Less(links[at-1].peak) {
 		l.peak = links[at-1].peak
 	}
@@ -135,7 +146,7 @@ func (c *chain) lists() lists {
 	case c.many != nil:
 		return *c.many
 	}
-	return lists{{c.top.lane(), []link{{from: c.top.From, peak: c.top.Version, entry: c.top}}, c.top.highestRevision()}}
+	return lists{{c.top.lane(), []link{{from: c.top.From, peak: c.top.rank(), entry: c.top}}, c.top.highestRevision()}}
 }
 
 // shows reports whether the view admits e's dependencies.

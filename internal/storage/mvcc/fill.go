@@ -90,7 +90,7 @@ func (c *chain) rival(key []byte, view *View, fill *history) *Entry {
 	for _, list := range c.lists() {
 		var seen stamp.Time
 		switch kind := list.lane.kind; {
-		case fill.revision.Below(list.revision) || kind == repeatLane:
+		case fill.revision.Below(list.revision) || list.lane.mixed():
 		case kind == fillLane:
 			continue
 		default:
@@ -124,7 +124,7 @@ func (s *Store) Missed(hash uint64, key []byte, view *View) (miss Miss) {
 	}
 	for _, list := range s.chains.get(hash).lists() {
 		links := list.links
-		if list.lane.kind != repeatLane {
+		if !list.lane.mixed() {
 			links = links[len(links)-1:]
 		}
 		for _, l := range links {

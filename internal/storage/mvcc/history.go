@@ -23,15 +23,19 @@ type history struct {
 	// Revisions has those that the key's writes and fills gave; see revision.go.
 	revision  Revision
 	revisions revisions
+	// retiming is the record's own; see retime.go.
+	retiming retiming
+	// marks has those above the record's version; see marks.go.
+	marks marks
 }
 
 func (h *history) equal(o *history) bool {
-	return h.write == o.write && h.miss == o.miss && h.lead == o.lead && h.revision == o.revision && h.hasWritesOf(o)
+	return h.write == o.write && h.miss == o.miss && h.lead == o.lead && h.revision == o.revision && h.retiming == o.retiming && h.hasWritesOf(o)
 }
 
-// hasWritesOf reports whether h has exactly the dots and the revisions of o.
+// hasWritesOf reports whether h has exactly the dots, revisions and marks of o.
 func (h *history) hasWritesOf(o *history) bool {
-	return h.own == o.own && h.beaten == o.beaten && slices.Equal(h.revisions, o.revisions)
+	return h.own == o.own && h.beaten == o.beaten && slices.Equal(h.revisions, o.revisions) && slices.Equal(h.marks, o.marks)
 }
 
 // A history is stored as a run of varints, each a signed number above a label.
@@ -54,8 +58,12 @@ const (
 	// own, and its number is zero. itemGiven is the time of one of the revisions.
 	itemRevision = itemWrite + 1
 	itemGiven    = itemRevision + 1
-	// itemLead can only come first. Its number is zero, and the time follows as a varint.
+	// itemLead comes before all of those. Its number is zero, and the time follows as a varint.
 	itemLead = itemGiven + 1
+	// Before that come any itemRetiming, and then any itemMarks. Both have a fixed size,
+	// so that a read finds them without decoding the rest.
+	itemMark     = itemLead + 1
+	itemRetiming = itemMark + 1
 
 	labelBits = 7
 	// maxTime keeps an item within a varint.
@@ -65,7 +73,10 @@ const (
 // read fills in a zero history from a record's. It ignores what follows a damaged item.
 func (h *history) read(r *Record) {
 	last, hasWrite := r.Version.Time, false
-	for data := r.History; len(data) > 0; {
+	var data []byte
+	h.retiming, data = cutRetiming(r.History)
+	h.marks, data = cutMarks(nil, data)
+	for len(data) > 0 {
 		item, n := binary.Uvarint(data)
 		if n <= 0 {
 			break
@@ -128,6 +139,10 @@ func historyOf(r *Record) *history {
 
 // appendTo encodes h as the history of r.
 func (h *history) appendTo(dst []byte, r *Record) []byte {
+	dst = h.retiming.appendTo(dst)
+	for _, mark := range h.marks {
+		dst = mark.appendTo(append(dst, itemMark))
+	}
 	w := historyWriter{dst, r.Version.Time}
 	if h.lead != 0 && r.Flags&Filled != 0 {
 		w.data = binary.AppendUvarint(append(w.data, itemLead), uint64(h.lead))
@@ -188,6 +203,7 @@ func (h *history) addWrites(o *history) {
 	for _, g := range o.revisions {
 		h.revisions = h.revisions.with(g)
 	}
+	h.marks = h.marks.union(o.marks)
 	h.beaten.Merge(&o.beaten)
 	switch {
 	case h.write == o.write:
@@ -223,6 +239,12 @@ func (h *history) readEntry(e *Entry) {
 	if e.hasOwnDot() {
 		h.own.Raise(e.log(), e.From)
 	}
+	if e.isMark() && h.beaten.Empty() && e.Coordinator != 0 {
+		h.beaten.Raise(e.log(), e.From)
+	}
+	if e.isRetiming() && h.retiming.at == 0 {
+		h.retiming.at = e.From
+	}
 	if h.revision != 0 && len(h.revisions) == 0 {
 		h.revisions = revisions{{h.revision, e.From}}
 	}
@@ -249,5 +271,5 @@ func (e *Entry) Original() Record {
 // LastTouched returns the latest time in a record's version and history.
 func LastTouched(r *Record) stamp.Time {
 	h := historyOf(r)
-	return max(r.Version.Time, h.own.Max(), h.beaten.Max(), h.miss.Through, h.revisions.latest())
+	return max(r.Version.Time, h.own.Max(), h.beaten.Max(), h.miss.Through, h.revisions.latest(), h.retiming.id.Time, h.retiming.at)
 }

@@ -3,15 +3,14 @@ package mvcc
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
-	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// joiner combines two records of one key. The higher version wins, and of two
-// equal ones a tombstone. The result has the histories of both.
+// joiner combines two records of one key. The higher version wins, then the later
+// retiming, and then a tombstone. The result has the histories of both.
 type joiner struct {
 	// forgotten is at or below the Floor of every fill that can still arrive.
 	forgotten stamp.Time
-	buffer    [table.MaxHistoryBytes]byte
+	buffer    []byte
 }
 
 // join returns the record that stands for old and r, whose history h it uses up,
@@ -21,16 +20,23 @@ func (j *joiner) join(old, r *Record, h *history) (top Record, added bool) {
 	before := historyOf(old)
 	before.forget(j.forgotten)
 	top = *r
-	if r.Version.Less(old.Version) || r.Version == old.Version && old.Flags&Dead != 0 {
+	same := r.Version == old.Version && h.retiming.id == before.retiming.id
+	lower := r.Version.Less(old.Version) || r.Version == old.Version && h.retiming.id.Less(before.retiming.id)
+	if lower || same && old.Flags&Dead != 0 {
 		top, h.miss, h.revision, h.lead = *old, before.miss, before.revision, before.lead
 	}
+	if lower || same && h.retiming.at < before.retiming.at {
+		h.retiming = before.retiming
+	}
 	h.addWrites(before)
+	h.marks = h.marks.above(top.Version)
 	if top.Flags == Filled && h.losesTo(h) {
 		top = Tombstone(&top, 0)
 	}
 	h.forget(j.forgotten)
-	top.History = h.appendTo(j.buffer[:0], &top)
-	return top, top.Version != old.Version || top.Flags != old.Flags || !h.hasWritesOf(before)
+	j.buffer = h.appendTo(j.buffer[:0], &top)
+	top.History = j.buffer
+	return top, top.Version != old.Version || top.Flags != old.Flags || h.retiming != before.retiming || !h.hasWritesOf(before)
 }
 
 // Tombstone returns r without its value, which ended at the given time.
@@ -80,13 +86,14 @@ func (s *Store) lacks(key []byte, r *Record, h *history) bool {
 // revisions, to judge fills by.
 func (s *Store) Replaced(e *Entry) bool {
 	record, ok := s.settled.Get(e.Hash, e.Key)
-	if !ok || !e.Version.Less(record.Version) {
+	retimedAgain := e.isRetiming() && e.Version == record.Version && retimingOf(&e.Record).Less(retimingOf(&record))
+	if !ok || !e.Version.Less(record.Version) && !retimedAgain {
 		return false
 	}
 	if len(e.History) > 0 && !historyOf(&record).revisions.outdo(e.history().revisions) {
 		return false
 	}
-	if e.lane().kind == fillLane {
+	if kind := e.lane().kind; kind == fillLane || kind == retimingLane {
 		return true
 	}
 	return e.hasOwnDot() && historyOf(&record).beaten.At(e.log()) > e.From

@@ -19,10 +19,14 @@ func CarryLead(fill *Record, now stamp.Time) {
 
 // Reached returns the time that a reader of r takes on, besides its stamps.
 func Reached(r *Record) stamp.Time {
-	if len(r.History) == 0 || r.History[0] != itemLead {
-		return r.Version.Time
+	retiming, data := cutRetiming(r.History)
+	for more := true; more; {
+		_, data, more = cutMark(data)
 	}
-	lead, _ := readLead(r.History[1:])
+	lead := retiming.id.Time
+	if len(data) > 0 && data[0] == itemLead && lead == 0 {
+		lead, _ = readLead(data[1:])
+	}
 	return max(r.Version.Time, lead)
 }
 

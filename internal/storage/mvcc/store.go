@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/archive"
 	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
@@ -37,6 +38,7 @@ type Store struct {
 
 	joiner    joiner
 	newcomers newcomers
+	open      openWrites
 }
 
 // New returns an empty Store.
@@ -83,6 +85,9 @@ func (s *Store) Find(hash uint64, key []byte, view *View) (Record, *Entry) {
 	if e != nil {
 		shown = e.Record
 	}
+	if later := c.retiming(key, view, &shown); later != nil {
+		shown, e = later.Record, later
+	}
 	if shown.Flags == Filled && c.spoilt(key, &shown, &record, view) {
 		shown = Tombstone(&shown, 0)
 	}
@@ -97,6 +102,10 @@ func (s *Store) KeepHidden(hash uint64, key []byte, record *Record, view *View, 
 		return
 	}
 	c, shown := s.chains.get(hash), record.Version
+	if c != nil && c.mayAmend(shown) {
+		until.Limit(&view.At)
+		return
+	}
 	if c == nil || !shown.Less(c.top.Version) {
 		return
 	}
@@ -127,8 +136,8 @@ func (s *Store) Hides(hash uint64, key []byte, view *View, deps *stamp.Vector) b
 		if list.lane.origin != view.Region {
 			continue
 		}
-		for i := len(links) - 1; i >= 0 && shown.Version.Less(links[i].peak); i-- {
-			if e := links[i].entry; shown.Version.Less(e.Version) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
+		for i := len(links) - 1; i >= 0 && !links[i].peak.Less(shown.Version); i-- {
+			if e := links[i].entry; e.outranks(&shown) && deps.Covers(&e.Deps) && bytes.Equal(e.Key, key) {
 				return true
 			}
 		}
@@ -148,7 +157,7 @@ func (s *Store) Has(e *Entry) bool {
 		return false
 	}
 	links := lists[at].links
-	for i := upTo(links, e.From) - 1; i >= 0 && !links[i].peak.Less(e.Version); i-- {
+	for i := upTo(links, e.From) - 1; i >= 0 && !links[i].peak.Less(e.rank()); i-- {
 		if held := links[i].entry; held.Version == e.Version && e.Deps.Covers(&held.Deps) &&
 			(held.Homebound || !e.Homebound) && bytes.Equal(held.Key, e.Key) && held.history().equal(e.history()) {
 			return true
@@ -163,6 +172,9 @@ func (s *Store) Add(e *Entry) {
 	s.countNewcomer(e)
 	s.chains.add(e)
 	s.due[e.Origin].push(queued{e.Safe, e})
+	if e.isMark() {
+		s.open.unsettledMarks++
+	}
 	s.unsettled++
 	s.unsettledBytes += e.Bytes()
 }
@@ -207,8 +219,16 @@ func (s *Store) settle(e *Entry) {
 		}
 	}
 	s.put(e.Hash, e.Key, &e.Record, e.history())
+	s.remove(e)
+}
+
+// remove forgets an entry that has been taken from its queue.
+func (s *Store) remove(e *Entry) {
 	s.chains.remove(e)
 	s.newcomers.remove(e)
+	if e.isMark() {
+		s.open.unsettledMarks--
+	}
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
 }
@@ -234,10 +254,10 @@ func (s *Store) Unsettled() iter.Seq[*Entry] {
 // Count returns how many keys have a value in view. Like Redis, it includes
 // expired ones that have not been swept yet.
 func (s *Store) Count(view *View) int {
-	n := s.settled.Len() - s.dead
+	n := s.values()
 	for e := range s.Unsettled() {
 		shown, top := s.Find(e.Hash, e.Key, view)
-		if top != e {
+		if top != e || keyspace.Reserved(e.Key) {
 			continue
 		}
 		if old, ok := s.settled.Get(e.Hash, e.Key); ok && old.Flags&Dead == 0 {
@@ -253,5 +273,8 @@ func (s *Store) Count(view *View) int {
 // Sizes returns the number of settled values, and the number and bytes of
 // unsettled entries.
 func (s *Store) Sizes() (keys, unsettled int, unsettledBytes int64) {
-	return s.settled.Len() - s.dead, s.unsettled, s.unsettledBytes
+	return s.values(), s.unsettled, s.unsettledBytes
 }
+
+// values returns how many of the clients' keys have a settled value.
+func (s *Store) values() int { return s.settled.Len() - s.dead - len(s.open.commits) }

@@ -7,10 +7,7 @@ import "github.com/waypoint-cache/waypoint/internal/stamp"
 func (s *Store) TakeStuck(r stamp.Region, final stamp.Time, limit int) (stuck []*Entry) {
 	for q := &s.due[r]; len(*q) > 0 && (*q)[0].due > final && len(stuck) < limit; {
 		e := q.pop()
-		s.chains.remove(e)
-		s.newcomers.remove(e)
-		s.unsettled--
-		s.unsettledBytes -= e.Bytes()
+		s.remove(e)
 		stuck = append(stuck, e)
 	}
 	// A chain's top outlives its entry only because that has settled.

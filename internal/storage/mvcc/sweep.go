@@ -37,6 +37,7 @@ func Lapse(r *Record) stamp.Time { return max(LastTouched(r), r.Expires) }
 
 // tally keeps count of a record that is put in the table (n = 1) or taken out (-1).
 func (s *Store) tally(hash uint64, key []byte, r *Record, n int) {
+	s.open.tally(key, r, n)
 	if r.Flags&Dead != 0 {
 		s.dead, s.deadBytes = s.dead+n, s.deadBytes+int64(n*table.Footprint(key, r))
 	}
@@ -107,9 +108,11 @@ func (s *Store) nextTombstones(dst []byte, before stamp.Time) (_ []byte, visits 
 		if r.Flags&Dead == 0 {
 			return
 		}
-		// While a key has entries, its tombstone may be all that hides one.
+		// While a key has entries, its tombstone may be all that hides one. Its marks
+		// must stay where reads find them.
+		_, marked := FirstMark(&r)
 		hash, lapse := keyspace.Hash(key), Lapse(&r)
-		if lapse < before && s.chains.get(hash) == nil {
+		if lapse < before && !marked && s.chains.get(hash) == nil {
 			dst = table.Append(dst, key, &r)
 		} else {
 			s.lapses.note(hash, lapse, s.settled.Len())

@@ -21,7 +21,7 @@ type Record struct {
 // The limits of a Record's fields.
 const (
 	MaxFlags        = 1<<3 - 1
-	MaxHistoryBytes = 1024
+	MaxHistoryBytes = 1<<16 - 1
 )
 
 // block is a stored record: a word that describes it, the version in two

@@ -1,0 +1,263 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A store's part in atomic writes, whose steps are in node/atomic.go.
+//
+// A mark is written as a tombstone of version zero, which hides nothing and only
+// adds to its key's history. So it is logged, copied and settled with the key, and
+// it leaves the history in the very join that settles an equal or higher version.
+// It brings a dot too, so a fill loses to an atomic write from its first step on.
+//
+// A commit record is an ordinary value, under a reserved key.
+
+// Mark says that an atomic write may have given a key a version, and where the
+// commit record would be.
+type Mark struct {
+	Version stamp.Version
+	Shard   keyspace.Shard
+}
+
+const (
+	// A stored mark is an itemMark, a version and a shard.
+	versionBytes = 16
+	markBytes    = 1 + versionBytes + 2
+
+	// MaxOpenMarks is how many marks a key may have above its highest version
+	// before it takes no more. A history has room for those of three regions that
+	// each filled up without hearing of the others.
+	MaxOpenMarks = 1024
+	maxMarks     = 3 * MaxOpenMarks
+)
+
+func appendVersion(dst []byte, v stamp.Version) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(dst, uint64(v.Time)), v.Rand)
+}
+
+func readTime(data []byte) stamp.Time { return stamp.Time(min(binary.BigEndian.Uint64(data), maxTime)) }
+
+func readVersion(data []byte) stamp.Version {
+	return stamp.Version{Time: readTime(data), Rand: binary.BigEndian.Uint64(data[8:])}
+}
+
+func (m Mark) appendTo(dst []byte) []byte {
+	return appendVersion(binary.BigEndian.AppendUint16(dst, uint16(m.Shard)), m.Version)
+}
+
+func readMark(data []byte) Mark {
+	return Mark{Shard: keyspace.Shard(binary.BigEndian.Uint16(data)), Version: readVersion(data[2:])}
+}
+
+// Record returns what is written to mark a key.
+func (m Mark) Record() Record { return Record{Flags: Dead, History: m.appendTo([]byte{itemMark})} }
+
+// CommitKey returns the key of the commit record. Such keys sort by shard.
+func (m Mark) CommitKey() []byte { return m.appendTo([]byte(keyspace.ReservedPrefix)) }
+
+// MarkOfCommit is the reverse of CommitKey.
+func MarkOfCommit(key []byte) (_ Mark, ok bool) {
+	if len(key) != len(keyspace.ReservedPrefix)+markBytes-1 || !keyspace.Reserved(key) {
+		return Mark{}, false
+	}
+	return readMark(key[len(keyspace.ReservedPrefix):]), true
+}
+
+// FirstMark returns the lowest mark in r's history.
+func FirstMark(r *Record) (_ Mark, ok bool) {
+	_, data := cutRetiming(r.History)
+	mark, _, ok := cutMark(data)
+	return mark, ok
+}
+
+func cutMark(data []byte) (_ Mark, rest []byte, ok bool) {
+	if len(data) < markBytes || data[0] != itemMark {
+		return Mark{}, data, false
+	}
+	return readMark(data[1:]), data[markBytes:], true
+}
+
+// marks is a set, in the order of versions.
+type marks []Mark
+
+// cutMarks appends the marks at the start of data to ms, and returns the rest.
+func cutMarks(ms marks, data []byte) (_ marks, rest []byte) {
+	for mark, rest, ok := cutMark(data); ok; mark, rest, ok = cutMark(data) {
+		ms, data = append(ms, mark), rest
+	}
+	return ms, data
+}
+
+func compareMarks(a, b Mark) int {
+	switch {
+	case a.Version.Less(b.Version):
+		return -1
+	case b.Version.Less(a.Version):
+		return 1
+	}
+	return int(a.Shard) - int(b.Shard)
+}
+
+// above returns the marks that beat a version.
+func (ms marks) above(v stamp.Version) marks {
+	for len(ms) > 0 && !v.Less(ms[0].Version) {
+		ms = ms[1:]
+	}
+	return ms
+}
+
+// union may change the elements of ms.
+func (ms marks) union(others marks) marks {
+	if len(others) == 0 {
+		return ms
+	}
+	ms = append(ms, others...)
+	slices.SortFunc(ms, compareMarks)
+	ms = slices.Compact(ms)
+	return ms[max(len(ms)-maxMarks, 0):]
+}
+
+func (e *Entry) isMark() bool {
+	return e.Version.Time == 0 && len(e.History) >= markBytes && e.History[0] == itemMark
+}
+
+// rank is the version that the entry gives its key, or would if it is a mark.
+func (e *Entry) rank() stamp.Version {
+	if e.isMark() {
+		return readMark(e.History[1:]).Version
+	}
+	return e.Version
+}
+
+// Marks returns, in order, the marks of key that view shows and that beat a version.
+func (s *Store) Marks(hash uint64, key []byte, view *View, above stamp.Version) []Mark {
+	var found marks
+	if len(s.open.marked) > 0 {
+		record, _ := s.settled.Get(hash, key)
+		_, data := cutRetiming(record.History)
+		found, _ = cutMarks(nil, data)
+		found = found.above(above)
+	}
+	if s.open.unsettledMarks == 0 {
+		return found
+	}
+	var unsettled marks
+	for _, list := range s.chains.get(hash).lists() {
+		if list.lane.kind != markLane {
+			continue
+		}
+		links := list.links
+		for i := upTo(links, view.At[list.lane.origin]) - 1; i >= 0 && above.Less(links[i].peak); i-- {
+			if e := links[i].entry; above.Less(e.rank()) && view.shows(e) && bytes.Equal(e.Key, key) {
+				unsettled = append(unsettled, readMark(e.History[1:]))
+			}
+		}
+	}
+	return found.union(unsettled)
+}
+
+// Awaits reports whether key is marked with a version that beats what has settled.
+func (s *Store) Awaits(hash uint64, key []byte, version stamp.Version) bool {
+	record, _ := s.settled.Get(hash, key)
+	return slices.ContainsFunc(s.Marks(hash, key, &Everything, record.Version), func(m Mark) bool { return m.Version == version })
+}
+
+// openWrites indexes what a store has of atomic writes that are not finished.
+type openWrites struct {
+	// marked has the settled keys with marks. Commits has the settled commit records
+	// that are not retired, and whether Unfinished has met each.
+	marked         map[string]struct{}
+	commits        map[string]bool
+	unsettledMarks int
+}
+
+// tally is as the Store's.
+func (o *openWrites) tally(key []byte, r *Record, n int) {
+	_, marked := FirstMark(r)
+	commit := r.Flags&Dead == 0 && keyspace.Reserved(key)
+	if !marked && !commit {
+		return
+	}
+	if o.marked == nil {
+		o.marked, o.commits = map[string]struct{}{}, map[string]bool{}
+	}
+	switch {
+	case n < 0:
+		delete(o.marked, string(key))
+		delete(o.commits, string(key))
+	case marked:
+		o.marked[string(key)] = struct{}{}
+	default:
+		o.commits[string(key)] = false
+	}
+}
+
+// OpenWrites returns how many commit records are not retired, and how many keys have
+// marks, of those that have settled.
+func (s *Store) OpenWrites() (commits, marked int) { return len(s.open.commits), len(s.open.marked) }
+
+// Commit is a commit record.
+type Commit struct {
+	Mark
+	Value []byte
+}
+
+// Unfinished returns up to so many settled commit records that the last call met
+// too, and that nothing is about to retire. Their values are the caller's.
+func (s *Store) Unfinished(most int) (commits []Commit) {
+	for _, name := range slices.Sorted(maps.Keys(s.open.commits)) {
+		key, met := []byte(name), s.open.commits[name]
+		s.open.commits[name] = true
+		mark, ok := MarkOfCommit(key)
+		if !met || !ok || len(commits) >= most {
+			continue
+		}
+		if record, _ := s.Find(keyspace.Hash(key), key, &View{At: s.Horizon}); record.Flags&Dead == 0 {
+			commits = append(commits, Commit{mark, bytes.Clone(record.Value)})
+		}
+	}
+	return commits
+}
+
+// MarkedKey is a key and one of its marks.
+type MarkedKey struct {
+	Key []byte
+	Mark
+}
+
+// MarksBefore returns up to so many settled marks whose versions are before a time.
+func (s *Store) MarksBefore(before stamp.Time, most int) (old []MarkedKey) {
+	for _, name := range slices.Sorted(maps.Keys(s.open.marked)) {
+		key := []byte(name)
+		record, _ := s.settled.Get(keyspace.Hash(key), key)
+		for _, mark := range historyOf(&record).marks {
+			if mark.Version.Time < before && len(old) < most {
+				old = append(old, MarkedKey{key, mark})
+			}
+		}
+	}
+	return old
+}
+
+// Unmark drops a settled mark whose write never committed. It does nothing while the
+// key has entries, since a copy could then take the record without them.
+func (s *Store) Unmark(key []byte, mark Mark) {
+	hash := keyspace.Hash(key)
+	record, ok := s.settled.Get(hash, key)
+	if !ok || s.chains.get(hash) != nil {
+		return
+	}
+	h := historyOf(&record)
+	h.marks = slices.DeleteFunc(h.marks, func(m Mark) bool { return m == mark })
+	s.tally(hash, key, &record, -1)
+	record.History = h.appendTo(nil, &record)
+	s.tally(hash, key, &record, 1)
+	s.settled.Put(hash, key, record)
+}

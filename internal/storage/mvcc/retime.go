@@ -1,0 +1,100 @@
+package mvcc
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// A change of TTL, or retiming, repeats the version that it applies to, value and
+// all, with another expiry. Its ID orders it among the records of that version only.
+// So whatever replaces the version replaces its retimings too, fills included, and a
+// replica that has already freed the value as expired gets it back.
+
+// retiming is zero in a record whose TTL is the one that it was written with.
+type retiming struct {
+	id stamp.Version
+	// at is the stamp of the entry that made it, which dates it for copies.
+	at stamp.Time
+}
+
+// A stored retiming is an itemRetiming, the ID and the stamp.
+const retimingBytes = 1 + versionBytes + 8
+
+func (t retiming) appendTo(dst []byte) []byte {
+	if t.id.Time == 0 {
+		return dst
+	}
+	return binary.BigEndian.AppendUint64(appendVersion(append(dst, itemRetiming), t.id), uint64(t.at))
+}
+
+// cutRetiming returns the retiming that a history begins with, if any, and the rest.
+func cutRetiming(history []byte) (_ retiming, rest []byte) {
+	if len(history) < retimingBytes || history[0] != itemRetiming {
+		return retiming{}, history
+	}
+	return retiming{readVersion(history[1:]), readTime(history[1+versionBytes:])}, history[retimingBytes:]
+}
+
+// Retimed returns r with another expiry. If r is an entry's, it must be its Original.
+func Retimed(r *Record, id stamp.Version, expires stamp.Time) Record {
+	h, retimed := historyOf(r), *r
+	h.retiming, h.marks = retiming{id: id}, nil
+	retimed.Expires, retimed.History = expires, h.appendTo(nil, r)
+	return retimed
+}
+
+func retimingOf(r *Record) stamp.Version {
+	t, _ := cutRetiming(r.History)
+	return t.id
+}
+
+func (e *Entry) isRetiming() bool { return len(e.History) >= retimingBytes && e.History[0] == itemRetiming }
+
+// Amends reports whether the entry is a mark or a retiming, which can change what a
+// read finds without having a higher version.
+func (e *Entry) Amends() bool { return e.isMark() || e.isRetiming() }
+
+// Repeats reports whether two entries of a key are copies of one write.
+func (e *Entry) Repeats(o *Entry) bool {
+	return e.Version == o.Version && e.rank() == o.rank() && retimingOf(&e.Record) == retimingOf(&o.Record)
+}
+
+// outranks reports whether the entry beats r, or is a mark that would.
+func (e *Entry) outranks(r *Record) bool {
+	return r.Version.Less(e.rank()) || e.Version == r.Version && retimingOf(r).Less(retimingOf(&e.Record))
+}
+
+// retiming returns the last retiming of shown that the view shows, unless shown is that.
+func (c *chain) retiming(key []byte, view *View, shown *Record) (last *Entry) {
+	if c.many == nil && !c.top.isRetiming() {
+		return nil
+	}
+	for _, list := range c.lists() {
+		if list.lane.kind != retimingLane {
+			continue
+		}
+		links := list.links
+		for i := upTo(links, view.At[list.lane.origin]) - 1; i >= 0 && !links[i].peak.Less(shown.Version); i-- {
+			if e := links[i].entry; e.Version == shown.Version && e.outranks(shown) && view.shows(e) && bytes.Equal(e.Key, key) {
+				last, shown = e, &e.Record
+			}
+		}
+	}
+	return last
+}
+
+// mayAmend reports whether a mark or a retiming may change what is found of a version.
+func (c *chain) mayAmend(version stamp.Version) bool {
+	if c.many == nil && !c.top.Amends() {
+		return false
+	}
+	for _, list := range c.lists() {
+		peak := list.links[len(list.links)-1].peak
+		if list.lane.kind == markLane && version.Less(peak) || list.lane.kind == retimingLane && !peak.Less(version) {
+			return true
+		}
+	}
+	return false
+}
