@@ -1,6 +1,11 @@
 package sim
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
 
 // keepsItsOwn retires the last region, which has died, and checks that a session that
 // never went there still reads its writes everywhere.
@@ -72,4 +77,32 @@ func TestAGapThatSpansTheFinalTimeIsFilled(t *testing.T) {
 		mendOther()
 		w.keepsItsOwn(w.get(other[0], 0, newSession()).session, wrote)
 	})
+}
+
+func TestWhatALossHidesIsHiddenFromAllAndFreed(t *testing.T) {
+	for _, nodes := range [][]int{{3}, {3, 3}} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			direct(t, Disaster, nodes, asItIs, func(w *world) {
+				writer, _ := w.writeAll(w.machines[len(w.machines)-1])
+				w.runFor(second)
+				home := w.regions[0]
+				w.destroyed(0, w.groups(0)[0])
+				stopAll(home)
+				for _, m := range home {
+					m.disk.whole = false
+				}
+				w.rebuiltFrom = w.now
+				startAll(home)
+				w.awaitReady()
+				w.runFor(3 * second)
+				for _, m := range w.machines {
+					w.expect(node.ErrLost, w.get(m, 0, writer))
+					w.shows(w.get(m, 0, newSession()), -1)
+					if keys := m.node.Status().Replicas[0].Keys; keys != 0 {
+						w.failf("%v keeps %d hidden values", m, keys)
+					}
+				}
+			})
+		})
+	}
 }

@@ -14,8 +14,9 @@ import (
 // Nobody knows which keys those had. Other shards keep the writes that depend on
 // them, so any session that is past the recovered watermark may have a lost write in
 // its past. One that began before the loss may have seen that write, and gets LOST.
-// A later one gets a miss for every value from before the loss, unless the group is
-// known to have kept all the writes that anyone was told of.
+// Every value from before the loss is dropped, unless the group is known to have kept
+// all the writes that anyone was told of. Later sessions then get a miss, and all
+// earlier ones LOST, since the value may be in their past.
 
 // lost reports whether the token may have seen a write that no longer exists.
 func (s *Replica) lost(req *wire.Request) bool {
@@ -35,6 +36,9 @@ func (s *Replica) inLoss(req *wire.Request, r stamp.Region) bool {
 	if req.Era >= loss.At {
 		return false
 	}
+	if req.Era < loss.Hides && req.Cut != (stamp.Vector{}) {
+		return true
+	}
 	if loss.Until == 0 {
 		return req.Cut[r] > loss.Recovered
 	}
@@ -51,15 +55,9 @@ func (s *Replica) lastLoss() (at stamp.Time) {
 	return at
 }
 
-// mayBeReplaced reports whether a lost write within cut may have replaced a record.
-func (s *Replica) mayBeReplaced(record *mvcc.Record, cut *stamp.Vector) bool {
-	for r := range regionsIn(s.lossy) {
-		loss := &s.origins[r].loss
-		if record.Version.Time < loss.Hides && cut[r] > loss.Recovered {
-			return true
-		}
-	}
-	return false
+// mayBeReplaced reports whether a lost write may have replaced a record.
+func (s *Replica) mayBeReplaced(record *mvcc.Record, _ *stamp.Vector) bool {
+	return record.Version.Time < s.lastLoss()
 }
 
 // stopBeforeLosses keeps a snapshot at cut from claiming to hold beyond a recovered

@@ -18,6 +18,8 @@ type upkeep struct {
 	// cappedThrough is the stamp of the latest entry that the cap took from the logs.
 	cappedThrough stamp.Time
 
+	hidden hiddenSweep
+
 	// stable is a time up to which every region's writes have settled here.
 	stable stamp.Time
 	// purged is a time that every replica everywhere had made stable by candidateAt
@@ -51,6 +53,7 @@ func (s *Replica) tickUpkeep() {
 	s.coverWatermark()
 	s.store.Settle(s.toSettle)
 	s.refill()
+	s.freeHidden()
 	s.toSettle = min(minSettle+s.unsettled()/settleShare, settleGain+2*s.admitted)
 	s.admitted = 0
 }

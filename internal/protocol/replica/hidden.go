@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// hiddenSweep frees the values that a loss hides, in passes over the store.
+type hiddenSweep struct {
+	// before is the time of the loss that the last pass was for, and beganAt when that began.
+	before, beganAt stamp.Time
+	cursor          uint64
+	// last says that all writes from before the loss had settled when it began.
+	last bool
+}
+
+// hiddenSweepEvery spaces the passes while hidden values may still arrive.
+const hiddenSweepEvery = stamp.Second
+
+func (s *Replica) freeHidden() {
+	w, before := &s.hidden, s.lastLoss()
+	// A provisional loss may be withdrawn, and its values shown again.
+	if before == 0 || s.phase != wire.Active || s.doubts.Provisional || s.doubts.auditing() || s.env.RefillCredit <= 0 {
+		return
+	}
+	again := w.cursor == 0 && !w.last && s.env.Mono-w.beganAt >= hiddenSweepEvery
+	if before != w.before || again {
+		*w = hiddenSweep{before: before, beganAt: s.env.Mono, last: s.purged > before}
+	} else if w.cursor == 0 {
+		return
+	}
+	w.cursor, s.env.RefillCredit = s.store.Void(before, w.cursor, s.env.RefillCredit)
+}
