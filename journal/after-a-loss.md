@@ -17,13 +17,19 @@ The price is that one absent replica delays the seal. Meanwhile only the doomed 
 
 A sealed region's time now stands still at its final time. Before, its horizon ran on with the clock, which took exceptions in reads, gaps, tokens and salvage. A journal with such a seal is reopened at the start, and gets a final time like any other.
 
-**A wrong guess:** that no cut can be past the lowest watermark. A restart forgets up to 400 ms of watermarks, and the cut passes a group that is out. What has settled cannot be hidden again, so the final time is at least every cut. It is also at least the end of every [gap](compacted-backlogs.md), which the simulator found: a copy's entries carry their source's horizon, and were dropped at one replica alone. We first raised the short shard's watermark on trust, which is the same wrong answer by another way. That shard now records a loss, as below. The stricter simulator then showed needless `LOST` in 4 of 30,000 schedules. The one that we traced came from a restarted aggregator, which passed groups that it had not yet heard.
+**A wrong guess:** that no cut can be past the lowest watermark. A restart forgets up to 400 ms of watermarks, and the cut passes a group that is out. What has settled cannot be hidden again, so the final time is at least every cut. Nor may it lie inside a [gap](compacted-backlogs.md), which the simulator found: a copy's entries carry their source's horizon, and were dropped at one replica alone. We first raised the short shard's watermark on trust, which is the same wrong answer by another way. That shard now records a loss, as below. The stricter simulator then showed needless `LOST` in 4 of 30,000 schedules. The one that we traced came from a restarted aggregator, which passed groups that it had not yet heard.
 
-If two replicas of a group restart within those 400 ms, and no other has as much, the shard records a loss, or the final time falls before what local sessions had been shown. They get `LOST`, and in the second case their writes are dropped. Entries from other regions are journalled lazily, so those may really be gone.
+**A worse guess:** that a shard which falls short is rare enough to go cold. We taught the simulator to excuse it after restarts and after compaction. On real processes it hid 50 to 100% of the survivors' own writes after a restart, and over half in 2 of 9 timings of a region dying in mid backlog. Watermarks are now journalled before they count towards the cut. Without its excuses the simulator then found a local write dropped after a loss of power with `--sync=always`. So there they count only once synced, which costs a sync whenever one rises, also when idle.
 
 A write that was made before the final time and stored after it is committed again, since no watermark vouches for it. With every chaos schedule retiring a region, a restart replayed such a write and committed it once more, after its tombstone had been purged elsewhere. Guarding by the purge time failed too, as that is journalled late. The replica's own stable time is journalled before anyone hears of it.
 
-So a region that dies while its backlog is half delivered costs the slower shards their values. Ending the history before the gap would spare them, if no cut had passed it. That is not built.
+| a backlog is half delivered | verdict |
+| --- | --- |
+| End the history after every gap | Built first. The slower shards record a loss, and hide the survivors' values for writes that nobody was shown. |
+| End it inside the gap | A version that was left out is missing, and its replacement is dropped: a stale read. |
+| **End it before the gap** | Chosen. The cut never stops inside one, so new sessions were shown none of it. If another region has shown more, a replica there has no such gap, and is copied. |
+
+With a region lost in every chaos schedule, 2 of 17,252 still gave `LOST` to a session that had never been there. They are not traced. We suspect a session that a gap lifted to its end, or two gaps that were merged.
 
 ## A clean retirement
 
@@ -37,9 +43,10 @@ A session that only reads still moves its token, until the last node exits. That
 | --- | --- |
 | Mark the sessions that have read a suspect write | Settled values keep no dependencies. Every value, fill and tombstone of that time would be suspect, for good. |
 | Empty the shard in every region | Simple, and would end the salvage. But it destroys what was recovered, on the word of one group. |
-| **A miss for older values, to any read that is past the recovered watermark** | Chosen. It is the test that gives older sessions `LOST`, and changes no stored data. |
+| A miss for older values, to any read that is past the recovered watermark | Built first. It is the test that gives older sessions `LOST`, and changes no stored data. |
+| **A miss for older values to every read, and free them** | Chosen. |
 
-Nearly every session is past that watermark, so the shard is as good as cold. But a new session's first `WP.GET` depends on nothing, and still reads what was recovered. A fill's version is lifted above the loss. A write whose ID is from before it gets `BADID`, since it would be acknowledged and then hidden.
+Nearly every session is past that watermark, so the shard was as good as cold. But a new session's first `WP.GET` read a value that its second missed, listings counted the keys, and nothing freed them. They now become tombstones, as by eviction, so every older session gets `LOST` there. Freeing waits while a loss may be withdrawn: our first sweep did not, and destroyed what a restored region would have shown again. A fill's version is lifted above the loss. A write whose ID is from before it gets `BADID`, since it would be acknowledged and then hidden.
 
 We first hid values after every refounding. That failed the test of two machines losing power while the third stands still, where no acknowledged write is lost. So nothing is hidden if one copy was whole and the other two came back with their disks.
 

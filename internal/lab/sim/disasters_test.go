@@ -256,5 +256,8 @@ func TestASalvageOutlastsTheReplicasThatBeganIt(t *testing.T) {
 		w.runFor(300 * ms)
 		w.moveGroup(w.regions[1][3:])
 		w.runFor(10 * second)
+		// The other region learns of the loss by a copy, whose steps are one byte here.
+		w.awaitReady()
+		w.awaitSpread(w.now + 6*recoverWithin)
 	})
 }
