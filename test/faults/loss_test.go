@@ -142,6 +142,11 @@ func TestADestroyedGroupShowsNothingThatALostWriteReplaced(t *testing.T) {
 		if got[1] != "" {
 			t.Errorf("%s shows the hold beside the fare %q, which its writer had replaced", n.Name, got[1])
 		}
+		r.eventually(n.Name+" neither shows nor lists the fare", func() bool {
+			s := r.session(n)
+			listed, ok := s.call("KEYS", "fare")
+			return ok && len(listed.Elems) == 0 && slices.Equal(s.read("fare"), []string{""})
+		})
 	}
 
 	far := r.nodesIn("us-west")[0]

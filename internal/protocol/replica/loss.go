@@ -56,7 +56,7 @@ func (s *Replica) lastLoss() (at stamp.Time) {
 }
 
 // mayBeReplaced reports whether a lost write may have replaced a record.
-func (s *Replica) mayBeReplaced(record *mvcc.Record, _ *stamp.Vector) bool {
+func (s *Replica) mayBeReplaced(record *mvcc.Record) bool {
 	return record.Version.Time < s.lastLoss()
 }
 

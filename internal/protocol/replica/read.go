@@ -177,7 +177,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 			s.store.KeepHidden(hash, key, &record, view, &reply.Until)
 		}
 		s.env.Reclaimer.Touch(hash)
-		value := wire.Value{Found: mvcc.Live(&record, now) && !s.mayBeReplaced(&record, &req.Cut)}
+		value := wire.Value{Found: mvcc.Live(&record, now) && !s.mayBeReplaced(&record)}
 		if value.Found {
 			value.Bytes, value.Expires = record.Value, record.Expires
 		} else {
