@@ -64,7 +64,7 @@ func (s *Replica) Replay(m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Meta:
-		s.hollow = s.hollow || first && m.Marks[s.home].Epoch != 0
+		s.hollow = s.hollow || first && s.claimsData(m)
 		s.replayMeta(m)
 	case *wire.Logged:
 		return s.replayRun(m)
@@ -83,6 +83,13 @@ func (s *Replica) Replay(m wire.Message) error {
 		return fmt.Errorf("%w: a journal holds no %T", wire.ErrMalformed, m)
 	}
 	return nil
+}
+
+// claimsData reports whether a Meta vouches for any writes. A replica that has yet to
+// join its group may already hold those of other regions.
+func (s *Replica) claimsData(m *wire.Meta) bool {
+	return m.Marks[s.home].Epoch != 0 ||
+		slices.ContainsFunc(m.Marks[:], func(mark wire.Mark) bool { return mark.Watermark != 0 || mark.Held != wire.Positions{} })
 }
 
 func (s *Replica) replayMeta(m *wire.Meta) {
