@@ -57,6 +57,10 @@ type Clock struct {
 
 	walls map[topology.NodeID]wallReading
 	leap  wallLeap
+	// askers are the wall clocks of the region's nodes that ask this one the time.
+	askers map[topology.NodeID]wallReading
+	// earliestAsker is the least of their offsets, as of the last steering.
+	earliestAsker stamp.Time
 	// aloneAt is when a starting node last had no reading from its own region.
 	aloneAt stamp.Time
 	past
@@ -101,6 +105,7 @@ func (c *Clock) Start(mono, wall, notBefore stamp.Time) {
 	*c = Clock{
 		mono: mono, wall: wall, started: mono, offset: max(wall, notBefore) - mono, least: notBefore - mono,
 		shortest: map[topology.NodeID]stamp.Time{}, walls: map[topology.NodeID]wallReading{},
+		askers: map[topology.NodeID]wallReading{}, earliestAsker: stamp.Never,
 		past: c.past, aloneAt: mono, journalled: notBefore > 0,
 	}
 }

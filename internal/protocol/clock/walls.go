@@ -35,6 +35,28 @@ func (c *Clock) hearWalls(node topology.NodeID, r *Report) {
 	}
 }
 
+// Request returns what to tell a neighbour when asking it the time.
+func (c *Clock) Request() Report { return Report{Wall: max(c.wall, 0)} }
+
+// HearRequest takes that. Every node asks the reference nodes of its region, which
+// thus know all its wall clocks.
+func (c *Clock) HearRequest(node topology.NodeID, r *Report) {
+	if r.Wall != 0 && c.around.Reference && node.Region() == c.around.Region {
+		c.askers[node] = wallReading{at: c.mono, offset: r.Wall - c.mono}
+	}
+}
+
+func (c *Clock) reviewAskers() {
+	c.earliestAsker = stamp.Never
+	for node, r := range c.askers {
+		if c.mono-r.at >= wallLife {
+			delete(c.askers, node)
+		} else {
+			c.earliestAsker = min(c.earliestAsker, r.offset)
+		}
+	}
+}
+
 // earliestWall returns the earliest wall clock known of each region in the mask, as
 // one offset, with how many nodes and which regions that stands for.
 func (c *Clock) earliestWall(regions uint8) (offset stamp.Time, nodes int, heard uint8) {
@@ -57,12 +79,16 @@ func (c *Clock) regionWall() stamp.Time {
 	if nodes == 0 || nodes < c.around.Near && c.awaitsSilent() {
 		return 0
 	}
-	return min(c.wall, c.mono+offset)
+	return min(c.wall, c.mono+min(offset, c.earliestAsker))
 }
 
 // catchUp leaps to the wall clocks if all that are known lead cluster time, and those
-// are of most regions.
+// are of most regions. Other nodes know too few, and follow the reference nodes.
 func (c *Clock) catchUp() {
+	c.reviewAskers()
+	if !c.around.Reference {
+		return
+	}
 	offset, _, heard := c.earliestWall(c.around.Others)
 	most := 2*(bits.OnesCount8(heard)+1) > bits.OnesCount8(c.around.Others)+1
 	if !most || heard != c.around.Others && c.awaitsSilent() {

@@ -64,7 +64,7 @@ func (n *Node) tickClock() {
 
 func (n *Node) ping(p *peer) {
 	p.pingedAt = n.env.Mono
-	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono), Uptime: n.env.Uptime})
+	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono), Report: n.clock.Request(), Uptime: n.env.Uptime})
 }
 
 func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
@@ -72,6 +72,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		n.env.Uptime = n.env.Uptime.Union(m.Uptime...)
 	}
 	if m.Time == 0 {
+		n.clock.HearRequest(from, &m.Report)
 		n.send(n.peer(from), 0, n.pong(m.Sent))
 		return
 	}
