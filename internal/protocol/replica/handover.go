@@ -45,10 +45,14 @@ func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.Sta
 }
 
 func (s *Replica) dropSilentCopiers() {
+	timeout := stepTimeout
+	if s.env.Brimming { // clients' writes are refused for the logs that are kept
+		timeout /= 2
+	}
 	s.copiers = slices.DeleteFunc(s.copiers, func(c copier) bool {
 		// A neighbour that needs the stream asks for it within a lease.
 		age := s.env.Mono - c.servedAt
-		return age >= stepTimeout || age >= lease && c.finished && c.node.Region() == s.home
+		return age >= timeout || age >= lease && c.finished && c.node.Region() == s.home
 	})
 }
 
