@@ -258,7 +258,7 @@ func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
 		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session).Or(w.excusedAfterRestore(&c.session)),
-		Restored: w.rollsBack,
+		Restored: w.rollsBack || w.passedForPower,
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)

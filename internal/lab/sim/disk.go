@@ -1,12 +1,18 @@
 package sim
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
 
 // disk is a machine's journal.
 type disk struct {
 	batches [][]byte
 	// whole says that batches is all that was written.
 	whole bool
+	// wentBack says that it has once lost batches that were synced.
+	wentBack bool
 	// backup is the journal as it once was.
 	backup        [][]byte
 	checkpointing bool
@@ -67,6 +73,7 @@ func (m *machine) damage() {
 	w, d := m.w, &m.disk
 	m.stop(pick(w.dice, ms, 300*ms))
 	var how string
+	synced := len(d.batches) - d.unsynced
 	switch n := len(d.batches); w.IntN(4) {
 	case 0:
 		how, d.batches = "empty disk", nil
@@ -78,5 +85,24 @@ func (m *machine) damage() {
 		how, d.batches = "power loss", d.batches[:n-w.IntN(min(n, 8)+1)]
 	}
 	d.batches, d.whole, m.damaged = slices.Clip(d.batches), false, true
+	d.wentBack = d.wentBack || how == "old disk" || len(d.batches) < synced
 	w.strike(how, m)
+	w.after(0, func() { // once all that fail together have
+		w.passedForPower = w.passedForPower || slices.ContainsFunc(w.groups(m.region), w.passesForPower)
+	})
+}
+
+// passesForPower reports whether two replicas of a group are damaged but have their
+// journals, and one of those has gone back on a sync.
+func (w *world) passesForPower(group topology.Group) bool {
+	damaged, wentBack := 0, false
+	for _, replica := range group {
+		if m := w.machine(replica.Holder.Node); m.damaged {
+			if len(m.disk.batches) == 0 {
+				return false
+			}
+			damaged, wentBack = damaged+1, wentBack || m.disk.wentBack
+		}
+	}
+	return damaged == 2 && wentBack
 }

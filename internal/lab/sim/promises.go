@@ -54,6 +54,10 @@ type promises struct {
 	rebuiltFrom, rebuiltBy stamp.Time
 	atRisk                 oracle.Set
 
+	// passedForPower says that a group lost synced writes in a way that no replica can
+	// tell from a loss of power to two.
+	passedForPower bool
+
 	// squeezed says that some node has been short of memory.
 	squeezed bool
 	// lostRegion has a bit for the region, if any, that died with its last writes.
@@ -76,7 +80,7 @@ func (w *world) observeClock(m *machine) {
 }
 
 func (w *world) moment() oracle.Moment {
-	return oracle.Moment{Writes: len(w.writes), Clock: w.highest + stampSlack}
+	return oracle.Moment{Writes: len(w.writes), Clock: w.highest + stampSlack, Hidden: w.atRisk}
 }
 
 // destroyed notes a disaster in the shards of region r that group held.
@@ -196,7 +200,7 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: STALE")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
-	case errors.Is(err, node.ErrBusy) && w.squeezed && c.write != nil && !c.write.Delete:
+	case errors.Is(err, node.ErrBusy) && w.squeezed && c.write != nil:
 		w.count("refused: BUSY")
 	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
 		w.count("refused: OOM")

@@ -54,6 +54,8 @@ type Moment struct {
 	Clock stamp.Time
 	// Unheard, for a miss, holds writes that cannot have reached its region yet.
 	Unheard Set
+	// Hidden holds writes that a shard may hide, having lost others. A miss may have seen those.
+	Hidden Set
 }
 
 // History is all the writes of one run, and what is known of their order.

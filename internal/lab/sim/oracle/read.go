@@ -171,7 +171,7 @@ func (h *History) learnFromMiss(m miss, p *Past) error {
 // checkFill judges a read that got fill n and had to reflect due.
 func (h *History) checkFill(n int, due Set) error {
 	fill := h.Writes[n]
-	for other := range due.All() {
+	for other := range due.Without(fill.Fill.Hidden).All() {
 		var only Set
 		only.Add(other)
 		// The miss cannot have seen a write that came later or was still on its
