@@ -29,7 +29,7 @@ A write that was made before the final time and stored after it is committed aga
 | End it inside the gap | A version that was left out is missing, and its replacement is dropped: a stale read. |
 | **End it before the gap** | Chosen. The cut never stops inside one, so new sessions were shown none of it. If another region has shown more, a replica there has no such gap, and is copied. |
 
-With a region lost in every chaos schedule, 2 of 17,252 still gave `LOST` to a session that had never been there. They are not traced. We suspect a session that a gap lifted to its end, or two gaps that were merged.
+With a region lost in every chaos schedule, 2 of 17,252 still gave `LOST` to a session that had never been there. In both, a cut had passed what a shard still held, so it recorded a loss. One followed an emptied disk, and left every replica with the same gap. In the other the cut was 24 ms past a group, and we did not find out why.
 
 ## A clean retirement
 
