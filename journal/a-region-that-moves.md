@@ -19,4 +19,6 @@ The first three were measured only together. With all of them, six runs took 1.7
 
 Serving from the cached map with the contacts' addresses, with no quorum, was dropped on paper: nothing would then choose between two processes with one name.
 
-A copied directory forges the proof, if the original still runs and is out of reach. It forges the journal's proofs too, so copying was already ruled out. A node that comes back empty, or that ended again before it was a voter, still waits out the timeouts.
+The first version took the file alone for proof. A review found two ways to forge it while the original was paused or out of reach: a copy of the directory, such as a restored backup, and a second process in the same directory, since only the journal was locked, and later. The control directory is now locked first, and the file names that directory's inode and time of birth. A snapshot of the whole volume still passes. It then takes the name at once, where any stranger may after the timeouts.
+
+A node that comes back empty, or that ended again before it was a voter, still waits out the timeouts.

@@ -234,6 +234,7 @@ func (a *Agent) Close() {
 	a.votes.Close()
 	a.tasks.Wait()
 	a.client.CloseIdleConnections()
+	a.cache.release()
 }
 
 // watch returns the newest States, and a channel that is closed when they change.

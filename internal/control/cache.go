@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
@@ -23,6 +24,8 @@ type cache struct {
 	// owner is the node's region and name.
 	owner string
 	saved versions
+	// lock is the directory, once this process has taken it over.
+	lock atomic.Pointer[os.File]
 }
 
 type cacheFile struct {

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,18 +15,38 @@ import (
 // How a node comes back at another address.
 //
 // Silence at its old address proves nothing, so a stranger with its name has to
-// wait out the timeouts. But a data directory belongs to one process at a time.
-// Each process leaves its ID there, and the next one reports that as its
-// predecessor, which is proof that the process and its voters have ended.
+// wait out the timeouts. But each process locks its data directory, and leaves its
+// ID there. The next one to get the lock reports that as its predecessor, which is
+// proof that the process and its voters have ended. A copy of the directory has a
+// lock of its own, so the ID counts only in the directory that it was written in.
 
-// succeed returns the last process that used the cache, if any, and records this one.
+// succeed locks the cache until release, and records this process. It returns the
+// last one that had the lock, if any.
 func (c *cache) succeed(process string) (predecessor string, err error) {
+	lock, err := durable.LockDir(c.dir, 0o700)
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", c.dir, err)
+	}
+	c.lock.Store(lock)
+	here, err := durable.Identity(lock)
+	if err != nil {
+		return "", err
+	}
 	path := filepath.Join(c.dir, "process")
 	last, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	return string(last), durable.WriteFile(path, []byte(process), 0o600)
+	if id, where, _ := strings.Cut(string(last), "\n"); where == here {
+		predecessor = id
+	}
+	return predecessor, durable.WriteFile(path, []byte(process+"\n"+here), 0o600)
+}
+
+func (c *cache) release() {
+	if lock := c.lock.Swap(nil); lock != nil {
+		lock.Close()
+	}
 }
 
 // newVoterID returns a Raft identity whose first half names its process.

@@ -10,29 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
 )
-
-// lockDir creates a directory if need be, and locks it until the file is closed.
-func lockDir(dir string) (*os.File, error) {
-	if err := durable.MkdirAll(dir, dirMode); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
-	if err != nil {
-		return nil, err
-	}
-	if err = unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		err = ErrLocked
-	}
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
 
 // listSegments returns the numbers of the segments in dir, in order.
 func listSegments(dir string) (numbers []uint64, err error) {

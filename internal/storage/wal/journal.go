@@ -21,6 +21,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
 // MaxBatchBytes is the largest batch.
@@ -28,7 +30,7 @@ const MaxBatchBytes = 1 << 30
 
 var (
 	// ErrLocked means that the directory's journal is already open.
-	ErrLocked = errors.New("the directory is in use by another process")
+	ErrLocked = durable.ErrLocked
 	// ErrLaterFormat means that a later release wrote the journal. Nothing was
 	// replayed or changed.
 	ErrLaterFormat = errors.New("written by a later release of Waypoint")

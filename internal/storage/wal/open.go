@@ -37,7 +37,7 @@ func (m machine) open(dir string, foresee func([]byte), replay func([]byte) erro
 		return nil, r, err
 	}
 	j = new(Journal)
-	if j.dir, err = lockDir(absolute); err != nil {
+	if j.dir, err = durable.LockDir(absolute, dirMode); err != nil {
 		return nil, r, err
 	}
 	if r, err = j.recover(m, foresee, replay); err != nil {

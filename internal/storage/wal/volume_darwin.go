@@ -1,17 +1,9 @@
 package wal
 
 import (
-	"fmt"
 	"os"
 
-	"golang.org/x/sys/unix"
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
-// fileIdentity tells a file from its copies.
-func fileIdentity(f *os.File) (string, error) {
-	var stat unix.Stat_t
-	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
-		return "", &os.PathError{Op: "stat", Path: f.Name(), Err: err}
-	}
-	return fmt.Sprint(stat.Ino, stat.Btim), nil
-}
+func fileIdentity(f *os.File) (string, error) { return durable.Identity(f) }

@@ -6,17 +6,23 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
 // fileIdentity tells a file from its copies, and from itself after its file system
 // was mounted anew. It is the same in every container.
 func fileIdentity(f *os.File) (string, error) {
-	var stat unix.Statx_t
-	if err := unix.Statx(int(f.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
-		return "", &os.PathError{Op: "statx", Path: f.Name(), Err: err}
+	id, err := durable.Identity(f)
+	if err != nil {
+		return "", err
 	}
-	device := fmt.Sprintf("%d:%d", stat.Dev_major, stat.Dev_minor)
-	return fmt.Sprint(stat.Ino, stat.Btime, superblock(device)), nil
+	var stat unix.Stat_t
+	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
+		return "", &os.PathError{Op: "stat", Path: f.Name(), Err: err}
+	}
+	device := fmt.Sprintf("%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev))
+	return fmt.Sprintf("%s %v", id, superblock(device)), nil
 }
 
 // superblock returns the inode numbers of a device's directories in sysfs. The kernel
