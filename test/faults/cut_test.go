@@ -68,7 +68,6 @@ func (r *rig) endure(p partition, lengths ...time.Duration) {
 	time.Sleep(time.Second)
 	l.end()
 
-	whole.to += r.stalled(span{whole.to - convergeLimit, whole.to})
 	exempt := func(from, to string, s span) bool {
 		s.to++
 		return from != to && (p.separates(from, to) && whole.overlap(s) > 0 ||
