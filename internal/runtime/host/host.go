@@ -106,7 +106,7 @@ func Open(cfg Config) (*Host, error) {
 	cfg.Node.Arena = h.arena
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.mesh = link.NewMesh(cfg.Port, (*meshOwner)(h), cfg.Node.ID, cfg.Node.Map)
+	h.mesh = link.NewMesh(cfg.Port, (*meshOwner)(h), cfg.Node.ID, cfg.Node.Map, cfg.Node.MemoryLimit)
 	h.node = node.New(cfg.Node, h.mesh)
 	if err := h.recover(); err != nil {
 		h.stopped = true

@@ -36,13 +36,14 @@ type farLink struct {
 }
 
 // newFarLinks gives the trunks half of the descriptors that clients cannot take:
-// a sixteenth of the limit, or 256 if that is more, but never over a quarter.
-func newFarLinks() farLinks {
+// a sixteenth of the limit, or 256 if that is more, but never over a quarter. They
+// also get a sixteenth of the memory limit.
+func newFarLinks(memoryLimit int64) farLinks {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for an unknown resource
 	const enough = 1024
 	lanes := min(max(limit.Cur/16, 256), limit.Cur/4, enough)
-	return farLinks{trunks: trunk.NewGroup(int(lanes)), links: map[topology.NodeID]*farLink{}}
+	return farLinks{trunks: trunk.NewGroup(int(lanes), memoryLimit/16), links: map[topology.NodeID]*farLink{}}
 }
 
 func (m *Mesh) isFar(id topology.NodeID) bool { return id.Region() != m.id.Region() }

@@ -138,7 +138,7 @@ func newPair(t testing.TB, o pairOptions) (a, b *end, network *wan.Conditions) {
 			cfg.Dial, l = view.Dial, view.Listen(l)
 		}
 		e := &end{t: t, port: NewPort(l, cfg), peer: region.Nodes[1-i].ID}
-		e.mesh = NewMesh(e.port, e, region.Nodes[i].ID, cluster)
+		e.mesh = NewMesh(e.port, e, region.Nodes[i].ID, cluster, 1<<30)
 		if o.timeless {
 			e.port.mesh.Store(e.mesh)
 			t.Cleanup(func() { e.mesh.Run(t.Context()) }) // that has ended, so this only closes

@@ -73,10 +73,10 @@ type peer struct {
 }
 
 // NewMesh returns the links of node id. It takes no connection before Run.
-func NewMesh(port *Port, owner Owner, id topology.NodeID, cluster *topology.Map) *Mesh {
+func NewMesh(port *Port, owner Owner, id topology.NodeID, cluster *topology.Map, memoryLimit int64) *Mesh {
 	port.Identify(cluster.Cluster, id)
 	m := &Mesh{port: port, owner: owner, id: id, boot: rand.Uint64(), cluster: cluster, peers: map[topology.NodeID]*peer{}}
-	m.far = newFarLinks()
+	m.far = newFarLinks(memoryLimit)
 	m.now.Store(1)
 	return m
 }

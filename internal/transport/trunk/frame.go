@@ -16,10 +16,12 @@ type header struct {
 	seq uint64
 	// consumed is how many bytes of the session the sender's Handler has taken.
 	consumed uint64
+	// credit is how far beyond that the sender will hold the stream.
+	credit uint32
 }
 
 const (
-	headerBytes = 28
+	headerBytes = 32
 
 	ackOnly = 0
 	ping    = math.MaxUint64
@@ -28,10 +30,13 @@ const (
 func (h header) appendTo(b []byte) []byte {
 	le := binary.LittleEndian
 	b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, h.size), h.received), h.epoch)
-	return le.AppendUint64(le.AppendUint64(b, h.seq), h.consumed)
+	return le.AppendUint32(le.AppendUint64(le.AppendUint64(b, h.seq), h.consumed), h.credit)
 }
 
 func parseHeader(b []byte) header {
 	le := binary.LittleEndian
-	return header{size: le.Uint32(b), received: le.Uint32(b[4:]), epoch: le.Uint32(b[8:]), seq: le.Uint64(b[12:]), consumed: le.Uint64(b[20:])}
+	return header{
+		size: le.Uint32(b), received: le.Uint32(b[4:]), epoch: le.Uint32(b[8:]),
+		seq: le.Uint64(b[12:]), consumed: le.Uint64(b[20:]), credit: le.Uint32(b[28:]),
+	}
 }

@@ -14,11 +14,6 @@ const (
 	neededFor = 3 * time.Second
 	// pingEvery is how often a trunk that carries nothing is checked.
 	pingEvery = 10 * time.Second
-
-	// A sender may be ahead of the peer's Handler by what creditRate carries in a
-	// round trip, within these bounds.
-	creditRate           = 256 << 20
-	minCredit, maxCredit = 4 << 20, 64 << 20
 )
 
 // path is what a trunk knows of the network and the peer.
@@ -34,6 +29,8 @@ type path struct {
 	stalledAt time.Duration
 	// resumedAt is when the last stall ended. The reserve is in use until reserveUntil.
 	resumedAt, reserveUntil time.Duration
+	// widenedAt is when spare lanes were last put to use: then, or by borrowing.
+	widenedAt time.Duration
 }
 
 func (p *path) measure(rtt time.Duration) {
@@ -55,14 +52,11 @@ func (p *path) firstTrip(at time.Duration) bool {
 // timeout is how long an acknowledgement may take.
 func (p *path) timeout() time.Duration { return max(p.smoothed*3/2, p.rtt+minTimeout) + 2*tickEvery }
 
-func (p *path) credit() uint64 {
-	return uint64(min(max(p.rtt.Seconds()*creditRate, minCredit), maxCredit))
-}
-
 func (t *Trunk) needed(now time.Duration) bool { return now-t.neededAt < neededFor }
 
-// tick does the work that time brings, and returns how many lanes the trunk would like.
-func (t *Trunk) tick(now time.Duration) (lanes int) {
+// tick does the work that time brings, and returns how many lanes the trunk would
+// like, and whether it keeps a reserve.
+func (t *Trunk) tick(now time.Duration) (lanes int, reserved bool) {
 	t.mu.Lock()
 	defer t.unlock()
 	p := &t.path
@@ -84,7 +78,7 @@ func (t *Trunk) tick(now time.Duration) (lanes int) {
 	}
 	t.answer(now)
 	t.probeIfNeeded(now)
-	return t.wish()
+	return t.wish(), t.reserved
 }
 
 // unanswered returns how long the trunk has waited for any acknowledgement.
@@ -153,13 +147,15 @@ func (t *Trunk) resume() {
 		t.beginSession(t.epoch + 1)
 	}
 	if p.stalled {
-		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryWithin
-		for _, l := range t.lanes {
+		p.stalled, p.resumedAt, p.widenedAt, p.reserveUntil = false, now, now, now+recoveryWithin
+		for i, l := range t.lanes {
+			l.worn = l.worn || l.suspect && i >= workingLanes
 			t.takeBack(l)
 			if l.suspect && len(l.flights) == 0 {
 				t.ping(l, now)
 			}
 		}
+		t.allot()
 		t.report(now)
 	}
 }

@@ -32,7 +32,12 @@ type lane struct {
 	// suspect says that TCP may be backing off. The lane gets no chunks until all
 	// that it has sent is acknowledged.
 	suspect bool
-	closed  bool
+	// held says that the lane is kept for the next stall, and so gets no chunks.
+	held bool
+	// worn says that a cut has caught the lane. TCP then keeps a small window for as
+	// long as it idles, so the lane is replaced.
+	worn   bool
+	closed bool
 
 	// flights are the chunks and pings that await acknowledgement, oldest first.
 	// Acked counts those before them.
@@ -67,9 +72,12 @@ func byRank(a, b *lane) int { return cmp.Compare(a.rank, b.rank) }
 // distrust takes l out of use until the peer has answered on it. TCP then starts slowly.
 func (l *lane) distrust() { l.suspect, l.window = true, firstWindow }
 
+func (l *lane) fresh() bool  { return !l.suspect && !l.worn }
+func (l *lane) usable() bool { return !l.suspect && !l.held }
+
 // room returns how many more bytes the lane should be given.
 func (l *lane) room(now, rtt time.Duration) int {
-	if l.suspect {
+	if !l.usable() {
 		return 0
 	}
 	if len(l.flights) == 0 && now-l.wroteAt > 2*rtt+minTimeout {
@@ -116,7 +124,7 @@ func (l *lane) acknowledge(received uint32, now time.Duration, p *path) error {
 
 // write queues a frame on l, for unlock to flush. Every frame acknowledges the peer's.
 func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
-	h := header{size: uint32(len(data)), received: l.received, epoch: t.epoch, seq: seq}
+	h := header{size: uint32(len(data)), received: l.received, epoch: t.epoch, seq: seq, credit: t.ownCredit()}
 	if s := t.session; s != nil {
 		h.consumed, s.in.told = s.in.consumed, s.in.consumed
 	}
@@ -146,6 +154,7 @@ func (t *Trunk) serveAndUnlock(c *socket.Conn, rank int64) {
 	l := newLane(c, rank)
 	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
 	t.lanes, t.unflushed = slices.Insert(t.lanes, at, l), append(t.unflushed, l)
+	l.held = t.usableLanes() > t.wish()
 	t.follow(t.peer.Epoch)
 	t.resume()
 	t.transmit(t.group.now())

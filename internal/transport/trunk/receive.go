@@ -92,6 +92,7 @@ func (t *Trunk) receive(l *lane, data []byte) (used int, err error) {
 func (t *Trunk) take(l *lane, h header, data []byte) error {
 	now := t.group.now()
 	t.follow(h.epoch)
+	t.peerCredit = h.credit
 	if h.received != l.acked {
 		if err := l.acknowledge(h.received, now, &t.path); err != nil {
 			return err

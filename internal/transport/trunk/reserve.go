@@ -27,22 +27,26 @@ const (
 	maxTickGap = 4 * tickEvery
 )
 
-// Group is the trunks of one node. They share a clock and a number of descriptors.
+// Group is the trunks of one node. They share a clock, descriptors and memory.
 type Group struct {
 	born time.Time
 	// paused is how long the process has stood still, and tickedAt the time of the last tick.
 	paused, tickedAt atomic.Int64
 	maxLanes         int
+	maxBytes         int64
 	// fairShare is the most that any one trunk may keep.
 	fairShare atomic.Int32
+	// creditShare is the most bytes that any one may hold, each way.
+	creditShare atomic.Int64
 
 	mu     sync.Mutex
 	trunks []*Trunk // is replaced, never changed
 }
 
-// NewGroup returns a Group whose trunks keep about so many connections at most.
-func NewGroup(maxLanes int) *Group {
-	g := &Group{born: time.Now(), maxLanes: maxLanes}
+// NewGroup returns a Group whose trunks keep about so many connections at most,
+// and hold so many bytes, or the least that they need.
+func NewGroup(maxLanes int, maxBytes int64) *Group {
+	g := &Group{born: time.Now(), maxLanes: maxLanes, maxBytes: maxBytes}
 	g.fairShare.Store(int32(fairShare(maxLanes, nil)))
 	return g
 }
@@ -77,14 +81,27 @@ func (g *Group) tick() {
 	g.paused.Store(int64(elapsed - now))
 	g.tickedAt.Store(int64(now))
 	var wishes []int
+	reserves := 0
 	for _, t := range g.all() {
-		wishes = append(wishes, t.tick(now))
+		wish, reserved := t.tick(now)
+		if wishes = append(wishes, wish); reserved {
+			reserves++
+		}
 	}
+	g.shareMemory(reserves)
 	g.fairShare.Store(int32(fairShare(g.maxLanes, wishes)))
 }
 
 // fairShare returns the highest cap on each wish that keeps their sum within total.
+// It is over mostLanes only if every trunk can have a second reserve.
 func fairShare(total int, wishes []int) int {
+	sum := 0
+	for _, wish := range wishes {
+		sum += wish
+	}
+	if sum > 0 && 2*sum <= total {
+		return 2 * mostLanes
+	}
 	slices.Sort(wishes)
 	for i, wish := range wishes {
 		if even := total / (len(wishes) - i); wish > even {
@@ -140,14 +157,65 @@ func (t *Trunk) wish() int {
 	return lanesFor(t.path.rtt)
 }
 
+// target returns the lanes that the trunk keeps. A cut that falls in a recovery
+// spoils all that are in use, and new ones would take three round trips. So where
+// both ends have the descriptors, as many again are held for the next recovery.
+func (t *Trunk) target() int {
+	share := min(t.group.share(), t.peer.Lanes)
+	if t.reserved && share > mostLanes {
+		return 2 * t.wish()
+	}
+	return min(t.wish(), share)
+}
+
+// allot puts as many fresh lanes to use as a recovery needs, and holds the rest.
+// Worn ones serve only if those are too few.
+func (t *Trunk) allot() {
+	left := t.wish()
+	for _, l := range t.lanes {
+		if l.held = l.fresh() && left == 0; l.fresh() && left > 0 {
+			left--
+		}
+	}
+	for _, l := range t.lanes {
+		l.held = l.held || l.worn && left == 0
+	}
+}
+
+// borrow puts half of the held lanes to use, for a backlog that has filled both
+// flights of the others in the first round trip. A replica set with a node down
+// has two links for the work of three. It reports whether it found any.
+func (t *Trunk) borrow(now time.Duration) (found bool) {
+	if !t.path.firstTrip(now) {
+		return false
+	}
+	left := t.wish()*3/2 - t.usableLanes()
+	for _, l := range t.lanes {
+		if left > 0 && l.held && l.fresh() {
+			l.held, found, t.path.widenedAt = false, true, now
+			left--
+		}
+	}
+	return found
+}
+
+func (t *Trunk) usableLanes() (n int) {
+	for _, l := range t.lanes {
+		if l.usable() {
+			n++
+		}
+	}
+	return n
+}
+
 // missingLanes returns how many more this end should dial.
 func (t *Trunk) missingLanes() int {
 	if !t.fills || t.session == nil && !t.path.stalled {
 		return 0
 	}
-	missing := min(t.wish(), t.group.share(), t.peer.Lanes)
+	missing := t.target()
 	for _, l := range t.lanes {
-		if !l.suspect {
+		if l.fresh() {
 			missing--
 		}
 	}
@@ -160,18 +228,27 @@ func (t *Trunk) keepReserve(now time.Duration) {
 	// does not fill may learn later than the other that a reserve is due.
 	most := t.group.share() + 1
 	if t.fills {
-		most = min(most, t.wish()+workingLanes)
+		most = min(most, t.target()+workingLanes)
 	}
 	for len(t.lanes) > most {
-		surplus := slices.IndexFunc(t.lanes, func(l *lane) bool { return l.suspect })
+		surplus := slices.IndexFunc(t.lanes, func(l *lane) bool { return !l.fresh() })
 		if surplus < 0 {
 			surplus = len(t.lanes) - 1
 		}
 		t.closeLane(t.lanes[surplus], nil)
 	}
+	for _, l := range slices.Backward(t.lanes) {
+		if l.worn && l.held && now >= t.path.reserveUntil {
+			t.closeLane(l, nil)
+		}
+	}
+	short := t.usableLanes() < t.wish()
+	if short {
+		t.allot()
+	}
 	switch {
 	case now < t.dials.notBefore:
-	case now < t.path.reserveUntil:
+	case now < t.path.reserveUntil && short:
 		t.addSpares(urgentFills)
 	default:
 		t.addSpares(fillsAtOnce)

@@ -71,7 +71,7 @@ func (t *Trunk) transmit(now time.Duration) {
 	}
 	before := len(s.out.stream)
 	for more := true; more; {
-		more = t.fillLanes(now) && t.writeAhead(now)
+		more = t.fillLanes(now) && (t.writeAhead(now) || t.borrow(now))
 	}
 	s.queued.Store(int64(len(s.out.stream)))
 	if before >= largeBytes && len(s.out.stream) < before {
@@ -83,7 +83,7 @@ func (t *Trunk) transmit(now time.Duration) {
 func (t *Trunk) fillLanes(now time.Duration) bool {
 	full := 0
 	for _, l := range t.lanes {
-		if l.suspect {
+		if !l.usable() {
 			continue
 		}
 		if !t.fill(l, now) {
@@ -101,15 +101,15 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 	return true
 }
 
-// writeAhead widens every lane by a chunk, in the first round trip after a stall,
+// writeAhead widens every lane by a chunk, until a reserve's second flight has left,
 // and reports whether any grew. The second flight then lies evenly in the sockets,
 // and leaves on TCP's own acknowledgements. Ours would wait behind the peer's backlog.
 func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
-	if !t.path.firstTrip(now) {
+	if t.path.widenedAt == 0 || now >= t.path.widenedAt+t.path.rtt*3/2 {
 		return false
 	}
 	for _, l := range t.lanes {
-		if !l.suspect && l.window < twoFlights {
+		if l.usable() && l.window < twoFlights {
 			l.window, grew = l.window+maxChunkBytes, true
 		}
 	}
@@ -120,7 +120,7 @@ func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
 func (t *Trunk) fill(l *lane, now time.Duration) (full bool) {
 	s := t.session
 	for {
-		c, full := s.out.next(s, l.room(now, t.path.rtt), t.path.credit())
+		c, full := s.out.next(s, l.room(now, t.path.rtt), t.credit())
 		if full {
 			l.fullAt = now
 		}
@@ -162,13 +162,14 @@ func (t *Trunk) takeBack(l *lane) {
 // to do. One lost packet would otherwise hold up the whole backlog for a round
 // trip or two, and of a backlog's thousands of packets one usually is lost.
 func (t *Trunk) duplicate(now time.Duration) {
-	if t.session.out.released > 0 {
+	// They would leave in the second flight anyway, so the backlog gets the room first.
+	if t.session.out.released > 0 || now-t.path.widenedAt < t.path.rtt*7/8 {
 		return
 	}
 	for grew := true; grew; {
 		grew = t.writeAhead(now)
 	}
-	next := len(t.lanes) / 2
+	next := min(len(t.lanes), t.wish()) / 2
 	for _, l := range t.lanes {
 		for _, f := range l.flights {
 			if !t.pending(l, f) || f.chunk.repeated || now-f.sentAt < duplicateAfter {

@@ -76,8 +76,10 @@ type Trunk struct {
 	// reserved says that the trunk keeps a reserve.
 	reserved bool
 	// peer is the last Hello heard.
-	peer  Hello
-	lanes []*lane // by rank
+	peer Hello
+	// peerCredit is the last that the peer granted.
+	peerCredit uint32
+	lanes      []*lane // by rank
 	// unflushed lanes have frames that unlock will write.
 	unflushed []*lane
 	// session is nil while the trunk is down, and epoch is the latest one's number.

@@ -169,7 +169,7 @@ func newPair(t *testing.T, maxLanes int) (a, b *end) {
 			t.Fatal(err)
 		}
 		t.Cleanup(func() { e.listener.Close() })
-		g := NewGroup(maxLanes)
+		g := NewGroup(maxLanes, 1<<30)
 		e.trunk = g.Add(e, e, e == a)
 		e.trunk.SetReserved(true)
 		go g.Run(t.Context())
@@ -337,5 +337,34 @@ func TestLanesFollowTheRoundTrip(t *testing.T) {
 	// The short links get all that they want, and the long ones share the rest.
 	if got := fairShare(200, []int{104, 8, 104, 24, 8}); got != 80 {
 		t.Errorf("the share is %d", got)
+	}
+	// No link gets a second reserve before all can.
+	if tight, ample := fairShare(223, []int{104, 8}), fairShare(224, []int{104, 8}); tight != 104 || ample != 208 {
+		t.Errorf("the shares are %d and %d", tight, ample)
+	}
+}
+
+func TestTrunksShareTheirMemory(t *testing.T) {
+	g := NewGroup(100, 80<<20)
+	add := func() *Trunk {
+		far := g.Add(nil, nil, false)
+		far.SetReserved(true)
+		far.path.measure(225 * time.Millisecond)
+		far.peerCredit = maxCredit
+		g.tick()
+		return far
+	}
+	first := add()
+	if got := first.credit(); got != 40<<20 {
+		t.Errorf("a trunk alone has a credit of %d", got)
+	}
+	for range 4 {
+		add()
+	}
+	if got := first.credit(); got != 8<<20 {
+		t.Errorf("one of five has a credit of %d", got)
+	}
+	if _, err := first.receive(&lane{}, header{credit: 5 << 20}.appendTo(nil)); err != nil || first.credit() != 5<<20 {
+		t.Errorf("the peer granted 5 MiB, and the credit is %d (%v)", first.credit(), err)
 	}
 }
