@@ -80,25 +80,40 @@ func (d *distant) awaitLanes() {
 	d.t.Logf("%v: the links are complete, after %v", d.now().Round(time.Millisecond), took.length().Round(time.Millisecond))
 }
 
-// cutAndHeal cuts the regions apart for at least so long, writes so many bytes of
-// distinct values on each side, and returns the time from healing until every node
-// shows them. Sessions that stay in their region must feel nothing of it.
-func (d *distant) cutAndHeal(length time.Duration, bytes int) span {
+// wanCut is one cut between the regions.
+type wanCut struct {
+	// It lasts at least length, and each side writes so many bytes of distinct values.
+	length time.Duration
+	bytes  int
+	// down is killed before the healing, for good.
+	down []node
+	// rushed says that the next cut follows as soon as the nodes agree.
+	rushed bool
+}
+
+// cutAndHeal returns the time from healing until every node shows the other side's
+// writes. Sessions that stay in their region must feel nothing of it.
+func (d *distant) cutAndHeal(c wanCut) span {
 	d.wan.SetCut(true)
 	began := d.now()
 	rivals := d.diverge()
-	markers, sample, _ := d.pileUp(distantRegions, bytes/300*103/100, false) // a few keys come twice
-	time.Sleep(began + length - time.Second - d.now())
+	markers, sample, _ := d.pileUp(distantRegions, c.bytes/300*103/100, false) // a few keys come twice
+	for _, n := range c.down {
+		d.kill[n.Name]()
+		d.file.Nodes = slices.DeleteFunc(d.file.Nodes, func(other node) bool { return other == n })
+	}
+	time.Sleep(began + c.length - time.Second - d.now())
 	l := d.startLoad()
 	healed := d.now()
 	d.wan.SetCut(false)
 	d.awaitMarkers(markers)
 	apart := span{healed, d.now()}
-	d.t.Logf("%d MB a side, after a cut of %v: converged in %v, with the machine stalled for %v", bytes/1e6,
+	d.t.Logf("%d MB a side, after a cut of %v: converged in %v, with the machine stalled for %v", c.bytes/1e6,
 		(healed - began).Round(time.Millisecond), apart.length().Round(time.Millisecond), d.stalled(apart).Round(time.Millisecond))
 	late := d.agree(rivals, d.file.Nodes).length()
-	time.Sleep(time.Second) // sessions are watched until the last replica has settled the backlog
-	d.awaitLanes()
+	if !c.rushed {
+		time.Sleep(time.Second) // sessions are watched until the last replica has settled the backlog
+	}
 	l.stop()
 	recorded := len(d.ops)
 	if late += d.agree(sample, d.file.Nodes).length(); late > 0 {
@@ -115,11 +130,20 @@ func healsInTime(t *testing.T, loss float64, bytes int, lengths ...time.Duration
 	path := longPath
 	path.Loss = loss
 	d := startDistant(t, path)
-	for _, length := range lengths {
-		if apart := d.cutAndHeal(length, bytes); d.overran("converging", apart, convergeLimit) {
-			t.Errorf("replicas still differed %v after a cut of %v had healed", apart.length(), length)
-		}
+	for i, length := range lengths {
+		d.convergesAfter(wanCut{length: length, bytes: bytes, rushed: i < len(lengths)-1})
 	}
+	d.awaitLanes()
+	d.residentsUnharmed()
+}
+
+func (d *distant) convergesAfter(c wanCut) {
+	if apart := d.cutAndHeal(c); d.overran("converging", apart, convergeLimit) {
+		d.t.Errorf("replicas still differed %v after a cut of %v had healed", apart.length(), c.length)
+	}
+}
+
+func (d *distant) residentsUnharmed() {
 	d.served(func(a attempt) bool { return !a.moved() })
 	d.checkAnswers()
 }
@@ -128,6 +152,15 @@ func healsInTime(t *testing.T, loss float64, bytes int, lengths ...time.Duration
 func TestLongLinkHeals(t *testing.T) { healsInTime(t, 0, 8e6, 5*time.Second, 2*time.Second) }
 
 func TestLossyLongLinkHeals(t *testing.T) { healsInTime(t, 0.001, 4e6, 5*time.Second) }
+
+func TestLongLinkHealsWithANodeDown(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	d := startDistant(t, longPath)
+	d.convergesAfter(wanCut{length: 5 * time.Second, bytes: 8e6, down: d.nodesIn(distantRegions[1])[1:2]})
+	d.residentsUnharmed()
+}
 
 func TestLongLinkHealsAfterMinutes(t *testing.T) {
 	needLong(t)
@@ -146,10 +179,10 @@ func drains(t *testing.T, bitsPerSecond float64, backlogs ...int) {
 	}
 	d := startDistant(t, netem.Path{RTT: longPath.RTT, BitsPerSecond: bitsPerSecond})
 	for _, bytes := range backlogs {
-		d.cutAndHeal(5*time.Second, bytes)
+		d.cutAndHeal(wanCut{length: 5 * time.Second, bytes: bytes})
+		d.awaitLanes()
 	}
-	d.served(func(a attempt) bool { return !a.moved() })
-	d.checkAnswers()
+	d.residentsUnharmed()
 }
 
 func TestRegionChangesAllItsAddresses(t *testing.T) {

@@ -34,7 +34,7 @@ func (s *Replica) want(node topology.NodeID, r stamp.Region) {
 func (s *Replica) wantUntil(node topology.NodeID, r stamp.Region, logs uint8, until stamp.Time) {
 	o, m := &s.origins[r], &s.env.want
 	*m = wire.Subscribe{Origin: r, Epoch: o.epoch, Held: o.held(), Logs: logs, Until: until, Rewind: o.missed == node}
-	m.Watermark, m.Purged = s.watermark[r], s.purged
+	m.Watermark, m.Purged, m.Absent = s.watermark[r], s.purged, s.absent()
 	if m.Rewind {
 		o.missed = 0
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -12,13 +13,38 @@ import (
 // the peer that gets it. They send it after all if those replicas make no headway.
 
 // standbyFor is how long a plane waits for news of headway: the longest round
-// trip, and the time between two reports of it.
-const standbyFor = maxTrip + 2*renewEvery
+// trip, another for which the news queues behind the other side's backlog, and the
+// time between two reports.
+const standbyFor = 2*maxTrip + 2*renewEvery
+
+// carrier returns the plane that takes the shard's backlog to sub's region: the
+// first in the shard's order that has both its ends. The shards of a broken plane
+// are spread over the other two.
+func (s *Replica) carrier(sub *subscription) int {
+	const n = topology.Replicas
+	broken := s.absent() | sub.absent
+	stride := 1 + int(s.shard)/n%2
+	for j := int(s.shard) % n; j != s.id.Replica; j = (j + stride) % n {
+		if broken&(1<<j) == 0 {
+			return j
+		}
+	}
+	return s.id.Replica
+}
+
+// absent has a bit for each peer that is silent.
+func (s *Replica) absent() (peers uint8) {
+	for _, j := range s.others() {
+		if s.env.Mono-s.peers[j].heard > silence {
+			peers |= 1 << j
+		}
+	}
+	return peers
+}
 
 // standsBy reports whether a plane should leave what it lacks to another.
 func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
-	carrier := int(s.shard) % topology.Replicas
-	if s.env.Mono >= sub.standbyTill || carrier == s.id.Replica || s.env.Mono-s.peers[carrier].heard > silence || !s.direct(sub) {
+	if s.env.Mono >= sub.standbyTill || !s.direct(sub) || s.carrier(sub) == s.id.Replica {
 		return false
 	}
 	// Its peers may be waiting for the very replica that has copied from here.
@@ -32,6 +58,20 @@ func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 		}
 	}
 	return bytes > s.env.ShareBytes || bytes > 0 && sub.standing
+}
+
+// tellUnfed speaks for the counterparts that are absent when a partition heals. Their
+// replicas here would wait for them, while the regional cut went on without.
+func (s *Replica) tellUnfed(sub *subscription) {
+	if sub.absent == 0 || s.env.Mono >= sub.standbyTill || !s.direct(sub) {
+		return
+	}
+	r := sub.node.Region()
+	for _, j := range s.others() {
+		if sub.absent&(1<<j) != 0 {
+			s.send(s.id.Members[j].Node, &wire.Append{Origin: r, Epoch: s.origins[r].epoch, Standby: true})
+		}
+	}
 }
 
 // takeFromCarrier subscribes to the peer that gets region r's backlog, and

@@ -33,6 +33,8 @@ type subscription struct {
 	// Until standbyTill it may be left to another plane, and standing says it is.
 	standbyTill stamp.Time
 	standing    bool
+	// absent is the subscriber's last wire.Subscribe.Absent.
+	absent uint8
 	// compacting says that the backlog was old enough to skip replaced entries.
 	backlog, compacting bool
 }
@@ -74,9 +76,10 @@ func (s *Replica) onSubscribe(from topology.NodeID, m *wire.Subscribe) {
 		sub.vouched = 0 // it may have missed a watermark that will not rise again
 	}
 	if s.noteAbsence(sub); sub.standing && m.Held != sub.acked {
-		sub.standbyTill = s.env.Mono + 3*standbyFor // a large backlog arrives in fits
+		sub.standbyTill = s.env.Mono + 2*standbyFor // a large backlog arrives in fits
 	}
-	sub.logs, sub.acked, sub.renewed, sub.until = m.Logs, m.Held, s.env.Mono, m.Until
+	sub.logs, sub.acked, sub.renewed, sub.until, sub.absent = m.Logs, m.Held, s.env.Mono, m.Until, m.Absent
+	s.tellUnfed(sub)
 	if m.Epoch < o.epoch || s.gone(sub) {
 		s.subs = slices.Delete(s.subs, i, i+1)
 		s.send(from, o.goneAppend(m))
@@ -109,8 +112,11 @@ func (s *Replica) resumeStreams(node topology.NodeID) {
 			sub.sent, sub.vouched, sub.backlog = sub.acked, 0, true
 		}
 	}
-	if node.Region() != s.home {
-		s.origins[node.Region()].wantedAt = 0
+	if r := node.Region(); r != s.home {
+		s.origins[r].wantedAt = 0
+		if s.phase == wire.Active && s.env.Map.Live(r) && s.direct(&subscription{node: node, origin: s.home}) {
+			s.want(node, r) // by the next tick it would queue behind the backlog
+		}
 	}
 }
 

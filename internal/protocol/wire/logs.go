@@ -189,6 +189,8 @@ type Subscribe struct {
 	Until stamp.Time
 	// Rewind says that a run was missed.
 	Rewind bool
+	// Absent has a bit for each replica of the sender's group that it does not hear.
+	Absent uint8
 	// Watermark is the sender's for the Origin, and Purged is as in an Answer.
 	Watermark, Purged stamp.Time
 }
@@ -203,6 +205,7 @@ func (m *Subscribe) walk(c *codec) {
 	small(c, &m.Logs, AllLogs+1)
 	c.time(&m.Until)
 	c.flags(&m.Rewind)
+	small(c, &m.Absent, 1<<topology.Replicas)
 	c.time(&m.Watermark)
 	c.time(&m.Purged)
 }
