@@ -90,6 +90,7 @@ func (n *Node) measureMemory() {
 	}
 	settled := n.env.Arena.Bytes() + n.env.Reclaimer.Bytes()
 	n.used = settled + heapOverhead*heap + index
+	n.env.Incoming = waiting
 	n.env.Crammed = heapOverhead*waiting > n.share(crammedShare)
 	n.env.Overflowing = n.spilledBytes > n.share(overflowShare) || index > n.share(indexShare)
 	diskFull := n.spilledBytes > n.share(diskShare)

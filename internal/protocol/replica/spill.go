@@ -22,6 +22,9 @@ type Spilling struct {
 	// UnsettledBytes is how much each replica keeps in memory of what waits for a
 	// stalled cut. No more values enter an arena of ArenaBytes.
 	UnsettledBytes, ArenaBytes int64
+	// Incoming is about the size of the node's unsettled entries, which are on their
+	// way into the arena.
+	Incoming int64
 	// Crammed says that unsettled entries take far more than their budget, so that
 	// any cut counts as stalled.
 	Crammed bool
@@ -58,6 +61,7 @@ func (s *Replica) hold(e *mvcc.Entry) (stored bool) {
 		return false
 	}
 	s.store.Add(e)
+	s.env.Incoming += e.Bytes()
 	return true
 }
 
@@ -85,10 +89,11 @@ func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
 
 // lacksRoomFor reports whether memory is full, and e would take more of it.
 func (s *Replica) lacksRoomFor(e *mvcc.Entry) bool {
-	if s.env.Arena.Bytes() < s.env.ArenaBytes || !mvcc.Live(&e.Record, s.store.Horizon[s.home]) {
+	if s.env.Arena.Bytes()+s.env.Incoming < s.env.ArenaBytes || !mvcc.Live(&e.Record, s.store.Horizon[s.home]) {
 		return false
 	}
-	old, _ := s.store.Find(e.Hash, e.Key, &mvcc.Everything)
+	// A later write that has yet to settle makes no room, since e would settle first.
+	old, _ := s.store.Find(e.Hash, e.Key, &mvcc.View{At: s.store.Horizon})
 	return old.Version.Less(e.Version) && len(old.Value) < len(e.Value)
 }
 
