@@ -108,8 +108,10 @@ func (s *Replica) outlived(a, b *answer) bool {
 	if a.Marks[s.home].Epoch != o.epoch {
 		return false
 	}
+	// A former holder that has yet to hear of its successor lacks what that one took.
+	paired := a.Members[b.Replica].Node == b.node && b.Members[a.Replica].Node == a.node
 	for j, held := range s.left.Held {
-		if s.left.Epoch == o.epoch && held > max(a.Logged[j], b.Logged[j]) {
+		if paired && s.left.Epoch == o.epoch && held > max(a.Logged[j], b.Logged[j]) {
 			s.noteFork(s.home)
 		}
 	}
