@@ -227,7 +227,7 @@ func (s *Replica) merge(step *wire.State) {
 		}
 	}
 	for i := range step.Records {
-		s.store.Put(step.Records[i].Key, step.Records[i].Record)
+		s.putOrSpill(&step.Records[i])
 	}
 }
 

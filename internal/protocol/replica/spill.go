@@ -65,6 +65,23 @@ func (s *Replica) hold(e *mvcc.Entry) (stored bool) {
 	return true
 }
 
+// putOrSpill takes a record that has settled at another replica. When the regions have
+// together written more than fits, that one may have had room for other keys. The record
+// then waits on disk, as an entry of another region that every view shows.
+func (s *Replica) putOrSpill(record *wire.KeyRecord) {
+	if s.env.Scratch != nil && s.env.Arena.Bytes() >= s.env.ArenaBytes && s.store.Lacks(record.Key, &record.Record) {
+		for r := range s.remotes {
+			if at := s.store.Horizon[r]; at != 0 {
+				e := unsettled(record, &s.store.Horizon)
+				e.From, e.Safe, e.Origin = at, at, r
+				s.hold(e)
+				return
+			}
+		}
+	}
+	s.store.Put(record.Key, record.Record)
+}
+
 // awaitsStalledCut reports whether e is over the replica's budget, and cannot settle
 // until a horizon that is far behind has moved.
 func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
