@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// Stories that random schedules told about once in a hundred thousand.
+
+func TestAClaimedTimeInAnOutageHarmsNoReader(t *testing.T) {
+	for name, readIn := range map[string]int{"read where it was written": 0} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				near, far := w.regions[0][0], w.regions[1]
+				w.runFor(second)
+				for _, m := range far {
+					m.stop(ms)
+				}
+				w.runFor(second)
+				claim := token.Token{Cluster: near.view.Cluster, Now: near.clock(), Visited: 3}
+				claim.Cut[1] = claim.Now
+				write := w.ask(w.forgedCall(near, &claim, node.Set, 0))
+				w.expect(nil, write)
+				for _, m := range far {
+					m.start()
+				}
+				var readers []*call
+				for range 1500 {
+					c := &call{m: pick(w.dice, w.regions[readIn]...), keys: []int{0}, session: newSession(), then: func(*call) {}}
+					readers = append(readers, c)
+					w.send(c, 0)
+					w.runFor(ms)
+				}
+				w.runFor(second)
+				for _, c := range readers {
+					if c.op.Err == nil && c.got[0] == write.write.number {
+						w.expect(nil, w.get(far[0], 1, c.session))
+						return
+					}
+				}
+				w.failf("nobody read the write")
+			})
+		})
+	}
+}
+
+func TestAnyWallClockOfARegionHoldsBackALeap(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		w.runFor(2 * second)
+		offset := w.machines[0].clock() - w.now
+		for _, m := range w.machines[:3] { // the fourth has no replica, and is nobody's neighbour
+			m.skew = hour
+		}
+		w.runFor(3 * second)
+		if moved := w.machines[0].clock() - w.now - offset; moved > maxTTLShift {
+			w.failf("TTLs moved by %v", moved.Duration())
+		}
+	})
+}
+
+func TestOneClockThatIsPutRightDelaysNoLost(t *testing.T) {
+	direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+		old := w.set(w.machines[0], 0, newSession())
+		w.destroy(0, -hour)
+		w.awaitReady()
+		w.machines[0].skew = 0
+		w.runFor(second)
+		w.expect(node.ErrLost, w.get(w.machines[0], 0, old))
+	})
+}
