@@ -1,33 +1,99 @@
 package membership
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 )
 
-// afterRecovery checks that the other region's copy came back. The old session
-// may be told LOST, but never something wrong.
-func (c canaries) afterRecovery() {
-	c.Helper()
-	addr := c.Node(c.asked).Addr
-	if err := c.read(addr, c.token); err != nil && !errors.Is(err, client.ErrLost) {
-		c.Errorf("the old session: %v", err)
+// stricken returns whether a key's group has two or more replicas on the nodes.
+func (r *rig) stricken(names ...string) func(key string) bool {
+	s, _ := r.survey(home)
+	return func(key string) bool {
+		replicas := 0
+		for _, name := range names {
+			m, _ := s.Member(name)
+			for _, replica := range s.Groups[keyspace.ShardOf([]byte(key), s.Shards)] {
+				if replica.Holder.Node == m.ID {
+					replicas++
+				}
+			}
+		}
+		return replicas >= 2
 	}
-	c.await("a new session sees every canary", func(*control.State, control.Present) bool { return c.read(addr, "new") == nil })
+}
+
+// afterRecovery checks the canaries in both regions. A lost write may have replaced
+// any value of a lost shard, so those are misses until they are filled or written
+// again. Other shards keep theirs.
+func (c canaries) afterRecovery(lost func(key string) bool) {
+	c.Helper()
+	caches := []*client.Client{c.Client(c.asked), c.Client("us-west-1")}
+	old, err := client.Import(c.token)
+	c.must(err)
+	for i := range canaryCount {
+		key := canaryKey(i)
+		value, _, err := caches[0].Get(client.WithSession(c.Context(), old.Fork()), key)
+		told := lost(key) && errors.Is(err, client.ErrLost)
+		if !told && (err != nil || string(value) != key) {
+			c.Errorf("the old session reads %s as %q, %v", key, value, err)
+		}
+	}
+
+	for _, cache := range caches {
+		c.await("new sessions miss the lost shards' canaries", func(*control.State, control.Present) bool {
+			return c.missesExactly(cache, lost)
+		})
+	}
+
+	session := client.NewSession()
+	ctx := client.WithSession(c.Context(), session)
+	for i := range canaryCount {
+		key := canaryKey(i)
+		switch {
+		case !lost(key):
+		case i%2 == 0:
+			c.must(caches[0].Set(ctx, key, []byte(key), 0))
+		default:
+			_, err := caches[0].GetOrLoad(ctx, key, 0, func(context.Context) ([]byte, error) { return []byte(key), nil })
+			c.must(err)
+		}
+	}
+	for _, name := range []string{c.asked, "us-west-1"} {
+		c.must(c.read(c.Node(name).Addr, session.Export()))
+	}
+}
+
+// missesExactly reports whether new sessions miss the lost canaries and find the
+// others. A wrong value ends the test.
+func (c canaries) missesExactly(cache *client.Client, lost func(key string) bool) bool {
+	c.Helper()
+	for i := range canaryCount {
+		key := canaryKey(i)
+		value, found, err := cache.Get(client.WithSession(c.Context(), client.NewSession()), key)
+		if found && string(value) != key {
+			c.Fatalf("%s holds %q", key, value)
+		}
+		if err != nil || found == lost(key) {
+			return false
+		}
+	}
+	return true
 }
 
 func TestRecoverTwoReplicasGone(t *testing.T) {
 	r := start(t, 6)
-	canaries := r.plant()
+	canaries, lost := r.plant(), r.stricken("us-east-1", "us-east-2")
 	r.run("recover", home)
 	r.destroy("us-east-1", "us-east-2")
 	r.refuses("--accept-loss", "recover", home)
 	r.run("recover", home, "--accept-loss")
-	canaries.afterRecovery()
+	canaries.afterRecovery(lost)
 }
 
 func TestRecoverAllReplicasWiped(t *testing.T) {
@@ -36,6 +102,7 @@ func TestRecoverAllReplicasWiped(t *testing.T) {
 	r.must(canaries.read(r.Node("us-west-1").Addr, canaries.token))
 	before, _ := r.survey(home)
 	all := []string{"us-east-1", "us-east-2", "us-east-3"}
+	lost := r.stricken(all...)
 	r.destroy(all...)
 	for _, name := range all {
 		r.Fault("restart " + name)
@@ -43,8 +110,8 @@ func TestRecoverAllReplicasWiped(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	after, present := r.survey(home)
 	if after.Cluster != before.Cluster || after.Founding || whole(after, present) {
-		t.Fatalf("empty seats started by themselves: cluster %x then %x, founding %v", before.Cluster, after.Cluster, after.Founding)
+		t.Fatalf("empty replicas started by themselves: cluster %x then %x, founding %v", before.Cluster, after.Cluster, after.Founding)
 	}
 	r.run("recover", home, "--accept-loss")
-	canaries.afterRecovery()
+	canaries.afterRecovery(lost)
 }

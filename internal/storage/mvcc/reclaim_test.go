@@ -66,7 +66,8 @@ func (s *shelf) reclaim(t testing.TB, goal Goal) Outcome {
 }
 
 func (s *shelf) reclaimAll(t testing.TB, goal Goal) {
-	for s.reclaim(t, goal).More {
+	for more := true; more; {
+		more = s.reclaim(t, goal).More
 	}
 }
 
