@@ -113,6 +113,9 @@ func (m *machine) Queued(to topology.NodeID) int {
 	return 0
 }
 
+// Unread implements node.Links. Simulated machines have no receive buffers.
+func (m *machine) Unread(to topology.NodeID) int { return m.Queued(to) }
+
 func (p *pipe) full() bool { return p.jams > 0 || p.bytes > p.window && !p.w.healed }
 
 func (p *pipe) transit() stamp.Time {

@@ -13,6 +13,7 @@ type noLinks struct{}
 
 func (noLinks) Open(topology.NodeID)         {}
 func (noLinks) Send(topology.NodeID, []byte) {}
+func (noLinks) Unread(topology.NodeID) int   { return 0 }
 func (noLinks) Queued(topology.NodeID) int   { return 0 }
 
 // lonely is a node that reaches no other, and so refuses every Op in the end.

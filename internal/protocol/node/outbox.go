@@ -25,6 +25,9 @@ type Links interface {
 	Send(to topology.NodeID, frames []byte)
 	// Queued returns the bytes that were sent but not yet handed to the network.
 	Queued(to topology.NodeID) int
+	// Unread returns about how many bytes were sent to a node of this region, and
+	// not yet taken by it.
+	Unread(to topology.NodeID) int
 }
 
 // outbox gathers frames until Flush, so that all shards share one message a link.
@@ -231,6 +234,10 @@ func (o *replicaOutbox) Room(to topology.NodeID) int {
 		n.block(p)
 	}
 	return room
+}
+
+func (o *replicaOutbox) Unread(to topology.NodeID) int {
+	return (*Node)(o).peer(to).out.Len() + o.links.Unread(to)
 }
 
 func (o *replicaOutbox) Wake(s *replica.Replica) { o.woken = append(o.woken, s) }

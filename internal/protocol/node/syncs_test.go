@@ -11,6 +11,7 @@ import (
 type sentBytes int
 
 func (*sentBytes) Open(topology.NodeID)                    {}
+func (*sentBytes) Unread(topology.NodeID) int              { return 0 }
 func (*sentBytes) Queued(topology.NodeID) int              { return 0 }
 func (s *sentBytes) Send(_ topology.NodeID, frames []byte) { *s += sentBytes(len(frames)) }
 

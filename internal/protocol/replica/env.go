@@ -97,6 +97,8 @@ type Outbox interface {
 	// Room returns how many bytes of entries the link will take now. It is
 	// negative if there is no link.
 	Room(to topology.NodeID) int
+	// Unread returns about how many bytes a node of this region has yet to read.
+	Unread(to topology.NodeID) int
 	// Wake asks for the replica's Flush to be called.
 	Wake(s *Replica)
 }

@@ -31,6 +31,7 @@ func (o *shipments) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) {
 	}
 }
 func (*shipments) Reply(topology.NodeID, *wire.Reply) {}
+func (*shipments) Unread(topology.NodeID) int         { return 0 }
 func (*shipments) Room(topology.NodeID) int           { return 1 << 20 }
 func (*shipments) Wake(*Replica)                      {}
 

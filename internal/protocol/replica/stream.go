@@ -26,6 +26,7 @@ type subscription struct {
 	sent, acked wire.Positions
 	vouched     stamp.Time
 	renewed     stamp.Time
+	shippedAt   stamp.Time
 	// until is the watermark at which the subscriber wants no more.
 	until stamp.Time
 	// missedTill is how far the logs had come when it was last out of touch.
@@ -141,8 +142,8 @@ func (s *Replica) flushStreams() {
 	for i := range s.subs {
 		switch sub := &s.subs[i]; {
 		case sub.backlog || !s.farDue && sub.node.Region() != s.home:
-		case model != nil && sub.sent == from && sub.origin == model.origin && sub.logs == model.logs && s.env.Out.Room(sub.node) > 0:
-			sub.sent, sub.vouched = model.sent, max(sub.vouched, s.env.ship.Watermark)
+		case model != nil && sub.sent == from && sub.origin == model.origin && sub.logs == model.logs && s.roomFor(sub) > 0:
+			sub.sent, sub.vouched, sub.shippedAt = model.sent, max(sub.vouched, s.env.ship.Watermark), s.env.Mono
 			s.send(sub.node, &s.env.frozen)
 		default:
 			model, from = nil, sub.sent
@@ -158,7 +159,7 @@ func (s *Replica) flushStreams() {
 // Backlogged reports whether SendBacklog has something to do.
 func (s *Replica) Backlogged() bool {
 	for i := range s.subs {
-		if sub := &s.subs[i]; sub.backlog && s.env.Out.Room(sub.node) != 0 {
+		if sub := &s.subs[i]; sub.backlog && s.roomFor(sub) != 0 {
 			return true
 		}
 	}
@@ -192,10 +193,11 @@ func (s *Replica) dropServed() {
 // part of a backlog vouches for the time before the first entry that is left.
 func (s *Replica) ship(sub *subscription, limit int) (visits int) {
 	o := &s.origins[sub.origin]
-	room := s.env.Out.Room(sub.node)
+	room := s.roomFor(sub)
 	if sub.backlog = room == 0; room <= 0 || s.gone(sub) {
 		return 0
 	}
+	sub.shippedAt = s.env.Mono
 	m := &s.env.ship
 	m.Origin, m.Epoch, m.Watermark, m.Skipped = sub.origin, o.epoch, s.watermark[sub.origin], stamp.Vector{}
 	var lacking [topology.Replicas][]*mvcc.Entry

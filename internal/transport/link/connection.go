@@ -11,11 +11,14 @@ import (
 )
 
 // After the hellos, each direction is a run of batches: a length of four
-// bytes, then the node's frames. Two lengths stand alone.
+// bytes, then the node's frames. Three lengths stand alone.
 const (
 	headerBytes = 4
 	pong        = 0         // proves that the sender is alive
 	ping        = 1<<32 - 1 // asks for that proof
+	receipt     = 1<<32 - 2 // says that the sender's node has taken receiptBytes more
+
+	receiptBytes = 64 << 10
 )
 
 // connection is one connection of a link. The Owner's lock guards its plain fields.
@@ -26,6 +29,10 @@ type connection struct {
 	overflow error
 	// answered is false while our hello has had no answer.
 	answered bool
+	// unread counts the bytes of our batches that no receipt covers, and unreceipted,
+	// which the reader owns, those of the peer's.
+	unread      atomic.Int64
+	unreceipted int
 
 	// lastSent counts pings, and lastUsed only the node's batches.
 	lastSent, lastUsed sweeps
@@ -88,7 +95,10 @@ func (m *Mesh) logLost(id topology.NodeID, cause error) {
 
 // serve reads c until it ends.
 func (m *Mesh) serve(c *connection) {
-	m.end(c, c.Serve(func(data []byte) (int, error) { return m.receive(c, data) }))
+	m.end(c, c.Serve(func(data []byte) (int, error) {
+		defer c.sendReceipts()
+		return m.receive(c, data)
+	}))
 }
 
 func (m *Mesh) end(c *connection, cause error) {
@@ -109,7 +119,10 @@ func (m *Mesh) receive(c *connection, data []byte) (used int, err error) {
 		if size != pong {
 			c.owed.CompareAndSwap(0, now)
 		}
-		if size == pong || size == ping {
+		if size == receipt && c.unread.Add(-receiptBytes) >= receiptBytes {
+			m.owner.Drained()
+		}
+		if size == pong || size == ping || size == receipt {
 			used += headerBytes
 			continue
 		}
@@ -131,7 +144,20 @@ func (m *Mesh) receive(c *connection, data []byte) (used int, err error) {
 		if err := m.owner.Receive(c.peer.id, data[used+headerBytes:end]); err != nil {
 			return used, err
 		}
-		used = end
+		used, c.unreceipted = end, c.unreceipted+int(size)
 	}
 	return used, nil
+}
+
+// sendReceipts is for the reader, without the lock.
+func (c *connection) sendReceipts() {
+	if c.unreceipted < receiptBytes {
+		return
+	}
+	b := socket.NewBuffer()
+	for ; c.unreceipted >= receiptBytes; c.unreceipted -= receiptBytes {
+		b.B = binary.LittleEndian.AppendUint32(b.B, receipt)
+	}
+	c.Queue(b)
+	c.Flush()
 }

@@ -443,3 +443,22 @@ func BenchmarkHeal(b *testing.B) {
 		}
 	}
 }
+
+func TestUnreadCountsWhatTheSystemBuffers(t *testing.T) {
+	t.Parallel()
+	a, b, _ := newPair(t, pairOptions{})
+	exchangeOnce(t, a, b)
+	const size = 2 * receiptBytes
+	unread := func() (n int) {
+		a.holds(func() bool { n = a.mesh.Unread(a.peer); return true })
+		return n
+	}
+	b.Lock()
+	a.send(make([]byte, size))
+	eventually(t, "the system has taken it", func() bool { return a.holds(func() bool { return a.mesh.Queued(a.peer) == 0 }) })
+	if got := unread(); got < size {
+		t.Errorf("%d bytes are unread while the peer takes nothing", got)
+	}
+	b.Unlock()
+	eventually(t, "the receipts have come", func() bool { return unread() < receiptBytes })
+}

@@ -175,6 +175,7 @@ func (m *Mesh) Send(to topology.NodeID, frames []byte) {
 		m.staged = append(m.staged, c)
 	}
 	c.staged.B = append(binary.LittleEndian.AppendUint32(c.staged.B, uint32(len(frames))), frames...)
+	c.unread.Add(int64(len(frames)))
 	c.lastUsed = m.sweeps()
 	c.sent(c.lastUsed, true)
 }
@@ -186,6 +187,14 @@ func (m *Mesh) Queued(to topology.NodeID) int {
 	}
 	if p := m.peers[to]; p != nil && p.conn != nil {
 		return p.conn.queued()
+	}
+	return 0
+}
+
+// Unread implements node.Links.
+func (m *Mesh) Unread(to topology.NodeID) int {
+	if p := m.peers[to]; p != nil && p.conn != nil {
+		return int(p.conn.unread.Load())
 	}
 	return 0
 }
