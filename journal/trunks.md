@@ -63,3 +63,17 @@ Six regions of three nodes under `waypoint dev`, with TLS and 1,024 descriptors,
 | CPU of the start and 6 s more | 0.77 s | 1.01 s |
 
 A restart makes those 174 handshakes, at most 80 a second with each counterpart.
+
+## A second reserve, a node down, and local writes
+
+| problem | change | result |
+| --- | --- | --- |
+| A cut within a recovery spoils every lane, and new ones take three round trips. | As many lanes again are held back, and spoiled ones are replaced. Their idle cost was not measured. | 0.68 and 0.80 s for a second cut straight after the first |
+| With a node down, 8 MB took 1.54 s. | A subscription names the absent replicas, and the two other streams split the orphaned shards. | 1.08 to 1.16 s |
+| That news queued behind the backlog, and second copies had taken the lanes' room. | It leaves first, copies wait for the second flight, and half of the held lanes are borrowed. | 0.97 to 1.07 s: still marginal |
+| The replica with no counterpart fell behind the cut, and refused local sessions. | Its peers tell it to take the backlog from them. A shorter timer worked too, but sent up to 37% of a simulated backlog twice. | no refusal in six runs |
+| Local writes were refused during large backlogs. | Relays leave half of a local link's room, and at most 512 KiB unread, which receipts count. | Two backlogs of 64 MB, side by side at a load average of 115: from 88 refusals to 2, and from 34 writes to none |
+
+Garbage collection was the wrong suspect for those writes. A relay and the group's own entries drew on one window, and up to 2 MB more waited in the system's buffers. Smaller buffers alone only moved the queue into that window.
+
+The slow reads that remain were not separated from the machine's load: the nodes' threads waited for a processor one to two times as long as they ran.
