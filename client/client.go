@@ -43,8 +43,9 @@ type Options struct {
 	// Addrs lists servers of one region as host:port, the nearest first. The
 	// rest are fallbacks; more are learned from the cluster.
 	Addrs []string
-	// Password, if set, is sent with AUTH on every connection.
-	Password string
+	// Password, if set, is sent with AUTH on every connection. It is that of
+	// Username, or without one of the default user.
+	Username, Password string
 	// TLS, if set, secures every connection.
 	TLS *tls.Config
 	// Routing is Nearest or Direct.
@@ -109,6 +110,8 @@ func (o *Options) check() error {
 	switch {
 	case len(o.Addrs) == 0:
 		return errors.New("waypoint: Options.Addrs is empty; give at least one server as host:port")
+	case o.Username != "" && o.Password == "":
+		return errors.New("waypoint: Options.Username is set without Options.Password")
 	case o.Timeout < 0:
 		return fmt.Errorf("waypoint: Options.Timeout is negative (%v)", o.Timeout)
 	case o.Routing > Direct:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -112,7 +113,7 @@ func (c *conn) serve(delay time.Duration) error {
 	}
 	in := resp.NewReader(timedConn{socket, c})
 	if opts.Password != "" {
-		if err := c.authenticate(socket, in, opts.Password); err != nil {
+		if err := c.authenticate(socket, in, opts); err != nil {
 			return err
 		}
 	}
@@ -126,8 +127,8 @@ func (c *conn) serve(delay time.Duration) error {
 	return c.readLoop(in)
 }
 
-func (c *conn) authenticate(socket net.Conn, in *resp.Reader, password string) error {
-	if _, err := socket.Write(resp.AppendCommand(nil, "AUTH", password)); err != nil {
+func (c *conn) authenticate(socket net.Conn, in *resp.Reader, opts *Options) error {
+	if _, err := socket.Write(resp.AppendCommand(nil, "AUTH", cmp.Or(opts.Username, "default"), opts.Password)); err != nil {
 		return err
 	}
 	return c.readOK(in)

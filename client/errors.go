@@ -30,6 +30,9 @@ var (
 	ErrStale = errors.New("waypoint: STALE")
 	// ErrAuth means that the password is missing or wrong.
 	ErrAuth = errors.New("waypoint: authentication failed")
+	// ErrNoPerm means that the user has not been granted a key of the command,
+	// which did nothing.
+	ErrNoPerm = errors.New("waypoint: NOPERM")
 )
 
 // Errors that arise in the client.
@@ -62,6 +65,7 @@ var sentinels = map[string]error{
 	"STALE":       ErrStale,
 	"NOAUTH":      ErrAuth,
 	"WRONGPASS":   ErrAuth,
+	"NOPERM":      ErrNoPerm,
 }
 
 // ServerError is an error reply.

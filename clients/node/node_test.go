@@ -7,6 +7,7 @@ package node
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -32,7 +33,7 @@ func TestNodePackage(t *testing.T) {
 	defer service.Close()
 
 	keys := t.TempDir()
-	if err := secure.Create(keys); err != nil {
+	if err := errors.Join(secure.Create(keys), secure.SetUser(keys, "shop", []string{"cart:", "fare:"}, []string{"cart:"})); err != nil {
 		t.Fatal(err)
 	}
 	secured := devtest.Start(t, devtest.Options{Keys: keys, NoRace: true})

@@ -3,6 +3,7 @@ package python
 
 import (
 	"encoding/json"
+	"errors"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
@@ -11,7 +12,7 @@ import (
 
 func TestPythonPackage(t *testing.T) {
 	python, keys := devtest.InstallPython(t), t.TempDir()
-	if err := secure.Create(keys); err != nil {
+	if err := errors.Join(secure.Create(keys), secure.SetUser(keys, "shop", []string{"cart:", "fare:"}, []string{"cart:"})); err != nil {
 		t.Fatal(err)
 	}
 	cluster := devtest.Start(t, devtest.Options{NoRace: true})

@@ -27,6 +27,7 @@ type cli struct {
 	Token      tokenCmd      `cmd:"" help:"Explain a token, and what servers lack to cover it."`
 	Serve      serveCmd      `cmd:"" help:"Run one node of a real cluster."`
 	Keys       keysCmd       `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
+	User       userCmd       `cmd:"" help:"Manage users, each limited to some keys and to reading or writing."`
 	Bench      benchCmd      `cmd:"" help:"Run the booking workload, with every answer checked."`
 	Fill       fillCmd       `cmd:"" help:"Fill the cache in bulk from JSON lines, without undoing any write."`
 	Add        addCmd        `cmd:"" group:"Operating a cluster" help:"Wait until new nodes have their share of the seats."`

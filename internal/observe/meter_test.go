@@ -1,6 +1,9 @@
 package observe
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -38,8 +41,15 @@ func TestHotKeyStandsOutOfManyAndFades(t *testing.T) {
 		if len(hot) != 1 || hot[0].Key != `"hot\xff"` || hot[0].PerSecond < 16_000 || hot[0].PerSecond > 24_000 {
 			t.Errorf("got %v, want one key at about 20,000 a second", hot)
 		}
-		if n, err := testutil.GatherAndCount(o.registry, "waypoint_hot_key_commands_per_second"); n != 1 {
-			t.Errorf("%d keys are in the metrics, error %v", n, err)
+		for labels, want := range map[bool]string{false: `{rank="1"}`, true: `{key="\"hot\\xff\""}`} {
+			o.source.HotKeyLabels = labels
+			mux, reply := http.NewServeMux(), httptest.NewRecorder()
+			o.Mount(mux)
+			mux.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+			got := regexp.MustCompile(`(?m)^waypoint_hot_key_commands_per_second(\S*)`).FindAllStringSubmatch(reply.Body.String(), -1)
+			if len(got) != 1 || got[0][1] != want {
+				t.Errorf("got %q; want one series, with %s", got, want)
+			}
 		}
 		time.Sleep(hotWindow)
 		if hot := o.report().HotKeys; len(hot) != 0 {

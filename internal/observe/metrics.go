@@ -1,6 +1,8 @@
 package observe
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
@@ -28,8 +30,12 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	if report.Ready {
 		out.gauge("clock_offset_seconds", "The wall clock minus cluster time.", seconds(stamp.Of(report.Wall)-report.Now))
 	}
-	for _, k := range report.HotKeys {
-		out.gauge("hot_key_commands_per_second", "The most used keys, estimated from a sample.", k.PerSecond, "key", k.Key)
+	for i, k := range report.HotKeys {
+		label := []string{"rank", strconv.Itoa(i + 1)}
+		if c.source.HotKeyLabels {
+			label = []string{"key", k.Key}
+		}
+		out.gauge("hot_key_commands_per_second", "The most used keys, estimated from a sample.", k.PerSecond, label...)
 	}
 	out.counters(report)
 	out.replicas(report)

@@ -36,6 +36,8 @@ type Source struct {
 	// zero for time.Now and survey.Plain.
 	WallClock func() time.Time
 	Asker     survey.Asker
+	// HotKeyLabels names hot keys in metrics. Keys may be secrets, such as session IDs.
+	HotKeyLabels bool
 }
 
 // Observer serves what is known of a Source.
@@ -66,7 +68,7 @@ func New(source Source) *Observer {
 		}, []string{"prefix"}),
 	}
 	// A series that begins at its first error would hide that error from rate().
-	for _, prefix := range []string{"TRYAGAIN", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "READONLY", "ERR"} {
+	for _, prefix := range []string{"TRYAGAIN", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "READONLY", "NOPERM", "ERR"} {
 		o.refusals.WithLabelValues(prefix)
 	}
 	o.registry.MustRegister(collector{o}, o.refusals, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

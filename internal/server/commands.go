@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -27,12 +28,13 @@ type command struct {
 type flags uint8
 
 const (
-	reads      flags = 1 << iota
-	writes           // changes keys
-	noAuth           // works before AUTH
-	noNode           // works while the node is starting
-	deferred         // may be held; see held
-	localReadd       // joins the run of glances
+	reads       flags = 1 << iota
+	writes            // changes keys
+	noAuth            // works before AUTH
+	noNode            // works while the node is starting
+	deferred          // may be held; see held
+	unsupported       // only says why it is refused
+	localReadd        // joins the run of glances
 )
 
 var (
@@ -120,6 +122,12 @@ func (cmd *command) takes(args int) bool {
 	return args == cmd.arity || cmd.arity < 0 && args >= -cmd.arity
 }
 
+// keys returns those among args, which the command takes.
+func (cmd *command) keys(args [][]byte) [][]byte {
+	last := (cmd.lastKey + len(args)) % len(args)
+	return args[1 : last+1]
+}
+
 func wrongArity(name ...[]byte) error {
 	return fmt.Errorf("ERR wrong number of arguments for '%s' command", strings.ToLower(string(slices.Concat(name...))))
 }
@@ -133,19 +141,23 @@ func (c *conn) dispatch(args [][]byte) {
 		c.runHeld()
 	}
 	var err error
-	switch {
+	switch user := c.user.Load(); {
 	case c.multi.opened != nil && c.multi.covers(args[0]):
 		err = c.multi.refuse(args[0])
 	case cmd == nil:
 		err = fmt.Errorf("ERR unknown command %s; Waypoint stores only strings, and docs/commands.md lists its commands", quote(args[0]))
 	case !cmd.takes(len(args)):
 		err = wrongArity(args[0])
-	case cmd.flags&noAuth == 0 && !c.authenticated.Load():
+	case cmd.flags&noAuth == 0 && user == nil:
 		err = errNoAuth
 	case cmd.flags&noNode == 0 && c.host == nil:
 		err = errStarting
-	default:
+	case user == access.Default || cmd.flags&noAuth != 0:
 		err = cmd.run(c, args)
+	default:
+		if err = authorize(user, cmd, args); err == nil {
+			err = cmd.run(c, args)
+		}
 	}
 	if err != nil {
 		c.runLocalReads()

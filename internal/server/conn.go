@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -26,8 +27,9 @@ type conn struct {
 	id     int64
 	addr   string
 	// wake tells the connection's goroutine that what it awaits may have come.
-	wake          chan struct{}
-	authenticated atomic.Bool
+	wake chan struct{}
+	// user is nil until the connection has logged in.
+	user atomic.Pointer[access.User]
 	// refusing says that a refusal is among the replies that have not been sent.
 	refusing atomic.Bool
 	commands atomic.Uint64
@@ -81,7 +83,7 @@ func newConn(s *Server, raw net.Conn, id int64) *conn {
 		server: s, sock: socket.New(raw), id: id, addr: raw.RemoteAddr().String(), wake: make(chan struct{}, 1),
 		version: resp.V2, window: firstWindow, windowCap: maxWindow, room: firstWindow,
 	}
-	c.authenticated.Store(s.cfg.CheckPassword == nil)
+	c.logOut()
 	return c
 }
 

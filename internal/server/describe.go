@@ -66,7 +66,6 @@ func (c *conn) commandKeys(args [][]byte) error {
 	case !cmd.takes(len(args)) || len(args) < 2:
 		return errors.New("ERR Invalid number of arguments specified for command")
 	}
-	last := (cmd.lastKey + len(args)) % len(args)
-	c.out = resp.AppendCommand(c.out, args[1:last+1]...)
+	c.out = resp.AppendCommand(c.out, cmd.keys(args)...)
 	return nil
 }

@@ -63,7 +63,7 @@ func (c *conn) quit([][]byte) error {
 
 func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
-	c.authenticated.Store(c.server.cfg.CheckPassword == nil)
+	c.logOut()
 	c.out = resp.AppendSimple(c.out, "RESET")
 	return nil
 }
@@ -85,21 +85,13 @@ func (c *conn) auth(args [][]byte) error {
 		return errSyntax
 	case len(args) == 3:
 		user = args[1]
-	case c.server.cfg.CheckPassword == nil:
+	case c.server.cfg.Users == nil:
 		return errors.New("ERR AUTH <password> called without any password configured for the default user. Are you sure your configuration is correct?")
 	}
 	if err := c.logIn(user, args[len(args)-1]); err != nil {
 		return err
 	}
 	return c.ok(nil)
-}
-
-func (c *conn) logIn(user, password []byte) error {
-	if check := c.server.cfg.CheckPassword; string(user) != "default" || check != nil && !check(password) {
-		return errWrongPassword
-	}
-	c.authenticated.Store(true)
-	return nil
 }
 
 func (c *conn) hello(args [][]byte) (err error) {
@@ -125,7 +117,7 @@ func (c *conn) hello(args [][]byte) (err error) {
 	}
 	if err != nil {
 		return err
-	} else if !c.authenticated.Load() {
+	} else if !c.authenticated() {
 		return errNoAuth
 	} else if err := c.setName(name); err != nil {
 		return err
@@ -175,8 +167,8 @@ func (c *conn) client(args [][]byte) error {
 	case is(sub, "GETNAME") && n == 0:
 		c.out = resp.AppendBulk(c.out, c.name)
 	case is(sub, "INFO") && n == 0:
-		c.out = c.version.AppendVerbatim(c.out, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=default resp=%d\n",
-			c.id, c.addr, c.sock.LocalAddr(), c.name, c.version))
+		c.out = c.version.AppendVerbatim(c.out, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
+			c.id, c.addr, c.sock.LocalAddr(), c.name, c.user.Load().Name, c.version))
 	case is(sub, "SETNAME") && n == 1:
 		if err := c.setName(args[2]); err != nil {
 			return err

@@ -84,7 +84,7 @@ func (h *halfSent) forget(u *unfinished) {
 
 // holdInput accounts for the start of a command whose rest has not come.
 func (c *conn) holdInput(bytes int) error {
-	if bytes > maxUnauthenticatedBytes && !c.authenticated.Load() {
+	if bytes > maxUnauthenticatedBytes && !c.authenticated() {
 		return errNoAuth
 	}
 	return c.server.unparsed.hold(c, bytes)

@@ -73,7 +73,7 @@ func (s *Server) watch() {
 			return
 		}
 		s.each(func(c *conn) {
-			if c.anonymous += watchEvery; c.authenticated.Load() {
+			if c.anonymous += watchEvery; c.authenticated() {
 				c.anonymous = 0
 			}
 			notReading := c.readStall.tooLong(c.sock.Queued() > 0, c.sock.Written())

@@ -40,10 +40,10 @@ func addRefusals(table map[string]*command) {
 	} {
 		for name := range strings.FieldsSeq(group.names) {
 			err := refusal(strings.ToUpper(name), group.why)
-			table[name] = &command{func(*conn, [][]byte) error { return err }, -1, noNode, group.lastKey}
+			table[name] = &command{func(*conn, [][]byte) error { return err }, -1, noNode | unsupported, group.lastKey}
 		}
 	}
-	table["multi"] = &command{(*conn).refuseMulti, 1, noNode, 0}
+	table["multi"] = &command{(*conn).refuseMulti, 1, noNode | unsupported, 0}
 }
 
 // multi keeps a refused transaction's commands from running one by one.

@@ -11,7 +11,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
-// Commands over all the keys of the region.
+// Commands over all the keys of the region that the user may read.
 
 const (
 	maxPatternBytes = 1024
@@ -39,11 +39,12 @@ type listing struct {
 func (c *conn) list(l *listing) error {
 	r := plain(node.Scan)
 	r.Cursor = l.cursor
+	readable := c.user.Load().Read
 	return c.run(func(r *request) {
 		l.cursor = r.Cursor
 		l.seen += len(r.Results)
 		for i := range r.Results {
-			if key := r.Results[i].Value; l.matches == nil || l.matches(key) {
+			if key := r.Results[i].Value; readable.Cover(key) && (l.matches == nil || l.matches(key)) {
 				l.matched++
 				l.text = resp.AppendBulk(l.text, key)
 			}

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -27,9 +28,9 @@ type Config struct {
 	MemoryLimit int64
 	// TLS, if set, returns the settings for each new connection.
 	TLS func() *tls.Config
-	// CheckPassword, if set, must accept a connection's AUTH before it is served.
-	CheckPassword func(password []byte) bool
-	Log           *slog.Logger
+	// Users, if set, returns those who may log in, as a connection must before it is served.
+	Users func() access.Users
+	Log   *slog.Logger
 }
 
 // Server serves one listener.
@@ -66,6 +67,9 @@ func New(cfg Config) *Server {
 	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
 	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
 	go s.watch()
+	if cfg.Users != nil {
+		go s.followUsers()
+	}
 	return s
 }
 

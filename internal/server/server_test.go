@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -410,7 +411,9 @@ func TestOneReadCannotFillMemory(t *testing.T) {
 func TestResetGivesTimeToAuthenticateAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &Server{abandon: make(chan struct{}), conns: map[*conn]struct{}{}, cfg: Config{
-			MaxClients: 1, CheckPassword: func([]byte) bool { return true }, Log: slog.New(slog.DiscardHandler),
+			MaxClients: 1, Users: func() access.Users {
+				return access.Users{"default": {User: access.Default, Passwords: access.Passwords{}.With("secret")}}
+			}, Log: slog.New(slog.DiscardHandler),
 		}}
 		go s.watch()
 		defer close(s.abandon)

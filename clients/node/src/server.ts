@@ -5,6 +5,8 @@ import { WaypointError } from "./errors.js";
 export type Argument = string | number | Buffer;
 
 export interface Credentials {
+  /** The user whose password it is, if not the default one. */
+  username?: string;
   /** Sent with AUTH on every connection. */
   password?: string;
   /** If set, connections use TLS with these options. */
@@ -50,6 +52,7 @@ export class Server {
       new Redis({
         host,
         port: Number(port),
+        username: credentials.username,
         password: credentials.password,
         tls: credentials.tls,
         protocol: 2,

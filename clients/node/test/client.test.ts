@@ -104,6 +104,18 @@ test("bad input gets an error that names it", async () => {
   await assert.rejects(Client.connect({ addrs: ["no port"] }), { code: "INVALID" });
 });
 
+inSession("a user keeps to its grants", async (t) => {
+  const password = readFileSync(`${setup.keys}/shop-password`, "utf8").trim();
+  const shop = await Client.connect({ addrs: [setup.secured], tls: { ca: readFileSync(`${setup.keys}/ca.pem`) }, username: "shop", password });
+  t.after(() => shop.close());
+  await shop.set("cart:1", "two seats");
+  await shop.invalidate("cart:all");
+  for (const call of [() => shop.set("fare:1", "0"), () => shop.get("k"), () => shop.invalidate("fare:BA")]) {
+    await assert.rejects(call, { code: "NOPERM" });
+  }
+  assert.deepEqual(await shop.mget(["cart:1", "fare:1"]), [Buffer.from("two seats"), null]);
+});
+
 inSession("a secured server takes TLS and the password, and says which is missing", async (t) => {
   const [addrs, tls] = [[setup.secured], { ca: readFileSync(`${setup.keys}/ca.pem`) }];
   const password = readFileSync(`${setup.keys}/client-password`, "utf8").trim();

@@ -95,6 +95,21 @@ def test_secured_server_takes_tls_and_the_password(cluster: Cluster) -> None:
             wrong.get("k")
 
 
+def test_a_user_keeps_to_its_grants(cluster: Cluster) -> None:
+    tls = ssl.create_default_context(cafile=Path(cluster.keys, "ca.pem"))
+    password = Path(cluster.keys, "shop-password").read_text().strip()
+    with Client([cluster.secured], tls=tls, username="shop", password=password) as shop:
+        shop.set("cart:1", b"two seats")
+        shop.invalidate("cart:all")
+        with fails("NOPERM"):
+            shop.set("fare:1", b"0")
+        with fails("NOPERM"):
+            shop.get("k")
+        with fails("NOPERM"):
+            shop.invalidate("fare:BA")
+        assert (shop.get("cart:1"), shop.get("fare:1")) == (b"two seats", None)
+
+
 def test_forked_workers_do_not_share_connections(cluster: Cluster) -> None:
     def work(name: str) -> bool:
         cache.set(name, name)

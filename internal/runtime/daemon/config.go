@@ -41,6 +41,7 @@ type Config struct {
 	Keys         string   `group:"Security" help:"A directory made by \"waypoint keys\". It turns on TLS and passwords, and is needed to listen beyond loopback." placeholder:"DIR"`
 	TLSName      []string `group:"Security" name:"tls-name" help:"More names for this node's certificate, such as a load balancer's." placeholder:"HOST"`
 	PlainClients bool     `group:"Security" help:"With --keys, take clients without TLS. They still need the password."`
+	HotKeyLabels bool     `group:"Security" help:"Name the hottest keys in Prometheus labels, where all who read metrics see them."`
 
 	MemoryLimit Size   `group:"Resources" help:"The most memory for values, unsettled versions and logs, such as 8GiB. The default is 60% of the machine or cgroup." placeholder:"SIZE"`
 	Evict       bool   `group:"Resources" help:"Near the memory limit, drop values instead of refusing writes."`

@@ -166,7 +166,7 @@ func (d *daemon) openPorts() {
 	peers := link.Config{Self: link.Identity{Name: d.cfg.Name, Region: d.cfg.Region, Zone: d.cfg.Zone}, Dial: d.hooks.Dial, Log: d.log}
 	clients := server.Config{MaxClients: d.cfg.MaxClients, MemoryLimit: int64(d.cfg.MemoryLimit), Log: d.log}
 	if d.keys != nil {
-		peers.TLS, clients.CheckPassword = d.keys.PeerTLS, d.keys.IsClient
+		peers.TLS, clients.Users = d.keys.PeerTLS, d.keys.Users
 		if !d.cfg.PlainClients {
 			clients.TLS = d.keys.ClientTLS
 		}

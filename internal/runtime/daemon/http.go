@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -24,6 +25,7 @@ func (d *daemon) attach(h *host.Host) {
 	}
 	source := observe.Source{
 		Name: d.cfg.Name, Status: status, Map: h.Map, Links: h.Links, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
+		HotKeyLabels: d.cfg.HotKeyLabels,
 	}
 	if d.keys != nil {
 		source.Asker = survey.Asker{Transport: d.keys, Scheme: "https"}
@@ -50,11 +52,14 @@ func (d *daemon) serveHTTP() *http.Server {
 
 // guard lets anyone ask for health. With keys, reading anything else takes the
 // client's or the admin's password; all other methods, and all under /admin/,
-// take the admin's.
+// take the admin's. The metrics password is good for /metrics alone, since the
+// status names hot keys.
 func (d *daemon) guard(w http.ResponseWriter, r *http.Request) {
 	needed := "client"
 	if strings.HasPrefix(r.URL.Path, "/admin/") || r.Method != http.MethodGet && r.Method != http.MethodHead {
 		needed = "admin"
+	} else if r.URL.Path == "/metrics" {
+		needed = "metrics"
 	}
 	_, password, _ := r.BasicAuth()
 	health := r.URL.Path == "/healthz" || r.URL.Path == "/readyz"
@@ -64,7 +69,7 @@ func (d *daemon) guard(w http.ResponseWriter, r *http.Request) {
 		// Otherwise a web page could point its own DNS name at loopback.
 		http.Error(w, "without --keys, this node answers only to localhost, an IP address or its advertised name", http.StatusForbidden)
 		return
-	case d.keys != nil && !d.keys.IsAdmin([]byte(password)) && (needed == "admin" || !d.keys.IsClient([]byte(password))):
+	case d.keys != nil && !d.suffices([]byte(password), needed):
 		w.Header().Set("WWW-Authenticate", `Basic realm="Waypoint"`)
 		http.Error(w, fmt.Sprintf("this needs the %s password; Waypoint's commands take --keys DIR", needed), http.StatusUnauthorized)
 		return
@@ -84,6 +89,14 @@ func (d *daemon) guard(w http.ResponseWriter, r *http.Request) {
 	default:
 		http.Error(w, "this node is still starting", http.StatusServiceUnavailable)
 	}
+}
+
+// suffices reports whether password is the one needed, or a stronger one.
+func (d *daemon) suffices(password []byte, needed string) bool {
+	users := d.keys.Users()
+	return d.keys.IsAdmin(password) ||
+		needed != "admin" && users.LogIn(access.Default.Name, password) != nil ||
+		needed == "metrics" && users.LogIn(access.Metrics.Name, password) != nil
 }
 
 func (d *daemon) isOwnName(hostPort string) bool {

@@ -12,7 +12,6 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/x509"
-	"crypto/x509/pkix"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
@@ -20,13 +19,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
+	"syscall"
 
+	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
 // The files of a keys directory. Nodes need only NodeFile, which the others
-// are made from; applications need CAFile and ClientPasswordFile.
+// are made from; applications need CAFile, and ClientPasswordFile or a user's PasswordFile.
 const (
 	NodeFile           = "node-keys.json"
 	CAFile             = "ca.pem"
@@ -36,14 +36,21 @@ const (
 
 const (
 	keysFormat = 1
-	current    = 1 // the index of the current generation
 	// minPasswordBytes keeps an edited file from weakening a node.
 	minPasswordBytes = 16
 )
 
+// The indexes of the generations.
+const (
+	previous = iota
+	current
+	next
+)
+
 type keys struct {
-	Format      int           `json:"format"`
-	Generations [3]generation `json:"generations"`
+	Format      int            `json:"format"`
+	Generations [3]generation  `json:"generations"`
+	Users       []*access.User `json:"users,omitempty"`
 }
 
 // generation is a certificate authority, as DER, and two passwords.
@@ -73,30 +80,34 @@ func Create(dir string) (err error) {
 
 // Rotate makes the next generation current, and drops the oldest.
 func Rotate(dir string) error {
-	text, err := readNodeFile(dir)
-	if err != nil {
+	return update(dir, func(k *keys) error {
+		fresh, err := newGeneration()
+		k.Generations = [3]generation{k.Generations[current], k.Generations[next], fresh}
 		return err
-	}
-	k, err := parseKeys(text)
-	if err != nil {
-		return err
-	}
-	next, err := newGeneration()
-	if err != nil {
-		return err
-	}
-	k.Generations = [3]generation(append(k.Generations[1:], next))
-	return k.write(dir)
+	})
 }
 
-// template is valid for long, since keys end by rotation, and from well before
-// now, since clocks may be wrong.
-func template(name string) *x509.Certificate {
-	return &x509.Certificate{
-		Subject:   pkix.Name{CommonName: name},
-		NotBefore: time.Now().AddDate(-1, 0, 0), NotAfter: time.Now().AddDate(30, 0, 0),
-		BasicConstraintsValid: true,
+// Refresh writes the other files of dir again from NodeFile. No secret changes.
+func Refresh(dir string) error { return update(dir, func(*keys) error { return nil }) }
+
+// update locks the directory, so that two changes at once do not lose one.
+func update(dir string, change func(*keys) error) error {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return err
 	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return err
+	}
+	k, err := readKeys(dir)
+	if err != nil {
+		return err
+	}
+	if err := change(&k); err != nil {
+		return err
+	}
+	return k.write(dir)
 }
 
 func newGeneration() (g generation, err error) {
@@ -104,8 +115,7 @@ func newGeneration() (g generation, err error) {
 	if err != nil {
 		return g, err
 	}
-	ca := template("Waypoint cluster " + rand.Text()[:8])
-	ca.IsCA, ca.MaxPathLenZero, ca.KeyUsage = true, true, x509.KeyUsageCertSign
+	ca := authorityTemplate()
 	if g.Certificate, err = x509.CreateCertificate(rand.Reader, ca, ca, key.Public(), key); err != nil {
 		return g, err
 	}
@@ -121,13 +131,18 @@ func (k *keys) write(dir string) error {
 		return err
 	}
 	var authorities []byte
-	for _, g := range k.Generations {
-		authorities = append(authorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: g.Certificate})...)
+	// Some tools take only the first.
+	for _, i := range []int{current, next, previous} {
+		authorities = append(authorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: k.Generations[i].Certificate})...)
 	}
 	err = errors.Join(
 		durable.WriteFile(filepath.Join(dir, CAFile), authorities, 0o644),
 		durable.WriteFile(filepath.Join(dir, ClientPasswordFile), []byte(k.Generations[current].ClientPassword+"\n"), 0o600),
 		durable.WriteFile(filepath.Join(dir, AdminPasswordFile), []byte(k.Generations[current].AdminPassword+"\n"), 0o600))
+	for _, u := range append([]*access.User{access.Metrics}, k.Users...) {
+		password := k.Generations[current].password(u)
+		err = errors.Join(err, durable.WriteFile(filepath.Join(dir, PasswordFile(u.Name)), []byte(password+"\n"), 0o600))
+	}
 	if err != nil {
 		return err
 	}
@@ -142,7 +157,15 @@ func readNodeFile(dir string) ([]byte, error) {
 	return text, err
 }
 
-// parseKeys quotes nothing of the file in its errors.
+func readKeys(dir string) (keys, error) {
+	text, err := readNodeFile(dir)
+	if err != nil {
+		return keys{}, err
+	}
+	return parseKeys(text)
+}
+
+// parseKeys quotes no secret in its errors.
 func parseKeys(text []byte) (k keys, err error) {
 	if json.Unmarshal(text, &k) != nil || k.Format < keysFormat {
 		return k, fmt.Errorf("%s is damaged or cut short", NodeFile)
@@ -153,6 +176,14 @@ func parseKeys(text []byte) (k keys, err error) {
 	for _, g := range k.Generations {
 		if min(len(g.ClientPassword), len(g.AdminPassword)) < minPasswordBytes {
 			return k, fmt.Errorf("%s has a password of under %d bytes", NodeFile, minPasswordBytes)
+		}
+	}
+	for _, u := range k.Users {
+		if u == nil {
+			return k, fmt.Errorf("%s is damaged", NodeFile)
+		}
+		if err := checkUser(u); err != nil {
+			return k, fmt.Errorf("%s: %w", NodeFile, err)
 		}
 	}
 	return k, nil

@@ -2,29 +2,20 @@ package secure
 
 import (
 	"bytes"
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/sha256"
-	"crypto/subtle"
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync"
 	"time"
-)
 
-// serverName is in every node's certificate. Nodes and Waypoint's own tools
-// check for it, so they work at any address.
-const serverName = "waypoint"
+	"github.com/waypoint-cache/waypoint/internal/access"
+)
 
 // rereadAfter is how stale a Ring may be.
 const rereadAfter = time.Second
 
-// Ring is a node's keys. It follows changes to their file.
+// Ring is a node's keys. It follows changes to their file, and renews the node's certificate.
 type Ring struct {
 	dir   string
 	hosts []string
@@ -37,9 +28,13 @@ type Ring struct {
 }
 
 type loaded struct {
-	peer, client                    *tls.Config
-	asker                           http.RoundTripper
-	clientPasswords, adminPasswords [][sha256.Size]byte
+	text []byte
+	// issued is by the wall clock alone, as the certificate's dates are.
+	issued       time.Time
+	peer, client *tls.Config
+	asker        http.RoundTripper
+	users        access.Users
+	admin        access.Passwords
 }
 
 // Open reads the keys in dir. The node signs its own certificate with them, for
@@ -55,26 +50,43 @@ func Open(dir string, hosts []string, log *slog.Logger) (r *Ring, err error) {
 func (r *Ring) current() *loaded {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.readAt) < rereadAfter {
-		return r.loaded
+	if time.Since(r.readAt) >= rereadAfter {
+		r.readAt = time.Now()
+		r.reread()
 	}
-	r.readAt = time.Now()
+	if age := time.Since(r.loaded.issued); age.Abs() >= renewEvery {
+		r.renew()
+	}
+	return r.loaded
+}
+
+func (r *Ring) reread() {
 	text, err := readNodeFile(r.dir)
 	if bytes.Equal(text, r.text) {
-		return r.loaded
+		return
 	}
 	r.text = text
-	var next *loaded
+	var fresh *loaded
 	if err == nil {
-		next, err = load(text, r.hosts)
+		fresh, err = load(text, r.hosts)
 	}
 	if err != nil {
 		r.log.Error("cannot read the new keys, so the old ones stay in use", "dir", r.dir, "error", err)
-		return r.loaded
+		return
 	}
 	r.log.Info("keys reloaded", "dir", r.dir)
-	r.loaded = next
-	return next
+	r.loaded = fresh
+}
+
+// renew needs no file, so it works while that is damaged or gone.
+func (r *Ring) renew() {
+	fresh, err := load(r.loaded.text, r.hosts)
+	if err != nil {
+		r.log.Error("cannot renew the certificate", "error", err)
+		return
+	}
+	r.log.Info("certificate renewed")
+	r.loaded = fresh
 }
 
 func load(text []byte, hosts []string) (*loaded, error) {
@@ -82,55 +94,21 @@ func load(text []byte, hosts []string) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	var l loaded
-	var own tls.Certificate
-	authorities := x509.NewCertPool()
-	for i, g := range k.Generations {
-		ca, err := x509.ParseCertificate(g.Certificate)
-		if err == nil && i == current {
-			own, err = issue(ca, g.Key, hosts)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", NodeFile, err)
-		}
-		authorities.AddCert(ca)
-		l.clientPasswords = append(l.clientPasswords, sha256.Sum256([]byte(g.ClientPassword)))
-		l.adminPasswords = append(l.adminPasswords, sha256.Sum256([]byte(g.AdminPassword)))
+	authorities, err := k.authorities()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", NodeFile, err)
 	}
-	// Full-size records from the start cost least, and a resumed session would
-	// outlive the keys that began it.
-	l.client = &tls.Config{
-		Certificates: []tls.Certificate{own}, MinVersion: tls.VersionTLS12,
-		DynamicRecordSizingDisabled: true, SessionTicketsDisabled: true,
+	l := loaded{text: text, issued: time.Now().Round(0), users: k.accounts()}
+	own, err := issue(authorities, hosts, l.issued)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", NodeFile, err)
 	}
-	l.peer = l.client.Clone()
-	l.peer.MinVersion, l.peer.ServerName, l.peer.RootCAs = tls.VersionTLS13, serverName, authorities
+	for _, g := range k.Generations {
+		l.admin = l.admin.With(g.AdminPassword)
+	}
+	l.client, l.peer = serverConfig(own), peerConfig(own, authorities)
 	l.asker = withPassword{&http.Transport{TLSClientConfig: l.peer.Clone(), DisableKeepAlives: true}, k.Generations[current].ClientPassword}
-	l.peer.ClientAuth, l.peer.ClientCAs = tls.RequireAndVerifyClientCert, authorities
 	return &l, nil
-}
-
-func issue(ca *x509.Certificate, caKeyDER []byte, hosts []string) (tls.Certificate, error) {
-	caKey, err := x509.ParseECPrivateKey(caKeyDER)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return tls.Certificate{}, err
-	}
-	leaf := template(serverName)
-	leaf.DNSNames, leaf.KeyUsage = []string{serverName}, x509.KeyUsageDigitalSignature
-	leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			leaf.IPAddresses = append(leaf.IPAddresses, ip)
-		} else {
-			leaf.DNSNames = append(leaf.DNSNames, host)
-		}
-	}
-	der, err := x509.CreateCertificate(rand.Reader, leaf, ca, key.Public(), caKey)
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
 // PeerTLS returns the settings for either end of a connection between nodes.
@@ -145,16 +123,14 @@ func (r *Ring) RoundTrip(request *http.Request) (*http.Response, error) {
 	return r.current().asker.RoundTrip(request)
 }
 
-// IsClient reports whether password is a client's.
-func (r *Ring) IsClient(password []byte) bool { return among(r.current().clientPasswords, password) }
+// Users returns who may log in.
+func (r *Ring) Users() access.Users { return r.current().users }
 
 // IsAdmin reports whether password is an administrator's.
-func (r *Ring) IsAdmin(password []byte) bool { return among(r.current().adminPasswords, password) }
+func (r *Ring) IsAdmin(password []byte) bool { return r.current().admin.Has(password) }
 
-func among(hashes [][sha256.Size]byte, password []byte) bool {
-	hash, matches := sha256.Sum256(password), 0
-	for _, h := range hashes {
-		matches |= subtle.ConstantTimeCompare(h[:], hash[:])
-	}
-	return matches == 1
+// Accepts reports whether nodes with these keys and nodes with those in dir can talk.
+func (r *Ring) Accepts(dir string) bool {
+	k, err := readKeys(dir)
+	return err == nil && r.IsAdmin([]byte(k.Generations[current].AdminPassword))
 }
