@@ -10,7 +10,7 @@ import (
 // Stories that random schedules told about once in a hundred thousand.
 
 func TestAClaimedTimeInAnOutageHarmsNoReader(t *testing.T) {
-	for name, readIn := range map[string]int{"read where it was written": 0} {
+	for name, readIn := range map[string]int{"read where it was written": 0, "read in the region that was out": 1} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 				near, far := w.regions[0][0], w.regions[1]

@@ -225,21 +225,21 @@ func (s *Replica) dependOn(e *mvcc.Entry, view *mvcc.View, reply *wire.Reply) (c
 	}
 	reply.Past.Merge(&e.Deps)
 	reply.Past.Raise(e.Origin, e.Safe)
-	s.passClaims(&e.Deps, view, &reply.Past)
+	s.passClaims(e, view, &reply.Past)
 	return e.Safe != 0
 }
 
-// passClaims raises the times that a write has for other regions to ones that those
+// passClaims raises the times that a write has for other regions than its own to ones that those
 // have really served at. Its writer may have claimed one in an outage, which that region
 // refuses. The horizon will do, unless the view has just leapt over such an outage.
-func (s *Replica) passClaims(deps *stamp.Vector, view *mvcc.View, past *stamp.Vector) {
-	for r, dep := range deps {
-		if dep == 0 || stamp.Region(r) == s.home {
+func (s *Replica) passClaims(e *mvcc.Entry, view *mvcc.View, past *stamp.Vector) {
+	for r, dep := range &e.Deps {
+		if dep == 0 || stamp.Region(r) == e.Origin {
 			continue
 		}
 		served := s.store.Horizon[r]
-		if dep > served && view.At[r]-served > preferTaking {
-			served = view.At[r]
+		if at := min(view.At[r], s.watermark[r]); dep > served && at-served > preferTaking {
+			served = at
 		}
 		past.Raise(stamp.Region(r), served)
 	}
