@@ -110,7 +110,7 @@ func (n *Node) startFill(op *Op, ticket *Ticket) {
 	}
 	// Replicas forget dots from before Grace ago. The rest is for the way to one.
 	miss, grace := *ticket.Miss, n.env.Tuning.Grace
-	miss.Floor = min(miss.Through, n.env.Now-grace+grace/16)
+	miss.Floor = min(miss.Through, n.env.Now-grace/2)
 	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires, op.Revision)
 	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
 	// Readers must be lifted above every version in its past, and its own is low.

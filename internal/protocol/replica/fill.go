@@ -61,13 +61,14 @@ func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
 			miss.Through = min(miss.Through, view.At[r], s.watermark[r])
 		}
 	}
+	// A region that has just been added is yet to be heard, and made no earlier write.
+	miss.Through = max(miss.Through, s.stable)
 }
 
-// fillHasLost reports whether a fill need not be logged. Either a write beats it, or
+// fillHasLost reports whether a fill can never be shown. Either a write beats it, or
 // its miss had seen so little that some replica may have purged a rival's tombstone.
-// A beaten fill is still logged for its revision, which its session now knows of.
 func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
 	top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
-	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0 && mvcc.RevisionOf(fill) == 0
+	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
 	return beaten || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
 }

@@ -56,8 +56,11 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 		return
 	}
 	if fill && s.fillHasLost(key, &record) {
-		s.refuse(from, req.ID, wire.OK)
-		return
+		if mvcc.RevisionOf(&record) == 0 {
+			s.refuse(from, req.ID, wire.OK)
+			return
+		}
+		record = mvcc.Tombstone(&record, 0) // its session now knows of that revision
 	}
 	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
 	e.Own(key, record.Value)

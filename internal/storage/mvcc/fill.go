@@ -35,20 +35,25 @@ type Miss struct {
 }
 
 // A fill's version lies a step above its miss's. The step's high bits are the
-// time of the miss, so that of two fills the later one usually wins. Its low bits
-// are a hash, so that different fills have different versions.
+// time of the miss, so that of two fills the later one usually wins. Then comes a
+// hash, so that different fills have different versions. The lowest bits are from
+// the Floor, which differs when a fill is sent again: its copies then lie side by
+// side, and lose to the same other fills.
 const (
-	stepHashBits = 24
-	maxFillStep  = 1 << 40
-	stepTimeUnit = 16 * stamp.Millisecond
+	stepHashBits, stepFloorBits = 24, 6
+	maxFillStep                 = 1 << 44
+	stepTimeUnit                = 16 * stamp.Millisecond
 )
 
 // NewFill returns the record that answers a miss, which happened at a given time.
 func NewFill(miss Miss, at stamp.Time, value []byte, expires stamp.Time, revision Revision) Record {
 	h := history{miss: miss, revision: revision}
+	h.miss.Floor = 0
 	about := h.appendTo(binary.AppendVarint(nil, int64(expires)), &Record{Flags: Filled})
-	hash := (xxhash.Sum64(value) + xxhash.Sum64(about)) % (1 << stepHashBits)
-	step := (uint64(at/stepTimeUnit)<<stepHashBits | hash | 1) % maxFillStep
+	h.miss.Floor = miss.Floor
+	hash := (xxhash.Sum64(value)+xxhash.Sum64(about))%(1<<stepHashBits) | 1
+	floor := uint64(miss.Floor/stepTimeUnit) % (1 << stepFloorBits)
+	step := ((uint64(at/stepTimeUnit)<<stepHashBits|hash)<<stepFloorBits | floor) % maxFillStep
 	r := Record{Version: miss.Version.Plus(step), Expires: expires, Flags: Filled, Value: value}
 	r.History = h.appendTo(nil, &r)
 	return r

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// Two fills answer misses of one moment, and each is sent again later.
+func TestAFillThatIsSentAgainKeepsItsPlace(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		miss := &call{m: m, keys: []int{0}, session: newSession()}
+		w.finalCall(miss)
+		missed, op := w.moment(), node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}
+		var fills []*call
+		for range 2 {
+			fills = append(fills, w.ask(w.issue(op, 0, m, miss.session, &missed)))
+		}
+		w.runFor(200 * ms)
+		winner := w.get(m, 0, newSession()).got[0]
+		for i := range 20 {
+			fill := fills[i%2]
+			w.expect(nil, w.ask(&call{m: m, op: op, keys: fill.keys, write: fill.write, session: miss.session, repeat: true}))
+			w.runFor(50 * ms)
+			if got := w.get(m, 0, newSession()).got[0]; got != winner {
+				w.failf("w%d took the place of w%d", got, winner)
+			}
+		}
+	})
+}
+
+// The miss had heard nothing from the other region for longer than tombstones are kept.
+func TestAFillThatIsDroppedStillGivesItsRevision(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.Grace = second }, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		w.runFor(2 * second)
+		var misses [2]*call
+		for i := range misses {
+			misses[i] = &call{m: m, keys: []int{0}, session: newSession()}
+			w.finalCall(misses[i])
+		}
+		missed := w.moment()
+		mend()
+		w.runFor(900 * ms)
+		newer := w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: misses[0].op.Results[0].Ticket, Revision: 3}, 0, m, misses[0].session, &missed))
+		w.expect(nil, newer)
+		w.expect(node.ErrStale, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: misses[1].op.Results[0].Ticket, Revision: 2}, 0, m, newer.session, &missed)))
+	})
+}
