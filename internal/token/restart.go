@@ -2,59 +2,52 @@ package token
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 // A group that starts from its disks may have been restored from a backup. A token
-// of the history that it lacks is known by a time from before the restart, which a
-// merge or a read would replace with a later one. So the token keeps those apart.
+// of the history that it lacks is known by the restart that it names and the times that
+// it got meanwhile. A merge or a read would replace both, so the token keeps them apart.
 
-// Cross tells the token of a restart, and saves the times that it had by then.
+// Cross tells the token of a restart, and saves what it had until then.
 func (t *Token) Cross(restart stamp.Time) {
-	if restart > t.Restart {
-		t.Restart, t.Before = restart, t.before(restart)
+	if restart <= t.Restart {
+		return
 	}
-}
-
-// before returns what Before would be once the token has heard of restart.
-func (t *Token) before(restart stamp.Time) stamp.Vector {
-	before := t.Before
-	if restart == t.Restart {
-		return before
+	if past := t.Past(); past != (stamp.Vector{}) {
+		t.Previous, t.Before = t.Restart, past
 	}
-	for r, at := range t.Cut {
-		if at <= restart {
-			before.Raise(stamp.Region(r), at)
-		}
-	}
-	for _, w := range t.Recent() {
-		if w.Safe <= restart {
-			before.Raise(w.Region, w.Safe)
-		}
-	}
-	return before
+	t.Restart = restart
 }
 
 func (t *Token) mergeBefore(o *Token) {
-	if t.Cross(o.Restart); t.Restart != 0 {
-		before := o.before(t.Restart)
-		t.Before.Merge(&before)
+	if t.Cross(o.Restart); t.Restart == 0 {
+		return
 	}
+	crossed := *o
+	crossed.Cross(t.Restart)
+	t.Previous = max(t.Previous, crossed.Previous)
+	t.Before.Merge(&crossed.Before)
 }
 
-// timeBytes is the size of Restart, and of each time of Before, in a token's text.
-const timeBytes = timeBits / 8
+// The sizes, in a token's text, of a restart's name and of the age of a time of Before.
+// A time that is too old for that, at nine years, is left out.
+const timeBytes, ageBytes = timeBits / 8, 6
 
 func (t *Token) appendRestart(b []byte) []byte {
-	b = appendTime(b, t.Restart)
+	b = appendTime(b, t.Restart, timeBytes)
 	mask := len(b)
 	b = append(b, 0)
 	for r, at := range t.Before {
-		if at != 0 {
+		if age := t.Now - at; at != 0 && age < 1<<(8*ageBytes) {
 			b[mask] |= 1 << r
-			b = appendTime(b, at)
+			b = appendTime(b, age, ageBytes)
 		}
+	}
+	if b[mask] != 0 {
+		b = appendTime(b, t.Previous, timeBytes)
 	}
 	return b
 }
@@ -64,26 +57,33 @@ func (t *Token) parseRestart(b []byte) (rest []byte, ok bool) {
 	if len(b) <= timeBytes {
 		return nil, false
 	}
-	t.Restart = timeAt(b)
+	t.Restart = timeOf(b[:timeBytes])
 	mask, b := b[timeBytes], b[timeBytes+1:]
+	if mask == 0 {
+		return b, t.Restart != 0
+	}
+	if len(b) < ageBytes*bits.OnesCount8(mask)+timeBytes {
+		return nil, false
+	}
 	for r := 0; mask != 0; r, mask = r+1, mask>>1 {
 		if mask&1 == 0 {
 			continue
 		}
-		if len(b) < timeBytes {
+		t.Before[r], b = t.Now-timeOf(b[:ageBytes]), b[ageBytes:]
+		if t.Before[r] <= 0 {
 			return nil, false
 		}
-		t.Before[r], b = timeAt(b), b[timeBytes:]
 	}
-	return b, t.Restart != 0 && t.Before.Max() <= t.Restart
+	t.Previous = timeOf(b[:timeBytes])
+	return b[timeBytes:], t.Previous < t.Restart
 }
 
-func appendTime(b []byte, at stamp.Time) []byte {
-	return binary.LittleEndian.AppendUint64(b, uint64(at))[:len(b)+timeBytes]
+func appendTime(b []byte, at stamp.Time, size int) []byte {
+	return binary.LittleEndian.AppendUint64(b, uint64(at))[:len(b)+size]
 }
 
-func timeAt(b []byte) stamp.Time {
+func timeOf(b []byte) stamp.Time {
 	var word [8]byte
-	copy(word[:], b[:timeBytes])
+	copy(word[:], b)
 	return stamp.Time(binary.LittleEndian.Uint64(word[:]))
 }

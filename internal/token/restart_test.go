@@ -32,9 +32,10 @@ func TestATimeFromBeforeARestartSurvives(t *testing.T) {
 
 func TestTheLargestTokenThatCrossedARestartFits(t *testing.T) {
 	const now = 1<<timeBits - 1
-	full := Token{Cluster: 1, Era: now, Now: now, Cut: stamp.Vector{1, 1, 1, 1, 1, 1}}
+	const early = now - 1<<(8*ageBytes) + 1
+	full := Token{Cluster: 1, Era: now, Now: now, Cut: stamp.Vector{early, early, early, early, early, early}}
 	for i := range stamp.Time(MaxRecent) {
-		full.Wrote(Write{Safe: 2 + i, Region: stamp.Region(i)})
+		full.Wrote(Write{Safe: early + 1 + i, Region: stamp.Region(i)})
 	}
 	full.Cross(now)
 	text := full.Append(nil)

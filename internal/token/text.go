@@ -20,7 +20,7 @@ import (
 //	the low half of the XXH64 of all that (4).
 //
 // A token that has heard of a restart is of format 2, and has after now: restart (7),
-// region mask (1), before (7) for each region in the mask.
+// region mask (1), now-before (6) for each region in the mask, and previous (7) if there is one.
 const (
 	format        = 1
 	restartFormat = 2
@@ -28,7 +28,7 @@ const (
 	sumBytes      = 4
 	timeBits      = 56
 	// maxBytes is the size with every region present and every varint full.
-	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes + 1 + timeBytes*(1+stamp.MaxRegions)
+	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes + 1 + 2*timeBytes + ageBytes*stamp.MaxRegions
 	// promisedBytes is the most that a token of six regions takes. One of format 2
 	// lists only as many recent writes as fit.
 	promisedBytes = 128

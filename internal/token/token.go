@@ -31,10 +31,11 @@ type Token struct {
 	Cut stamp.Vector
 	// Visited has a bit for each region that the session has used.
 	Visited uint8
-	// Restart is the latest time, that the token has heard of, at which a group started
-	// from its disks alone. Before has the times that it had by then; see Cross.
-	Restart stamp.Time
-	Before  stamp.Vector
+	// Restart names the latest start of a group from its disks alone that the token has
+	// heard of. Before has the times that it had until then, and Previous the restart
+	// that it named; see Cross.
+	Restart, Previous stamp.Time
+	Before            stamp.Vector
 
 	// recent lists the session's latest writes that Cut does not cover yet,
 	// oldest first. It lets a session read other keys right after a write

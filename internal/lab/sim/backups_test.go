@@ -122,6 +122,75 @@ func restoreRegion(w *world, kind backupKind, cutOff bool) {
 	}
 }
 
+// Its directory looks like a loss of power, and only the restart that followed tells.
+func TestASecondOldBackupOfKilledNodesIsFoundOut(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		east := w.regions[0]
+		w.setSoon(east[0], fare)
+		w.takeBackup(east)
+		before := w.setSoon(east[0], fare)
+		w.runFor(600 * ms)
+		mend := w.isolateRegion(0)
+		w.restoreWhole(east)
+		for _, m := range east {
+			m.disk.whole = false
+		}
+		startAll(east)
+		w.awaitReady()
+		after := w.setSoon(east[0], hold)
+		mend()
+		w.expectEverywhere(before, after)
+	})
+}
+
+func TestClocksThatGoOverALostHistoryDoNotHideItsTokens(t *testing.T) {
+	for _, kind := range []backupKind{ofStoppedNodes, wholeSnapshot} {
+		t.Run(string(kind), func(t *testing.T) {
+			direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+				w.setSoon(w.machines[0], fare)
+				if kind == ofStoppedNodes {
+					w.takeBackup(w.machines)
+				} else {
+					backUp(w.machines)
+				}
+				w.runFor(4 * second)
+				before := w.setSoon(w.machines[0], fare)
+				w.restoreWhole(w.machines)
+				for _, m := range w.machines {
+					m.skew -= 3 * second
+				}
+				startAll(w.machines)
+				merged := call{keys: before.keys, session: w.setSoon(w.machines[0], hold).session}
+				merged.session.merge(&before.session)
+				w.runFor(4 * second)
+				w.expectRefusals(w.machines, before)
+				w.expectRefusals(w.machines, &merged)
+			})
+		})
+	}
+}
+
+// Only the other shard's nodes know that the restored ones had gone on.
+func TestAWriteIsNotShownBesideWhatItsDestroyedDependencyReplaced(t *testing.T) {
+	direct(t, Disaster, []int{6}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		restored := w.machines[:3]
+		w.setSoon(restored[0], fare)
+		w.runFor(second)
+		backUp(restored)
+		w.runFor(second)
+		s := w.set(w.machines[3], hold, w.setSoon(restored[0], fare).session)
+		w.runFor(second)
+		w.restoreWhole(restored)
+		startAll(restored)
+		w.runFor(4 * second)
+		w.expect(node.ErrLost, w.get(restored[0], fare, s))
+		read := w.ask(&call{m: restored[0], keys: []int{fare, hold}, session: newSession()})
+		if w.expect(nil, read); read.got[0] != oracle.Miss || read.got[1] == oracle.Miss {
+			w.failf("%v got w%v", read, read.got)
+		}
+	})
+}
+
 // One replica is down from before the backup of another, and those two come back first.
 func TestARestoredNodeIsFoundOut(t *testing.T) {
 	for name, story := range map[string]struct{ paused, snapshot bool }{

@@ -264,9 +264,6 @@ func (w *world) crashMany(m *machine) {
 }
 
 func (w *world) stepClock(m *machine) {
-	if w.rollsBack {
-		return
-	}
 	m.skew = pick(w.dice, -1, stamp.Time(1)) * pick(w.dice, 50*ms, 5*second, 8*3600*second)
 	w.strike("clock step", m, m.skew.Duration())
 }

@@ -128,7 +128,6 @@ func newPlan(d dice) plan {
 		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
 	}
 	if p.rollsBack {
-		p.skew = 0 // wrong clocks can go over the times that give a token's history away
 		p.length = d.between(2*second, 5*second)
 		p.faultGap = p.length / pick[stamp.Time](d, 1, 4, 12)
 	}

@@ -40,7 +40,10 @@ func (n *Node) Admit(t *token.Token) error {
 	case t.Cluster == 0:
 		t.Cluster, t.Era = n.env.Map.Cluster, n.env.Era
 	}
-	return n.checkRetirement(t)
+	if err := n.checkRetirement(t); err != nil {
+		return err
+	}
+	return n.checkHistory(t)
 }
 
 // whyAhead refuses a token that is ahead of the clock. After a disaster it may

@@ -43,16 +43,16 @@ func (n *Node) hearEra(m *wire.Ping) {
 // announceNews spreads a new era at once, since sessions that begin in the old
 // one get LOST, and a new seal or restart too.
 func (n *Node) announceNews() {
-	if (n.toldEra != n.env.Era || n.toldRestart != n.env.Restart || n.toldSealed != n.env.Sealed) && n.clock.Agreed() {
+	if (n.toldEra != n.env.Era || n.toldRestarts != n.env.Restarts.Changes || n.toldSealed != n.env.Sealed) && n.clock.Agreed() {
 		n.announce()
 	}
 }
 
 func (n *Node) announce() {
-	n.toldEra, n.toldRestart, n.toldSealed = n.env.Era, n.env.Restart, n.env.Sealed
+	n.toldEra, n.toldRestarts, n.toldSealed = n.env.Era, n.env.Restarts.Changes, n.env.Sealed
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
 		if p := n.peers[id]; p.up {
-			n.send(p, 0, n.pong(0))
+			n.sendPing(p, n.pong(0))
 		}
 	}
 }

@@ -31,9 +31,8 @@ func (n *Node) Replay(batch []byte) error {
 			return err
 		}
 		batch = rest
-		if recalled, ok := m.(*wire.ClockOffsets); ok {
-			n.clock.Recall(recalled.Offsets)
-			n.upgrade.over = true
+		if s == nil {
+			n.replayOwn(m)
 			continue
 		}
 		if run, ok := m.(*wire.Watermarks); ok {
@@ -49,6 +48,21 @@ func (n *Node) Replay(batch []byte) error {
 	return nil
 }
 
+// replayOwn applies a frame that belongs to no shard.
+func (n *Node) replayOwn(m wire.Message) {
+	switch m := m.(type) {
+	case *wire.ClockOffsets:
+		n.clock.Recall(m.Offsets)
+		n.upgrade.over = true
+	case *wire.Restarted:
+		n.env.ReplayRestarts(m)
+	case *wire.Witnessed:
+		for _, reach := range m.Nodes {
+			n.witness.hear(reach)
+		}
+	}
+}
+
 // nextJournalled decodes the first frame of batch, and adds its replica if it
 // belongs to one that is new.
 func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message, rest []byte, err error) {
@@ -59,7 +73,8 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 	if int(shard) >= len(n.replicaOf) {
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
-	if _, ok := m.(*wire.ClockOffsets); ok {
+	switch m.(type) {
+	case *wire.ClockOffsets, *wire.Restarted, *wire.Witnessed:
 		return nil, m, rest, nil
 	}
 	if s = n.replicaOf[shard]; s == nil {
@@ -110,6 +125,8 @@ func (n *Node) CheckpointBytes() int64 {
 // Take the journal, start a new segment, and call this, with nothing between.
 func (n *Node) BeginCheckpoint() {
 	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
+	n.env.Journal.Put(0, &n.env.Restarts.Restarted)
+	n.env.Journal.Put(0, &n.witness.Witnessed)
 	for _, s := range n.replicas {
 		s.BeginCheckpoint()
 	}

@@ -15,11 +15,13 @@ import (
 type pings struct {
 	// servingAt is when a node of this region last said that it serves by this clock.
 	servingAt stamp.Time
-	// toldEra, toldRestart and toldSealed are what other nodes were last told of.
-	toldEra, toldRestart stamp.Time
-	toldSealed           uint8
+	// toldEra, toldRestarts and toldSealed are what other nodes were last told of.
+	toldEra      stamp.Time
+	toldRestarts uint64
+	toldSealed   uint8
 	// offsets are as last journalled, or nil if this run has not.
 	offsets *wire.ClockOffsets
+	witness witness
 	quorumCheck
 }
 
@@ -51,6 +53,8 @@ func (n *Node) tickClock() {
 	n.clock.Steer(n.neighbourhood())
 	n.followClock()
 	n.tickQuorumCheck()
+	n.journalWitnessed()
+	n.announceNews()
 	if n.env.Mono < n.pingAt {
 		return
 	}
@@ -64,20 +68,30 @@ func (n *Node) tickClock() {
 
 func (n *Node) ping(p *peer) {
 	p.pingedAt = n.env.Mono
-	n.send(p, 0, &wire.Ping{Sent: uint64(n.env.Mono), Report: n.clock.Request(), Uptime: n.env.Uptime})
+	n.sendPing(p, &wire.Ping{Sent: uint64(n.env.Mono), Report: n.clock.Request()})
+}
+
+// sendPing adds what both a ping and its answer say of the past.
+func (n *Node) sendPing(p *peer, m *wire.Ping) {
+	m.Uptime, m.Restarts = n.env.Uptime, n.env.Restarts.Restarts
+	m.Reached, m.YouReached = n.env.Reached(), n.witness.reached(p.id)
+	n.send(p, 0, m)
 }
 
 func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 	if from.Region() == n.home {
 		n.env.Uptime = n.env.Uptime.Union(m.Uptime...)
+		n.env.HearReached(m.YouReached)
+		defer n.witness.hear(wire.NodeReach{Node: from, Reached: m.Reached}) // once it has been answered
 	}
+	n.env.HearRestarts(m.Restarts)
+	n.env.Restarts.Heard |= 1 << from.Region()
 	if m.Time == 0 {
 		n.clock.HearRequest(from, &m.Report)
-		n.send(n.peer(from), 0, n.pong(m.Sent))
+		n.sendPing(n.peer(from), n.pong(m.Sent))
 		return
 	}
 	n.hearEra(m)
-	n.env.Restart = max(n.env.Restart, m.Restart)
 	n.env.Seal(&m.Seals)
 	if from.Region() == n.home {
 		n.hearMap(from, m.MapVersion)
@@ -98,7 +112,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 func (n *Node) pong(sent uint64) *wire.Ping {
 	return &wire.Ping{
 		Sent: sent, Report: n.clock.Report(),
-		Era: n.env.Era, Restart: n.env.Restart, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(), Uptime: n.env.Uptime,
+		Era: n.env.Era, Seals: n.env.Seals, Serving: n.serving(), MapVersion: n.mapVersion(),
 	}
 }
 

@@ -14,8 +14,7 @@ import (
 // that are about to be read, and starts req from it.
 func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 	t.Visited |= 1 << n.home
-	req.Before = t.Before
-	t.Cross(n.env.Restart)
+	req.Before = n.crossRestart(t)
 	if len(t.Recent()) > 0 {
 		floor := n.floor()
 		t.FoldPassed(&floor)

@@ -42,6 +42,11 @@ func (s *Replica) witnesses(yield func(topology.NodeID) bool) {
 
 func (s *Replica) tickAudit() {
 	d := &s.doubts
+	if s.resumedFrom != 0 && s.env.Restarts.outran > s.resumedFrom {
+		s.resumedFrom = 0
+		s.noteFork(s.home)
+		return
+	}
 	if !d.auditing() {
 		return
 	}
@@ -83,6 +88,10 @@ func (s *Replica) audit(from topology.NodeID, m *wire.Answer) {
 	case s.purgedPastDisk(min(m.Purged, mark.Watermark)), mark.Epoch > epoch && from.Region() != s.home:
 		s.noteFork(s.home)
 	case mark.Epoch > epoch: // it says so itself, if it is a member; see prepareTaking
+	case mark.Epoch < epoch && s.mayWithdrawLoss(from, mark.Watermark):
+		if s.heardRestartsOf(from) {
+			s.noteFork(s.home)
+		}
 	case mark.Epoch < epoch:
 		s.pass(from, 0)
 	case s.logged().Covers(mark.Held):
@@ -104,6 +113,17 @@ func (s *Replica) purgedPastDisk(purged stamp.Time) bool {
 	return purged > max(s.doubts.ceiling, s.stable)
 }
 
+// mayWithdrawLoss reports whether a node's watermark for the epoch before shows, or may
+// yet show, that what passed for a loss of power was a backup.
+func (s *Replica) mayWithdrawLoss(node topology.NodeID, watermark stamp.Time) bool {
+	d := &s.doubts
+	return d.Provisional && (!s.heardRestartsOf(node) || s.restartedAfter(d.Known, d.ceiling, watermark))
+}
+
+func (s *Replica) heardRestartsOf(node topology.NodeID) bool {
+	return s.env.Restarts.Heard&(1<<node.Region()) != 0
+}
+
 // awaitsAudit reports whether a subscriber may know better, and so must not be
 // given a watermark or a copy yet.
 func (s *Replica) awaitsAudit(from topology.NodeID, m *wire.Subscribe) bool {
@@ -112,6 +132,9 @@ func (s *Replica) awaitsAudit(from topology.NodeID, m *wire.Subscribe) bool {
 	}
 	s.checkDate(m.Epoch, m.Watermark)
 	level := m.Epoch == s.local().epoch
+	if m.Epoch < s.local().epoch && s.mayWithdrawLoss(from, m.Watermark) {
+		return true
+	}
 	if s.dating.wrong || s.purgedPastDisk(min(m.Purged, m.Watermark)) || level && !s.logged().Covers(m.Held) {
 		return true
 	}

@@ -88,10 +88,6 @@ func (s *Replica) inheritDoubts() {
 // tickDoubts works out which times to refuse, now that more may be known.
 func (s *Replica) tickDoubts() {
 	d := &s.doubts
-	s.env.Restart = max(s.env.Restart, s.local().loss.Until)
-	for _, outage := range d.Unwitnessed {
-		s.env.Restart = max(s.env.Restart, outage.To)
-	}
 	if len(d.Unwitnessed) == 0 && !d.Outages.Meets(s.env.Uptime) && slices.Equal(d.Outages, s.refused[s.home]) {
 		return
 	}
@@ -219,6 +215,7 @@ func (s *Replica) replayUptime() {
 	// Its last entries may have been acknowledged before the journal noted that.
 	s.history.newest = max(s.history.newest, s.lastFrom)
 	s.env.replayedUp, s.env.replayedCeiling = s.reached(), max(s.env.replayedCeiling, s.ceiling)
+	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling(), s.reached())
 	s.env.Uptime.Extend(stamp.Interval{From: s.env.uptimeBegan(), To: s.watermark[s.home]})
 	s.noteUptime()
 }

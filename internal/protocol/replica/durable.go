@@ -25,6 +25,8 @@ type durable struct {
 	savedStable stamp.Time
 	// lastFrom is the stamp of the last entry of the replica's own log.
 	lastFrom stamp.Time
+	// resumedFrom is the ceiling with which the replica last resumed, if it has.
+	resumedFrom stamp.Time
 	// started is false during replay, when nothing is journalled.
 	started bool
 
@@ -92,17 +94,6 @@ func (s *Replica) coverClosed() {
 	}
 }
 
-// coverWatermark journals a watermark that has leapt. After a restart with one
-// that is far below the regional cut, the replica would not serve until its region
-// was heard from again.
-func (s *Replica) coverWatermark() {
-	for r := range s.remotes {
-		if s.watermark[r]-s.savedWatermark[r] > 3*staleAfter/4 {
-			s.renewMeta()
-		}
-	}
-}
-
 // TakeWatermark returns the watermark for other regions. If that has risen since it
 // was last journalled, the caller must journal it.
 func (s *Replica) TakeWatermark() (watermark stamp.Vector, risen bool) {
@@ -143,6 +134,7 @@ func (s *Replica) renewMeta() {
 // nextMeta returns a Meta that the caller must journal. The seals go before it.
 func (s *Replica) nextMeta() *wire.Meta {
 	s.savedWatermark, s.journalledStable = s.watermark, s.stable
+	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling())
 	if !s.env.Syncs.Always {
 		s.savedStable = s.stable
 	}

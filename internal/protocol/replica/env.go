@@ -27,9 +27,9 @@ type Env struct {
 	TickDueAt stamp.Time
 	// Era is the At of the latest loss that the node has heard of, in any shard.
 	Era stamp.Time
-	// Restart is the latest time at which a group, in any region, is known to have
-	// started from disks that may lack a history. Tokens are told of it.
-	Restart stamp.Time
+	// Restart is the name of the last of Restarts. Tokens are told of it.
+	Restart  stamp.Time
+	Restarts Restarts
 	// StuckAt is when a replica last saw no way back but refounding. MapCurrent then
 	// says whether the region's other nodes bear out the map.
 	StuckAt    stamp.Time

@@ -121,6 +121,7 @@ func (s *Replica) heardClosed() (closed [topology.Replicas]stamp.Time) {
 	for j := range s.peers {
 		closed[j] = s.peers[j].last.closed
 	}
+	closed[s.id.Replica] = s.env.Restarts.outran
 	return closed
 }
 

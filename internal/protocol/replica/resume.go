@@ -34,7 +34,11 @@ func (s *Replica) restored(me *wire.Answer, a, b *answer) bool {
 	if epoch == 0 || a.Marks[s.home].Epoch != epoch || b.Marks[s.home].Epoch != epoch || min(me.Closed, a.Closed, b.Closed) == 0 {
 		return false
 	}
-	return slices.ContainsFunc(s.answers, func(z answer) bool { return min(z.Purged, z.Marks[s.home].Watermark) > ceiling })
+	reached := max(me.Reached, a.Reached, b.Reached)
+	return slices.ContainsFunc(s.answers, func(z answer) bool {
+		watermark := z.Marks[s.home].Watermark
+		return min(z.Purged, watermark) > ceiling || s.restartedAfter(reached, ceiling, watermark)
+	})
 }
 
 // knowsBetter reports whether z has seen the group go on after the disk of x or y.
@@ -50,7 +54,7 @@ func (s *Replica) knowsBetter(z, x, y *wire.Answer) bool {
 	}
 	outdated := func(x *wire.Answer) bool {
 		return x.Phase != wire.Active &&
-			(mark.Held[x.Replica] > x.Logged[x.Replica] || min(z.Purged, mark.Watermark) > max(x.Closed, x.Stable))
+			(mark.Held[x.Replica] > x.Logged[x.Replica] || x.Heard[x.Replica] > x.Closed || min(z.Purged, mark.Watermark) > max(x.Closed, x.Stable))
 	}
 	return outdated(x) || outdated(y)
 }
@@ -82,10 +86,15 @@ func (s *Replica) canResume(me *wire.Answer, partner, third *answer) bool {
 
 // resume takes office, once the others have had time to object.
 func (s *Replica) resume(partner *answer, heardBoth bool) {
+	reached, restarted := max(s.reached(), partner.Reached), max(s.waitingSince(), partner.Since)
+	// A partner that had lost touch before this replica stopped is no witness either.
+	unwitnessed := !active(partner) || partner.Reached < reached-silence
+	if unwitnessed { // announced before the wait, so that other shards hear of it first
+		restarted = s.env.restartSince(max(restarted, reached+1)).Name
+	}
 	if !heardBoth && s.env.Mono-s.since <= preferTaking || s.env.Now <= max(s.ceiling, s.env.replayedCeiling) || !s.heardOtherRegions() {
 		return
 	}
-	reached, restarted := max(s.reached(), partner.Reached), max(s.waitingSince(), partner.Since)
 	more := wire.Doubts{Outages: stamp.Intervals{{From: reached, To: s.env.Now}}, Known: max(s.watermark[s.home], 1), Restarted: restarted}
 	ceiling := s.ceiling
 	if !active(partner) {
@@ -94,8 +103,7 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 		// The third replica may have taken writes until it missed its peers.
 		ceiling = max(ceiling, reached+silence)
 	}
-	// A partner that had lost touch before this replica stopped is no witness either.
-	if !active(partner) || partner.Reached < reached-silence {
+	if unwitnessed {
 		more.Unwitnessed = stamp.Intervals{{From: reached, To: restarted}}
 	}
 	// It may have served just after the last watermark on the disks, and under the last
@@ -111,6 +119,7 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 			s.vouch(mark.Watermark)
 		}
 	}
+	s.resumedFrom = s.ceiling
 	s.activate(s.env.Now)
 }
 

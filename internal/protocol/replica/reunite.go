@@ -14,28 +14,23 @@ import (
 // loss as it stands if that epoch may have had two histories. Positions then say
 // nothing, and the watermark vouches only for the later history.
 func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
-	// The later history began with a restart that is yet to be audited.
-	restarted, intact, served := s.doubts.Restarted, true, false
+	audited, restarted := s.laterHistoryBegan()
+	intact := true
 	for _, j := range s.others() {
-		peer := s.heard(j)
-		restarted, intact = max(restarted, peer.Doubts.Restarted), intact && peer.Marks[s.home].Epoch == s.local().epoch
-		served = served || peer.Since-peer.Reached < staleAfter
+		intact = intact && s.heard(j).Marks[s.home].Epoch == s.local().epoch
 	}
 	s.inheritDoubts()
 	o, d := s.local(), &s.doubts
-	d.Restarted = restarted
+	d.Restarted = audited
 	earlier := s.earlierHistoryEnd()
 	far, heardAll := s.gatheredFar(), s.heardEveryFarReplica()
-	if !served { // the audit may have been under way when the backup was made
-		restarted = max(restarted, s.stoppedAt())
-	}
 	switch {
 	case o.forked && d.Provisional && far != nil:
-		loss = afterRestore(loss.At, &far.Marks[s.home].Loss, earlier, restarted)
+		loss = s.afterRestore(loss.At, &far.Marks[s.home].Loss, earlier, restarted)
 	case o.forked && d.auditing():
-		loss = afterRestore(loss.At, &o.loss, earlier, restarted)
+		loss = s.afterRestore(loss.At, &o.loss, earlier, restarted)
 	case o.forked:
-		loss = afterRestore(loss.At, &o.loss, s.watermark[s.home], s.stoppedAt())
+		loss = s.afterRestore(loss.At, &o.loss, s.watermark[s.home], restarted)
 	case d.auditing() && !heardAll:
 		loss.Recovered, loss.Epoch, loss.Held = min(loss.Recovered, earlier), 0, wire.Positions{}
 	}
@@ -44,6 +39,9 @@ func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 	if !heardAll && far == nil && s.watermark[s.home] != 0 {
 		next.Known, next.Restarted, next.ceiling = max(loss.Recovered, 1), s.env.Now, closed
 		next.Provisional = intact && o.loss.At == 0
+		if next.Provisional {
+			next.Restarted = s.env.restartSince(s.stoppedAt()).Name
+		}
 		if d.auditing() {
 			next.ceiling = d.ceiling
 		}
@@ -52,10 +50,37 @@ func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 	return loss
 }
 
+// laterHistoryBegan returns the restart that is yet to be audited, if any, and the
+// time from which nothing is lost should the logs have forked.
+func (s *Replica) laterHistoryBegan() (audited, began stamp.Time) {
+	audited, served := s.doubts.Restarted, false
+	for _, j := range s.others() {
+		peer := s.heard(j)
+		audited, served = max(audited, peer.Doubts.Restarted), served || peer.Since-peer.Reached < staleAfter
+	}
+	// If the group has not served, the audit may have been under way when the backup was made.
+	if s.local().forked && (audited == 0 || !served) {
+		return audited, s.env.restartSince(max(audited, s.stoppedAt())).Name
+	}
+	return audited, audited
+}
+
+// awaitsDependents reports whether nodes may have yet to say what their writes depend on.
+func (s *Replica) awaitsDependents() bool {
+	_, began := s.laterHistoryBegan()
+	return s.local().forked && s.env.Now < s.env.restartSince(began).Name+restartSpread
+}
+
 // afterRestore returns the loss of a group that has kept both of its histories, the
 // earlier one as far as recovered. A loss from before stays in force.
-func afterRestore(at stamp.Time, before *wire.Loss, recovered, restarted stamp.Time) wire.Loss {
+//
+// What that history wrote after recovered is destroyed. If a write that survives in any
+// shard may depend on it, the values that it may have replaced are hidden.
+func (s *Replica) afterRestore(at stamp.Time, before *wire.Loss, recovered, restarted stamp.Time) wire.Loss {
 	loss := wire.Loss{At: at, Recovered: recovered, Hides: before.Hides, Until: restarted}
+	if depended := s.env.restartSince(restarted).Depended[s.home]; depended > recovered {
+		loss.Hides = max(loss.Hides, min(at, max(restarted, depended+MaxLead)))
+	}
 	if before.At != 0 {
 		loss.Recovered = min(recovered, before.Recovered)
 		if before.Until == 0 {

@@ -82,6 +82,7 @@ func (s *Replica) admit(e *mvcc.Entry) {
 	s.hold(e)
 	s.admitted++
 	s.batch++
+	s.env.Restarts.Depended.Merge(&e.Deps)
 	if e.Origin == s.home {
 		s.commits++
 		s.noteStamp(e.Safe)

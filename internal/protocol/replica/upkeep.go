@@ -50,7 +50,6 @@ func (s *Replica) tickUpkeep() {
 		s.tendSpilled()
 		s.advancePurge()
 	}
-	s.coverWatermark()
 	s.store.Settle(s.toSettle)
 	s.refill()
 	s.freeHidden()

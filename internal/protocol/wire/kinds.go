@@ -27,6 +27,8 @@ const (
 	kindDrained
 	kindHistory
 	kindWatermarks
+	kindRestarted
+	kindWitnessed
 	kinds
 )
 
@@ -53,6 +55,8 @@ var makers = [kinds]func() Message{
 	kindDrained:      func() Message { return new(Drained) },
 	kindCut:          func() Message { return new(Cut) },
 	kindWatermarks:   func() Message { return new(Watermarks) },
+	kindRestarted:    func() Message { return new(Restarted) },
+	kindWitnessed:    func() Message { return new(Witnessed) },
 	kindHistory:      func() Message { return new(History) },
 }
 
@@ -77,5 +81,7 @@ func (*Holding) kind() kind      { return kindHolding }
 func (*Drained) kind() kind      { return kindDrained }
 func (*Cut) kind() kind          { return kindCut }
 func (*Watermarks) kind() kind   { return kindWatermarks }
+func (*Restarted) kind() kind    { return kindRestarted }
+func (*Witnessed) kind() kind    { return kindWitnessed }
 func (*History) kind() kind      { return kindHistory }
 func (*ClockOffsets) kind() kind { return kindClockOffsets }

@@ -17,8 +17,11 @@ type Ping struct {
 	clock.Report
 	// Era is the latest loss of data that the sender has heard of.
 	Era stamp.Time
-	// Restart is the latest start of a group from its disks alone that it has heard of.
-	Restart stamp.Time
+	// Restarts are those that it has heard of.
+	Restarts Restarts
+	// Reached is how far its journal shows it serving, and YouReached what it remembers
+	// of the receiver's.
+	Reached, YouReached stamp.Time
 	// Seals are all that it knows of.
 	Seals Seals
 	// Serving says that one of its groups is at work by this clock.
@@ -38,7 +41,9 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Wall)
 	c.time(&m.RegionWall)
 	c.time(&m.Era)
-	c.time(&m.Restart)
+	c.restarts(&m.Restarts)
+	c.time(&m.Reached)
+	c.time(&m.YouReached)
 	m.Seals.walk(c)
 	c.uint(&m.MapVersion)
 	c.intervals(&m.Uptime)

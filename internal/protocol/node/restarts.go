@@ -1,0 +1,47 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// How the entry server judges a token by the restarts that it names; see replica.Restarts.
+
+var errOtherHistory = fmt.Errorf("%w the token is of a history that this server has not heard of", ErrTryAgain)
+
+// checkHistory refuses a token with times that no known node can have given it.
+func (n *Node) checkHistory(t *token.Token) error {
+	if t.Restart == n.env.Restart && t.Before == (stamp.Vector{}) {
+		return nil
+	}
+	// A loss may have taken the record of its times. The replicas answer for that.
+	if t.Era != n.env.Era && n.env.Era > t.Previous {
+		return nil
+	}
+	known, past := n.env.Restarts.Restarts, t.Past()
+	if !known.Gave(t.Restart, past.Max()) || !known.Gave(t.Previous, t.Before.Max()) {
+		return errOtherHistory
+	}
+	return nil
+}
+
+// crossRestart tells a token of the latest restart, and returns the earlier times
+// that replicas should judge it by.
+func (n *Node) crossRestart(t *token.Token) (before stamp.Vector) {
+	before = t.Before
+	t.Cross(n.env.Restart)
+	if t.Before[n.home] == 0 {
+		return before
+	}
+	// A shard that had yet to hear of a restart may have replaced a time of the outage
+	// with a later one. The token then counts as having the outage's last.
+	known := n.env.Restarts.Restarts
+	if i := known.After(t.Previous); i < len(known) {
+		if end := known[i].Name; t.Before[n.home] > end && n.env.Uptime.Has(end) {
+			before[n.home] = end
+		}
+	}
+	return before
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Restarts is what a node knows of the times that groups started from their disks
+// alone. Any of those disks may have been a backup.
+//
+// Each such start has a name, which pings spread and tokens carry. A token of a history
+// that the disks lack names a restart that nobody knows, or has a time that no node
+// gave out before the next one. That holds whatever the clocks say.
+type Restarts struct {
+	wire.Restarted
+	// Changes counts the changes to the list.
+	Changes uint64
+	// Heard has a bit for each region whose list has been merged since the node started.
+	Heard uint8
+	// ceiling covers every time that the node's replicas have given to a token.
+	ceiling stamp.Time
+	// firstUp is the first Reached that is of this run of the node.
+	firstUp stamp.Time
+	// outran, unless zero, is a time that the node had reached before it started, by
+	// another's word, and that its journal falls short of.
+	outran stamp.Time
+}
+
+// restartSpread is how long nodes in reach get to add their part to a new restart.
+const restartSpread = 300 * ms
+
+// HearRestarts merges another node's list.
+func (e *Env) HearRestarts(theirs wire.Restarts) {
+	own, changed := &e.Restarts, false
+	for _, r := range theirs {
+		if !own.Restarts.Knows(r.Name) {
+			reached := own.ceiling
+			if later := own.Restarts.After(r.Name); later < len(own.Restarts) {
+				reached = own.Restarts[later].Reached // its tokens have named that one since
+			}
+			r.Reached = max(r.Reached, reached)
+			r.Depended.Merge(&own.Depended)
+		}
+		changed = own.Restarts.Merge(r) || changed
+	}
+	if changed {
+		own.Changes++
+		e.followRestarts()
+		e.Journal.Put(0, &own.Restarted)
+		e.Syncs.want(e.Syncs.next())
+		e.Promised = true
+	}
+}
+
+// ReplayRestarts applies a frame of the journal.
+func (e *Env) ReplayRestarts(m *wire.Restarted) {
+	for _, r := range m.Restarts {
+		e.Restarts.Restarts.Merge(r)
+	}
+	e.Restarts.Depended.Merge(&m.Depended)
+	e.followRestarts()
+}
+
+func (e *Env) followRestarts() {
+	if all := e.Restarts.Restarts; len(all) > 0 {
+		e.Restart = all[len(all)-1].Name
+	}
+}
+
+// restartSince returns the first restart from time t on, and announces one if there is none.
+func (e *Env) restartSince(t stamp.Time) wire.Restart {
+	if e.Restart < t {
+		e.HearRestarts(wire.Restarts{{Name: max(e.Now, t)}})
+	}
+	all := e.Restarts.Restarts
+	return all[all.After(t-1)]
+}
+
+// restartedAfter reports whether a watermark shows that the group went on past a restart and
+// past the ceiling, when its disks end at reached. A loss of power leaves no such disks,
+// since a restart is synced at once.
+func (s *Replica) restartedAfter(reached, ceiling, watermark stamp.Time) bool {
+	all := s.env.Restarts.Restarts
+	i := all.After(reached)
+	return watermark > ceiling && i < len(all) && all[i].Name < watermark && all[i].Name != s.doubts.Restarted
+}
+
+// Reached returns how far the node's journal shows it serving, for others to remember.
+func (e *Env) Reached() stamp.Time {
+	if e.Restarts.firstUp == 0 && e.journalledUp > e.replayedUp {
+		e.Restarts.firstUp = e.journalledUp
+	}
+	return e.journalledUp
+}
+
+// HearReached takes another node's memory of Reached.
+func (e *Env) HearReached(t stamp.Time) {
+	own := &e.Restarts
+	if t > max(e.replayedCeiling, e.replayedUp) && (own.firstUp == 0 || t < own.firstUp) {
+		own.outran = max(own.outran, t)
+	}
+}
