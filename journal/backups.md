@@ -23,9 +23,13 @@ We considered having the witness commit the lost writes again in place. That lea
 
 At first every session past the recovered watermark got `LOST`, as after any refounding. Old sessions then survived just one read, since that lifted them past it. The loss is now a window, from the end of the recovered history to the restart.
 
-That has a cost. After other losses a shard hides every older value, since a destroyed write may have replaced it. Here that would hide the writes of both histories, so it does not, and a write that depends on a destroyed one can be seen beside the value before it.
+After other losses a shard hides every older value, since a destroyed write may have replaced it. Here that would hide both histories, so at first it hid nothing. Now each node keeps the join of the dependencies of all that it holds, and adds that to the record of a restart when it hears of one. The founder waits 300 ms for those, and hides only if one lies past what it recovered. So a restore after quiet keeps everything, and one under load usually hides. Dropping just the dependent writes would keep more, but they may have settled, and then have no vector.
 
-Another price is that refounding needs all three replicas. Two that are found out wait for the third, which usually has everything, so that nothing is refounded at all.
+The first version hid too much. A third replica that is killed just after a write holds dependencies past its own watermark. If only one disk is known to be old, nothing of that replica's time is destroyed, so its reach is the bound.
+
+Replicas of the shard are not enough as witnesses, since all three may be restored while other shards go on. With two snapshots and a replica that had died before them, a hold at 455 was shown beside the fare 399 in 20 reads of 20. So nodes journal how far their neighbours said that they had come, and tell them.
+
+Another price is that refounding needs all three replicas. Two that are found out wait for the third, which usually has everything, so that nothing is refounded at all. If it is dead, `waypoint recover` gives its place to another node.
 
 ## Tokens, while no witness answers
 
@@ -53,6 +57,16 @@ Only the last was built, and 0 of the first 500 schedules failed. It takes 8 byt
 
 We first spread the restart by pings alone. A node with no replica then acknowledged a write before it had heard, and that token hid another in a merge. Replies now carry the restart too.
 
+## Naming restarts
+
+Times were not enough. Clocks that start behind the lost history go over its times again, and 2 of 300 restores failed with skew. So a restart's time is now its name, and nodes spread the last 16, each with the highest ceiling of any node that had not yet heard of it. A token that names an unknown restart, or has a time past that ceiling, is refused. Nothing has to be agreed: we had rejected names because groups restart at different moments, but several names for one outage do no harm.
+
+We took a time in microseconds to be unique. It is not when the clock begins again from the journal: 1 of 582 restores used the lost history's name again. Such a name is now drawn at random from the wait for the ceiling. After that 0 of 1,212 failed, with skew and clock steps, and with the oracle's excuse for replaced values off.
+
+A restart is announced when two replicas first find each other, before they wait for witnesses. A token that another shard lifted before hearing counts as having the outage's last time.
+
+The same names tell a killed node's backup from a loss of power, which had taken 3 s of history. A restart is synced at once, so disks that end before one that another region saw are backups.
+
 ## Snapshots after a restart
 
 `WP.MGET` was refused for as long as a restarted region was cut off. Each replica journalled its horizon and watermark when its own ceiling was due, up to 400 ms apart, so one shard came back with a horizon past another's watermark. Tokens had those times too, so lowering horizons would not have been enough. A node now journals its watermarks before it reports them. Shards with the same watermark share a frame.
@@ -61,15 +75,14 @@ An idle node with 256 shards, on a saturated machine over 10 s, used 12% of a co
 
 ## What is not told
 
-Two of these cannot be:
+These cannot be:
 
 - A merge after a further restart. With n restarts a session can have a time in any subset of the n outages, and any one of those may turn out to be a restore. Telling the subsets apart takes n bits, and a token is bounded. It must either pass some bad tokens or refuse sound ones, such as tokens that were stored across two upgrades. It passes them; with two outages in one merge it keeps the later time.
 - A write that depends on one that only replaced disks held, while no witness knows. Every disk in reach is then what it would be had the destroyed write never been made.
+- An unsynced snapshot of running nodes, under a few seconds old. A loss of power leaves the same bytes on every disk, so it is treated as one, and older values are hidden.
 
 The rest could be, and are not:
 
-- Once a restore is found out, such a write is still shown. Hiding the shard's older values would hide both histories. It would take a poll of every shard for a surviving write whose dependencies lie in the lost window.
-- A session that uses another shard between the restart and that shard's hearing of it crosses too late. Tokens would have to carry the time at which they began.
+- A session of the lost history that writes at another shard after the group has been refounded. Its write is shown beside the older values. Hiding them then would let any token empty a shard, so every shard would have to know the lost window and refuse the write.
 - Beside a partner that kept running, a time at which other groups served is accepted. Refusing it would refuse sound sessions whenever one of two dead nodes is started.
-- Clocks that start behind the lost history go over its times again: 2 of 300 restores fail with skewed clocks. Only names tell those apart, and every node would have to keep the names of all restarts.
-- With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots. Closing it takes a sync before any watermark is used.
+- With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots of running nodes. Closing it takes a sync before any watermark becomes a horizon, some 40 a second on an idle node, and a record of whether all three disks came back.

@@ -45,9 +45,9 @@ type rig struct {
 }
 
 // start makes two regions of so many nodes.
-func start(t *testing.T, nodes int) *rig {
+func start(t *testing.T, nodes int, flags ...string) *rig {
 	t.Helper()
-	c := devtest.Start(t, devtest.Options{Regions: 2, Nodes: nodes, Shards: 24, NoRace: true})
+	c := devtest.Start(t, devtest.Options{Regions: 2, Nodes: nodes, Shards: 24, NoRace: true, ServeArgs: flags})
 	return &rig{t, c, devtest.PlainBinary(t), fmt.Sprint(home, "-", nodes), map[string]*exec.Cmd{}}
 }
 

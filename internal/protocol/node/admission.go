@@ -54,6 +54,8 @@ func (n *Node) whyAhead(t *token.Token) error {
 		return errAhead
 	case n.env.Era != 0 && t.Era != n.env.Era:
 		return errLost
+	case !n.env.Restarts.Restarts.Knows(t.Restart):
+		return errOtherHistory
 	case t.Now-n.env.Now > farFuture:
 		return errFuture
 	}

@@ -70,15 +70,20 @@ func (e *Env) followRestarts() {
 // restartSince returns the first restart from time t on, and announces one if there is none.
 func (e *Env) restartSince(t stamp.Time) wire.Restart {
 	if e.Restart < t {
-		e.HearRestarts(wire.Restarts{{Name: max(e.Now, t)}})
+		name := max(e.Now, t)
+		// A clock that begins again from the journal shows the same time at each such start.
+		if wait := e.replayedCeiling - name; wait > 0 {
+			name += stamp.Time(e.Rand.Int64N(int64(wait)))
+		}
+		e.HearRestarts(wire.Restarts{{Name: name}})
 	}
 	all := e.Restarts.Restarts
 	return all[all.After(t-1)]
 }
 
-// restartedAfter reports whether a watermark shows that the group went on past a restart and
-// past the ceiling, when its disks end at reached. A loss of power leaves no such disks,
-// since a restart is synced at once.
+// restartedAfter reports whether a watermark shows that the group, whose disks end at
+// reached, went on past a restart and past their ceiling. A loss of power leaves no such
+// disks, since a restart is synced at once.
 func (s *Replica) restartedAfter(reached, ceiling, watermark stamp.Time) bool {
 	all := s.env.Restarts.Restarts
 	i := all.After(reached)

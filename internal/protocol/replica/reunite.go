@@ -78,7 +78,7 @@ func (s *Replica) awaitsDependents() bool {
 // shard may depend on it, the values that it may have replaced are hidden.
 func (s *Replica) afterRestore(at stamp.Time, before *wire.Loss, recovered, restarted stamp.Time) wire.Loss {
 	loss := wire.Loss{At: at, Recovered: recovered, Hides: before.Hides, Until: restarted}
-	if depended := s.env.restartSince(restarted).Depended[s.home]; depended > recovered {
+	if depended := s.env.restartSince(restarted).Depended[s.home]; depended > max(recovered, s.sparedUntil(restarted)) {
 		loss.Hides = max(loss.Hides, min(at, max(restarted, depended+MaxLead)))
 	}
 	if before.At != 0 {
@@ -88,6 +88,24 @@ func (s *Replica) afterRestore(at stamp.Time, before *wire.Loss, recovered, rest
 		}
 	}
 	return loss
+}
+
+// sparedUntil returns how far a replica that has not served since the restart had come,
+// if only one disk is known to be old. Each write of that time is then on another.
+func (s *Replica) sparedUntil(restarted stamp.Time) (until stamp.Time) {
+	others, old := s.others(), 0
+	for _, x := range []*wire.Answer{s.describe(0), &s.heard(others[0]).Answer, &s.heard(others[1]).Answer} {
+		switch {
+		case x.Heard[x.Replica] != 0 || x.Marks[s.home].Epoch != s.local().epoch:
+			old++
+		case x.Reached < restarted:
+			until = max(until, x.Reached)
+		}
+	}
+	if old > 1 {
+		return 0
+	}
+	return until
 }
 
 // stoppedAt returns a time after which no two replicas of the group have been active.
