@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
+	"github.com/waypoint-cache/waypoint/internal/runtime/settings"
 )
 
 // devNodeCmd is "serve" with a dev cluster's delays, cuts and clock. It is a
@@ -14,7 +17,13 @@ type devNodeCmd struct {
 	ClusterDir string `required:"" help:"The directory of the dev cluster."`
 }
 
+// BeforeResolve lets unknown variables pass, since a developer's shell also has the application's.
+func (*devNodeCmd) BeforeResolve(ctx *kong.Context) error { return settings.Resolve(ctx, "config") }
+
 func (c *devNodeCmd) Run(ctx context.Context) error {
+	if c.Check {
+		return c.check()
+	}
 	network, err := dev.Attach(c.ClusterDir, c.Name, c.Listen, c.PeerListen, c.HTTPListen)
 	if err != nil {
 		return err

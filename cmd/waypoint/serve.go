@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,7 +18,8 @@ import (
 )
 
 type serveCmd struct {
-	File string `name:"config" help:"A TOML file of settings, named as these flags are." placeholder:"FILE"`
+	File  string `name:"config" help:"A TOML file of settings, named as these flags are." placeholder:"FILE"`
+	Check bool   `help:"Check the settings and keys, print a summary as JSON, and exit."`
 	daemon.Config
 	LogFormat string     `group:"Logs" help:"text or json." enum:"text,json" default:"text"`
 	LogLevel  slog.Level `group:"Logs" help:"debug, info, warn or error." default:"info"`
@@ -27,9 +30,24 @@ func (*serveCmd) Help() string {
 }
 
 // BeforeResolve is called by kong once it has read the command line.
-func (*serveCmd) BeforeResolve(ctx *kong.Context) error { return settings.Resolve(ctx, "config") }
+func (*serveCmd) BeforeResolve(ctx *kong.Context) error {
+	return cmp.Or(settings.CheckEnvironment(ctx), settings.Resolve(ctx, "config"))
+}
 
-func (c *serveCmd) Run(ctx context.Context) error { return c.run(ctx, daemon.Hooks{}) }
+func (c *serveCmd) Run(ctx context.Context) error {
+	if c.Check {
+		return c.check()
+	}
+	return c.run(ctx, daemon.Hooks{})
+}
+
+func (c *serveCmd) check() error {
+	summary, err := daemon.Check(c.Config)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(summary)
+}
 
 func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
@@ -43,7 +61,7 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 		return err
 	}
 	// The process keeps its ID, so a restart needs nothing of a supervisor.
-	binary, err := os.Executable()
+	binary, err := daemon.Binary()
 	if err == nil {
 		err = syscall.Exec(binary, os.Args, os.Environ())
 	}

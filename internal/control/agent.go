@@ -48,8 +48,10 @@ type Config struct {
 	// MemoryLimit is that of the node, which is given only replicas that fit. Zero
 	// is for a node that evicts, and so makes room for any.
 	MemoryLimit int64
-	Network     Network
-	Log         *slog.Logger
+	// CheckSuccessor, if set, says why the node would not come back from a restart.
+	CheckSuccessor func(context.Context) error
+	Network        Network
+	Log            *slog.Logger
 }
 
 // Network connects nodes by their peer addresses. A *link.Port is one.

@@ -25,6 +25,8 @@ const (
 	DoUndrain Verb = "undrain"
 	// DoRestart restarts the first of Nodes, if it is still that Process.
 	DoRestart Verb = "restart"
+	// DoCheck changes nothing, and is refused if DoRestart would be.
+	DoCheck Verb = "check"
 	// DoConvene starts a council among the nodes that answer, however few.
 	DoConvene Verb = "convene"
 	// DoRecover gives up the absent holders of the groups that are down.
@@ -97,7 +99,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return nil, a.toLeader(ctx, s, c)
 	case DoRetire:
 		return nil, a.retire(ctx, s)
-	case DoRestart, DoConvene:
+	case DoCheck, DoRestart, DoConvene:
 		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
 			if slices.Contains(c.Nodes, r.Name) {
 				_, err := a.exchange(ctx, r.address(), message{Command: &c})
@@ -127,11 +129,17 @@ func (a *Agent) retire(ctx context.Context, s *State) error {
 // obey carries out a Command that another node has passed to this one.
 func (a *Agent) obey(ctx context.Context, c Command) error {
 	switch c.Do {
+	case DoCheck:
+		return a.checkSuccessor(ctx)
 	case DoRestart:
-		if c.Process == a.process {
+		if c.Process != a.process {
+			return nil
+		}
+		err := a.checkSuccessor(ctx)
+		if err == nil {
 			notify(a.restart)
 		}
-		return nil
+		return err
 	case DoConvene:
 		return a.convene(a.ctx, true)
 	}
@@ -148,6 +156,16 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 		}
 	}
 	return fmt.Errorf("%q is not the leader", a.cfg.Self.Name)
+}
+
+func (a *Agent) checkSuccessor(ctx context.Context) error {
+	if a.cfg.CheckSuccessor == nil {
+		return nil
+	}
+	if err := a.cfg.CheckSuccessor(ctx); err != nil {
+		return RefusedError(fmt.Sprintf("%q keeps running, since it would not start again: %v", a.cfg.Self.Name, err))
+	}
+	return nil
 }
 
 // execute carries out a Command that is the council's to decide.

@@ -13,7 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
-const isolatedVariable = "WAYPOINT_FAULTS_ISOLATED"
+const isolatedVariable = "FAULTS_ISOLATED"
 
 // isolate runs the test again in network and mount namespaces of its own, and
 // reports whether this is that run. Whatever the test sets up there is unseen by

@@ -63,7 +63,7 @@ func poll(ctx context.Context, step func() (done bool, err error)) error {
 	for {
 		done, err := step()
 		if ctx.Err() != nil {
-			return errors.New("interrupted; the cluster is in good order, and the same command carries on from here")
+			return errors.New("interrupted; the same command carries on from here")
 		} else if done || err != nil {
 			return err
 		}

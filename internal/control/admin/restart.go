@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -102,6 +103,12 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 			}
 		}
 	}
+	// Each node checks again in its turn. Asking all first keeps a mistake from leaving half of them changed.
+	for _, r := range due {
+		if _, err := a.do(ctx, control.Command{Do: control.DoCheck, Region: r.Region, Nodes: []string{r.Name}}); err != nil {
+			return fmt.Errorf("no node was restarted: %w", err)
+		}
+	}
 	slices.SortStableFunc(due, func(x, y *control.Report) int { return cmp.Compare(y.Vitals.Uptime, x.Vitals.Uptime) })
 	for total := len(due); len(due) > 0; {
 		first := due[0]
@@ -142,13 +149,26 @@ func (a *Admin) restartTogether(ctx context.Context, turn []*control.Report, pro
 			return err
 		}
 	}
-	return a.watch(ctx, home, func(r region) (bool, error) {
-		for _, old := range turn {
-			if now := r.present[old.Name]; now == nil || now.Process == old.Process || !now.Ready {
-				return false, nil
-			}
+	for _, old := range turn {
+		if err := a.awaitReturn(ctx, old); err != nil {
+			return fmt.Errorf("%q was stopped and does not serve yet, so look at its log: %w", old.Name, err)
 		}
-		a.say("%s: %q ready", progress, names)
-		return true, nil
+	}
+	a.say("%s: %q ready", progress, names)
+	return nil
+}
+
+// awaitReturn waits until a new process is ready in place of the old. One that is
+// replaying its journal answers meanwhile, so a long silence means that it has ended.
+func (a *Admin) awaitReturn(ctx context.Context, old *control.Report) error {
+	heard := time.Now()
+	return a.watch(ctx, old.Region, func(r region) (bool, error) {
+		now := r.present[old.Name]
+		if now != nil {
+			heard = time.Now()
+		} else if time.Since(heard) > patience {
+			return false, fmt.Errorf("it has been silent for %v", patience)
+		}
+		return now != nil && now.Process != old.Process && now.Ready, nil
 	})
 }

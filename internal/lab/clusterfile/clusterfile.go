@@ -5,11 +5,12 @@ package clusterfile
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // Name is the file's name in the directory of a dev cluster.
@@ -51,7 +52,7 @@ type File struct {
 
 // Read loads a cluster file.
 func Read(path string) (*File, error) {
-	data, err := os.ReadFile(path)
+	data, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("no cluster is described: %w", err)
 	}

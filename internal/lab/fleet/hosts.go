@@ -2,8 +2,10 @@ package fleet
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -12,6 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // portsPerNode are for clients, peers and HTTP, in that order.
@@ -25,10 +28,16 @@ type Host struct {
 	Nodes  int    `json:"nodes"`
 }
 
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+
 // ParseHosts reads lines of "HOST REGION [NODES]", in which # begins a comment.
 // A host that gives no number runs so many nodes.
 func ParseHosts(text string, nodes int) (hosts []Host, err error) {
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\uFEFF"), "\n") {
+	decoded, err := io.ReadAll(textfile.Decode(strings.NewReader(text)))
+	if err != nil {
+		return nil, err
+	}
+	for i, line := range lineEnd.Split(string(decoded), -1) {
 		line, _, _ = strings.Cut(line, "#")
 		words := strings.Fields(line)
 		if len(words) == 0 {

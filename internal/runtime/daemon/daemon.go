@@ -66,18 +66,19 @@ func Run(ctx context.Context, cfg Config, hooks Hooks, log *slog.Logger) (err er
 		hooks.Configured(cfg)
 	}
 	d := &daemon{cfg: cfg, hooks: hooks, log: log.With("node", cfg.Name)}
-	if d.clients, err = cfg.listen("listen", cfg.Listen, "advertise-client", cfg.AdvertiseClient); err != nil {
+	ports := cfg.ports()
+	if d.clients, err = cfg.listen(ports[0]); err != nil {
 		return err
 	}
 	if d.clientPort, err = holdPort(d.clients.Listener.(*net.TCPListener)); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer d.clientPort.close()
-	if d.peers, err = cfg.listen("peer-listen", cfg.PeerListen, "advertise-peer", cfg.AdvertisePeer); err != nil {
+	if d.peers, err = cfg.listen(ports[1]); err != nil {
 		return err
 	}
 	defer d.peers.Close()
-	if d.web, err = cfg.listen("http-listen", cfg.HTTPListen, "advertise-http", cfg.AdvertiseHTTP); err != nil {
+	if d.web, err = cfg.listen(ports[2]); err != nil {
 		return err
 	}
 	defer d.web.Close()
@@ -111,7 +112,7 @@ func (d *daemon) run(ctx context.Context) error {
 	members, err := control.Start(control.Config{
 		Self: d.self, Region: d.cfg.Region, Dir: filepath.Join(d.cfg.Dir, "control"),
 		Seeds: d.cfg.Join, Lookup: net.DefaultResolver.LookupHost, Init: d.cfg.Init, Expect: d.cfg.Expect, Shards: d.cfg.Shards,
-		DeadAfter: d.cfg.DeadAfter, MemoryLimit: replicaLimit, Network: d.port, Log: d.log,
+		DeadAfter: d.cfg.DeadAfter, MemoryLimit: replicaLimit, CheckSuccessor: d.checkSuccessor, Network: d.port, Log: d.log,
 	})
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 // endpoint is a listener and the address by which others reach it.
 type endpoint struct {
 	net.Listener
-	advertised string
+	port, advertised string
 }
 
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9._-]{0,252}$`)
@@ -30,32 +30,50 @@ func checkAddress(flag, addr string) error {
 	return nil
 }
 
-// listen opens one of the node's three ports, if that is safe.
-func (c *Config) listen(flag, addr, advertiseFlag, advertised string) (endpoint, error) {
-	local, err := net.ResolveTCPAddr("tcp", addr)
-	if err != nil {
-		return endpoint{}, fmt.Errorf("--%s: %w", flag, err)
+// portSettings are those of one port, each with the name of its flag.
+type portSettings struct{ flag, addr, advertiseFlag, advertised string }
+
+// ports returns the settings for clients, peers and HTTP.
+func (c *Config) ports() [3]portSettings {
+	return [3]portSettings{
+		{"listen", c.Listen, "advertise-client", c.AdvertiseClient},
+		{"peer-listen", c.PeerListen, "advertise-peer", c.AdvertisePeer},
+		{"http-listen", c.HTTPListen, "advertise-http", c.AdvertiseHTTP},
 	}
-	host, _, _ := net.SplitHostPort(addr)
+}
+
+// resolve returns where to listen and the host to advertise, if that is safe.
+func (c *Config) resolve(p portSettings) (local *net.TCPAddr, host string, err error) {
+	flag, addr := p.flag, p.addr
+	local, err = net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, "", fmt.Errorf("--%s: %w", flag, err)
+	}
+	host, _, _ = net.SplitHostPort(addr)
 	switch host = cmp.Or(c.Advertise, host); {
 	case !local.IP.IsLoopback() && c.Keys == "":
 		err = fmt.Errorf(`--%s: %q is beyond loopback, which needs passwords and encrypted links: make them with "waypoint keys DIR", and pass --keys DIR`, flag, addr)
-	case advertised != "":
-		err = checkAddress(advertiseFlag, advertised)
+	case p.advertised != "":
+		err = checkAddress(p.advertiseFlag, p.advertised)
 	case c.Advertise != "" && !validHost(host):
-		err = fmt.Errorf("--advertise: %q is not a host name or IP address; to give a port too, use --%s", host, advertiseFlag)
+		err = fmt.Errorf("--advertise: %q is not a host name or IP address; to give a port too, use --%s", host, p.advertiseFlag)
 	case !validHost(host):
 		err = fmt.Errorf("--%s: %q is every interface, so say how others reach this node, with --advertise HOST", flag, addr)
 	}
+	return local, host, err
+}
+
+func (c *Config) listen(p portSettings) (endpoint, error) {
+	local, host, err := c.resolve(p)
 	if err != nil {
 		return endpoint{}, err
 	}
 	l, err := net.ListenTCP("tcp", local)
 	if err != nil {
-		return endpoint{}, fmt.Errorf("--%s: %w", flag, err)
+		return endpoint{}, fmt.Errorf("--%s: %w", p.flag, err)
 	}
 	port := strconv.Itoa(l.Addr().(*net.TCPAddr).Port)
-	return endpoint{l, cmp.Or(advertised, net.JoinHostPort(host, port))}, nil
+	return endpoint{l, port, cmp.Or(p.advertised, net.JoinHostPort(host, port))}, nil
 }
 
 // certificateHosts lists every name and address that a client might check for.

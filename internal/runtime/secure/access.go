@@ -5,19 +5,20 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"os"
 	"path/filepath"
 	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // Credentials returns what a tool needs to reach the nodes that use the keys in
-// dir. PasswordFile is ClientPasswordFile or AdminPasswordFile. Without a dir,
-// the results are zero.
+// dir. The password is read from passwordFile there. Without a dir, the
+// results are zero.
 func Credentials(dir, passwordFile string) (*tls.Config, string, error) {
 	if dir == "" {
 		return nil, "", nil
 	}
-	text, err := os.ReadFile(filepath.Join(dir, CAFile))
+	text, err := textfile.Read(filepath.Join(dir, CAFile))
 	if err != nil {
 		return nil, "", err
 	}
@@ -25,7 +26,7 @@ func Credentials(dir, passwordFile string) (*tls.Config, string, error) {
 	if !authorities.AppendCertsFromPEM(text) {
 		return nil, "", fmt.Errorf("%s holds no certificate", filepath.Join(dir, CAFile))
 	}
-	password, err := os.ReadFile(filepath.Join(dir, passwordFile))
+	password, err := textfile.Read(filepath.Join(dir, passwordFile))
 	config := &tls.Config{RootCAs: authorities, ServerName: serverName, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}
 	return config, strings.TrimSpace(string(password)), err
 }

@@ -9,11 +9,13 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 	"github.com/pelletier/go-toml/v2"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"golang.org/x/text/unicode/runenames"
+
+	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // setting is a flag's text, and where that was written.
@@ -56,10 +58,6 @@ func Resolve(ctx *kong.Context, fileFlag string) (err error) {
 	return nil
 }
 
-func variable(flag string) string {
-	return "WAYPOINT_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
-}
-
 func find(flags []*kong.Flag, name string) *kong.Flag {
 	if i := slices.IndexFunc(flags, func(f *kong.Flag) bool { return f.Name == name }); i >= 0 {
 		return flags[i]
@@ -68,18 +66,13 @@ func find(flags []*kong.Flag, name string) *kong.Flag {
 }
 
 func readFile(path string, flags []*kong.Flag) (map[string]setting, error) {
-	f, err := os.Open(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("the configuration file: %w", err)
 	}
-	defer f.Close()
 	var values map[string]any
-	err = toml.NewDecoder(transform.NewReader(f, unicode.BOMOverride(transform.Nop))).Decode(&values)
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return nil, fmt.Errorf("%s, line %d: %w\n%s", path, line, err, bad.String())
-	} else if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	if err := toml.Unmarshal(text, &values); err != nil {
+		return nil, explain(path, string(text), err)
 	}
 	found := map[string]setting{}
 	for key, value := range values {
@@ -98,6 +91,26 @@ func readFile(path string, flags []*kong.Flag) (map[string]setting, error) {
 		found[name] = setting{text, path}
 	}
 	return found, nil
+}
+
+// explain names a character that TOML forbids where it stands, since the decoder
+// shows only its first byte, and an editor may show nothing.
+func explain(path, text string, err error) error {
+	bad, ok := errors.AsType[*toml.DecodeError](err)
+	if !ok {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	number, column := bad.Position()
+	lines := strings.Split(strings.ReplaceAll(text, "\r\n", "\n"), "\n")
+	line := lines[min(number, len(lines))-1]
+	switch r, _ := utf8.DecodeRuneInString(line[min(column-1, len(line)):]); {
+	case strings.Contains(line, "\r"):
+		return fmt.Errorf("%s, line %d: it ends in CR alone; save the file with LF or CRLF line ends", path, number)
+	case r >= utf8.RuneSelf && r != utf8.RuneError:
+		name := strings.ToLower(runenames.Name(r))
+		return fmt.Errorf("%s, line %d: the %s (%U) at column %d is not allowed there; type it again in plain ASCII", path, number, name, r, column)
+	}
+	return fmt.Errorf("%s, line %d: %w\n%s", path, number, err, bad.String())
 }
 
 // flagText writes a TOML value as it would be on the command line.

@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -19,7 +20,9 @@ type command struct {
 	Sync       string `enum:"background,always" default:"background"`
 }
 
-func (*command) BeforeResolve(ctx *kong.Context) error { return Resolve(ctx, "config") }
+func (*command) BeforeResolve(ctx *kong.Context) error {
+	return errors.Join(CheckEnvironment(ctx), Resolve(ctx, "config"))
+}
 
 func TestSources(t *testing.T) {
 	for _, c := range []struct{ file, env, flags, want string }{
@@ -36,6 +39,15 @@ func TestSources(t *testing.T) {
 		{file: "zone = ['a']", want: `the value of "zone" is of the wrong kind`},
 		{file: "sync = 'never'", want: `node.toml: "never" is not one of`},
 		{env: "WAYPOINT_MAX_CLIENTS=many", want: "--max-clients: in WAYPOINT_MAX_CLIENTS: "},
+		{env: "WAYPOINT_ZOEN=a", want: "sets WAYPOINT_ZOEN, but there is no such setting"},
+		{env: "WAYPOINT_PORT=7379", want: "sets WAYPOINT_PORT"},
+		{env: "WAYPOINT_SERVICE_HOST=h WAYPOINT_SERVICE_PORT=1 WAYPOINT_SERVICE_PORT_PEERS=2 WAYPOINT_PORT=tcp://h:1 WAYPOINT_PORT_1_TCP_PORT=1 WAYPOINT_EU_SERVICE_HOST=h", want: "none 0"},
+		{file: "\nzone\u00a0= 'a'", want: "line 2: the no-break space (U+00A0) at column 5"},
+		{file: "zone =\u00a0'a'", want: "no-break space"},
+		{file: "zone = 'a'\u00a0", want: "no-break space"},
+		{file: "\u00a0zone = 'a'", want: "no-break space"},
+		{file: "zone = \u201ca\u201d", want: "left double quotation mark"},
+		{file: "# node\rzone = 'a'\r", want: "ends in CR alone"},
 		{flags: "--config missing.toml", want: "missing.toml"},
 	} {
 		t.Run("", func(t *testing.T) {

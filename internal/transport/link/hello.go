@@ -11,11 +11,11 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/trunk"
 )
 
-// Version is the peer protocol that this release speaks, and oldestVersion the
+// Version is the peer protocol that this release speaks, and OldestVersion the
 // oldest that it still understands.
 const (
 	Version       = 3
-	oldestVersion = 3
+	OldestVersion = 3
 )
 
 // Identity says who is at one end of a connection. Cluster and ID are zero

@@ -90,7 +90,7 @@ func (p *Port) Close() error {
 }
 
 func (p *Port) hello(kind Kind) hello {
-	return hello{Version: Version, Oldest: oldestVersion, Identity: *p.self.Load(), Kind: kind}
+	return hello{Version: Version, Oldest: OldestVersion, Identity: *p.self.Load(), Kind: kind}
 }
 
 func (p *Port) secure(ctx context.Context, c *socket.Conn, side func(net.Conn, *tls.Config) *tls.Conn) error {
