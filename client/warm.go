@@ -20,6 +20,8 @@ type Row struct {
 	Value    []byte
 	Revision int64
 	Group    string
+	// Expires, unless zero, is when the value lapses, in place of WarmOptions.TTL.
+	Expires time.Time
 }
 
 // WarmOptions configure Warm.
@@ -39,6 +41,13 @@ type Warmed struct {
 	Cached int
 	// Skipped rows may be outdated by a write, an invalidation or a revision.
 	Skipped int
+	// Expired rows were past their Expires.
+	Expired int
+}
+
+// Plus returns the sums.
+func (w Warmed) Plus(o Warmed) Warmed {
+	return Warmed{Cached: w.Cached + o.Cached, Skipped: w.Skipped + o.Skipped, Expired: w.Expired + o.Expired}
 }
 
 const (
@@ -129,7 +138,15 @@ func (w *warmer) feed(ctx context.Context, rows iter.Seq2[Row, error], senders *
 }
 
 func (w *warmer) add(ctx context.Context, b *batch, row *Row) error {
-	value := row.Value
+	value, ttl := row.Value, w.opts.TTL
+	if !row.Expires.IsZero() {
+		// A fill's TTL counts from its ticket.
+		ttl = row.Expires.Sub(time.UnixMicro(int64(w.readAt))).Truncate(time.Millisecond)
+		if ttl <= 0 || stamp.Of(row.Expires) <= w.client.clusterNow() {
+			w.count(Warmed{Expired: 1})
+			return nil
+		}
+	}
 	if row.Group != "" {
 		g, err := w.generationOf(ctx, row.Group)
 		if err != nil {
@@ -145,7 +162,7 @@ func (w *warmer) add(ctx context.Context, b *batch, row *Row) error {
 	if err != nil {
 		return fmt.Errorf("the row of %.100q: %w", row.Key, err)
 	}
-	b.addStore("WP.FILL", row.Key, value, w.opts.TTL, 2, w.ticket).addRevision(row.Revision)
+	b.addStore("WP.FILL", row.Key, value, ttl, 2, w.ticket).addRevision(row.Revision)
 	return nil
 }
 
@@ -199,8 +216,7 @@ func (w *warmer) send(ctx context.Context, b *batch) error {
 func (w *warmer) count(done Warmed) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.totals.Cached += done.Cached
-	w.totals.Skipped += done.Skipped
+	w.totals = w.totals.Plus(done)
 	if w.opts.Progress != nil {
 		w.opts.Progress(w.totals)
 	}

@@ -35,24 +35,15 @@ func (c *fillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cache, err := c.dial(ctx)
+	cache, err := c.dial(ctx, c.Region)
 	if err != nil {
 		return err
 	}
 	defer cache.Close()
-	report := func(done client.Warmed) string {
-		elapsed := time.Since(started).Seconds()
-		return fmt.Sprintf("%d cached, %d skipped as outdated, in %.1f s (%.0f rows/s)", done.Cached, done.Skipped, elapsed, float64(done.Cached+done.Skipped)/elapsed)
-	}
-	reportedAt := started
-	opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: func(done client.Warmed) {
-		if time.Since(reportedAt) >= time.Second {
-			reportedAt = time.Now()
-			fmt.Fprintln(os.Stderr, report(done))
-		}
-	}}
+	progress := newProgress(started)
+	opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: func(done client.Warmed) { progress.show(warmed(done)) }}
 	done, err := cache.Warm(client.WithSession(ctx, client.NewSession()), jsonrows.Read(os.Stdin), opts)
-	fmt.Println(report(done))
+	fmt.Println(progress.line(warmed(done)))
 	if errors.Is(err, client.ErrBadID) {
 		return fmt.Errorf("rows that were read a minute ago could undo deletes; read the rest again, a range at a time: %w", err)
 	}
@@ -73,18 +64,36 @@ func (c *fillCmd) age() (time.Duration, error) {
 	return defaultAge + max(time.Since(input.ModTime()), 0), nil
 }
 
-func (c *fillCmd) dial(ctx context.Context) (*client.Client, error) {
-	m, err := c.findMap(ctx)
+// warmed returns how many rows were dealt with, and what became of them.
+func warmed(done client.Warmed) (rows int, text string) {
+	text = fmt.Sprintf("%d cached, %d skipped as outdated", done.Cached, done.Skipped)
+	if done.Expired > 0 {
+		text += fmt.Sprintf(", %d expired", done.Expired)
+	}
+	return done.Cached + done.Skipped + done.Expired, text
+}
+
+// clientOptions says how to reach a region's client ports.
+func (f clusterFlags) clientOptions(ctx context.Context, region string) (opts client.Options, err error) {
+	m, err := f.findMap(ctx)
+	if err != nil {
+		return opts, err
+	}
+	opts = client.Options{Routing: client.Direct, Addrs: clientAddrs(m, region)}
+	if len(opts.Addrs) == 0 {
+		return opts, fmt.Errorf("the cluster has no open region %q", region)
+	}
+	opts.TLS, opts.Password, err = secure.Credentials(f.Keys, secure.ClientPasswordFile)
+	if err != nil {
+		return opts, fmt.Errorf("--keys: %w", err)
+	}
+	return opts, nil
+}
+
+func (f clusterFlags) dial(ctx context.Context, region string) (*client.Client, error) {
+	opts, err := f.clientOptions(ctx, region)
 	if err != nil {
 		return nil, err
-	}
-	opts := client.Options{Routing: client.Direct, Addrs: clientAddrs(m, c.Region)}
-	if len(opts.Addrs) == 0 {
-		return nil, fmt.Errorf("the cluster has no open region %q", c.Region)
-	}
-	opts.TLS, opts.Password, err = secure.Credentials(c.Keys, secure.ClientPasswordFile)
-	if err != nil {
-		return nil, fmt.Errorf("--keys: %w", err)
 	}
 	return client.Dial(ctx, opts)
 }
