@@ -364,3 +364,29 @@ func TestAShardThatWasNotRestoredDoesNotHideATokensHistory(t *testing.T) {
 		w.expect(nil, w.get(restored[0], fare, lifted.session))
 	})
 }
+
+// The other shard's nodes have lost sight of the restored ones, and so are no witnesses.
+func TestAShardThatHasNotHeardOfARestartDoesNotHideATokensHistory(t *testing.T) {
+	direct(t, Disaster, []int{6, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		restored, others := w.machines[:3], w.machines[3:6]
+		w.setSoon(restored[0], fare)
+		w.runFor(second)
+		w.separate("shards cut apart", restored, others, 9*second)
+		healsAt := w.now + 9*second
+		backUp(restored)
+		w.runFor(second)
+		before := w.setSoon(restored[0], fare)
+		w.runFor(second)
+		mend := w.isolateRegion(0)
+		w.restoreWhole(restored)
+		startAll(restored)
+		w.setSoon(restored[0], cancelled)
+		w.runFor(second)
+		lifted := w.get(others[0], hold, before.session)
+		w.expect(nil, lifted)
+		w.runFor(healsAt + second - w.now)
+		w.expectRefusals(w.regions[0], &call{keys: before.keys, session: lifted.session})
+		mend()
+		w.expectEverywhere(before)
+	})
+}
