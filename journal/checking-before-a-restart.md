@@ -1,0 +1,16 @@
+# Checking before a restart
+
+A typo in the settings killed a node at `waypoint restart`, which then waited for ever and, when interrupted, said that the cluster was in good order. With the old binary renamed, the node ran it again and the command reported success, since `/proc/self/exe` follows the file.
+
+| option | why not |
+| --- | --- |
+| the running process reads the settings again | It does not know the new release's settings, and learns nothing of the binary. |
+| fall back to the old binary and settings after a failure | The node has stopped by then, and the old file is gone. |
+| start the successor beside the old process | They share a directory and ports. |
+| **run the new binary with `--check`** | Chosen. |
+
+An exit status is not enough. An empty script exits with 0, and a misspelt `dir` is a valid setting that starts the node empty. So the check prints what the node would be, and the running process compares: identity, directory, keys, peer protocol, and whether the addresses can be bound. Every node is asked before the first stops, and again in its turn.
+
+The check does not replay the journal or try `join` and the advertised addresses. If a node still fails, the command ends after a minute of silence and names it.
+
+Refusing unknown `WAYPOINT_` variables would have stopped every pod in a namespace with a Service named `waypoint`, since Kubernetes sets `WAYPOINT_PORT` and its kin. Those pass when their `_SERVICE_HOST` is there too.
