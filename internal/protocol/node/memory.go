@@ -15,6 +15,8 @@ import (
 type memory struct {
 	limit, used, logBytes, spilledBytes int64
 	evicts                              bool
+	// besideArena is the most memory that logs, unsettled entries and indexes lately took.
+	besideArena recentPeak
 	// replayed counts the journal's bytes since a replay last reclaimed memory.
 	replayed int64
 	// stores is a buffer for reclaim.
@@ -95,6 +97,7 @@ func (n *Node) measureMemory() {
 	n.env.Overflowing = n.spilledBytes > n.share(overflowShare) || index > n.share(indexShare)
 	diskFull := n.spilledBytes > n.share(diskShare)
 	if n.evicts {
+		n.besideArena.note(n.env.Mono, n.used-n.env.Arena.Bytes())
 		n.env.Full = diskFull || n.env.Arena.Bytes() > n.share(evictingFullShare)
 		return
 	}

@@ -29,7 +29,8 @@ func (n *Node) reclaim() (more bool) {
 	n.stores = stores
 	goal := mvcc.Goal{TombstoneBytes: min(n.limit*tombstoneShare/100, n.env.Tuning.TombstoneBytes)}
 	if n.evicts {
-		others := min(max(n.used-n.env.Arena.Bytes(), 0), n.limit*burstShare/100)
+		// A burst takes its memory before eviction can answer, so room is kept for the next.
+		others := min(n.besideArena.bytes(), n.limit*burstShare/100)
 		goal.Excess = n.env.Arena.LiveBytes() + others - n.limit*evictShare/100
 	}
 	// A disk that takes no more tombstones soon stops the journal, and so the node.

@@ -1,0 +1,21 @@
+package node
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// peakWindow is how long a peak is remembered at least. It is forgotten within twice that.
+const peakWindow = stamp.Second
+
+// recentPeak is the largest of the sizes that were lately noted.
+type recentPeak struct {
+	previous, current int64
+	since             stamp.Time
+}
+
+func (p *recentPeak) note(now stamp.Time, bytes int64) {
+	if now-p.since >= peakWindow {
+		*p = recentPeak{previous: p.current, since: now}
+	}
+	p.current = max(p.current, bytes)
+}
+
+func (p *recentPeak) bytes() int64 { return max(p.previous, p.current) }
