@@ -30,7 +30,8 @@ func (r *rig) flooder(addr string) flooder {
 }
 
 // send returns the replies to so many commands. One that is refused for want of time
-// is sent again, and any other error but those allowed ends the test.
+// is sent again, with a new ID if its TTL ran out on the way. Any other error but
+// those allowed ends the test.
 func (f flooder) send(count int, command func(i int) []string, allowed ...string) (replies []resp.Value) {
 	f.r.t.Helper()
 	for batch := range slices.Chunk(make([][]string, count), 250) {
@@ -40,7 +41,10 @@ func (f flooder) send(count int, command func(i int) []string, allowed ...string
 		got, err := pipeline(f.c, batch)
 		f.r.must(err)
 		for i := range got {
-			for tries := 0; outcome(got[i], nil) == "TRYAGAIN" && tries < 20; tries++ {
+			for tries := 0; (outcome(got[i], nil) == "TRYAGAIN" || expiredOnArrival(got[i])) && tries < 20; tries++ {
+				if expiredOnArrival(got[i]) {
+					batch[i] = command(len(replies) + i)
+				}
 				got[i], err = f.c.Do(patience, batch[i]...)
 				f.r.must(err)
 			}
@@ -51,6 +55,10 @@ func (f flooder) send(count int, command func(i int) []string, allowed ...string
 		replies = append(replies, got...)
 	}
 	return replies
+}
+
+func expiredOnArrival(reply resp.Value) bool {
+	return outcome(reply, nil) == "BADID" && strings.Contains(string(reply.Text), "already expired")
 }
 
 func (f flooder) set(keys []string, value string, options ...string) {

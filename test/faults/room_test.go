@@ -110,9 +110,9 @@ func TestACutOffRegionTakesWritesWhileItsDataFits(t *testing.T) {
 }
 
 // Sessions that stay in their region read the old values until the cut has passed
-// the whole backlog. Both do not fit in memory.
+// the whole backlog. Both do not fit in memory. No call may run out of time, so other
+// tests do not run beside this one.
 func TestHealingAfterEveryKeyWasOverwritten(t *testing.T) {
-	t.Parallel()
 	const recordOverhead = 50
 	for _, size := range []int{100, valueBytes} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
