@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // maxLineBytes has room for the largest value, with each byte escaped.
@@ -42,7 +43,7 @@ func ReadExport(input io.Reader) iter.Seq2[client.Row, error] { return read(inpu
 
 func read(input io.Reader, export bool) iter.Seq2[client.Row, error] {
 	return func(yield func(client.Row, error) bool) {
-		lines := bufio.NewScanner(input)
+		lines := bufio.NewScanner(textfile.Decode(input))
 		lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 		number, parser := 1, newParser()
 		rows, whole := 0, false

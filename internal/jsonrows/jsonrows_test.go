@@ -11,6 +11,7 @@ func TestEachLineIsARowOrANamedError(t *testing.T) {
 		`{"key":"a","value":"x\ny"}`:                         "a=x\ny 0 ;",
 		`{"key":"a","value":{"p": 1},"rev":7,"group":"BA"}`:  `a={"p": 1} 7 BA;`,
 		"{\"key\":\"\",\"value\":399}\r\n\n{\"key\":\"b\"}":  `=399 0 ;line 3: a row needs`,
+		"\uFEFF" + `{"key":"a","value":1}`:                   "a=1 0 ;",
 		`{"key":"a","value":null}`:                           "line 1: a row needs",
 		`{"key":"a","value":1,"grop":"BA"}`:                  `line 1: json: unknown field "grop"`,
 		`{"key":"a","value":1}{"key":"b","value":1}`:         "line 1: more follows",
