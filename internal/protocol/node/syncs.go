@@ -16,7 +16,12 @@ func (n *Node) SyncDue() bool { return n.env.Syncs.Due() }
 // BeginSync says that all that TakeJournal has yielded is about to be synced. Take the
 // journal and call this, with nothing between. One sync runs at a time, and the node
 // goes on meanwhile.
-func (n *Node) BeginSync() { n.env.Syncs.Begin() }
+func (n *Node) BeginSync() {
+	n.env.Syncs.Begin()
+	for _, s := range n.replicas {
+		s.Syncing()
+	}
+}
 
 // EndSync says that the sync has succeeded.
 func (n *Node) EndSync() {

@@ -33,6 +33,11 @@ type heldAck struct {
 // SyncWait is how long a write may wait for disks.
 const SyncWait = stamp.Second
 
+// patience is how long a reply waits for the third replica before it asks for a sync.
+// A busy one takes up to a round, which is shorter than a heartbeat, and some time in
+// the queue for a processor. Syncing for those would only make the machine busier.
+func (s *Replica) patience() stamp.Time { return s.env.Tuning.Heartbeat + 4*ms }
+
 // acknowledge answers a write that has just been committed, once that is safe.
 func (s *Replica) acknowledge(w writer, safe stamp.Time) {
 	now := s.env.Mono
@@ -67,7 +72,7 @@ func (s *Replica) releaseAcks() {
 		released++
 	}
 	h.acks = h.acks[:copy(h.acks, h.acks[released:])]
-	if len(h.acks) > 0 && (all < h.overdue || s.env.Mono-h.acks[0].since >= s.env.Tuning.Heartbeat/2) {
+	if len(h.acks) > 0 && (all < h.overdue || s.env.Mono-h.acks[0].since >= s.patience()) {
 		last := &h.acks[len(h.acks)-1]
 		h.overdue = last.seq
 		syncs.want(last.sync)

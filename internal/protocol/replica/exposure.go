@@ -21,9 +21,8 @@ type exposure struct {
 	shown   wire.Positions
 	replies []heldReply
 	// synced is how much of the logs is on the disk, and syncing how much will be
-	// once sync has ended.
+	// once the sync under way has ended.
 	synced, syncing wire.Positions
-	sync            syncNumber
 	// underFloors is how much of the logs was held when each of the floors was taken.
 	underFloors [2]wire.Positions
 }
@@ -85,12 +84,10 @@ func (s *Replica) hearsBothPeers() bool {
 	return s.env.Mono-min(s.peers[others[0]].heard, s.peers[others[1]].heard) < 2*s.env.Tuning.Heartbeat
 }
 
-// syncLogs asks for a sync of the logs as they stand, unless an earlier one has yet to end.
+// syncLogs asks for a sync of the logs as they stand, unless the last one covers them.
 func (s *Replica) syncLogs() {
-	x, syncs := &s.exposure, &s.env.Syncs
-	if x.sync == syncs.next() || syncs.done(x.sync) {
-		x.syncing, x.sync = s.local().held(), syncs.next()
-		syncs.want(x.sync)
+	if !s.exposure.syncing.Covers(s.local().held()) {
+		s.env.Syncs.want(s.env.Syncs.next())
 	}
 }
 
@@ -98,9 +95,6 @@ func (s *Replica) syncLogs() {
 // waited long enough for the third replica. Entry servers have given up on old ones.
 func (s *Replica) releaseReplies() {
 	x := &s.exposure
-	if s.env.Syncs.done(x.sync) {
-		x.synced = x.syncing
-	}
 	if len(x.replies) == 0 {
 		return
 	}
@@ -114,7 +108,7 @@ func (s *Replica) releaseReplies() {
 			x.replies = append(x.replies, *held)
 		}
 	}
-	if len(x.replies) > 0 && (!s.hearsBothPeers() || s.env.Mono-x.replies[0].since >= s.env.Tuning.Heartbeat/2) {
+	if len(x.replies) > 0 && (!s.hearsBothPeers() || s.env.Mono-x.replies[0].since >= s.patience()) {
 		s.syncLogs()
 	}
 }

@@ -48,7 +48,7 @@ func (y *Syncs) Due() bool { return y.wanted > y.begun }
 // Barred reports whether the node's frames must wait for a sync.
 func (y *Syncs) Barred() bool { return !y.done(y.barrier) }
 
-// Begin notes that a sync begins.
+// Begin notes that a sync begins. Each replica's Syncing must be called next.
 func (y *Syncs) Begin() { y.begun++ }
 
 // End notes that it has ended. Each replica's Synced must be called next.
@@ -116,8 +116,16 @@ func (s *Replica) guard(m wire.Message) {
 	}
 }
 
+// Syncing notes what the sync that begins will cover, whoever asked for it.
+func (s *Replica) Syncing() {
+	if s.phase == wire.Active {
+		s.exposure.syncing = s.local().held()
+	}
+}
+
 // Synced goes on with what waited for the sync that has just ended.
 func (s *Replica) Synced() {
+	s.exposure.synced = s.exposure.syncing
 	if s.points.advance(&s.env.Syncs) {
 		s.savedStable = s.points.durable.stable
 		s.storeStaged()

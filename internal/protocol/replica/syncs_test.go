@@ -17,8 +17,50 @@ func syncingReplica() (*Replica, *shipments) {
 
 func syncNow(s *Replica) {
 	s.env.Syncs.Begin()
+	s.Syncing()
 	s.env.Syncs.End()
 	s.Synced()
+}
+
+func TestAnySyncSecuresWhatWasHeldAsItBegan(t *testing.T) {
+	s, _ := activeReplica()
+	receive := func(seq uint64) wire.Positions {
+		s.Receive(s.id.Members[1].Node, &wire.Sync{Replica: 1, Inc: 1, ToInc: 1, Run: loggedAt(seq).Run})
+		return s.local().held()
+	}
+	before := receive(1)
+	s.env.Syncs.Begin()
+	s.Syncing()
+	s.syncLogs()
+	if s.secure(before) || s.env.Syncs.Due() {
+		t.Errorf("during the sync, secure: %v; another is due: %v", s.secure(before), s.env.Syncs.Due())
+	}
+	during := receive(2)
+	s.env.Syncs.End()
+	s.Synced()
+	if !s.secure(before) || s.secure(during) {
+		t.Errorf("the entry from before the sync is secure: %v; that from during it: %v", s.secure(before), s.secure(during))
+	}
+	s.syncLogs()
+	if !s.env.Syncs.Due() {
+		t.Error("no sync is due for the later entry")
+	}
+}
+
+func TestASlowThirdReplicaCostsNoSyncAndASilentOneDoes(t *testing.T) {
+	s, _ := activeReplica()
+	syncNow(s)
+	s.acknowledge(writer{seq: 1}, start)
+	s.env.Mono += s.env.Tuning.Heartbeat
+	s.releaseAcks()
+	if s.env.Syncs.Due() {
+		t.Error("a sync is due after one heartbeat")
+	}
+	s.env.Mono += s.patience()
+	s.releaseAcks()
+	if !s.env.Syncs.Due() || len(s.heldAcks.acks) != 1 {
+		t.Errorf("later, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.heldAcks.acks))
+	}
 }
 
 func TestNothingIsClosedPastTheDurableCeiling(t *testing.T) {

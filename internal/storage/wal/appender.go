@@ -23,6 +23,8 @@ type file interface {
 type appender struct {
 	file   *os.File
 	buffer *bufio.Writer
+	// uncached is how much of the file the system has been told to drop.
+	uncached int64
 }
 
 // maxCopyBytes is where copying a batch costs more than two further system calls.
@@ -34,25 +36,30 @@ func (j *Journal) openSegment(number uint64, flags int) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return appender{f, bufio.NewWriterSize(rawFile{f, f.Fd()}, maxCopyBytes)}, nil
+	return &appender{file: f, buffer: bufio.NewWriterSize(rawFile{f, f.Fd()}, maxCopyBytes)}, nil
 }
 
-func (a appender) Write(p []byte) (int, error) { return a.buffer.Write(p) }
+func (a *appender) Write(p []byte) (int, error) { return a.buffer.Write(p) }
 
-func (a appender) Commit() error { return a.buffer.Flush() }
+func (a *appender) Commit() error { return a.buffer.Flush() }
 
 // Sync also lets the system drop its copy of what is now on disk. The journal is
 // read only at a start, and would otherwise fill the page cache.
-func (a appender) Sync() error {
+func (a *appender) Sync() error {
 	size, err := a.file.Seek(0, io.SeekCurrent)
 	if err != nil {
 		return err
 	}
 	const step = 1 << 20 // keeps the pages that are still being filled
-	return sysio.Sync(a.file, size-size%step)
+	full := size - size%step
+	if full == a.uncached {
+		return sysio.Sync(a.file, 0)
+	}
+	a.uncached = full
+	return sysio.Sync(a.file, full)
 }
 
-func (a appender) Close() error { return a.file.Close() }
+func (a *appender) Close() error { return a.file.Close() }
 
 type rawFile struct {
 	*os.File
