@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"sort"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // backPressure slows a replica's writers to the pace at which other regions apply
@@ -127,11 +129,12 @@ func (s *Replica) windowOpen() bool { return s.windowEnd == 0 || s.own().last < 
 
 // writeOrHold lets a write go, or holds it until there is room.
 func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
-	if len(s.heldWrites) == 0 && s.windowOpen() {
+	crowded := len(s.heldWrites) >= maxWaiters
+	if len(s.heldWrites) == 0 && s.windowOpen() || crowded && s.deletesValue(req) {
 		s.write(from, req)
 		return
 	}
-	if len(s.heldWrites) >= maxWaiters {
+	if crowded {
 		s.refuse(from, req.ID, wire.Behind)
 		return
 	}
@@ -143,14 +146,23 @@ func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
 	s.refuse(from, req.ID, wire.Held)
 }
 
+// deletesValue reports whether req deletes a key that is stored, which always works.
+func (s *Replica) deletesValue(req *wire.Request) bool {
+	key := req.Keys[0]
+	held, _ := s.findHeld(keyspace.Hash(key), key, &mvcc.Everything)
+	return req.Record.Flags&mvcc.Dead != 0 && held.Flags&mvcc.Dead == 0
+}
+
 // releaseHeld makes the writes that there is room for, and refuses those that have
-// waited too long.
+// waited too long. A delete is only slowed: it may be what frees the others' memory.
 func (s *Replica) releaseHeld() {
 	for len(s.heldWrites) > 0 {
-		switch w := s.heldWrites[0]; {
-		case s.windowOpen():
+		w := s.heldWrites[0]
+		overdue := s.env.Mono-w.since >= MaxHold
+		switch {
+		case s.windowOpen(), overdue && w.req.Record.Flags&mvcc.Dead != 0:
 			s.write(w.node, &w.req)
-		case s.env.Mono-w.since >= MaxHold:
+		case overdue:
 			s.refuse(w.node, w.req.ID, wire.Behind)
 		default:
 			return
