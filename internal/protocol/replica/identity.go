@@ -166,6 +166,7 @@ func (s *Replica) activate(closed stamp.Time) {
 		s.origins[r].feed = feed{repairing: repairing{directAt: s.env.Mono, patience: minPatience}}
 	}
 	s.saveMeta()
+	s.recorded = s.env.Syncs.next()
 	s.Tick(true)
 }
 

@@ -14,7 +14,8 @@ type Status struct {
 	Grant uint16 `json:"grant"`
 	// State is waiting, taking, active or superseded.
 	State string `json:"state"`
-	// Serving is true if the replica is active, has caught up and is current.
+	// Serving is true if the replica is active, has caught up and is current. With
+	// Syncs.Always, its disk must say so too.
 	Serving bool `json:"serving"`
 	// Peers is how many of the other two replicas have reported lately.
 	Peers     int          `json:"peers"`
@@ -31,10 +32,14 @@ func (s *Replica) Status() Status {
 	}
 	keys, unsettled, _ := s.store.Sizes()
 	return Status{
-		Shard: s.shard, Replica: s.id.Replica, Grant: s.grant, State: state, Serving: s.Serving(),
+		Shard: s.shard, Replica: s.id.Replica, Grant: s.grant, State: state, Serving: s.Serving() && s.officeDurable(),
 		Peers: s.LivePeers(), Watermark: s.watermark, Keys: keys, Unsettled: unsettled + s.spilled.Len(),
 	}
 }
+
+// officeDurable reports whether the replica would come back from a loss of power as a
+// whole copy, if that is promised. Until then its group cannot afford another fault.
+func (s *Replica) officeDurable() bool { return !s.env.Syncs.Always || s.env.Syncs.done(s.recorded) }
 
 // HeapBytes returns the memory that the replica's logs hold, and that its
 // unsettled entries do. Most entries are in both.
