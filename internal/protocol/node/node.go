@@ -242,12 +242,23 @@ func (n *Node) Receive(from topology.NodeID, frames []byte) error {
 		default:
 			if s := n.replicaOf[shard]; s != nil && n.clock.Agreed() {
 				s.Receive(from, m)
+				if _, step := m.(*wire.State); step {
+					n.evictIfOver()
+				}
 			} else if asked, ok := m.(*wire.Copy); ok {
 				n.send(p, shard, &wire.State{Step: asked.Step}) // so that it turns elsewhere at once
 			}
 		}
 	}
 	return nil
+}
+
+// evictIfOver does not leave eviction to the next tick, once steps of copies have taken
+// the node past its limit. Their records settle at once, and many shards' come together.
+func (n *Node) evictIfOver() {
+	if n.evicts && n.env.Arena.LiveBytes() > n.limit {
+		n.reclaim()
+	}
 }
 
 func (n *Node) serve(from topology.NodeID, shard keyspace.Shard, req *wire.Request) {

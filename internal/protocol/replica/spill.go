@@ -69,7 +69,7 @@ func (s *Replica) hold(e *mvcc.Entry) (stored bool) {
 // together written more than fits, that one may have had room for other keys. The record
 // then waits on disk, as an entry of another region that every view shows.
 func (s *Replica) putOrSpill(record *wire.KeyRecord) {
-	if s.env.Scratch != nil && s.env.Arena.Bytes() >= s.env.ArenaBytes && s.store.Lacks(record.Key, &record.Record) {
+	if s.env.Scratch != nil && s.arenaTaken() && s.store.Lacks(record.Key, &record.Record) {
 		for r := range s.remotes {
 			if at := s.store.Horizon[r]; at != 0 {
 				e := unsettled(record, &s.store.Horizon)
@@ -104,13 +104,16 @@ func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
 	return false
 }
 
+// arenaTaken reports whether what has settled, and what is about to, leaves no room.
+func (s *Replica) arenaTaken() bool { return s.env.Arena.Bytes()+s.env.Incoming >= s.env.ArenaBytes }
+
 // lacksRoomFor reports whether memory is full, and e would take more of it.
 func (s *Replica) lacksRoomFor(e *mvcc.Entry) bool {
-	if s.env.Arena.Bytes()+s.env.Incoming < s.env.ArenaBytes || !mvcc.Live(&e.Record, s.store.Horizon[s.home]) {
+	if !s.arenaTaken() || !mvcc.Live(&e.Record, s.store.Horizon[s.home]) {
 		return false
 	}
-	// A later write that has yet to settle makes no room, since e would settle first.
-	old, _ := s.store.Find(e.Hash, e.Key, &mvcc.View{At: s.store.Horizon})
+	// A later write that has yet to settle makes no room, since e may settle first.
+	old, _ := s.store.Find(e.Hash, e.Key, &mvcc.View{})
 	return old.Version.Less(e.Version) && len(old.Value) < len(e.Value)
 }
 
