@@ -24,8 +24,16 @@ type copying struct {
 	keepsHome bool
 	// fillsGap says that the source has all that is left of a sealed region's writes.
 	fillsGap bool
+	// queued has, for each region, the last word during this copy that it needs one too.
+	queued [stamp.MaxRegions]*shortLogs
 	// copiers are the replicas that this one has lately given a step.
 	copiers []copier
+}
+
+// shortLogs is a node's answer that its logs do not reach back far enough.
+type shortLogs struct {
+	node topology.NodeID
+	gone wire.Append
 }
 
 const (
@@ -43,6 +51,9 @@ const (
 // not reach back far enough.
 func (s *Replica) copyFor(node topology.NodeID, m *wire.Append) {
 	r, o := m.Origin, &s.origins[m.Origin]
+	if s.source != 0 && m.Gone && s.phase == wire.Active {
+		s.queued[r] = &shortLogs{node, *m}
+	}
 	if s.source != 0 || o.follows(m) {
 		return
 	}
@@ -160,6 +171,9 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 	step := &wire.State{Horizon: m.Horizon, Stable: m.Stable, Purged: m.Purged, Entries: m.Entries, Records: m.Records}
 	if s.scope != wholeCopy {
 		step = s.unsettle(m)
+	} else if from.Region() != s.home && len(m.Records) == 0 && m.Purged == 0 {
+		// Nothing here needs that region's horizon, and other shards may not cover it yet.
+		step.Horizon = stamp.Vector{}
 	}
 	s.salvageStep(m, step)
 	s.journalStep(step)
@@ -182,6 +196,18 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 	s.progressed()
 	if next := s.env.turns.first(from); next != nil {
 		next.tickCopy()
+	}
+	s.copyQueued()
+}
+
+// copyQueued goes on to the next region, rather than wait to be told again.
+func (s *Replica) copyQueued() {
+	queued := s.queued
+	clear(s.queued[:])
+	for _, q := range queued {
+		if q != nil {
+			s.onAppend(q.node, &q.gone)
+		}
 	}
 }
 
