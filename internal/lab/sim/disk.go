@@ -11,7 +11,7 @@ type disk struct {
 	batches [][]byte
 	// whole says that batches is all that was written.
 	whole bool
-	// wentBack says that it has once lost batches that were synced.
+	// wentBack says that it lost batches that were synced, when it was last damaged.
 	wentBack bool
 	// backup is the journal as it once was.
 	backup        [][]byte
@@ -84,8 +84,8 @@ func (m *machine) damage() {
 	default:
 		how, d.batches = "power loss", d.batches[:n-w.IntN(min(n, 8)+1)]
 	}
+	d.wentBack = m.damaged && d.wentBack || how == "old disk" || len(d.batches) < synced
 	d.batches, d.whole, m.damaged = slices.Clip(d.batches), false, true
-	d.wentBack = d.wentBack || how == "old disk" || len(d.batches) < synced
 	w.strike(how, m)
 	w.after(0, func() { // once all that fail together have
 		w.passedForPower = w.passedForPower || slices.ContainsFunc(w.groups(m.region), w.passesForPower)

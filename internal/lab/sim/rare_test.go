@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -68,5 +70,61 @@ func TestOneClockThatIsPutRightDelaysNoLost(t *testing.T) {
 		w.machines[0].skew = 0
 		w.runFor(second)
 		w.expect(node.ErrLost, w.get(w.machines[0], 0, old))
+	})
+}
+
+func TestPacingRefusesNoDelete(t *testing.T) {
+	flow(t, []int{3, 3}, smallSteps, func(w *world) {
+		narrow(pipesBetween(w.regions[0], w.regions[1]))
+		m, busy, deleted := w.machines[0], 0, 0
+		set := func(op *node.Op) {
+			if errors.Is(op.Err, node.ErrBusy) {
+				busy++
+			}
+		}
+		del := func(op *node.Op) {
+			if deleted++; errors.Is(op.Err, node.ErrBusy) {
+				w.failf("refused: %v", op.Err)
+			}
+		}
+		for i := 0; busy < 1000 || deleted == 0; i++ {
+			if i > 50_000 {
+				w.failf("only %d writes got BUSY", busy)
+			}
+			m.submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Append(nil, i)}, Value: make([]byte, 100), Done: set})
+			if i%100 == 0 {
+				m.submit(&node.Op{Kind: node.Del, Keys: [][]byte{fmt.Append(nil, i/100)}, Done: del})
+			}
+			w.runFor(100)
+		}
+		for _, p := range pipesBetween(w.regions[0], w.regions[1]) {
+			p.window = backlogBytes
+		}
+		w.runFor(2 * second)
+	})
+}
+
+// The copier has half the room of its sources, and their steps come between two ticks.
+func TestAnEvictingNodeKeepsItsLimitWhileItCopies(t *testing.T) {
+	evicting := func(p *plan) { p.shards, p.memory, p.evict = 4, tightMemory, true }
+	direct(t, Chaos, []int{3}, evicting, func(w *world) {
+		w.history.Evicting = true
+		copier := w.machines[2]
+
+		for i := range 200 {
+			w.machines[0].submit(&node.Op{Kind: node.Set, Keys: [][]byte{fmt.Append(nil, i)}, Value: make([]byte, fillerBytes), Done: func(*node.Op) {}})
+			w.runFor(10 * ms)
+		}
+		w.runFor(second)
+		copier.stop(ms)
+		copier.disk.batches, copier.disk.whole, copier.damaged = nil, false, true
+		copier.start()
+		copier.arena.Charge(tightMemory / 2)
+		defer copier.arena.Charge(-tightMemory / 2)
+		for end := w.now + second; w.now < end; w.runFor(50) {
+			if live := copier.arena.LiveBytes(); live > tightMemory+fillerBytes {
+				w.failf("%v stores %d bytes", copier, live)
+			}
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 )
 
 func TestABrokenCheckpointOfOtherRegionsWritesIsHollow(t *testing.T) {
@@ -46,6 +47,110 @@ func TestAFormerHolderProvesNoFork(t *testing.T) {
 		a.Members[2].Node, b.Members[1].Node = third, known
 		if forked := s.outlived(a, b); forked != want {
 			t.Errorf("with node %d known as the holder, forked is %t", known, forked)
+		}
+	}
+}
+
+func TestAnEmptyCopyFromAnotherRegionBringsNoHorizon(t *testing.T) {
+	fare := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start}}}
+	for name, story := range map[string]struct {
+		step wire.State
+		want stamp.Time
+	}{
+		"empty":        {},
+		"a record":     {wire.State{Records: []wire.KeyRecord{fare}}, start},
+		"after purges": {wire.State{Purged: 1}, start},
+	} {
+		s, _ := activeReplica()
+		far := topology.MakeID(1, 1)
+		s.env.CopyCredit = 1
+		s.beginCopy(far, wholeCopy)
+		step := story.step
+		step.Step, step.Life, step.Horizon[1] = s.request.Step, 1, start
+		if s.onState(far, &step); s.Horizon(1) != story.want {
+			t.Errorf("%s: the horizon is %d, want %d", name, s.Horizon(1), story.want)
+		}
+	}
+}
+
+func TestTheNextRegionsCopyBeginsAsOneEnds(t *testing.T) {
+	s, _ := activeReplica()
+	s.env.CopyCredit = 1
+	first, second := topology.MakeID(1, 1), topology.MakeID(2, 1)
+	for _, node := range []topology.NodeID{first, second} {
+		s.onAppend(node, &wire.Append{Origin: node.Region(), Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 5, Last: 5}}})
+	}
+	s.onState(first, &wire.State{Step: s.request.Step, Life: 1})
+	if s.source != second {
+		t.Errorf("it copies from node %d, want %d", s.source, second)
+	}
+}
+
+// nearlyFull returns a replica that spills, and has room for one more large value.
+func nearlyFull() *Replica {
+	s, _ := activeReplica()
+	s.env.Map.Regions[1] = &topology.Region{}
+	s.env.Scratch = scratch.InMemory()
+	s = New(s.env, 0)
+	s.started, s.store.Horizon[1] = true, start
+	s.env.ArenaBytes, s.env.UnsettledBytes = s.env.Arena.Bytes()+bulkValueBytes, 1<<30
+	return s
+}
+
+func remoteEntry(at stamp.Time, flags uint8, bytes int) *mvcc.Entry {
+	e := &mvcc.Entry{From: at, Safe: at, Origin: 1, Record: mvcc.Record{Version: stamp.Version{Time: at}, Flags: flags}}
+	e.Own([]byte("fare"), make([]byte, bytes))
+	return e
+}
+
+func TestACopysRecordsLeaveRoomForItsEntries(t *testing.T) {
+	s := nearlyFull()
+	record := mvcc.Record{Version: stamp.Version{Time: start}, Value: make([]byte, bulkValueBytes)}
+	s.merge(&wire.State{
+		Entries: []*mvcc.Entry{remoteEntry(start+1, 0, bulkValueBytes)},
+		Records: []wire.KeyRecord{{Key: []byte("seat"), Record: record}},
+	})
+	if s.spilled.Len() != 1 {
+		t.Errorf("%d of two values were spilled, with room for one", s.spilled.Len())
+	}
+}
+
+func TestADeleteMakesNoRoomUntilItHasSettled(t *testing.T) {
+	s := nearlyFull()
+	s.env.ArenaBytes = 0
+	s.hold(remoteEntry(start, mvcc.Dead, 0))
+	if s.hold(remoteEntry(start-1, 0, bulkValueBytes)) {
+		t.Error("the value was let into a full arena")
+	}
+	if s.store.Settle(1); !s.hold(remoteEntry(start-1, 0, bulkValueBytes)) {
+		t.Error("the value stays on disk after its tombstone has settled")
+	}
+}
+
+func TestAReplicaIsNotReadyUntilItsOfficeIsSynced(t *testing.T) {
+	s, _ := activeReplica()
+	s.current, s.watermark[s.home], s.env.Syncs.Always = true, start, true
+	if s.Status().Serving {
+		t.Error("it is said to serve before any sync")
+	}
+	s.env.Syncs.Begin()
+	if s.env.Syncs.End(); !s.Status().Serving {
+		t.Error("it is not said to serve after the sync")
+	}
+}
+
+// A write's past may name a time in this region's outage, and a snapshot's view too.
+func TestAReaderIsLiftedOnlyToATimeThatWasServed(t *testing.T) {
+	const outage = stamp.Second
+	for dep, want := range map[stamp.Time]stamp.Time{start - outage: start - outage, start - outage/2: start + 1} {
+		s, _ := activeReplica()
+		s.watermark[s.home] = start + 1
+		s.refuseTimes(s.home, stamp.Intervals{{From: start - outage, To: start}})
+		e := remoteEntry(start, 0, 0)
+		e.Deps[s.home] = dep
+		var reply wire.Reply
+		if s.dependOn(e, &mvcc.View{At: stamp.Vector{start - outage/4, start}}, &reply); reply.Past[s.home] != want {
+			t.Errorf("a dependency on %d gives %d, want %d", dep-start, reply.Past[s.home]-start, want-start)
 		}
 	}
 }

@@ -229,16 +229,23 @@ func (s *Replica) dependOn(e *mvcc.Entry, view *mvcc.View, reply *wire.Reply) (c
 	return e.Safe != 0
 }
 
-// passClaims raises the times that a write has for other regions than its own to ones that those
-// have really served at. Its writer may have claimed one in an outage, which that region
-// refuses. The horizon will do, unless the view has just leapt over such an outage.
+// passClaims raises the times that a write has for other regions than its own to ones
+// that those have really served at. Its writer may have claimed one in an outage, which
+// that region refuses. The horizon will do, unless the view has just leapt over such an
+// outage. For this region the view may be a mere guess, but the outages are known.
 func (s *Replica) passClaims(e *mvcc.Entry, view *mvcc.View, past *stamp.Vector) {
 	for r, dep := range &e.Deps {
 		if dep == 0 || stamp.Region(r) == e.Origin {
 			continue
 		}
-		served := s.store.Horizon[r]
-		if at := min(view.At[r], s.watermark[r]); dep > served && at-served > preferTaking {
+		served, at := s.store.Horizon[r], min(view.At[r], s.watermark[r])
+		switch {
+		case stamp.Region(r) == s.home:
+			if !s.refused[r].Has(dep) {
+				continue
+			}
+			served = s.watermark[r]
+		case dep > served && at-served > preferTaking:
 			served = at
 		}
 		past.Raise(stamp.Region(r), served)
