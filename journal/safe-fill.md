@@ -43,7 +43,7 @@ What the rule needed besides:
 - **Dots are forgotten past the purge line.** A fill carries a floor, below which writes count as seen, and its coordinator drops it if the floor is below anything that may have been purged. Reasoning about this found a hole in the first rule: a miss made late in a cut of over a minute could be filled after healing, when its rival's tombstone had just been purged.
 - **A later miss takes a higher version**, by 16 ms steps. Otherwise a spoilt fill could hide a later, sound one, and a read of a key with many fills had to look through them all.
 
-A sweep of 640,000 schedules found two slips in the floor. It was part of the version's hash, so a fill that was sent again could jump over another and come back after a miss. And a fill that was dropped for its floor took its revision with it. The floor now decides only the version's lowest bits, and such a fill is logged as a tombstone.
+A sweep of 640,000 schedules found two slips in the floor. It was part of the version's hash, so a fill that was sent again could jump over another and come back after a miss. And a fill that was dropped for its floor took its revision with it. The floor now decides only the version's lowest bits, and such a fill is logged as a tombstone. At first that had the fill's own version, so a late copy erased the one that had come in time. It now lies one step above the miss.
 
 A fill is still dropped with no true rival if a retry of an *earlier, beaten* write arrives after the miss. Nothing distinguishes that from a rival without a list of versions.
 

@@ -51,3 +51,22 @@ func TestAFillThatIsDroppedStillGivesItsRevision(t *testing.T) {
 		w.expect(node.ErrStale, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: misses[1].op.Results[0].Ticket, Revision: 2}, 0, m, newer.session, &missed)))
 	})
 }
+
+// By then its miss is too old for a new fill, but the first copy came in time.
+func TestALateCopyOfAFillDoesNotEraseTheFirst(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.Grace = second }, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		w.runFor(2 * second)
+		miss := &call{m: m, keys: []int{0}, session: newSession()}
+		w.finalCall(miss)
+		missed, op := w.moment(), node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket, Revision: 3}
+		fill := w.ask(w.issue(op, 0, m, miss.session, &missed))
+		mend()
+		w.runFor(900 * ms)
+		w.expect(nil, w.ask(&call{m: m, op: op, keys: fill.keys, write: fill.write, session: miss.session, repeat: true}))
+		w.runFor(second)
+		w.shows(w.get(m, 0, fill.session), fill.write.number)
+	})
+}

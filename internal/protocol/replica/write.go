@@ -60,7 +60,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 			s.refuse(from, req.ID, wire.OK)
 			return
 		}
-		record = mvcc.Tombstone(&record, 0) // its session now knows of that revision
+		record = mvcc.LostFill(&record) // its session now knows of that revision
 	}
 	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
 	e.Own(key, record.Value)

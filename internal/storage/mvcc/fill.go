@@ -59,6 +59,15 @@ func NewFill(miss Miss, at stamp.Time, value []byte, expires stamp.Time, revisio
 	return r
 }
 
+// LostFill returns the tombstone that gives the revision of a fill that cannot be shown.
+// It lies below every fill of that miss, so it cancels no copy that came in time.
+func LostFill(fill *Record) Record {
+	h := historyOf(fill)
+	r := Record{Version: h.miss.Version.Plus(1), Flags: Dead | Filled}
+	r.History = h.appendTo(nil, &r)
+	return r
+}
+
 // SetMiss gives a fill the miss that it answers.
 func SetMiss(fill *Record, miss Miss) { fill.History = (&history{miss: miss}).appendTo(nil, fill) }
 
