@@ -41,6 +41,8 @@ Wrong guesses, all but the first found by the simulator:
 - That a witness's watermark inside the outage always shortens it. One of the new history wiped the outage out: 138 of 1,985 schedules failed, most of them restores, and 8 of 1,212 after the fix.
 - That a paused partner is a witness. It is running, and knows nothing.
 - That nothing is stamped in an outage. An entry that is acknowledged again after a restart got the first stamp above the old ceiling, and its session was refused for good. A replica now closes the present before it resumes.
+- That a token gets only times at which a replica served. A snapshot's view is picked by its entry server's clock, so one that waited out a restart lay in the outage, and passing a write's claims handed it to the token. That now takes the replica's own floor.
+- That every watermark after an unaudited restart is of the new history, and so proves nothing. After a second restart during that audit, other regions' horizons stood a few milliseconds past the disks, and new sessions were refused until the audit ended. A watermark now counts if no restart lies between it and the disks' end.
 
 ## Keeping the time that gives a token away
 

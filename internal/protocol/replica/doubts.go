@@ -38,19 +38,34 @@ func (d *doubts) merge(more *wire.Doubts) {
 }
 
 // vouch takes the watermark of a replica whose writes are all held. One from before
-// the restart shortens the outage that it lies in. A later one is of the new history.
+// a restart shortens the outage that it lies in. A later one is of the new history.
 func (s *Replica) vouch(t stamp.Time) {
 	d := &s.doubts
+	var since stamp.Time
 	if t >= d.Restarted {
-		return
+		if since = s.stoppedAgainBefore(t); since == 0 {
+			return
+		}
 	}
 	for _, set := range []*stamp.Intervals{&d.Outages, &d.Unwitnessed} {
 		i := slices.IndexFunc(*set, func(in stamp.Interval) bool { return in.From < t && t < in.To })
 		if i >= 0 {
-			served := stamp.Interval{From: (*set)[i].From, To: t}
+			served := stamp.Interval{From: max((*set)[i].From, since), To: t}
 			*set, s.env.Uptime = set.Without(served), s.env.Uptime.Union(served)
 		}
 	}
+}
+
+// stoppedAgainBefore returns where the disks ended, if t lies between that and a further
+// restart during the audit, and otherwise zero.
+func (s *Replica) stoppedAgainBefore(t stamp.Time) stamp.Time {
+	all := s.env.Restarts.Restarts
+	for _, in := range s.doubts.Unwitnessed {
+		if in.From < t && t < in.To && all.After(in.From) == all.After(t) {
+			return in.From
+		}
+	}
+	return 0
 }
 
 func cloneDoubts(d *wire.Doubts) wire.Doubts {

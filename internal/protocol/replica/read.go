@@ -247,6 +247,9 @@ func (s *Replica) passClaims(e *mvcc.Entry, view *mvcc.View, past *stamp.Vector)
 			served = s.watermark[r]
 		case dep > served && at-served > preferTaking:
 			served = at
+			if stamp.Region(r) == s.home { // a snapshot's view may have been picked during the outage
+				served = max(at, s.LocalFloor())
+			}
 		}
 		past.Raise(stamp.Region(r), served)
 	}
