@@ -48,6 +48,15 @@ type write struct {
 	// open counts its copies that reached a node and did not get OOM.
 	open int
 	read bool
+	// together has all the parts, if this is one of an atomic write.
+	together []*write
+}
+
+func (wr *write) value() []byte {
+	if wr.Delete {
+		return nil
+	}
+	return append(strconv.AppendInt(nil, int64(wr.number), 10), padding[:wr.number*7%len(padding)]...)
 }
 
 // call is one request to one node.
@@ -77,9 +86,14 @@ func (c *call) String() string {
 	if c.op.Plain {
 		text += "plain "
 	}
-	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.Scan: "scan", node.View: "view", node.Outbid: "outbid"}[c.op.Kind], c.keys)
+	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.Scan: "scan", node.View: "view", node.Outbid: "outbid", node.Atomic: "atomic", node.Expire: "expire"}[c.op.Kind], c.keys)
 	if c.write != nil {
-		text += fmt.Sprintf(" w%d", c.write.number)
+		for _, wr := range c.write.parts() {
+			text += fmt.Sprintf(" w%d", wr.number)
+		}
+	}
+	if c.op.Deadline != 0 {
+		text += fmt.Sprintf(" until %d", c.op.Deadline-epoch)
 	}
 	if c.op.TTL != 0 {
 		text += fmt.Sprintf(" ttl %v", c.op.TTL.Duration())
@@ -115,14 +129,11 @@ func (w *world) submit(c *call) {
 	for _, k := range c.keys {
 		c.op.Keys = append(c.op.Keys, slices.Clone(w.keys[k].name))
 	}
-	if wr := c.write; wr == nil {
+	if c.write == nil {
 		c.start = w.now
 		c.owed = w.owed(c)
-	} else if wr.visited |= 1 << m.region; !wr.Delete {
-		c.op.Value = append(strconv.AppendInt(nil, int64(wr.number), 10), padding[:wr.number*7%len(padding)]...)
-	}
-	if c.write != nil {
-		c.write.open++
+	} else {
+		c.fillIn()
 	}
 	c.op.Done = func(*node.Op) {
 		i := slices.Index(m.calls, c)
@@ -176,11 +187,14 @@ const padding = "                                        "
 
 // answer judges what a node said.
 func (w *world) answer(c *call) {
-	if c.write == nil && w.now-c.start > readWithin && c.m.disturbed <= c.start {
+	if c.write == nil && c.op.Kind != node.Expire && w.now-c.start > readWithin && c.m.disturbed <= c.start {
 		w.failf("slow read: %v took %v", c, (w.now - c.start).Duration())
 	}
 	// The buffers are the caller's again, so a node that kept them must show.
 	clear(c.op.Value)
+	for _, change := range c.op.Changes {
+		clear(change.Value)
+	}
 	for _, key := range c.op.Keys {
 		clear(key)
 	}
@@ -203,7 +217,9 @@ func (w *world) answer(c *call) {
 		}
 		switch {
 		case c.write != nil:
-			w.acknowledge(c)
+			for _, wr := range c.write.parts() {
+				w.acknowledge(c, wr)
+			}
 		case c.op.Kind != node.Outbid && c.op.Kind != node.Scan:
 			w.judgeRead(c)
 		}
@@ -213,8 +229,7 @@ func (w *world) answer(c *call) {
 	}
 }
 
-func (w *world) acknowledge(c *call) {
-	wr := c.write
+func (w *world) acknowledge(c *call, wr *write) {
 	w.count("writes acknowledged")
 	if w.tracing() {
 		w.logf("op%d acknowledged w%d, token %s", c.number, wr.number, w.describeToken(&c.op.Token))
@@ -243,7 +258,7 @@ func (w *world) judgeRead(c *call) {
 				w.failf("invented: %v gave %q", c, r.Value)
 			}
 			w.writes[n].read = true
-			w.judgeDeadline(c, w.writes[n], r.Expires)
+			w.judgeExpiry(c, w.writes[n], r.Expires)
 		}
 		c.got = append(c.got, n)
 	}
@@ -257,7 +272,7 @@ func (w *world) judgeRead(c *call) {
 func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
-		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session).Or(w.excusedAfterRestore(&c.session)),
+		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session).Or(w.excusedAfterRestore(&c.session)).Or(w.vanishing()),
 		Restored: w.rollsBack || w.passedForPower,
 	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {

@@ -170,7 +170,7 @@ func (c *client) afterRead(read *call) {
 
 func (c *client) update() {
 	w, key := c.w, c.someKey()
-	if c.warm(key) {
+	if c.writeAtomically() || c.retime(key) || c.warm(key) {
 		return
 	}
 	op := node.Op{Kind: node.Set, Plain: w.percent(w.plain)}
@@ -211,18 +211,29 @@ func (c *client) write(op node.Op, key int, missed *oracle.Moment) {
 	if op.Kind != node.Del && w.keys[key].ttls && w.percent(60) {
 		op.TTL = w.spread(2*ms, w.length)
 	}
+	w.chooseID(&op)
+	op.Revision = w.someRevision(key)
+	c.deliver(w.issue(op, key, c.at, c.session, missed))
+}
+
+func (w *world) chooseID(op *node.Op) {
 	if !op.Plain && w.percent(90) {
 		op.ID = stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()}
 		if w.percent(w.oddIDs) {
 			op.ID.Time += pick(w.dice, -w.spread(ms, 300*ms), w.spread(ms, 300*ms))
 		}
 	}
-	op.Revision = w.someRevision(key)
-	first := w.issue(op, key, c.at, c.session, missed)
+}
+
+// deliver sends a write, again if it gets no answer, and sometimes once more.
+func (c *client) deliver(first *call) {
+	w, op := c.w, first.op
 	tries := 0
 	var try func()
 	copyTo := func(m *machine) *call {
-		first.write.Past.Regions |= 1 << m.region
+		for _, wr := range first.write.parts() {
+			wr.Past.Regions |= 1 << m.region
+		}
 		return &call{m: m, op: op, keys: first.keys, write: first.write, session: first.session, repeat: tries > 0}
 	}
 	elsewhere := func() *machine {

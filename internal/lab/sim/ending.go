@@ -64,6 +64,7 @@ func (w *world) finish() {
 	if len(w.fillerKeys) > 0 {
 		w.removeFillers()
 	}
+	w.awaitFinished()
 	// A write is a rival to a fill until its version's time has passed.
 	w.runFor(max(min(w.highest-w.now-w.offset, second), 0))
 	if err := w.useEveryShard(); err != nil {
@@ -159,7 +160,7 @@ func (w *world) disagreement() error {
 			same = slices.DeleteFunc(same, func(c *call) bool { return lasting(c) == oracle.Miss })
 		}
 		for _, c := range same {
-			if lasting(c) != lasting(same[0]) {
+			if lasting(c) != lasting(same[0]) || lasting(c) != oracle.Miss && w.retimings != 0 && c.op.Results[0].Expires != same[0].op.Results[0].Expires {
 				return fmt.Errorf("diverged: %v got w%v, but %v got w%v", c, c.got, same[0], same[0].got)
 			}
 		}

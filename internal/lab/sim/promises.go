@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -172,7 +173,8 @@ func (w *world) lapsed(c *call) bool {
 // expiredOnArrival reports whether a write's TTL, counted from its ID, has ended by
 // the clock of the node that refused it.
 func (w *world) expiredOnArrival(c *call) bool {
-	return c.op.Kind == node.Set && c.op.TTL != 0 && c.op.ID.Time != 0 && c.op.ID.Time+c.op.TTL <= c.m.clock()
+	expired := func(wr *write) bool { return wr.Fill == nil && wr.TTL != 0 && c.op.ID.Time+wr.TTL <= c.m.clock() }
+	return c.op.ID.Time != 0 && slices.ContainsFunc(c.write.parts(), expired)
 }
 
 // clock returns the node's last reading, if that is agreed.
@@ -200,14 +202,16 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: STALE")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
-	case errors.Is(err, node.ErrBusy) && w.squeezed && c.write != nil:
+	case errors.Is(err, node.ErrBusy) && w.squeezed && (c.write != nil || c.op.Kind == node.Expire):
 		w.count("refused: BUSY")
 	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
 		w.count("refused: OOM")
-		c.write.open--
+		for _, wr := range c.write.parts() {
+			wr.open--
+		}
 	case errors.Is(err, node.ErrTryAgain):
 		w.count("refused: TRYAGAIN")
-	case errors.Is(err, node.ErrBadID) && c.write != nil:
+	case errors.Is(err, node.ErrBadID) && (c.write != nil || c.op.Kind == node.Expire):
 		w.count("refused: BADID")
 	default:
 		w.failf("wrong error: %v: %v", c, err)

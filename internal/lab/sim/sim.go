@@ -64,8 +64,10 @@ type world struct {
 	writes      []*write
 	users       []*client
 	clientsFrom stamp.Time
-	ops         int
-	pending     int // operations that nodes have yet to answer
+	// The shares of updates, in percent, that are atomic and that change a TTL.
+	atomics, retimings int
+	ops                int
+	pending            int // operations that nodes have yet to answer
 	promises
 	fillers
 
@@ -88,6 +90,8 @@ func Run(seed uint64, opts Options) Result {
 	if opts.Only != "" && opts.Only != w.scenario {
 		return w.result
 	}
+	mix := dice{rand.New(rand.NewPCG(seed, 1))}
+	w.atomics, w.retimings = pick(mix, 0, 0, 20, 70), pick(mix, 0, 0, 30)
 	return w.run(func() {
 		w.startClients()
 		w.startFaults()

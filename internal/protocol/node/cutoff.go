@@ -27,6 +27,9 @@ func (n *Node) CutOff() bool {
 func (op *Op) Unanswered() []bool {
 	unanswered := make([]bool, len(op.Keys))
 	for _, p := range op.parts {
+		if op.forCommits(&p) {
+			continue
+		}
 		for _, place := range op.order[p.first:p.end] {
 			unanswered[uint16(place)] = !p.done
 		}

@@ -46,7 +46,11 @@ func (n *Node) writeWait(op *Op) stamp.Time {
 }
 
 func (op *Op) transferTime() stamp.Time {
-	return stamp.Time((len(op.Value) + op.Transfer) / slowBytesPerMicro)
+	bytes := len(op.Value) + op.Transfer
+	if op.atomic != nil {
+		bytes += len(op.atomic.commit)
+	}
+	return stamp.Time(bytes / slowBytesPerMicro)
 }
 
 // excuse moves deadlines after the node itself was held up, since answers may

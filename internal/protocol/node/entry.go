@@ -30,6 +30,7 @@ var (
 	errFull      = fmt.Errorf("%w a replica of this key is near its memory limit; nothing was written, and deletes still work", ErrOOM)
 	errKeys      = fmt.Errorf("ERR a read takes 1 to %d keys, and a write takes one", keyspace.MaxKeysPerGet)
 	errKeySize   = fmt.Errorf("ERR the key is over the limit of %d bytes", keyspace.MaxKeyBytes)
+	errReserved  = fmt.Errorf("ERR keys that begin with %q are reserved", keyspace.ReservedPrefix)
 	errValue     = fmt.Errorf("ERR the value is over the limit of %d bytes", keyspace.MaxValueBytes)
 	errCrowded   = errors.New("ERR too many keys of this shard have nearly the same hash as this one; nothing was written")
 	errTTL       = errors.New("ERR invalid expire time")
@@ -59,17 +60,26 @@ func (n *Node) Submit(op *Op) {
 
 func (op *Op) reads() bool { return op.Kind == Get || op.Kind == View }
 
-func (op *Op) writes() bool { return op.Kind == Set || op.Kind == Del || op.Kind == Fill }
+func (op *Op) writes() bool {
+	return op.Kind == Set || op.Kind == Del || op.Kind == Fill || op.Kind == Atomic || op.Kind == Expire
+}
 
 func (n *Node) validate(op *Op) error {
+	if op.Kind == Atomic {
+		if err := op.prepareAtomic(); err != nil {
+			return err
+		}
+	}
 	switch {
-	case (op.reads() || op.Kind == Outbid || op.Kind == Fetch) && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && len(op.Keys) != 1:
+	case (op.reads() || op.Kind == Outbid || op.Kind == Fetch) && (len(op.Keys) == 0 || len(op.Keys) > keyspace.MaxKeysPerGet), op.writes() && op.Kind != Atomic && len(op.Keys) != 1:
 		return errKeys
 	case slices.ContainsFunc(op.Keys, func(key []byte) bool { return len(key) > keyspace.MaxKeyBytes }):
 		return errKeySize
+	case slices.ContainsFunc(op.Keys, keyspace.Reserved):
+		return errReserved
 	case len(op.Value) > keyspace.MaxValueBytes:
 		return errValue
-	case op.TTL < 0 || op.TTL > stamp.Never/2:
+	case op.TTL < 0 || op.TTL > stamp.Never/2 || op.Deadline < 0 || op.Deadline > stamp.Never:
 		return errTTL
 	case op.Kind == Scan && op.Cursor>>scanShardShift >= uint64(len(n.replicaOf)):
 		return errCursor
@@ -107,7 +117,7 @@ func (n *Node) begin(op *Op) {
 		}
 	}
 	op.started = true
-	if op.reads() || op.Plain && op.Kind == Del || op.probes() {
+	if op.reads() || op.Kind == Expire || op.Plain && op.deletes() || op.probes() {
 		n.requestFor(t, op.Keys, &op.request)
 	} else {
 		n.requestFor(t, nil, &op.request)
@@ -127,10 +137,12 @@ func (n *Node) begin(op *Op) {
 		n.startProbe(op)
 	case op.Kind == Fill:
 		n.startFill(op, &op.Ticket)
-	case op.Kind == Outbid || op.Plain && op.Kind == Set:
+	case op.Kind == Expire:
+		n.readForRetiming(op)
+	case op.Kind == Outbid || op.Plain && op.writes() && !op.deletes():
 		op.request.Cut = stamp.Vector{}
 		n.startRound(op, wire.Peek)
-	case op.Plain && (op.Kind == Del || len(op.Keys) > 1):
+	case op.Plain && (op.deletes() || len(op.Keys) > 1):
 		n.startRound(op, wire.Peek)
 	case op.Plain:
 		n.startRound(op, wire.Fresh)

@@ -20,6 +20,7 @@ type forwarding struct {
 	hedging
 	deadlines
 	localReads
+	finisher finisher
 }
 
 // part is one shard's share of a round.
@@ -75,7 +76,9 @@ func (n *Node) track(op *Op) {
 func (n *Node) finish(op *Op, err error) {
 	n.ops[op.slot], n.free = nil, append(n.free, op.slot)
 	n.inFlight--
-	op.Err = err
+	if op.Err = err; op.committed() {
+		op.Err = nil
+	}
 	op.Done(op)
 }
 
@@ -83,6 +86,7 @@ func (n *Node) startRound(op *Op, verb wire.Verb) {
 	n.round++
 	op.round, op.request.Verb, op.open = n.round, verb, len(op.parts)
 	op.past, op.now, op.retake, op.readBytes = stamp.Vector{}, 0, false, 0
+	op.marks = op.marks[:0]
 	for i := range op.parts {
 		p := &op.parts[i]
 		p.done, p.tried, p.out, p.to, p.heldTill = false, 0, 0, nil, 0
@@ -106,9 +110,9 @@ func (n *Node) proceed() {
 
 // dispatch asks the best replica that the part has not tried, if there is one.
 func (n *Node) dispatch(op *Op, i int) {
-	p := &op.parts[i]
+	p, req := &op.parts[i], op.requestOf(i)
 	to, place := n.choose(p.shard, p.tried)
-	if op.request.Leases() {
+	if req.Leases() {
 		to, place = n.chooseLessor(op.Keys[0], p)
 	}
 	if to == nil {
@@ -116,14 +120,26 @@ func (n *Node) dispatch(op *Op, i int) {
 	}
 	p.tried, p.to, p.sentAt = p.tried|1<<place, to, n.env.Mono
 	p.out++
-	req := &op.request
-	req.ID, req.Keys = op.partID(i), op.keys[p.first:p.end]
 	if to == n.self {
 		n.replicaOf[p.shard].Serve(to.id, req)
 	} else {
 		n.env.Counters.Forwarded++
 		n.send(to, p.shard, req)
 	}
+}
+
+// requestOf returns what a part asks, which is good until the next call.
+func (op *Op) requestOf(i int) *wire.Request {
+	p, req := &op.parts[i], &op.request
+	switch {
+	case req.Verb == wire.Write && op.atomic != nil:
+		op.atomic.describe(req, i)
+	case op.forCommits(p):
+		req = new(op.request)
+		req.Load, req.MaxValue = nil, 0
+	}
+	req.ID, req.Keys = op.partID(i), op.keys[p.first:p.end]
+	return req
 }
 
 func (n *Node) onReply(from *peer, m *wire.Reply) {

@@ -65,12 +65,12 @@ func (n *Node) LocalRead(g *LocalRead) bool {
 	g.Values = g.Values[:0]
 	for i, spot := range g.Spots {
 		s := n.replicaOf[spot.Shard]
-		if s == nil {
+		if s == nil || keyspace.Reserved(g.Keys[i]) {
 			return false
 		}
 		req.Keys, req.Hash = g.Keys[i:i+1], spot.Hash
 		reply := s.LocalRead(req)
-		if reply == nil || reply.Outcome != wire.OK {
+		if reply == nil || reply.Outcome != wire.OK || len(reply.Marks) > 0 {
 			return false
 		}
 		if t.Saw(&reply.Past, reply.Now); g.View {

@@ -41,6 +41,14 @@ const (
 	// waits for nothing and promises nothing: a Result is the one that the read
 	// chose only if it is Found with the same Version.
 	Fetch
+	// Atomic makes Changes, which become visible together. The last change of a key
+	// counts. It sets Keys itself, and a Plain one that deletes has a Result for each.
+	Atomic
+	// Expire is a Get of one key that also changes the expiry of the value it finds: to
+	// TTL from now, or else to Deadline, or else to never. A retry is another change.
+	Expire
+	// finishing is the node's own work on an atomic write.
+	finishing
 )
 
 // Op is one client operation. The caller fills in the request, hands it to
@@ -58,6 +66,9 @@ type Op struct {
 	Value []byte
 	// TTL is how long a written value lives; zero is for ever.
 	TTL stamp.Time
+	// Deadline is for an Expire, and Changes for an Atomic.
+	Deadline stamp.Time
+	Changes  []Change
 	// ID identifies a write across retries. Zero lets this node choose.
 	ID stamp.Version
 	// Revision, unless zero, is that of the row which a write or a fill is about.
@@ -99,7 +110,7 @@ type Result struct {
 	Found bool
 	Value []byte
 	// Withheld is the size of a value that was over MaxValue, and left out.
-	// Version is set for such a value, and by a Fetch.
+	// Version is set for such a value, and by a Fetch or an Expire.
 	Withheld int
 	Version  stamp.Version
 	// Expires is when the value lapses; zero is never.

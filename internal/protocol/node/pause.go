@@ -34,7 +34,7 @@ func (p *pauses) note(due, now stamp.Time) {
 
 // overtook reports whether op is a write that a pause has made unsafe.
 func (p *pauses) overtook(op *Op) bool {
-	return op.Pauses != 0 && op.Pauses != p.count+1 && (op.Kind == Set || op.Kind == Del) && op.ID == stamp.Version{}
+	return op.Pauses != 0 && op.Pauses != p.count+1 && op.writes() && op.Kind != Fill && op.ID == stamp.Version{}
 }
 
 // Pauses returns a number, never zero, that rises whenever the node has stood still.

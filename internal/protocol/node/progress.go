@@ -39,6 +39,9 @@ type progress struct {
 	values []byte
 	// readBytes is the size of the round's values.
 	readBytes int
+	lookups
+	// atomic is set for an atomic write.
+	atomic *atomicWrite
 }
 
 // keyPlace is a shard in its high half and an index in its low, so that it sorts by shard.
@@ -92,6 +95,10 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 	switch verb := op.request.Verb; {
 	case m.Outcome == wire.Raise:
 		op.retake = true
+	case verb == wire.Write:
+		op.past.Raise(n.home, m.Safe)
+	case op.forCommits(part):
+		op.absorbCommits(part, m)
 	case verb == wire.Count:
 		op.Cursor += m.Cursor
 	case verb == wire.List:
@@ -102,10 +109,11 @@ func (n *Node) absorb(op *Op, part *part, m *wire.Reply) {
 			op.Cursor = uint64((int(part.shard)+1)%len(n.replicaOf)) << scanShardShift
 		}
 	default:
+		op.absorbMarks(part, m)
 		for i := range min(len(m.Values), part.end-part.first) {
 			v, result := &m.Values[i], &op.Results[uint16(op.order[part.first+i])]
 			result.Found, result.Value, result.Expires, op.top = v.Found, op.keep(v.Bytes), v.Expires, max(op.top, v.Version.Time)
-			result.Withheld, result.Version = v.Withheld, v.Version
+			result.Withheld, result.Version, result.Ticket = v.Withheld, v.Version, Ticket{}
 			if op.readBytes += len(v.Bytes); m.Miss != nil {
 				result.Ticket = Ticket{Miss: m.Miss, At: n.env.Now}
 			}
@@ -128,35 +136,48 @@ func (op *Op) keep(b []byte) []byte {
 func (n *Node) endRound(op *Op) {
 	t, req := &op.Token, &op.request
 	switch {
+	case op.retake && req.Verb == wire.Write:
+		n.retimeAgain(op)
 	case op.retake:
 		n.env.Counters.SnapshotRetries++
 		req.Cut.Merge(&op.past)
 		req.Now = max(req.Now, op.now)
 		n.startSnapshot(op)
+	case req.Verb == wire.Write && op.atomic != nil:
+		n.endStep(op)
 	case req.Verb == wire.Write:
-		if t.Now = max(t.Now, req.Record.Version.Time); op.wrote.Safe != 0 {
+		if t.Now = max(t.Now, req.Record.Version.Time, req.Retiming.Time); op.wrote.Safe != 0 {
 			op.wrote.Tag = token.TagOf(keyspace.Hash(op.Keys[0]))
 			t.Wrote(op.wrote)
 		}
 		n.finish(op, nil)
 	case op.Kind == Fill:
 		n.endProbe(op)
-	case req.Verb != wire.Peek:
-		for i := range op.Results {
-			op.Withheld += op.Results[i].Withheld
-		}
-		t.Saw(&op.past, op.now)
-		n.finish(op, nil)
 	case op.Kind == Outbid:
 		t.Now = max(t.Now, op.top)
 		n.finish(op, nil)
-	case op.Kind == Get:
-		t.Saw(&op.past, op.now)
-		n.startSnapshot(op)
-	default:
-		if op.Kind == Del {
-			t.Saw(&op.past, op.now)
-		}
+	case len(op.marks) == 0 || n.resolveMarks(op):
+		n.endRead(op)
+	}
+}
+
+// endRead follows a round that has read the Op's keys.
+func (n *Node) endRead(op *Op) {
+	blind := op.writes() && !op.heedsMarks()
+	if !blind {
+		op.Token.Saw(&op.past, op.now)
+	}
+	switch {
+	case op.writes() && op.Kind != Expire:
 		n.startWrite(op, op.top)
+	case op.request.Verb == wire.Peek:
+		n.startSnapshot(op)
+	case op.Kind == Expire && !op.changesNothing():
+		n.startWrite(op, 0)
+	default:
+		for i := range op.Results {
+			op.Withheld += op.Results[i].Withheld
+		}
+		n.finish(op, nil)
 	}
 }

@@ -25,22 +25,33 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, err)
 		return
 	}
-	record := mvcc.Record{Version: stamp.Version{Time: max(id.Time, op.Token.Now+1, floor+1), Rand: id.Rand}}
-	if op.Kind == Del {
-		record.Flags = mvcc.Dead
-	} else if record.Value = op.Value; op.TTL != 0 {
-		record.Expires = record.Version.Time + op.TTL
+	op.forgetCommits()
+	op.request.Cut = op.Token.Past()
+	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
+	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
+	switch version := (stamp.Version{Time: max(id.Time, op.Token.Now+1, floor+1), Rand: id.Rand}); op.Kind {
+	case Atomic:
+		n.startAtomic(op, version)
+	case Expire:
+		n.startRetime(op, version)
+	default:
+		n.startSingle(op, version)
 	}
+}
+
+func (n *Node) startSingle(op *Op, version stamp.Version) {
+	change := Change{Value: op.Value, TTL: op.TTL, Delete: op.Kind == Del}
+	record := change.Record(version)
 	if record.Expires != 0 && record.Expires <= n.env.Now {
-		n.finish(op, n.badID("ID is so old that the write has already expired"))
+		n.finish(op, n.expiredID())
 		return
 	}
 	mvcc.SetRevision(&record, op.Revision)
-	op.request.Record, op.request.Cut = record, op.Token.Past()
-	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
-	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
+	op.request.Record = record
 	n.startRound(op, wire.Write)
 }
+
+func (n *Node) expiredID() error { return n.badID("ID is so old that the write has already expired") }
 
 func (n *Node) checkAge(what string, at stamp.Time) error {
 	switch {

@@ -24,6 +24,11 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	}
 	load, value, key := req.Load, &reply.Values[0], req.Keys[0]
 	hash := keyspace.Hash(key)
+	// A commit record may yet make a miss of the value, in the snapshot that follows.
+	marked := len(reply.Marks) > 0 && !load.Probe && !load.Release
+	if marked && req.Verb != wire.Snapshot {
+		return true
+	}
 	if value.Found && len(load.Prefix) > 0 {
 		if record, _ := s.store.Find(hash, key, view); !bytes.HasPrefix(record.Value, load.Prefix) {
 			*value = wire.Value{}
@@ -35,14 +40,14 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 		return true
 	case load.Probe:
 		*value = wire.Value{Found: value.Found}
-	case value.Found:
+	case value.Found && !marked:
 		return true
 	}
-	if !value.Found && !s.covers(s.needs(&reply.Past)) {
+	if (!value.Found || marked) && !s.covers(s.needs(&reply.Past)) {
 		return false
 	}
 	miss := s.store.Missed(hash, key, view)
-	if load.Loader == 0 || s.leases.acquire(hash, load.Loader, miss.Version, s.env.Mono) {
+	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.env.Mono) {
 		s.dateMiss(&miss, view)
 		reply.Miss = &miss
 	}
@@ -68,7 +73,9 @@ func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
 // fillHasLost reports whether a fill can never be shown. Either a write beats it, or
 // its miss had seen so little that some replica may have purged a rival's tombstone.
 func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
-	top, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
+	hash := keyspace.Hash(key)
+	s.recall(hash)
+	top, _ := s.store.Find(hash, key, &mvcc.Everything)
 	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
-	return beaten || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
+	return beaten || s.beatsOldMark(hash, key, &top, fill) || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
 }

@@ -19,7 +19,9 @@ const listBatch = 128
 func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
 	keys := s.newCensus(view, s.findHeld)
 	add := func(hash uint64, key []byte) {
-		if record, first := keys.find(hash, key); first && mvcc.Live(&record, now) {
+		record, first := keys.find(hash, key)
+		// A key that is marked may have a value, in a commit record.
+		if first && !keyspace.Reserved(key) && (mvcc.Live(&record, now) || len(s.store.Marks(hash, key, &keys.soon, record.Version)) > 0) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})
 		}
 	}
@@ -52,7 +54,7 @@ func (s *Replica) count(view *mvcc.View) int {
 		return n
 	}
 	for e := range s.store.Unsettled() {
-		if e.Origin != s.home || view.At.Covers(&e.Deps) {
+		if e.Origin != s.home || view.At.Covers(&e.Deps) || keyspace.Reserved(e.Key) {
 			continue
 		}
 		if record, first := keys.find(e.Hash, e.Key); first {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"math/bits"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -184,10 +183,15 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 			// A key that was seen to have expired never comes back.
 			reply.Now = max(reply.Now, min(record.Expires, now))
 		}
+		if mark, ok := mvcc.MarkOfCommit(key); ok {
+			value = s.commitValue(mark, &record)
+		}
+		s.showMarks(req, hash, view, record.Version, reply)
+		if req.Versions {
+			value.Version = record.Version
+		}
 		if req.Verb == wire.Peek {
-			top, _ := s.findHeld(hash, key, &mvcc.Everything)
-			top.Version.Time = cmp.Or(top.Version.Time, s.store.ArchivedUpTo())
-			value.Bytes, value.Version = nil, top.Version
+			value.Bytes, value.Version = nil, s.highestVersion(hash, key)
 		}
 		if req.MaxValue != 0 && len(value.Bytes) > req.MaxValue {
 			value.Bytes, value.Withheld, value.Version = nil, len(value.Bytes), record.Version
@@ -216,7 +220,7 @@ func (s *Replica) showKeys(req *wire.Request, view *mvcc.View, now stamp.Time, r
 // long as its origin is cut off, so the same version is committed again here.
 func (s *Replica) dependOn(e *mvcc.Entry, view *mvcc.View, reply *wire.Reply) (committed bool) {
 	if e.Origin != s.home && e.Safe > view.At[e.Origin] {
-		again := s.standInFor(e.Key, e.Version)
+		again := s.standInFor(e)
 		if again == nil {
 			s.env.Counters.Recommits++
 			again = s.standIn(e)

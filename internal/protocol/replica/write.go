@@ -21,51 +21,87 @@ type writer struct {
 const maxUnconfirmedBytes = 8 << 20
 
 func (s *Replica) write(from topology.NodeID, req *wire.Request) {
-	record, key := req.Record, req.Keys[0]
-	fill := record.Flags&mvcc.Filled != 0
-	born := record.Version.Time
-	if fill {
-		born = req.Now
-		s.recall(keyspace.Hash(key))
-	}
-	full, brimming := s.shardMemory()
-	switch {
-	case !s.current || s.LivePeers() == 0:
-		s.refuse(from, req.ID, wire.Elsewhere)
-		return
-	case s.lost(req): // it would be visible without what it depends on
-		s.refuse(from, req.ID, wire.Lost)
-		return
-	case s.doubted(req), s.unconfirmedBytes > maxUnconfirmedBytes:
-		s.refuse(from, req.ID, wire.Elsewhere)
-		return
-	case born < max(s.closed-s.env.Tuning.Grace, s.lastLoss()):
-		s.refuse(from, req.ID, wire.TooOld)
-		return
-	case record.Flags&mvcc.Dead == 0 && full:
-		s.refuse(from, req.ID, wire.Full)
-		return
-	case record.Flags&mvcc.Dead == 0 && brimming:
-		s.refuse(from, req.ID, wire.Behind)
-		return
-	case record.Flags&mvcc.Dead != 0 && !s.mayDelete(key):
-		s.refuse(from, req.ID, wire.Throttled)
-		return
-	case s.store.Crowded(key):
-		s.refuse(from, req.ID, wire.Crowded)
+	if refusal := s.screen(req); refusal != nil {
+		s.env.Out.Reply(from, refusal)
 		return
 	}
-	if fill && s.fillHasLost(key, &record) {
+	record, ok := req.Record, true
+	if record.Flags&mvcc.Filled != 0 && s.fillHasLost(req.Keys[0], &record) {
 		if mvcc.RevisionOf(&record) == 0 {
 			s.refuse(from, req.ID, wire.OK)
 			return
 		}
 		record = mvcc.LostFill(&record) // its session now knows of that revision
 	}
+	if req.Step == wire.RetimeStep {
+		record, ok = s.retimed(req)
+	}
+	if !ok {
+		again := s.newReply(req.ID, wire.Raise)
+		again.Past = s.store.Horizon
+		s.env.Out.Reply(from, again)
+		return
+	}
 	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
-	e.Own(key, record.Value)
+	e.Own(req.Keys[0], record.Value)
 	s.coordinate(e)
 	s.writers = append(s.writers, writer{seq: e.Seq, node: from, id: req.ID})
+}
+
+// screen returns the answer to a write that is not to be logged, or else nil.
+func (s *Replica) screen(req *wire.Request) *wire.Reply {
+	switch {
+	case !s.current || s.LivePeers() == 0:
+		return s.newReply(req.ID, wire.Elsewhere)
+	case s.lost(req): // it would be visible without what it depends on
+		return s.newReply(req.ID, wire.Lost)
+	case s.doubted(req), s.unconfirmedBytes > maxUnconfirmedBytes:
+		return s.newReply(req.ID, wire.Elsewhere)
+	case req.Step == wire.ApplyStep:
+		return s.screenApply(req)
+	case req.Step == wire.RetireStep:
+		return nil
+	}
+	if outcome := s.checkLimits(req); outcome != wire.OK {
+		return s.newReply(req.ID, outcome)
+	}
+	return nil
+}
+
+// checkLimits judges a write by its age, and by the room that it takes.
+func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
+	key, born, deletes := req.Keys[0], req.Record.Version.Time, req.Record.Flags&mvcc.Dead != 0
+	switch {
+	case req.Step == wire.RetimeStep:
+		born = req.Retiming.Time
+	case req.Step == wire.MarkStep:
+		mark, _ := mvcc.FirstMark(&req.Record)
+		born, deletes = mark.Version.Time, req.Deletes
+	case req.Record.Flags&mvcc.Filled != 0:
+		born = req.Now
+	}
+	// The marks have been let in for a commit record, and a value is retimed in place.
+	grows := !deletes && (req.Step == wire.Single || req.Step == wire.MarkStep)
+	full, brimming := s.shardMemory()
+	switch {
+	case s.tooOld(born):
+		return wire.TooOld
+	case grows && full:
+		return wire.Full
+	case grows && brimming, req.Step == wire.MarkStep && s.tooMarked(key):
+		return wire.Behind
+	case deletes && !s.mayDelete(key):
+		return wire.Throttled
+	case s.store.Crowded(key):
+		return wire.Crowded
+	}
+	return wire.OK
+}
+
+// tooOld reports whether a write that was made at a time must be refused, since
+// tombstones that beat it may be gone.
+func (s *Replica) tooOld(born stamp.Time) bool {
+	return born < max(s.closed-s.env.Tuning.Grace, s.lastLoss())
 }
 
 // mayDelete reports whether key has a value, or else takes its tombstone out of the
@@ -134,10 +170,10 @@ func (s *Replica) standIn(original *mvcc.Entry) *mvcc.Entry {
 	return e
 }
 
-// standInFor returns the key's stand-in of a version, if there is one.
-func (s *Replica) standInFor(key []byte, version stamp.Version) *mvcc.Entry {
-	for _, e := range s.standIns[string(key)] {
-		if e.Version == version {
+// standInFor returns the stand-in of an entry, if there is one.
+func (s *Replica) standInFor(original *mvcc.Entry) *mvcc.Entry {
+	for _, e := range s.standIns[string(original.Key)] {
+		if e.Repeats(original) {
 			return e
 		}
 	}

@@ -51,6 +51,13 @@ type Request struct {
 	Own Own
 	// Record is what a Write writes. For a fill, Now is the time of its miss.
 	Record mvcc.Record
+	// Step says what a Write is part of. Deletes says of a mark that no
+	// value will follow, and Retiming is the ID of a change of TTL.
+	Step     Step
+	Deletes  bool
+	Retiming stamp.Version
+	// Versions asks a read for the version of each value.
+	Versions bool
 	// Load, unless nil, asks a read that misses for what a fill needs to know.
 	Load *LoadOptions
 	// Homebound is as in an entry.
@@ -81,13 +88,17 @@ func (m *Request) walk(c *codec) {
 	case Write:
 		if c.require(len(m.Keys) == 1); !c.bad {
 			c.record(&m.Keys[0], &m.Record)
-			c.flags(&m.Homebound)
+			c.flags(&m.Homebound, &m.Deletes)
+			if small(c, &m.Step, int(steps)); m.Step == RetimeStep {
+				c.version(&m.Retiming)
+			}
 		}
 	case List:
 		c.uint(&m.Cursor)
 	default:
 		small(c, &m.MaxValue, keyspace.MaxValueBytes+1)
 		c.loadOptions(&m.Load)
+		c.flags(&m.Versions)
 		if small(c, &m.Own.Log, topology.Replicas+2); m.Own.Log != 0 {
 			c.time(&m.Own.Before)
 		}
@@ -108,7 +119,8 @@ const (
 	OK Outcome = iota
 	// Elsewhere means that this replica cannot serve now, and another may.
 	Elsewhere
-	// Raise means that a snapshot must be taken again, covering Past and Now.
+	// Raise means that a snapshot, or the read before a change of TTL, must be taken again, covering
+	// Past and Now.
 	Raise
 	// Lost means that the token may depend on destroyed writes.
 	Lost
@@ -138,8 +150,9 @@ type Value struct {
 	Expires stamp.Time
 	// Withheld is the size of a value that was found, and left out of Bytes.
 	Withheld int
-	// Version is set for a withheld value, and by Peek and Fetch.
+	// Version is set for a withheld value, by Peek and Fetch, and if it was asked for.
 	Version stamp.Version
+	Absence
 }
 
 // Reply answers a Request.
@@ -157,6 +170,8 @@ type Reply struct {
 	// Replica is the one that logged the write.
 	Replica uint8
 	Values  []Value
+	// Marks has each key's in ascending order.
+	Marks []KeyMark
 	// Miss is set if a Load found no value.
 	Miss *mvcc.Miss
 	// Until, from a Snapshot, is the greatest view that would show the same.
@@ -175,11 +190,12 @@ func (m *Reply) walk(c *codec) {
 	c.miss(&m.Miss)
 	c.vector(&m.Until)
 	c.uint(&m.Cursor)
+	c.keyMarks(&m.Marks)
 	sized(c, &m.Values)
 	for i := range m.Values {
 		v := &m.Values[i]
 		versioned := v.Version != stamp.Version{}
-		if c.flags(&v.Found, &versioned); v.Found {
+		if c.flags(&v.Found, &versioned, &v.Final, &v.Doubtful); v.Found {
 			c.bytes(&v.Bytes, keyspace.MaxValueBytes)
 			c.time(&v.Expires)
 			small(c, &v.Withheld, keyspace.MaxValueBytes+1)

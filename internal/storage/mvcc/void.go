@@ -16,7 +16,8 @@ func (s *Store) Void(before stamp.Time, cursor uint64, budget int64) (next uint6
 		ended = ended[:0]
 		cursor = s.settled.Scan(cursor, func(key []byte, r Record) {
 			work--
-			if r.Flags&Dead == 0 && r.Version.Time < before {
+			// A commit record must stay, or it would pass for retired.
+			if r.Flags&Dead == 0 && r.Version.Time < before && !keyspace.Reserved(key) {
 				ended = table.Append(ended, key, new(Tombstone(&r, 0)))
 			}
 		})

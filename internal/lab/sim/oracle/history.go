@@ -20,6 +20,8 @@ type Past struct {
 	Gone Set
 	// Filled holds fills that were made. They may have lost, but their revisions count.
 	Filled Set
+	// Retimed holds the changes of TTL that were made.
+	Retimed Set
 	// Regions has a bit for each region that may have contributed.
 	Regions uint8
 }
@@ -27,7 +29,7 @@ type Past struct {
 // Merge makes p the join of p and o.
 func (p *Past) Merge(o *Past) {
 	p.Writes, p.Gone, p.Regions = p.Writes.Or(o.Writes), p.Gone.Or(o.Gone), p.Regions|o.Regions
-	p.Filled = p.Filled.Or(o.Filled)
+	p.Filled, p.Retimed = p.Filled.Or(o.Filled), p.Retimed.Or(o.Retimed)
 }
 
 // Write is one write, however often it is sent.
@@ -43,7 +45,8 @@ type Write struct {
 	// Earliest and Latest bound the time of its version.
 	Earliest, Latest stamp.Time
 
-	beats Set // the writes known to have a lower version
+	number int
+	beats  Set // the writes known to have a lower version
 }
 
 // Moment is a point in a history.
@@ -60,7 +63,8 @@ type Moment struct {
 
 // History is all the writes of one run, and what is known of their order.
 type History struct {
-	Writes []*Write
+	Writes    []*Write
+	Retimings []*Retiming
 	// Evicting says that any replica may drop any value. A miss then still hides
 	// older values for good, but not the one that was dropped.
 	Evicting bool
@@ -81,7 +85,7 @@ func New(keys int) *History {
 // must beat its causal past and the writes in mustBeat.
 func (h *History) Issue(w *Write, mustBeat Set) int {
 	n := len(h.Writes)
-	h.Writes = append(h.Writes, w)
+	w.number, h.Writes = n, append(h.Writes, w)
 	if w.Fill != nil {
 		h.fills[w.Key].Add(n)
 		return n

@@ -67,7 +67,7 @@ func (h *History) Check(r *Read, p *Past) error {
 			}
 		case !r.Restored && h.replaced(n, p.Writes.And(r.Excused)):
 			err = fmt.Errorf("replaced: got w%d, and depends on a lost write that followed it", n)
-		case p.Gone.Without(r.Excused).Has(n):
+		case p.Gone.Without(r.Excused).Has(n) && !h.mayRevive(n, r.End):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
 		case h.Writes[n].Fill != nil:
 			err = errors.Join(h.checkFill(n, due().And(h.ordered[key])), h.CheckRevision(n, due().Or(p.Filled.Without(r.Excused))))
@@ -120,7 +120,7 @@ candidates:
 }
 
 func (h *History) erases(w *Write, at Moment) bool {
-	return w.Delete || h.Evicting || w.TTL > 0 && w.Earliest+w.TTL <= at.Clock
+	return w.Delete || h.Evicting || w.TTL > 0 && w.Earliest+w.TTL <= at.Clock || h.cutShort(w, at)
 }
 
 // causes returns the writes of which a miss must have seen one. There are none
@@ -159,7 +159,7 @@ func (h *History) learnFromMiss(m miss, p *Past) error {
 			common, first = via, false
 		}
 		common.Writes, common.Gone = common.Writes.And(via.Writes), common.Gone.And(via.Gone)
-		common.Filled = common.Filled.And(via.Filled)
+		common.Filled, common.Retimed = common.Filled.And(via.Filled), common.Retimed.And(via.Retimed)
 		if causes.Len() == 1 {
 			err = h.order(n, m.due.And(h.ordered[m.key]))
 		}

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// retime may change the TTL of a key, and reports whether it did. Each change gives a
+// deadline of its own, by which reads show it.
+func (c *client) retime(key int) bool {
+	w := c.w
+	if w.retimings == 0 || !w.percent(w.retimings) || len(w.history.Retimings) == oracle.MaxWrites {
+		return false
+	}
+	op := node.Op{Kind: node.Expire, Plain: w.percent(max(w.plain, 50))}
+	if w.percent(85) {
+		op.Deadline = w.now + w.offset + w.spread(ms, pick(w.dice, w.length, 20*second))
+	}
+	number := w.history.Retime(key, op.Deadline, &c.session.past)
+	change := &call{m: c.at, keys: []int{key}, session: c.session, op: op}
+	adopt := c.await(func(*call) { c.rest() })
+	change.then = func(*call) {
+		retiming := w.history.Retimings[number]
+		retiming.Writes = len(w.writes)
+		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) {
+			w.count("TTLs changed")
+			retiming.Target = change.got[0]
+			change.session.past.Retimed.Add(number)
+		}
+		adopt(change)
+	}
+	w.send(change, w.between(0, 100))
+	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)
+	return true
+}
+
+// judgeExpiry checks the expiry time that a read gave for a value.
+func (w *world) judgeExpiry(c *call, wr *write, expires stamp.Time) {
+	known := c.session.past.Retimed
+	if w.doomed != 0 || w.lostRegion != 0 {
+		known = oracle.Set{}
+	}
+	retimed, err := w.history.CheckExpiry(wr.number, expires, known)
+	switch {
+	case err != nil:
+		w.failf("%v: %v", err, c)
+	case !retimed:
+		w.judgeDeadline(c, wr, expires)
+	case expires != 0 && expires < c.clock-maxTTLShift:
+		w.failf("outlived its new TTL: %v: w%d expired at %d", c, wr.number, expires-epoch)
+	}
+}

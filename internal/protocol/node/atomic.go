@@ -1,0 +1,160 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// An atomic write gives several keys one version, in four steps. Each step is a round
+// of ordinary writes, which depend on every write of the step before.
+//
+//  1. Mark each key. A mark has no value and hides nothing.
+//  2. Commit, by writing a record that holds all the values. The client is answered.
+//  3. Apply each value to its key.
+//  4. Retire the record, by deleting it.
+//
+// Invariant: a view that shows any part contains every mark, and either the live
+// record or every applied value. So a read that meets a mark looks the record up at
+// the same view (marks.go), and waits for nobody. Without a record nothing is ever
+// visible, and whoever holds one can take the last two steps (finisher.go).
+
+var (
+	errChanges    = fmt.Errorf("ERR an atomic write takes 1 to %d keys", keyspace.MaxKeysPerGet)
+	errAtomicSize = fmt.Errorf("ERR the keys and values add up to over the limit of %d bytes for one atomic write", keyspace.MaxValueBytes)
+)
+
+// Change is one key's part of an atomic write.
+type Change = wire.Change
+
+// atomicWrite is what the steps write. It owns its bytes.
+type atomicWrite struct {
+	mark mvcc.Mark
+	// commit is the record's value, or nil if that was lost. Changes is what it holds.
+	commit  []byte
+	changes []Change
+}
+
+// lastChanges returns the last change of each key.
+func lastChanges(changes []Change) []Change {
+	last := slices.Clone(changes)
+	slices.Reverse(last)
+	slices.SortStableFunc(last, func(a, b Change) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(last, func(a, b Change) bool { return bytes.Equal(a.Key, b.Key) })
+}
+
+// prepareAtomic checks an Atomic's changes, and takes its Keys and Value from them.
+func (op *Op) prepareAtomic() error {
+	if len(op.Changes) == 0 || len(op.Changes) > keyspace.MaxKeysPerGet {
+		return errChanges
+	}
+	op.Keys = op.Keys[:0]
+	for i := range op.Changes {
+		if ttl := op.Changes[i].TTL; ttl < 0 || ttl > stamp.Never/2 {
+			return errTTL
+		}
+		op.Keys = append(op.Keys, op.Changes[i].Key)
+	}
+	commit := wire.EncodeChanges(lastChanges(op.Changes))
+	if len(commit) > keyspace.MaxValueBytes {
+		return errAtomicSize
+	}
+	changes, err := wire.DecodeChanges(commit)
+	if err != nil {
+		return errKeySize
+	}
+	op.atomic = &atomicWrite{commit: commit, changes: changes}
+	return nil
+}
+
+// deletes reports whether the Op deletes a key.
+func (op *Op) deletes() bool {
+	return op.Kind == Del || slices.ContainsFunc(op.Changes, func(ch Change) bool { return ch.Delete })
+}
+
+func (n *Node) startAtomic(op *Op, version stamp.Version) {
+	a := op.atomic
+	if op.ID != (stamp.Version{}) {
+		// Writes that were given one ID must not share a commit record.
+		version.Rand += keyspace.Hash(a.commit)
+	}
+	for i := range a.changes {
+		if expires := a.changes[i].Record(version).Expires; expires != 0 && expires <= n.env.Now {
+			n.finish(op, n.expiredID())
+			return
+		}
+	}
+	a.mark = mvcc.Mark{Version: version, Shard: keyspace.ShardOf(a.changes[0].Key, len(n.replicaOf))}
+	n.startStep(op, wire.MarkStep)
+}
+
+// startStep begins a round with a part for each write of the step.
+func (n *Node) startStep(op *Op, step wire.Step) {
+	a := op.atomic
+	op.keys, op.parts = op.keys[:0], op.parts[:0]
+	if step == wire.CommitStep || step == wire.RetireStep {
+		op.keys, op.parts = append(op.keys, a.mark.CommitKey()), append(op.parts, part{shard: a.mark.Shard, end: 1})
+	} else {
+		for i := range a.changes {
+			key := a.changes[i].Key
+			op.keys, op.parts = append(op.keys, key), append(op.parts, part{shard: keyspace.ShardOf(key, len(n.replicaOf)), first: i, end: i + 1})
+		}
+	}
+	op.request.Step = step
+	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
+	n.startRound(op, wire.Write)
+}
+
+// describe gives req the ith write of its step.
+func (a *atomicWrite) describe(req *wire.Request, i int) {
+	version := a.mark.Version
+	switch req.Step {
+	case wire.MarkStep:
+		req.Record, req.Deletes = a.mark.Record(), a.changes[i].Delete
+	case wire.CommitStep:
+		req.Record = mvcc.Record{Version: version, Value: a.commit}
+	case wire.ApplyStep:
+		req.Record = a.changes[i].Record(version)
+	default:
+		req.Record = mvcc.Record{Version: version.Plus(1), Flags: mvcc.Dead}
+	}
+}
+
+// endStep follows a step whose writes have all been acknowledged.
+func (n *Node) endStep(op *Op) {
+	req := &op.request
+	req.Cut.Merge(&op.past)
+	if req.Step == wire.CommitStep || req.Step == wire.ApplyStep {
+		// The list of recent writes cannot stand for several keys.
+		op.Token.Saw(&req.Cut, op.atomic.mark.Version.Time)
+		op.Token.FoldPassed(&req.Cut)
+	}
+	switch {
+	case req.Step == wire.RetireStep || op.atomic.commit == nil:
+		n.finish(op, nil)
+	case op.Kind == finishing || req.Step == wire.MarkStep:
+		n.startStep(op, req.Step+1)
+	case op.Plain && req.Step == wire.CommitStep:
+		// Listings and counts look at no commit record, so the values go first.
+		n.startStep(op, wire.ApplyStep)
+	default:
+		rest := &Op{Kind: finishing, Done: func(*Op) {}, progress: progress{atomic: op.atomic, request: *req}}
+		n.startInBackground(rest)
+		n.startStep(rest, req.Step+1)
+		n.finish(op, nil)
+	}
+}
+
+// committed reports whether the Op is an atomic write that can no longer fail.
+func (op *Op) committed() bool { return op.Kind == Atomic && op.request.Step > wire.CommitStep }
+
+// startInBackground tracks an Op of the node's own, whose first round the caller starts.
+func (n *Node) startInBackground(op *Op) {
+	op.since, op.deadline, op.started = n.env.Mono, n.env.Mono+n.writeWait(op), true
+	n.track(op)
+}

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// How a read that meets marks learns whether their atomic writes have committed. It
+// becomes a snapshot of its keys and of all those commit records, at one view.
+
+// lookups is that part of a read's progress.
+type lookups struct {
+	// marks are those that the round met. Their keys are indexes into the Op's.
+	marks []wire.KeyMark
+	// commits has the records that the round asks for. Their keys follow the Op's
+	// own in progress.keys, in the same order.
+	commits []commitLookup
+}
+
+type commitLookup struct {
+	key []byte
+	wire.Value
+}
+
+// heedsMarks reports whether the Op's reads must know what their keys hold.
+func (op *Op) heedsMarks() bool {
+	return op.reads() || op.Kind == Expire || op.deletes()
+}
+
+// forCommits reports whether a part of a read asks for commit records.
+func (op *Op) forCommits(p *part) bool { return len(op.commits) > 0 && p.first >= len(op.Keys) }
+
+func (op *Op) absorbMarks(p *part, m *wire.Reply) {
+	for _, mark := range m.Marks {
+		if op.heedsMarks() && mark.Key < p.end-p.first {
+			mark.Key = int(uint16(op.order[p.first+mark.Key]))
+			op.marks = append(op.marks, mark)
+		}
+	}
+}
+
+func (op *Op) absorbCommits(p *part, m *wire.Reply) {
+	for i := range min(len(m.Values), p.end-p.first) {
+		found := &op.commits[p.first-len(op.Keys)+i]
+		found.Value = m.Values[i]
+		found.Bytes = op.keep(found.Bytes)
+	}
+}
+
+func (op *Op) commitOf(mark mvcc.Mark) *commitLookup {
+	i, asked := slices.BinarySearchFunc(op.commits, mark.CommitKey(), func(c commitLookup, key []byte) int { return bytes.Compare(c.key, key) })
+	if !asked {
+		return nil
+	}
+	return &op.commits[i]
+}
+
+// askForCommits makes the next round ask for the records of the marks that were met.
+func (op *Op) askForCommits() {
+	op.forgetCommits()
+	for _, m := range op.marks {
+		op.commits = append(op.commits, commitLookup{key: m.CommitKey()})
+	}
+	slices.SortFunc(op.commits, func(a, b commitLookup) int { return bytes.Compare(a.key, b.key) })
+	op.commits = slices.CompactFunc(op.commits, func(a, b commitLookup) bool { return bytes.Equal(a.key, b.key) })
+	for i, c := range op.commits {
+		mark, _ := mvcc.MarkOfCommit(c.key)
+		if i == 0 || mark.Shard != op.parts[len(op.parts)-1].shard {
+			op.parts = append(op.parts, part{shard: mark.Shard, first: len(op.keys)})
+		}
+		op.keys = append(op.keys, c.key)
+		op.parts[len(op.parts)-1].end = len(op.keys)
+	}
+}
+
+func (op *Op) forgetCommits() {
+	if len(op.commits) > 0 {
+		op.parts = slices.DeleteFunc(op.parts, func(p part) bool { return op.forCommits(&p) })
+		op.keys, op.commits = op.keys[:len(op.Keys)], nil
+	}
+}
+
+// resolveMarks ends a round that met marks. It reports whether the Op's Results are
+// complete, and otherwise has started another round.
+func (n *Node) resolveMarks(op *Op) bool {
+	verb, asked := op.request.Verb, len(op.commits) > 0
+	if verb == wire.Snapshot && !slices.ContainsFunc(op.marks, func(m wire.KeyMark) bool { return op.commitOf(m.Mark) == nil }) {
+		op.overlay()
+		return true
+	}
+	op.askForCommits()
+	switch {
+	case verb == wire.Snapshot:
+		// A later view could have other marks again, without end on a busy key.
+		n.startRound(op, wire.Snapshot)
+	case verb == wire.Read:
+		n.startSnapshot(op)
+	case !asked:
+		// A plain read's token must first pass the records that were acknowledged.
+		n.startRound(op, wire.Peek)
+	default:
+		op.Token.Saw(&op.past, op.now)
+		n.startSnapshot(op)
+	}
+	return false
+}
+
+// overlay gives each marked key the value of its highest mark that has committed.
+func (op *Op) overlay() {
+	decoded := map[*commitLookup][]Change{}
+	for _, m := range op.marks { // each key's are in ascending order
+		commit, result := op.commitOf(m.Mark), &op.Results[m.Key]
+		if !commit.Found && !commit.Doubtful {
+			continue
+		}
+		if decoded[commit] == nil {
+			decoded[commit], _ = wire.DecodeChanges(commit.Bytes)
+		}
+		// A record that was lost, or is damaged, leaves a miss.
+		change, changes := Change{Delete: true}, decoded[commit]
+		if i, ok := slices.BinarySearchFunc(changes, op.Keys[m.Key], func(ch Change, key []byte) int { return bytes.Compare(ch.Key, key) }); ok {
+			change = changes[i]
+		}
+		op.show(result, change.Record(m.Version))
+	}
+	for i := range op.Results {
+		if op.Results[i].Found {
+			op.Results[i].Ticket = Ticket{}
+		}
+	}
+}
+
+// show replaces a result by a record of a higher version.
+func (op *Op) show(result *Result, record mvcc.Record) {
+	*result = Result{Version: record.Version, Ticket: result.Ticket}
+	if miss := result.Ticket.Miss; miss != nil && miss.Version.Less(record.Version) {
+		miss.Version = record.Version
+	}
+	op.now = max(op.now, record.Version.Time)
+	switch load := op.request.Load; {
+	case !mvcc.Live(&record, op.request.Now):
+		op.now = max(op.now, record.Expires)
+	case load == nil || bytes.HasPrefix(record.Value, load.Prefix):
+		result.Found, result.Value, result.Expires = true, record.Value, record.Expires
+	}
+}

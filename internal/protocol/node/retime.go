@@ -1,0 +1,50 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// An Expire reads its key, and then retimes the version that it found; see package
+// mvcc. A copy that arrives late therefore touches no later value.
+
+// longAgo is the expiry of a value that is ended at once, on any clock.
+const longAgo stamp.Time = 1
+
+// readForRetiming starts an Expire.
+func (n *Node) readForRetiming(op *Op) {
+	op.request.Versions = true
+	if op.Plain {
+		n.startRound(op, wire.Fresh)
+	} else {
+		n.startRound(op, wire.Read)
+	}
+}
+
+// retimeAgain follows a replica's word that it lacks the value which was read. The Op
+// begins again at the next tick, since the value may still be in a commit record.
+func (n *Node) retimeAgain(op *Op) {
+	op.Token.Saw(&op.past, op.now)
+	op.started, op.heldFor = false, errUnacked
+	op.parts, op.keys, op.order = op.parts[:0], op.keys[:0], op.order[:0]
+}
+
+// changesNothing reports whether an Expire whose read has ended need not write.
+func (op *Op) changesNothing() bool {
+	found := &op.Results[0]
+	return !found.Found || found.Expires == 0 && op.TTL == 0 && op.Deadline == 0
+}
+
+func (n *Node) startRetime(op *Op, id stamp.Version) {
+	expires := op.Deadline
+	if op.TTL != 0 {
+		expires = id.Time + op.TTL
+	}
+	if expires != 0 && expires <= id.Time {
+		expires = longAgo
+	}
+	op.request.Step, op.request.Retiming = wire.RetimeStep, id
+	op.request.Record = mvcc.Record{Version: op.Results[0].Version, Expires: expires}
+	n.startRound(op, wire.Write)
+}

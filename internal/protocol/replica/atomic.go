@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A replica's part in atomic writes, whose steps are in node/atomic.go.
+
+// showMarks adds to the reply the marks that beat the version shown of its next key.
+func (s *Replica) showMarks(req *wire.Request, hash uint64, view *mvcc.View, shown stamp.Version, reply *wire.Reply) {
+	i := len(reply.Values)
+	for _, mark := range s.store.Marks(hash, req.Keys[i], view, shown) {
+		if s.mayBeReplaced(&mvcc.Record{Version: mark.Version}) {
+			continue
+		}
+		reply.Marks = append(reply.Marks, wire.KeyMark{Key: i, Mark: mark})
+		if req.Verb == wire.Snapshot {
+			reply.Until.Limit(&view.At)
+		}
+	}
+}
+
+// highestVersion returns the version that a write must beat to replace all that the
+// replica holds of a key, shown or not.
+func (s *Replica) highestVersion(hash uint64, key []byte) stamp.Version {
+	top, _ := s.findHeld(hash, key, &mvcc.Everything)
+	if top.Version.Time == 0 {
+		top.Version.Time = s.store.ArchivedUpTo()
+	}
+	if marks := s.store.Marks(hash, key, &mvcc.Everything, top.Version); len(marks) > 0 {
+		return marks[len(marks)-1].Version
+	}
+	return top.Version
+}
+
+// commitValue is what a read finds of a commit record. No loss hides one that is
+// there, since only its retirement can have replaced it.
+func (s *Replica) commitValue(mark mvcc.Mark, record *mvcc.Record) wire.Value {
+	if record.Flags&mvcc.Dead == 0 {
+		return wire.Value{Found: true, Bytes: record.Value}
+	}
+	return wire.Value{Absence: wire.Absence{
+		Final:    mark.Version.Time < s.purgeLine(),
+		Doubtful: record.Version.Time == 0 && s.mayBeReplaced(&mvcc.Record{Version: mark.Version}),
+	}}
+}
+
+// tooMarked reports whether a key can take no more marks for now.
+func (s *Replica) tooMarked(key []byte) bool {
+	hash := keyspace.Hash(key)
+	top, _ := s.findHeld(hash, key, &mvcc.Everything)
+	return len(s.store.Marks(hash, key, &mvcc.Everything, top.Version)) >= mvcc.MaxOpenMarks
+}
+
+// screenApply reports whether to log a committed value, and otherwise answers.
+//
+// Its age is no reason to refuse it. But a higher version may have replaced it, and
+// its tombstone have been purged. That cannot be while this replica has the mark.
+func (s *Replica) screenApply(req *wire.Request) (refusal *wire.Reply) {
+	key, version := req.Keys[0], req.Record.Version
+	if !s.tooOld(version.Time) {
+		return nil
+	}
+	hash := keyspace.Hash(key)
+	s.recall(hash)
+	switch {
+	case s.store.Awaits(hash, key, version):
+		return nil
+	case !s.covers(s.needs(&req.Cut)):
+		return s.newReply(req.ID, wire.Elsewhere)
+	}
+	// What took the mark's place has settled, and the retirement must depend on it.
+	reply := s.newReply(req.ID, wire.OK)
+	reply.Past = s.store.Horizon
+	return reply
+}
+
+// beatsOldMark reports whether a fill would beat an atomic write that its miss could
+// not see. A miss's version lies below every write that can still arrive, but for a
+// value that is applied late.
+func (s *Replica) beatsOldMark(hash uint64, key []byte, top, fill *mvcc.Record) bool {
+	marks := s.store.Marks(hash, key, &mvcc.Everything, top.Version)
+	return len(marks) > 0 && marks[0].Version.Less(fill.Version) && s.tooOld(marks[0].Version.Time)
+}
+
+// OpenWrites returns the work that is left of atomic writes whose entry servers have
+// not finished them: commit records, and marks so old that no record can follow.
+func (s *Replica) OpenWrites(most int) ([]mvcc.Commit, []mvcc.MarkedKey) {
+	if !s.Serving() {
+		return nil, nil
+	}
+	return s.store.Unfinished(most), s.store.MarksBefore(s.purgeLine(), most)
+}
+
+// Settled returns a vector that covers all that has settled here.
+func (s *Replica) Settled() stamp.Vector { return s.store.Horizon }
+
+// Unmark drops a mark whose commit record was found absent for good by a read with
+// that past. If the record was retired, the past has the values, which must be here.
+func (s *Replica) Unmark(marked *mvcc.MarkedKey, past *stamp.Vector) {
+	need := s.needs(past)
+	if s.Serving() && s.watermark.Covers(&need) && s.spilled.Empty() {
+		s.store.Unmark(marked.Key, marked.Mark)
+	}
+}

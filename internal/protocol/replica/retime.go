@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// retimed returns the record that changes the TTL of the version which a read found,
+// if this replica still has its value. Whatever replaced that version has then not
+// settled here, so its tombstone will outlast the change wherever that goes.
+func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
+	key := req.Keys[0]
+	hash, view := keyspace.Hash(key), mvcc.View{At: req.Cut}
+	view.At.Merge(&s.store.Horizon)
+	s.recall(hash)
+	record, e := s.store.Find(hash, key, &view)
+	if record.Version.Less(req.Record.Version) {
+		// The read found it in a commit record, and it may have been applied since.
+		record, e = s.store.Find(hash, key, &mvcc.Everything)
+	}
+	if record.Version != req.Record.Version || record.Flags&mvcc.Dead != 0 {
+		return mvcc.Record{}, false
+	}
+	if e != nil {
+		record = e.Original()
+	}
+	return mvcc.Retimed(&record, req.Retiming, req.Record.Expires), true
+}

@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Step says what a Write is part of.
+type Step uint8
+
+// The steps. Those from MarkStep on are of an atomic write, in order.
+const (
+	// Single is a set, a delete or a fill.
+	Single Step = iota
+	// RetimeStep gives the Record's version the Record's expiry.
+	RetimeStep
+	MarkStep
+	CommitStep
+	ApplyStep
+	RetireStep
+	steps
+)
+
+// Change is one key's part of an atomic write.
+type Change struct {
+	Key, Value []byte
+	// TTL is zero for a value that lives for ever.
+	TTL    stamp.Time
+	Delete bool
+}
+
+// Record returns what the change writes, given the atomic write's version.
+func (ch *Change) Record(version stamp.Version) mvcc.Record {
+	switch {
+	case ch.Delete:
+		return mvcc.Record{Version: version, Flags: mvcc.Dead}
+	case ch.TTL != 0:
+		return mvcc.Record{Version: version, Value: ch.Value, Expires: version.Time + ch.TTL}
+	}
+	return mvcc.Record{Version: version, Value: ch.Value}
+}
+
+// changes walks the value of a commit record, which journals hold too.
+func (c *codec) changes(list *[]Change) {
+	sized(c, list)
+	for i := range *list {
+		ch := &(*list)[i]
+		c.bytes(&ch.Key, keyspace.MaxKeyBytes)
+		if c.flags(&ch.Delete); !ch.Delete {
+			c.time(&ch.TTL)
+			c.bytes(&ch.Value, keyspace.MaxValueBytes)
+		}
+	}
+}
+
+// EncodeChanges returns the value of a commit record.
+func EncodeChanges(changes []Change) []byte {
+	const framingBytes = 16
+	size := framingBytes
+	for i := range changes {
+		size += len(changes[i].Key) + len(changes[i].Value) + framingBytes
+	}
+	c := codec{buf: make([]byte, 0, size)}
+	c.changes(&changes)
+	return c.buf
+}
+
+// DecodeChanges reads what EncodeChanges made, and aliases it.
+func DecodeChanges(value []byte) (changes []Change, err error) {
+	c := codec{buf: value, reading: true}
+	if c.changes(&changes); c.bad || len(c.buf) != 0 {
+		return nil, ErrMalformed
+	}
+	return changes, nil
+}
+
+// KeyMark is a mark that a read found above what it shows.
+type KeyMark struct {
+	// Key is an index into the request's.
+	Key int
+	mvcc.Mark
+}
+
+func (c *codec) keyMarks(list *[]KeyMark) {
+	sized(c, list)
+	for i := range *list {
+		m := &(*list)[i]
+		small(c, &m.Key, keyspace.MaxKeysPerGet)
+		small(c, &m.Shard, keyspace.Slots)
+		c.version(&m.Version)
+	}
+}
+
+// Absence is what a replica knows of a commit record that a read did not find.
+type Absence struct {
+	// Final says that it will never be found, anywhere.
+	Final bool
+	// Doubtful says that it may have been among writes that were lost.
+	Doubtful bool
+}
