@@ -15,6 +15,7 @@ import (
 var keyless = map[string]bool{
 	"wp.unordered": true, "wp.ready": true, "wp.merge": true,
 	"ping": true, "echo": true, "time": true, "hello": true, "auth": true, "quit": true, "reset": true, "select": true,
+	"multi": true, "exec": true, "discard": true,
 	"readonly": true, "readwrite": true, "command": true, "info": true, "config": true, "cluster": true,
 }
 
@@ -23,7 +24,7 @@ func authorize(user *access.User, cmd *command, args [][]byte) error {
 	switch {
 	case cmd.flags&unsupported != 0:
 		return nil
-	case cmd.lastKey != 0 && cmd.flags&(reads|writes) != 0:
+	case cmd.lastKey != 0 && cmd.flags&(reads|writes) != 0, cmd.flags&namesKeys != 0:
 		return authorizeKeys(user, cmd, args)
 	}
 	name := strings.ToLower(string(args[0]))

@@ -61,7 +61,7 @@ func (c *conn) start(r *request, kind node.Kind, keys [][]byte, tokenText []byte
 		return badToken(err)
 	}
 	r.Kind = kind
-	if (kind == node.Set || kind == node.Del) && r.ID == (stamp.Version{}) {
+	if (kind == node.Set || kind == node.Del || kind == node.Atomic) && r.ID == (stamp.Version{}) {
 		// The node chooses the version, so it can follow the connection's plain
 		// commands. A client's ID must mean the same on any connection.
 		r.Token.Now = max(r.Token.Now, c.session.Now)

@@ -25,7 +25,7 @@ type command struct {
 	lastKey int
 }
 
-type flags uint8
+type flags uint16
 
 const (
 	reads       flags = 1 << iota
@@ -34,6 +34,9 @@ const (
 	noNode            // works while the node is starting
 	deferred          // may be held; see held
 	unsupported       // only says why it is refused
+	unqueued          // runs at once inside a transaction
+	pairs             // a value follows each key
+	namesKeys         // its keys follow SET or DEL
 	localReadd        // joins the run of glances
 )
 
@@ -57,6 +60,7 @@ func init() {
 		"wp.set":       {(*conn).wpSet, -4, writes, 1},
 		"wp.del":       {(*conn).wpDel, -3, writes, 1},
 		"wp.fill":      {(*conn).wpFill, -5, writes, 1},
+		"wp.atomic":    {(*conn).wpAtomic, -4, writes | namesKeys, 0},
 		"wp.unordered": {(*conn).wpUnordered, 1, noNode, 0},
 		"wp.ready":     {(*conn).wpReady, 1, 0, 0},
 		"wp.merge":     {(*conn).wpMerge, 2, 0, 0},
@@ -78,6 +82,16 @@ func init() {
 		"psetex":      {setWithTTL(stamp.Millisecond), 4, writes | deferred, 1},
 		"del":         {(*conn).del, -2, writes, -1},
 		"unlink":      {(*conn).del, -2, writes, -1},
+		"mset":        {(*conn).mset, -3, writes | pairs, -1},
+		"expire":      {(*conn).expire, -3, writes, 1},
+		"pexpire":     {(*conn).expire, -3, writes, 1},
+		"expireat":    {(*conn).expire, -3, writes, 1},
+		"pexpireat":   {(*conn).expire, -3, writes, 1},
+		"persist":     {(*conn).expire, 2, writes, 1},
+		"getex":       {(*conn).getEx, -2, reads | writes, 1},
+		"multi":       {(*conn).openMulti, 1, unqueued, 0},
+		"exec":        {(*conn).exec, 1, unqueued, 0},
+		"discard":     {(*conn).discard, 1, unqueued, 0},
 		"scan":        {(*conn).scan, -2, reads, 0},
 		"keys":        {(*conn).keys, 2, reads, 0},
 		"dbsize":      {(*conn).dbSize, 1, reads, 0},
@@ -87,8 +101,8 @@ func init() {
 		"time":      {(*conn).time, 1, 0, 0},
 		"hello":     {(*conn).hello, -1, noAuth | noNode, 0},
 		"auth":      {(*conn).auth, -2, noAuth | noNode, 0},
-		"quit":      {(*conn).quit, -1, noAuth | noNode, 0},
-		"reset":     {(*conn).reset, 1, noAuth | noNode, 0},
+		"quit":      {(*conn).quit, -1, unqueued | noAuth | noNode, 0},
+		"reset":     {(*conn).reset, 1, unqueued | noAuth | noNode, 0},
 		"select":    {(*conn).selectDB, 2, noNode, 0},
 		"client":    {(*conn).client, -2, noNode, 0},
 		"readonly":  {(*conn).ok, 1, noNode, 0},
@@ -124,6 +138,14 @@ func (cmd *command) takes(args int) bool {
 
 // keys returns those among args, which the command takes.
 func (cmd *command) keys(args [][]byte) [][]byte {
+	switch {
+	case cmd.flags&namesKeys != 0:
+		changes, _, _ := parseAtomic(args[0], args[2:]) // its handler refuses what this cannot read
+		return keysOf(changes)
+	case cmd.flags&pairs != 0:
+		changes, _ := parsePairs(args)
+		return keysOf(changes)
+	}
 	last := (cmd.lastKey + len(args)) % len(args)
 	return args[1 : last+1]
 }
@@ -142,8 +164,6 @@ func (c *conn) dispatch(args [][]byte) {
 	}
 	var err error
 	switch user := c.user.Load(); {
-	case c.multi.opened != nil && c.multi.covers(args[0]):
-		err = c.multi.refuse(args[0])
 	case cmd == nil:
 		err = fmt.Errorf("ERR unknown command %s; Waypoint stores only strings, and docs/commands.md lists its commands", quote(args[0]))
 	case !cmd.takes(len(args)):
@@ -153,17 +173,27 @@ func (c *conn) dispatch(args [][]byte) {
 	case cmd.flags&noNode == 0 && c.host == nil:
 		err = errStarting
 	case user == access.Default || cmd.flags&noAuth != 0:
-		err = cmd.run(c, args)
+		err = c.runOrQueue(cmd, args)
 	default:
 		if err = authorize(user, cmd, args); err == nil {
-			err = cmd.run(c, args)
+			err = c.runOrQueue(cmd, args)
 		}
 	}
 	if err != nil {
+		if c.multi != nil && !errors.Is(err, errNestedMulti) {
+			c.multi.spoilt = true
+		}
 		c.runLocalReads()
 		c.runHeld()
 		c.fail(err.Error())
 	}
+}
+
+func (c *conn) runOrQueue(cmd *command, args [][]byte) error {
+	if c.multi != nil && cmd.flags&(unqueued|unsupported) == 0 {
+		return c.enqueue(args)
+	}
+	return cmd.run(c, args)
 }
 
 func unknownSubcommand(args [][]byte) error {

@@ -60,7 +60,7 @@ type conn struct {
 	// unsent says that the last feed left its output for the next.
 	unsent     bool
 	held       held
-	multi      multi
+	multi      *multi // nil unless one is open
 	localReads localReads
 	// ending is why no more commands are taken.
 	ending error

@@ -50,7 +50,11 @@ func (c *conn) describe(name string) {
 		c.out = c.version.AppendSet(c.out, 0)
 	}
 	first := int64(min(1, cmd.lastKey*cmd.lastKey))
-	c.out = resp.AppendInt(resp.AppendInt(resp.AppendInt(c.out, first), int64(cmd.lastKey)), first)
+	step := first
+	if cmd.flags&pairs != 0 {
+		step = 2
+	}
+	c.out = resp.AppendInt(resp.AppendInt(resp.AppendInt(c.out, first), int64(cmd.lastKey)), step)
 	for range 4 { // categories, tips, key specifications and subcommands
 		c.out = resp.AppendArray(c.out, 0)
 	}
@@ -61,7 +65,7 @@ func (c *conn) commandKeys(args [][]byte) error {
 	switch {
 	case cmd == nil:
 		return errors.New("ERR Invalid command specified")
-	case cmd.lastKey == 0:
+	case cmd.lastKey == 0 && cmd.flags&namesKeys == 0:
 		return errors.New("ERR The command has no key arguments")
 	case !cmd.takes(len(args)) || len(args) < 2:
 		return errors.New("ERR Invalid number of arguments specified for command")

@@ -63,6 +63,7 @@ func (c *conn) quit([][]byte) error {
 
 func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
+	c.multi = nil
 	c.logOut()
 	c.out = resp.AppendSimple(c.out, "RESET")
 	return nil

@@ -225,31 +225,27 @@ func expiry(unit stamp.Time, left bool) handler {
 	}
 }
 
-func (c *conn) set(args [][]byte) (err error) {
-	var ttl stamp.Time
-	for rest := args[3:]; len(rest) > 0; rest = rest[2:] {
-		option := bytes.ToUpper(rest[0])
-		if slices.Contains([]string{"NX", "XX", "GET", "KEEPTTL", "IFEQ"}, string(option)) {
-			return refusal(fmt.Sprintf("SET %s", option), readsThenWrites)
-		}
-		option, absolute := bytes.CutSuffix(option, []byte("AT"))
-		unit := ttlUnit(option)
-		if unit == 0 || len(rest) < 2 || len(rest) < len(args)-3 {
-			return errSyntax
-		}
-		if ttl, err = parseTTL(rest[1], unit, args[0]); err != nil {
-			return err
-		}
-		if absolute {
-			// What is left of it is good only now.
-			c.runHeld()
-			defer c.runHeld()
-			if ttl -= c.host.Now(); ttl <= 0 {
-				ttl = -1
-			}
+func parseSetOptions(args [][]byte) (lifetime, error) {
+	for rest := args[3:]; len(rest) > 0; rest = rest[min(2, len(rest)):] {
+		if option := bytes.ToUpper(rest[0]); slices.Contains([]string{"NX", "XX", "GET", "KEEPTTL", "IFEQ"}, string(option)) {
+			return lifetime{}, refusal(fmt.Sprintf("SET %s", option), readsThenWrites)
 		}
 	}
-	return c.write(args[1], args[2], ttl)
+	return parseLifetime(args[0], args[3:])
+}
+
+func (c *conn) set(args [][]byte) error {
+	life, err := parseSetOptions(args)
+	if err != nil {
+		return err
+	}
+	if life.deadline == 0 {
+		return c.write(args[1], args[2], life.ttl)
+	}
+	// What is left of it is good only now.
+	c.runHeld()
+	defer c.runHeld()
+	return c.write(args[1], args[2], life.left(c.host.Now()))
 }
 
 // setWithTTL makes SETEX and PSETEX.

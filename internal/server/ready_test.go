@@ -44,8 +44,6 @@ func TestReadySaysWhetherEveryReplicaServes(t *testing.T) {
 	hosttest.Eventually(t, "the node is ready again", func() bool { return resptest.Text(c.Do("WP.READY")) == "+YES" })
 }
 
-// The refusal of MULTI is held back, and then sent by a timer.
 func TestATransactionIsRefusedBeforeThereIsANode(t *testing.T) {
-	c := startBare(t, 10).dial()
-	c.Expect("MULTI", "-ERR MULTI is not supported")
+	startBare(t, 10).dial().Expect("MULTI", "-TRYAGAIN")
 }

@@ -18,7 +18,6 @@ type shape uint8
 const (
 	text        shape = iota // buf, which is complete
 	large                    // body, which is complete
-	heldText                 // buf, once released
 	awaited                  // nothing: the connection's goroutine reads the outcome
 	tokenOnly                // the new token
 	tokenValues              // the new token, then each value
@@ -78,7 +77,7 @@ func (r *request) free() {
 	for i := range r.Results {
 		size += cap(r.Results[i].Value)
 	}
-	if size > maxKeptBytes || r.shape == heldText || r.gathering {
+	if size > maxKeptBytes || r.gathering {
 		return
 	}
 	clear(r.Keys)
@@ -105,7 +104,7 @@ func (r *request) largestValue() (size int) {
 // go on with.
 func (c *conn) appendReply(b *socket.Buffer, r *request) *socket.Buffer {
 	switch {
-	case r.shape == text || r.shape == heldText:
+	case r.shape == text:
 		b.B = append(b.B, r.buf...)
 		return b
 	case r.shape == large:

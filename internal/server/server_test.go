@@ -322,14 +322,13 @@ func TestStartingNodeAndFullNodeSaySo(t *testing.T) {
 
 func TestRefusedTransactionRunsNothing(t *testing.T) {
 	c := start(t).dial()
-	c.Send("MULTI\nSET k v\nEXEC\n")
-	for _, want := range []string{"-ERR MULTI is not supported", "-ERR not run", "-EXECABORT"} {
+	c.Send("MULTI\nSET k v\nGET k\nINCR k\nEXEC\n")
+	for _, want := range []string{"+OK", "+QUEUED", "-ERR GET inside MULTI is not supported", "-ERR INCR is not supported", "-EXECABORT"} {
 		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, want) {
 			t.Errorf("got %q; want %q", got, want)
 		}
 	}
 	c.Expect("GET k", "_")
-	c.Expect("MULTI", "-ERR MULTI is not supported")
 	c.Expect("SET k v", "+OK")
 }
 

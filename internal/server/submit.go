@@ -8,7 +8,7 @@ import "github.com/waypoint-cache/waypoint/internal/protocol/node"
 func (c *conn) add(r *request) {
 	c.sealOut()
 	c.fresh.push(r)
-	if c.room -= r.weight; r.shape > heldText {
+	if c.room -= r.weight; r.shape > large {
 		r.Caller, r.version, r.Pauses = c, c.version, c.arrival.inHand
 		if (r.Kind == node.Get || r.Kind == node.View) && r.MaxValue == 0 {
 			c.allow(r)

@@ -1,0 +1,105 @@
+package server
+
+import (
+	"errors"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// The commands that write several keys at once. MULTI is in multi.go.
+
+var errNoChanges = errors.New("ERR WP.ATOMIC needs at least one SET key value [EX s | PX ms] or DEL key")
+
+// parseAtomic reads what follows WP.ATOMIC's token. The results point into args.
+func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byte, err error) {
+	for len(args) > 0 && err == nil {
+		switch {
+		case len(args) > 1 && is(args[0], "ID") && id == nil:
+			id, args = args[1], args[2:]
+		case len(args) > 1 && is(args[0], "DEL"):
+			changes, args = append(changes, node.Change{Key: args[1], Delete: true}), args[2:]
+		case len(args) > 2 && is(args[0], "SET"):
+			change := node.Change{Key: args[1], Value: args[2]}
+			if args = args[3:]; len(args) > 1 && ttlUnit(args[0]) != 0 {
+				change.TTL, err = parseTTL(args[1], ttlUnit(args[0]), command)
+				args = args[2:]
+			}
+			changes = append(changes, change)
+		default:
+			err = badOption(args[0])
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case id == nil:
+		return nil, nil, errNoID
+	case len(changes) == 0:
+		return nil, nil, errNoChanges
+	}
+	return changes, id, nil
+}
+
+func keysOf(changes []node.Change) [][]byte {
+	keys := make([][]byte, len(changes))
+	for i := range changes {
+		keys[i] = changes[i].Key
+	}
+	return keys
+}
+
+func (c *conn) wpAtomic(args [][]byte) error {
+	changes, id, err := parseAtomic(args[0], args[2:])
+	if err != nil {
+		return err
+	}
+	r := newRequest(tokenOnly)
+	if r.ID, err = c.parseID(id); err != nil {
+		return err
+	}
+	keys := keysOf(changes)
+	for i := range changes {
+		changes[i].Key, changes[i].Value = r.keep(changes[i].Key), r.keep(changes[i].Value)
+	}
+	r.Changes = changes
+	return c.start(r, node.Atomic, keys, args[1])
+}
+
+func (c *conn) mset(args [][]byte) error {
+	changes, err := parsePairs(args)
+	if err == nil {
+		_, err = c.writeAll(changes)
+	}
+	if err == nil {
+		c.out = resp.AppendOK(c.out)
+	}
+	return err
+}
+
+// parsePairs reads an MSET.
+func parsePairs(args [][]byte) (changes []node.Change, err error) {
+	if len(args)%2 == 0 {
+		return nil, wrongArity(args[0])
+	}
+	for pairs := args[1:]; len(pairs) > 0; pairs = pairs[2:] {
+		changes = append(changes, node.Change{Key: pairs[0], Value: pairs[1]})
+	}
+	return changes, nil
+}
+
+// writeAll makes changes atomically, as the session's next step. If any is a delete, it
+// reports for each whether its key had a value before them all.
+func (c *conn) writeAll(changes []node.Change) (existed []bool, err error) {
+	r := plain(node.Atomic, keysOf(changes)...)
+	r.Changes, r.MaxValue = changes, 1
+	if err := checkKeys(r.Keys); err != nil {
+		return nil, err
+	}
+	err = c.run(func(r *request) {
+		for i := range r.Results {
+			existed = append(existed, r.Results[i].Found)
+		}
+	}, r)
+	return existed, err
+}

@@ -1,0 +1,116 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The commands that change the TTL of the value which they find.
+
+// lifetime is a TTL, or else a deadline. The zero lifetime has no end.
+type lifetime struct{ ttl, deadline stamp.Time }
+
+var lifetimeOver = lifetime{deadline: 1}
+
+// left returns the TTL that the lifetime comes to, which is negative if that is over.
+func (l lifetime) left(now stamp.Time) stamp.Time {
+	switch {
+	case l.deadline == 0:
+		return l.ttl
+	case l.deadline <= now:
+		return -1
+	}
+	return l.deadline - now
+}
+
+func newLifetime(span stamp.Time, absolute bool) lifetime {
+	if absolute {
+		return lifetime{deadline: span}
+	}
+	return lifetime{ttl: span}
+}
+
+// parseLifetime reads the one option EX, PX, EXAT or PXAT, if there is any.
+func parseLifetime(command []byte, options [][]byte) (lifetime, error) {
+	if len(options) == 0 {
+		return lifetime{}, nil
+	}
+	option, absolute := bytes.CutSuffix(bytes.ToUpper(options[0]), []byte("AT"))
+	if ttlUnit(option) == 0 || len(options) != 2 {
+		return lifetime{}, errSyntax
+	}
+	span, err := parseTTL(options[1], ttlUnit(option), command)
+	return newLifetime(span, absolute), err
+}
+
+// parseExpire reads EXPIRE, one of its kin, or PERSIST.
+func parseExpire(args [][]byte) (lifetime, error) {
+	name := strings.ToUpper(string(args[0]))
+	switch {
+	case name == "PERSIST":
+		return lifetime{}, nil
+	case len(args) == 3:
+	case slices.Contains([]string{"NX", "XX", "GT", "LT"}, strings.ToUpper(string(args[3]))):
+		return lifetime{}, refusal(fmt.Sprintf("%s %s", name, bytes.ToUpper(args[3])), readsThenWrites)
+	default:
+		return lifetime{}, badOption(args[3])
+	}
+	if n, ok := resp.ParseInt(args[2]); ok && n <= 0 {
+		return lifetimeOver, nil
+	}
+	unit := stamp.Second
+	if name[0] == 'P' {
+		unit = stamp.Millisecond
+	}
+	span, err := parseTTL(args[2], unit, args[0])
+	return newLifetime(span, strings.HasSuffix(name, "AT")), err
+}
+
+// retime gives a key's value a lifetime, and calls then with what it was before. A value
+// over maxValue is left out of that.
+func (c *conn) retime(key []byte, life lifetime, maxValue int, then func(*node.Result)) error {
+	r := plain(node.Expire, key)
+	r.TTL, r.Deadline, r.MaxValue = life.ttl, life.deadline, maxValue
+	if err := checkKeys(r.Keys); err != nil {
+		return err
+	}
+	return c.run(func(r *request) { then(&r.Results[0]) }, r)
+}
+
+// changes returns the reply to giving the lifetime to a key as it was found.
+func (l lifetime) changes(found, expires bool) int64 {
+	if found && (expires || l != lifetime{}) {
+		return 1
+	}
+	return 0
+}
+
+func (c *conn) expire(args [][]byte) error {
+	life, err := parseExpire(args)
+	if err != nil {
+		return err
+	}
+	return c.retime(args[1], life, 1, func(r *node.Result) { c.out = resp.AppendInt(c.out, life.changes(r.Found, r.Expires != 0)) })
+}
+
+func (c *conn) getEx(args [][]byte) error {
+	options := args[2:]
+	switch {
+	case len(options) == 0:
+		defer c.runHeld()
+		return c.get(args)
+	case len(options) == 1 && is(options[0], "PERSIST"):
+		options = nil
+	}
+	life, err := parseLifetime(args[0], options)
+	if err != nil {
+		return err
+	}
+	return c.retime(args[1], life, 0, func(r *node.Result) { c.out = appendValues(c.out, c.version, []node.Result{*r}) })
+}

@@ -1,0 +1,219 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// multi is an open transaction. Its sets and deletes become one atomic write, which takes
+// in the expiries of those keys. An expiry of any other key is made first, by itself.
+// A transaction of nothing but EXISTS is one snapshot.
+type multi struct {
+	queue       []queued
+	keys, bytes int
+	// spoilt says that a command was refused, so that EXEC must do nothing.
+	spoilt bool
+}
+
+// queued is a command of a transaction. It owns its bytes.
+type queued struct {
+	verb verb
+	// changes has its keys, and for a set their values.
+	changes []node.Change
+	life    lifetime
+}
+
+type verb uint8
+
+const (
+	setVerb verb = iota
+	delVerb
+	expireVerb
+	existsVerb
+)
+
+var (
+	errNestedMulti = errors.New("ERR MULTI calls can not be nested")
+	errAborted     = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
+	errLongMulti   = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
+	errMixedMulti  = refusal("EXISTS with writes in one MULTI", readsThenWrites)
+)
+
+func (c *conn) openMulti([][]byte) error {
+	if c.multi != nil {
+		return errNestedMulti
+	}
+	c.multi, c.out = new(multi), resp.AppendOK(c.out)
+	return nil
+}
+
+func (c *conn) discard([][]byte) error {
+	if c.multi == nil {
+		return errors.New("ERR DISCARD without MULTI")
+	}
+	c.multi, c.out = nil, resp.AppendOK(c.out)
+	return nil
+}
+
+// enqueue takes a command in place of its handler, while a transaction is open.
+func (c *conn) enqueue(args [][]byte) error {
+	m := c.multi
+	q, err := parseQueued(args)
+	if err != nil {
+		return err
+	}
+	for i := range q.changes {
+		change := &q.changes[i]
+		m.keys, m.bytes = m.keys+1, m.bytes+len(change.Key)+len(change.Value)
+		if m.keys > keyspace.MaxKeysPerGet || m.bytes > keyspace.MaxValueBytes {
+			return errLongMulti
+		}
+		change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
+	}
+	if len(m.queue) > 0 && (q.verb == existsVerb) != (m.queue[0].verb == existsVerb) {
+		return errMixedMulti
+	}
+	if err := checkKeys(keysOf(q.changes)); err != nil {
+		return err
+	}
+	m.queue, c.out = append(m.queue, q), resp.AppendSimple(c.out, "QUEUED")
+	return nil
+}
+
+func parseQueued(args [][]byte) (q queued, err error) {
+	keys := func(keys [][]byte) (changes []node.Change) {
+		for _, key := range keys {
+			changes = append(changes, node.Change{Key: key})
+		}
+		return changes
+	}
+	switch name := strings.ToUpper(string(args[0])); name {
+	case "SET":
+		q.changes = []node.Change{{Key: args[1], Value: args[2]}}
+		q.life, err = parseSetOptions(args)
+	case "SETEX":
+		q.changes = []node.Change{{Key: args[1], Value: args[3]}}
+		q.life.ttl, err = parseTTL(args[2], stamp.Second, args[0])
+	case "PSETEX":
+		q.changes = []node.Change{{Key: args[1], Value: args[3]}}
+		q.life.ttl, err = parseTTL(args[2], stamp.Millisecond, args[0])
+	case "MSET":
+		q.changes, err = parsePairs(args)
+	case "DEL", "UNLINK":
+		q.verb, q.changes = delVerb, keys(args[1:])
+	case "EXISTS":
+		q.verb, q.changes = existsVerb, keys(args[1:])
+	case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
+		q.verb, q.changes = expireVerb, keys(args[1:2])
+		q.life, err = parseExpire(args)
+	default:
+		err = refusal(name+" inside MULTI", onlyBlindWrites)
+	}
+	return q, err
+}
+
+func (c *conn) exec([][]byte) error {
+	m := c.multi
+	c.multi = nil
+	switch {
+	case m == nil:
+		return errors.New("ERR EXEC without MULTI")
+	case m.spoilt:
+		return errAborted
+	case len(m.queue) > 0 && m.queue[0].verb == existsVerb:
+		return c.execExists(m.queue)
+	}
+	plan := writePlan{index: map[string]int{}, counts: make([]int64, len(m.queue))}
+	for i, q := range m.queue {
+		if q.verb != expireVerb || plan.has(q.changes[0].Key) {
+			plan.add(i, &q, c.host.Now())
+			continue
+		}
+		err := c.retime(q.changes[0].Key, q.life, 1, func(r *node.Result) { plan.counts[i] = q.life.changes(r.Found, r.Expires != 0) })
+		if err != nil {
+			return err
+		}
+	}
+	if err := plan.write(c); err != nil {
+		return err
+	}
+	c.out = resp.AppendArray(c.out, len(m.queue))
+	for i, q := range m.queue {
+		if q.verb == setVerb {
+			c.out = resp.AppendOK(c.out)
+		} else {
+			c.out = resp.AppendInt(c.out, plan.counts[i])
+		}
+	}
+	return nil
+}
+
+func (c *conn) execExists(queue []queued) error {
+	var keys [][]byte
+	for _, q := range queue {
+		keys = slices.Concat(keys, keysOf(q.changes))
+	}
+	return c.inspect(keys, func(results []node.Result) {
+		c.out = resp.AppendArray(c.out, len(queue))
+		for _, q := range queue {
+			c.out, results = resp.AppendInt(c.out, countFound(results[:len(q.changes)])), results[len(q.changes):]
+		}
+	})
+}
+
+// writePlan turns a transaction's commands into one change for each key.
+type writePlan struct {
+	// changes has every change in order, and index the place of each key's last.
+	changes []node.Change
+	index   map[string]int
+	// counts has the reply of each command that gives a number.
+	counts []int64
+	// firstDeletes are the deletes that count only if their keys had values before.
+	firstDeletes []struct{ command, change int }
+}
+
+func (p *writePlan) has(key []byte) bool {
+	_, ok := p.index[string(key)]
+	return ok
+}
+
+// add takes the ith command. If that is an expiry, the plan must have its key.
+func (p *writePlan) add(i int, q *queued, now stamp.Time) {
+	for _, change := range q.changes {
+		last, written := p.index[string(change.Key)]
+		switch {
+		case q.verb == expireVerb:
+			change = p.changes[last]
+			p.counts[i] = q.life.changes(!change.Delete, change.TTL != 0)
+		case q.verb == delVerb && !written:
+			p.firstDeletes = append(p.firstDeletes, struct{ command, change int }{i, len(p.changes)})
+		case q.verb == delVerb && !p.changes[last].Delete:
+			p.counts[i]++
+		}
+		if change.TTL = q.life.left(now); change.Delete || change.TTL < 0 || q.verb == delVerb {
+			change = node.Change{Key: change.Key, Delete: true}
+		}
+		p.index[string(change.Key)], p.changes = len(p.changes), append(p.changes, change)
+	}
+}
+
+func (p *writePlan) write(c *conn) error {
+	if len(p.changes) == 0 {
+		return nil
+	}
+	existed, err := c.writeAll(p.changes)
+	for _, del := range p.firstDeletes {
+		if err == nil && existed[del.change] {
+			p.counts[del.command]++
+		}
+	}
+	return err
+}
