@@ -98,7 +98,12 @@ func (w *world) awaitFinished() {
 			return commits > 0 || marked > 0 && w.tuning.Grace < second
 		})
 	}
-	if w.atomics != 0 && !w.runUntil(w.now+recoverWithin, finished) {
+	if w.atomics == 0 {
+		return
+	}
+	if !w.runUntil(w.now+recoverWithin, finished) {
 		w.failf("left open: not every atomic write is finished after %v", recoverWithin.Duration())
 	}
+	// A value that was applied just now, in any region, would be a rival to a last fill.
+	w.awaitSpread(w.now + convergeWithin)
 }

@@ -43,7 +43,8 @@ const (
 	repeatLane = stamp.LogsPerRegion + iota
 	// fillLane has the fills that bring none.
 	fillLane
-	// markLane and retimingLane have the marks and the changes of TTL.
+	// markLane and retimingLane have the marks and the changes of TTL. An entry with
+	// both is in the second.
 	markLane
 	retimingLane
 )
@@ -52,10 +53,10 @@ func (e *Entry) lane() lane {
 	switch {
 	case e.hasOwnDot():
 		return lane{e.Origin, e.Coordinator - 1}
-	case e.isMark():
-		return lane{e.Origin, markLane}
 	case e.isRetiming():
 		return lane{e.Origin, retimingLane}
+	case e.hasMarks():
+		return lane{e.Origin, markLane}
 	}
 	if h := e.history(); e.Flags&Filled != 0 && h.own.Empty() && h.beaten.Empty() {
 		return lane{e.Origin, fillLane}

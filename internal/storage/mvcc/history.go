@@ -239,7 +239,7 @@ func (h *history) readEntry(e *Entry) {
 	if e.hasOwnDot() {
 		h.own.Raise(e.log(), e.From)
 	}
-	if e.isMark() && h.beaten.Empty() && e.Coordinator != 0 {
+	if e.Version.Time == 0 && e.hasMarks() && h.beaten.Empty() && e.Coordinator != 0 {
 		h.beaten.Raise(e.log(), e.From)
 	}
 	if e.isRetiming() && h.retiming.at == 0 {

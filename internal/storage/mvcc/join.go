@@ -93,7 +93,7 @@ func (s *Store) Replaced(e *Entry) bool {
 	if len(e.History) > 0 && !historyOf(&record).revisions.outdo(e.history().revisions) {
 		return false
 	}
-	if kind := e.lane().kind; kind == fillLane || kind == retimingLane {
+	if kind := e.lane().kind; kind == fillLane || kind == retimingLane && !e.hasMarks() {
 		return true
 	}
 	return e.hasOwnDot() && historyOf(&record).beaten.At(e.log()) > e.From

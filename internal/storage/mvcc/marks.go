@@ -124,16 +124,28 @@ func (ms marks) union(others marks) marks {
 	return ms[max(len(ms)-maxMarks, 0):]
 }
 
-func (e *Entry) isMark() bool {
-	return e.Version.Time == 0 && len(e.History) >= markBytes && e.History[0] == itemMark
+// hasMarks reports whether the entry is a mark, or was made from a settled record that
+// had some, as a copy makes them.
+func (e *Entry) hasMarks() bool {
+	_, ok := FirstMark(&e.Record)
+	return ok
 }
 
-// rank is the version that the entry gives its key, or would if it is a mark.
+// rank is the highest version that the entry gives its key, or that its marks would.
 func (e *Entry) rank() stamp.Version {
-	if e.isMark() {
-		return readMark(e.History[1:]).Version
+	rank := e.Version
+	_, data := cutRetiming(e.History)
+	for mark, rest, ok := cutMark(data); ok; mark, rest, ok = cutMark(rest) {
+		rank = mark.Version
 	}
-	return e.Version
+	return rank
+}
+
+// marksOf returns the marks in r's history.
+func marksOf(r *Record) marks {
+	_, data := cutRetiming(r.History)
+	found, _ := cutMarks(nil, data)
+	return found
 }
 
 // Marks returns, in order, the marks of key that view shows and that beat a version.
@@ -141,22 +153,20 @@ func (s *Store) Marks(hash uint64, key []byte, view *View, above stamp.Version) 
 	var found marks
 	if len(s.open.marked) > 0 {
 		record, _ := s.settled.Get(hash, key)
-		_, data := cutRetiming(record.History)
-		found, _ = cutMarks(nil, data)
-		found = found.above(above)
+		found = marksOf(&record).above(above)
 	}
 	if s.open.unsettledMarks == 0 {
 		return found
 	}
 	var unsettled marks
 	for _, list := range s.chains.get(hash).lists() {
-		if list.lane.kind != markLane {
+		if list.lane.kind != markLane && list.lane.kind != retimingLane {
 			continue
 		}
 		links := list.links
 		for i := upTo(links, view.At[list.lane.origin]) - 1; i >= 0 && above.Less(links[i].peak); i-- {
 			if e := links[i].entry; above.Less(e.rank()) && view.shows(e) && bytes.Equal(e.Key, key) {
-				unsettled = append(unsettled, readMark(e.History[1:]))
+				unsettled = append(unsettled, marksOf(&e.Record).above(above)...)
 			}
 		}
 	}
@@ -237,7 +247,7 @@ func (s *Store) MarksBefore(before stamp.Time, most int) (old []MarkedKey) {
 	for _, name := range slices.Sorted(maps.Keys(s.open.marked)) {
 		key := []byte(name)
 		record, _ := s.settled.Get(keyspace.Hash(key), key)
-		for _, mark := range historyOf(&record).marks {
+		for _, mark := range marksOf(&record) {
 			if mark.Version.Time < before && len(old) < most {
 				old = append(old, MarkedKey{key, mark})
 			}

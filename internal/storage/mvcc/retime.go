@@ -54,7 +54,7 @@ func (e *Entry) isRetiming() bool { return len(e.History) >= retimingBytes && e.
 
 // Amends reports whether the entry is a mark or a retiming, which can change what a
 // read finds without having a higher version.
-func (e *Entry) Amends() bool { return e.isMark() || e.isRetiming() }
+func (e *Entry) Amends() bool { return e.hasMarks() || e.isRetiming() }
 
 // Repeats reports whether two entries of a key are copies of one write.
 func (e *Entry) Repeats(o *Entry) bool {

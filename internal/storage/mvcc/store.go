@@ -172,7 +172,7 @@ func (s *Store) Add(e *Entry) {
 	s.countNewcomer(e)
 	s.chains.add(e)
 	s.due[e.Origin].push(queued{e.Safe, e})
-	if e.isMark() {
+	if e.hasMarks() {
 		s.open.unsettledMarks++
 	}
 	s.unsettled++
@@ -226,7 +226,7 @@ func (s *Store) settle(e *Entry) {
 func (s *Store) remove(e *Entry) {
 	s.chains.remove(e)
 	s.newcomers.remove(e)
-	if e.isMark() {
+	if e.hasMarks() {
 		s.open.unsettledMarks--
 	}
 	s.unsettled--

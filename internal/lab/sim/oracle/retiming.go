@@ -63,7 +63,8 @@ func (h *History) CheckExpiry(n int, expires stamp.Time, known Set) (retimed boo
 			return true, nil
 		}
 	}
-	if changed {
+	// Each copy of a fill may have a version of its own, with the TTL that it was sent with.
+	if changed && h.Writes[n].Fill == nil {
 		return false, fmt.Errorf("old TTL: w%d has an expiry that was changed in the session's past", n)
 	}
 	return false, nil
