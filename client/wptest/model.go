@@ -52,6 +52,8 @@ func (m *model) answer(name string, args []string) ([]byte, error) {
 		return m.write(args[2], m.newWrite(args[0], []byte(args[1]), args[3:]))
 	case "WP.DEL":
 		return m.write(args[1], m.newWrite(args[0], nil, args[2:]))
+	case "WP.ATOMIC":
+		return m.write(args[0], m.newWrites(args[1:])...)
 	case "WP.FILL":
 		return m.fill(m.newWrite(args[0], []byte(args[1]), args[4:]), args[2], args[3])
 	}
@@ -64,6 +66,21 @@ func (m *model) newWrite(key string, value []byte, options []string) write {
 		w.expires = m.now + time.Duration(millis)*time.Millisecond
 	}
 	return w
+}
+
+// newWrites reads the operations of a WP.ATOMIC, which its ID follows.
+func (m *model) newWrites(ops []string) (writes []write) {
+	for ops[0] != "ID" {
+		switch {
+		case ops[0] == "DEL":
+			writes, ops = append(writes, m.newWrite(ops[1], nil, nil)), ops[2:]
+		case ops[3] == "PX":
+			writes, ops = append(writes, m.newWrite(ops[1], []byte(ops[2]), ops[3:5])), ops[5:]
+		default:
+			writes, ops = append(writes, m.newWrite(ops[1], []byte(ops[2]), nil)), ops[3:]
+		}
+	}
+	return writes
 }
 
 // read answers with the values of keys.

@@ -37,6 +37,7 @@ type program struct {
 type step struct {
 	// Op is get, mget (whose values are joined with commas), set, del (with Revision, if set), invalidate, or one of:
 	//
+	//	atomic  sets Keys to Value and deletes Key, in one write
 	//	load    a safe fill, whose loader gets URL with a plain HTTP client
 	//	row     one by revision, in Group if set, whose loader gets "value revision" from URL/any or URL/primary
 	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped"
@@ -148,6 +149,12 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 		return show(values...), err
 	case "set":
 		return "ok", cache.Set(ctx, s.Key, []byte(s.Value), ttl)
+	case "atomic":
+		changes := []client.Change{{Key: s.Key, Delete: true}}
+		for _, key := range s.Keys {
+			changes = append(changes, client.Change{Key: key, Value: []byte(s.Value), TTL: time.Duration(s.TTLMs) * time.Millisecond})
+		}
+		return "ok", cache.Atomic(ctx, changes...)
 	case "del":
 		if s.Revision != 0 {
 			return "ok", cache.DelRow(ctx, s.Key, s.Revision)

@@ -21,6 +21,7 @@ var stories = []struct {
 	tell func(*stage)
 }{
 	{"writes and deletes follow the token", writesFollowTheToken},
+	{"an atomic write is seen whole", atomicWrite},
 	{"a wide fan-out keeps the token short", wideFanOut},
 	{"a fill is cached", fillIsCached},
 	{"a fill loses to a write that its miss did not see", fillLoses},
@@ -46,6 +47,12 @@ var stories = []struct {
 func writesFollowTheToken(s *stage) {
 	s.want("ok ok ok ok", s.east, s.set("a", "1\r\né"), s.setFor("empty", "", 60_000), s.set("gone", "x"), s.del("gone"))
 	s.want("1\r\né,,nil 1\r\né nil", s.west, s.mget("a", "empty", "gone"), s.get("a"), s.get("never"))
+}
+
+func atomicWrite(s *stage) {
+	book := step{Op: "atomic", Keys: []string{s.key("fare"), s.key("hold")}, Value: "455", TTLMs: 60_000, Key: s.key("seat")}
+	s.want("ok ok 455,455,nil", s.east, s.set("seat", "free"), book, s.mget("fare", "hold", "seat"))
+	s.want("455 nil 455,455", s.west, s.get("hold"), s.get("seat"), s.mget("fare", "hold"))
 }
 
 func wideFanOut(s *stage) {

@@ -3,6 +3,7 @@ package server
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 )
 
@@ -27,7 +28,7 @@ func TestBadAtomicWritesChangeNothing(t *testing.T) {
 		"WP.ATOMIC new ID * SET k v EX 0":             "-ERR invalid expire time",
 		"WP.ATOMIC bad ID * SET k v":                  "-BADTOKEN",
 		"WP.ATOMIC new ID 5-0000000000000001 SET k v": "-BADID",
-		`MSET k v "\x00\xffwaypoint\x00a" v`:          "-ERR keys that begin with",
+		"MSET k v " + keyspace.ReservedPrefix + "a v": "-ERR keys that begin with",
 		"EXPIRE k 10 GT":                              "-ERR EXPIRE GT is not supported",
 	} {
 		c.Expect(command, want)

@@ -45,5 +45,9 @@ func TestReadySaysWhetherEveryReplicaServes(t *testing.T) {
 }
 
 func TestATransactionIsRefusedBeforeThereIsANode(t *testing.T) {
-	startBare(t, 10).dial().Expect("MULTI", "-TRYAGAIN")
+	c := startBare(t, 10).dial()
+	c.Send("MULTI\n")
+	if got := resptest.Text(c.Reply()); got != "-"+errStarting.Error() {
+		t.Errorf("got %q", got)
+	}
 }

@@ -5,6 +5,11 @@ package compat
 import "testing"
 
 func init() {
+	for _, name := range []string{"connect-redis", "keyv"} {
+		checks[name] = func(t *testing.T, addr string) {
+			expecter(t)("ok")(run(t, "node", "clients/dist/frameworks.js", name, addr), nil)
+		}
+	}
 	for _, name := range []string{"ioredis", "node-redis"} {
 		checks[name] = func(t *testing.T, addr string) {
 			expecter(t)("ok")(run(t, "node", "clients/dist/stock.js", name, addr), nil)

@@ -13,6 +13,12 @@ export interface WriteOptions {
   ttlMs?: number;
 }
 
+/** One key's part of an atomic write. A null value deletes the key. */
+export interface Change extends WriteOptions {
+  key: string;
+  value: string | Buffer | null;
+}
+
 export interface RevisionOptions {
   /** The revision with which the database committed the change. No `getOrLoadRow` then caches a lower one. */
   revision?: Revision;
@@ -85,6 +91,17 @@ export class Client {
 
   async del(key: string, options: RevisionOptions = {}): Promise<void> {
     await this.#call("WP.DEL", [key], revisionOption(options.revision), { write: {} });
+  }
+
+  /**
+   * Makes changes to keys on any shards. They become visible together or not at all, also if this fails. The last
+   * change of a key counts. It takes up to 4,096 keys, and 4 MiB in all.
+   */
+  async atomic(changes: readonly Change[]): Promise<void> {
+    if (changes.length === 0) return;
+    checkSizes(changes.flatMap(({ key, value }) => [key, value ?? ""]));
+    const ops = changes.flatMap(({ key, value, ...options }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry(options)]));
+    await this.#call("WP.ATOMIC", [], ops, { write: {} });
   }
 
   /**

@@ -71,6 +71,8 @@ class Model implements Backend {
         return this.#write(args[2], this.#newWrite(key, args[1], args.slice(3)));
       case "WP.DEL":
         return this.#write(args[1], this.#newWrite(key, undefined, args.slice(2)));
+      case "WP.ATOMIC":
+        return this.#writeAll(args[0], args.slice(1));
       case "WP.FILL":
         return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]));
       case "WP.MERGE":
@@ -78,6 +80,14 @@ class Model implements Backend {
       default:
         throw new WaypointError("ERR", `the fake has no ${name}`);
     }
+  }
+
+  #writeAll(token: Argument | undefined, ops: Argument[]): string {
+    while (ops.length > 0) {
+      const [verb, key, value, ...options] = ops.splice(0, ops[0] === "DEL" ? 2 : ops[3] === "PX" ? 5 : 3);
+      token = this.#write(token, this.#newWrite(String(key), verb === "DEL" ? undefined : value, options));
+    }
+    return String(token);
   }
 
   #newWrite(key: string, value: Argument | undefined, options: Argument[]): Write {

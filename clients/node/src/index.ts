@@ -1,4 +1,4 @@
-export { Client, type Options, type RevisionOptions, type RowOptions, type Stats, type WriteOptions } from "./client.js";
+export { type Change, Client, type Options, type RevisionOptions, type RowOptions, type Stats, type WriteOptions } from "./client.js";
 export { WaypointError } from "./errors.js";
 export { FakeClient } from "./fake.js";
 export { sessionFetch } from "./fetch.js";

@@ -47,7 +47,7 @@ const HEAD_START_MS = 250;
 /** How long a server is avoided after it refused what another then answered. It may be cut off from its peers. */
 const REFUSER_REST_MS = 1000;
 const QUICK_MS = 300;
-const WRITES = new Set(["WP.SET", "WP.DEL", "WP.FILL"]);
+const WRITES = new Set(["WP.SET", "WP.DEL", "WP.ATOMIC", "WP.FILL"]);
 
 type SlotRange = [first: number, last: number, ...seats: [host: Buffer | null, port: number][]];
 

@@ -38,6 +38,8 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
       return cache.set(key, value, options);
     case "del":
       return cache.del(key, { revision });
+    case "atomic":
+      return cache.atomic([...keys.map((key) => ({ key, value, ...options })), { key, value: null }]);
     case "row":
       return show(await cache.getOrLoadRow(key, (from) => row(`${url}/${from}`), { ...options, group }));
     case "invalidate":

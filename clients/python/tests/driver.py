@@ -23,7 +23,7 @@ import waypoint.asgi
 import waypoint.httpx
 import waypoint.requests
 import waypoint.wsgi
-from waypoint import AsyncClient, Client, Row, Session, Source, WaypointError
+from waypoint import AsyncClient, Change, Client, Row, Session, Source, WaypointError
 
 Step = dict[str, Any]
 
@@ -64,6 +64,8 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
             client.set(key, step["value"], ttl)
         case "del":
             client.delete(key, revision=step.get("revision"))
+        case "atomic":
+            client.atomic([*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)])
         case "row":
             return show(client.get_or_load_row(key, lambda source: row(step, source), ttl, group=step["group"]))
         case "invalidate":
@@ -110,6 +112,8 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             await client.set(key, step["value"], ttl)
         case "del":
             await client.delete(key, revision=step.get("revision"))
+        case "atomic":
+            await client.atomic([*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)])
         case "row":
             return show(await client.get_or_load_row(key, load_row, ttl, group=step["group"]))
         case "invalidate":

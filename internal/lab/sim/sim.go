@@ -92,6 +92,11 @@ func Run(seed uint64, opts Options) Result {
 	}
 	mix := dice{rand.New(rand.NewPCG(seed, 1))}
 	w.atomics, w.retimings = pick(mix, 0, 0, 20, 70), pick(mix, 0, 0, 30)
+	if w.atomics != 0 && len(w.nodes) > 1 && w.tuning.CopyBytes == 1 {
+		// Each atomic write adds a key, and at one key for each round trip between
+		// regions a copy would take longer than convergence may.
+		w.tuning.CopyBytes = 200
+	}
 	return w.run(func() {
 		w.startClients()
 		w.startFaults()

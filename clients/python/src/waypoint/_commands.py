@@ -36,6 +36,15 @@ class Call:
     error: BaseException | None
 
 
+@dataclass(frozen=True)
+class Change:
+    """One key's part of an atomic write. A value of None deletes the key."""
+
+    key: str
+    value: Value | None
+    ttl: TTL = None
+
+
 class Commands:
     def __init__(self, backend: Backend, trace: Callable[[Call], None] | None) -> None:
         self.backend, self._trace = backend, trace
@@ -60,6 +69,17 @@ class Commands:
     async def delete(self, key: str, revision: int | None = None) -> None:
         _writing_session()
         await self._call(["WP.DEL", key_word(key)], revision_option(revision), Write())
+
+    async def atomic(self, changes: Sequence[Change]) -> None:
+        _writing_session()
+        ops: list[Word] = []
+        for change in changes:
+            if change.value is None:
+                ops += ["DEL", key_word(change.key)]
+            else:
+                ops += ["SET", key_word(change.key), value_word(change.value), *px_option(ttl_millis(change.ttl))]
+        if ops:
+            await self._call(["WP.ATOMIC"], ops, Write())
 
     async def invalidate(self, group: str) -> None:
         if not group:

@@ -4,7 +4,7 @@ import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from typing import ClassVar, Self
 
-from ._commands import Call, Commands
+from ._commands import Call, Change, Commands
 from ._io import IO, AsyncIO, BlockingIO, finish
 from ._load import Source
 from ._region import Region
@@ -57,6 +57,13 @@ class Client(_Base):
     def delete(self, key: str, *, revision: int | None = None) -> None:
         """Given the revision with which the database committed the change, no `get_or_load_row` caches a lower one."""
         finish(self._commands.delete(key, revision))
+
+    def atomic(self, changes: Sequence[Change]) -> None:
+        """Makes changes to keys on any shards. They become visible together or not at all, also if this raises.
+
+        The last change of a key counts. It takes up to 4,096 keys, and 4 MiB in all.
+        """
+        finish(self._commands.atomic(changes))
 
     def invalidate(self, group: str) -> None:
         """Drops every row of a group in one write, which beats loads that are under way."""
@@ -130,6 +137,9 @@ class AsyncClient(_Base):
 
     async def delete(self, key: str, *, revision: int | None = None) -> None:
         await self._commands.delete(key, revision)
+
+    async def atomic(self, changes: Sequence[Change]) -> None:
+        await self._commands.atomic(changes)
 
     async def invalidate(self, group: str) -> None:
         await self._commands.invalidate(group)

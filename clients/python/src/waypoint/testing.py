@@ -95,6 +95,13 @@ class _Model:
                 return _token(_past(token) | self._store(key, value, options))
             case ["WP.DEL", key, token, *options]:
                 return _token(_past(token) | self._store(key, None, options))
+            case ["WP.ATOMIC", token, *ops]:
+                past = _past(token)
+                while ops:
+                    size = 2 if ops[0] == "DEL" else 5 if ops[3:4] == ["PX"] else 3
+                    past |= self._store(ops[1], ops[2] if size > 2 else None, ops[3:size])
+                    ops = ops[size:]
+                return _token(past)
             case ["WP.FILL", key, value, token, ticket, *options]:
                 lost = self._has_lost(key, ticket, _option(options, "REV", -1))
                 return _token(_past(token) | (0 if lost else self._store(key, value, options, fill=True)))

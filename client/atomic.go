@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// Change is one key's part of an atomic write.
+type Change struct {
+	Key   string
+	Value []byte
+	// TTL is zero for a value that lives for ever.
+	TTL time.Duration
+	// Delete removes the key instead.
+	Delete bool
+}
+
+// Atomic makes changes to keys on any shards. They become visible together or not at
+// all, also if it returns an error. The last change of a key counts. It takes up to
+// 4,096 keys, and 4 MiB in all.
+func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	var ops []byte
+	keys, args := make([]string, len(changes)), 0
+	for i, change := range changes {
+		if err := errors.Join(checkValue(change.Value), checkTTL(change.TTL)); err != nil {
+			return err
+		}
+		var n int
+		ops, n = change.appendTo(ops)
+		keys[i], args = change.Key, args+n
+	}
+	b, err := c.begin(ctx, keys...)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	lane := mainLane
+	if len(ops) >= bulkBytes {
+		lane = bulkLane
+	}
+	cmd := b.add(lane, b.routes.of(keys[0]), 0)
+	cmd.start("WP.ATOMIC", 1+args+2)
+	cmd.text = append(resp.AppendBulk(cmd.text, b.token), ops...)
+	cmd.addID(c.newID(ctx, 0))
+	return b.exchange(ctx)
+}
+
+// appendTo appends the change's arguments, and returns how many they are.
+func (ch *Change) appendTo(dst []byte) (_ []byte, args int) {
+	if ch.Delete {
+		return resp.AppendBulk(resp.AppendBulk(dst, "DEL"), ch.Key), 2
+	}
+	dst = resp.AppendBulk(resp.AppendBulk(resp.AppendBulk(dst, "SET"), ch.Key), ch.Value)
+	if ch.TTL == 0 {
+		return dst, 3
+	}
+	return resp.AppendBulkInt(resp.AppendBulk(dst, "PX"), int64((ch.TTL-1)/time.Millisecond)+1), 5
+}
