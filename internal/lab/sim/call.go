@@ -88,9 +88,10 @@ func (c *call) String() string {
 	}
 	text += fmt.Sprintf("%s k%v", [...]string{node.Get: "get", node.Set: "set", node.Del: "del", node.Fill: "fill", node.Scan: "scan", node.View: "view", node.Outbid: "outbid", node.Atomic: "atomic", node.Expire: "expire"}[c.op.Kind], c.keys)
 	if c.write != nil {
-		for _, wr := range c.write.parts() {
-			text += fmt.Sprintf(" w%d", wr.number)
-		}
+		text += fmt.Sprintf(" w%d", c.write.number)
+	}
+	if c.op.Kind == node.Atomic {
+		text += fmt.Sprintf(" (the parts begin at w%d)", c.write.together[0].number)
 	}
 	if c.op.Deadline != 0 {
 		text += fmt.Sprintf(" until %d", c.op.Deadline-epoch)

@@ -17,7 +17,7 @@ func (c *client) retime(key int) bool {
 	if w.percent(85) {
 		op.Deadline = w.now + w.offset + w.spread(ms, pick(w.dice, w.length, 20*second))
 	}
-	number := w.history.Retime(key, op.Deadline, &c.session.past)
+	number := w.history.Retime(key, op.Deadline, &c.past)
 	change := &call{m: c.at, keys: []int{key}, session: c.session, op: op}
 	adopt := c.await(func(*call) { c.rest() })
 	change.then = func(*call) {

@@ -50,7 +50,9 @@ func retimingOf(r *Record) stamp.Version {
 	return t.id
 }
 
-func (e *Entry) isRetiming() bool { return len(e.History) >= retimingBytes && e.History[0] == itemRetiming }
+func (e *Entry) isRetiming() bool {
+	return len(e.History) >= retimingBytes && e.History[0] == itemRetiming
+}
 
 // Amends reports whether the entry is a mark or a retiming, which can change what a
 // read finds without having a higher version.

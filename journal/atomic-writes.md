@@ -1,0 +1,39 @@
+# Atomic writes
+
+A fare and its hold must change together, on any shards, with no abort, no lock, and no reader waiting for a paused node or a dead entry server.
+
+## The design
+
+Mark each key, commit one record that holds all the values, apply them, retire the record. Each step is a round of ordinary writes that depend on the step before. A read that meets a mark reads the record at the same view. The client is answered after two rounds.
+
+## Where a mark lives
+
+These were weighed by reasoning; only the last was built.
+
+| option | what decided |
+| --- | --- |
+| a hidden key for each shard, retired by a delete | A copy can bring its tombstone before the value, so a replica could have neither the mark nor the value while its watermark admits the session. |
+| the same, never retired | Safe, but each costs memory for a minute, and needs an index from keys to marks. |
+| readers apply the values themselves | Fills and large values need no special case. But each apply raises the view, which meets new marks, so a reader of a busy key may never finish. |
+| in the key's own history | The mark leaves in the join that settles its value, so no copy, checkpoint or compaction can part them. |
+
+A mark is a tombstone of version zero with a dot. It therefore hides nothing, and is a rival to fills from the first step, with no new rule.
+
+## What is left behind
+
+- Any replica that finds a record unretired in two passes, 250 ms apart, finishes it.
+- A mark with no record cannot lapse by time: the record's shard may be down for longer. It is dropped once that shard says that its own purge line has passed the version, a minute or so later. Until then reads of the key take two more rounds, and `SCAN` may list it.
+- A late apply is exempt from the age limit only where the coordinator still has the mark, since a higher version's tombstone cannot have been purged then.
+- If the record's shard has lost writes, nobody knows whether it committed, and the marked keys read as misses.
+- A key takes 1,024 open marks and then answers `BUSY`. A history holds 3,072, and beyond that drops the lowest. That needs more than three regions each to leave 1,024 unresolved on one key, without hearing of each other.
+
+## Wrong guesses
+
+- "An entry is a mark or a value." A copy between regions turns a settled record, marks and all, into an entry. Reads missed those marks, and showed half a write in about 1 of 8,000 schedules.
+- A change of TTL whose value was still in a commit record read again at once. With the replica on the same node, that loop never yielded. It now waits a tick.
+
+## Broken variants
+
+The simulator caught each within its first 110 seeds: a step without the dependencies of the last; a step after only the first acknowledgement; a reply that lists the record and leaves the token unfolded; only the highest mark checked; the record read at another view; the token not raised by it; marks dropped on settling; marks left out of a compacted backlog. Marks left out of a takeover were not tried, since takeovers have no code for them.
+
+With several regions and atomic writes, the simulator copies 200 bytes a step where it would copy 1. Every commit record is a key, and at one key for each round trip two of 50,000 schedules took over a second to converge.
