@@ -157,6 +157,17 @@ func (s *Replica) dropPurged(m *wire.State) {
 		return
 	}
 	line := s.purgeLine()
-	m.Entries = slices.DeleteFunc(m.Entries, func(e *mvcc.Entry) bool { return e.Version.Time < line })
-	m.Records = slices.DeleteFunc(m.Records, func(r wire.KeyRecord) bool { return r.Version.Time < line })
+	// A mark may be recent though the version that it is on is old.
+	for _, e := range m.Entries {
+		e.Record = mvcc.OnlyMarksIfBefore(&e.Record, line)
+	}
+	for i := range m.Records {
+		m.Records[i].Record = mvcc.OnlyMarksIfBefore(&m.Records[i].Record, line)
+	}
+	purged := func(r *mvcc.Record) bool {
+		_, marked := mvcc.FirstMark(r)
+		return r.Version.Time < line && !marked
+	}
+	m.Entries = slices.DeleteFunc(m.Entries, func(e *mvcc.Entry) bool { return purged(&e.Record) })
+	m.Records = slices.DeleteFunc(m.Records, func(r wire.KeyRecord) bool { return purged(&r.Record) })
 }

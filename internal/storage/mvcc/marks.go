@@ -148,6 +148,17 @@ func marksOf(r *Record) marks {
 	return found
 }
 
+// OnlyMarksIfBefore returns r, or if it has marks and its version is before a time, a
+// record of nothing but those marks and its dots.
+func OnlyMarksIfBefore(r *Record, before stamp.Time) Record {
+	if _, marked := FirstMark(r); !marked || r.Version.Time >= before {
+		return *r
+	}
+	old, bare := historyOf(r), Record{Flags: Dead}
+	bare.History = (&history{marks: old.marks, beaten: old.beaten}).appendTo(nil, &bare)
+	return bare
+}
+
 // Marks returns, in order, the marks of key that view shows and that beat a version.
 func (s *Store) Marks(hash uint64, key []byte, view *View, above stamp.Version) []Mark {
 	var found marks
