@@ -26,8 +26,10 @@ var (
 	writing = []string{
 		"WP.SET KEY v new ID *", "WP.DEL KEY new ID *", "WP.FILL KEY v new ticket",
 		"SET KEY v", "SETEX KEY 9 v", "PSETEX KEY 9 v", "DEL own:1 KEY", "UNLINK KEY own:1",
+		"WP.ATOMIC new ID * SET own:1 v EX 9 SET KEY v", "WP.ATOMIC new DEL KEY SET own:1 v ID *", "MSET own:1 v KEY v",
+		"EXPIRE KEY 99", "PERSIST KEY",
 	}
-	leasing = []string{"WP.LOAD KEY new LEASE 1", "wp.load KEY new PREFIX p release 1"}
+	both = []string{"GETEX KEY EX 99", "WP.LOAD KEY new LEASE 1", "wp.load KEY new PREFIX p release 1"}
 )
 
 func TestEveryCommandKeepsToTheGrants(t *testing.T) {
@@ -43,7 +45,7 @@ func TestEveryCommandKeepsToTheGrants(t *testing.T) {
 		for _, kind := range []struct {
 			commands []string
 			allowed  bool
-		}{{reading, may.read}, {writing, may.write}, {leasing, may.read && may.write}} {
+		}{{reading, may.read}, {writing, may.write}, {both, may.read && may.write}} {
 			for _, command := range kind.commands {
 				command = strings.ReplaceAll(command, "KEY", key)
 				all.Expect("SET own:1 before", "+OK")
@@ -61,6 +63,11 @@ func TestEveryCommandKeepsToTheGrants(t *testing.T) {
 		}
 	}
 
+	for _, step := range [][2]string{{"MULTI", "+OK"}, {"SET own:1 v", "+QUEUED"}, {"DEL secret", "-NOPERM"}, {"EXEC", "-EXECABORT"}, {"GET own:1", "$before"}} {
+		all.Expect("SET own:1 before", "+OK")
+		c.Expect(step[0], step[1])
+	}
+
 	// Runs of local reads and of plain commands are answered together.
 	token := string(all.Do("WP.SET", "own:1", "mine", "new", "ID", "*").Text)
 	for _, read := range []string{"WP.GET KEY " + token + "\r\n", "GET KEY\r\n"} {
@@ -73,7 +80,7 @@ func TestEveryCommandKeepsToTheGrants(t *testing.T) {
 		}
 	}
 
-	want := []string{"fare:1", "own:1", "waypoint:group:fare:a"}
+	want := []string{"fare:1", "own:1", "own:2", "waypoint:group:fare:a", "waypoint:group:own:a"}
 	for _, list := range []resp.Value{c.Do("KEYS", "*"), c.Do("SCAN", "0", "COUNT", "1000").Elems[1]} {
 		var got []string
 		for _, key := range list.Elems {
@@ -191,7 +198,7 @@ func TestMetricsCredentialReadsNoData(t *testing.T) {
 		}
 	}
 	c := r.logIn("metrics")
-	for _, command := range slices.Concat(reading, writing, leasing, []string{"SCAN 0", "KEYS *", "DBSIZE"}) {
+	for _, command := range slices.Concat(reading, writing, both, []string{"SCAN 0", "KEYS *", "DBSIZE"}) {
 		c.Expect(command, "-NOPERM")
 	}
 	c.Expect("INFO", "$# Server")
