@@ -231,20 +231,14 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 	r.fault("wipe", source)
 	r.ready(source, heir, third)
 
-	r.eventually("every node has the same orphans, and some", func() bool {
-		var first []string
-		for _, n := range r.file.Nodes {
-			var got []string
-			for _, key := range orphans {
-				got = append(got, r.session(n).read(key)...)
-			}
-			if first == nil {
-				first = got
-			}
-			if len(got) != len(orphans) || !slices.Equal(got, first) {
-				return false
-			}
-		}
-		return strings.Join(first, "") != ""
-	})
+	// A lost write may have replaced any orphan, so none is shown until it is written again.
+	for _, n := range r.file.Nodes {
+		r.eventually(n.Name+" misses every orphan", func() bool {
+			return !slices.ContainsFunc(orphans, func(key string) bool { return !slices.Equal(r.session(n).read(key), []string{""}) })
+		})
+	}
+	for _, key := range orphans[:10] {
+		r.awaitValue(key, r.session(east...).mustSet(key), r.file.Nodes...)
+	}
+	r.agree(slices.Concat(orphans, names("bulk", 200)), r.file.Nodes)
 }
