@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // killAtOnce gives none of the nodes time to notice that another has died.
@@ -62,6 +63,26 @@ func TestSurvivorsThatRestartKeepTheirWrites(t *testing.T) {
 	r.retireGone("us-west", east)
 	resident.readsBack(keys, values)
 	r.session(east...).readsBack(keys, values)
+}
+
+// The node that ran longest comes back last, with times that the other two never saw.
+// Only the other region could end the groups' audits, and it stays down.
+func TestSessionsGoOnAfterARegionStoppedNodeByNode(t *testing.T) {
+	t.Parallel()
+	const gap = 40 * time.Millisecond
+	r := start(t, 2, 3, "--dead-after", "1h")
+	east, west := r.nodesIn("us-east"), r.nodesIn("us-west")
+	r.awaitValue("fare", r.session(west...).mustSet("fare"), east...)
+	resident, keys := r.session(east...), names("hold", 200)
+	values := resident.writeAndDepend(keys)
+	for _, n := range east {
+		r.fault("pause", n.Name)
+		time.Sleep(gap)
+	}
+	r.each("kill", slices.Concat(east, west))
+	r.each("restart", east)
+	r.allReady(east)
+	resident.readsBack(keys, values)
 }
 
 func TestARegionThatDiesHalfWayThroughItsBacklogHidesNothing(t *testing.T) {

@@ -96,6 +96,11 @@ func (s *Replica) audit(from topology.NodeID, m *wire.Answer) {
 		s.pass(from, 0)
 	case s.logged().Covers(mark.Held):
 		s.pass(from, mark.Watermark)
+		// A peer's node may have outlived the two that resumed. Its other shards then
+		// give tokens times from after their end, as they would had it been the partner.
+		if from.Region() == s.home {
+			s.vouch(m.Reached)
+		}
 	case !slices.ContainsFunc(d.suspects, func(x suspect) bool { return x.node == from }):
 		d.suspects = append(d.suspects, suspect{from, mark.Held, mark.Watermark, s.askFresh()})
 	}
