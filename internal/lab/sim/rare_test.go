@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
@@ -124,6 +125,34 @@ func TestAnEvictingNodeKeepsItsLimitWhileItCopies(t *testing.T) {
 		for end := w.now + second; w.now < end; w.runFor(50) {
 			if live := copier.arena.LiveBytes(); live > tightMemory+fillerBytes {
 				w.failf("%v stores %d bytes", copier, live)
+			}
+		}
+	})
+}
+
+// The other region has yet to hear of the loss, so its miss has a version from before it.
+func TestAFillThatFollowsAnUnheardLossIsNotHidden(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		far := w.regions[1][0]
+		w.runFor(second)
+		fillAt := func(key int) *call {
+			miss := &call{m: far, keys: []int{key}, session: newSession()}
+			w.finalCall(miss)
+			missed := w.moment()
+			return w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.op.Results[0].Ticket}, key, far, miss.session, &missed))
+		}
+		mend := w.isolateRegion(0)
+		w.runFor(second)
+		w.expect(nil, fillAt(0))
+		w.destroy(0, 0)
+		w.runUntil(w.now+recoverWithin, w.regions[0][0].ready)
+		late := fillAt(1)
+		mend()
+		w.awaitReady()
+		w.runFor(3 * second)
+		for _, m := range w.machines {
+			if got := w.ask(&call{m: m, keys: []int{0, 1}, session: newSession()}).got; got[0] != oracle.Miss || got[1] != late.write.number {
+				w.failf("%v got w%v, and not only the fill from after the loss", m, got)
 			}
 		}
 	})

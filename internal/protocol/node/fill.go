@@ -112,6 +112,9 @@ func (n *Node) startFill(op *Op, ticket *Ticket) {
 	miss, grace := *ticket.Miss, n.env.Tuning.Grace
 	miss.Floor = min(miss.Through, n.env.Now-grace/2)
 	op.request.Record = mvcc.NewFill(miss, ticket.At, op.Value, expires, op.Revision)
+	if op.Ticket.At-miss.Through > replica.MaxLead {
+		mvcc.DateFill(&op.request.Record, op.Ticket.At)
+	}
 	op.request.Cut, op.request.Now = op.Token.Past(), ticket.At
 	// Readers must be lifted above every version in its past, and its own is low.
 	if now := op.Token.Now; now > n.env.Present() {

@@ -57,7 +57,7 @@ func (s *Replica) lastLoss() (at stamp.Time) {
 
 // mayBeReplaced reports whether a lost write may have replaced a record.
 func (s *Replica) mayBeReplaced(record *mvcc.Record) bool {
-	return record.Version.Time < s.lastLoss()
+	return mvcc.Predates(record, s.lastLoss())
 }
 
 // stopBeforeLosses keeps a snapshot at cut from claiming to hold beyond a recovered

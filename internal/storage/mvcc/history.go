@@ -19,6 +19,8 @@ type history struct {
 	miss Miss
 	// lead is set if the fill's past was ahead of the clock; see lead.go.
 	lead stamp.Time
+	// loaded is set if the fill's miss was far behind; see loaded.go.
+	loaded stamp.Time
 	// revision is the record's own, if it is a fill or has yet to be joined.
 	// Revisions has those that the key's writes and fills gave; see revision.go.
 	revision  Revision
@@ -30,7 +32,8 @@ type history struct {
 }
 
 func (h *history) equal(o *history) bool {
-	return h.write == o.write && h.miss == o.miss && h.lead == o.lead && h.revision == o.revision && h.retiming == o.retiming && h.hasWritesOf(o)
+	return h.write == o.write && h.miss == o.miss && h.lead == o.lead && h.loaded == o.loaded &&
+		h.revision == o.revision && h.retiming == o.retiming && h.hasWritesOf(o)
 }
 
 // hasWritesOf reports whether h has exactly the dots, revisions and marks of o.
@@ -64,6 +67,8 @@ const (
 	// so that a read finds them without decoding the rest.
 	itemMark     = itemLead + 1
 	itemRetiming = itemMark + 1
+	// itemLoaded follows itemFloor.
+	itemLoaded = itemRetiming + 1
 
 	labelBits = 7
 	// maxTime keeps an item within a varint.
@@ -100,6 +105,8 @@ func (h *history) read(r *Record) {
 			h.miss.Through = last
 		case label == itemFloor:
 			h.miss.Floor = last
+		case label == itemLoaded:
+			h.loaded = last
 		case label == itemWrite && len(data) >= 8:
 			h.write, hasWrite = stamp.Version{Time: last, Rand: binary.LittleEndian.Uint64(data)}, true
 			data = data[8:]
@@ -161,6 +168,9 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	w.dots(itemSeen, &h.miss.Seen)
 	w.time(itemThrough, h.miss.Through)
 	w.time(itemFloor, h.miss.Floor)
+	if h.loaded != 0 {
+		w.time(itemLoaded, h.loaded)
+	}
 	w.number(itemStep, int64((r.Version.Rand-h.miss.Version.Rand)%maxFillStep))
 	if !h.own.Empty() && h.write != h.miss.Version {
 		w.time(itemWrite, h.write.Time)

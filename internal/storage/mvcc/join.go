@@ -23,7 +23,7 @@ func (j *joiner) join(old, r *Record, h *history) (top Record, added bool) {
 	same := r.Version == old.Version && h.retiming.id == before.retiming.id
 	lower := r.Version.Less(old.Version) || r.Version == old.Version && h.retiming.id.Less(before.retiming.id)
 	if lower || same && old.Flags&Dead != 0 {
-		top, h.miss, h.revision, h.lead = *old, before.miss, before.revision, before.lead
+		top, h.miss, h.revision, h.lead, h.loaded = *old, before.miss, before.revision, before.lead, before.loaded
 	}
 	if lower || same && h.retiming.at < before.retiming.at {
 		h.retiming = before.retiming

@@ -1,0 +1,19 @@
+package mvcc
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// A shard that loses writes hides every value from before the loss, and goes by versions
+// for that. A fill's version is its miss's, which lies above the loss only if its replica
+// had heard of it. So a fill whose miss had no news of some region says how old its row is.
+
+// DateFill records in a fill that its row was loaded at or after a time.
+func DateFill(fill *Record, at stamp.Time) {
+	h := historyOf(fill)
+	h.loaded = at
+	fill.History = h.appendTo(nil, fill)
+}
+
+// Predates reports whether r's value may be from before a time.
+func Predates(r *Record, t stamp.Time) bool {
+	return r.Version.Time < t && (r.Flags&Filled == 0 || historyOf(r).loaded < t)
+}
