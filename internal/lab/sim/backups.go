@@ -81,7 +81,16 @@ func (w *world) excusedAfterRestore(s *session) oracle.Set {
 		return oracle.Set{}
 	}
 	if s.atRestore == nil {
-		s.atRestore = new(s.past.Writes.Or(oracle.Set{}))
+		s.atRestore = new(s.past)
 	}
-	return w.atRisk.Without(*s.atRestore)
+	return w.atRisk.Without(s.atRestore.Writes)
+}
+
+// revivedByRestore returns the values that an older session may be shown again, though it
+// has since met a write whose author saw them gone. What ended them was destroyed.
+func (w *world) revivedByRestore(s *session) oracle.Set {
+	if s.atRestore == nil {
+		return oracle.Set{}
+	}
+	return w.atRisk.Without(s.atRestore.Gone)
 }

@@ -26,7 +26,7 @@ type session struct {
 	// outbid holds writes that its own must beat, though it has not seen them.
 	outbid oracle.Set
 	// atRestore is its past as it was when backups were put back, once they have been.
-	atRestore *oracle.Set
+	atRestore *oracle.Past
 }
 
 func newSession() session { return session{token: token.New, began: stamp.Never} }
@@ -274,8 +274,9 @@ func (w *world) check(c *call, owed oracle.Set) {
 	read := oracle.Read{
 		Name: c.number, Keys: c.keys, Got: c.got, End: w.moment(),
 		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session).Or(w.excusedAfterRestore(&c.session)).Or(w.vanishing()),
-		Restored: w.rollsBack || w.passedForPower,
+		RolledBack: w.rolledBackWrites(),
 	}
+	read.Revived = w.revivedByRestore(&c.session)
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)
 	}

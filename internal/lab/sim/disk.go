@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
@@ -88,8 +89,26 @@ func (m *machine) damage() {
 	d.batches, d.whole, m.damaged = slices.Clip(d.batches), false, true
 	w.strike(how, m)
 	w.after(0, func() { // once all that fail together have
-		w.passedForPower = w.passedForPower || slices.ContainsFunc(w.groups(m.region), w.passesForPower)
+		for shard, group := range w.groups(m.region) {
+			if w.passesForPower(group) {
+				w.passedForPower |= 1 << shard
+			}
+		}
 	})
+}
+
+// rolledBackWrites returns the writes whose loss may bring back the values that they
+// had replaced: all after a restore, and otherwise those of shards that passedForPower.
+func (w *world) rolledBackWrites() (writes oracle.Set) {
+	if !w.rollsBack && w.passedForPower == 0 {
+		return writes
+	}
+	for _, wr := range w.writes {
+		if w.rollsBack || w.passedForPower>>w.keys[wr.Key].shard&1 != 0 {
+			writes.Add(wr.number)
+		}
+	}
+	return writes
 }
 
 // passesForPower reports whether two replicas of a group are damaged but have their

@@ -55,9 +55,9 @@ type promises struct {
 	rebuiltFrom, rebuiltBy stamp.Time
 	atRisk                 oracle.Set
 
-	// passedForPower says that a group lost synced writes in a way that no replica can
-	// tell from a loss of power to two.
-	passedForPower bool
+	// passedForPower has a bit for each shard that lost synced writes in a way that no
+	// replica can tell from a loss of power to two.
+	passedForPower uint
 
 	// squeezed says that some node has been short of memory.
 	squeezed bool
@@ -74,14 +74,30 @@ func newPromises() promises {
 func (w *world) observeClock(m *machine) {
 	if now := m.clock(); now != 0 {
 		w.highest, w.offset = max(w.highest, now), now-w.now
-		if shift := w.offset - w.firstOffset; w.gentle() && w.users != nil && max(shift, -shift) > maxTTLShift {
+		shift := w.offset - w.firstOffset
+		moved := shift < -maxTTLShift || shift > maxTTLShift && shift > w.wallsLead()+maxTTLShift
+		if moved && w.gentle() && w.users != nil {
 			w.failf("TTLs moved: the clock of %v is off by %v", m, shift.Duration())
 		}
 	}
 }
 
+// wallsLead returns how far every wall clock is ahead of the time that the clients began
+// with. Cluster time follows them that far, as when the slow half of them is put right.
+func (w *world) wallsLead() stamp.Time {
+	earliest := stamp.Never
+	for _, m := range w.machines {
+		earliest = min(earliest, m.wall())
+	}
+	return earliest - w.now - w.firstOffset
+}
+
 func (w *world) moment() oracle.Moment {
-	return oracle.Moment{Writes: len(w.writes), Clock: w.highest + stampSlack, Hidden: w.atRisk}
+	moment := oracle.Moment{Writes: len(w.writes), Clock: w.highest + stampSlack}
+	if w.now > w.rebuiltFrom || w.retired { // no loss is on record before
+		moment.Hidden = w.atRisk
+	}
+	return moment
 }
 
 // destroyed notes a disaster in the shards of region r that group held.
@@ -202,7 +218,7 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: STALE")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
-	case errors.Is(err, node.ErrBusy) && w.squeezed && (c.write != nil || c.op.Kind == node.Expire):
+	case errors.Is(err, node.ErrBusy) && w.squeezed && (c.write != nil && !c.write.Delete || c.op.Kind == node.Expire):
 		w.count("refused: BUSY")
 	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
 		w.count("refused: OOM")

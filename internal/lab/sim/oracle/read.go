@@ -21,11 +21,13 @@ type Read struct {
 	// Excused holds writes that may be destroyed. It may get a miss in their place,
 	// or a concurrent value, but not one that they had replaced.
 	Excused Set
+	// Revived holds values that it may get though they were seen to be gone.
+	Revived Set
 	// End is when it was answered.
 	End Moment
-	// Restored says that writes were lost to a backup. The values that those had
+	// RolledBack holds writes that may be lost to a backup. The values that those had
 	// replaced are shown again, since that is what the backup was restored for.
-	Restored bool
+	RolledBack Set
 }
 
 // miss is kept so that it can be judged again once more of the order is known.
@@ -65,9 +67,9 @@ func (h *History) Check(r *Read, p *Past) error {
 			if !h.Evicting {
 				p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
 			}
-		case !r.Restored && h.replaced(n, p.Writes.And(r.Excused)):
+		case h.replaced(n, p.Writes.And(r.Excused).Without(r.RolledBack)):
 			err = fmt.Errorf("replaced: got w%d, and depends on a lost write that followed it", n)
-		case p.Gone.Without(r.Excused).Has(n) && !h.mayRevive(n, r.End):
+		case p.Gone.Without(r.Excused.Or(r.Revived)).Has(n) && !h.mayRevive(n, r.End):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
 		case h.Writes[n].Fill != nil:
 			err = errors.Join(h.checkFill(n, due().And(h.ordered[key])), h.CheckRevision(n, due().Or(p.Filled.Without(r.Excused))))
@@ -171,12 +173,13 @@ func (h *History) learnFromMiss(m miss, p *Past) error {
 // checkFill judges a read that got fill n and had to reflect due.
 func (h *History) checkFill(n int, due Set) error {
 	fill := h.Writes[n]
-	for other := range due.Without(fill.Fill.Hidden).All() {
+	for other := range due.All() {
 		var only Set
 		only.Add(other)
 		// The miss cannot have seen a write that came later or was still on its
-		// way, nor a value that nothing had erased.
-		if other >= fill.Fill.Writes || fill.Fill.Unheard.Has(other) || h.erasers(fill.Key, only, *fill.Fill) == (Set{}) {
+		// way, nor a value that nothing had erased or hidden.
+		shown := !fill.Fill.Hidden.Has(other) && h.erasers(fill.Key, only, *fill.Fill) == (Set{})
+		if other >= fill.Fill.Writes || fill.Fill.Unheard.Has(other) || shown {
 			return fmt.Errorf("fill won: got w%d, but had to reflect w%d, which its miss did not see", n, other)
 		}
 	}
