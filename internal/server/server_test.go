@@ -277,17 +277,34 @@ func TestHalfSentCommandsShareABudget(t *testing.T) {
 	r := startBare(t, 100)
 	half := fmt.Sprintf("*2\r\n$4\r\nECHO\r\n$%d\r\n%s", keyspace.MaxValueBytes, make([]byte, keyspace.MaxValueBytes-100))
 	var held int64
+	var holders []*resptest.Conn
 	for held+int64(len(half)) <= r.unparsed.limit {
-		r.dial().Send(half)
+		holders = append(holders, r.dial())
+		holders[len(holders)-1].Send(half)
 		held += int64(len(half))
 		hosttest.Eventually(t, "it is held", func() bool { return r.unparsed.Load() == held })
 	}
+	// Who must go depends on how long the first has been silent, which the test decides.
+	firstWasHeard := func(at time.Time) {
+		r.unparsed.mu.Lock()
+		defer r.unparsed.mu.Unlock()
+		r.unparsed.conns.Front().Value.(*conn).unparsed.heard = at
+	}
+	expectBusy := func(c *resptest.Conn) {
+		t.Helper()
+		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, "-BUSY") {
+			t.Errorf("got %q", got)
+		}
+	}
+	firstWasHeard(time.Now().Add(time.Hour))
 	last := r.dial()
 	last.Send(half)
-	if got := resptest.Text(last.Reply()); !strings.HasPrefix(got, "-BUSY") {
-		t.Errorf("got %q", got)
-	}
+	expectBusy(last)
 	r.dial().Expect("ECHO small", "$small")
+
+	firstWasHeard(time.Now().Add(-silentAfter))
+	r.dial().Send(half)
+	expectBusy(holders[0])
 }
 
 func TestStallsAreCountedOnlyWithoutProgress(t *testing.T) {
