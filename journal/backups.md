@@ -43,6 +43,9 @@ Wrong guesses, all but the first found by the simulator:
 - That nothing is stamped in an outage. An entry that is acknowledged again after a restart got the first stamp above the old ceiling, and its session was refused for good. A replica now closes the present before it resumes.
 - That a token gets only times at which a replica served. A snapshot's view is picked by its entry server's clock, so one that waited out a restart lay in the outage, and passing a write's claims handed it to the token. That now takes the replica's own floor.
 - That every watermark after an unaudited restart is of the new history, and so proves nothing. After a second restart during that audit, other regions' horizons stood a few milliseconds past the disks, and new sessions were refused until the audit ended. A watermark now counts if no restart lies between it and the disks' end.
+- That a disk's last stamp is the last time served. With `--sync=always` a staged entry is stamped again at the ceiling, so the stamp that its session had lay before that, and was refused for good by a shard that had been down. The whole lead under the last ceiling now counts as served, once the audit ends.
+- That the next ping is soon enough for news of uptime. Shards refused a sound horizon for up to half a second after another had vouched for it. A change now goes to the neighbours at once, and from the aggregators to all.
+- That an audit on a disk is still open. One disk from during an audit saw that its peers had purged past it, and had a sound group refounded. A replica that takes over beside two active peers now has only their audit.
 
 ## Keeping the time that gives a token away
 

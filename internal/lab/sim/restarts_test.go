@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
 
 // The view of such a snapshot is a time in the outage, which the token must not take on.
 func TestASnapshotThatWaitsForARestartLeavesASoundToken(t *testing.T) {
@@ -53,5 +57,83 @@ func TestASecondRestartDuringAnAuditRefusesNoHorizon(t *testing.T) {
 			w.expect(nil, w.get(east[0], fare, s))
 		}
 		mend()
+	})
+}
+
+// Its peers ended that audit long ago, and have since purged past its disk.
+func TestADiskFromDuringAnAuditDoesNotCondemnItsPeers(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.set(m, fare, newSession())
+		stopAll(w.machines)
+		startAll(w.machines[:2])
+		w.setSoon(m, hold)
+		backUp(w.machines[:1])
+		w.machines[2].start()
+		w.runFor(4 * second)
+		s := w.set(m, fare, newSession())
+		m.stop(ms)
+		m.disk.batches, m.disk.whole = m.disk.backup, false
+		m.start()
+		w.runFor(3 * second)
+		for _, m := range w.machines {
+			if forks := m.node.Status().Counters.Forks; forks != 0 {
+				w.failf("%v found %d forks", m, forks)
+			}
+			w.expect(nil, w.get(m, fare, s))
+		}
+	})
+}
+
+// The disks that remain have the write without its stamp, and give it one at their ceiling.
+// The other shard was down at the time of the first stamp, which the session has.
+func TestAStampThatABlackoutTookIsStillAccepted(t *testing.T) {
+	direct(t, Chaos, []int{6}, func(p *plan) { p.shards, p.syncAlways = 2, true }, func(w *world) {
+		group := w.machines[:3]
+		w.runFor(second)
+		stopAll(w.machines[3:])
+		w.runFor(second)
+		stopAll(group)
+		startAll(group)
+		w.runFor(w.between(second, 2*second))
+		wrote := w.issue(node.Op{Kind: node.Set}, fare, group[0], newSession(), nil)
+		wrote.then = func(*call) {
+			for _, m := range group {
+				m.cutPower(0)
+			}
+		}
+		w.send(wrote, 0)
+		w.runFor(second)
+		w.expect(nil, wrote)
+		group[0].disk.batches, group[0].disk.whole = nil, false
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(2 * second)
+		w.expect(nil, w.get(w.machines[3], hold, wrote.session))
+	})
+}
+
+// The other region's horizon stands at the last watermark of the shard that is down,
+// which is past its disks. The shard that came back first must soon hear that it is sound.
+func TestShardsSoonLearnHowLongAnotherServed(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		late, early, west := w.machines[:3], w.machines[3:6], w.regions[1]
+		for range 4 {
+			stopAll(early)
+			w.runFor(second)
+			for range 20 + w.IntN(10) {
+				w.set(late[0], fare, newSession())
+				w.runFor(ms)
+			}
+			stopAll(late)
+			w.runFor(second)
+			startAll(early)
+			w.runFor(2 * second)
+			s := w.get(west[0], hold, newSession()).session
+			startAll(late)
+			w.awaitReady()
+			w.runFor(150 * ms)
+			w.expect(nil, w.get(early[0], hold, s))
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
@@ -19,6 +20,8 @@ type pings struct {
 	toldEra      stamp.Time
 	toldRestarts uint64
 	toldSealed   uint8
+	// toldUptime is the digest of the uptime that was last spread, at toldUptimeAt.
+	toldUptime, toldUptimeAt stamp.Time
 	// offsets are as last journalled, or nil if this run has not.
 	offsets *wire.ClockOffsets
 	witness witness
@@ -55,6 +58,7 @@ func (n *Node) tickClock() {
 	n.tickQuorumCheck()
 	n.journalWitnessed()
 	n.announceNews()
+	n.spreadUptime()
 	if n.env.Mono < n.pingAt {
 		return
 	}
@@ -63,6 +67,22 @@ func (n *Node) tickClock() {
 	}
 	for _, p := range n.neighbours {
 		n.ping(p)
+	}
+}
+
+// spreadUptime tells the region of a change in its past uptime, since groups refuse
+// such times until they hear. The aggregators are every node's neighbours, and tell all.
+func (n *Node) spreadUptime() {
+	digest := n.env.UptimeDigest()
+	if digest == n.toldUptime || n.env.Mono-n.toldUptimeAt < replica.IdleBeat || !n.clock.Agreed() {
+		return
+	}
+	n.toldUptime, n.toldUptimeAt = digest, n.env.Mono
+	aggregator := n.neighbourhood().Reference
+	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
+		if p := n.peers[id]; p.up && id.Region() == n.home && (aggregator || slices.Contains(n.neighbours, p)) {
+			n.sendPing(p, n.pong(0))
+		}
 	}
 }
 

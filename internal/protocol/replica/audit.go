@@ -73,8 +73,12 @@ func (s *Replica) tickAudit() {
 	}
 	if !open {
 		s.env.Uptime = s.env.Uptime.Union(d.Margins...)
-		s.doubts, s.history.unsaved = doubts{Doubts: wire.Doubts{Outages: d.Outages}}, true
+		s.endAudit()
 	}
+}
+
+func (s *Replica) endAudit() {
+	s.doubts, s.history.unsaved = doubts{Doubts: wire.Doubts{Outages: s.doubts.Outages}}, true
 }
 
 // audit judges an answer that an active replica has got.

@@ -187,8 +187,8 @@ func (s *Replica) noteStamp(safe stamp.Time) {
 	h.newest = max(h.newest, safe)
 }
 
-// uptimeDigest changes with the uptime, unless only its end has moved on.
-func (e *Env) uptimeDigest() (sum stamp.Time) {
+// UptimeDigest changes with the uptime, unless only its end has moved on.
+func (e *Env) UptimeDigest() (sum stamp.Time) {
 	for i, in := range e.Uptime {
 		sum += in.From
 		if i > 0 {

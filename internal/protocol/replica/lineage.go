@@ -171,7 +171,7 @@ func (s *Replica) describeHistory() *wire.History {
 func (s *Replica) saveHistory() {
 	s.noteUptime()
 	s.env.journalledUp = max(s.env.journalledUp, s.watermark[s.home])
-	if digest := s.env.uptimeDigest(); s.history.unsaved || s.history.savedUptime != digest {
+	if digest := s.env.UptimeDigest(); s.history.unsaved || s.history.savedUptime != digest {
 		s.history.unsaved, s.history.savedUptime = false, digest
 		s.note(s.describeHistory())
 	}

@@ -107,10 +107,11 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 		more.Unwitnessed = stamp.Intervals{{From: reached, To: restarted}}
 	}
 	// It may have served just after the last watermark on the disks, and under the last
-	// ceiling. If those are far apart, it was down or had no peer in between.
+	// ceiling. If those are far apart, it was down or had no peer in between. Staged entries
+	// are stamped anew at the ceiling, so reached may be later than any time that was served.
 	more.Margins = stamp.Intervals{
 		{From: reached, To: min(ceiling, reached+CeilingLead+silence)},
-		{From: max(reached, ceiling-CeilingLead), To: ceiling},
+		{From: ceiling - CeilingLead, To: ceiling},
 	}
 	s.inheritDoubts()
 	s.addDoubts(&more)

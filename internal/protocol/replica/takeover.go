@@ -103,6 +103,7 @@ func (s *Replica) afterFence(a, b *answer) {
 		s.id.Members[x.Replica] = wire.Member{Node: x.node, Inc: x.Members[x.Replica].Inc}
 	}
 	s.fenced, s.wantedAt = true, 0
+	s.endAudit() // one on its disk may be long over, and the peers have any that is not
 	s.inheritDoubts()
 	s.saveMeta()
 	s.ask() // has both peers send their logs from what is held
