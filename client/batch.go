@@ -17,11 +17,13 @@ type reply struct {
 	from *server
 	// status says that head is a simple string.
 	status bool
+	// tokenWait is what the server said of the wait for the token.
+	tokenWait time.Duration
 }
 
 func (r *reply) copyFrom(o *reply) {
 	r.head, r.rest = append(r.head[:0], o.head...), append(r.rest[:0], o.rest...)
-	r.err, r.from = o.err, o.from
+	r.err, r.from, r.tokenWait = o.err, o.from, o.tokenWait
 }
 
 // call is one command. Once sent, it may sit in the queues of several

@@ -117,6 +117,11 @@ func (c *conn) serve(delay time.Duration) error {
 			return err
 		}
 	}
+	if opts.Trace != nil {
+		if err := c.askForWaits(socket, in); err != nil {
+			return err
+		}
+	}
 	if _, err := socket.Write(unordered); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
@@ -12,6 +13,7 @@ import (
 
 func (c *conn) readLoop(in *resp.Reader) error {
 	var r reply
+	var waitedMicros int64
 	for number := int64(inLine); ; {
 		// The call stays queued until its whole reply is here, so that it is
 		// resent if the server stops halfway.
@@ -26,6 +28,11 @@ func (c *conn) readLoop(in *resp.Reader) error {
 			number, _ = resp.ParseInt(digits)
 			continue
 		}
+		if digits, waited := bytes.CutPrefix(r.head, []byte("WAITED ")); r.status && waited {
+			waitedMicros, _ = resp.ParseInt(digits)
+			continue
+		}
+		r.tokenWait, waitedMicros = time.Duration(waitedMicros)*time.Microsecond, 0
 		cmd := c.take(number)
 		if number = inLine; cmd == nil {
 			return errors.Join(errors.New("a reply came that nothing asked for"), r.err)

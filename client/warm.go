@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strconv"
 	"sync"
 	"time"
 
@@ -138,14 +139,13 @@ func (w *warmer) feed(ctx context.Context, rows iter.Seq2[Row, error], senders *
 }
 
 func (w *warmer) add(ctx context.Context, b *batch, row *Row) error {
-	value, ttl := row.Value, w.opts.TTL
+	value, ttl, extra := row.Value, w.opts.TTL, [][]byte{w.ticket}
 	if !row.Expires.IsZero() {
-		// A fill's TTL counts from its ticket.
-		ttl = row.Expires.Sub(time.UnixMicro(int64(w.readAt))).Truncate(time.Millisecond)
-		if ttl <= 0 || stamp.Of(row.Expires) <= w.client.clusterNow() {
+		if !row.Expires.After(time.UnixMicro(int64(w.client.clusterNow()))) {
 			w.count(Warmed{Expired: 1})
 			return nil
 		}
+		ttl, extra = 0, append(extra, []byte("PXAT"), strconv.AppendInt(nil, row.Expires.UnixMilli(), 10))
 	}
 	if row.Group != "" {
 		g, err := w.generationOf(ctx, row.Group)
@@ -162,7 +162,7 @@ func (w *warmer) add(ctx context.Context, b *batch, row *Row) error {
 	if err != nil {
 		return fmt.Errorf("the row of %.100q: %w", row.Key, err)
 	}
-	b.addStore("WP.FILL", row.Key, value, ttl, 2, w.ticket).addRevision(row.Revision)
+	b.addStore("WP.FILL", row.Key, value, ttl, 2, extra...).addRevision(row.Revision)
 	return nil
 }
 

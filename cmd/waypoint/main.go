@@ -30,6 +30,8 @@ type cli struct {
 	User       userCmd       `cmd:"" help:"Manage users, each limited to some keys and to reading or writing."`
 	Bench      benchCmd      `cmd:"" help:"Run the booking workload, with every answer checked."`
 	Fill       fillCmd       `cmd:"" help:"Fill the cache in bulk from JSON lines, without undoing any write."`
+	Export     exportCmd     `cmd:"" help:"Write the keys of a cluster, or of a Redis, as JSON lines with their deadlines."`
+	Import     importCmd     `cmd:"" help:"Load an export, or a running Redis or Valkey, without undoing any write."`
 	Add        addCmd        `cmd:"" group:"Operating a cluster" help:"Wait until new nodes have their share of the seats."`
 	Drain      drainCmd      `cmd:"" group:"Operating a cluster" help:"Move all seats off nodes, so that they can leave."`
 	Restart    restartCmd    `cmd:"" group:"Operating a cluster" help:"Restart nodes in turn, each when that is safe."`

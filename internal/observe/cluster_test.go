@@ -20,6 +20,7 @@ import (
 const (
 	hostileKey = `<img src=x onerror="document.title='run'"><script>alert(1)</script>`
 	alertRules = "../../deploy/prometheus/alerts.yml"
+	dashboard  = "../../deploy/grafana/waypoint.json"
 )
 
 func fetch(t *testing.T, url string) string {
@@ -73,13 +74,15 @@ func TestMetricsAreWellFormedAndDocumented(t *testing.T) {
 		}
 	}
 	rules, _ := os.ReadFile(alertRules)
+	panels, _ := os.ReadFile(dashboard)
+	rules = regexp.MustCompile(`_(bucket|count)\b`).ReplaceAll(append(rules, panels...), nil)
 	manual, err := os.ReadFile("../../docs/monitoring.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for _, name := range regexp.MustCompile(`waypoint_\w+`).FindAllString(string(rules), -1) {
 		if !strings.Contains(metrics, "# TYPE "+name+" ") {
-			t.Errorf("an alert uses %s, which no node exports", name)
+			t.Errorf("an alert or a panel uses %s, which no node exports", name)
 		}
 	}
 	for _, match := range regexp.MustCompile(`# TYPE waypoint_(\w+)`).FindAllStringSubmatch(metrics, -1) {
@@ -115,7 +118,7 @@ func TestPageInABrowser(t *testing.T) {
 	if strings.Contains(dom, "<img") || strings.Contains(dom, "<script") {
 		t.Error("a key became markup")
 	}
-	for _, want := range []string{"<code>" + hostileKey + "</code>", "no answer from us-west-3: down", "us-west-3 <em>silent</em>", " ms</td>", "Shards 0-11"} {
+	for _, want := range []string{"<code>" + hostileKey + "</code>", "no answer from us-west-3: down", "us-west-3 <em>silent</em>", " ms</td>", "Shards 0-11", ">no answer</td>", "<td>ready</td>"} {
 		if !strings.Contains(html.UnescapeString(dom), want) {
 			t.Errorf("the page lacks %q", want)
 		}

@@ -34,6 +34,7 @@ func (t *tokenSizes) add(o *tokenSizes) {
 type Meter struct {
 	observer *Observer
 	tokens   tokenSizes
+	traffic  traffic
 	skip     int // keys until the next sample
 }
 
@@ -52,6 +53,7 @@ func (m *Meter) Close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.closed.add(&m.tokens)
+	m.traffic.addTo(&o.closedTraffic)
 	delete(o.meters, m)
 }
 

@@ -38,6 +38,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		out.gauge("hot_key_commands_per_second", "The most used keys, estimated from a sample.", k.PerSecond, label...)
 	}
 	out.counters(report)
+	out.traffic(report)
 	out.replicas(report)
 	sizes, _ := c.readMeters()
 	out.tokens(sizes)
@@ -64,14 +65,19 @@ func (s sink) counter(name, help string, value uint64) {
 
 // histogram takes the count in each bucket. The last bucket has no bound.
 func (s sink) histogram(name, help string, counts []uint64, sum float64, bound func(i int) float64) {
-	var total uint64
-	buckets := map[float64]uint64{}
+	total, buckets := cumulate(counts, bound)
+	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("waypoint_"+name, help, nil, nil), total, sum, buckets)
+}
+
+func cumulate(counts []uint64, bound func(i int) float64) (total uint64, buckets map[float64]uint64) {
+	buckets = map[float64]uint64{}
 	for i, n := range counts {
-		if total += n; i < len(counts)-1 {
+		total += n
+		if i < len(counts)-1 {
 			buckets[bound(i)] = total
 		}
 	}
-	s <- prometheus.MustNewConstHistogram(prometheus.NewDesc("waypoint_"+name, help, nil, nil), total, sum, buckets)
+	return total, buckets
 }
 
 func (s sink) counters(report *survey.Report) {

@@ -43,6 +43,7 @@ type Source struct {
 // Observer serves what is known of a Source.
 type Observer struct {
 	source   Source
+	started  time.Time
 	registry *prometheus.Registry
 	refusals *prometheus.CounterVec
 	hot      hotKeys
@@ -50,7 +51,9 @@ type Observer struct {
 
 	mu     sync.Mutex // guards the rest
 	meters map[*Meter]struct{}
-	closed tokenSizes // of the meters that are gone
+	// These are of the meters that are gone.
+	closed        tokenSizes
+	closedTraffic survey.Traffic
 }
 
 // New returns an Observer.
@@ -62,7 +65,7 @@ func New(source Source) *Observer {
 		source.Asker = survey.Plain()
 	}
 	o := &Observer{
-		source: source, registry: prometheus.NewRegistry(), meters: map[*Meter]struct{}{}, page: page{source: source},
+		source: source, started: time.Now(), registry: prometheus.NewRegistry(), meters: map[*Meter]struct{}{}, page: page{source: source},
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "waypoint_errors_total", Help: "Error replies to clients, by prefix.",
 		}, []string{"prefix"}),
@@ -117,7 +120,7 @@ func (o *Observer) report() *survey.Report {
 	sizes, clients := o.readMeters()
 	return &survey.Report{
 		Name: o.source.Name, Version: version.String(), Status: o.source.Status(), Wall: o.source.WallClock(),
-		MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(),
-		Clients: clients, HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
+		Started: o.started, MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(),
+		Clients: clients, Traffic: o.Traffic(), HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
 	}
 }

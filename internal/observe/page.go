@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 //go:embed page.html
@@ -28,6 +29,8 @@ type page struct {
 	mu       sync.Mutex // guards the rest
 	taken    time.Time
 	overview *survey.Overview
+	nodes    []nodeRow
+	reports  map[topology.NodeID]*survey.Report
 }
 
 func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -39,14 +42,16 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// However many people watch, the cluster is asked at most once a second.
 	p.mu.Lock()
 	if time.Since(p.taken) > time.Second {
-		p.overview = p.source.Asker.Collect(context.WithoutCancel(r.Context()), m).Overview()
-		p.taken = time.Now()
+		s := p.source.Asker.Collect(context.WithoutCancel(r.Context()), m)
+		p.overview, p.nodes = s.Overview(), listNodes(s, p.reports)
+		p.reports, p.taken = s.Reports, time.Now()
 	}
 	data := struct {
 		*survey.Overview
+		Nodes []nodeRow
 		Node  string
 		Taken time.Time
-	}{p.overview, p.source.Name, p.taken.UTC()}
+	}{p.overview, p.nodes, p.source.Name, p.taken.UTC()}
 	p.mu.Unlock()
 
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")

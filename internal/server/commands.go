@@ -51,6 +51,8 @@ var (
 	commonest *command
 )
 
+const commonestName = "wp.get"
+
 func init() {
 	commands = map[string]*command{
 		"wp.get":       {(*conn).wpGet, 3, reads | localReadd, 1},
@@ -61,7 +63,9 @@ func init() {
 		"wp.del":       {(*conn).wpDel, -3, writes, 1},
 		"wp.fill":      {(*conn).wpFill, -5, writes, 1},
 		"wp.atomic":    {(*conn).wpAtomic, -4, writes | namesKeys, 0},
+		"wp.dump":      {(*conn).wpDump, -2, reads, -1},
 		"wp.unordered": {(*conn).wpUnordered, 1, noNode, 0},
+		"wp.waits":     {(*conn).wpWaits, 1, noNode, 0},
 		"wp.ready":     {(*conn).wpReady, 1, 0, 0},
 		"wp.merge":     {(*conn).wpMerge, 2, 0, 0},
 
@@ -109,11 +113,15 @@ func init() {
 		"readwrite": {(*conn).ok, 1, noNode, 0},
 		"command":   {(*conn).command, -1, noNode, 0},
 		"info":      {(*conn).info, -1, noNode, 0},
+		"slowlog":   {(*conn).slowlog, -2, noNode, 0},
 		"config":    {(*conn).config, -2, 0, 0},
 		"cluster":   {(*conn).cluster, -2, 0, 0},
 	}
 	addRefusals(commands)
-	commonest = commands["wp.get"]
+	commonest = commands[commonestName]
+	for name, cmd := range commands {
+		commandNames[cmd] = name
+	}
 }
 
 func lookUp(name []byte) *command {
@@ -193,7 +201,7 @@ func (c *conn) runOrQueue(cmd *command, args [][]byte) error {
 	if c.multi != nil && cmd.flags&(unqueued|unsupported) == 0 {
 		return c.enqueue(args)
 	}
-	return cmd.run(c, args)
+	return c.runTimed(cmd, args)
 }
 
 func unknownSubcommand(args [][]byte) error {

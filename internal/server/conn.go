@@ -37,6 +37,7 @@ type conn struct {
 	unread   atomic.Int64
 	unparsed unfinished
 	arrival  arrival
+	listed   listed
 
 	// The Server's watch owns these.
 	anonymous            time.Duration // how long it has gone without a password
@@ -62,12 +63,14 @@ type conn struct {
 	held       held
 	multi      *multi // nil unless one is open
 	localReads localReads
+	stopwatch  stopwatch
 	// ending is why no more commands are taken.
 	ending error
 
 	mu      sync.Mutex // guards the rest
 	pending requests
 	overtaken
+	tellsWaits bool
 	// window may grow to windowCap, which the latest replies' sizes set.
 	window, windowCap int
 	waiting           bool
@@ -84,6 +87,8 @@ func newConn(s *Server, raw net.Conn, id int64) *conn {
 		version: resp.V2, window: firstWindow, windowCap: maxWindow, room: firstWindow,
 	}
 	c.logOut()
+	c.listed.opened, c.listed.localAddr = s.uptime(), raw.LocalAddr().String()
+	c.relist()
 	return c
 }
 
@@ -136,6 +141,8 @@ func (c *conn) handle(data []byte) (used int, err error) {
 			c.host, c.meter = h, c.server.observer.Meter()
 		}
 	}
+	c.lap()
+	c.listed.heard.Store(int64(c.stopwatch.lap))
 	c.arrival.begin()
 	c.renewArrival()
 	var count uint64

@@ -2,6 +2,7 @@ package server
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -60,7 +61,15 @@ func (c *conn) send() {
 // queueReplies encodes the replies that can go. It needs c.mu.
 func (c *conn) queueReplies() {
 	b, largest, allowed := socket.NewBuffer(), 0, 0
+	var now time.Duration
 	send := func(r *request) {
+		if r.shape > awaited {
+			if now == 0 {
+				now = c.server.uptime()
+			}
+			c.endRequest(r, now)
+			b.B = c.appendWait(b.B, r)
+		}
 		before, whole := len(b.B), r.shape != text && r.body == nil
 		b = c.appendReply(b, r)
 		if whole {

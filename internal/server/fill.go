@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
@@ -49,7 +51,16 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 
 func (c *conn) wpFill(args [][]byte) (err error) {
 	r := newRequest(tokenOnly)
-	err = c.parseOptions(r, args[0], args[5:], takesTTL|takesRevision)
+	rest, takes := args[5:], takesTTL|takesRevision
+	// A dated row has no miss for a TTL to count from, so it may give a deadline.
+	if len(rest) > 1 && is(rest[0], "PXAT") && bytes.HasPrefix(args[4], []byte{'@'}) {
+		deadline, err := parseTTL(rest[1], stamp.Millisecond, args[0])
+		if err != nil {
+			return err
+		}
+		r.TTL, rest, takes = max(deadline-c.host.Now(), 1), rest[2:], takesRevision
+	}
+	err = c.parseOptions(r, args[0], rest, takes)
 	if err != nil {
 		return err
 	}

@@ -65,6 +65,7 @@ func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
 	c.multi = nil
 	c.logOut()
+	c.relist()
 	c.out = resp.AppendSimple(c.out, "RESET")
 	return nil
 }
@@ -124,6 +125,7 @@ func (c *conn) hello(args [][]byte) (err error) {
 		return err
 	}
 	c.version = version
+	c.relist()
 	c.out = c.appendFields(c.out, "server", "waypoint", "version", redisVersion, "proto", int(version), "id", int(c.id),
 		"mode", "cluster", "role", "master", "modules", encoded(resp.AppendArray(nil, 0)))
 	return nil
@@ -156,6 +158,7 @@ func (c *conn) setName(name []byte) error {
 		return errors.New("ERR Client names cannot contain spaces, newlines or special characters.") //nolint:staticcheck,revive // Redis's words
 	}
 	c.name = string(name)
+	c.relist()
 	return nil
 }
 
@@ -168,8 +171,9 @@ func (c *conn) client(args [][]byte) error {
 	case is(sub, "GETNAME") && n == 0:
 		c.out = resp.AppendBulk(c.out, c.name)
 	case is(sub, "INFO") && n == 0:
-		c.out = c.version.AppendVerbatim(c.out, fmt.Sprintf("id=%d addr=%s laddr=%s name=%s db=0 user=%s resp=%d\n",
-			c.id, c.addr, c.sock.LocalAddr(), c.name, c.user.Load().Name, c.version))
+		c.out = c.version.AppendVerbatim(c.out, string(c.appendListing(nil)))
+	case is(sub, "LIST") && n == 0:
+		c.clientList()
 	case is(sub, "SETNAME") && n == 1:
 		if err := c.setName(args[2]); err != nil {
 			return err

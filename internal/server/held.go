@@ -22,6 +22,8 @@ type held struct {
 	keys [][]byte
 	// writes has a request for each key, or none in a run of GETs.
 	writes []*request
+	// get is the command of a run of GETs.
+	get *command
 }
 
 // hold adds a write, or if that is nil a GET, to the run.
@@ -31,7 +33,9 @@ func (c *conn) hold(key []byte, write *request) {
 		c.runHeld()
 	}
 	if h.keys = append(h.keys, key); write != nil {
-		h.writes = append(h.writes, write)
+		write.command, h.writes = c.outlast(), append(h.writes, write)
+	} else {
+		h.get = c.outlast()
 	}
 	if len(h.keys) >= min(maxHeld, c.room) {
 		c.runHeld()
@@ -47,6 +51,7 @@ func (c *conn) runHeld() {
 		c.runWrites(h)
 	default:
 		c.runReads(h.keys)
+		c.ended(h.get, len(h.keys), h.keys, c.lap())
 	}
 	clear(h.keys)
 	clear(h.writes)
@@ -66,7 +71,7 @@ func (c *conn) runReads(keys [][]byte) {
 		c.runStretches(keys, r.Results)
 		return
 	default:
-		err = c.replyWithValues(nil, r)
+		err = c.replyWithValues(r, func(dst []byte, _ []node.Result) []byte { return dst })
 	}
 	for i := 0; err != nil && i < len(keys); i++ {
 		c.fail(err.Error())
@@ -122,14 +127,15 @@ func (c *conn) runWrites(h *held) {
 		}
 	}
 	for i, r := range h.writes {
+		cmd, failure := r.command, err
 		// If one shard does not answer, the writes to the others ask for themselves.
-		if unanswered[i] {
-			c.fail(err.Error())
-			continue
+		if !unanswered[i] {
+			r.Plain = len(h.keys) == 1 || err != nil
+			failure = c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
 		}
-		r.Plain = len(h.keys) == 1 || err != nil
-		if err := c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r); err != nil {
-			c.fail(err.Error())
+		if failure != nil {
+			c.fail(failure.Error())
 		}
+		c.ended(cmd, 1, h.keys[i:i+1], c.lap())
 	}
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/runtime/version"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -37,9 +39,11 @@ func (c *conn) info(args [][]byte) error {
 	}
 	var status node.Status
 	var limit int64
+	var traffic survey.Traffic
 	var visibility, replication stamp.Time
 	if c.host != nil {
 		status, limit = c.host.Status(), c.host.MemoryLimit()
+		traffic = c.server.observer.Traffic()
 		visibility, replication = status.WorstLags(c.host.Map())
 	}
 	keys := 0
@@ -60,6 +64,7 @@ func (c *conn) info(args [][]byte) error {
 	section("Memory", "used_memory", status.MemoryBytes, "used_memory_rss", residentBytes(), "used_memory_logs", status.LogBytes, "maxmemory", limit)
 	section("Persistence", "loading", bit(c.host == nil))
 	section("Stats", "total_connections_received", accepted, "rejected_connections", rejected,
+		"total_commands_processed", traffic.Total().Calls(), "keyspace_hits", traffic.Hits, "keyspace_misses", traffic.Misses, "expired_keys", status.Expirations,
 		"reads", status.Counters.Reads, "writes", status.Counters.Writes, "forwarded", status.Counters.Forwarded,
 		"round_microseconds", status.Round.Duration().Microseconds(), "refusals", status.Counters.Refusals, "evicted_keys", status.Counters.Evictions, "keys", keys, "hedges", status.Counters.Hedges)
 	section("Replication", "role", "master", "seats", len(status.Replicas), "ready", bit(status.Ready),
@@ -67,9 +72,27 @@ func (c *conn) info(args [][]byte) error {
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
 		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)
 	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
+	section("Commandstats", commandStats(&traffic)...)
+	section("Latencystats", latencyStats(&traffic)...)
 	section("Cluster", "cluster_enabled", 1)
 	c.out = c.version.AppendVerbatim(c.out, text.String())
 	return nil
+}
+
+func commandStats(traffic *survey.Traffic) (fields []any) {
+	for _, name := range slices.Sorted(maps.Keys(traffic.Commands)) {
+		calls, micros := traffic.Commands[name].Calls(), traffic.Commands[name].Sum.Microseconds()
+		fields = append(fields, "cmdstat_"+name, fmt.Sprintf("calls=%d,usec=%d,usec_per_call=%.2f", calls, micros, float64(micros)/float64(calls)))
+	}
+	return fields
+}
+
+func latencyStats(traffic *survey.Traffic) (fields []any) {
+	for _, name := range slices.Sorted(maps.Keys(traffic.Commands)) {
+		at := func(share float64) int64 { return traffic.Commands[name].Quantile(share).Microseconds() }
+		fields = append(fields, "latency_percentiles_usec_"+name, fmt.Sprintf("p50=%d.000,p99=%d.000,p99.9=%d.000", at(0.5), at(0.99), at(0.999)))
+	}
+	return fields
 }
 
 // residentBytes is zero if the system does not say.
@@ -102,6 +125,7 @@ func (c *conn) config(args [][]byte) error {
 		for _, setting := range [][2]string{
 			{"appendonly", "yes"}, {"databases", "1"}, {"maxclients", strconv.Itoa(c.server.MaxClients())},
 			{"maxmemory", strconv.FormatInt(c.host.MemoryLimit(), 10)}, {"save", ""}, {"timeout", "0"},
+			{"slowlog-log-slower-than", strconv.FormatInt(slowAfter.Microseconds(), 10)}, {"slowlog-max-len", strconv.Itoa(slowEntries)},
 		} {
 			if matches([]byte(setting[0])) && !slices.Contains(fields, any(setting[0])) {
 				fields = append(fields, setting[0], setting[1])

@@ -15,11 +15,14 @@ type localReads struct {
 	keys  [][]byte
 	spots []node.Spot
 	one   node.LocalRead
+	// found counts the values in the replies that have not been counted.
+	found int
 }
 
 type localRead struct {
-	shape shape
-	token []byte
+	command *command
+	shape   shape
+	token   []byte
 	// end is where its keys end in the run's.
 	end int
 }
@@ -43,24 +46,28 @@ func (c *conn) wpRead(s shape, keys [][]byte, tokenText []byte) error {
 		if !held || len(key) > keyspace.MaxKeyBytes || len(keys) > maxLocalReadKeys {
 			g.keys, g.spots = g.keys[:before], g.spots[:before]
 			c.runLocalReads()
-			return c.startRead(s, keys, tokenText)
+			return c.startRead(nil, s, keys, tokenText)
 		}
 		g.keys, g.spots = append(g.keys, key), append(g.spots, spot)
 	}
-	g.reads = append(g.reads, localRead{shape: s, token: tokenText, end: len(g.keys)})
+	g.reads = append(g.reads, localRead{command: c.outlast(), shape: s, token: tokenText, end: len(g.keys)})
 	return nil
 }
 
-func (c *conn) startRead(s shape, keys [][]byte, tokenText []byte) error {
+// startRead takes nil for the command that is being dispatched.
+func (c *conn) startRead(cmd *command, s shape, keys [][]byte, tokenText []byte) error {
+	r := newRequest(s)
+	r.command = cmd
 	if s == tokenView {
-		return c.start(newRequest(s), node.View, keys, tokenText)
+		return c.start(r, node.View, keys, tokenText)
 	}
-	return c.start(newRequest(s), node.Get, keys, tokenText)
+	return c.start(r, node.Get, keys, tokenText)
 }
 
 func (c *conn) runLocalReads() {
 	g := &c.localReads
 	for next, first := 0, 0; next < len(g.reads); {
+		from, firstKey := next, first
 		c.host.LocalRead(func(n *node.Node) {
 			if first == 0 {
 				n.Warm(g.spots)
@@ -69,9 +76,10 @@ func (c *conn) runLocalReads() {
 				first = g.reads[next].end
 			}
 		})
+		c.endLocalReads(g.reads[from:next], firstKey)
 		if next < len(g.reads) {
 			r := &g.reads[next]
-			if err := c.startRead(r.shape, g.keys[first:r.end], r.token); err != nil {
+			if err := c.startRead(r.command, r.shape, g.keys[first:r.end], r.token); err != nil {
 				c.fail(err.Error())
 			}
 			next, first = next+1, r.end
@@ -82,19 +90,34 @@ func (c *conn) runLocalReads() {
 	g.reads, g.keys, g.spots = g.reads[:0], g.keys[:0], g.spots[:0]
 }
 
+// endLocalReads counts reads that were answered together, whose keys begin at first.
+func (c *conn) endLocalReads(reads []localRead, first int) {
+	if len(reads) == 0 {
+		return
+	}
+	g, took := &c.localReads, c.lap()
+	c.meter.Lookups(reads[len(reads)-1].end-first, g.found)
+	g.found = 0
+	for len(reads) > 0 {
+		alike := 1
+		for alike < len(reads) && reads[alike].command == reads[0].command {
+			alike++
+		}
+		end := reads[alike-1].end
+		c.ended(reads[0].command, alike, g.keys[first:end], took)
+		reads, first = reads[alike:], end
+	}
+}
+
 // localRead answers one read of the run, or reports that it must be started.
 func (c *conn) localRead(n *node.Node, r *localRead, first int) bool {
 	one := &c.localReads.one
 	one.Keys, one.Spots = c.localReads.keys[first:r.end], c.localReads.spots[first:r.end]
 	one.View = r.shape == tokenView || len(one.Keys) > 1
+	one.MaxValue = maxLocalReadBytes
 	var err error
 	if one.Token, err = token.Parse(r.token); err != nil || !n.LocalRead(one) {
 		return false
-	}
-	for i := range one.Values {
-		if len(one.Values[i].Bytes) > maxLocalReadBytes {
-			return false
-		}
 	}
 	c.out = c.appendHead(c.out, r.shape, len(one.Values), &one.Token)
 	if r.shape == tokenView {
@@ -102,6 +125,7 @@ func (c *conn) localRead(n *node.Node, r *localRead, first int) bool {
 	}
 	for i := range one.Values {
 		if c.meter.Key(one.Keys[i]); one.Values[i].Found {
+			c.localReads.found++
 			c.out = resp.AppendBulk(c.out, one.Values[i].Bytes)
 		} else {
 			c.out = c.version.AppendNull(c.out)

@@ -89,16 +89,18 @@ func (c *conn) read(keys [][]byte, maxValue int) (*request, error) {
 func (c *conn) inspect(keys [][]byte, then func([]node.Result)) error {
 	r, err := c.read(keys, 1)
 	if err == nil {
+		c.countLookups(r.Results)
 		then(r.Results)
 		r.free()
 	}
 	return err
 }
 
-// replyWithValues replies with head and then the values of a read, which it frees.
-func (c *conn) replyWithValues(head []byte, r *request) error {
+// replyWithValues replies with what head appends and then the values of a read, which it frees.
+func (c *conn) replyWithValues(r *request, head func([]byte, []node.Result) []byte) error {
 	if r.Withheld == 0 {
-		c.out = appendValues(append(c.out, head...), c.version, r.Results)
+		c.countLookups(r.Results)
+		c.out = appendValues(head(c.out, r.Results), c.version, r.Results)
 		r.free()
 		return nil
 	}
@@ -108,7 +110,8 @@ func (c *conn) replyWithValues(head []byte, r *request) error {
 		return c.plainFailure(err)
 	}
 	c.session.Merge(&r.Token)
-	c.out = append(c.out, head...)
+	c.countLookups(r.Results)
+	c.out = head(c.out, r.Results)
 	reply := newRequest(large)
 	reply.body = values
 	c.add(reply)
@@ -129,8 +132,7 @@ func (c *conn) mget(args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	var head [framingBytes]byte
-	return c.replyWithValues(resp.AppendArray(head[:0], len(r.Results)), r)
+	return c.replyWithValues(r, func(dst []byte, results []node.Result) []byte { return resp.AppendArray(dst, len(results)) })
 }
 
 func countFound(results []node.Result) (n int64) {
@@ -177,6 +179,7 @@ func (c *conn) withValue(key []byte, then func(value []byte)) error {
 		}
 		c.session.Merge(&r.Token)
 	}
+	c.countLookups(r.Results)
 	then(r.Results[0].Value)
 	r.free()
 	return nil
@@ -208,21 +211,22 @@ func (c *conn) getRange(args [][]byte) error {
 // expiry makes TTL and its kin, which tell the time left or the deadline.
 func expiry(unit stamp.Time, left bool) handler {
 	return func(c *conn, args [][]byte) error {
-		return c.inspect(args[1:], func(r []node.Result) {
-			at := r[0].Expires
-			switch {
-			case !r[0].Found:
-				at = -2
-			case at == 0:
-				at = -1
-			case left:
-				at = (max(0, at-c.host.Now()) + unit/2) / unit
-			default:
-				at = (at + unit/2) / unit
-			}
-			c.out = resp.AppendInt(c.out, int64(at))
-		})
+		return c.inspect(args[1:], func(r []node.Result) { c.out = resp.AppendInt(c.out, c.lapse(&r[0], unit, left)) })
 	}
+}
+
+// lapse returns a value's time left or its deadline, with Redis's codes for none.
+func (c *conn) lapse(r *node.Result, unit stamp.Time, left bool) int64 {
+	at := r.Expires
+	switch {
+	case !r.Found:
+		return -2
+	case at == 0:
+		return -1
+	case left:
+		at = max(0, at-c.host.Now())
+	}
+	return int64((at + unit/2) / unit)
 }
 
 func parseSetOptions(args [][]byte) (lifetime, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -42,6 +43,9 @@ type request struct {
 	next *request
 	// laterAs is its number, if it was overtaken.
 	laterAs int64
+	// command is what it is counted as, and began is the server's uptime at its start.
+	command *command
+	began   time.Duration
 
 	// allowance is what the read has taken of the Server's budget for small values.
 	allowance int
@@ -82,6 +86,7 @@ func (r *request) free() {
 	}
 	clear(r.Keys)
 	r.Reset()
+	r.command = nil
 	r.buf, r.next, r.body, r.reread = r.buf[:0], nil, nil, nil
 	r.shape.pool().Put(r)
 }

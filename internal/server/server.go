@@ -42,6 +42,7 @@ type Server struct {
 	attached chan struct{}     // closed once host is set
 	unread   replies
 	unparsed halfSent
+	slow     slowLog
 	// allowed is what the reads in hand may bring of small values, and pieces has an
 	// element for each fetch of large ones.
 	allowed budget

@@ -15,6 +15,12 @@ func (c *conn) add(r *request) {
 		}
 		c.calls = append(c.calls, &r.Call)
 	}
+	if r.shape > awaited {
+		r.began = c.stopwatch.lap
+		if r.command == nil {
+			r.command = c.outlast()
+		}
+	}
 	for _, key := range r.Keys {
 		c.meter.Key(key)
 	}
@@ -75,6 +81,7 @@ func (c *conn) makeRoom() {
 		c.room = c.window - c.unfinished()
 		return 4*c.room >= c.window && !c.backedUp()
 	})
+	c.lap() // the wait is no command's
 }
 
 // await waits until done, which runs under c.mu. It reports false if the

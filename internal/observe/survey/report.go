@@ -25,11 +25,14 @@ type Report struct {
 	Version string `json:"version"`
 	// Wall is the machine's clock, where Status.Now is cluster time.
 	Wall time.Time `json:"wall"`
+	// Started is when its counters were zero.
+	Started time.Time `json:"started"`
 	node.Status
 	MemoryLimit int64         `json:"memory_limit_bytes"`
 	Links       []link.Status `json:"links"`
 	Clients     int           `json:"clients"`
 	HotKeys     []HotKey      `json:"hot_keys"`
+	Traffic     Traffic       `json:"traffic"`
 	// LargestToken is in bytes, before text encoding.
 	LargestToken int `json:"largest_token_bytes"`
 }

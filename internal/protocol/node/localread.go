@@ -15,6 +15,8 @@ type LocalRead struct {
 	View  bool
 	Keys  [][]byte
 	Spots []Spot
+	// MaxValue, unless zero, is the size of the largest value that may be answered with.
+	MaxValue int
 	// Token is the session's token, and after success its new token.
 	Token, Until token.Token
 	// Values are good until the next call on the Node, but for LocalRead.
@@ -71,6 +73,9 @@ func (n *Node) LocalRead(g *LocalRead) bool {
 		req.Keys, req.Hash = g.Keys[i:i+1], spot.Hash
 		reply := s.LocalRead(req)
 		if reply == nil || reply.Outcome != wire.OK || len(reply.Marks) > 0 {
+			return false
+		}
+		if g.MaxValue > 0 && len(reply.Values[0].Bytes) > g.MaxValue {
 			return false
 		}
 		if t.Saw(&reply.Past, reply.Now); g.View {

@@ -28,6 +28,8 @@ type Status struct {
 	// Round is how far apart the node's flushes are for want of processors, or zero.
 	Round    stamp.Time `json:"round_microseconds"`
 	Counters Counters   `json:"counters"`
+	// Expirations counts the values that were freed because they had expired.
+	Expirations uint64 `json:"expirations"`
 }
 
 // ReplicaStatus describes one replica.
@@ -40,7 +42,7 @@ type Counters = replica.Counters
 func (n *Node) Status() Status {
 	status := Status{
 		Now: n.env.Now, Cut: n.env.Cut, MemoryBytes: n.used, LogBytes: n.logBytes, SpilledBytes: n.spilledBytes,
-		Full: n.env.Full, Counters: n.env.Counters,
+		Full: n.env.Full, Counters: n.env.Counters, Expirations: n.env.Reclaimer.Expirations,
 		Sealed: n.env.Sealed, Closed: n.closed(),
 		Ready: n.clock.Agreed() && n.Linked() && n.env.Map.Group(n.home, 0) != topology.Group{}, Round: n.flushGap,
 	}

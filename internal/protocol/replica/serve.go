@@ -86,12 +86,13 @@ func (s *Replica) newWaiter(from topology.NodeID, req *wire.Request) *waiter {
 // answer replies to a read, or reports that it must wait.
 func (s *Replica) answer(to topology.NodeID, req *wire.Request, waited stamp.Time) bool {
 	reply := s.look(req, waited)
-	switch {
-	case reply == nil:
+	if reply == nil {
 		return false
-	case s.showsSecure():
+	}
+	reply.WaitedMicros = uint64(waited)
+	if s.showsSecure() {
 		s.env.Out.Reply(to, reply)
-	default:
+	} else {
 		s.holdReply(to, reply)
 	}
 	return true

@@ -177,6 +177,8 @@ type Reply struct {
 	// Until, from a Snapshot, is the greatest view that would show the same.
 	Until  stamp.Vector
 	Cursor uint64
+	// WaitedMicros is how long a read waited at the replica for its token.
+	WaitedMicros uint64
 }
 
 func (m *Reply) walk(c *codec) {
@@ -191,6 +193,7 @@ func (m *Reply) walk(c *codec) {
 	c.vector(&m.Until)
 	c.uint(&m.Cursor)
 	c.keyMarks(&m.Marks)
+	c.uint(&m.WaitedMicros)
 	sized(c, &m.Values)
 	for i := range m.Values {
 		v := &m.Values[i]

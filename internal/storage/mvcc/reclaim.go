@@ -5,6 +5,9 @@ import "github.com/waypoint-cache/waypoint/internal/storage/scratch"
 // Reclaimer gives memory back from all the stores of a node. It frees what has
 // expired or lapsed, then evicts if asked to, and moves tombstones to disk.
 type Reclaimer struct {
+	// Expirations counts the values that it has freed because they had expired.
+	Expirations uint64
+
 	space *scratch.Space
 	// turn is the store at which the last call ran out of time.
 	turn    int
@@ -61,7 +64,7 @@ const reclaimBudget = 8192
 
 // Reclaim takes one step towards the goal.
 func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
-	out.More = !r.inTurn(stores, func(s *Store, budget int) int { return s.purge(s.expire(budget, &r.buffer), &r.buffer) })
+	out.More = !r.inTurn(stores, func(s *Store, budget int) int { return s.purge(s.expire(budget, &r.buffer, &r.Expirations), &r.buffer) })
 	keys, dead := sizesOf(stores)
 	if r.evictor != nil && keys > 0 {
 		r.evictor.frequency.fit(keys, stores[0].settled.Arena().Bytes())

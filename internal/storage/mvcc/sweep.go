@@ -54,7 +54,7 @@ func (s *Store) tally(hash uint64, key []byte, r *Record, n int) {
 
 // expire frees the values that have expired. It looks at about budget records,
 // and returns how much of that is left.
-func (s *Store) expire(budget int, buffer *[]byte) int {
+func (s *Store) expire(budget int, buffer *[]byte, freed *uint64) int {
 	for budget > 0 && s.expiries.dueFor(s.Limits.Expired) {
 		from, end, ok := s.expiries.next(s.Limits.Expired)
 		if !ok {
@@ -75,6 +75,7 @@ func (s *Store) expire(budget int, buffer *[]byte) int {
 		for key, tombstone := range table.Records(ended) {
 			s.put(keyspace.Hash(key), key, &tombstone, historyOf(&tombstone))
 			budget -= changeCost
+			*freed++
 		}
 		*buffer = ended
 	}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/jsonrows"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
+)
+
+// sourceFlags name a server to take keys from, and which keys.
+type sourceFlags struct {
+	From  string `placeholder:"URL" help:"A running Redis or Valkey to read, such as redis://host:6379/0, or rediss:// for TLS. Its password may be in REDISCLI_AUTH."`
+	Match string `default:"*" placeholder:"GLOB" help:"Read only the server's keys that match."`
+}
+
+func (f sourceFlags) fromRedis(ctx context.Context, sink transfer.Sink) error {
+	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, sink)
+}
+
+type exportCmd struct {
+	File string `arg:"" optional:"" help:"The file to write, which is replaced only by a whole export (default: the standard output)."`
+	clusterFlags
+	Region string `help:"The region to read (default: the first)."`
+	sourceFlags
+}
+
+func (c *exportCmd) Run(ctx context.Context) error {
+	if c.File == "" {
+		return c.export(ctx, os.Stdout)
+	}
+	if info, err := os.Lstat(c.File); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; redirect the standard output to it instead", c.File)
+	}
+	file, err := renameio.NewPendingFile(c.File, renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(c.File)))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes what is unfinished
+	err = c.export(ctx, file)
+	if whole(err) {
+		err = errors.Join(err, file.CloseAtomicallyReplace())
+	}
+	return err
+}
+
+// whole reports whether a source gave all that Waypoint can hold.
+func whole(err error) bool {
+	_, leftOut := errors.AsType[*transfer.LeftOutError](err)
+	return err == nil || leftOut
+}
+
+func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
+	writer, progress, rows := jsonrows.NewWriter(output), newProgress(time.Now()), 0
+	readErr := c.read(ctx, func(page []client.Row) error {
+		for i := range page {
+			if err := writer.Write(&page[i]); err != nil {
+				return err
+			}
+		}
+		rows += len(page)
+		progress.show(exported(rows))
+		return nil
+	})
+	if !whole(readErr) {
+		return readErr
+	}
+	if err := writer.Finish(); err != nil {
+		return err
+	}
+	fmt.Fprintln(os.Stderr, progress.line(exported(rows)))
+	return readErr
+}
+
+func exported(rows int) (int, string) { return rows, fmt.Sprintf("%d exported", rows) }
+
+func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
+	if c.From != "" {
+		return c.fromRedis(ctx, sink)
+	}
+	opts, err := c.clientOptions(ctx, c.Region)
+	if err != nil {
+		return err
+	}
+	return transfer.FromWaypoint(ctx, opts, c.Match, sink)
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+)
+
+func startValkey(t *testing.T) (conn *resptest.Conn, url string) {
+	socket := filepath.Join(t.TempDir(), "socket")
+	server := exec.CommandContext(t.Context(), devtest.Program(t, "valkey-server"), "--port", "0", "--unixsocket", socket, "--save", "")
+	server.Dir = t.TempDir()
+	if err := server.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = server.Wait() })
+	eventually(t, "Valkey listens", func() bool {
+		c, err := net.Dial("unix", socket)
+		if err == nil {
+			conn = resptest.Wrap(t, c)
+		}
+		return err == nil
+	})
+	return conn, "unix://" + socket
+}
+
+// The keys go from Valkey to one cluster, and by a file to another.
+func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing.T) {
+	t.Parallel()
+	valkey, url := startValkey(t)
+	values := map[string]string{"": "no key", "empty": "", "\xff\x00key": "\xfe\x00\n", "text": "é \"<\\\u2028\n", "null": "null", "large": strings.Repeat("\x01", 1<<20)}
+	for i := range 5000 {
+		values[fmt.Sprint("fare:", i)] = strconv.Itoa(i)
+	}
+	set := []string{"MSET", "changed", "old", "deleted", "old"}
+	for key, value := range values {
+		set = append(set, key, value)
+	}
+	valkey.Do(set...)
+	valkey.Expect("SET hold seat EX 3600", "+OK")
+	valkey.Expect("HSET basket a b", ":1")
+	deadline := valkey.Do("PEXPIRETIME", "hold").Int
+
+	check := func(cluster *devtest.Cluster) {
+		t.Helper()
+		c := resptest.Dial(t, cluster.Node("us-east-2").Addr)
+		for key, want := range values {
+			if strings.HasPrefix(key, "fare:") && !strings.HasSuffix(key, "99") {
+				continue
+			}
+			if got := c.Do("GET", key); got.Kind != resp.Bulk || string(got.Text) != want {
+				t.Errorf("%q is %.50q; want %.50q", key, resptest.Text(got), want)
+			}
+		}
+		c.Expect("GET changed", "$new")
+		c.Expect("EXISTS deleted basket", ":0")
+		c.Expect("PTTL text", ":-1")
+		if got := c.Do("PEXPIRETIME", "hold").Int; got > deadline+1000 || got < deadline-1000 {
+			t.Errorf("the deadline is %d; want %d", got, deadline)
+		}
+	}
+	first := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	c := resptest.Dial(t, first.Node("us-east-1").Addr)
+	c.Expect("SET changed new", "+OK")
+	c.Expect("DEL deleted", ":0")
+	out, err := waypoint(t, "import", "--dir", first.Dir(), "--from", url)
+	if err == nil || !strings.Contains(out, "5007 cached, 2 skipped") || !strings.Contains(out, `1 keys were left out, such as "basket"`) {
+		t.Fatalf("error %v:\n%s", err, out)
+	}
+	check(first)
+
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	wantOutput(t, "5008 exported", "export", "--dir", first.Dir(), file)
+	second := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	wantOutput(t, "5008 cached", "import", "--dir", second.Dir(), file)
+	check(second)
+
+	for text, want := range map[string]string{
+		`{"key":"a","value":"b"}`:                           "cut short",
+		`{"key":"a","value":"b"}` + "\n" + `{"exported":2}`: "had 2 rows",
+		`{"key":"c","value":"d","expires_unix_ms":1}`:       "1 expired",
+	} {
+		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		wantFailure(t, want, "import", "--dir", second.Dir(), file)
+	}
+}

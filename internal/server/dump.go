@@ -1,0 +1,23 @@
+package server
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// wpDump is MGET with each value's deadline, from the same read. The reply has all
+// the deadlines, as PEXPIRETIME gives them, and then all the values.
+func (c *conn) wpDump(args [][]byte) error {
+	r, err := c.read(args[1:], 0)
+	if err != nil {
+		return err
+	}
+	return c.replyWithValues(r, func(dst []byte, results []node.Result) []byte {
+		dst = resp.AppendArray(dst, 2*len(results))
+		for i := range results {
+			dst = resp.AppendInt(dst, c.lapse(&results[i], stamp.Millisecond, false))
+		}
+		return dst
+	})
+}

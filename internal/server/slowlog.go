@@ -1,0 +1,98 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+// These two are Redis's defaults.
+const (
+	slowAfter   = 10 * time.Millisecond
+	slowEntries = 128
+)
+
+// An entry keeps the start of its command's first few keys.
+const slowKeys, slowKeyBytes = 4, 128
+
+// slowLog has the latest slow commands. It keeps their names and keys, and never a
+// value, a token or a password. Adding allocates nothing once it has filled, since in
+// an overload every command is slow.
+type slowLog struct {
+	mu      sync.Mutex
+	entries [slowEntries]slowEntry
+	// next is the ID of the next entry, and first that of the first since a reset.
+	next, first int64
+}
+
+type slowEntry struct {
+	at                    time.Time
+	took                  time.Duration
+	command, addr, client string
+	keys                  [slowKeys][]byte
+	keyCount              int
+}
+
+func (l *slowLog) add(c *conn, command string, keys [][]byte, took time.Duration) {
+	at := time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	e := &l.entries[l.next%slowEntries]
+	l.next++
+	*e = slowEntry{at: at, took: took, command: command, addr: c.addr, client: c.listed.identity.Load().name, keys: e.keys, keyCount: len(keys)}
+	for i, key := range keys[:min(len(keys), slowKeys)] {
+		e.keys[i] = append(e.keys[i][:0], key[:min(len(key), slowKeyBytes)]...)
+	}
+}
+
+func (e *slowEntry) appendTo(dst []byte, id int64) []byte {
+	words := []string{strings.ToUpper(e.command)}
+	for _, key := range e.keys[:min(e.keyCount, slowKeys)] {
+		words = append(words, survey.Printable(string(key)))
+	}
+	if e.keyCount > slowKeys {
+		words = append(words, fmt.Sprintf("... (%d more keys)", e.keyCount-slowKeys))
+	}
+	dst = resp.AppendArray(dst, 6)
+	for _, n := range []int64{id, e.at.Unix(), e.took.Microseconds()} {
+		dst = resp.AppendInt(dst, n)
+	}
+	return resp.AppendBulk(resp.AppendBulk(resp.AppendCommand(dst, words...), e.addr), e.client)
+}
+
+func (c *conn) slowlog(args [][]byte) error {
+	l := &c.server.slow
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	held := min(l.next-l.first, slowEntries)
+	switch sub, n := args[1], len(args)-2; {
+	case is(sub, "LEN") && n == 0:
+		c.out = resp.AppendInt(c.out, held)
+	case is(sub, "RESET") && n == 0:
+		l.first = l.next
+		return c.ok(nil)
+	case is(sub, "GET") && n <= 1:
+		count, ok := int64(10), true
+		if n == 1 {
+			count, ok = resp.ParseInt(args[2])
+		}
+		if !ok || count < -1 {
+			return errors.New("ERR count should be greater than or equal to -1")
+		}
+		if count == -1 || count > held {
+			count = held
+		}
+		c.out = resp.AppendArray(c.out, int(count))
+		for id := l.next - 1; id >= l.next-count; id-- {
+			c.out = l.entries[id%slowEntries].appendTo(c.out, id)
+		}
+	default:
+		return unknownSubcommand(args)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package server
+
+import (
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// stopwatch times a connection's commands. It reads the clock once for each piece of
+// input, and once for each command, or run of commands, that ends on the connection's
+// goroutine. That goroutine owns it.
+type stopwatch struct {
+	// lap is the server's uptime when the command in hand began.
+	lap time.Duration
+	// command is the one being dispatched, until something else undertakes to time it.
+	command *command
+}
+
+// commandNames is the table of commands, the other way round.
+var commandNames = map[*command]string{}
+
+func (s *Server) uptime() time.Duration { return time.Since(s.born) }
+
+// lap returns the time since the last one.
+func (c *conn) lap() time.Duration {
+	began := c.stopwatch.lap
+	c.stopwatch.lap = c.server.uptime()
+	return c.stopwatch.lap - began
+}
+
+// outlast returns the command being dispatched, which the caller will time when it ends.
+func (c *conn) outlast() *command {
+	cmd := c.stopwatch.command
+	c.stopwatch.command = nil
+	return cmd
+}
+
+// ended counts n commands that each took so long, and that named some keys together.
+// Any goroutine may call it.
+func (c *conn) ended(cmd *command, n int, keys [][]byte, took time.Duration) {
+	name := commonestName
+	if cmd != commonest {
+		name = commandNames[cmd]
+	}
+	c.meter.Commands(name, n, took)
+	if took >= slowAfter {
+		c.server.slow.add(c, name, keys, took)
+	}
+}
+
+// runTimed runs a command, and counts it unless it goes on.
+func (c *conn) runTimed(cmd *command, args [][]byte) error {
+	c.stopwatch.command = cmd
+	err := cmd.run(c, args)
+	if c.outlast() == nil || c.meter == nil {
+		return err
+	}
+	var keys [][]byte
+	if cmd.flags&(reads|writes) != 0 {
+		keys = cmd.keys(args)
+	}
+	c.ended(cmd, 1, keys, c.lap())
+	return err
+}
+
+// endRequest counts a WP.* command whose reply is about to be queued.
+func (c *conn) endRequest(r *request, now time.Duration) {
+	c.ended(r.command, 1, r.Keys, now-r.began)
+	if r.Err == nil && (r.Kind == node.Get || r.Kind == node.View) {
+		c.countLookups(r.Results)
+	}
+}
+
+func (c *conn) countLookups(results []node.Result) {
+	c.meter.Lookups(len(results), int(countFound(results)))
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/observe"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+)
+
+func TestInfoCountsHitsMissesAndExpiriesOnce(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	c.Expect("SET small v", "+OK")
+	c.Expect("SET medium "+strings.Repeat("m", 2*maxLocalReadBytes), "+OK")
+	c.Expect("SET large "+strings.Repeat("l", 2*smallBytes), "+OK")
+	c.Expect("SET brief v PX 300", "+OK")
+	session := string(c.Do("WP.SET", "last", "v", "new", "ID", "*").Text)
+	c.Expect("MGET small large absent", "*[$v $l")
+	c.Expect("GET absent", "")
+	c.Expect("EXISTS small absent", ":1")
+	c.Do("WP.MGET", "small", "absent", session)
+	for _, key := range []string{"small", "medium", "large", "absent"} {
+		c.Do("WP.GET", key, session)
+	}
+	c.Expect("QUIT", "+OK")
+	c = r.dial()
+	info := string(c.Do("INFO").Text)
+	for _, want := range []string{"keyspace_hits:7\r", "keyspace_misses:5\r", "cmdstat_set:calls=", "cmdstat_wp.set:calls=", "cmdstat_wp.mget:calls=", "latency_percentiles_usec_wp.get:p50="} {
+		if !strings.Contains(info, want) {
+			t.Errorf("INFO lacks %q:\n%s", want, info)
+		}
+	}
+
+	h := r.host.Load()
+	before, calls := h.Status().Counters.Reads, r.observer.Traffic().Commands["wp.get"].Calls()
+	c.Send(string(resp.AppendCommand(nil, "WP.GET", "medium", session)))
+	c.Reply()
+	if reads, calls := h.Status().Counters.Reads-before, r.observer.Traffic().Commands["wp.get"].Calls()-calls; reads != 1 || calls != 1 {
+		t.Errorf("one read of a large value counts as %d reads and %d calls", reads, calls)
+	}
+	hosttest.Eventually(t, "the expiry is counted", func() bool { return strings.Contains(string(c.Do("INFO").Text), "expired_keys:1\r") })
+}
+
+func TestSlowLogShowsKeysAsTextAndNoValue(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	c.Expect("CLIENT SETNAME pricing", "+OK")
+	c.Expect("SLOWLOG RESET", "+OK")
+	// Without its peers the node gives up on a write only after a long wait.
+	_ = r.replicaSet.Stop[1]()
+	_ = r.replicaSet.Stop[2]()
+	c.Send(string(resp.AppendCommand(nil, "WP.SET", "fare\x1b[2J", "secret", "new", "ID", "*")))
+	c.Reply()
+	log := resptest.Text(c.Do("SLOWLOG", "GET", "-1"))
+	if want := `*[$WP.SET $"fare\x1b[2J"] $` + c.LocalAddr().String() + " $pricing]"; !strings.Contains(log, want) || strings.Contains(log, "secret") {
+		t.Errorf("got %s; want %s", log, want)
+	}
+	c.Expect("SLOWLOG GET -2", "-ERR count")
+	c.Expect("SLOWLOG GET 0", "*[]")
+}
+
+func TestClientListHasEveryConnection(t *testing.T) {
+	r := start(t)
+	first, second := r.dial(), r.dial()
+	first.Expect("HELLO 3 SETNAME pricing", "%")
+	lines := strings.Split(string(second.Do("CLIENT", "LIST").Text), "\n")
+	if len(lines) != 3 || !strings.Contains(lines[0], " addr="+first.LocalAddr().String()+" ") || !strings.Contains(lines[0], " name=pricing ") ||
+		!strings.Contains(lines[0], " resp=3 ") || !strings.Contains(lines[1], " name= ") {
+		t.Errorf("got %q", lines)
+	}
+}
+
+// BenchmarkCounting is all that counting adds to a read that comes alone. A pipeline
+// of local reads shares it.
+func BenchmarkCounting(b *testing.B) {
+	s := &Server{born: time.Now()}
+	c := &conn{server: s, meter: observe.New(observe.Source{}).Meter()}
+	c.relist()
+	c.localReads.keys = [][]byte{[]byte("fare")}
+	reads := []localRead{{command: commonest, end: 1}}
+	for b.Loop() {
+		c.lap()
+		c.listed.heard.Store(int64(c.stopwatch.lap))
+		c.endLocalReads(reads, 0)
+	}
+}

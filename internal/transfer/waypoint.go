@@ -1,0 +1,132 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+)
+
+const (
+	// dumpKeys is how many keys one WP.DUMP asks for, unless their values are too large.
+	dumpKeys = 1024
+	// A node that is silent for nodeTimeout is left for the next, until patience runs out.
+	nodeTimeout, patience = 5 * time.Second, time.Minute
+	retryPause            = 100 * time.Millisecond
+)
+
+// FromWaypoint reads the keys that match a glob from the region at opts.Addrs. Each
+// key that exists throughout comes at least once. It outlasts the failure of a node.
+func FromWaypoint(ctx context.Context, opts client.Options, match string, sink Sink) error {
+	r := &region{opts: opts}
+	defer r.hangUp()
+	for cursor := uint64(0); ; {
+		reply, err := r.do(ctx, "SCAN", strconv.FormatUint(cursor, 10), "MATCH", match, "COUNT", strconv.Itoa(pageRows))
+		if err != nil {
+			return err
+		}
+		step, err := reply.AsScanEntry()
+		if err != nil {
+			return err
+		}
+		for keys := range slices.Chunk(step.Elements, dumpKeys) {
+			if err := r.dump(ctx, keys, sink); err != nil {
+				return err
+			}
+		}
+		if cursor = step.Cursor; cursor == 0 {
+			return nil
+		}
+	}
+}
+
+// region asks one node of a region for as long as that answers.
+type region struct {
+	opts client.Options
+	turn int
+	conn valkey.Client // nil between nodes
+}
+
+func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
+	reply, err := r.do(ctx, append([]string{"WP.DUMP"}, keys...)...)
+	const surelyFit = keyspace.MaxReadBytes / keyspace.MaxValueBytes
+	if refusedWith(err, node.ErrTooLarge) && len(keys) > surelyFit {
+		for some := range slices.Chunk(keys, max(len(keys)/8, surelyFit)) {
+			if err := r.dump(ctx, some, sink); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	fields, err := reply.ToArray()
+	if err != nil || len(fields) != 2*len(keys) {
+		return errors.Join(errors.New("the reply to WP.DUMP is malformed"), err)
+	}
+	page := make([]client.Row, 0, len(keys))
+	for i, key := range keys {
+		value, err := fields[len(keys)+i].AsBytes()
+		if valkey.IsValkeyNil(err) {
+			continue // gone since the scan
+		}
+		deadline, deadlineErr := fields[i].AsInt64()
+		if err != nil || deadlineErr != nil {
+			return errors.Join(err, deadlineErr)
+		}
+		row := client.Row{Key: key, Value: value}
+		if deadline > 0 {
+			row.Expires = time.UnixMilli(deadline)
+		}
+		page = append(page, row)
+	}
+	return sink(page)
+}
+
+// do runs a read at one node after another, until one answers it or refuses it for good.
+func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage, error) {
+	for giveUp := time.Now().Add(patience); ; r.turn++ {
+		addr := r.opts.Addrs[r.turn%len(r.opts.Addrs)]
+		reply, err := r.ask(ctx, addr, words)
+		if err == nil {
+			return reply, nil
+		}
+		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
+			return reply, fmt.Errorf("%s at %s: %w", words[0], addr, err)
+		}
+		r.hangUp()
+	}
+}
+
+func (r *region) ask(ctx context.Context, addr string, words []string) (valkey.ValkeyMessage, error) {
+	if r.conn == nil {
+		conn, err := valkey.NewClient(valkey.ClientOption{
+			InitAddress: []string{addr}, TLSConfig: r.opts.TLS, Password: r.opts.Password,
+			ForceSingleClient: true, DisableCache: true, DisableRetry: true, ConnWriteTimeout: nodeTimeout,
+		})
+		if err != nil {
+			return valkey.ValkeyMessage{}, err
+		}
+		r.conn = conn
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return r.conn.Do(ctx, r.conn.B().Arbitrary(words[0]).Args(words[1:]...).Build()).ToMessage()
+}
+
+func (r *region) hangUp() {
+	if r.conn != nil {
+		r.conn.Close()
+		r.conn = nil
+	}
+}
