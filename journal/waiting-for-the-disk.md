@@ -14,7 +14,7 @@ The node now asks for syncs and is told when each ends (`node/syncs.go`). The ru
 | sync first once the third is a few heartbeats behind | Shrinks the window to about 10 ms, and keeps sending to one peer. It is still a detector, and still a window. |
 | **acknowledge when all three have the write, or its commit is synced** | No window. Time only decides when to ask for the sync. |
 
-The sync must cover the commit and not just the entry, since a group that is refounded drops what it finds uncommitted. It is asked for when a reply has waited half a heartbeat, as seen at the next tick or message, and at once until the third has caught up. On a slow disk the replica tells the entry server to go on waiting, or every attempt would time out at 88 ms and the next would start afresh.
+The sync must cover the commit and not just the entry, since a group that is refounded drops what it finds uncommitted. It is asked for when a reply has waited [a heartbeat and 4 ms](cost-of-the-fixes.md), as seen at the next tick or message, and at once until the third has caught up. On a slow disk the replica tells the entry server to go on waiting, or every attempt would time out at 88 ms and the next would start afresh.
 
 Entries must now go to both peers at once, which [cost 35 to 43% more messages and 2 to 5% of the CPU](how-links-batch.md#one-peer-at-once-or-both) when it was last tried.
 
@@ -49,7 +49,7 @@ Three nodes and the generator ran on one machine and one disk, for 6 s a run, th
 | 20,000, a node paused for 4 s | default, before | 8.3 (5.7–12) | 22 (13–31) | |
 | | default, now | 9.9 (9.5–13) | 58 (32–73) | |
 
-With a node paused, the tail is now that of the disk. A booking makes several writes in turn, so `always` adds 60 to 85% to its median. The p99 needs a quiet machine to tell. Two things are left to try: taking the first of both replicas' syncs while the third is out, and `fdatasync` over zeros written ahead, which [halved a sync](journal-on-disk.md#how-to-append).
+With a node paused, the tail is now that of the disk. A booking makes several writes in turn, so `always` adds 60 to 85% to its median. On a quiet machine whose servers are short of processors, [it costs far more](../docs/performance.md#what-durability-costs). Two things are left to try: taking the first of both replicas' syncs while the third is out, and `fdatasync` over zeros written ahead, which [halved a sync](journal-on-disk.md#how-to-append).
 
 ## How we know that the checks bite
 
