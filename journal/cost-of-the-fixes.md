@@ -22,9 +22,9 @@ One binary had a switch for each row. Three clusters ran at once on a 32-core ma
 | no new entries to a peer until it acknowledges the last | 143 (141–152) | 1,075 (964–1,122) | 46 (41–52) | |
 | no yield before a flush | 139 (137–140) | | 41 (33–43) | |
 
-- **Sending to both peers is about 13 of the 21 thousand.** It doubles a batch's messages, and each peer journals with a system call before it answers. Waiting for the answers costs no CPU.
+- **Sending to both peers costs about 13 thousand.** It doubles a batch's messages, and each peer journals with a system call before it answers. Waiting for the answers costs no CPU.
 - **The wait for the disk is the paused tail.** A sync took 1.1 to 1.9 ms, and a write waits out the one under way before its own.
-- **The other 10 thousand were not isolated.** Appending with `write` in place of shared memory is 3 to 6% of the profile, and was 1%. Journalled watermarks, admission and the reclaim on each tick had no switch. None stood out in a profile.
+- **About 10 thousand more were not isolated.** Appending with `write` in place of shared memory is 3 to 6% of the profile, and was 1%. Journalled watermarks, admission and the reclaim on each tick had no switch. None stood out in a profile.
 
 ## What was kept
 
@@ -45,6 +45,6 @@ Together, with one cluster at a time on a quiet host, they moved no figure beyon
 
 ## Wrong guesses
 
-We expected histories and the stale profile to matter, and neither could be seen. We expected needless syncs to explain the healthy tail. But the three cores are over 85% busy in every one of these runs, so the tail follows the cost of a flush, and that needs fewer system calls for each batch.
+We expected histories and the stale profile to matter, and neither could be seen. We expected needless syncs to explain the healthy tail. But with the fixes the three cores are about 85 to 95% busy at these rates, so the tail follows the cost of a flush, and that needs fewer system calls for each batch.
 
 An idle node's cost grows with its replicas. With 256 on one node, ticks are 29% of the profile, receiving reports 22% and sending them 10%, with no one function over 6%. Only one report for all of a replica set's idle shards would change that.
