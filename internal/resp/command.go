@@ -15,7 +15,7 @@ import (
 // Limits on one command. They are checked from its headers, so a connection
 // never has to buffer more than MaxCommandBytes.
 const (
-	MaxArgs         = 2*keyspace.MaxKeysPerGet + 8
+	MaxArgs         = 5*keyspace.MaxKeysPerGet + 8 // an op of WP.ATOMIC has up to five
 	MaxBulkBytes    = keyspace.MaxValueBytes
 	MaxCommandBytes = 32 << 20
 	MaxInlineBytes  = 64 << 10

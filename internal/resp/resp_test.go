@@ -41,7 +41,7 @@ func TestParseCommandNamesTheFault(t *testing.T) {
 		{"*x", "invalid multibulk length"},
 		{"*-1\r\n", "invalid multibulk length"},
 		{"*99999999999999999999", "invalid multibulk length"},
-		{"*9000\r\n", "9000 arguments"},
+		{"*21000\r\n", "21000 arguments"},
 		{"*1\r\n:1\r\n", "expected '$'"},
 		{"*1\r\n$\r\n", "invalid bulk length"},
 		{"*1\r\n$4194305\r\n", "4194305 bytes is too large"},

@@ -1,10 +1,14 @@
 package server
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 )
 
 func TestAnAtomicWriteIsReadBackWhole(t *testing.T) {
@@ -34,4 +38,46 @@ func TestBadAtomicWritesChangeNothing(t *testing.T) {
 		c.Expect(command, want)
 	}
 	c.Expect("GET k", "_")
+}
+
+func TestAnAtomicWriteTakesTheMostKeysWithTTLs(t *testing.T) {
+	c := start(t).dial()
+	words := []string{"WP.ATOMIC", "new", "ID", "*"}
+	for i := range keyspace.MaxKeysPerGet {
+		words = append(words, "SET", fmt.Sprint("k", i), "v", "EX", "100")
+	}
+	// A slow machine may run out of time, which says nothing of the limit.
+	if got := resptest.Text(c.Do(words...)); got[0] != '$' && !strings.HasPrefix(got, "-TRYAGAIN") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestOpenTransactionsShareTheBudgetOfUnfinishedCommands(t *testing.T) {
+	r := start(t)
+	value := string(make([]byte, 3<<20))
+	var open []*resptest.Conn
+	for range r.unparsed.limit/int64(len(value)) + 1 {
+		c := r.dial()
+		c.Expect("MULTI", "+OK")
+		c.Send(string(resp.AppendCommand(nil, "SET", "k", value)))
+		c.Reply()
+		open = append(open, c)
+	}
+	kept := 0
+	for _, c := range open {
+		c.Send("DISCARD\n")
+		if reply, err := c.Reader.Read(); err == nil && reply.Err() == nil {
+			kept++
+		}
+	}
+	if kept == 0 || kept == len(open) {
+		t.Errorf("%d of %d transactions were kept; want those that fit", kept, len(open))
+	}
+	last := r.dial()
+	last.Send("MULTI\n" + string(resp.AppendCommand(nil, "SET", "k", value)) + "QUIT\n")
+	for range 3 {
+		last.Reply()
+	}
+	expectEnd(t, last)
+	hosttest.Eventually(t, "nothing is held", func() bool { return r.unparsed.Load() == 0 })
 }

@@ -112,6 +112,7 @@ func (c *conn) serve(full bool) {
 		c.fail(c.server.unparsed.refusal().Error())
 		c.submit()
 	}
+	c.multi = nil
 	_ = c.holdInput(0) // never too much
 	c.await(func() bool { return c.unfinished() == 0 })
 	c.sock.Finish(patience)

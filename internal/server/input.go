@@ -82,10 +82,11 @@ func (h *halfSent) forget(u *unfinished) {
 	}
 }
 
-// holdInput accounts for the start of a command whose rest has not come.
+// holdInput accounts for the start of a command whose rest has not come, and for
+// an open transaction, which is no different.
 func (c *conn) holdInput(bytes int) error {
 	if bytes > maxUnauthenticatedBytes && !c.authenticated() {
 		return errNoAuth
 	}
-	return c.server.unparsed.hold(c, bytes)
+	return c.server.unparsed.hold(c, bytes+c.multi.held())
 }

@@ -23,6 +23,15 @@ type multi struct {
 	spoilt bool
 }
 
+// held returns about how much memory a transaction takes, or zero if it is trivial or nil.
+func (m *multi) held() int {
+	const bytesPerKey = 128
+	if m == nil || m.bytes+m.keys*bytesPerKey <= trivialBytes {
+		return 0
+	}
+	return m.bytes + m.keys*bytesPerKey
+}
+
 // queued is a command of a transaction. It owns its bytes.
 type queued struct {
 	verb verb
