@@ -42,7 +42,7 @@ func (d *doubts) merge(more *wire.Doubts) {
 func (s *Replica) vouch(t stamp.Time) {
 	d := &s.doubts
 	var since stamp.Time
-	if t >= d.Restarted {
+	if t >= d.Restarted && !d.endsDisks(t) {
 		if since = s.stoppedAgainBefore(t); since == 0 {
 			return
 		}
@@ -66,6 +66,12 @@ func (s *Replica) stoppedAgainBefore(t stamp.Time) stamp.Time {
 		}
 	}
 	return 0
+}
+
+// endsDisks reports whether t is no further into an outage than watermarks lead the disks.
+// A clock that starts again errs early, and may date a quick restart before such a time.
+func (d *doubts) endsDisks(t stamp.Time) bool {
+	return d.auditing() && slices.ContainsFunc(d.Outages, func(in stamp.Interval) bool { return in.From < t && t <= in.From+step })
 }
 
 func cloneDoubts(d *wire.Doubts) wire.Doubts {

@@ -154,3 +154,14 @@ func TestAReaderIsLiftedOnlyToATimeThatWasServed(t *testing.T) {
 		}
 	}
 }
+
+func TestAWatermarkJustAfterTheDisksCountsThoughTheClockBeganEarlier(t *testing.T) {
+	for lead, refused := range map[stamp.Time]bool{step / 2: false, 2 * step: true} {
+		s, _ := activeReplica()
+		s.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: start, To: start + stamp.Second}}, Restarted: start - 5*ms})
+		s.vouch(start + lead)
+		if s.tickDoubts(); s.refused[s.home].Has(start+lead) != refused {
+			t.Errorf("%v after the disks, refused is %t", lead.Duration(), !refused)
+		}
+	}
+}
