@@ -14,17 +14,39 @@ After restores, spilling and revisions had been added, about one schedule in 9,0
 | `BUSY` long after a flood | 1155278 | Logs were kept 2 s for a copier that had gone. | 1 s, while they refuse writes. |
 | over the memory limit | 1091586 | Spilled values were let in because a delete was waiting behind them, or because their own batch had not been counted yet. A copy's records were not checked at all. | Room is judged by what has settled and what is on its way. |
 
+The next sweep was at 6611fa3, or at a3f8aa4 for the seeds marked \*. Each fix was tried on its seeds at that commit.
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| a false miss after a region was retired | 10700625 | A group that was founded from another region's empty store took on its horizon. That counted as shown, so a shard that had heard nothing yet recorded a loss. | A step from another region with no records, and no purge behind it, brings no horizon. |
+| a false miss after a disaster | 1719623 | Another region had not heard of the loss, so a fill got a version from before it, was read, and then was hidden. | A fill whose miss lagged by over 300 ms records when it was loaded, and a loss goes by that. |
+| a fill shown after it was gone | 1715819 | It was sent again, and got [another version](safe-fill.md). | See there. |
+| `LOST` with `--sync=always` | 11539280 | A rebuilt node was ready before its taking office was synced. A loss of power undid that, and the next fault found one whole copy. | It is ready after the sync. |
+| no convergence in 1 s | 11618729 | Nothing was stuck. Each replica copied two regions in turn, and waited up to 100 ms between them to be told again that it must. A gap held the cut meanwhile. | The next copy begins as one ends. |
+| `TRYAGAIN` for good | 10436120, 10923970 | A claimed time in an outage reached readers in the region that was out. | They are lifted to the watermark. |
+| `TRYAGAIN` for 200 ms, in a region that was sound | 10336552 | Another region restarted within 1 ms, on a clock 10 ms early. Its last watermark then seemed to follow the restart, and was refused until the audit ended. | A watermark within 24 ms of the disks' end is of their history. |
+| over the memory limit | 1008590\*, 10121220, 10505426, 11210311 | Spilled values were let in for deletes that the horizon had passed, and then settled before those. | Only a settled record makes room. |
+| the same | 1262709\*, 10137133 | A copy's records took the room of its entries, which had yet to settle. | Both count. |
+| the same, with `--evict` | 1091276\* | Four shards' steps came between two ticks. | A step that passes the limit evicts at once. |
+
+After these, 1 of 9,456 schedules that are short of memory passed its limit by an eighth, and none by the quarter that fails a run.
+
+For the hidden fill we weighed three other ways. Dating every miss above the era would make a fill the rival of honest sets on shards that lost nothing. Dropping fills until every region has been heard would stop them for as long as one is away. The time in a fill's version wraps after four minutes, which is less than a recovery may take.
+
 ## Wrong guesses
 
 - That a reader need only be lifted out of the outages that its replica knows of. A replica hears of those from its counterpart, which may be the one that is down.
 - That smaller steps of a copy would keep an evicting node within its limit. The failing schedule did not change at all.
+- That a reader in the region that was out can be lifted to its view. A snapshot's view may be a guess from the clock, and lie in the outage too. Seed 10436120 failed again in just that way.
+- That the simulator was wrong to forbid `BUSY` for a delete. A delete of a stored key must always work, so pacing now only delays deletes.
 - That a node can tell a restored disk from a loss of power by its boot. A restore can come with a reboot, and a file system can drop its unsynced data without one.
 
 ## Where the simulator was wrong
 
-- A delete can be paced like any write, and so get `BUSY` in a flood.
-- A miss on a shard that has lost writes may have seen the value that it hides, so its fill may beat that.
-- Two disks that go back on a sync, while the third replica is away, [cannot be told from a loss of power](after-a-loss.md#three-ways-round-that). A replaced value is then excused. That was one schedule in the first 600,000.
+- A miss on a shard that has lost writes may have seen the value that it hides, so its fill may beat that. This holds only once the group has begun to come back, and not for a write that cannot have arrived.
+- Two disks that go back on a sync, while the third replica is away, [cannot be told from a loss of power](after-a-loss.md#three-ways-round-that). A replaced value is then excused, on that shard alone. That was one schedule in the first 600,000. The excuse does not check that the third was away.
+- Two of four wall clocks were seconds slow, so cluster time began with them, and then they were stepped forward (10837929, 11606570). All wall clocks then lead, and cluster time rightly follows. It may move as far as the earliest of them.
+- After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. Only what the session knew to be gone at the restore must stay so.
 
 ## Open
 
@@ -32,8 +54,5 @@ No million schedules have passed yet. These are from the last 200,000 or so, at 
 
 | seen as | seed | what is known |
 | --- | --- | --- |
-| a fill is shown after it was seen to be gone | 1715819 | Not traced. |
-| a false miss after a disaster | 1719623 | Another region took a fill before it heard of the loss, and then hid it from the older session that knew of it, without `LOST`. |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
-| `TRYAGAIN` for good | 1528440 at a8e9804 | A claimed time in an outage still harms those who read the write in the region that was out. |
-| up to a third over a limit of 512 KiB | 1008590, 1262709, 1091276 at a3f8aa4 | All during copies. In the last, the tick evicted nothing. |
+| a false miss, by reading alone | none | A set whose `ID` is from before a loss can be taken by a replica that has not heard of it, for a session that began after it, and is then hidden. |
