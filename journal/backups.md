@@ -27,6 +27,8 @@ After other losses a shard hides every older value, since a destroyed write may 
 
 The first version hid too much. A third replica that is killed just after a write holds dependencies past its own watermark. If only one disk is known to be old, nothing of that replica's time is destroyed, so its reach is the bound.
 
+A shard that has kept its values must gain no dependent later. A session of the destroyed history could still write at another shard, and that was shown beside the older fare. Hiding then would let any token empty a shard. So the founder spreads the lost window by pings, nodes journal it, and every shard answers `LOST` to a write with a time in it. Those sessions already got that from the restored shard.
+
 Replicas of the shard are not enough as witnesses, since all three may be restored while other shards go on. With two snapshots and a replica that had died before them, a hold at 455 was shown beside the fare 399 in 20 reads of 20. So nodes journal how far their neighbours said that they had come, and tell them.
 
 Another price is that refounding needs all three replicas. Two that are found out wait for the third, which usually has everything, so that nothing is refounded at all. If it is dead, `waypoint recover` gives its place to another node.
@@ -45,6 +47,7 @@ Wrong guesses, all but the first found by the simulator:
 - That every watermark after an unaudited restart is of the new history, and so proves nothing. After a second restart during that audit, other regions' horizons stood a few milliseconds past the disks, and new sessions were refused until the audit ended. A watermark now counts if no restart lies between it and the disks' end.
 - That a disk's last stamp is the last time served. With `--sync=always` a staged entry is stamped again at the ceiling, so the stamp that its session had lay before that, and was refused for good by a shard that had been down. The whole lead under the last ceiling now counts as served, once the audit ends.
 - That the next ping is soon enough for news of uptime. Shards refused a sound horizon for up to half a second after another had vouched for it. A change now goes to the neighbours at once, and from the aggregators to all.
+- That any witness's last time shortens an outage. Another region's is a time of that region, and let a token of the lost history pass. 1 of 1,004 restores showed it, once the oracle's excuse for replaced values was off.
 - That an audit on a disk is still open. One disk from during an audit saw that its peers had purged past it, and had a sound group refounded. A replica that takes over beside two active peers now has only their audit.
 
 ## Keeping the time that gives a token away
@@ -88,6 +91,6 @@ These cannot be:
 
 The rest could be, and are not:
 
-- A session of the lost history that writes at another shard after the group has been refounded. Its write is shown beside the older values. Hiding them then would let any token empty a shard, so every shard would have to know the lost window and refuse the write.
+- A session of the lost history that writes at another shard after that has heard of the restart, and before it hears of the refounding. Its write is shown beside the older values. Nodes would have to add each such write to the restart's record and spread that again, after plain restarts too.
 - Beside a partner that kept running, a time at which other groups served is accepted. Refusing it would refuse sound sessions whenever one of two dead nodes is started.
 - With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots of running nodes. Closing it takes a sync before any watermark becomes a horizon, some 40 a second on an idle node, and a record of whether all three disks came back.

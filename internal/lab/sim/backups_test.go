@@ -390,3 +390,48 @@ func TestAShardThatHasNotHeardOfARestartDoesNotHideATokensHistory(t *testing.T) 
 		w.expectEverywhere(before)
 	})
 }
+
+// Nothing depended on the destroyed write when the group was refounded, so its shard
+// kept the value from before. A write of that session would now be shown beside it.
+func TestASessionOfADestroyedHistoryWritesAtNoShard(t *testing.T) {
+	direct(t, Disaster, []int{6}, func(p *plan) { p.shards = 2 }, func(w *world) {
+		restored, other := w.machines[:3], w.machines[3]
+		kept := w.setSoon(restored[0], fare)
+		w.runFor(second)
+		backUp(restored)
+		w.runFor(second)
+		s := w.setSoon(restored[0], fare).session
+		w.runFor(second)
+		w.restoreWhole(restored)
+		startAll(restored)
+		w.runFor(4 * second)
+		w.shows(w.get(other, fare, newSession()), kept.write.number)
+		for _, s := range []session{s, w.get(other, hold, s).session} {
+			w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, hold, other, s, nil)))
+		}
+		w.set(other, hold, kept.session)
+		w.set(other, hold, newSession())
+	})
+}
+
+// The other region never had the write, and its own last time is later.
+func TestHowLongAnotherRegionRanVouchesForNothing(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		w.setSoon(east[0], fare)
+		w.runFor(second)
+		w.takeBackup(east)
+		w.awaitReady()
+		mend := w.isolateRegion(0)
+		w.runFor(second)
+		before := w.setSoon(east[0], fare)
+		w.runFor(second)
+		stopAll(west)
+		w.restoreWhole(east)
+		w.runFor(second)
+		mend()
+		startAll(w.machines)
+		w.awaitReady()
+		w.expectRefusals(east, before)
+	})
+}

@@ -98,13 +98,13 @@ func (m *machine) damage() {
 }
 
 // rolledBackWrites returns the writes whose loss may bring back the values that they
-// had replaced: all after a restore, and otherwise those of shards that passedForPower.
+// had replaced: those of shards that passedForPower.
 func (w *world) rolledBackWrites() (writes oracle.Set) {
-	if !w.rollsBack && w.passedForPower == 0 {
+	if w.passedForPower == 0 {
 		return writes
 	}
 	for _, wr := range w.writes {
-		if w.rollsBack || w.passedForPower>>w.keys[wr.Key].shard&1 != 0 {
+		if w.passedForPower>>w.keys[wr.Key].shard&1 != 0 {
 			writes.Add(wr.number)
 		}
 	}

@@ -56,6 +56,8 @@ func (n *Node) replayOwn(m wire.Message) {
 		n.upgrade.over = true
 	case *wire.Restarted:
 		n.env.ReplayRestarts(m)
+	case *wire.Destroyed:
+		n.env.ReplayDestroyed(m)
 	case *wire.Witnessed:
 		for _, reach := range m.Nodes {
 			n.witness.hear(reach)
@@ -74,7 +76,7 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
 	switch m.(type) {
-	case *wire.ClockOffsets, *wire.Restarted, *wire.Witnessed:
+	case *wire.ClockOffsets, *wire.Restarted, *wire.Destroyed, *wire.Witnessed:
 		return nil, m, rest, nil
 	}
 	if s = n.replicaOf[shard]; s == nil {
@@ -126,6 +128,7 @@ func (n *Node) CheckpointBytes() int64 {
 func (n *Node) BeginCheckpoint() {
 	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
 	n.env.Journal.Put(0, &n.env.Restarts.Restarted)
+	n.env.Journal.Put(0, n.env.Destroyed())
 	n.env.Journal.Put(0, &n.witness.Witnessed)
 	for _, s := range n.replicas {
 		s.BeginCheckpoint()

@@ -27,7 +27,7 @@ func (s *Replica) lost(req *wire.Request) bool {
 			return true
 		}
 	}
-	return s.env.Exceeded(&req.Cut)
+	return s.env.Exceeded(&req.Cut) || req.Verb == wire.Write && s.env.Restarts.destroyed.mayPrecede(req)
 }
 
 // inLoss reports whether the token may have seen a write that region r's group lost.

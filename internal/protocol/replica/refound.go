@@ -200,7 +200,11 @@ func (s *Replica) found(a, b *answer) {
 		if s.keptAllShown(a, b) || s.servedByRelease(a, b) {
 			loss.Hides = o.loss.Hides
 		}
+		restored, hid := o.forked, o.loss.Hides
 		s.noteLoss(s.home, s.redate(s.reunite(loss, closed)))
+		if restored && o.loss.Hides <= hid && !s.doubts.Provisional {
+			s.announceDestroyed(&o.loss)
+		}
 	}
 	o.epoch, o.logs = epoch, [topology.Replicas]log{}
 	s.id.Earlier = nil

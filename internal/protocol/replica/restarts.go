@@ -13,7 +13,8 @@ import (
 // gave out before the next one. That holds whatever the clocks say.
 type Restarts struct {
 	wire.Restarted
-	// Changes counts the changes to the list.
+	destroyed destroyed
+	// Changes counts the changes to both.
 	Changes uint64
 	// Heard has a bit for each region whose list has been merged since the node started.
 	Heard uint8

@@ -118,7 +118,9 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	for i := range s.answers {
 		if mark := &s.answers[i].Marks[s.home]; mark.Epoch == s.local().epoch {
 			s.vouch(mark.Watermark)
-			s.vouch(s.answers[i].Reached)
+			if s.answers[i].node.Region() == s.home { // elsewhere it is a time of that region
+				s.vouch(s.answers[i].Reached)
+			}
 		}
 	}
 	s.resumedFrom = s.ceiling

@@ -29,6 +29,7 @@ const (
 	kindWatermarks
 	kindRestarted
 	kindWitnessed
+	kindDestroyed
 	kinds
 )
 
@@ -57,6 +58,7 @@ var makers = [kinds]func() Message{
 	kindWatermarks:   func() Message { return new(Watermarks) },
 	kindRestarted:    func() Message { return new(Restarted) },
 	kindWitnessed:    func() Message { return new(Witnessed) },
+	kindDestroyed:    func() Message { return new(Destroyed) },
 	kindHistory:      func() Message { return new(History) },
 }
 
@@ -83,5 +85,6 @@ func (*Cut) kind() kind          { return kindCut }
 func (*Watermarks) kind() kind   { return kindWatermarks }
 func (*Restarted) kind() kind    { return kindRestarted }
 func (*Witnessed) kind() kind    { return kindWitnessed }
+func (*Destroyed) kind() kind    { return kindDestroyed }
 func (*History) kind() kind      { return kindHistory }
 func (*ClockOffsets) kind() kind { return kindClockOffsets }

@@ -17,8 +17,9 @@ type Ping struct {
 	clock.Report
 	// Era is the latest loss of data that the sender has heard of.
 	Era stamp.Time
-	// Restarts are those that it has heard of.
-	Restarts Restarts
+	// Restarts are those that it has heard of, and Destroyed what they cost.
+	Restarts  Restarts
+	Destroyed Destroyed
 	// Reached is how far its journal shows it serving, and YouReached what it remembers
 	// of the receiver's.
 	Reached, YouReached stamp.Time
@@ -42,6 +43,7 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.RegionWall)
 	c.time(&m.Era)
 	c.restarts(&m.Restarts)
+	m.Destroyed.walk(c)
 	c.time(&m.Reached)
 	c.time(&m.YouReached)
 	m.Seals.walk(c)

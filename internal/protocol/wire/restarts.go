@@ -89,6 +89,18 @@ func (m *Restarted) walk(c *codec) {
 	c.vector(&m.Depended)
 }
 
+// Destroyed records, for each region, the times of histories that a restore destroyed
+// while the values that they may have replaced stayed readable. It belongs to no shard.
+type Destroyed struct {
+	Times [stamp.MaxRegions]stamp.Intervals
+}
+
+func (m *Destroyed) walk(c *codec) {
+	for r := range m.Times {
+		c.intervals(&m.Times[r])
+	}
+}
+
 // Witnessed records how far other nodes of the region said that they had come. It
 // belongs to no shard.
 type Witnessed struct{ Nodes []NodeReach }
