@@ -25,8 +25,8 @@ type Read struct {
 	Revived Set
 	// End is when it was answered.
 	End Moment
-	// RolledBack holds writes that may be lost to a backup. The values that those had
-	// replaced are shown again, since that is what the backup was restored for.
+	// RolledBack holds writes that may be lost to old disks that pass for a loss of
+	// power. The values that those had replaced may be shown again.
 	RolledBack Set
 }
 
