@@ -31,7 +31,7 @@ The next sweep was at 6611fa3, or at a3f8aa4 for the seeds marked \*. Each fix w
 
 After these, 1 of 9,456 schedules that are short of memory passed its limit by an eighth, and none by the quarter that fails a run.
 
-For the hidden fill we weighed three other ways. Dating every miss above the era would make a fill the rival of honest sets on shards that lost nothing. Dropping fills until every region has been heard would stop them for as long as one is away. The time in a fill's version wraps after four minutes, which is less than a recovery may take.
+For the hidden fill we weighed three other ways. Dating every miss above the era would make a fill the rival of honest sets on shards that lost nothing. Dropping fills until every region has been heard would stop them for as long as one is away. The time in a fill's version wraps after four minutes, which is less than a recovery may take. By reading, a set with an `ID` from before the loss could be hidden in the same way from a session that began after it. A replica that has yet to hear now gives that `BADID`, as one that has heard does.
 
 ## Wrong guesses
 
@@ -55,4 +55,3 @@ No million schedules have passed yet. These are from the last 200,000 or so, at 
 | seen as | seed | what is known |
 | --- | --- | --- |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
-| a false miss, by reading alone | none | A set whose `ID` is from before a loss can be taken by a replica that has not heard of it, for a session that began after it, and is then hidden. |

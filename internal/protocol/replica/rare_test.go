@@ -165,3 +165,23 @@ func TestAWatermarkJustAfterTheDisksCountsThoughTheClockBeganEarlier(t *testing.
 		}
 	}
 }
+
+func TestAWriteFromBeforeAnUnheardLossIsRefused(t *testing.T) {
+	const era = start - 10*ms
+	for name, story := range map[string]struct {
+		born, heard stamp.Time
+		want        wire.Outcome
+	}{
+		"unheard":           {era - 1, era - 1, wire.TooOld},
+		"made after it":     {era, era - 1, wire.OK},
+		"not of this shard": {era - 1, era, wire.OK},
+	} {
+		s, _ := activeReplica()
+		s.env.Map.Regions[1], s.watermark[1] = &topology.Region{}, story.heard
+		req := &wire.Request{Verb: wire.Write, Era: era, Keys: [][]byte{[]byte("fare")}}
+		req.Record.Version.Time = story.born
+		if got := s.checkLimits(req); got != story.want {
+			t.Errorf("%s: the outcome is %d, want %d", name, got, story.want)
+		}
+	}
+}

@@ -84,7 +84,7 @@ func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
 	grows := !deletes && (req.Step == wire.Single || req.Step == wire.MarkStep)
 	full, brimming := s.shardMemory()
 	switch {
-	case s.tooOld(born):
+	case s.tooOld(born), grows && s.mayPredateLoss(req, born):
 		return wire.TooOld
 	case grows && full:
 		return wire.Full
@@ -102,6 +102,21 @@ func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
 // tombstones that beat it may be gone.
 func (s *Replica) tooOld(born stamp.Time) bool {
 	return born < max(s.closed-s.env.Tuning.Grace, s.lastLoss())
+}
+
+// mayPredateLoss reports whether a write is older than the loss that began its session's
+// era, and the replica has yet to hear whether that was this shard's. The write would be
+// hidden from its own session then. A fill is not; see mvcc.DateFill.
+func (s *Replica) mayPredateLoss(req *wire.Request, born stamp.Time) bool {
+	if born >= req.Era || req.Era > s.env.Now || req.Record.Flags&mvcc.Filled != 0 {
+		return false
+	}
+	for r := range s.remotes {
+		if s.env.Map.Live(r) && s.watermark[r] < req.Era {
+			return true
+		}
+	}
+	return false
 }
 
 // mayDelete reports whether key has a value, or else takes its tombstone out of the
