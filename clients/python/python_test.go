@@ -15,11 +15,11 @@ func TestPythonPackage(t *testing.T) {
 	if err := errors.Join(secure.Create(keys), secure.SetUser(keys, "shop", []string{"cart:", "fare:"}, []string{"cart:"})); err != nil {
 		t.Fatal(err)
 	}
-	cluster := devtest.Start(t, devtest.Options{NoRace: true})
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
 	secured := devtest.Start(t, devtest.Options{Keys: keys, NoRace: true})
 	setup, err := json.Marshal(map[string]any{
 		"addrs": cluster.File().Addrs("us-east"), "pid": cluster.Node("us-east-1").PID,
-		"secured": secured.Node("us-east-1").Addr, "keys": keys,
+		"west": cluster.Node("us-west-1").Addr, "secured": secured.Node("us-east-1").Addr, "keys": keys,
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import { type Cache, Filler, type Loaded, type Revision, revisionOption, type So
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
+import type { Call } from "./trace.js";
 import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
 
 export type { Options, Stats };
@@ -183,14 +184,15 @@ export class Client {
   }
 
   async #run(command: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown> {
-    const start = performance.now();
+    if (!this.trace) return this.region.run(command, args, write, quick);
+    const call: Call = { command, start: performance.now(), tokenWaitMs: 0 };
     try {
-      const reply = await this.region.run(command, args, write, quick);
-      this.trace?.({ command, start, waitedMs: Math.max(0, performance.now() - start - this.region.roundTripMs) });
-      return reply;
+      return await this.region.run(command, args, write, quick, (ms) => (call.tokenWaitMs = ms));
     } catch (error) {
-      this.trace?.({ command, start, waitedMs: performance.now() - start, error });
+      call.error = error;
       throw error;
+    } finally {
+      this.trace(call);
     }
   }
 }

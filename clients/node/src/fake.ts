@@ -40,7 +40,6 @@ interface Write {
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
 class Model implements Backend {
   readonly stats = { retries: 0, failures: {} };
-  readonly roundTripMs = 0;
   readonly writes: Write[] = [];
   /** So many of the first writes are visible to all. */
   settled = 0;

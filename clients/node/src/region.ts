@@ -3,6 +3,7 @@ import { Clock, WriteId } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { type Argument, type Credentials, Server } from "./server.js";
 import type { Call } from "./trace.js";
+import type { OnWait } from "./waits.js";
 
 export interface Options extends Credentials {
   /** Servers of one region as host:port, the nearest first. Fallbacks are also learned from the cluster. */
@@ -30,12 +31,10 @@ export interface Write {
 /** What a client sends its commands to: a region, or a fake. */
 export interface Backend {
   readonly stats: Stats;
-  /** The quickest round trip to a server. */
-  readonly roundTripMs: number;
   /** Cluster time in milliseconds. */
   readonly now: number;
   /** A `quick` call can turn to the database, and so soon gives up. */
-  run(name: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown>;
+  run(name: string, args: Argument[], write?: Write, quick?: boolean, onWait?: OnWait): Promise<unknown>;
   close(): void;
 }
 
@@ -82,10 +81,6 @@ export class Region implements Backend {
     return this.#clock.now;
   }
 
-  get roundTripMs(): number {
-    return Math.min(...this.#servers.map((server) => server.roundTripMs));
-  }
-
   close(): void {
     this.#closed = true;
     clearInterval(this.#refresher);
@@ -93,7 +88,7 @@ export class Region implements Backend {
   }
 
   /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
-  async run(name: string, args: Argument[], write?: Write, quick = false): Promise<unknown> {
+  async run(name: string, args: Argument[], write?: Write, quick = false, onWait?: OnWait): Promise<unknown> {
     const deadline = performance.now() + Math.min(this.options.timeoutMs ?? 5000, quick ? QUICK_MS : Infinity);
     if (write && this.#clock.jumped) await this.#readTime().catch(() => {}); // the write reports an outage itself
     let nextId = () => write && new WriteId(this.#clock, write.ttlMs && Math.ceil(write.ttlMs));
@@ -106,7 +101,7 @@ export class Region implements Backend {
       if (id?.lapsed && write?.lapsed) [name, args] = write.lapsed;
       const sent = performance.now();
       try {
-        const reply = await server.send(WRITES.has(name), name, id ? [...args, "ID", id.text] : args, deadline);
+        const reply = await server.send(WRITES.has(name), name, id ? [...args, "ID", id.text] : args, deadline, onWait);
         if (refuser !== server) refuser?.avoid(REFUSER_REST_MS);
         return reply;
       } catch (error) {
@@ -142,7 +137,7 @@ export class Region implements Backend {
   }
 
   #add(addr: string): void {
-    this.#servers.push(new Server(addr, this.options, () => this.#servers.some((s) => s.healthy)));
+    this.#servers.push(new Server(addr, this.options, this.options.trace !== undefined, () => this.#servers.some((s) => s.healthy)));
   }
 
   #readTime(): Promise<void> {

@@ -1,6 +1,7 @@
 import type { ConnectionOptions } from "node:tls";
 import { Redis } from "ioredis";
 import { WaypointError } from "./errors.js";
+import { askForWaits, callTimed, type OnWait } from "./waits.js";
 
 export type Argument = string | number | Buffer;
 
@@ -44,8 +45,16 @@ export class Server {
   /** Resolves once the server has answered, or failed to. */
   readonly dialled: Promise<unknown>;
 
-  /** @param replaceable Reports whether another server could take this one's commands. */
-  constructor(readonly addr: string, credentials: Credentials, private readonly replaceable: () => boolean) {
+  /**
+   * @param tellsWaits Has the server report how long each command waited for its token.
+   * @param replaceable Reports whether another server could take this one's commands.
+   */
+  constructor(
+    readonly addr: string,
+    credentials: Credentials,
+    private readonly tellsWaits: boolean,
+    private readonly replaceable: () => boolean,
+  ) {
     const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(addr) ?? [];
     if (!host) throw new WaypointError("INVALID", `the address ${JSON.stringify(addr)} is not host:port`);
     const connect = () =>
@@ -68,17 +77,13 @@ export class Server {
         maxRetriesPerRequest: 0,
       }).on("error", (error: Error) => (this.#failure = error));
     [this.#reads, this.#writes, this.#probe] = [connect(), connect(), connect()];
+    if (tellsWaits) [this.#reads, this.#writes].forEach(askForWaits);
     this.#probe.on("ready", () => void this.#ping());
     this.dialled = Promise.allSettled(this.#connections.map((connection) => connection.connect()));
   }
 
   get #connections(): Redis[] {
     return [this.#reads, this.#writes, this.#probe];
-  }
-
-  /** The quickest round trip yet. */
-  get roundTripMs(): number {
-    return this.#roundTripMs;
   }
 
   get healthy(): boolean {
@@ -96,14 +101,15 @@ export class Server {
   }
 
   /** Sends a command once. It fails with UNAVAILABLE at the deadline, or as soon as the server is found silent. */
-  send(write: boolean, name: string, args: Argument[], deadline: number): Promise<unknown> {
+  send(write: boolean, name: string, args: Argument[], deadline: number, onWait?: OnWait): Promise<unknown> {
     return new Promise((resolve, reject) => {
       const waiter = { deadline, reject };
       if (this.#waiters.size === 0) this.#quietTicks = 0;
       this.#waiters.add(waiter);
       this.#ticker ??= setInterval(() => this.#tick(), TICK_MS);
-      (write ? this.#writes : this.#reads)
-        .callBuffer(name, args)
+      const connection = write ? this.#writes : this.#reads;
+      // An attempt that was given up on may yet be answered, but its wait is not the call's.
+      (this.tellsWaits ? callTimed(connection, name, args, (ms) => this.#waiters.has(waiter) && onWait?.(ms)) : connection.callBuffer(name, args))
         .then(resolve, (error: Error) => reject(this.#explain(error)))
         .finally(() => {
           if (this.#waiters.delete(waiter)) this.#quietTicks = 0;

@@ -4,11 +4,8 @@ export interface Call {
   command: string;
   /** By `performance.now()`. */
   start: number;
-  /**
-   * How much longer the call took than the quickest round trip. For a read that is the wait for the token's
-   * writes, plus any forwarding, queueing and retries.
-   */
-  waitedMs: number;
+  /** How long a replica waited for the token's writes, as it measured. Attempts that failed are left out. */
+  tokenWaitMs: number;
   error?: unknown;
 }
 
@@ -25,8 +22,8 @@ const STATUS_ERROR = 2;
 
 /** A value for the option `trace` that records a span for each cache call, beneath the active span. */
 export function spans(tracer: Tracer): (call: Call) => void {
-  return ({ command, start, waitedMs, error }) => {
-    const attributes = { "db.system.name": "waypoint", "db.operation.name": command, "waypoint.wait_ms": waitedMs };
+  return ({ command, start, tokenWaitMs, error }) => {
+    const attributes = { "db.system.name": "waypoint", "db.operation.name": command, "waypoint.token_wait_ms": tokenWaitMs };
     const span = tracer.startSpan(command, { kind: SPAN_KIND_CLIENT, startTime: start, attributes });
     if (error !== undefined) span.setStatus({ code: STATUS_ERROR, message: String(error) });
     span.end();

@@ -177,11 +177,14 @@ inSession("each call has a span, with its wait and its failure", async (t) => {
   const tracer = new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test");
   const traced = await Client.connect({ addrs: [setup.west], trace: spans(tracer) });
   t.after(() => traced.close());
-  await east.set("traced", "v");
-  await traced.get("traced");
+  do {
+    exporter.reset();
+    await east.set("traced", "v");
+    await traced.get("traced");
+  } while (exporter.getFinishedSpans()[0]!.attributes["waypoint.token_wait_ms"] === 0); // until a read overtakes its write
   await assert.rejects(Session.import("junk").run(() => traced.del("traced")));
   const [read, failed] = exporter.getFinishedSpans();
   assert.deepEqual([read?.name, read?.status.code, failed?.name, failed?.status.code], ["WP.GET", 0, "WP.DEL", 2]);
-  const [waited, took] = [Number(read!.attributes["waypoint.wait_ms"]), read!.duration[0] * 1e3 + read!.duration[1] / 1e6];
+  const [waited, took] = [Number(read!.attributes["waypoint.token_wait_ms"]), read!.duration[0] * 1e3 + read!.duration[1] / 1e6];
   assert.ok(waited > 0 && waited < took, `it waited ${waited} ms of ${took}`);
 });

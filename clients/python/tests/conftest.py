@@ -15,6 +15,8 @@ class Cluster:
     addrs: list[str]
     pid: int
     """The first server's process."""
+    west: str
+    """A server of the other region."""
     secured: str
     """A server of another cluster, which uses the keys in the directory `keys`."""
     keys: str

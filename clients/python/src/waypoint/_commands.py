@@ -11,6 +11,7 @@ from ._group import group_key
 from ._io import Word
 from ._load import Filler, Loader, Source
 from ._region import Backend, Write
+from ._server import Wait
 from ._warm import Progress, Row, Warmed, Warmer
 from ._words import TTL, Value, key_word, px_option, revision_option, ttl_millis, value_word
 from .errors import WaypointError
@@ -28,11 +29,8 @@ class Call:
     command: str
     start_ns: int
     """By time.time_ns."""
-    waited: float
-    """How many seconds longer the call took than the quickest round trip.
-
-    For a read that is the wait for the token's writes, plus any forwarding, queueing and retries.
-    """
+    token_wait: float
+    """How many seconds a replica waited for the token's writes, as it measured. Attempts that failed are left out."""
     error: BaseException | None
 
 
@@ -124,13 +122,13 @@ class Commands:
     async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
         if self._trace is None:
             return await self.backend.run(words, write, quick)
-        start_ns, began = time.time_ns(), time.monotonic()
+        start_ns, wait = time.time_ns(), Wait()
         try:
-            reply = await self.backend.run(words, write, quick)
+            reply = await self.backend.run(words, write, quick, wait)
         except BaseException as error:
-            self._trace(Call(str(words[0]), start_ns, time.monotonic() - began, error))
+            self._trace(Call(str(words[0]), start_ns, 0.0, error))
             raise
-        self._trace(Call(str(words[0]), start_ns, max(time.monotonic() - began - self.backend.round_trip(), 0), None))
+        self._trace(Call(str(words[0]), start_ns, wait.seconds, None))
         return reply
 
     async def _call(

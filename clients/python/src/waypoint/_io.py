@@ -9,6 +9,7 @@ import os
 import socket
 import ssl
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Coroutine, Sequence
 from contextlib import AbstractAsyncContextManager, nullcontext
 from typing import Any, ClassVar, Protocol, TypeVar
@@ -21,10 +22,16 @@ T = TypeVar("T")
 Word = str | bytes | int
 
 _MAX_IN_FLIGHT = 32  # for each event loop, since each call has a connection to itself
+_WAITED = b"WAITED "
 
 
 class Connection(Protocol):
     """Carries one command, or one pipeline, at a time."""
+
+    tells_waits: bool
+    """Set once the server has accepted WP.WAITS."""
+    token_wait: float
+    """How many seconds the reply that was last taken waited for its token."""
 
     async def send(self, words: Sequence[Word], patience: float) -> None: ...
 
@@ -75,8 +82,38 @@ def _skip_greeting(connection: Any) -> None:
     connection._parser.on_connect(connection)
 
 
-class _BlockingConnection(redis.connection.Connection):
+class _Replies(ABC):
+    """Reads replies, apart from the line "+WAITED microseconds" that may come before one."""
+
+    tells_waits = False
+    token_wait = 0.0
+
+    @abstractmethod
+    async def _next_value(self) -> Any: ...
+
+    async def _reply_to(self, name: Word) -> Any:
+        value = await self._next_value()
+        # redis-py does not tell a status from a string, and a plain GET may return any string. That of a WP. command
+        # is a token, which has no space.
+        if self.tells_waits and str(name).startswith("WP.") and isinstance(value, bytes) and value.startswith(_WAITED):
+            self.token_wait = int(value.removeprefix(_WAITED)) / 1e6
+            return await self._next_value()
+        self.token_wait = 0.0
+        return value
+
+    async def _replies_to(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        replies: list[Any] = []
+        for words in commands:
+            try:
+                replies.append(await self._reply_to(words[0]))
+            except redis.ResponseError as refusal:
+                replies.append(refusal)
+        return replies
+
+
+class _BlockingConnection(_Replies, redis.connection.Connection):
     tls: ssl.SSLContext | None = None
+    _asked: Word = ""
 
     def _connect(self) -> socket.socket:
         plain: socket.socket = super()._connect()
@@ -86,24 +123,22 @@ class _BlockingConnection(redis.connection.Connection):
         sock: Any = self._sock
         sock.settimeout(patience)
         self.send_command(*words)
+        self._asked = words[0]
 
     async def answered(self, patience: float) -> bool:
         return bool(self.can_read(timeout=patience))
 
     async def take(self) -> Any:
+        return await self._reply_to(self._asked)
+
+    async def _next_value(self) -> Any:
         return self.read_response()
 
     async def pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
         sock: Any = self._sock
         sock.settimeout(patience)
         self.send_packed_command(self.pack_commands(commands))
-        replies: list[Any] = []
-        for _ in commands:
-            try:
-                replies.append(self.read_response())
-            except redis.ResponseError as refusal:
-                replies.append(refusal)
-        return replies
+        return await self._replies_to(commands)
 
     async def close(self) -> None:
         self.disconnect()
@@ -133,7 +168,7 @@ class BlockingIO:
         time.sleep(seconds)  # noqa: ASYNC251 - blocking is this class's job
 
 
-class _AsyncConnection(redis.asyncio.connection.Connection):
+class _AsyncConnection(_Replies, redis.asyncio.connection.Connection):
     tls: ssl.SSLContext | None = None
     _reply: "asyncio.Task[Any] | None" = None
 
@@ -143,7 +178,7 @@ class _AsyncConnection(redis.asyncio.connection.Connection):
     async def send(self, words: Sequence[Word], patience: float) -> None:
         async with asyncio.timeout(patience):
             await self.send_command(*words)
-        self._reply = asyncio.create_task(self.read_response())
+        self._reply = asyncio.create_task(self._reply_to(words[0]))
         # An abandoned reply's failure is of no interest, and asyncio would log it.
         self._reply.add_done_callback(lambda reply: reply.cancelled() or reply.exception())
 
@@ -156,16 +191,13 @@ class _AsyncConnection(redis.asyncio.connection.Connection):
         assert self._reply
         return await self._reply
 
+    async def _next_value(self) -> Any:
+        return await self.read_response()
+
     async def pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
         async with asyncio.timeout(patience):
             await self.send_packed_command(self.pack_commands(commands))
-            replies: list[Any] = []
-            for _ in commands:
-                try:
-                    replies.append(await self.read_response())
-                except redis.ResponseError as refusal:
-                    replies.append(refusal)
-            return replies
+            return await self._replies_to(commands)
 
     async def close(self) -> None:
         if self._reply:

@@ -6,11 +6,12 @@ import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, Protocol
 
 from ._clock import MAX_DOUBT, Clock, WriteId
 from ._io import IO, Word
-from ._server import Credentials, Server
+from ._server import Credentials, Server, Wait
 from .errors import WaypointError
 
 _FALLBACKS = 3  # how many servers are learned from the cluster
@@ -30,10 +31,9 @@ class Write:
 class Backend(Protocol):
     """What a client sends its commands to: a region, or a fake."""
 
-    def round_trip(self) -> float:
-        """The quickest to any server."""
-
-    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
+    async def run(
+        self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
+    ) -> Any:
         """A quick call soon gives up."""
 
     async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
@@ -50,27 +50,29 @@ class Backend(Protocol):
 class Region:
     """It has no thread or task of its own, so it survives a fork. Calls refresh the time and the map as they go."""
 
-    def __init__(self, addrs: Sequence[str], credentials: Credentials, timeout: float, io: IO) -> None:
+    def __init__(
+        self, addrs: Sequence[str], credentials: Credentials, timeout: float, io: IO, tells_waits: bool
+    ) -> None:
         if isinstance(addrs, str) or not addrs:
             raise WaypointError("INVALID", 'give a list of at least one server, such as ["10.0.0.7:7001"]')
         if not 0 < timeout < math.inf:
             raise WaypointError("INVALID", f"the timeout is {timeout}; it must be a positive number of seconds")
-        self._credentials, self._timeout, self._io = credentials, timeout, io
-        self._given = [Server(addr, credentials, io) for addr in addrs]
+        self._timeout, self._io = timeout, io
+        self._new_server = partial(Server, credentials=credentials, io=io, tells_waits=tells_waits)
+        self._given = [self._new_server(addr) for addr in addrs]
         self._learned: list[Server] = []
         self._map_due = -math.inf
         self._clock = Clock()
         self._closed = False
-
-    def round_trip(self) -> float:
-        return min(server.round_trip for server in self._given + self._learned)
 
     async def close(self) -> None:
         self._closed = True
         for server in self._given + self._learned:
             await server.close()
 
-    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
+    async def run(
+        self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
+    ) -> Any:
         deadline = time.monotonic() + self._timeout
         async with self._io.turn():
             if time.monotonic() >= deadline:
@@ -79,7 +81,7 @@ class Region:
                 deadline = min(deadline, time.monotonic() + _QUICK)
             if write and self._clock.due():
                 await self._read_time(deadline)
-            reply = await self._retry(words, write, deadline, quick)
+            reply = await self._retry(words, write, deadline, quick, wait)
             if time.monotonic() >= self._map_due:
                 self._map_due = time.monotonic() + _MAP_RETRY
                 with suppress(WaypointError):  # the old map stands
@@ -108,7 +110,9 @@ class Region:
     async def sleep(self, seconds: float) -> None:
         await self._io.sleep(seconds)
 
-    async def _retry(self, words: Sequence[Word], write: Write | None, deadline: float, quick: bool = False) -> Any:
+    async def _retry(
+        self, words: Sequence[Word], write: Write | None, deadline: float, quick: bool = False, wait: Wait | None = None
+    ) -> Any:
         write_id = WriteId(self._clock, write.ttl) if write else None
         server: Server | None = None
         refuser: Server | None = None
@@ -123,7 +127,7 @@ class Region:
                 else words
             )
             try:
-                reply = await server.ask(command, deadline, spent=sent - began)
+                reply = await server.ask(command, deadline, spent=sent - began, wait=wait)
             except WaypointError as error:
                 if error.code == "BADID":  # it counts as an answer, or each new ID would run out at the refuser
                     _avoid_refuser(refuser, server)
@@ -164,7 +168,7 @@ class Region:
         unused = list(addrs - {server.addr for server in self._given + before})
         kept = [server for server in before if server.addr in addrs and (server.well or not unused)]
         added = random.sample(unused, min(len(unused), _FALLBACKS - len(kept)))
-        self._learned = kept + [Server(addr, self._credentials, self._io) for addr in added]
+        self._learned = kept + [self._new_server(addr) for addr in added]
         for server in before:
             if server not in kept:
                 await server.close()

@@ -27,28 +27,40 @@ class Credentials:
     tls: ssl.SSLContext | None
 
 
+@dataclass
+class Wait:
+    """Receives how long the attempt that succeeded waited for its token."""
+
+    seconds: float = 0.0
+
+
 def _refused(refusal: redis.ResponseError) -> WaypointError:
     code, _, detail = str(refusal).partition(" ")
     return WaypointError(code, detail)
 
 
+async def _set_up(connection: Connection, words: Sequence[str], patience: float) -> None:
+    await connection.send(words, patience)
+    if not await connection.answered(patience):
+        raise TimeoutError(f"it did not answer {words[0]} in time")
+    await connection.take()
+
+
 class Server:
     """Threads share it without a lock: the deque is atomic, and a lost update of a time does no harm."""
 
-    def __init__(self, addr: str, credentials: Credentials, io: IO) -> None:
+    def __init__(self, addr: str, credentials: Credentials, io: IO, tells_waits: bool) -> None:
         parts = re.fullmatch(r"\[?([^/]+?)\]?:(\d{1,5})", addr)
         if not parts or int(parts[2]) > 65535:
             raise WaypointError("INVALID", f"the address {addr!r} is not host:port")
         self.addr, self._host, self._port = addr, parts[1], int(parts[2])
-        self._credentials, self._io = credentials, io
+        self._credentials, self._io, self._tells_waits = credentials, io, tells_waits
         self._idle: deque[tuple[object, Connection]] = deque()
         self._closed = False
         self._heard = -math.inf
         self._usual_trip = math.inf  # a running mean, so that a loaded server does not seem silent
         self._rest = 0.0  # zero while it is well
         self.rest_until = -math.inf
-        self.round_trip = math.inf
-        """The quickest yet."""
 
     @property
     def well(self) -> bool:
@@ -69,13 +81,13 @@ class Server:
         self._rest = max(self._rest, _MIN_REST)
         self.rest_until = time.monotonic() + self._rest
 
-    async def ask(self, words: Sequence[Word], deadline: float, spent: float) -> Any:
+    async def ask(self, words: Sequence[Word], deadline: float, spent: float, wait: Wait | None = None) -> Any:
         """Sends a command once. It fails with UNAVAILABLE if the server is found silent, or at the deadline.
 
         Each wait grows with the time that the call has spent, so a retry outlasts a server that is merely slow.
         """
         try:
-            reply = await self._exchange(words, deadline, spent, probe=True)
+            reply = await self._exchange(words, deadline, spent, probe=True, wait=wait)
         except redis.ResponseError as refusal:
             raise _refused(refusal) from None
         except (redis.RedisError, OSError) as failure:
@@ -112,7 +124,9 @@ class Server:
         self._closed = True
         await self._drop_idle()
 
-    async def _exchange(self, words: Sequence[Word], deadline: float, spent: float, probe: bool) -> Any:
+    async def _exchange(
+        self, words: Sequence[Word], deadline: float, spent: float, probe: bool, wait: Wait | None = None
+    ) -> Any:
         def within(seconds: float) -> float:
             return max(min(seconds + spent / 4, deadline - time.monotonic()), 0.001)
 
@@ -131,6 +145,8 @@ class Server:
             self._heard = time.monotonic()
             self._time_trip(self._heard - sent)
             reply = await connection.take()
+            if wait:
+                wait.seconds = connection.token_wait
             reusable = True
             return reply
         except redis.ResponseError as refusal:
@@ -143,20 +159,18 @@ class Server:
                 await connection.close()
 
     def _time_trip(self, took: float) -> None:
-        self.round_trip = min(self.round_trip, took)
         usual = took if self._usual_trip == math.inf else self._usual_trip
         self._usual_trip = usual + (min(took, 2 * usual + 0.001) - usual) / 8  # clipped, so one wait counts for little
 
     async def _connect(self, patience: float) -> Connection:
         username, password = self._credentials.username, self._credentials.password
         connection = await self._io.connect(self._host, self._port, self._credentials.tls, patience)
-        if password is None:
-            return connection
         try:
-            await connection.send(["AUTH", username or "default", password], patience)
-            if not await connection.answered(patience):
-                raise TimeoutError("it did not answer AUTH in time")
-            await connection.take()
+            if password is not None:
+                await _set_up(connection, ["AUTH", username or "default", password], patience)
+            if self._tells_waits:
+                await _set_up(connection, ["WP.WAITS"], patience)
+                connection.tells_waits = True
         except BaseException:
             await connection.close()
             raise

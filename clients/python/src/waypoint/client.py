@@ -33,7 +33,7 @@ class _Base:
             timeout: Bounds a call, retries included, in seconds.
             trace: Told of each call as it ends. `waypoint.otel.spans` makes one for OpenTelemetry.
         """
-        region = Region(addrs, Credentials(username, password, tls), timeout, type(self)._io())
+        region = Region(addrs, Credentials(username, password, tls), timeout, type(self)._io(), trace is not None)
         self._commands = Commands(region, trace)
 
 

@@ -14,7 +14,11 @@ def spans(provider: TracerProvider | None = None) -> Callable[[Call], None]:
     def record(call: Call) -> None:
         span = tracer.start_span(call.command, kind=SpanKind.CLIENT, start_time=call.start_ns)
         span.set_attributes(
-            {"db.system.name": "waypoint", "db.operation.name": call.command, "waypoint.wait_ms": call.waited * 1000}
+            {
+                "db.system.name": "waypoint",
+                "db.operation.name": call.command,
+                "waypoint.token_wait_ms": call.token_wait * 1000,
+            }
         )
         if call.error:
             span.set_status(StatusCode.ERROR, str(call.error))

@@ -10,6 +10,7 @@ from typing import Any, NamedTuple
 from ._commands import Commands
 from ._io import Word
 from ._region import Write
+from ._server import Wait
 from .client import AsyncClient, Client
 from .errors import WaypointError
 
@@ -56,13 +57,12 @@ class _Model:
         self._slept = 0.0
         self._lock = threading.Lock()
 
-    def round_trip(self) -> float:
-        return 0
-
     async def close(self) -> None:
         pass
 
-    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
+    async def run(
+        self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
+    ) -> Any:
         with self._lock:
             return self._answer(words)
 

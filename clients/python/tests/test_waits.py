@@ -1,0 +1,123 @@
+"""The server's figure for a token's wait, and that its line is never taken for a reply."""
+
+import asyncio
+import socketserver
+import threading
+import time
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager, suppress
+from typing import Any
+
+import pytest
+from conftest import Cluster
+
+from waypoint import AsyncClient, Client, Session
+from waypoint._commands import Call, Commands
+from waypoint._io import finish
+
+pytestmark = pytest.mark.usefixtures("session")
+
+Form = type[Client] | type[AsyncClient]
+both_forms = pytest.mark.parametrize("form", [Client, AsyncClient])
+
+
+def play(story: Callable[[Commands], Coroutine[Any, Any, None]], cache: Client | AsyncClient) -> None:
+    async def played() -> None:
+        try:
+            await story(cache._commands)
+        finally:
+            await cache._commands.backend.close()
+
+    if isinstance(cache, Client):
+        finish(played())
+    else:
+        asyncio.run(played())
+
+
+@contextmanager
+def scripted(answers: list[bytes], sent: list[bytes]) -> Iterator[str]:
+    """Gives each WP.GET the next answer, and notes the commands' names. It hangs up after a wait with no reply."""
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(ConnectionError):
+                while data := self.request.recv(4096):
+                    name = data.split(b"\r\n")[2]
+                    sent.append(name)
+                    fixed = b"*0\r\n" if name == b"CLUSTER" else b"+OK\r\n"
+                    answer = answers.pop(0) if name == b"WP.GET" else fixed
+                    self.request.sendall(answer)
+                    if answer.startswith(b"+WAITED") and answer.count(b"\n") == 1:
+                        return
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+@both_forms
+def test_server_tells_the_wait(cluster: Cluster, form: Form) -> None:
+    calls: list[Call] = []
+
+    async def story(west: Commands) -> None:
+        deadline = time.monotonic() + 30
+        while not any(call.token_wait for call in calls):
+            assert time.monotonic() < deadline, "no read overtook its write"
+            east.set("waits", "WAITED 5")
+            assert await west.get("waits") == b"WAITED 5"
+        assert 0 < calls[-1].token_wait < (time.time_ns() - calls[-1].start_ns) / 1e9
+
+        with Session():
+            assert await west.get("waits:absent") is None
+        assert calls[-1].token_wait == 0
+
+        while await west.run(["GET", "waits"]) != b"WAITED 5":  # a plain read carries no token, so it may lag
+            assert time.monotonic() < deadline, "a value was taken for a wait"
+        assert calls[-1].token_wait == 0
+
+        for i in range(5):
+            east.set("waits", str(i))
+            read = ["WP.GET", "waits", Session.current().export()]
+            first, refused, last = await west.backend.run_all([read, ["WP.GET", "waits", "junk"], read])
+            assert (first[1], refused.code, last[1]) == (b"%d" % i, "BADTOKEN", b"%d" % i)
+
+    with Client(cluster.addrs) as east:
+        play(story, form([cluster.west], trace=calls.append))
+
+
+@both_forms
+def test_failed_attempts_shift_no_reply(form: Form) -> None:
+    calls: list[Call] = []
+    sent: list[bytes] = []
+    value = b"*2\r\n$3\r\nnew\r\n$1\r\nv\r\n"
+    answers = [
+        b"+WAITED 7000\r\n-TRYAGAIN not yet\r\n",
+        value,
+        b"+WAITED 8000\r\n",
+        b"+WAITED 1500\r\n" + value,
+    ]
+
+    async def story(cache: Commands) -> None:
+        assert await cache.get("k") == b"v"
+        assert await cache.get("k") == b"v"
+
+    with scripted(answers, sent) as addr:
+        play(story, form([addr], trace=calls.append))
+    assert [call.token_wait for call in calls] == [0, 0.0015]
+    assert sent.count(b"WP.WAITS") >= 2  # once for each connection
+
+
+@both_forms
+def test_no_trace_asks_for_no_waits(form: Form) -> None:
+    sent: list[bytes] = []
+
+    async def story(cache: Commands) -> None:
+        assert await cache.get("k") is None
+
+    with scripted([b"*2\r\n$3\r\nnew\r\n$-1\r\n"], sent) as addr:
+        play(story, form([addr]))
+    assert b"WP.WAITS" not in sent
