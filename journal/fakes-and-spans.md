@@ -14,6 +14,18 @@ Node.js and Python treat tokens as opaque, so there the set is spelled out. The 
 
 ## The wait
 
-A span should say how long a read waited for its token. The wait happens in a replica, perhaps on another node, and no reply carries it. `LATER` marks only a read that was overtaken. Reporting it exactly needs a field in the peer's reply and a mode of the connection.
+A span should say how long a read waited for its token. The wait happens in a replica, perhaps on another node.
 
-Clients report the time beyond the quickest round trip instead. It is an upper bound, and close on a cluster that is not overloaded, where a wait for another region is tens of milliseconds and the rest is a fraction of one.
+At first clients reported the time beyond the quickest round trip. That is only an upper bound: it also counts forwarding, queueing and retries, so an overloaded cluster looks like one that replicates slowly. Now a traced client sends `WP.WAITS` on each connection, and gets [a line before each reply that waited](counting-commands.md#the-wait-for-a-token). Node.js and Python have dropped the estimate. Go reports both.
+
+The Go client has its own parser. ioredis and redis-py expect one reply to a command, and return a status and a string alike as bytes. A line taken for a reply would give every later call on the connection another key's value.
+
+| option | verdict |
+| --- | --- |
+| Strip the lines from the socket's bytes | Not built. It needs a second RESP parser, since a value may hold the same bytes. |
+| Take any reply that starts with `WAITED ` | Wrong in Python, where a plain `GET` may return that very text. |
+| **Do so only for `WP.` commands** | Chosen. Their values come inside arrays, and their only bare string is a token, which has no space. |
+
+Python then reads once more, and closes a connection that fails between the two. ioredis has by then dropped the command from its queue, so the client puts it back, as ioredis does for `SUBSCRIBE`. That leans on `commandQueue`, which is typed but not documented; `waits.test.ts` pipelines real waits among refusals to notice if it changes.
+
+The figure belongs to the command and not to the connection, so that the wait of a refused or abandoned attempt is never given to the next one.
