@@ -65,6 +65,9 @@ func (m *model) newWrite(key string, value []byte, options []string) write {
 	if millis, _ := strconv.Atoi(option(options, "PX")); millis > 0 {
 		w.expires = m.now + time.Duration(millis)*time.Millisecond
 	}
+	if deadline, _ := strconv.ParseInt(option(options, "PXAT"), 10, 64); deadline > 0 {
+		w.expires = m.now + max(time.Until(time.UnixMilli(deadline)), 1)
+	}
 	return w
 }
 

@@ -69,3 +69,16 @@ func TestFillLosesToAWriteThatItsMissDidNotSee(t *testing.T) {
 	want(reader, t, cache, "raced", "new")
 	want(reader, t, cache, "alone", "row")
 }
+
+func TestWarmedRowExpiresAtItsDeadline(t *testing.T) {
+	cache, ctx := wptest.New(t), begin(t)
+	rows := func(yield func(client.Row, error) bool) {
+		yield(client.Row{Key: "hold", Value: []byte("12A"), Expires: time.Now().Add(time.Hour)}, nil)
+	}
+	if _, err := cache.Warm(ctx, rows, client.WarmOptions{Age: time.Second}); err != nil {
+		t.Fatal(err)
+	}
+	want(ctx, t, cache, "hold", "12A")
+	cache.Advance(time.Hour)
+	want(ctx, t, cache, "hold", "")
+}

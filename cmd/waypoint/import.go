@@ -15,13 +15,15 @@ import (
 type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
 	clusterFlags
-	Region string `help:"The region to write in (default: the first). The others get every row too."`
+	Region  string `help:"The region to write in (default: the first). The others get every row too."`
+	Offline bool   `help:"No client is using the cluster yet, so a file may take over a minute to load."`
 	sourceFlags
 }
 
 func (*importCmd) Help() string {
-	return `Each key keeps its deadline. An import replaces no value and undoes no delete of the last 45 s, ` +
-		`so it may run beside clients, and may be interrupted and run again.`
+	return `Each key keeps its deadline. An import replaces no value, and undoes no delete that is made while it runs. ` +
+		`Servers remember deletes for a minute, so it stops reading a file after that long, unless --offline is given. ` +
+		`It does bring back keys that were deleted before it began.`
 }
 
 func (c *importCmd) Validate() error {
@@ -35,6 +37,7 @@ func (c *importCmd) Validate() error {
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
+	began := time.Now()
 	cache, err := c.dial(ctx, c.Region)
 	if err != nil {
 		return err
@@ -43,12 +46,20 @@ func (c *importCmd) Run(ctx context.Context) error {
 	var total client.Warmed
 	progress := newProgress(time.Now())
 	err = c.read(ctx, func(page []client.Row) error {
-		done, err := transfer.Import(ctx, cache, page)
+		since := began
+		if c.Offline || c.From != "" { // a running source has had the deletes until now
+			since = time.Now()
+		}
+		done, err := transfer.Import(ctx, cache, page, since)
 		total = total.Plus(done)
 		progress.show(warmed(total))
 		return err
 	})
 	fmt.Println(progress.line(warmed(total)))
+	if errors.Is(err, client.ErrBadID) && !c.Offline && c.From == "" {
+		return fmt.Errorf("after a minute, rows could undo deletes made since the import began; "+
+			"use --offline before clients start, or import smaller exports: %w", err)
+	}
 	return err
 }
 

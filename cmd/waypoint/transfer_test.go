@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -50,7 +51,8 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 	valkey.Expect("HSET basket a b", ":1")
 	deadline := valkey.Do("PEXPIRETIME", "hold").Int
 
-	check := func(cluster *devtest.Cluster) {
+	// check returns the deadline that "hold" has there.
+	check := func(cluster *devtest.Cluster) int64 {
 		t.Helper()
 		c := resptest.Dial(t, cluster.Node("us-east-2").Addr)
 		for key, want := range values {
@@ -64,25 +66,30 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 		c.Expect("GET changed", "$new")
 		c.Expect("EXISTS deleted basket", ":0")
 		c.Expect("PTTL text", ":-1")
-		if got := c.Do("PEXPIRETIME", "hold").Int; got > deadline+1000 || got < deadline-1000 {
-			t.Errorf("the deadline is %d; want %d", got, deadline)
-		}
+		return c.Do("PEXPIRETIME", "hold").Int
 	}
 	first := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
 	c := resptest.Dial(t, first.Node("us-east-1").Addr)
 	c.Expect("SET changed new", "+OK")
 	c.Expect("DEL deleted", ":0")
+	began := time.Now()
 	out, err := waypoint(t, "import", "--dir", first.Dir(), "--from", url)
 	if err == nil || !strings.Contains(out, "5007 cached, 2 skipped") || !strings.Contains(out, `1 keys were left out, such as "basket"`) {
 		t.Fatalf("error %v:\n%s", err, out)
 	}
-	check(first)
+	// Valkey gives a TTL, which counts from before it was asked for.
+	earliest, migrated := deadline-time.Since(began).Milliseconds()-1, check(first)
+	if migrated > deadline || migrated < earliest {
+		t.Errorf("the migrated deadline is %d; want %d to %d", migrated, earliest, deadline)
+	}
 
 	file := filepath.Join(t.TempDir(), "backup.jsonl")
 	wantOutput(t, "5008 exported", "export", "--dir", first.Dir(), file)
 	second := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
 	wantOutput(t, "5008 cached", "import", "--dir", second.Dir(), file)
-	check(second)
+	if restored := check(second); restored != migrated {
+		t.Errorf("the restored deadline is %d; want %d", restored, migrated)
+	}
 
 	for text, want := range map[string]string{
 		`{"key":"a","value":"b"}`:                           "cut short",

@@ -29,6 +29,8 @@ type line struct {
 	Rev         int64           `json:"rev,omitempty"`
 	Group       string          `json:"group,omitempty"`
 	ExpiresMs   *int64          `json:"expires_unix_ms,omitempty"`
+	// CRC32, if present, is the row's checksum.
+	CRC32 *uint32 `json:"crc32,omitempty"`
 	// Exported stands alone on the last line of an export, and counts its rows.
 	Exported *int `json:"exported,omitempty"`
 }
@@ -126,6 +128,9 @@ func (l *line) row() (row client.Row, err error) {
 		var value string
 		err = json.Unmarshal(l.Value, &value)
 		row.Value = []byte(value)
+	}
+	if err == nil && l.CRC32 != nil && *l.CRC32 != checksum(&row) {
+		err = errDamaged
 	}
 	return row, err
 }

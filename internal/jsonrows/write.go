@@ -22,9 +22,9 @@ func NewWriter(output io.Writer) *Writer {
 	return &Writer{buffer: buffer, encoder: json.NewEncoder(buffer)}
 }
 
-// Write adds a row's key, value and deadline.
+// Write adds a row's key, value and deadline, with their checksum.
 func (w *Writer) Write(row *client.Row) error {
-	var l line
+	l := line{CRC32: new(checksum(row))}
 	if utf8.ValidString(row.Key) {
 		l.Key = &row.Key
 	} else {

@@ -54,11 +54,11 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	rest, takes := args[5:], takesTTL|takesRevision
 	// A dated row has no miss for a TTL to count from, so it may give a deadline.
 	if len(rest) > 1 && is(rest[0], "PXAT") && bytes.HasPrefix(args[4], []byte{'@'}) {
-		deadline, err := parseTTL(rest[1], stamp.Millisecond, args[0])
+		r.Deadline, err = parseTTL(rest[1], stamp.Millisecond, args[0])
 		if err != nil {
 			return err
 		}
-		r.TTL, rest, takes = max(deadline-c.host.Now(), 1), rest[2:], takesRevision
+		rest, takes = rest[2:], takesRevision
 	}
 	err = c.parseOptions(r, args[0], rest, takes)
 	if err != nil {

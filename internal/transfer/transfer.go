@@ -3,7 +3,6 @@
 package transfer
 
 import (
-	"context"
 	"iter"
 	"time"
 
@@ -19,23 +18,7 @@ const (
 	pageBytes = 8 << 20
 	// callTimeout bounds one exchange with a source.
 	callTimeout = 30 * time.Second
-
-	// importAge is how old an imported row says it is, so that it loses to every delete
-	// that servers still remember. The rest of their minute is for writing its page.
-	importAge = 45 * time.Second
 )
-
-// Import caches a page. No row replaces a value, or undoes a delete of the last importAge.
-func Import(ctx context.Context, cache *client.Client, page []client.Row) (client.Warmed, error) {
-	rows := func(yield func(client.Row, error) bool) {
-		for _, row := range page {
-			if !yield(row, nil) {
-				return
-			}
-		}
-	}
-	return cache.Warm(client.WithSession(ctx, client.NewSession()), rows, client.WarmOptions{Age: importAge})
-}
 
 // FromRows gathers rows into pages. The rows before an error still reach the sink.
 func FromRows(rows iter.Seq2[client.Row, error], sink Sink) (readErr error) {

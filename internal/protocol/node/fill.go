@@ -105,8 +105,11 @@ func (n *Node) fillUnlessWritten(op *Op, found *Result) {
 
 func (n *Node) startFill(op *Op, ticket *Ticket) {
 	var expires stamp.Time
-	if op.TTL != 0 {
+	switch {
+	case op.TTL != 0:
 		expires = ticket.At + op.TTL
+	case op.Deadline != 0:
+		expires = max(op.Deadline, ticket.At) // its tombstone is no older than the fill
 	}
 	// Replicas forget dots from before Grace ago. The rest is for the way to one.
 	miss, grace := *ticket.Miss, n.env.Tuning.Grace

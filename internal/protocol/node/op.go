@@ -66,7 +66,7 @@ type Op struct {
 	Value []byte
 	// TTL is how long a written value lives; zero is for ever.
 	TTL stamp.Time
-	// Deadline is for an Expire, and Changes for an Atomic.
+	// Deadline is for an Expire or a Fill that has no TTL, and Changes for an Atomic.
 	Deadline stamp.Time
 	Changes  []Change
 	// ID identifies a write across retries. Zero lets this node choose.
