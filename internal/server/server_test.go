@@ -440,9 +440,9 @@ func TestResetGivesTimeToAuthenticateAgain(t *testing.T) {
 			c.Expect("AUTH secret", "+OK")
 			time.Sleep(2 * authWithin)
 			c.Expect("RESET", "+RESET")
-			time.Sleep(authWithin / 2)
+			time.Sleep(authWithin - watchEvery)
 		}
-		time.Sleep(authWithin)
+		_ = near.SetDeadline(time.Now().Add(3 * watchEvery))
 		expectEnd(t, c)
 		s.running.Wait()
 	})
