@@ -86,7 +86,7 @@ func (w *world) vanishing() (all oracle.Set) {
 			all.Add(wr.number)
 		}
 	}
-	return all
+	return all.Without(w.afterRebuild)
 }
 
 // awaitFinished checks that every commit record is retired in the end. If the run is

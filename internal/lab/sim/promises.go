@@ -54,6 +54,8 @@ type promises struct {
 	doomed                 uint
 	rebuiltFrom, rebuiltBy stamp.Time
 	atRisk                 oracle.Set
+	// afterRebuild holds the writes, to any shard, that were issued after then.
+	afterRebuild oracle.Set
 
 	// passedForPower has a bit for each shard that lost synced writes in a way that no
 	// replica can tell from a loss of power to two.
@@ -113,7 +115,9 @@ func (w *world) destroyed(r int, group topology.Group) {
 }
 
 func (w *world) noteRisk(wr *write) {
-	if w.doomed>>w.keys[wr.Key].shard&1 != 0 && w.now <= w.rebuiltBy {
+	if w.now > w.rebuiltBy {
+		w.afterRebuild.Add(wr.number)
+	} else if w.doomed>>w.keys[wr.Key].shard&1 != 0 {
 		w.atRisk.Add(wr.number)
 	}
 }

@@ -39,9 +39,6 @@ func TestFarCopiesHandOverUnderSteadyWrites(t *testing.T) {
 		}) || last == before {
 			w.failf("the regions are not back on their streams after %d copies", last-before)
 		}
-		// A source keeps its logs for 2 s after a copy's last step, which may come
-		// while the copier is under 300 ms behind.
-		w.runFor(300 * ms)
 		for _, m := range w.machines {
 			if kept := m.node.Status().LogBytes; kept > 32<<10 {
 				w.failf("%v still keeps %d bytes of logs", m, kept)
