@@ -48,6 +48,7 @@ Wrong guesses, all but the first found by the simulator:
 - That a disk's last stamp is the last time served. With `--sync=always` a staged entry is stamped again at the ceiling, so the stamp that its session had lay before that, and was refused for good by a shard that had been down. The whole lead under the last ceiling now counts as served, once the audit ends.
 - That the next ping is soon enough for news of uptime. Shards refused a sound horizon for up to half a second after another had vouched for it. A change now goes to the neighbours at once, and from the aggregators to all.
 - That any witness's last time shortens an outage. Another region's is a time of that region, and let a token of the lost history pass. 1 of 1,004 restores showed it, once the oracle's excuse for replaced values was off.
+- That a founder always hears of a fork in time. One without a disk ignores that news until its first copy, and could found before it came again, as after an ordinary loss, which hid every value. Answers now say so.
 - That an audit on a disk is still open. One disk from during an audit saw that its peers had purged past it, and had a sound group refounded. A replica that takes over beside two active peers now has only their audit.
 
 ## Keeping the time that gives a token away

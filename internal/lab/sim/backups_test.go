@@ -435,3 +435,21 @@ func TestHowLongAnotherRegionRanVouchesForNothing(t *testing.T) {
 		w.expectRefusals(east, before)
 	})
 }
+
+// The founder has no disk and copies neither old one, since tombstones have been purged
+// past them. Only their word tells it that this is a restore.
+func TestAFounderWithoutADiskLearnsOfARestore(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		east := w.regions[0]
+		w.takeBackup(east)
+		w.awaitReady()
+		w.runFor(3 * second)
+		before := w.setSoon(east[0], fare)
+		w.runFor(second)
+		w.restoreWhole(east)
+		east[0].disk.batches, east[0].disk.whole = nil, false
+		startAll(east)
+		w.expectEverywhere(before)
+		w.expect(nil, w.get(east[0], fare, before.session))
+	})
+}

@@ -42,7 +42,7 @@ func (s *Replica) considerRefounding(me *wire.Answer, a, b *answer) {
 	if s.hadData && !s.local().forked && s.env.Mono-s.stuckSince < patience || !s.env.MapCurrent {
 		return
 	}
-	if !s.local().forked && s.restored(me, a, b) {
+	if !s.local().forked && (s.restored(me, a, b) || s.reportsFork(a) || s.reportsFork(b)) {
 		s.noteFork(s.home)
 		return
 	}
@@ -61,6 +61,12 @@ func (s *Replica) considerRefounding(me *wire.Answer, a, b *answer) {
 	} else if ready && s.id.Replica == 0 && s.gather(a, b) {
 		s.found(a, b)
 	}
+}
+
+// reportsFork reports whether a peer knows of a fork in this replica's epoch. A founder
+// without a disk takes on that epoch with its first copy, and may found before it is told.
+func (s *Replica) reportsFork(peer *answer) bool {
+	return peer.Forked && peer.Marks[s.home].Epoch == s.local().epoch
 }
 
 func (s *Replica) blank(me *wire.Answer, a, b *answer) bool {

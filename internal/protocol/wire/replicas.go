@@ -193,6 +193,8 @@ type Answer struct {
 	Reached stamp.Time
 	// Heard is what each of its peers had closed when it last reported.
 	Heard [topology.Replicas]stamp.Time
+	// Forked says that it knows of two histories of its group's logs.
+	Forked bool
 }
 
 func (m *Answer) walk(c *codec) {
@@ -212,6 +214,7 @@ func (m *Answer) walk(c *codec) {
 	for j := range m.Heard {
 		c.time(&m.Heard[j])
 	}
+	c.flags(&m.Forked)
 }
 
 // Copy asks for one step of a replica's state. The sender keeps no record of a
