@@ -55,3 +55,4 @@ Real processes on one busy machine, single runs.
 - **Two entries with one version are the same.** A retried write has two stamps, and a fill is judged by those. Dropping one as a repeat lost fills with no rival in 5 of 15,000 schedules.
 - **A replay frees expired values as it goes.** It takes its horizon from far ahead in the journal, so the horizon then stood still, and no further pass was due. The soak found a restarted node at 133 MiB of 128. A value that arrives expired now makes a pass due.
 - **Memory that is nearly all taken means `OOM`.** On a saturated machine, small writes at 40,000 a second got it once with the data near 55%. The likely cause was logs and unsettled entries, which soon go again, so those now give `BUSY`.
+- **A settled record can be filed under any region.** A copied record that finds no room waits on disk as an entry of the first other region, since every view shows it whatever its origin. But a copy for one region took only that region's entries, so the copier passed the write's time without it and never got it. Three of a million schedules ended with a replica that showed an older value (24418927, 24721729 and 24917268 at 42e23a1). Such an entry now goes into every copy, as the record that it is.

@@ -104,16 +104,21 @@ func (s *Replica) addStored(state *wire.State, walk *unsettledWalk, m *wire.Copy
 }
 
 // walkInto adds about so many bytes of the walk's entries to state, from the regions
-// that have a bit in origins.
+// that have a bit in origins. A settled record that waits for room goes as a record,
+// whatever region it is filed under, since records do not say who wrote them.
 func walkInto(state *wire.State, walk *unsettledWalk, bytes int, origins uint8) (left int) {
 	for !walk.Done() {
 		bytes -= skipBytes
 		walk.Step(func(e *mvcc.Entry) {
-			if origins&(1<<e.Origin) == 0 {
+			switch {
+			case origins&(1<<e.Origin) != 0:
+				state.Entries = append(state.Entries, e)
+			case e.Coordinator == 0 && state.Horizon.Covers(&e.Deps):
+				state.Records = append(state.Records, wire.KeyRecord{Key: e.Key, Record: e.Record})
+			default:
 				bytes -= skipBytes
 				return
 			}
-			state.Entries = append(state.Entries, e)
 			bytes -= wireBytes(e.Key, e.Value)
 		})
 		if bytes <= 0 {

@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 const (
@@ -84,5 +85,24 @@ func TestEveryStepOfACopyIsBounded(t *testing.T) {
 	}
 	if request.Marks != s.marks() {
 		t.Errorf("the copy ended at %v", request.Marks)
+	}
+}
+
+func TestACopyForOneRegionBringsRecordsThatWaitForRoom(t *testing.T) {
+	s := nearlyFull()
+	s.env.ArenaBytes = 0
+	record := mvcc.Record{Version: stamp.Version{Time: start}, Value: []byte("455")}
+	s.merge(&wire.State{Records: []wire.KeyRecord{{Key: []byte("seat"), Record: record}}})
+	logged := remoteEntry(start, 0, 1)
+	logged.Coordinator = 1
+	if s.hold(logged); s.spilled.Len() != 2 {
+		t.Fatalf("%d of two values were spilled, with no room", s.spilled.Len())
+	}
+
+	home := uint8(1) << s.home
+	state, walk := s.newState(), s.walkUnsettled(home)
+	walkInto(state, &walk, 1<<20, home)
+	if len(state.Entries) != 0 || len(state.Records) != 1 || string(state.Records[0].Value) != "455" {
+		t.Errorf("the step has entries %v and records %v, want only the record", state.Entries, state.Records)
 	}
 }

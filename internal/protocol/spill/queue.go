@@ -26,6 +26,9 @@ type queue struct {
 	lows []low
 	// headDue is what the horizon must cover for the oldest entry, once that has been read.
 	headDue stamp.Vector
+	// mixed says that some entry was made from a settled record, which any region
+	// may have written.
+	mixed bool
 }
 
 // low says that no entry from offset on shows before a time of the queue's origin.
@@ -93,6 +96,7 @@ func (q *queue) push(e *mvcc.Entry) {
 	h.size = int64(len(buf) - headerBytes)
 	h.put(buf)
 	q.buffers.write = buf
+	q.mixed = q.mixed || e.Coordinator == 0
 	q.newest[e.Hash] = q.tape.end()
 	q.noteLow(low{q.tape.end(), h.shows})
 	q.tape.append(buf)

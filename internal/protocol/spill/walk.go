@@ -13,10 +13,10 @@ type stretch struct {
 	from, to int64
 }
 
-// Walk begins a Walk over the entries of the origins that have a bit in origins.
+// Walk begins a Walk over at least the writes of the regions that have a bit in origins.
 func (s *Store) Walk(origins uint8) (w Walk) {
 	for r, q := range &s.queues {
-		if q != nil && !q.empty() && origins&(1<<r) != 0 {
+		if q != nil && !q.empty() && (origins&(1<<r) != 0 || q.mixed) {
 			w.left = append(w.left, stretch{q, q.head, q.tape.end()})
 		}
 	}
