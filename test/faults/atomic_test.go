@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/test/faults/history"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
@@ -67,4 +68,45 @@ func TestNoSnapshotShowsPartOfAnAtomicWrite(t *testing.T) {
 		r.eventually("writes and reads go on", func() bool { return written.Load() > writes+300 && read.Load() > reads+600 })
 	}
 	t.Logf("%d atomic writes, %d snapshots", written.Load(), read.Load())
+}
+
+// An atomic write that names a key of a group that is out is refused. Whichever of its
+// keys sorts first, those of other groups must stay readable and keep their values.
+func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
+	t.Parallel()
+	r := start(t, 1, 6)
+	const doomed = "m"
+	holders := r.holders()
+	group := holders(doomed)
+	others := slices.DeleteFunc(slices.Clone(r.file.Nodes), func(n node) bool { return slices.Contains(group, n.Name) })
+	spared := func(prefix string) []string {
+		return slices.DeleteFunc(names(prefix, 40), func(key string) bool { return slices.Contains(holders(key), group[0]) })[:3]
+	}
+	keys := slices.Concat(spared("a"), spared("z"))
+	writer := r.session(others...)
+	writer.mustWrite(history.Set, keys...)
+	want := writer.read(keys...)
+	expectValues := func(when string) {
+		for _, s := range []*session{writer, r.session(others...)} {
+			if got := s.read(keys...); got == nil || !slices.Equal(got, want) {
+				t.Errorf("%s: got %q, want %q: %v", when, got, want, s.last)
+			}
+		}
+	}
+
+	for _, victim := range group[1:] {
+		r.fault("kill", victim)
+	}
+	for _, key := range keys {
+		s := r.session(others...)
+		s.try(others[0], patience, []string{"WP.ATOMIC", "new", "ID", "*", "SET", key, "new", "SET", doomed, "new"})
+		if s.last.outcome != "TRYAGAIN" {
+			t.Fatalf("want TRYAGAIN: %v", s.last)
+		}
+	}
+	expectValues("while the group is out")
+
+	r.waypoint("recover", "--dir", r.dir, "us-east", "--accept-loss")
+	r.eventually("the group serves", func() bool { return r.session(others...).read(doomed) != nil })
+	expectValues("after the recovery")
 }

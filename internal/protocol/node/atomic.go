@@ -14,7 +14,9 @@ import (
 // An atomic write gives several keys one version, in four steps. Each step is a round
 // of ordinary writes, which depend on every write of the step before.
 //
-//  1. Mark each key. A mark has no value and hides nothing.
+//  1. Mark each key. A mark has no value and hides nothing. Its key's readers need the
+//     record's shard, so that shard's keys go first, in a round of their own: if it is
+//     out, no other shard's key comes to depend on it.
 //  2. Commit, by writing a record that holds all the values. The client is answered.
 //  3. Apply each value to its key.
 //  4. Retire the record, by deleting it.
@@ -38,6 +40,8 @@ type atomicWrite struct {
 	// commit is the record's value, or nil if that was lost. Changes is what it holds.
 	commit  []byte
 	changes []Change
+	// anchored says that the record's shard has acknowledged the marks of its own keys.
+	anchored bool
 }
 
 // lastChanges returns the last change of each key.
@@ -102,7 +106,11 @@ func (n *Node) startStep(op *Op, step wire.Step) {
 	} else {
 		for i := range a.changes {
 			key := a.changes[i].Key
-			op.keys, op.parts = append(op.keys, key), append(op.parts, part{shard: keyspace.ShardOf(key, len(n.replicaOf)), first: i, end: i + 1})
+			shard := keyspace.ShardOf(key, len(n.replicaOf))
+			op.keys = append(op.keys, key)
+			if step == wire.ApplyStep || a.marksNow(shard) {
+				op.parts = append(op.parts, part{shard: shard, first: i, end: i + 1})
+			}
 		}
 	}
 	op.request.Step = step
@@ -110,7 +118,15 @@ func (n *Node) startStep(op *Op, step wire.Step) {
 	n.startRound(op, wire.Write)
 }
 
-// describe gives req the ith write of its step.
+// marksNow reports whether a shard's keys belong to the present round of marks.
+func (a *atomicWrite) marksNow(shard keyspace.Shard) bool {
+	if a.anchored {
+		return shard != a.mark.Shard
+	}
+	return shard == a.mark.Shard
+}
+
+// describe gives req its step's write of the ith key.
 func (a *atomicWrite) describe(req *wire.Request, i int) {
 	version := a.mark.Version
 	switch req.Step {
@@ -137,6 +153,9 @@ func (n *Node) endStep(op *Op) {
 	switch {
 	case req.Step == wire.RetireStep || op.atomic.commit == nil:
 		n.finish(op, nil)
+	case req.Step == wire.MarkStep && !op.atomic.anchored && len(op.parts) < len(op.keys):
+		op.atomic.anchored = true
+		n.startStep(op, wire.MarkStep)
 	case op.Kind == finishing || req.Step == wire.MarkStep:
 		n.startStep(op, req.Step+1)
 	case op.Plain && req.Step == wire.CommitStep:

@@ -51,7 +51,7 @@ func (n *Node) tickFinisher() {
 		commits, marks := s.OpenWrites(finishAtOnce)
 		for _, commit := range commits {
 			if changes, err := wire.DecodeChanges(commit.Value); err == nil && len(changes) > 0 {
-				n.applyAndRetire(&atomicWrite{commit.Mark, commit.Value, changes}, n.tokenOf(s))
+				n.applyAndRetire(&atomicWrite{mark: commit.Mark, commit: commit.Value, changes: changes}, n.tokenOf(s))
 			}
 		}
 		for _, marked := range marks {

@@ -133,7 +133,7 @@ func (op *Op) requestOf(i int) *wire.Request {
 	p, req := &op.parts[i], &op.request
 	switch {
 	case req.Verb == wire.Write && op.atomic != nil:
-		op.atomic.describe(req, i)
+		op.atomic.describe(req, p.first)
 	case op.forCommits(p):
 		req = new(op.request)
 		req.Load, req.MaxValue = nil, 0
