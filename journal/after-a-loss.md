@@ -31,6 +31,8 @@ A write that was made before the final time and stored after it is committed aga
 
 With a region lost in every chaos schedule, 2 of 17,252 still gave `LOST` to a session that had never been there. In both, a cut had passed what a shard still held, so it recorded a loss. One followed an emptied disk, and left every replica with the same gap. In the other the cut was 24 ms past a group, and we did not find out why.
 
+One cause of a gap shared by every replica was found later. The cut rested on two replicas that were whole up to it, while the third had a gap across it. When the region was retired, the two copied from the third, which held more, and took on its gap from its start. No replica then seemed whole at the final time, so the shard recorded a loss and hid its values. A copied gap now starts no lower than the copier's own watermark. A replica still keeps only one gap, so one that opens before the last has closed covers the stretch between them.
+
 ## A clean retirement
 
 A session that only reads still moves its token, until the last node exits. That is later than the last watermark that the others receive, by about the one-way delay. From 75 ms away the token got `LOST` in both of two runs, and from 32 ms away it did not in one. Marking the retirement as lossless would hide a write that slipped in after the last check. So the region is first closed to clients, and retired once the others have passed that moment.

@@ -4,7 +4,20 @@ A fare and its hold must change together, on any shards, with no abort, no lock,
 
 ## The design
 
-Mark each key, commit one record that holds all the values, apply them, retire the record. Each step is a round of ordinary writes that depend on the step before. A read that meets a mark reads the record at the same view. The client is answered after two rounds.
+Mark each key, commit one record that holds all the values, apply them, retire the record. Each step is a round of ordinary writes that depend on the step before. A read that meets a mark reads the record at the same view. The client is answered after two rounds if the keys share a shard, and otherwise after three.
+
+## The record's shard is marked first
+
+The record lives on the shard of the lowest key. At first all keys were marked in one round. With two replicas of that shard's group down, the write was refused, but its marks stayed on healthy shards. On real processes those keys then answered `TRYAGAIN` for as long as the group was out, and after `recover` 8 of 16 were erased. The simulator had excused any key that shared an atomic write with a lost shard. It now excuses only those whose record was there.
+
+| option | verdict, by reasoning but for the last |
+| --- | --- |
+| Put the record on a shard that seems healthy | A retry through another node could choose another, and make two records of one write. |
+| Take the marks back after a refusal | A retry elsewhere may be committing on the strength of them. |
+| Show the old value when the record is lost | Stale, if the write had been acknowledged. |
+| **Mark other shards only once the record's has acknowledged** | Chosen. A group that is already out draws in no other. It costs a round, so three in all, where the aim was 2.5 times one write's latency. |
+
+A group that fails after that acknowledgement still takes the open write's other keys with it. Only a second copy of the decision, on another group, would narrow that.
 
 ## Where a mark lives
 
@@ -30,6 +43,7 @@ A mark is a tombstone of version zero with a dot. It therefore hides nothing, an
 ## Wrong guesses
 
 - "An entry is a mark or a value." A copy between regions turns a settled record, marks and all, into an entry. Reads missed those marks, and showed half a write in about 1 of 8,000 schedules.
+- "A false miss of an atomic write, after a region was lost, is a fault of atomic writes." It was [a gap that a copy had widened](after-a-loss.md#a-region-that-is-gone), and hid plain writes as well.
 - A change of TTL whose value was still in a commit record read again at once. With the replica on the same node, that loop never yielded. It now waits a tick.
 
 ## Broken variants

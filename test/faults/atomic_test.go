@@ -106,7 +106,12 @@ func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
 	}
 	expectValues("while the group is out")
 
+	r.fault("kill", group[0])
+	for _, victim := range group {
+		r.fault("wipe", victim)
+	}
 	r.waypoint("recover", "--dir", r.dir, "us-east", "--accept-loss")
+	r.ready(group...)
 	r.eventually("the group serves", func() bool { return r.session(others...).read(doomed) != nil })
 	expectValues("after the recovery")
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
@@ -69,6 +70,11 @@ func (c *call) fillIn() {
 	}
 }
 
+// besideRecord returns the part of an atomic write whose shard keeps its commit record.
+func (w *world) besideRecord(wr *write) *write {
+	return slices.MinFunc(wr.together, func(a, b *write) int { return bytes.Compare(w.keys[a.Key].name, w.keys[b.Key].name) })
+}
+
 // vanishing returns the writes of keys that a loss on another shard may have erased:
 // nobody can tell whether an atomic write whose record was kept there had committed.
 func (w *world) vanishing() (all oracle.Set) {
@@ -77,7 +83,7 @@ func (w *world) vanishing() (all oracle.Set) {
 	}
 	var keys oracle.Set
 	for _, wr := range w.writes {
-		if slices.ContainsFunc(wr.together, func(part *write) bool { return w.atRisk.Has(part.number) }) {
+		if wr.together != nil && w.atRisk.Has(w.besideRecord(wr).number) {
 			keys.Add(wr.Key)
 		}
 	}

@@ -274,6 +274,10 @@ func (s *Replica) adopt(m *wire.State) {
 				s.endGap(region)
 			}
 		} else if low := m.Gap.Low[r]; low != 0 {
+			if mark.Epoch == o.epoch {
+				// What the source left out is not missing here, up to this replica's watermark.
+				low = max(low, s.watermark[r])
+			}
 			gap := wire.Gap{High: m.Gap.High}
 			gap.Low[r] = low
 			s.gap.Merge(&gap)

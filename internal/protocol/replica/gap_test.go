@@ -28,3 +28,27 @@ func TestAGapBelowTheRegionalCutLiftsNoSession(t *testing.T) {
 		t.Errorf("the outcome is %v, though no peer could do better", reply.Outcome)
 	}
 }
+
+// The regional cut may rest on this replica's watermark. If the region is then lost, a
+// gap that reached below it would leave the shard with no copy of what was shown.
+func TestACopyOpensNoGapBelowTheWatermark(t *testing.T) {
+	const held, low, high = start - 200*ms, start - 300*ms, start - 100*ms
+	for name, story := range map[string]struct {
+		watermark, want stamp.Time
+		epoch           uint64
+	}{
+		"ahead of the source's gap": {held, held, firstEpoch},
+		"behind it":                 {low - ms, low, firstEpoch},
+		"in an earlier epoch":       {held, low, firstEpoch + 1},
+	} {
+		s, _ := activeReplica()
+		s.setMark(1, &wire.Mark{Epoch: firstEpoch, Watermark: story.watermark})
+		copyStep(s, wire.State{
+			Marks: wire.Marks{1: {Epoch: story.epoch, Watermark: start}},
+			Gap:   wire.Gap{Low: stamp.Vector{1: low}, High: stamp.Vector{1: high}},
+		})
+		if got, want := s.extent(1).Gap, (stamp.Interval{From: story.want, To: high}); got != want {
+			t.Errorf("%s: the gap is %v, want %v", name, got, want)
+		}
+	}
+}
