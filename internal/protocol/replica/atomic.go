@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -13,7 +15,7 @@ import (
 func (s *Replica) showMarks(req *wire.Request, hash uint64, view *mvcc.View, shown stamp.Version, reply *wire.Reply) {
 	i := len(reply.Values)
 	for _, mark := range s.store.Marks(hash, req.Keys[i], view, shown) {
-		if s.mayBeReplaced(&mvcc.Record{Version: mark.Version}) {
+		if s.hidesMark(mark) {
 			continue
 		}
 		reply.Marks = append(reply.Marks, wire.KeyMark{Key: i, Mark: mark})
@@ -21,6 +23,11 @@ func (s *Replica) showMarks(req *wire.Request, hash uint64, view *mvcc.View, sho
 			reply.Until.Limit(&view.At)
 		}
 	}
+}
+
+// hidesMark reports whether a mark's write is from before the shard's last loss.
+func (s *Replica) hidesMark(mark mvcc.Mark) bool {
+	return s.mayBeReplaced(&mvcc.Record{Version: mark.Version})
 }
 
 // highestVersion returns the version that a write must beat to replace all that the
@@ -44,7 +51,7 @@ func (s *Replica) commitValue(mark mvcc.Mark, record *mvcc.Record) wire.Value {
 	}
 	return wire.Value{Absence: wire.Absence{
 		Final:    mark.Version.Time < s.purgeLine(),
-		Doubtful: record.Version.Time == 0 && s.mayBeReplaced(&mvcc.Record{Version: mark.Version}),
+		Doubtful: record.Version.Time == 0 && s.hidesMark(mark),
 	}}
 }
 
@@ -80,10 +87,11 @@ func (s *Replica) screenApply(req *wire.Request) (refusal *wire.Reply) {
 
 // beatsOldMark reports whether a fill would beat an atomic write that its miss could
 // not see. A miss's version lies below every write that can still arrive, but for a
-// value that is applied late.
+// value that is applied late. One that a loss hides is never shown, and does not count.
 func (s *Replica) beatsOldMark(hash uint64, key []byte, top, fill *mvcc.Record) bool {
-	marks := s.store.Marks(hash, key, &mvcc.Everything, top.Version)
-	return len(marks) > 0 && marks[0].Version.Less(fill.Version) && s.tooOld(marks[0].Version.Time)
+	return slices.ContainsFunc(s.store.Marks(hash, key, &mvcc.Everything, top.Version), func(mark mvcc.Mark) bool {
+		return mark.Version.Less(fill.Version) && s.tooOld(mark.Version.Time) && !s.hidesMark(mark)
+	})
 }
 
 // OpenWrites returns the work that is left of atomic writes whose entry servers have
