@@ -33,6 +33,15 @@ After these, 1 of 9,456 schedules that are short of memory passed its limit by a
 
 For the hidden fill we weighed three other ways. Dating every miss above the era would make a fill the rival of honest sets on shards that lost nothing. Dropping fills until every region has been heard would stop them for as long as one is away. The time in a fill's version wraps after four minutes, which is less than a recovery may take. By reading, a set with an `ID` from before the loss could be hidden in the same way from a session that began after it. A replica that has yet to hear now gives that `BADID`, as one that has heard does.
 
+A million schedules at 42e23a1 showed two more causes. Each fix was tried on its seed at that commit.
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| a fill with no rival was dropped | 25906746 | An atomic write's mark from before a loss counted as an old write that might yet be applied. The loss hides that write, so the key took no fill for nothing. | A hidden mark drops no fill. |
+| replicas differed for good | 26005898 | A copy for one region [left out records that waited for room](spilling.md). | They go into every copy. |
+
+The first form of that last fix read the whole of any queue that had one such record. Each entry that is passed over uses up some of a step, so a copy that took one round trip took over four (5249 at e5b05cc). A queue now knows where its records lie.
+
 ## Wrong guesses
 
 - That a reader need only be lifted out of the outages that its replica knows of. A replica hears of those from its counterpart, which may be the one that is down.
@@ -55,3 +64,6 @@ No million schedules have passed yet. These are from the last 200,000 or so, at 
 | seen as | seed | what is known |
 | --- | --- | --- |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
+| no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
+
+The excuse for a value that returns after a restore is wider than its reason. It does not check that what ended the value was destroyed. So it also lets an older session see a value expire or be deleted after the restore, and then see it again.

@@ -26,9 +26,9 @@ type queue struct {
 	lows []low
 	// headDue is what the horizon must cover for the oldest entry, once that has been read.
 	headDue stamp.Vector
-	// mixed says that some entry was made from a settled record, which any region
-	// may have written.
-	mixed bool
+	// records are the stretches, from head on, of entries that were made from settled
+	// records, which any region may have written.
+	records []stretch
 }
 
 // low says that no entry from offset on shows before a time of the queue's origin.
@@ -96,10 +96,22 @@ func (q *queue) push(e *mvcc.Entry) {
 	h.size = int64(len(buf) - headerBytes)
 	h.put(buf)
 	q.buffers.write = buf
-	q.mixed = q.mixed || e.Coordinator == 0
-	q.newest[e.Hash] = q.tape.end()
-	q.noteLow(low{q.tape.end(), h.shows})
+	at := q.tape.end()
+	q.newest[e.Hash] = at
+	q.noteLow(low{at, h.shows})
 	q.tape.append(buf)
+	if e.Coordinator == 0 {
+		q.noteRecord(at)
+	}
+}
+
+// noteRecord adds the last entry, at offset at, to records.
+func (q *queue) noteRecord(at int64) {
+	if n := len(q.records); n > 0 && q.records[n-1].to == at {
+		q.records[n-1].to = q.tape.end()
+	} else {
+		q.records = append(q.records, stretch{q, at, q.tape.end()})
+	}
 }
 
 func (q *queue) noteLow(l low) {
@@ -182,7 +194,13 @@ func (q *queue) advance(h *header) {
 	for len(q.lows) > 1 && q.lows[1].offset <= q.head {
 		q.lows = q.lows[1:]
 	}
+	if len(q.records) > 0 && q.records[0].from < q.head {
+		q.records[0].from = q.head
+		if q.records[0].to == q.head {
+			q.records = q.records[1:]
+		}
+	}
 	if q.empty() {
-		q.lows = nil
+		q.lows, q.records = nil, nil
 	}
 }

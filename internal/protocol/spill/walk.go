@@ -13,11 +13,16 @@ type stretch struct {
 	from, to int64
 }
 
-// Walk begins a Walk over at least the writes of the regions that have a bit in origins.
+// Walk begins a Walk over the writes of the regions that have a bit in origins, and
+// over all entries that were made from settled records.
 func (s *Store) Walk(origins uint8) (w Walk) {
 	for r, q := range &s.queues {
-		if q != nil && !q.empty() && (origins&(1<<r) != 0 || q.mixed) {
+		switch {
+		case q == nil || q.empty():
+		case origins&(1<<r) != 0:
 			w.left = append(w.left, stretch{q, q.head, q.tape.end()})
+		default:
+			w.left = append(w.left, q.records...)
 		}
 	}
 	return w
