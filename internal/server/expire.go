@@ -2,10 +2,12 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -75,12 +77,29 @@ func parseExpire(args [][]byte) (lifetime, error) {
 // retime gives a key's value a lifetime, and calls then with what it was before. A value
 // over maxValue is left out of that.
 func (c *conn) retime(key []byte, life lifetime, maxValue int, then func(*node.Result)) error {
+	if life.left(c.host.Now()) < 0 {
+		return c.deleteIfFound(key, maxValue, then)
+	}
 	r := plain(node.Expire, key)
 	r.TTL, r.Deadline, r.MaxValue = life.ttl, life.deadline, maxValue
 	if err := checkKeys(r.Keys); err != nil {
 		return err
 	}
 	return c.run(func(r *request) { then(&r.Results[0]) }, r)
+}
+
+// deleteIfFound is retime for a lifetime that is over. A mere change of TTL would lose
+// to a later one from another region, which would bring the value back.
+func (c *conn) deleteIfFound(key []byte, maxValue int, then func(*node.Result)) error {
+	r, err := c.read([][]byte{key}, cmp.Or(maxValue, keyspace.MaxValueBytes))
+	if err == nil && r.Results[0].Found {
+		err = c.run(func(*request) {}, plain(node.Del, key))
+	}
+	if err == nil {
+		then(&r.Results[0])
+		r.free()
+	}
+	return err
 }
 
 // changes returns the reply to giving the lifetime to a key as it was found.

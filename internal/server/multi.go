@@ -14,7 +14,7 @@ import (
 )
 
 // multi is an open transaction. Its sets and deletes become one atomic write, which takes
-// in the expiries of those keys. An expiry of any other key is made first, by itself.
+// in the expiries of those keys, and any that have passed. Any other is made first, by itself.
 // A transaction of nothing but EXISTS is one snapshot.
 type multi struct {
 	queue       []queued
@@ -142,6 +142,9 @@ func (c *conn) exec([][]byte) error {
 	}
 	plan := writePlan{index: map[string]int{}, counts: make([]int64, len(m.queue))}
 	for i, q := range m.queue {
+		if q.verb == expireVerb && q.life.left(c.host.Now()) < 0 {
+			q.verb = delVerb
+		}
 		if q.verb != expireVerb || plan.has(q.changes[0].Key) {
 			plan.add(i, &q, c.host.Now())
 			continue
