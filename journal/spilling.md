@@ -54,5 +54,6 @@ Real processes on one busy machine, single runs.
 - **A group far behind the cut is one that was left out.** To an aggregator that has just restarted, so is a group that it has not heard, or has heard only from a replica that also restarted. It passed a healthy group. A group must now trail for a second of the aggregator's own listening.
 - **Two entries with one version are the same.** A retried write has two stamps, and a fill is judged by those. Dropping one as a repeat lost fills with no rival in 5 of 15,000 schedules.
 - **A replay frees expired values as it goes.** It takes its horizon from far ahead in the journal, so the horizon then stood still, and no further pass was due. The soak found a restarted node at 133 MiB of 128. A value that arrives expired now makes a pass due.
+- **A value that arrives expired needs no room.** It keeps its bytes until it has settled and a sweep has come by. A backlog of them took a simulated node to 126% of its limit (25600055 at 42e23a1). They now wait on disk like any other.
 - **Memory that is nearly all taken means `OOM`.** On a saturated machine, small writes at 40,000 a second got it once with the data near 55%. The likely cause was logs and unsettled entries, which soon go again, so those now give `BUSY`.
 - **A settled record can be filed under any region.** A copied record that finds no room waits on disk as an entry of the first other region, since every view shows it whatever its origin. But a copy for one region took only that region's entries, so the copier passed the write's time without it and never got it. Three of a million schedules ended with a replica that showed an older value (24418927, 24721729 and 24917268 at 42e23a1). Such an entry now goes into every copy, as the record that it is.

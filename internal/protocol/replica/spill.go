@@ -107,9 +107,10 @@ func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
 // arenaTaken reports whether what has settled, and what is about to, leaves no room.
 func (s *Replica) arenaTaken() bool { return s.env.Arena.Bytes()+s.env.Incoming >= s.env.ArenaBytes }
 
-// lacksRoomFor reports whether memory is full, and e would take more of it.
+// lacksRoomFor reports whether memory is full, and e would take more of it. A value that
+// has expired does too, until it has settled and a sweep has come by.
 func (s *Replica) lacksRoomFor(e *mvcc.Entry) bool {
-	if !s.arenaTaken() || !mvcc.Live(&e.Record, s.store.Horizon[s.home]) {
+	if !s.arenaTaken() || e.Flags&mvcc.Dead != 0 {
 		return false
 	}
 	// A later write that has yet to settle makes no room, since e may settle first.
