@@ -97,7 +97,7 @@ func (n *Node) validate(op *Op) error {
 }
 
 // begin starts the Op's first round, unless it must be held: until the node has a
-// clock to judge it by, or can admit it as a write.
+// clock and the restarts to judge it by, or can admit it as a write.
 func (n *Node) begin(op *Op) {
 	if !n.clock.Agreed() {
 		return
@@ -106,6 +106,11 @@ func (n *Node) begin(op *Op) {
 	err := n.Admit(t)
 	if err == nil && op.Kind == Fill {
 		err = n.checkTicket(&op.Ticket)
+	}
+	// A token can outrun the news of a restart. Made-up ones must leave slots for others.
+	if errors.Is(err, errOtherHistory) && n.inFlight <= maxInFlight/2 {
+		op.heldFor = err
+		return
 	}
 	if err != nil {
 		n.finish(op, err)

@@ -92,6 +92,10 @@ func (n *Node) resolveMarks(op *Op) bool {
 		return true
 	}
 	op.askForCommits()
+	if op.writes() {
+		// Its time allowed for one round of reading. A busy key must not renew that for ever.
+		op.deadline = max(op.deadline, min(n.env.Mono, op.since+readLimit)+n.writeWait(op))
+	}
 	switch {
 	case verb == wire.Snapshot:
 		// A later view could have other marks again, without end on a busy key.

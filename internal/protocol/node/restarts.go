@@ -21,10 +21,14 @@ func (n *Node) checkHistory(t *token.Token) error {
 		return nil
 	}
 	known, past := n.env.Restarts.Restarts, t.Past()
-	if !known.Gave(t.Restart, past.Max()) || !known.Gave(t.Previous, t.Before.Max()) {
-		return errOtherHistory
+	if known.Gave(t.Restart, past.Max()) && known.Gave(t.Previous, t.Before.Max()) {
+		return nil
 	}
-	return nil
+	// A retired region may have died with the only record. The others would have told by now.
+	if t.Visited&n.env.Sealed != 0 && n.sureOfTime() && n.env.Now-max(t.Restart, past.Max()) > inTouch {
+		return errLost
+	}
+	return errOtherHistory
 }
 
 // crossRestart tells a token of the latest restart, and returns the earlier times

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// Stories of calls that were refused without need, or for ever.
+
+func TestATokenThatOutrunsTheNewsOfARestartWaitsForIt(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		group, entry := w.machines[:3], w.machines[3]
+		w.runFor(second)
+		mend := w.cutBetween(group, w.machines[3:])
+		stopAll(group)
+		startAll(group)
+		w.runUntil(w.now+recoverWithin, group[0].ready)
+		s := w.set(group[0], fare, newSession())
+		w.after(ms, mend)
+		w.expect(nil, w.get(entry, fare, s))
+	})
+}
+
+func TestARestartThatOnlyARetiredRegionKnewOfGivesLost(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, retiring, func(w *world) {
+		home, dying := w.regions[0][0], w.regions[1]
+		wrote := w.ask(w.issue(node.Op{Kind: node.Set}, fare, dying[0], newSession(), nil))
+		w.runFor(second)
+		w.isolateRegion(1)
+		stopAll(dying)
+		startAll(dying)
+		w.runUntil(w.now+recoverWithin, dying[0].ready)
+		w.runFor(second)
+		w.lostRegion = 1 << 1
+		// The session learns the restart's name, and no time that the survivors lack.
+		told := w.get(dying[0], fare, newSession())
+		w.expect(nil, told)
+		crossed := &wrote.op.Token
+		crossed.Cross(told.op.Token.Restart)
+		s := wrote.session
+		s.token = crossed.String()
+		w.retire()
+		w.runFor(sealWithin)
+		w.expect(node.ErrLost, w.get(home, fare, s))
+	})
+}
+
+// A key of an unfinished atomic write takes a plain delete several rounds to read.
+func TestAPlainDeleteHasTimeForEachRoundThatItReadsIn(t *testing.T) {
+	direct(t, Chaos, []int{5}, asItIs, func(w *world) {
+		group, writer, entry := w.machines[:3], w.machines[3], w.machines[4]
+		w.runFor(second)
+		w.set(entry, fare, newSession())
+		for _, p := range pipesBetween(group, []*machine{writer, entry}) {
+			p.lag = 45 * ms
+			defer func() { p.lag = 0 }()
+		}
+		atomic := w.issueAtomic(node.Op{Kind: node.Atomic}, []int{fare, hold}, writer, newSession())
+		atomic.then = func(*call) {}
+		w.send(atomic, 0)
+		w.runFor(20 * ms)
+		writer.stop(ms)
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, fare, entry, newSession(), nil)))
+		writer.start()
+	})
+}
