@@ -97,7 +97,10 @@ func (w *world) awaitSeal() bool {
 
 func (m *machine) awaitsSeal() bool {
 	status := m.node.Status()
-	return status.Sealed == 0 || slices.ContainsFunc(status.Replicas, func(s node.ReplicaStatus) bool { return s.Unsettled > 0 })
+	unsettled := slices.ContainsFunc(status.Replicas, func(s node.ReplicaStatus) bool { return s.Unsettled > 0 })
+	// What does not fit waits on disk, until removeFillers makes room and checks that it has gone.
+	awaitsRoom := m.w.squeezed && status.Full && status.SpilledBytes > 0
+	return status.Sealed == 0 || unsettled && !awaitsRoom
 }
 
 // mayBeCutShort reports whether a session that has used these regions may be past a
