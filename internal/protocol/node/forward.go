@@ -36,6 +36,8 @@ type part struct {
 	// to is the node last asked, at sentAt; nil if none could be.
 	to     *peer
 	sentAt stamp.Time
+	// rescuedFrom is a node that left the part unanswered for rescueAfter.
+	rescuedFrom *peer
 	// heldTill is when a replica that holds the write back will have answered.
 	heldTill stamp.Time
 }
@@ -89,7 +91,7 @@ func (n *Node) startRound(op *Op, verb wire.Verb) {
 	op.marks = op.marks[:0]
 	for i := range op.parts {
 		p := &op.parts[i]
-		p.done, p.tried, p.out, p.to, p.heldTill = false, 0, 0, nil, 0
+		p.done, p.tried, p.out, p.to, p.rescuedFrom, p.heldTill = false, 0, 0, nil, nil, 0
 		n.ready = append(n.ready, op.partID(i))
 	}
 }
@@ -117,6 +119,9 @@ func (n *Node) dispatch(op *Op, i int) {
 	}
 	if to == nil {
 		return
+	}
+	if p.to != n.self && n.env.Mono-p.sentAt >= rescueAfter {
+		p.rescuedFrom = p.to
 	}
 	p.tried, p.to, p.sentAt = p.tried|1<<place, to, n.env.Mono
 	p.out++
@@ -152,6 +157,9 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 	case wire.OK, wire.Raise:
 		if from == p.to && from != n.self {
 			from.trip += (min(n.env.Mono-p.sentAt, 2*n.patience(from)) - from.trip) / 16
+		}
+		if p.rescuedFrom != nil && p.rescuedFrom != from { // a further round has no time for another rescue
+			p.rescuedFrom.shunnedUntil = n.env.Mono + shunFor
 		}
 		p.done = true
 		n.absorb(op, p, m)

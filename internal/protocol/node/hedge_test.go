@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -38,5 +39,25 @@ func TestWhenARequestIsHedged(t *testing.T) {
 		if got := n.env.Mono - p.sentAt; got != c.want {
 			t.Errorf("%s was left after %v, want %v", name, got.Duration(), c.want.Duration())
 		}
+	}
+}
+
+// A read of several rounds has time for one rescue only.
+func TestAReplicaThatARescueBeatIsAvoided(t *testing.T) {
+	n := newLonely(t)
+	for _, p := range n.routes[0] {
+		p.up = true
+	}
+	op := &Op{Done: func(*Op) {}}
+	op.started, op.parts = true, []part{{}}
+	n.track(op)
+	n.startRound(op, wire.Snapshot)
+	n.proceed()
+	deaf := op.parts[0].to
+	n.env.Mono += rescueAfter
+	n.dispatch(op, 0)
+	n.onReply(op.parts[0].to, &wire.Reply{ID: op.partID(0), Outcome: wire.OK})
+	if next, _ := n.choose(0, 0); next == deaf {
+		t.Error("the next round goes to the replica that gave no answer")
 	}
 }
