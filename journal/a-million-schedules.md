@@ -42,6 +42,15 @@ A million schedules at 42e23a1 showed two more causes. Each fix was tried on its
 
 The first form of that last fix read the whole of any queue that had one such record. Each entry that is passed over uses up some of a step, so a copy that took one round trip took over four (5249 at e5b05cc). A queue now knows where its records lie.
 
+The same sweep had these refusals. The stories are in `refusals_test.go`, and the last in `hedge_test.go`.
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| "a history that this server has not heard of", for a moment | 25626822 | A token reached a node before the ping with its restart's name. | The call waits for the news, in its usual time. |
+| the same, for good | 25711747, 26103326, 23601643, 25825239, 24911325 | The restart's name, or the part of its record that covered the token, died with a region that was then retired. | A session that was there gets `LOST`, once all live regions are in touch and its times are 2 s old. Serving it would be a guess, since a restore leaves the same traces. |
+| a plain delete got `TRYAGAIN` | 25627053, 23931198, 25923749, 24717564, 24208346, 25604190 | It met an atomic write's mark, and read in three rounds with the time for one: 50 ms in these runs. Only the first seed was traced. | Each such round renews its time, if it begins in the first 100 ms. |
+| a view got `TRYAGAIN` | 24000255 | A node was heard but did not hear. The view was rescued after 40 ms, met a mark, and lost as long again in its second round. | A replica that a rescue beats is avoided for 100 ms. Avoiding any that is slow would let a token that nobody can cover steer other sessions' calls. |
+
 ## Wrong guesses
 
 - That a reader need only be lifted out of the outages that its replica knows of. A replica hears of those from its counterpart, which may be the one that is down.
@@ -56,6 +65,8 @@ The first form of that last fix read the whole of any queue that had one such re
 - Two disks that go back on a sync, while the third replica is away, [cannot be told from a loss of power](after-a-loss.md#three-ways-round-that). A replaced value is then excused, on that shard alone. That was one schedule in the first 600,000. The excuse does not check that the third was away.
 - Two of four wall clocks were seconds slow, so cluster time began with them, and then they were stepped forward (10837929, 11606570). All wall clocks then lead, and cluster time rightly follows. It may move as far as the earliest of them.
 - After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. Only what the session knew to be gone at the restore must stay so.
+- Ordinary writes took nodes of 512 KiB past 95% before any flood, and they answered `BUSY` as documented (25715099, 23510859, 25504523, 24903401 at 42e23a1). In the two that were looked into, logs took most of it. That is now allowed once some node has been measured there.
+- A full node kept a retired region's values on disk, for want of room, and that counted as not sealed (26404573 at 42e23a1). They must still be gone once the fillers are deleted.
 
 ## Open
 
@@ -63,6 +74,8 @@ No million schedules have passed yet. These are from the last 200,000 or so, at 
 
 | seen as | seed | what is known |
 | --- | --- | --- |
+| "a history that this server has not heard of", for good | 26502521 and 26610021 at 42e23a1 | A token took a restart's name before that was safe. In the first, all three nodes lost power about 1 ms after hearing it. In the second, the one node that knew it lost its journal's end; that seed passes since calls wait for news, but nothing mends its cause. Untried: giving tokens a name only once two disks have it. |
+| needless `LOST` | 26216602 at 42e23a1 | A retired region's final time lay past both shards' watermarks, so they recorded a loss, which also ends sessions that never went there. It equalled the end of a gap in another region's writes, which `extent` counts as shown. |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
 | no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
 
