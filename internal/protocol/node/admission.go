@@ -87,6 +87,9 @@ func (n *Node) admitWrite(op *Op) error {
 		n.queryCut(op)
 		return errUncovered
 	}
+	if !n.admitLarge(op) {
+		return errLargeWrites
+	}
 	return nil
 }
 

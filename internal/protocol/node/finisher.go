@@ -32,6 +32,9 @@ const (
 	finishEvery = 250 * ms
 	// finishAtOnce bounds a pass's Ops of each kind, for each replica.
 	finishAtOnce = 256
+	// finisherBudgets is how many budgets for large writes the finisher may fill. Clients
+	// fill only one, and so cannot starve it.
+	finisherBudgets = 2
 )
 
 func (n *Node) tickFinisher() {
@@ -50,6 +53,9 @@ func (n *Node) tickFinisher() {
 		}
 		commits, marks := s.OpenWrites(finishAtOnce)
 		for _, commit := range commits {
+			if len(commit.Value) > largeBytes && n.large.bytes > finisherBudgets*n.largeBudget() {
+				continue
+			}
 			if changes, err := wire.DecodeChanges(commit.Value); err == nil && len(changes) > 0 {
 				n.applyAndRetire(&atomicWrite{mark: commit.Mark, commit: commit.Value, changes: changes}, n.tokenOf(s))
 			}

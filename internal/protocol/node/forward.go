@@ -21,6 +21,7 @@ type forwarding struct {
 	deadlines
 	localReads
 	finisher finisher
+	large    largeWrites
 }
 
 // part is one shard's share of a round.
@@ -72,12 +73,16 @@ func (n *Node) track(op *Op) {
 		op.slot, n.ops = len(n.ops), append(n.ops, op)
 	}
 	n.inFlight++
+	if op.Kind == finishing {
+		n.large.add(op)
+	}
 	n.earnHedge()
 }
 
 func (n *Node) finish(op *Op, err error) {
 	n.ops[op.slot], n.free = nil, append(n.free, op.slot)
 	n.inFlight--
+	n.large.release(op)
 	if op.Err = err; op.committed() {
 		op.Err = nil
 	}

@@ -43,7 +43,7 @@ func (n *Node) tickSuspects() {
 // overdue reports whether a part should be sent to another replica.
 func (n *Node) overdue(op *Op, p *part) bool {
 	if p.to == nil {
-		return n.mayAskAgain(p)
+		return n.mayAskAgain(op, p)
 	}
 	age := n.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime()
 	if op.request.Leases() && age < rescueAfter { // another replica would grant a second lease
@@ -63,7 +63,7 @@ func (n *Node) hasUntried(p *part) bool {
 
 // mayAskAgain is for a part that waits on nobody. Once every replica has been
 // asked it starts over, since one that refused may serve by now.
-func (n *Node) mayAskAgain(p *part) bool {
+func (n *Node) mayAskAgain(op *Op, p *part) bool {
 	if n.hasUntried(p) {
 		return true
 	}
@@ -71,6 +71,7 @@ func (n *Node) mayAskAgain(p *part) bool {
 		return false
 	}
 	p.tried = 0
+	n.large.release(op) // or a group that is down would hold up writes to the others
 	return true
 }
 

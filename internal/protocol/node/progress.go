@@ -42,6 +42,7 @@ type progress struct {
 	lookups
 	// atomic is set for an atomic write.
 	atomic *atomicWrite
+	charge charge
 }
 
 // keyPlace is a shard in its high half and an index in its low, so that it sorts by shard.
@@ -138,7 +139,7 @@ func (n *Node) endRound(op *Op) {
 	t, req := &op.Token, &op.request
 	switch {
 	case op.retake && req.Verb == wire.Write:
-		n.retimeAgain(op)
+		n.retimeAgain(op, errUnacked)
 	case op.retake:
 		n.env.Counters.SnapshotRetries++
 		req.Cut.Merge(&op.past)
@@ -174,7 +175,7 @@ func (n *Node) endRead(op *Op) {
 	case op.request.Verb == wire.Peek:
 		n.startSnapshot(op)
 	case op.Kind == Expire && !op.changesNothing():
-		n.startWrite(op, 0)
+		n.retimeIfRoom(op)
 	default:
 		for i := range op.Results {
 			op.Withheld += op.Results[i].Withheld

@@ -22,11 +22,25 @@ func (n *Node) readForRetiming(op *Op) {
 	}
 }
 
-// retimeAgain follows a replica's word that it lacks the value which was read. The Op
-// begins again at the next tick, since the value may still be in a commit record.
-func (n *Node) retimeAgain(op *Op) {
+// retimeIfRoom follows the read. The change repeats the value, and so is as large a write.
+func (n *Node) retimeIfRoom(op *Op) {
+	found := &op.Results[0]
+	if bytes := len(found.Value) + found.Withheld; bytes > largeBytes {
+		op.Transfer = bytes
+	}
+	if n.admitLarge(op) {
+		n.startWrite(op, 0)
+		return
+	}
+	op.deadline = max(op.deadline, op.since+n.writeWait(op))
+	n.retimeAgain(op, errLargeWrites)
+}
+
+// retimeAgain holds an Expire, to begin again at the next tick. It lacks room, or else a
+// replica lacks the value which was read, as that may still be in a commit record.
+func (n *Node) retimeAgain(op *Op, why error) {
 	op.Token.Saw(&op.past, op.now)
-	op.started, op.heldFor = false, errUnacked
+	op.started, op.heldFor = false, why
 	op.parts, op.keys, op.order = op.parts[:0], op.keys[:0], op.order[:0]
 }
 

@@ -15,8 +15,10 @@ const (
 	// minHeapBytes spaces out collections, which the small heap would otherwise
 	// bring after every few megabytes of garbage.
 	minHeapBytes = 32 << 20
-	// runtimeBytes is what the program needs of the heap with no data at all.
-	runtimeBytes = 32 << 20
+	// The collector keeps the heap within heapPercent of the memory limit, plus heapBytes.
+	// That is what the bound on resident memory leaves beside a full store, which is
+	// outside the heap, and the program's own code.
+	heapPercent, heapBytes = 40, 56 << 20
 )
 
 // ballast counts as live heap. It is never touched, so it takes no memory.
@@ -29,8 +31,7 @@ func TuneRuntime(cfg Config) {
 	}
 	limit := int64(cfg.MemoryLimit)
 	ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
-	// A burst of catching up must not leave garbage as large as the limit itself.
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(len(ballast)) + runtimeBytes + limit*2/3)
+		debug.SetMemoryLimit(int64(len(ballast)) + heapBytes + limit/100*heapPercent)
 	}
 }

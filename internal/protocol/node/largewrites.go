@@ -1,0 +1,70 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+)
+
+// largeWrites is the budget for the large writes that an entry server has begun. Each is
+// copied into links, logs and journals before any replica's memory shows it. So one that
+// does not fit is held, like any write that cannot be admitted yet.
+type largeWrites struct{ bytes int64 }
+
+// charge is an Op's part of largeWrites.
+type charge struct {
+	bytes int64
+	// admitted stays set, since the Op may have written something from then on.
+	admitted bool
+}
+
+const (
+	// largeBytes is the size above which a write counts. Their number bounds the others.
+	largeBytes = 64 << 10
+	// The budget is largeShare of the memory limit, in percent, or at least minLargeBudget.
+	largeShare     = 3
+	minLargeBudget = 2 * keyspace.MaxValueBytes
+)
+
+var errLargeWrites = fmt.Errorf("%w the node has too many large writes in hand; nothing was written", ErrBusy)
+
+// logBytes returns how much a large write adds to logs, and zero for any other.
+func (op *Op) logBytes() int64 {
+	bytes := len(op.Value)
+	if op.atomic != nil {
+		bytes = len(op.atomic.commit)
+	} else if op.Kind == Expire {
+		bytes = op.Transfer
+	}
+	switch {
+	case bytes <= largeBytes:
+		return 0
+	case op.Kind == Atomic:
+		return 2 * int64(bytes) // in the commit record, and then under each key
+	}
+	return int64(bytes)
+}
+
+func (l *largeWrites) add(op *Op) {
+	op.charge = charge{bytes: op.logBytes(), admitted: true}
+	l.bytes += op.charge.bytes
+}
+
+func (l *largeWrites) release(op *Op) {
+	l.bytes -= op.charge.bytes
+	op.charge.bytes = 0
+}
+
+func (n *Node) largeBudget() int64 { return max(n.share(largeShare), minLargeBudget) }
+
+// admitLarge reports whether a write may go on, and counts it if it is large.
+func (n *Node) admitLarge(op *Op) bool {
+	switch {
+	case op.logBytes() == 0 || op.charge.admitted:
+	case n.large.bytes >= n.largeBudget():
+		return false
+	default:
+		n.large.add(op)
+	}
+	return true
+}
