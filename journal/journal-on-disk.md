@@ -161,6 +161,34 @@ The witness also records its own inode and birth time, so a copy of a directory 
 
 A node of 4eca8de that was killed has its last bytes in a ring. `release.go` finishes the segment from it, believes the old witness once, and deletes both.
 
+## A slow replay after a cut
+
+The soak restarted a zone after a cut, and journals of 216 to 368 MB took 7 to 39 s to replay. The first guesses were the early settling, the passes that free expired values, and spilled entries going round. Profiles of journals from a shorter run of cuts and kills showed none of those at the top.
+
+Over half of the time went to the [archive of tombstones](tombstones-on-disk.md). Copies and checkpoints bring hundreds of thousands of versions that are older than its runs. Each was looked up in every run, and each lookup read and decoded a whole page.
+
+| option | verdict |
+| --- | --- |
+| Skip the lookup in a replay | A value could return from under its tombstone. |
+| Keep each run's last page | Helps only what comes in hash order. Not built. |
+| A Bloom filter for each run | Memory would again grow with tombstones. Not built. |
+| Fingerprints at the head of each page | Built, and no quicker (9.7 s against 9.8 s): most of these lookups find their key. |
+| **Fingerprints and offsets at the head of each page** | Chosen. A lookup reads the directory and one record. It costs 4 bytes of disk a tombstone, and no memory. |
+
+A second fault came to light. Only a tick recounted the bytes on their way into the table, so in a replay the count never fell. After a limit's worth of journal the node took its memory for full, and spilled values that fitted. Replay now recounts as it reclaims.
+
+The same journals, replayed with a limit of 128 MiB on a busy machine, one run each:
+
+| journal | before | after | spilled before | spilled after |
+| --- | --- | --- | --- | --- |
+| 183 MiB | 9.8 s | 5.2 s | 21 MiB | none |
+| 298 MiB | 21.4 s | 10.7 s | 27 MiB | none |
+| 328 MiB | 10.5 s | 5.9 s | 20 MiB | none |
+
+In the smallest, lookups still take two fifths of the time, mostly in system calls. `TestReplayOfABacklogReadsLittleOfTheArchive` counts the bytes that they read, and `TestReplaySpillsNothingThatFits` covers the count.
+
+**Not explained:** the soak's slowest node had not logged `serving` 44 s after its replay. The last reclaiming, which lies between the two, took at most 0.1 s on any journal tried. With the stale count, a made-up journal that ended in a checkpoint left 253 MiB counted against the limit of 128 (79 MiB now). The collector may have thrashed on such a heap, but that was not observed.
+
 ## Other journals
 
 `Open` used to sweep the machine's witnesses and rings, which reads every other journal's manifest. With 30,000 left over, an empty journal took 4 to 21 s to open, and a neighbour's frozen disk could have held it for good. The sweep then ran in the background, until it went with the shared memory.

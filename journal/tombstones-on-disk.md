@@ -23,7 +23,7 @@ None of the rejected ones was built.
 
 Tombstones stay in the table up to 1% of the limit, so a large node in good health never touches the disk. Beyond that, the shard with the most writes a run. Memory keeps 16 bytes for each page of 8 KiB.
 
-A read needs no lookup, since an absent key and a tombstone are the same miss. Each run records its highest version and stamp, so a prompt write needs none either. Only a late write, a fill whose miss is older than the run, and `WP.LOAD` read pages.
+A read needs no lookup, since an absent key and a tombstone are the same miss. Each run records its highest version and stamp, so a prompt write needs none either. Only a late write, a fill whose miss is older than the run, and `WP.LOAD` read the disk: a page's directory, and then only the record that matches ([why](journal-on-disk.md#a-slow-replay-after-a-cut)).
 
 The file is not durable. Checkpoints and copies carry its tombstones, and a replay archives as it goes. So the journal grows with them: a dead node or region now costs disk and no memory.
 

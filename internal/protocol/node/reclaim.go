@@ -57,6 +57,17 @@ func (n *Node) reclaimInReplay(batchBytes int) {
 	for n.replayed > n.limit/100 {
 		if !n.reclaim() {
 			n.replayed = 0
+			n.recountIncoming()
 		}
+	}
+}
+
+// recountIncoming stops counting the entries that have settled, as ticks will later.
+// Otherwise a long journal would seem to fill memory, and its values would be spilled.
+func (n *Node) recountIncoming() {
+	n.env.Incoming = 0
+	for _, s := range n.replicas {
+		_, unsettled := s.HeapBytes()
+		n.env.Incoming += unsettled
 	}
 }

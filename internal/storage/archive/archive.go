@@ -10,7 +10,6 @@
 package archive
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -36,6 +35,8 @@ type Archive struct {
 	// purged is the time before which records have lapsed.
 	purged  stamp.Time
 	merging *merge
+	// directory is a buffer for Find.
+	directory []byte
 }
 
 // New returns an empty Archive.
@@ -80,7 +81,7 @@ func (a *Archive) Find(hash uint64, key []byte, matters func(*Bounds) bool, visi
 	if a.Empty() || !matters(&a.all) {
 		return
 	}
-	at, data := positionOf(hash), make([]byte, scratch.PageBytes)
+	at := positionOf(hash)
 	for _, r := range a.runs {
 		if !matters(&r.Bounds) {
 			continue
@@ -89,11 +90,7 @@ func (a *Archive) Find(hash uint64, key []byte, matters func(*Bounds) bool, visi
 			if p.first > at {
 				break
 			}
-			p.each(a.space, data, func(other []byte, r table.Record) {
-				if bytes.Equal(other, key) {
-					visit(r)
-				}
-			})
+			p.find(a.space, &a.directory, at, key, visit)
 		}
 	}
 }
@@ -121,7 +118,7 @@ func (a *Archive) read(runs []*run, from position) (items []Item, end position) 
 			if p.first >= end {
 				break
 			}
-			p.each(a.space, make([]byte, p.size), func(key []byte, r table.Record) {
+			p.each(a.space, func(key []byte, r table.Record) {
 				if item := NewItem(key, r); item.at >= from && item.at < end {
 					items = append(items, item)
 				}

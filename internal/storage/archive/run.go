@@ -3,6 +3,8 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"slices"
 	"sort"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -56,12 +58,20 @@ type run struct {
 	pages []page
 }
 
-// page is all that memory holds for some 150 tombstones.
+// page is all that memory holds for some 150 tombstones. On disk a directory
+// comes before the records, so that a lookup need read and decode only its own.
 type page struct {
 	first position
 	where scratch.Page
-	size  uint32
+	// The directory ends at recordsAt, and the records at size.
+	recordsAt, size uint16
 }
+
+// A slot of the directory has a record's fingerprint and where it ends, in two bytes each.
+const slotBytes = 4
+
+// fingerprint is the lowest bits, since the keys of a page share their highest.
+func (at position) fingerprint() uint16 { return uint16(at) }
 
 // from returns the pages from the first that can hold an item at or after at.
 func (r *run) from(at position) []page {
@@ -73,17 +83,33 @@ func (r *run) from(at position) []page {
 func (r *run) add(space *scratch.Space, items []Item) error {
 	var buffer [scratch.PageBytes]byte
 	for len(items) > 0 {
-		first, data := items[0].at, buffer[:0]
-		for len(items) > 0 && len(data)+table.Size(items[0].Key, &items[0].Record) <= len(buffer) {
-			data, items = table.Append(data, items[0].Key, &items[0].Record), items[1:]
+		n := fitInPage(items)
+		data := buffer[:n*slotBytes]
+		for i := range n {
+			data = table.Append(data, items[i].Key, &items[i].Record)
+			binary.LittleEndian.PutUint16(data[i*slotBytes:], items[i].at.fingerprint())
+			binary.LittleEndian.PutUint16(data[i*slotBytes+2:], uint16(len(data)))
 		}
 		where, err := space.Write(data)
 		if err != nil {
 			return err
 		}
-		r.pages = append(r.pages, page{first, where, uint32(len(data))})
+		r.pages = append(r.pages, page{items[0].at, where, uint16(n * slotBytes), uint16(len(data))})
+		items = items[n:]
 	}
 	return nil
+}
+
+// fitInPage returns how many of the first items one page has room for.
+func fitInPage(items []Item) int {
+	size := 0
+	for i := range items {
+		size += slotBytes + table.Size(items[i].Key, &items[i].Record)
+		if size > scratch.PageBytes {
+			return i
+		}
+	}
+	return len(items)
 }
 
 func (r *run) free(space *scratch.Space) {
@@ -93,11 +119,32 @@ func (r *run) free(space *scratch.Space) {
 	r.pages = nil
 }
 
-// each reads a page into data, and visits its records.
-func (p page) each(space *scratch.Space, data []byte, visit func(key []byte, r table.Record)) {
-	data = data[:p.size]
+// find visits the records of a key, which has that position. It reads the page's
+// directory into buffer, and then only the records with the key's fingerprint.
+func (p page) find(space *scratch.Space, buffer *[]byte, at position, key []byte, visit func(table.Record)) {
+	*buffer = slices.Grow((*buffer)[:0], int(p.recordsAt))[:p.recordsAt]
+	space.Read(p.where, *buffer)
+	from := p.recordsAt
+	for slots := *buffer; len(slots) > 0; slots = slots[slotBytes:] {
+		fingerprint, end := binary.LittleEndian.Uint16(slots), binary.LittleEndian.Uint16(slots[2:])
+		if fingerprint == at.fingerprint() {
+			data := make([]byte, end-from)
+			space.ReadWithin(p.where, int(from), data)
+			for other, r := range table.Records(data) {
+				if bytes.Equal(other, key) {
+					visit(r)
+				}
+			}
+		}
+		from = end
+	}
+}
+
+// each reads the page, and visits its records.
+func (p page) each(space *scratch.Space, visit func(key []byte, r table.Record)) {
+	data := make([]byte, p.size)
 	space.Read(p.where, data)
-	for key, r := range table.Records(data) {
+	for key, r := range table.Records(data[p.recordsAt:]) {
 		visit(key, r)
 	}
 }

@@ -23,6 +23,8 @@ type Space struct {
 	// end is the number of pages in the file, and free lists the unused ones.
 	end  Page
 	free []Page
+	// bytesRead only rises.
+	bytesRead int64
 }
 
 type file interface {
@@ -55,6 +57,9 @@ func (s *Space) Close() error { return s.file.Close() }
 // Bytes returns the size of the pages that are in use.
 func (s *Space) Bytes() int64 { return int64(int(s.end)-len(s.free)) * PageBytes }
 
+// BytesRead returns how much has been read so far.
+func (s *Space) BytesRead() int64 { return s.bytesRead }
+
 // Write puts up to PageBytes in a new page. It fails if the disk is full.
 func (s *Space) Write(data []byte) (Page, error) {
 	page := s.end
@@ -72,8 +77,12 @@ func (s *Space) Write(data []byte) (Page, error) {
 
 // Read fills data from the start of a page. It panics if the disk fails, since
 // the node has then lost part of its state and must stop before it answers.
-func (s *Space) Read(page Page, data []byte) {
-	if _, err := s.file.ReadAt(data, offset(page)); err != nil {
+func (s *Space) Read(page Page, data []byte) { s.ReadWithin(page, 0, data) }
+
+// ReadWithin is Read, but skips the page's first bytes.
+func (s *Space) ReadWithin(page Page, skip int, data []byte) {
+	s.bytesRead += int64(len(data))
+	if _, err := s.file.ReadAt(data, offset(page)+int64(skip)); err != nil {
 		panic(fmt.Errorf("reading the scratch file; mend the disk and start the node again: %w", err))
 	}
 }
@@ -93,10 +102,12 @@ func offset(page Page) int64 { return int64(page) * PageBytes }
 type memoryFile map[int64][]byte
 
 func (f memoryFile) ReadAt(data []byte, at int64) (int, error) {
-	if len(f[at]) < len(data) {
+	skip := at % PageBytes
+	page := f[at-skip]
+	if len(page) < int(skip)+len(data) {
 		return 0, io.ErrUnexpectedEOF
 	}
-	return copy(data, f[at]), nil
+	return copy(data, page[skip:]), nil
 }
 
 func (f memoryFile) WriteAt(data []byte, at int64) (int, error) {

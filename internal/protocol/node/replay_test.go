@@ -1,0 +1,75 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
+
+const replayLimit = 8 << 20
+
+// replayer has a node replay the writes of another region, each in a batch that settles it.
+type replayer struct {
+	*Node
+	t   *testing.T
+	seq uint64
+}
+
+func newReplayer(t *testing.T) *replayer {
+	cfg := Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arena: slab.NewOnHeap(), MemoryLimit: replayLimit}
+	return &replayer{Node: New(cfg, nil), t: t}
+}
+
+func (r *replayer) now() stamp.Time { return stamp.Time(r.seq+1) * ms }
+
+func (r *replayer) write(key string, record mvcc.Record) {
+	now := r.now()
+	e := &mvcc.Entry{From: now, Safe: now, Seq: r.seq + 1, Key: []byte(key), Record: record}
+	var journal wire.Writer
+	journal.Put(0, &wire.Logged{Origin: 1, Run: wire.Run{Prev: r.seq, Last: e.Seq, Entries: []*mvcc.Entry{e}}})
+	journal.Put(0, &wire.Meta{Horizon: stamp.Vector{now, now}, Marks: wire.Marks{1: {Epoch: 1}}})
+	r.seq++
+	batch := journal.Take()
+	r.Foresee(batch)
+	if err := r.Replay(batch); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func TestReplaySpillsNothingThatFits(t *testing.T) {
+	const valueBytes = 2000
+	r := newReplayer(t)
+	for i := range 2 * replayLimit / valueBytes {
+		r.write(fmt.Sprint("hold:", i), mvcc.Record{Version: stamp.Version{Time: r.now()}, Expires: r.now() + 100*ms, Value: make([]byte, valueBytes)})
+	}
+	if _, disk := r.replicas[0].SpilledBytes(); disk > 0 {
+		t.Errorf("%d bytes were spilled, with %d in memory", disk, r.env.Arena.Bytes())
+	}
+}
+
+// A backlog is older than the archived tombstones, so each of its keys is looked up.
+func TestReplayOfABacklogReadsLittleOfTheArchive(t *testing.T) {
+	const deletes, late, mostBytesEach = 20_000, 500, 4 << 10
+	r := newReplayer(t)
+	for i := range deletes {
+		r.write(fmt.Sprint("hold:", i), mvcc.Record{Version: stamp.Version{Time: r.now()}, Flags: mvcc.Dead})
+	}
+	old := mvcc.Record{Version: stamp.Version{Time: 1}, Value: []byte("late")}
+	for _, prefix := range []string{"fare:", "hold:"} {
+		before := r.env.Scratch.BytesRead()
+		for i := range late {
+			r.write(fmt.Sprint(prefix, i), old)
+		}
+		if each := (r.env.Scratch.BytesRead() - before) / late; each == 0 || each > mostBytesEach {
+			t.Errorf("a late write of %s read %d bytes of the archive, want 1 to %d", prefix, each, mostBytesEach)
+		}
+	}
+	if values, _, _ := r.replicas[0].Store().Sizes(); values != late {
+		t.Errorf("%d keys have values, want only the %d that were never deleted", values, late)
+	}
+}
