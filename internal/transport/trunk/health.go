@@ -31,6 +31,14 @@ type path struct {
 	resumedAt, reserveUntil time.Duration
 	// widenedAt is when spare lanes were last put to use: then, or by borrowing.
 	widenedAt time.Duration
+	// overflowedAt is when the working lanes were last too few for that stall's backlog.
+	overflowedAt time.Duration
+}
+
+// backlogged reports whether bulk that is sent now may belong to the last stall's backlog.
+// Later bulk stays on the working lanes, so that a new cut swallows little of it.
+func (p *path) backlogged(now time.Duration) bool {
+	return now < max(p.resumedAt+p.rtt*3/2, p.overflowedAt)+2*tickEvery
 }
 
 func (p *path) measure(rtt time.Duration) {
@@ -123,13 +131,14 @@ func (t *Trunk) firstSound() *lane {
 }
 
 // stall stops the sending. Every lane that may have lost a packet, if only an
-// acknowledgement, is suspect from now on.
+// acknowledgement, is suspect from now on. Only the system knows of handshakes,
+// and of TCP's own acknowledgements.
 func (t *Trunk) stall(now time.Duration) {
 	p := &t.path
 	p.stalled, p.stalledAt = true, now
 	t.dials.scouted, t.dials.notBefore = false, 0
 	for _, l := range t.lanes {
-		if len(l.flights) > 0 || l.wroteAt > p.arrivedUpTo {
+		if len(l.flights) > 0 || l.wroteAt > p.arrivedUpTo || l.conn.Unacknowledged() {
 			l.distrust()
 		}
 	}
@@ -151,8 +160,8 @@ func (t *Trunk) resume() {
 		for i, l := range t.lanes {
 			l.worn = l.worn || l.suspect && i >= workingLanes
 			t.takeBack(l)
-			if l.suspect && len(l.flights) == 0 {
-				t.ping(l, now)
+			if l.suspect {
+				t.ping(l, now) // an old acknowledgement would prove nothing
 			}
 		}
 		t.allot()

@@ -237,14 +237,23 @@ func (t *Trunk) keepReserve(now time.Duration) {
 		}
 		t.closeLane(t.lanes[surplus], nil)
 	}
+	short := t.usableLanes() < t.wish()
+	if short {
+		t.allot()
+	}
+	// The peer may have a backlog on lanes that are worn only at this end. So none
+	// is replaced during a recovery that can do without.
+	recovering := t.path.resumedAt != 0 && now < t.path.reserveUntil+recoveryWithin
+	if recovering && t.usableLanes() >= t.wish()*3/4 {
+		return
+	}
+	if t.missingLanes() > 0 {
+		t.allot() // worn lanes that stood in would otherwise keep their places for good
+	}
 	for _, l := range slices.Backward(t.lanes) {
 		if l.worn && l.held && now >= t.path.reserveUntil {
 			t.closeLane(l, nil)
 		}
-	}
-	short := t.usableLanes() < t.wish()
-	if short {
-		t.allot()
 	}
 	switch {
 	case now < t.dials.notBefore:

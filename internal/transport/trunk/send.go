@@ -93,10 +93,13 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 			continue
 		}
 		// The reserve serves the backlog of a stall, until the working lanes keep up.
-		if now >= t.path.reserveUntil {
+		bulk := t.session.out.released >= maxChunkBytes || len(t.session.out.again) > 0
+		if now >= t.path.reserveUntil || bulk && !t.path.backlogged(now) {
 			return false
 		}
-		t.path.reserveUntil = max(t.path.reserveUntil, now+t.path.timeout())
+		if bulk {
+			t.path.overflowedAt, t.path.reserveUntil = now, max(t.path.reserveUntil, now+t.path.timeout())
+		}
 	}
 	return true
 }

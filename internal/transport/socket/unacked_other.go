@@ -1,0 +1,6 @@
+//go:build !linux
+
+package socket
+
+// Unacknowledged is false where the system does not say what TCP still holds.
+func (c *Conn) Unacknowledged() bool { return false }
