@@ -77,3 +77,20 @@ A restart makes those 174 handshakes, at most 80 a second with each counterpart.
 Garbage collection was the wrong suspect for those writes. A relay and the group's own entries drew on one window, and up to 2 MB more waited in the system's buffers. Smaller buffers alone only moved the queue into that window.
 
 The slow reads that remain were not separated from the machine's load: the nodes' threads waited for a processor one to two times as long as they ran.
+
+## A cut just after a healing
+
+`TestLongLinkHeals` cuts again as soon as the nodes agree. On a loaded machine it passed, because the second cut then came late. On idle 8-core machines the second healing took 1.2 to 1.6 s. A trace of one trunk, every tick, showed why. Each row is 34 runs on 17 such machines, with the changes above it.
+
+| change | second healing within 1 s |
+| --- | --- |
+| a new lane counts as just written, for its handshake | 12, nearly all where the cut came late |
+| bulk leaves the reserve soon after the stall's backlog has gone. A trunk had put 7.4 MB into the new cut, all to be sent again in order. | 23 |
+| every lane written within a timeout of the cut is suspect (dropped) | 6 |
+| the system says which lanes have unacknowledged bytes, in place of both guesses; worn lanes are not replaced during a recovery, since the peer may be using them | 32, but in 8 runs the reserve was never made whole |
+| worn lanes that stood in are held once others can serve | 28 |
+| only bulk prolongs the use of the reserve | 30 |
+
+Of the last four misses, three took 1.06 to 1.10 s after a cut of 3 s, which is when a session is given up. One took 2.3 s and is unexplained. In 5 other runs of the 34, a local read took over 100 ms while the backlog was applied; the six nodes, the delay and the clients shared the 8 cores. Neither is fixed.
+
+The wrong guess was that doubting more lanes is safe. It leaves too few for two flights, and starts a hundred handshakes in the middle of the recovery.
