@@ -95,3 +95,7 @@ The rest could be, and are not:
 - A session of the lost history that writes at another shard after that has heard of the restart, and before it hears of the refounding. Its write is shown beside the older values. Nodes would have to add each such write to the restart's record and spread that again, after plain restarts too.
 - Beside a partner that kept running, a time at which other groups served is accepted. Refusing it would refuse sound sessions whenever one of two dead nodes is started.
 - With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots of running nodes. Closing it takes a sync before any watermark becomes a horizon, some 40 a second on an idle node, and a record of whether all three disks came back.
+
+## A backup of a group's first moments
+
+A loss was provisional only if the disks had a watermark, which was meant to tell them from blank ones. Disks from the first 50 ms of a cluster have an epoch and no watermark, so their loss was final, and sound sessions got `LOST`. `TestRegionRestoredFromBackup` showed it in 6 of 11 runs once the machine was idle enough to kill the cluster that early, and in none of 12 since three disks of one epoch count too.

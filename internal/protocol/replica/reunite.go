@@ -36,7 +36,8 @@ func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 	}
 	// A region that was not asked may have purged tombstones that these disks lack.
 	next := doubts{Doubts: wire.Doubts{Outages: d.Outages}}
-	if !heardAll && far == nil && s.watermark[s.home] != 0 {
+	// Disks from a group's first moments have an epoch, and no watermark yet.
+	if !heardAll && far == nil && (s.watermark[s.home] != 0 || intact && o.epoch != 0) {
 		next.Known, next.Restarted, next.ceiling = max(loss.Recovered, 1), s.env.Now, closed
 		next.Provisional = intact && o.loss.At == 0
 		if next.Provisional {
