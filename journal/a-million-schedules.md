@@ -70,7 +70,7 @@ The same sweep had these refusals. The stories are in `refusals_test.go`, and th
 
 ## Open
 
-No million schedules have passed yet. These are from the last 200,000 or so, at 838bdd4 and 6611fa3 unless said.
+No million schedules have passed yet. Of a million, 31 failed at 42e23a1. Of another million, 17 failed at dbc04b0, and those are the last five rows.
 
 | seen as | seed | what is known |
 | --- | --- | --- |
@@ -78,5 +78,10 @@ No million schedules have passed yet. These are from the last 200,000 or so, at 
 | needless `LOST` | 26216602 at 42e23a1 | A retired region's final time lay past both shards' watermarks, so they recorded a loss, which also ends sessions that never went there. It equalled the end of a gap in another region's writes, which `extent` counts as shown. |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
 | no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
+| a false miss in a snapshot | 39110767 | Untraced. |
+| a stale read or a miss after healing | 38060975, 38347691, 38525338, 39001265, 39415520; 38036460, 38157479, 38535443 | Untraced. In the last three a regional cut was still far behind, as in the row of slow copies. |
+| over the memory limit, by 29 to 45% | 37919741, 39149417, 39324541, 39435800 | Untraced. |
+| needless `LOST` | 38208852 | Untraced. |
+| refused | 38822557, 38954889, 39025865 | Untraced. |
 
 The excuse for a value that returns after a restore is wider than its reason. It does not check that what ended the value was destroyed. So it also lets an older session see a value expire or be deleted after the restore, and then see it again.

@@ -14,11 +14,13 @@ import (
 func TestInfoCountsHitsMissesAndExpiriesOnce(t *testing.T) {
 	r := start(t)
 	c := r.dial()
-	c.Expect("SET small v", "+OK")
-	c.Expect("SET medium "+strings.Repeat("m", 2*maxLocalReadBytes), "+OK")
-	c.Expect("SET large "+strings.Repeat("l", 2*smallBytes), "+OK")
+	// Reads with a token are sure to hit only what is in its past.
+	session := "new"
+	for key, bytes := range map[string]int{"medium": 2 * maxLocalReadBytes, "large": 2 * smallBytes} {
+		session = string(c.Do("WP.SET", key, strings.Repeat(key[:1], bytes), session, "ID", "*").Text)
+	}
+	session = string(c.Do("WP.SET", "small", "v", session, "ID", "*").Text)
 	c.Expect("SET brief v PX 300", "+OK")
-	session := string(c.Do("WP.SET", "last", "v", "new", "ID", "*").Text)
 	c.Expect("MGET small large absent", "*[$v $l")
 	c.Expect("GET absent", "")
 	c.Expect("EXISTS small absent", ":1")
