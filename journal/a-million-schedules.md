@@ -70,7 +70,7 @@ The same sweep had these refusals. The stories are in `refusals_test.go`, and th
 
 ## Open
 
-No million schedules have passed yet. Of a million, 31 failed at 42e23a1. Of another million, 17 failed at dbc04b0, and those are the last five rows.
+No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of another million, 17 failed at dbc04b0, and those are the last five rows.
 
 | seen as | seed | what is known |
 | --- | --- | --- |
