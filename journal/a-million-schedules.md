@@ -78,7 +78,7 @@ No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of ano
 | needless `LOST` | 26216602 at 42e23a1 | A retired region's final time lay past both shards' watermarks, so they recorded a loss, which also ends sessions that never went there. It equalled the end of a gap in another region's writes, which `extent` counts as shown. |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
 | no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
-| a false miss in a snapshot | 39110767 | Untraced. |
+| a false miss in a snapshot | 39110767 | Key 4 showed its part of an atomic write at 849 ms, and was a miss at 858 ms at the same time of the writer's region. Two replicas of its shard were far behind that region, and another shard was not. Unconfirmed: a mark or its record is let go by the purge line of the shard that is ahead. The schedule's grace is 100 ms, where a server's is 60 s. |
 | a stale read or a miss after healing | 38060975, 38347691, 38525338, 39001265, 39415520; 38036460, 38157479, 38535443 | Untraced. In the last three a regional cut was still far behind, as in the row of slow copies. |
 | over the memory limit, by 29 to 45% | 37919741, 39149417, 39324541, 39435800 | Untraced. |
 | needless `LOST` | 38208852 | Untraced. |
