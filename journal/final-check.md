@@ -1,8 +1,8 @@
 # Independent checks of the promises
 
-The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside. No failure was run again for a pass, and no limit was widened.
+The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and [once more briefly](#a-short-check-at-8210bf8). No failure was run again for a pass, and no limit was widened.
 
-## The latest check
+## The last full check
 
 It covered **17ac1ed**, on one machine and on 24.
 
@@ -152,3 +152,33 @@ It reread eleven changes to tests that had failed. Seven were as strict or nearl
 | A token 5 s ahead may get `TRYAGAIN` | It matches the protocol: only the far future gets `BADTOKEN`. |
 | Simulator: no `LOST` is owed once time has turned back | The promise was narrowed, until [eras](eras.md) removed the exemption. |
 | Simulator: the other direction of a one-way cut ends within 300 ms, not 1 s | The fault became milder after three seeds failed. That was [later taken back](simulator.md#a-second-long-run). |
+
+## A short check at 8210bf8
+
+This is the most recent. `test/witness/one-machine.sh` ran three times with its defaults: 18 nodes in three regions for 90 s, on 32 shared cores. In each, a node or a zone was killed, wiped, paused, cut off and given an old disk; a region was cut off twice; and every process was killed. There were no other runs.
+
+**All four promises held in all three.** No acknowledged write was lost, no value was wrong, no call aborted, only victims and sessions that crossed a cut were refused, and all regions ended the same. No call was excused for a stall. The longest token had 115 characters.
+
+| commit | `SEED` | faults | calls | acknowledged writes | reads over 100 ms | slowest, ms | allowed refusals | keys differed after healing, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0543466 | 14937 | 9 | 207,019 | 63,712 | 0 of 127,287 | 92 | 9,264 | 146 |
+| 0543466 | 18922 | 8 | 204,150 | 63,010 | 0 of 124,844 | 94 | 10,435 | 127 |
+| 8210bf8 | 20846 | 8 | 168,685 | 49,994 | 0 of 105,195 | 97 | 8,366 | 135 |
+
+The benchmark beside them had no wrong answer and no aborted booking. Its booking p99 was about 11 s, since the script takes 12 to 13 s to kill every node and restart them one by one.
+
+**Not checked:** real links, and so the slow convergence found above; large backlogs; one-way cuts; power loss; wrong clocks; six regions; full memory; destroyed groups; retiring a region; atomic writes; restart storms; peak load. The fault suite and the simulator were not run, and the simulator has [failures that are still open](a-million-schedules.md#open).
+
+Changes to tests were reread, but not run:
+
+| change | verdict |
+| --- | --- |
+| `TestHalfSentCommandsShareABudget` | Stricter: it checks both outcomes. |
+| `TestParseCommandNamesTheFault` | As strict: its count follows the new limit. |
+| `TestRecoverTwoReplicasGone`, `TestRecoverAllReplicasWiped` | They require exactly the documented misses, and allow `LOST` only from lost shards. |
+| `scripts/test` | No limit changed, and the fault suite's nodes never had the race detector. Its clients now lack it too, and fewer tests run at once. |
+| `TestASalvageOutlastsTheSourceOfACopy`, on real processes | **Weaker**, though its misses are documented. It no longer sees any orphan survive, so it may pass with no salvage. |
+| Simulator: `BUSY` past 95% of memory | **Wider than the docs.** Once any node has passed 95%, it is excused on every node for the rest of the run, except for calls that must succeed. |
+| Simulator: a full node need not settle after a retirement | **Wider than the docs.** It excuses all of that node's unsettled writes. A later check requires that nothing stays on disk, but none that they settle. |
+| `flooder.send` | It retries a documented `BADID`, but takes the node's word that the TTL had ended. |
+| `FuzzDamage` | **Weaker.** A schedule now ends, and passes, after 24 MiB of messages and journal. It only ever failed on panics, but the growth without end that a forged time causes is not fixed. |
