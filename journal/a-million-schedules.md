@@ -65,12 +65,12 @@ The same sweep had these refusals. The stories are in `refusals_test.go`, and th
 - Two disks that go back on a sync, while the third replica is away, [cannot be told from a loss of power](after-a-loss.md#three-ways-round-that). A replaced value is then excused, on that shard alone. That was one schedule in the first 600,000. The excuse does not check that the third was away.
 - Two of four wall clocks were seconds slow, so cluster time began with them, and then they were stepped forward (10837929, 11606570). All wall clocks then lead, and cluster time rightly follows. It may move as far as the earliest of them.
 - After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. Only what the session knew to be gone at the restore must stay so.
-- Ordinary writes took nodes of 512 KiB past 95% before any flood, and they answered `BUSY` as documented (25715099, 23510859, 25504523, 24903401 at 42e23a1). In the two that were looked into, logs took most of it. That is now allowed once some node has been measured there.
-- A full node kept a retired region's values on disk, for want of room, and that counted as not sealed (26404573 at 42e23a1). They must still be gone once the fillers are deleted.
+- Ordinary writes took nodes of 512 KiB past 95% before any flood, and they answered `BUSY` as documented (25715099, 23510859, 25504523, 24903401 at 42e23a1). In the two that were looked into, logs took most of it. Allowing that once some node had been there excused every node for good, so it was taken back, and such schedules fail.
+- A full node kept a retired region's values on disk, for want of room, and that counted as not sealed (26404573 at 42e23a1). Allowing that never required them to settle, so it was taken back too.
 
 ## Open
 
-No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of another million, 17 failed at dbc04b0, and those are the last five rows.
+No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of another million, 17 failed at dbc04b0, and those are the last five rows. That sweep excused `BUSY` and unsettled values on full nodes, which had failed 5 of the first million.
 
 | seen as | seed | what is known |
 | --- | --- | --- |

@@ -14,8 +14,6 @@ const (
 	memoryLimit, tightMemory = 1 << 30, 512 << 10
 	fillerBytes              = 16 << 10
 	fillerGap                = 4 * ms
-	// brimShare is the percentage of its limit from which a node may answer BUSY.
-	brimShare = 95
 	// freedWithin is how soon deleted values must give their memory back.
 	freedWithin = 3 * second
 )
@@ -76,9 +74,6 @@ func (m *machine) submit(op *node.Op) {
 func (m *machine) tendMemory() {
 	m.arena.Groom(fillerBytes * 16)
 	w := m.w
-	if w.squeezes && !w.squeezed && !w.brimmed {
-		w.brimmed = m.node.Status().MemoryBytes > w.memory*brimShare/100
-	}
 	if !w.squeezes || m.arena.LiveBytes() <= w.memory*5/4 {
 		return
 	}

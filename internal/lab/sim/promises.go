@@ -63,8 +63,6 @@ type promises struct {
 
 	// squeezed says that some node has been short of memory.
 	squeezed bool
-	// brimmed says that writes under way have taken some node past brimShare of its limit.
-	brimmed bool
 	// lostRegion has a bit for the region, if any, that died with its last writes.
 	// Retired says that a region has left the map.
 	lostRegion uint8
@@ -224,7 +222,7 @@ func (w *world) judgeRefusal(c *call) {
 		w.count("refused: STALE")
 	case w.mustSucceed(c):
 		w.failf("refused: %v: %v", c, err)
-	case errors.Is(err, node.ErrBusy) && (w.squeezed || w.brimmed) && (c.write != nil && !c.write.Delete || c.op.Kind == node.Expire):
+	case errors.Is(err, node.ErrBusy) && w.squeezed && (c.write != nil && !c.write.Delete || c.op.Kind == node.Expire):
 		w.count("refused: BUSY")
 	case errors.Is(err, node.ErrOOM) && w.squeezed && c.write != nil && !c.write.Delete:
 		w.count("refused: OOM")

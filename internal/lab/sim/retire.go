@@ -97,10 +97,7 @@ func (w *world) awaitSeal() bool {
 
 func (m *machine) awaitsSeal() bool {
 	status := m.node.Status()
-	unsettled := slices.ContainsFunc(status.Replicas, func(s node.ReplicaStatus) bool { return s.Unsettled > 0 })
-	// What does not fit waits on disk, until removeFillers makes room and checks that it has gone.
-	awaitsRoom := m.w.squeezed && status.Full && status.SpilledBytes > 0
-	return status.Sealed == 0 || unsettled && !awaitsRoom
+	return status.Sealed == 0 || slices.ContainsFunc(status.Replicas, func(s node.ReplicaStatus) bool { return s.Unsettled > 0 })
 }
 
 // mayBeCutShort reports whether a session that has used these regions may be past a
