@@ -44,6 +44,7 @@ A mark is a tombstone of version zero with a dot. It therefore hides nothing, an
 
 - "An entry is a mark or a value." A copy between regions turns a settled record, marks and all, into an entry. Reads missed those marks, and showed half a write in about 1 of 8,000 schedules.
 - "A false miss of an atomic write, after a region was lost, is a fault of atomic writes." It was [a gap that a copy had widened](after-a-loss.md#a-region-that-is-gone), and hid plain writes as well.
+- "A replica that covers a mark's time and lacks the mark has settled what replaced it." Not after a copy from another region, which brings the value as an entry at the end of a gap. The replica answered a late apply with its horizon, so the record was retired at a view where another replica had only the mark, and the key was a miss (seed 39110767 at dbc04b0, one in two million). The retirement now depends on the gap's end. The first suspect, a purge by the shard that was ahead, had no part in it. On servers it took a write left open for a minute, and a copy.
 - A change of TTL whose value was still in a commit record read again at once. With the replica on the same node, that loop never yielded. It now waits a tick.
 
 ## Broken variants

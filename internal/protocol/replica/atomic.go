@@ -71,17 +71,19 @@ func (s *Replica) screenApply(req *wire.Request) (refusal *wire.Reply) {
 	if !s.tooOld(version.Time) {
 		return nil
 	}
-	hash := keyspace.Hash(key)
+	hash, need := keyspace.Hash(key), s.needs(&req.Cut)
 	s.recall(hash)
 	switch {
 	case s.store.Awaits(hash, key, version):
 		return nil
-	case !s.covers(s.needs(&req.Cut)):
+	case !s.covers(need):
 		return s.newReply(req.ID, wire.Elsewhere)
 	}
-	// What took the mark's place has settled, and the retirement must depend on it.
+	// The retirement must depend on what took the mark's place. That has settled, or
+	// else lies in a gap, which left the mark out.
 	reply := s.newReply(req.ID, wire.OK)
-	reply.Past = s.store.Horizon
+	reply.Past = need
+	reply.Past.Merge(&s.store.Horizon)
 	return reply
 }
 

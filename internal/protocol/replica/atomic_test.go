@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -32,5 +34,29 @@ func TestOnlyAMarkThatCanBeShownDropsAFill(t *testing.T) {
 		if dropped := s.fillHasLost(key, &fill); dropped != story.dropped {
 			t.Errorf("with a mark that is %s, dropped is %t", name, dropped)
 		}
+	}
+}
+
+// The key was copied from another region, with its value in place of its mark. Until
+// a view has left the copy's gap it shows neither, and so must still show the record.
+func TestARetirementWaitsForTheValueThatACopyBrought(t *testing.T) {
+	const written, copied = start - 3*stamp.Second, start - stamp.Second
+	s, _ := activeReplica()
+	s.env.Map.Regions[1], s.env.CopyCredit = &topology.Region{}, 1
+	s.current, s.closed, s.watermark = true, start, stamp.Vector{start, written - 1}
+	key, value := []byte("fare"), mvcc.Record{Version: stamp.Version{Time: written}, Value: []byte("455")}
+	source := topology.MakeID(1, 1)
+	s.beginCopy(source, 1)
+	s.onState(source, &wire.State{
+		Step: s.request.Step, Life: 1, Horizon: stamp.Vector{1: copied}, Marks: wire.Marks{1: {Epoch: firstEpoch, Watermark: start}},
+		Records: []wire.KeyRecord{{Key: key, Record: value}},
+	})
+
+	applied := s.screenApply(&wire.Request{Step: wire.ApplyStep, Keys: [][]byte{key}, Record: value, Cut: stamp.Vector{1: written}})
+	if applied == nil || applied.Outcome != wire.OK {
+		t.Fatalf("the answer is %+v", applied)
+	}
+	if shown, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.View{At: applied.Past}); shown.Version != value.Version {
+		t.Errorf("the record may be retired at %v, where the key has no value", applied.Past)
 	}
 }
