@@ -32,7 +32,10 @@ func direct(t *testing.T, scenario Scenario, nodes []int, adjust func(*plan), sc
 }
 
 func playStory(seed uint64, scenario Scenario, nodes []int, adjust func(*plan), script func(*world)) error {
-	w := newWorld(seed, Options{})
+	return newWorld(seed, Options{}).tell(scenario, nodes, adjust, script).Err
+}
+
+func (w *world) tell(scenario Scenario, nodes []int, adjust func(*plan), script func(*world)) Result {
 	if *storyTrace {
 		w.opts.Trace, w.opts.Traffic = os.Stdout, true
 	}
@@ -48,7 +51,7 @@ func playStory(seed uint64, scenario Scenario, nodes []int, adjust func(*plan), 
 	return w.run(func() {
 		w.awaitReady()
 		script(w)
-	}).Err
+	})
 }
 
 func asItIs(*plan) {}

@@ -13,6 +13,7 @@ import (
 func (w *world) finish() {
 	w.logf("HEAL")
 	w.healed = true
+	w.beginCatchingUp()
 	for _, undo := range w.undo {
 		undo()
 	}
@@ -47,11 +48,7 @@ func (w *world) finish() {
 	// A copy of a write that is still under way would be a rival to a last fill.
 	w.runFor(max(drained-w.now, 0))
 	w.convergeBy = from + convergeWithin
-	w.awaitSpread(w.convergeBy)
-	w.byDeadline(w.disagreement)
-	for _, c := range w.users {
-		w.finalCall(&call{m: pick(w.dice, w.machines...), keys: w.Perm(len(w.keys)), session: c.session})
-	}
+	w.awaitAgreement()
 	if w.percent(10) {
 		// Long enough for settling and purging to do any harm that they can.
 		w.runFor(1500 * ms)
@@ -76,6 +73,13 @@ func (w *world) finish() {
 	w.reviewOOM()
 }
 
+// serveUsers has each client's session read all keys.
+func (w *world) serveUsers() {
+	for _, c := range w.users {
+		w.finalCall(&call{m: pick(w.dice, w.machines...), keys: w.Perm(len(w.keys)), session: c.session})
+	}
+}
+
 func (m *machine) rebuilding() bool {
 	return m.node == nil || m.damaged || m.view != m.w.control.current ||
 		slices.ContainsFunc(m.node.Status().Replicas, func(s node.ReplicaStatus) bool { return s.State != "active" })
@@ -89,8 +93,8 @@ func (w *world) awaitReady() {
 }
 
 // awaitSpread waits until every node says that it shows all writes so far, but
-// not past the deadline. It only saves time: the checks that follow are the same.
-func (w *world) awaitSpread(deadline stamp.Time) {
+// not past the deadline, and reports whether they did.
+func (w *world) awaitSpread(deadline stamp.Time) bool {
 	var goal stamp.Vector
 	for r := range w.regions {
 		goal[r] = w.now + w.offset + 50*ms
@@ -99,7 +103,7 @@ func (w *world) awaitSpread(deadline stamp.Time) {
 		now, _ := m.node.Now()
 		goal.Raise(stamp.Region(m.region), now+50*ms)
 	}
-	w.runUntil(deadline, func() bool {
+	return w.runUntil(deadline, func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
 			status := m.node.Status()
 			status.Cut[m.region] = stamp.Never

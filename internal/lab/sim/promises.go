@@ -140,7 +140,7 @@ func (w *world) owed(c *call) (owed oracle.Set) {
 			}
 		}
 	}
-	if c.final {
+	if c.final && !w.hasLonger() {
 		for _, acked := range w.acked {
 			owed = owed.Or(acked)
 		}

@@ -70,6 +70,7 @@ type world struct {
 	pending            int // operations that nodes have yet to answer
 	promises
 	fillers
+	catchingUp
 
 	// faults are those that this run draws from, and mild the harmless ones among them.
 	faults, mild []fault
@@ -86,10 +87,16 @@ type violation struct{ error }
 
 // Run runs the schedule of one seed.
 func Run(seed uint64, opts Options) Result {
-	w := newWorld(seed, opts)
-	if opts.Only != "" && opts.Only != w.scenario {
-		return w.result
-	}
+	return playOrRepeat(func(r repeat) *world {
+		w := newWorld(seed, opts)
+		if w.repeat = r; opts.Only == "" || opts.Only == w.scenario {
+			w.playAtRandom(seed)
+		}
+		return w
+	})
+}
+
+func (w *world) playAtRandom(seed uint64) {
 	mix := dice{rand.New(rand.NewPCG(seed, 1))}
 	w.atomics, w.retimings = pick(mix, 0, 0, 20, 70), pick(mix, 0, 0, 30)
 	if w.atomics != 0 && len(w.nodes) > 1 && w.tuning.CopyBytes == 1 {
@@ -97,7 +104,7 @@ func Run(seed uint64, opts Options) Result {
 		// regions a copy would take longer than convergence may.
 		w.tuning.CopyBytes = 200
 	}
-	return w.run(func() {
+	w.run(func() {
 		w.startClients()
 		w.startFaults()
 		w.startForger()

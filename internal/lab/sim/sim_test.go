@@ -17,6 +17,9 @@ func TestSchedules(t *testing.T) {
 			counts[what] += n
 		}
 	}
+	if err := CheckLateness(counts); err != nil {
+		t.Error(err)
+	}
 	// A simulator that no longer reaches these paths would pass for no reason.
 	for _, what := range []string{
 		"reads checked", "writes acknowledged", "refused: TRYAGAIN", "refused: LOST", "late copies", "views joined", "reads answered at a glance",

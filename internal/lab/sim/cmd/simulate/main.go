@@ -61,7 +61,11 @@ func main() {
 		}
 	}
 	fmt.Printf("%d of %d schedules failed, in %v\n", failed, counts["schedules"], time.Since(start).Round(time.Millisecond))
-	if failed > 0 {
+	late := sim.CheckLateness(counts)
+	if late != nil {
+		fmt.Println(late)
+	}
+	if failed > 0 || late != nil {
 		os.Exit(1)
 	}
 }
