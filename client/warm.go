@@ -63,7 +63,8 @@ const (
 // when it is first pulled, or opts.Age must say how much earlier. Warm copies each row.
 //
 // Servers remember deletes for a minute. Once the rows are that old, Warm stops with
-// ErrBadID, so warm a larger table a range at a time. Rows before an error stay cached.
+// ErrBadID, so warm a larger table a range at a time, or with "waypoint fill", which has
+// them remember for longer. Rows before an error stay cached.
 func (c *Client) Warm(ctx context.Context, rows iter.Seq2[Row, error], opts WarmOptions) (Warmed, error) {
 	session, err := SessionFrom(ctx)
 	if opts.Age < 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/jsonrows"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 type fillCmd struct {
@@ -23,7 +24,7 @@ type fillCmd struct {
 func (*fillCmd) Help() string {
 	return `Each line of the standard input is {"key": "fare:1", "value": "399"}, and may have "rev" and "group". ` +
 		`A value that is not a string is stored as JSON. A row is skipped if its key was written, or its group invalidated, ` +
-		`after the rows were read. Servers remember that for a minute, so fill a larger table a range at a time.`
+		`after the rows were read. They must be under a minute old as it starts, and may take any time to load.`
 }
 
 // defaultAge allows for a query that begins just before this command does, on a standby.
@@ -35,17 +36,31 @@ func (c *fillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cache, err := c.dial(ctx, c.Region)
+	return c.load(ctx, c.Region, func(cache *client.Client, progress func(client.Warmed)) (client.Warmed, error) {
+		opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: progress}
+		return cache.Warm(client.WithSession(ctx, client.NewSession()), jsonrows.Read(os.Stdin), opts)
+	})
+}
+
+// load runs a bulk fill of a region, while the cluster retains deletes, and shows its progress.
+func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, func(client.Warmed)) (client.Warmed, error)) error {
+	progress := newProgress(time.Now())
+	opts, err := f.clientOptions(ctx, region)
+	if err != nil {
+		return err
+	}
+	cache, err := client.Dial(ctx, opts)
 	if err != nil {
 		return err
 	}
 	defer cache.Close()
-	progress := newProgress(started)
-	opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: func(done client.Warmed) { progress.show(warmed(done)) }}
-	done, err := cache.Warm(client.WithSession(ctx, client.NewSession()), jsonrows.Read(os.Stdin), opts)
+	stop := transfer.RetainDeletes(ctx, opts)
+	defer stop()
+	done, err := fill(cache, func(done client.Warmed) { progress.show(warmed(done)) })
 	fmt.Println(progress.line(warmed(done)))
 	if errors.Is(err, client.ErrBadID) {
-		return fmt.Errorf("rows that were read a minute ago could undo deletes; read the rest again, a range at a time: %w", err)
+		return fmt.Errorf("the remaining rows could undo deletes that servers have forgotten, since they were a minute old "+
+			"at the start, or this command was out of touch for a minute: %w", err)
 	}
 	return err
 }
@@ -88,14 +103,6 @@ func (f clusterFlags) clientOptions(ctx context.Context, region string) (opts cl
 		return opts, fmt.Errorf("--keys: %w", err)
 	}
 	return opts, nil
-}
-
-func (f clusterFlags) dial(ctx context.Context, region string) (*client.Client, error) {
-	opts, err := f.clientOptions(ctx, region)
-	if err != nil {
-		return nil, err
-	}
-	return client.Dial(ctx, opts)
 }
 
 // clientAddrs returns the addresses of a region's nodes, or with no name the first's.

@@ -3,9 +3,7 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/jsonrows"
@@ -15,15 +13,13 @@ import (
 type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
 	clusterFlags
-	Region  string `help:"The region to write in (default: the first). The others get every row too."`
-	Offline bool   `help:"No client is using the cluster yet, so a file may take over a minute to load."`
+	Region string `help:"The region to write in (default: the first). The others get every row too."`
 	sourceFlags
 }
 
 func (*importCmd) Help() string {
-	return `Each key keeps its deadline. An import replaces no value, and undoes no delete that is made while it runs. ` +
-		`Servers remember deletes for a minute, so it stops reading a file after that long, unless --offline is given. ` +
-		`It does bring back keys that were deleted before it began.`
+	return `Each key keeps its deadline. An import replaces no value, and undoes no delete that is made while it runs, ` +
+		`however long that is. Like any restore, it brings back keys that were deleted well before it began.`
 }
 
 func (c *importCmd) Validate() error {
@@ -37,43 +33,20 @@ func (c *importCmd) Validate() error {
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
-	began := time.Now()
-	cache, err := c.dial(ctx, c.Region)
-	if err != nil {
-		return err
-	}
-	defer cache.Close()
-	var total client.Warmed
-	progress := newProgress(time.Now())
-	err = c.read(ctx, func(page []client.Row) error {
-		since := began
-		if c.Offline || c.From != "" { // a running source has had the deletes until now
-			since = time.Now()
+	input := os.Stdin
+	if c.File != "" {
+		file, err := os.Open(c.File)
+		if err != nil {
+			return err
 		}
-		done, err := transfer.Import(ctx, cache, page, since)
-		total = total.Plus(done)
-		progress.show(warmed(total))
-		return err
-	})
-	fmt.Println(progress.line(warmed(total)))
-	if errors.Is(err, client.ErrBadID) && !c.Offline && c.From == "" {
-		return fmt.Errorf("after a minute, rows could undo deletes made since the import began; "+
-			"use --offline before clients start, or import smaller exports: %w", err)
+		defer file.Close()
+		input = file
 	}
-	return err
-}
-
-func (c *importCmd) read(ctx context.Context, sink transfer.Sink) error {
+	rows := jsonrows.ReadExport(input)
 	if c.From != "" {
-		return c.fromRedis(ctx, sink)
+		rows = transfer.Rows(func(sink transfer.Sink) error { return c.fromRedis(ctx, sink) })
 	}
-	if c.File == "" {
-		return transfer.FromRows(jsonrows.ReadExport(os.Stdin), sink)
-	}
-	file, err := os.Open(c.File)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return transfer.FromRows(jsonrows.ReadExport(file), sink)
+	return c.load(ctx, c.Region, func(cache *client.Client, progress func(client.Warmed)) (client.Warmed, error) {
+		return transfer.Import(ctx, cache, rows, progress)
+	})
 }

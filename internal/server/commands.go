@@ -64,6 +64,7 @@ func init() {
 		"wp.fill":      {(*conn).wpFill, -5, writes, 1},
 		"wp.atomic":    {(*conn).wpAtomic, -4, writes | namesKeys, 0},
 		"wp.dump":      {(*conn).wpDump, -2, reads, -1},
+		"wp.retain":    {(*conn).wpRetain, 1, writes, 0},
 		"wp.unordered": {(*conn).wpUnordered, 1, noNode, 0},
 		"wp.waits":     {(*conn).wpWaits, 1, noNode, 0},
 		"wp.ready":     {(*conn).wpReady, 1, 0, 0},

@@ -72,6 +72,10 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	return c.start(r, node.Fill, args[1:2], args[3])
 }
 
+func (c *conn) wpRetain([][]byte) error {
+	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, plain(node.Retain))
+}
+
 func parseRevision(text []byte) (mvcc.Revision, error) {
 	n, ok := resp.ParseInt(text)
 	if !ok || n < 0 {

@@ -95,23 +95,21 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 
 // do runs a read at one node after another, until one answers it or refuses it for good.
 func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage, error) {
-	for giveUp := time.Now().Add(patience); ; r.turn++ {
-		addr := r.opts.Addrs[r.turn%len(r.opts.Addrs)]
-		reply, err := r.ask(ctx, addr, words)
+	for giveUp := time.Now().Add(patience); ; r.moveOn() {
+		reply, err := r.ask(ctx, words)
 		if err == nil {
 			return reply, nil
 		}
 		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
-			return reply, fmt.Errorf("%s at %s: %w", words[0], addr, err)
+			return reply, fmt.Errorf("%s at %s: %w", words[0], r.addr(), err)
 		}
-		r.hangUp()
 	}
 }
 
-func (r *region) ask(ctx context.Context, addr string, words []string) (valkey.ValkeyMessage, error) {
+func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage, error) {
 	if r.conn == nil {
 		conn, err := valkey.NewClient(valkey.ClientOption{
-			InitAddress: []string{addr}, TLSConfig: r.opts.TLS, Password: r.opts.Password,
+			InitAddress: []string{r.addr()}, TLSConfig: r.opts.TLS, Password: r.opts.Password,
 			ForceSingleClient: true, DisableCache: true, DisableRetry: true, ConnWriteTimeout: nodeTimeout,
 		})
 		if err != nil {
@@ -122,6 +120,13 @@ func (r *region) ask(ctx context.Context, addr string, words []string) (valkey.V
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return r.conn.Do(ctx, r.conn.B().Arbitrary(words[0]).Args(words[1:]...).Build()).ToMessage()
+}
+
+func (r *region) addr() string { return r.opts.Addrs[r.turn%len(r.opts.Addrs)] }
+
+func (r *region) moveOn() {
+	r.hangUp()
+	r.turn++
 }
 
 func (r *region) hangUp() {

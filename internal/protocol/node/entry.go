@@ -122,6 +122,10 @@ func (n *Node) begin(op *Op) {
 		}
 	}
 	op.started = true
+	if op.Kind == Retain {
+		n.startRetain(op)
+		return
+	}
 	if op.reads() || op.Kind == Expire || op.Plain && op.deletes() || op.probes() {
 		n.requestFor(t, op.Keys, &op.request)
 	} else {

@@ -42,11 +42,10 @@ func (t *Ticket) since() stamp.Time { return t.At - idLead }
 
 func (n *Node) checkTicket(ticket *Ticket) error {
 	if ticket.Miss == nil {
-		// Any tombstone from before Grace ago may have been purged.
-		if ticket.since() < n.env.Now-n.env.Tuning.Grace {
-			return n.badID("row was read too long ago")
-		}
-	} else if latest := max(ticket.latest(), ticket.Miss.Seen.Max(), ticket.Miss.Through); latest > n.env.Now+replica.MaxLead {
+		// Only the probe can tell whether the row is too old.
+		return n.checkAge("ticket", max(ticket.At, n.env.Now))
+	}
+	if latest := max(ticket.latest(), ticket.Miss.Seen.Max(), ticket.Miss.Through); latest > n.env.Now+replica.MaxLead {
 		return n.checkAge("ticket", latest)
 	}
 	return n.checkAge("ticket", ticket.At)
@@ -87,13 +86,12 @@ func (n *Node) endProbe(op *Op) {
 }
 
 // fillUnlessWritten takes the probe for the miss of a fill that had none. That is
-// sound if every write which it saw came before the row was read.
+// sound if every write which it saw, or may have forgotten, came before the row was read.
 func (n *Node) fillUnlessWritten(op *Op, found *Result) {
 	op.Token.Saw(&op.past, op.now)
-	err := n.checkTicket(&op.Ticket)
 	switch {
-	case err != nil:
-		n.finish(op, err)
+	case op.Ticket.since() <= found.Ticket.Miss.Floor:
+		n.finish(op, n.badID("row was read too long ago"))
 	case max(found.Ticket.latest(), found.Ticket.Miss.Seen.Max()) >= op.Ticket.since():
 		n.finish(op, errWrittenSince)
 	case found.Found:

@@ -47,6 +47,8 @@ const (
 	// Expire is a Get of one key that also changes the expiry of the value it finds: to
 	// TTL from now, or else to Deadline, or else to never. A retry is another change.
 	Expire
+	// Retain has every replica, in every region, keep its tombstones for Grace longer.
+	Retain
 	// finishing is the node's own work on an atomic write.
 	finishing
 )

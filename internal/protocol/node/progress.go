@@ -138,6 +138,8 @@ func (op *Op) keep(b []byte) []byte {
 func (n *Node) endRound(op *Op) {
 	t, req := &op.Token, &op.request
 	switch {
+	case op.Kind == Retain:
+		n.finish(op, nil)
 	case op.retake && req.Verb == wire.Write:
 		n.retimeAgain(op, errUnacked)
 	case op.retake:

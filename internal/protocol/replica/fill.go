@@ -49,6 +49,9 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	miss := s.store.Missed(hash, key, view)
 	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.env.Mono) {
 		s.dateMiss(&miss, view)
+		if load.Probe {
+			miss.Floor = s.remembersSince()
+		}
 		reply.Miss = &miss
 	}
 	return true

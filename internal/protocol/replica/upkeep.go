@@ -106,7 +106,7 @@ func (s *Replica) advancePurge() {
 		s.stable = max(s.stable, stable)
 	}
 	if everywhere > s.candidateAt+MaxLead {
-		if !s.beingCopied() {
+		if !s.beingCopied() && !s.retains(s.candidate) {
 			s.purged = max(s.purged, s.candidate)
 		}
 		s.candidate, s.candidateAt = everywhere, s.env.Now

@@ -223,6 +223,7 @@ func (c *codec) miss(m **mvcc.Miss) {
 	miss := *m
 	c.version(&miss.Version)
 	c.time(&miss.Through)
+	c.time(&miss.Floor)
 	c.uint((*uint64)(&miss.Revision))
 	for log := range stamp.Log(stamp.MaxLogs) {
 		t := miss.Seen.At(log)

@@ -202,7 +202,8 @@ type openWrites struct {
 // tally is as the Store's.
 func (o *openWrites) tally(key []byte, r *Record, n int) {
 	_, marked := FirstMark(r)
-	commit := r.Flags&Dead == 0 && keyspace.Reserved(key)
+	_, commit := MarkOfCommit(key)
+	commit = commit && r.Flags&Dead == 0
 	if !marked && !commit {
 		return
 	}

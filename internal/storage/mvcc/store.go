@@ -28,6 +28,8 @@ type Store struct {
 	// dead counts the tombstones in the table, and deadBytes their memory.
 	dead      int
 	deadBytes int64
+	// reserved counts the table's values that are the cluster's own.
+	reserved int
 	// expiries has the table's values that will expire, and lapses its tombstones.
 	expiries, lapses sweeper
 
@@ -277,4 +279,4 @@ func (s *Store) Sizes() (keys, unsettled int, unsettledBytes int64) {
 }
 
 // values returns how many of the clients' keys have a settled value.
-func (s *Store) values() int { return s.settled.Len() - s.dead - len(s.open.commits) }
+func (s *Store) values() int { return s.settled.Len() - s.dead - s.reserved }

@@ -40,6 +40,8 @@ func (s *Store) tally(hash uint64, key []byte, r *Record, n int) {
 	s.open.tally(key, r, n)
 	if r.Flags&Dead != 0 {
 		s.dead, s.deadBytes = s.dead+n, s.deadBytes+int64(n*table.Footprint(key, r))
+	} else if keyspace.Reserved(key) {
+		s.reserved += n
 	}
 	switch {
 	case n < 0:

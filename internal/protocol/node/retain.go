@@ -1,0 +1,21 @@
+package node
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// startRetain renews the retention lease of every shard. The writes depend on nothing,
+// and the session takes nothing from them.
+func (n *Node) startRetain(op *Op) {
+	op.keys = append(op.keys, replica.LeaseKey)
+	for shard := range len(n.replicaOf) {
+		op.parts = append(op.parts, part{shard: keyspace.Shard(shard), end: 1})
+	}
+	op.request = wire.Request{Era: n.env.Era, Now: n.env.Now, Record: mvcc.Record{Version: stamp.Version{Time: n.env.Now}}}
+	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
+	n.startRound(op, wire.Write)
+}
