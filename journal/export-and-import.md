@@ -10,9 +10,27 @@
 | `WP.SET` with an old ID | An ID is good for only 60 s, and a row that is new by that much still beats older values. |
 | a dated fill, as `waypoint fill` sends | Chosen. It replaces no value, and loses to writes that it never saw. |
 
-A dated fill is refused once its date is a minute old, and a backup is hours old. Each page therefore claims to be 45 s old, which is nearly the oldest claim that servers can check. An older delete is forgotten, so a restore undoes it; refusing such rows would refuse every restore. A live source has no such gap, since a page is written right after it is read.
+A backup is hours old, and servers remember deletes for a minute. So the rows claim to be from 45 s before the import began, which is nearly the oldest claim that can be checked. An older delete is forgotten, so a restore undoes it; refusing such rows would refuse every restore.
 
-That let a long import undo deletes made while it ran: a key deleted 3 s in came back when its row arrived 50 s later. A file's pages are now dated no later than the import's start, so it stops after a minute, and `--offline` lifts that for a cluster with no clients. Having replicas keep tombstones while an import runs would remove the limit, but needs a lease in every region, and was not tried.
+## Imports that take over a minute
+
+At first each page claimed to be 45 s old. That let a long import undo deletes made while it ran: a key deleted 3 s in came back when its row arrived 50 s later. Dating all pages by the start made an import stop after a minute instead, unless a flag brought the first fault back. Tombstones had to be kept. All but the last option were weighed by reasoning alone.
+
+| option | verdict |
+| --- | --- |
+| A lease in each region's council | A region that is cut off cannot be told, and replicas would need a proof that they had heard of it before they purged. |
+| A lease in the replicas' progress reports | It must also be journalled, copied and handed over, each by new code. |
+| A key for each import, holding its date | Purging could go on up to the oldest date. But the keys need finding and deleting, and the gain is one minute of tombstones. |
+| Each dated fill renews the lease | No client would change, but a pipe that stalls would lose it. |
+| **One reserved key in each shard, which `WP.RETAIN` writes** | Chosen. The purge stands still until a minute after that key's version. |
+
+As an ordinary write, the lease is replicated, journalled and copied already. A replica purges up to a time only once it has every earlier write, so it cannot pass a renewal that it has not seen. The lease is compared with that time and not with the clock, so a cut of any length does not end it. To everything else, a purge that stands still looks like a node that is away, which the simulator covers well. Concurrent imports share the key, and a dead one leaves only the key.
+
+Safety does not rest on the lease. A dated fill used to be judged by its age at the entry server. Now the probe reports how far back its replica remembers, and an older row gets `BADID`. So the importer ignores failed renewals. Without a lease a replica claims only a minute, even if its purge lags, so that a program which fails in production fails in a test too.
+
+The tests on real processes set all wall clocks forward by 40 s at a time, which cluster time follows. They run the real minute in a few seconds. With the lease ignored by the purge, the long import fails with `BADID`, and so do all nine runs of the simulator's story.
+
+## Deadlines
 
 **A wrong guess.** I took a fill's TTL to count from its ticket, and sent the deadline less that date. A dated fill counts from its probe instead, so the test found each deadline 45 s late, and 90 s after two hops. A TTL taken at the client would grow with each retry, so the fill now carries the deadline itself. The entry server at first turned it back into a TTL, which made it up to 9 ms late; it now reaches the replicas unchanged.
 

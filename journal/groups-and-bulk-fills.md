@@ -27,7 +27,7 @@ Our first plan was a `WP.LOAD` and a `WP.FILL` for each row. That is wrong: the 
 | Fill only keys that have no record at all | It would skip every key that was purged or expired in the last minute, which is when people warm. |
 | Say when the rows were read, and refuse a key that was written since | Chosen. The entry server probes the key, and the probe is the fill's miss if all that it saw is older. |
 
-This is the one rule here that rests on clocks: it allows 250 ms between nodes. It also ends after a minute, when tombstones may be gone. `Warm` waits 300 ms before it pulls a row, or a purge just before it would count against it. With the check removed, the simulator fails at seed 419.
+This is the one rule here that rests on clocks: it allows 250 ms between nodes. It also ends after a minute, when tombstones may be gone, unless [a lease](export-and-import.md#imports-that-take-over-a-minute) keeps them. `Warm` waits 300 ms before it pulls a row, or a purge just before it would count against it. With the check removed, the simulator fails at seed 419.
 
 ## Speed
 
