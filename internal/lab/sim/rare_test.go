@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
@@ -154,6 +155,27 @@ func TestAFillThatFollowsAnUnheardLossIsNotHidden(t *testing.T) {
 			if got := w.ask(&call{m: m, keys: []int{0, 1}, session: newSession()}).got; got[0] != oracle.Miss || got[1] != late.write.number {
 				w.failf("%v got w%v, and not only the fill from after the loss", m, got)
 			}
+		}
+	})
+}
+
+// The two writes get one microsecond, and the fill's version lies a step above the delete's.
+func TestAFillLosesToASetFromTheInstantOfItsDelete(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		del, set := w.issue(node.Op{Kind: node.Del}, 0, m, newSession(), nil), w.issue(node.Op{Kind: node.Set}, 0, m, newSession(), nil)
+		w.finalCall(del, set)
+		miss := &node.Op{Keys: [][]byte{w.keys[0].name}, Token: del.op.Token, Load: new(wire.LoadOptions), Done: func(*node.Op) {}}
+		m.submit(miss)
+		if w.runFor(10 * ms); miss.Results[0].Ticket.Miss == nil {
+			w.failf("the read did not come between the two writes")
+		}
+		missed := w.moment()
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Fill, Ticket: miss.Results[0].Ticket}, 0, m, del.session, &missed)))
+		w.runFor(second)
+		if got := w.get(m, 0, set.session).got[0]; got != set.write.number {
+			w.failf("got w%d in place of the set", got)
 		}
 	})
 }

@@ -96,13 +96,11 @@ type Node struct {
 	regionalCut
 	spacing
 	memory
-	pacing   pacing
-	cutQuery cutQuery
-	upgrade  upgrade
-	pauses   pauses
-	// chosenIDs counts up from a random start, so that the IDs which the node
-	// chooses within one microsecond are in the order of their writes.
-	chosenIDs uint64
+	pacing    pacing
+	cutQuery  cutQuery
+	upgrade   upgrade
+	pauses    pauses
+	chosenIDs chosenIDs
 }
 
 // New returns a Node that holds nothing yet.
@@ -123,7 +121,7 @@ func New(cfg Config, links Links) *Node {
 	n.env.Scratch = cfg.Scratch
 	n.env.Reclaimer = mvcc.NewReclaimer(cfg.Scratch, cfg.Evict)
 	n.links, n.peers = links, map[topology.NodeID]*peer{}
-	n.round, n.chosenIDs = n.env.Rand.Uint32(), n.env.Rand.Uint64()>>1
+	n.round, n.chosenIDs.count = n.env.Rand.Uint32(), n.env.Rand.Uint64()>>1
 	n.setLimit(cfg.MemoryLimit, cfg.Evict)
 	return n
 }

@@ -17,11 +17,10 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, errPaused)
 		return
 	}
-	id := op.ID
-	if id == (stamp.Version{}) {
-		id = stamp.Version{Time: n.env.Now, Rand: n.chosenIDs}
-		n.chosenIDs++
-	} else if err := n.checkAge("ID", id.Time); err != nil {
+	version := stamp.Version{Time: max(op.ID.Time, op.Token.Now+1, floor+1), Rand: op.ID.Rand}
+	if op.ID == (stamp.Version{}) {
+		version = n.chosenIDs.next(max(version.Time, n.env.Now))
+	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
 		n.finish(op, err)
 		return
 	}
@@ -29,7 +28,7 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 	op.request.Cut = op.Token.Past()
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
 	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
-	switch version := (stamp.Version{Time: max(id.Time, op.Token.Now+1, floor+1), Rand: id.Rand}); op.Kind {
+	switch op.Kind {
 	case Atomic:
 		n.startAtomic(op, version)
 	case Expire:

@@ -41,8 +41,9 @@ type Miss struct {
 // side, and lose to the same other fills.
 const (
 	stepHashBits, stepFloorBits = 24, 6
-	maxFillStep                 = 1 << 44
 	stepTimeUnit                = 16 * stamp.Millisecond
+	// MaxFillStep bounds the step. No write's version may lie so close above another's.
+	MaxFillStep = 1 << 44
 )
 
 // NewFill returns the record that answers a miss, which happened at a given time.
@@ -53,7 +54,7 @@ func NewFill(miss Miss, at stamp.Time, value []byte, expires stamp.Time, revisio
 	h.miss.Floor = miss.Floor
 	hash := (xxhash.Sum64(value)+xxhash.Sum64(about))%(1<<stepHashBits) | 1
 	floor := uint64(miss.Floor/stepTimeUnit) % (1 << stepFloorBits)
-	step := ((uint64(at/stepTimeUnit)<<stepHashBits|hash)<<stepFloorBits | floor) % maxFillStep
+	step := ((uint64(at/stepTimeUnit)<<stepHashBits|hash)<<stepFloorBits | floor) % MaxFillStep
 	r := Record{Version: miss.Version.Plus(step), Expires: expires, Flags: Filled, Value: value}
 	r.History = h.appendTo(nil, &r)
 	return r

@@ -171,7 +171,7 @@ func (h *history) appendTo(dst []byte, r *Record) []byte {
 	if h.loaded != 0 {
 		w.time(itemLoaded, h.loaded)
 	}
-	w.number(itemStep, int64((r.Version.Rand-h.miss.Version.Rand)%maxFillStep))
+	w.number(itemStep, int64((r.Version.Rand-h.miss.Version.Rand)%MaxFillStep))
 	if !h.own.Empty() && h.write != h.miss.Version {
 		w.time(itemWrite, h.write.Time)
 		return binary.LittleEndian.AppendUint64(w.data, h.write.Rand)
