@@ -70,7 +70,6 @@ func (n *Node) paceCopies() {
 	}
 	elapsed = min(elapsed, replica.IdleBeat)
 	env.SourceCredit, env.CopyCredit = refill(env.SourceCredit, give, elapsed), refill(env.CopyCredit, take, elapsed)
-	env.ServeCopies()
 }
 
 // rate returns the bytes a second that the node can spare for copies. One that is

@@ -184,12 +184,13 @@ func (n *Node) sendLoaded() {
 
 // Backlogged reports whether a replica that is behind could be sent more now.
 func (n *Node) Backlogged() bool {
-	return slices.ContainsFunc(n.replicas, (*replica.Replica).Backlogged)
+	return n.env.StepDue() || slices.ContainsFunc(n.replicas, (*replica.Replica).Backlogged)
 }
 
-// SendBacklog adds a little of the backlogs to what the next Flush sends. It
-// takes well under a millisecond.
+// SendBacklog adds a little of the backlogs and copies to what the next Flush sends.
+// It takes well under a millisecond.
 func (n *Node) SendBacklog() {
+	n.env.SendStep()
 	visits := 0
 	for i := 0; i < len(n.replicas) && visits < 2*n.env.Tuning.BacklogStep; i++ {
 		n.backlogTurn = (n.backlogTurn + 1) % len(n.replicas)

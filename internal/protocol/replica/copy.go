@@ -41,8 +41,10 @@ const (
 	allOrigins = 1<<stamp.MaxRegions - 1
 	// stepTimeout ends a copy whose source has fallen silent.
 	stepTimeout = 2 * stamp.Second
-	// farSteps is how many steps are asked for at once from another region.
-	farSteps = 8
+	// A request is for Tuning.CopyBytes, or from another region farFactor times that.
+	// They come in steps of a stepShare of CopyBytes, since both ends work on a step
+	// without a break for their clients.
+	farFactor, stepShare = 8, 4
 	// skipBytes is what a record that is left out counts for, to bound a step's time.
 	skipBytes = 32
 )
@@ -105,12 +107,14 @@ func (s *Replica) tickCopy() {
 			s.source = 0
 		}
 	case s.env.CopyCredit > 0 && !s.salvageMustWait() && s.hasTurn():
-		s.request.Step, s.request.Bytes = s.env.Rand.Uint64()|1, int(s.env.Tuning.CopyBytes)
+		bytes := int(s.env.Tuning.CopyBytes)
+		s.request.Step, s.request.Bytes = s.env.Rand.Uint64()|1, max(bytes/stepShare, skipBytes)
 		if s.source.Region() != s.home {
-			s.request.Bytes *= farSteps
+			bytes *= farFactor
 		}
+		s.request.More = (bytes - 1) / s.request.Bytes
 		s.askedAt = s.env.Mono
-		s.env.CopyCredit -= int64(s.request.Bytes)
+		s.env.CopyCredit -= int64((1 + s.request.More) * s.request.Bytes)
 		s.send(s.source, &s.request)
 	}
 }
@@ -183,11 +187,21 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 		s.saveMeta()
 	}
 
-	if m.Cursor != 0 {
-		s.request, s.askedAt = wire.Copy{Life: m.Life, Cursor: m.Cursor, Marks: m.Marks, Origins: s.request.Origins, Since: s.request.Since}, 0
+	more := s.request.Pass(m)
+	switch {
+	case more:
+		s.askedAt = s.env.Mono
+	case m.Cursor != 0:
+		s.askedAt = 0
 		s.tickCopy()
-		return
+	default:
+		s.endCopy(from, m)
 	}
+}
+
+// endCopy follows the last step.
+func (s *Replica) endCopy(from topology.NodeID, m *wire.State) {
+	s.env.CopyCredit += int64(s.request.More * s.request.Bytes)
 	s.source, s.copied = 0, from
 	s.adopt(m)
 	s.copyEnded(&m.Marks)

@@ -20,7 +20,8 @@ const (
 	maxLoggedBytes = 8 << 20
 )
 
-func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
+// sendStep sends the step that m asks for, and reports whether m now asks for another.
+func (s *Replica) sendStep(from topology.NodeID, m *wire.Copy) (more bool) {
 	state := s.newState()
 	state.Step, state.Cursor = m.Step, m.Cursor
 	var walk unsettledWalk
@@ -31,7 +32,7 @@ func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
 		c := s.copierOf(from, m.Origins)
 		if m.Life != s.life || !s.logsReach(m) || c == nil && m.Cursor == unscanned {
 			s.send(from, &wire.State{Step: m.Step})
-			return
+			return false
 		}
 		if c != nil {
 			walk = c.walk
@@ -51,6 +52,7 @@ func (s *Replica) onCopy(from topology.NodeID, m *wire.Copy) {
 		s.send(from, s.describeHistory())
 	}
 	s.send(from, state)
+	return m.Pass(state)
 }
 
 // logsReach reports whether the logs have all the entries past the last step.

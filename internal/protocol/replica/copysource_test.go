@@ -66,7 +66,7 @@ func TestEveryStepOfACopyIsBounded(t *testing.T) {
 		case step > 5 && step < 9:
 			limit += maxLoggedBytes
 		}
-		s.onCopy(s.id.Members[1].Node, &request)
+		s.sendStep(s.id.Members[1].Node, &request)
 		if out.state.Life == 0 || out.bytes > limit {
 			t.Fatalf("step %d has life %d and %d bytes", step, out.state.Life, out.bytes)
 		}

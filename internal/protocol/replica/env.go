@@ -126,7 +126,7 @@ type Tuning struct {
 	// ShareBytes is the size of a node's backlog for one region, in memory, from
 	// which the three planes share it.
 	ShareBytes int64
-	// CopyBytes is the size of one step of a state copy, and CopyRate the most
+	// CopyBytes is how much of a copy a neighbour is asked for at once, and CopyRate the most
 	// bytes a second that the node asks for, or gives its neighbours.
 	CopyBytes, CopyRate int64
 	// TombstoneBytes caps the memory of tombstones, however high the limit.

@@ -19,9 +19,15 @@ func (s *Replica) leavesToPeer(cut *stamp.Vector) bool {
 	}
 	remote := *cut
 	remote[s.home] = 0
-	if awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(&remote); !awaitsBacklog {
-		return false
-	}
+	awaitsBacklog := s.lacksOld(&remote) || entered && s.gapLifts(&remote)
+	return awaitsBacklog && s.peerServes(cut)
+}
+
+// peerServes reports whether a live peer has said that it holds the other regions'
+// writes up to cut, with no gap.
+func (s *Replica) peerServes(cut *stamp.Vector) bool {
+	remote := *cut
+	remote[s.home] = 0
 	for _, j := range s.others() {
 		p := &s.peers[j]
 		if s.env.Mono-p.heard < silence && p.progress.Watermark.Covers(&remote) && !p.progress.Gap.Entered(cut) {

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -51,4 +53,35 @@ func TestACopyOpensNoGapBelowTheWatermark(t *testing.T) {
 			t.Errorf("%s: the gap is %v, want %v", name, got, want)
 		}
 	}
+}
+
+// outcomes is an Outbox that keeps those of its replies.
+type outcomes struct {
+	shipments
+	got []wire.Outcome
+}
+
+func (o *outcomes) Reply(_ topology.NodeID, m *wire.Reply) { o.got = append(o.got, m.Outcome) }
+
+func TestAReadThatWaitsForWhatAPeerHoldsIsReferredAndKept(t *testing.T) {
+	s, _ := activeReplica()
+	out := &outcomes{}
+	s.env.Out, s.watermark, s.current = out, stamp.Vector{start, start - 60*ms}, true
+	cut := stamp.Vector{start, start - 50*ms}
+	s.Serve(topology.MakeID(0, 9), &wire.Request{Verb: wire.Snapshot, Keys: [][]byte{[]byte("fare")}, Cut: cut, Now: start})
+	after := func(what string, want ...wire.Outcome) {
+		t.Helper()
+		s.env.Mono += s.patience()
+		s.expireReads()
+		s.retryReads()
+		if !slices.Equal(out.got, want) {
+			t.Fatalf("%s, the replies are %v, want %v", what, out.got, want)
+		}
+	}
+	after("while no peer is further")
+	s.peers[1].heard, s.peers[1].progress.Watermark = s.env.Mono, cut
+	after("once a peer is", wire.Undecided)
+	after("later", wire.Undecided)
+	s.watermark = cut
+	after("once the writes have come", wire.Undecided, wire.OK)
 }

@@ -1,5 +1,10 @@
 package replica
 
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
 // A backlog that one replica passes on to a local peer shares the link with the
 // writes of clients, and must not hold them up: neither by using up the link's room,
 // nor by piling up in the system's buffers, where they would queue behind it.
@@ -15,10 +20,17 @@ const (
 
 // roomFor is Outbox.Room for one subscription.
 func (s *Replica) roomFor(sub *subscription) int {
-	room := s.env.Out.Room(sub.node)
-	relays := sub.origin != s.home && sub.node.Region() == s.home
-	if room <= 0 || !relays || s.env.Mono-sub.shippedAt > relayPatience {
+	if sub.origin == s.home {
+		return s.env.Out.Room(sub.node)
+	}
+	return s.roomForBulk(sub.node, sub.shippedAt)
+}
+
+// roomForBulk is Outbox.Room for a relay or a copy, which last took a step at sentAt.
+func (s *Replica) roomForBulk(node topology.NodeID, sentAt stamp.Time) int {
+	room := s.env.Out.Room(node)
+	if room <= 0 || node.Region() != s.home || s.env.Mono-sentAt > relayPatience {
 		return room
 	}
-	return max(min(room-keptRoom, relayWindow-s.env.Out.Unread(sub.node)), 0)
+	return max(min(room-keptRoom, relayWindow-s.env.Out.Unread(node)), 0)
 }

@@ -27,6 +27,8 @@ type waiter struct {
 	since stamp.Time
 	// fresh is what echoed must reach.
 	fresh uint64
+	// referred says that the entry server has been told to ask a peer too.
+	referred bool
 }
 
 const maxWaiters = 16384
@@ -102,10 +104,29 @@ func (s *Replica) retryReads() {
 	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
 }
 
+// referReads has entry servers ask another replica too, for the reads that have waited
+// here for other regions' writes which a peer holds. This replica's plane has a queue,
+// or the peer got them by a copy and cannot pass them on. An entry server that is busy
+// would not hedge by itself.
+func (s *Replica) referReads() {
+	for _, w := range s.waiters {
+		if w.referred || s.env.Mono-w.since < s.patience() {
+			continue
+		}
+		remote := s.needs(&w.req.Cut)
+		remote[s.home] = 0
+		if !s.watermark.Covers(&remote) && s.peerServes(&w.req.Cut) {
+			w.referred = true
+			s.refuse(w.node, w.req.ID, wire.Undecided)
+		}
+	}
+}
+
 // expireReads drops reads that their entry servers have given up on, and lapsed leases.
 func (s *Replica) expireReads() {
 	s.leases.expire(s.env.Mono)
 	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
+	s.referReads()
 	if len(s.waiters) == 0 {
 		s.needed = stamp.Vector{}
 	}

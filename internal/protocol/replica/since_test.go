@@ -45,7 +45,7 @@ func TestOldValuesAreLeftOutOnlyWhileEveryReplicaMustHaveThem(t *testing.T) {
 		s, _ := activeReplica()
 		s.store.Put([]byte("fare"), mvcc.Record{Version: stamp.Version{Time: start / 2}, Value: []byte("455")})
 		c.happen(s)
-		s.onCopy(topology.MakeID(0, 2), &wire.Copy{Origins: allOrigins, Bytes: 1 << 20, Since: start})
+		s.sendStep(topology.MakeID(0, 2), &wire.Copy{Origins: allOrigins, Bytes: 1 << 20, Since: start})
 		if sent := s.env.Counters.SourcedBytes > 0; sent != c.sent {
 			t.Errorf("after %s, an old value was sent: %v", name, sent)
 		}

@@ -16,8 +16,6 @@ import (
 const (
 	// holdAtMost keeps a copier from taking its source for dead.
 	holdAtMost = stepTimeout / 4
-	// smallSteps is how many of the smallest steps make an ordinary one.
-	smallSteps = 4
 	// farBargain is how many times further a source's credit goes for another
 	// region. That adds no forwarded reads, and copies once for each origin.
 	farBargain = 4
@@ -30,7 +28,7 @@ type turns struct {
 	joiners []*Replica
 }
 
-// heldCopy is a request for a step that waits for credit.
+// heldCopy is a request whose next step waits for credit, or for room on the link.
 type heldCopy struct {
 	replica *Replica
 	from    topology.NodeID
@@ -42,20 +40,50 @@ func (s *Replica) holdCopy(from topology.NodeID, m *wire.Copy) {
 	t := &s.env.turns
 	t.steps = slices.DeleteFunc(t.steps, func(old heldCopy) bool { return old.replica == s && old.from == from })
 	t.steps = append(t.steps, heldCopy{s, from, *m, s.env.Mono})
-	s.env.ServeCopies()
 }
 
 func (s *Replica) dropHeldCopies() {
 	s.env.turns.steps = slices.DeleteFunc(s.env.turns.steps, func(h heldCopy) bool { return h.replica == s })
 }
 
-// ServeCopies gives the steps that SourceCredit allows, or that can wait no longer.
-func (env *Env) ServeCopies() {
-	for t := &env.turns; len(t.steps) > 0 && (env.SourceCredit > 0 || env.Mono-t.steps[0].since >= holdAtMost); {
-		h := t.steps[0]
-		t.steps = slices.Delete(t.steps, 0, 1)
-		h.request.Bytes = int(min(int64(h.request.Bytes), max(env.SourceCredit, env.Tuning.CopyBytes/smallSteps)*h.replica.bargain(h.from)))
-		h.replica.onCopy(h.from, &h.request)
+// due reports whether the next step may go, or can wait no longer.
+func (h *heldCopy) due() bool {
+	s := h.replica
+	if s.env.Mono-h.since >= holdAtMost {
+		return true
+	}
+	return s.env.SourceCredit > 0 && s.roomForBulk(h.from, h.since) != 0
+}
+
+// dueStep returns the place in line of the first step that is due, or -1.
+func (t *turns) dueStep() int {
+	for i := range t.steps {
+		if t.steps[i].due() {
+			return i
+		}
+	}
+	return -1
+}
+
+// StepDue reports whether SendStep has something to do.
+func (env *Env) StepDue() bool { return env.turns.dueStep() >= 0 }
+
+// SendStep sends one step of one copy. A request for more goes to the back of the line.
+func (env *Env) SendStep() {
+	t := &env.turns
+	i := t.dueStep()
+	if i < 0 {
+		return
+	}
+	h := t.steps[i]
+	t.steps = slices.Delete(t.steps, i, i+1)
+	if env.Out.Room(h.from) < 0 {
+		return // the copier starts over when the link is back
+	}
+	h.since = env.Mono
+	more := h.replica.sendStep(h.from, &h.request)
+	if more {
+		t.steps = append(t.steps, h)
 	}
 }
 

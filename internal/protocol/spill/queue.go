@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 )
 
 // queue holds one origin's entries, in the order in which they came. Those whose
@@ -55,6 +56,8 @@ type header struct {
 const (
 	headerBytes = 40
 	noEntry     = -1
+	// A lookup reads ahead for a small entry, and a pass in order for those that follow.
+	lookupAhead, passAhead = 512, scratch.PageBytes
 )
 
 func (h *header) put(buf []byte) {
@@ -63,8 +66,8 @@ func (h *header) put(buf []byte) {
 	}
 }
 
-func (q *queue) header(at int64) header {
-	buf := q.tape.read(&q.buffers.read, at, headerBytes)
+func (q *queue) header(at int64, ahead int) header {
+	buf := q.tape.read(&q.buffers.read, at, headerBytes, ahead)
 	word := func(i int) uint64 { return binary.LittleEndian.Uint64(buf[8*i:]) }
 	return header{
 		size: int64(word(0)), older: int64(word(1)), shows: stamp.Time(word(2)),
@@ -74,7 +77,7 @@ func (q *queue) header(at int64) header {
 
 // entry decodes the entry whose header is h, at offset at.
 func (q *queue) entry(at int64, h *header) *mvcc.Entry {
-	e, err := wire.ReadEntry(q.tape.read(&q.buffers.read, at+headerBytes, int(h.size)))
+	e, err := wire.ReadEntry(q.tape.read(&q.buffers.read, at+headerBytes, int(h.size), 0))
 	if err != nil {
 		panic(fmt.Errorf("the scratch file is damaged; mend the disk and start the node again: %w", err))
 	}
@@ -141,7 +144,7 @@ func (q *queue) list(hash uint64) func(yield func(int64, *header) bool) {
 		}
 		at, ok := q.newest[hash]
 		for ok && at >= q.head {
-			h := q.header(at)
+			h := q.header(at, lookupAhead)
 			if !yield(at, &h) {
 				return
 			}
@@ -165,7 +168,7 @@ func (q *queue) appendKeys(keys [][]byte, hash uint64) [][]byte {
 func (q *queue) pop(horizon *stamp.Vector) *mvcc.Entry {
 	for q != nil && !q.empty() && horizon.Covers(&q.headDue) {
 		at := q.head
-		h := q.header(at)
+		h := q.header(at, passAhead)
 		e := q.entry(at, &h)
 		if through, ok := q.recalled[e.Hash]; ok && at <= through {
 			if at == through {

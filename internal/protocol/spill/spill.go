@@ -29,7 +29,10 @@ type Store struct {
 }
 
 // Buffers are shared by the Stores of one node. The zero Buffers are ready.
-type Buffers struct{ read, write []byte }
+type Buffers struct {
+	read  window
+	write []byte
+}
 
 // New returns an empty Store.
 func New(space *scratch.Space, buffers *Buffers) Store { return Store{space: space, buffers: buffers} }

@@ -1,6 +1,10 @@
 package spill
 
-import "github.com/waypoint-cache/waypoint/internal/storage/scratch"
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+)
 
 // tape is a run of bytes on scratch pages. It grows at its end, and is trimmed at
 // its start. Offsets count from the first byte that it ever held.
@@ -34,28 +38,49 @@ func (t *tape) append(data []byte) {
 	}
 }
 
-// read returns size bytes from offset at, using buf for them. They are good until
-// buf is next used, or the tape changes.
-func (t *tape) read(buf *[]byte, at int64, size int) []byte {
+// window is the stretch of a tape that was last read from disk. A tape's bytes never
+// change, so it stays good.
+type window struct {
+	tape *tape
+	from int64
+	data []byte
+}
+
+func (w *window) holds(t *tape, at int64, size int) bool {
+	return w.tape == t && at >= w.from && at+int64(size) <= w.from+int64(len(w.data))
+}
+
+// read returns size bytes from offset at. They are good until w is next used, or the
+// tape changes. A system call costs more than copying kilobytes, so up to ahead further
+// bytes of the last page are left in w.
+func (t *tape) read(w *window, at int64, size, ahead int) []byte {
 	if at >= t.tailStart() {
 		return t.tail[at-t.tailStart():][:size]
 	}
-	skip := int((at - t.start) % scratch.PageBytes)
-	if cap(*buf) < skip+size {
-		*buf = make([]byte, skip+size)
-	}
-	data := (*buf)[:skip+size]
-	pages := t.pages[(at-t.start)/scratch.PageBytes:]
-	for rest := data; len(rest) > 0; pages = pages[1:] {
-		if len(pages) == 0 {
-			copy(rest, t.tail)
-			break
+	if !w.holds(t, at, size) {
+		end := at + int64(size)
+		if end < t.tailStart() {
+			restOfPage := scratch.PageBytes - 1 - (end-1-t.start)%scratch.PageBytes
+			end += min(int64(ahead), restOfPage)
 		}
-		n := min(len(rest), scratch.PageBytes)
-		t.space.Read(pages[0], rest[:n])
-		rest = rest[n:]
+		w.tape, w.from, w.data = t, at, slices.Grow(w.data[:0], int(end-at))[:end-at]
+		t.fill(w.data, at)
 	}
-	return data[skip:]
+	return w.data[at-w.from:][:size]
+}
+
+// fill copies the bytes from offset at, which is on a page, into data.
+func (t *tape) fill(data []byte, at int64) {
+	skip := int((at - t.start) % scratch.PageBytes)
+	for _, page := range t.pages[(at-t.start)/scratch.PageBytes:] {
+		n := min(len(data), scratch.PageBytes-skip)
+		t.space.ReadWithin(page, skip, data[:n])
+		data, skip = data[n:], 0
+		if len(data) == 0 {
+			return
+		}
+	}
+	copy(data, t.tail)
 }
 
 // trim frees the pages that lie wholly before offset at.

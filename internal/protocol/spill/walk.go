@@ -41,7 +41,7 @@ func (w *Walk) Next() *mvcc.Entry {
 		w.left = nil
 		return nil
 	}
-	h := s.queue.header(s.from)
+	h := s.queue.header(s.from, passAhead)
 	e := s.queue.entry(s.from, &h)
 	s.from += headerBytes + h.size
 	if s.from == s.to {

@@ -217,15 +217,16 @@ func (m *Answer) walk(c *codec) {
 	c.flags(&m.Forked)
 }
 
-// Copy asks for one step of a replica's state. The sender keeps no record of a
-// copy: each request says where the last step ended.
+// Copy asks for the next steps of a replica's state. Each request says where the
+// last step ended.
 type Copy struct {
 	Step uint64
 	// Life is zero at first, and then the State's.
 	Life   uint64
 	Cursor uint64
 	Marks  Marks
-	Bytes  int
+	// Bytes is the size of a step, and More how many are to follow this one unasked.
+	Bytes, More int
 	// Origins has a bit for each region whose entries are wanted.
 	Origins uint8
 	// Since leaves out the plain values of earlier versions, which the asker has.
@@ -238,8 +239,20 @@ func (m *Copy) walk(c *codec) {
 	c.uint(&m.Cursor)
 	c.marks(&m.Marks)
 	small(c, &m.Bytes, math.MaxInt32)
+	small(c, &m.More, math.MaxInt16)
 	small(c, &m.Origins, 1<<stamp.MaxRegions)
 	c.time(&m.Since)
+}
+
+// Pass moves the request past a step that answered it, and reports whether it asks
+// for the next one too.
+func (m *Copy) Pass(step *State) (more bool) {
+	m.Step, m.Life, m.Cursor, m.Marks = m.Step+1, step.Life, step.Cursor, step.Marks
+	if m.More == 0 || step.Cursor == 0 {
+		return false
+	}
+	m.More--
+	return true
 }
 
 // KeyRecord is a settled version with its key.

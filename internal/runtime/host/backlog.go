@@ -2,6 +2,13 @@ package host
 
 import "context"
 
+// askForBacklog wakes keepSendingBacklog if it has work. It needs the lock.
+func (h *Host) askForBacklog() {
+	if !h.stopped && h.node.Backlogged() {
+		signal(h.backlogged)
+	}
+}
+
 // keepSendingBacklog sends to the replicas that are behind, as fast as their links
 // take it, in turns that give way to other work.
 func (h *Host) keepSendingBacklog(ctx context.Context) {
@@ -13,9 +20,8 @@ func (h *Host) keepSendingBacklog(ctx context.Context) {
 		}
 		h.mesh.BacklogTurn(func() {
 			h.with(func() {
-				if h.node.SendBacklog(); h.node.Backlogged() {
-					signal(h.backlogged)
-				}
+				h.node.SendBacklog()
+				h.askForBacklog()
 			})
 		})
 	}

@@ -44,9 +44,7 @@ func (h *Host) tickIfDue() {
 		h.maySettle.Store(true)
 		h.standing.noteTick(h.node)
 		h.timerAt = stamp.Never
-		if h.node.Backlogged() {
-			signal(h.backlogged)
-		}
+		h.askForBacklog()
 		h.watchCrowd()
 	}
 	if h.mono >= h.tidyAt {

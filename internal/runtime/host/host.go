@@ -230,6 +230,7 @@ func (o *meshOwner) Drained() {
 // calls of its own finds its lulls after their input, since more may be waiting.
 func (o *meshOwner) Unlock() {
 	h := (*Host)(o)
+	h.askForBacklog()
 	onlyReplicates := h.inFlight+len(h.finished) == 0
 	if h.unlockInHaste(); onlyReplicates {
 		h.Lull()
