@@ -7,7 +7,7 @@ import (
 )
 
 func TestSchedules(t *testing.T) {
-	const seeds = 400
+	const seeds = 800
 	counts := map[string]int64{}
 	for result := range Many(1, seeds, runtime.GOMAXPROCS(0), Options{}) {
 		if result.Err != nil {

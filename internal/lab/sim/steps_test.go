@@ -14,7 +14,7 @@ func TestOnlyLatenessFromSmallStepsIsExcused(t *testing.T) {
 		staysCut bool
 		failure  string
 	}{
-		"a copy of some steps":     {keys: 300},
+		"a copy of some steps":     {keys: 600},
 		"a copy that goes on":      {keys: 2000, failure: "real steps false"},
 		"a region that hears none": {keys: 40, staysCut: true, failure: "real steps true"},
 	} {
