@@ -86,9 +86,9 @@ func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
 	if c.From != "" {
 		return c.fromRedis(ctx, sink)
 	}
-	opts, err := c.clientOptions(ctx, c.Region)
+	opts, m, err := c.clientOptions(ctx, c.Region)
 	if err != nil {
 		return err
 	}
-	return transfer.FromWaypoint(ctx, opts, c.Match, sink)
+	return transfer.FromWaypoint(ctx, opts, m.Shards, c.Match, sink)
 }

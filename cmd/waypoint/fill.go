@@ -45,7 +45,7 @@ func (c *fillCmd) Run(ctx context.Context) error {
 // load runs a bulk fill of a region, while the cluster retains deletes, and shows its progress.
 func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, func(client.Warmed)) (client.Warmed, error)) error {
 	progress := newProgress(time.Now())
-	opts, err := f.clientOptions(ctx, region)
+	opts, _, err := f.clientOptions(ctx, region)
 	if err != nil {
 		return err
 	}
@@ -88,21 +88,21 @@ func warmed(done client.Warmed) (rows int, text string) {
 	return done.Cached + done.Skipped + done.Expired, text
 }
 
-// clientOptions says how to reach a region's client ports.
-func (f clusterFlags) clientOptions(ctx context.Context, region string) (opts client.Options, err error) {
-	m, err := f.findMap(ctx)
+// clientOptions says how to reach a region's client ports, by the map that it returns too.
+func (f clusterFlags) clientOptions(ctx context.Context, region string) (opts client.Options, m *topology.Map, err error) {
+	m, err = f.findMap(ctx)
 	if err != nil {
-		return opts, err
+		return opts, m, err
 	}
 	opts = client.Options{Routing: client.Direct, Addrs: clientAddrs(m, region)}
 	if len(opts.Addrs) == 0 {
-		return opts, fmt.Errorf("the cluster has no open region %q", region)
+		return opts, m, fmt.Errorf("the cluster has no open region %q", region)
 	}
 	opts.TLS, opts.Password, err = secure.Credentials(f.Keys, secure.ClientPasswordFile)
 	if err != nil {
-		return opts, fmt.Errorf("--keys: %w", err)
+		return opts, m, fmt.Errorf("--keys: %w", err)
 	}
-	return opts, nil
+	return opts, m, nil
 }
 
 // clientAddrs returns the addresses of a region's nodes, or with no name the first's.

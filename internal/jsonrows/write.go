@@ -22,16 +22,26 @@ func NewWriter(output io.Writer) *Writer {
 	return &Writer{buffer: buffer, encoder: json.NewEncoder(buffer)}
 }
 
+// exportedLine is a line whose value is a string, which the encoder need not check again.
+type exportedLine struct {
+	Key         *string `json:"key,omitempty"`
+	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	ExpiresMs   *int64  `json:"expires_unix_ms,omitempty"`
+	CRC32       uint32  `json:"crc32"`
+}
+
 // Write adds a row's key, value and deadline, with their checksum.
 func (w *Writer) Write(row *client.Row) error {
-	l := line{CRC32: new(checksum(row))}
+	l := exportedLine{CRC32: checksum(row)}
 	if utf8.ValidString(row.Key) {
 		l.Key = &row.Key
 	} else {
 		l.KeyBase64 = []byte(row.Key)
 	}
 	if utf8.Valid(row.Value) {
-		l.Value, _ = json.Marshal(string(row.Value)) // any string can be encoded
+		l.Value = new(string(row.Value))
 	} else {
 		l.ValueBase64 = row.Value
 	}

@@ -126,6 +126,9 @@ func compileGlob(glob []byte) (func(key []byte) bool, error) {
 	if len(glob) > maxPatternBytes {
 		return nil, fmt.Errorf("ERR the pattern is over the limit of %d bytes", maxPatternBytes)
 	}
+	if string(glob) == "*" {
+		return func([]byte) bool { return true }, nil
+	}
 	var expr strings.Builder
 	for len(glob) > 0 {
 		b := glob[0]

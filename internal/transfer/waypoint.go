@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/valkey-io/valkey-go"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -17,6 +19,9 @@ import (
 )
 
 const (
+	// scanners read ranges of shards side by side, since each step of a scan waits for a
+	// round between replicas.
+	scanners = 6
 	// dumpKeys is how many keys one WP.DUMP asks for, unless their values are too large.
 	dumpKeys = 1024
 	// A node that is silent for nodeTimeout is left for the next, until patience runs out.
@@ -24,12 +29,37 @@ const (
 	retryPause            = 100 * time.Millisecond
 )
 
-// FromWaypoint reads the keys that match a glob from the region at opts.Addrs. Each
-// key that exists throughout comes at least once. It outlasts the failure of a node.
-func FromWaypoint(ctx context.Context, opts client.Options, match string, sink Sink) error {
-	r := &region{opts: opts}
-	defer r.hangUp()
-	for cursor := uint64(0); ; {
+// FromWaypoint reads the keys that match a glob from the region at opts.Addrs, in a cluster
+// of so many shards. Each key that exists throughout comes at least once. It outlasts the
+// failure of a node, and calls sink from one goroutine at a time.
+func FromWaypoint(ctx context.Context, opts client.Options, shards int, match string, sink Sink) error {
+	var mu sync.Mutex
+	inTurn := func(page []client.Row) error {
+		mu.Lock()
+		defer mu.Unlock()
+		return sink(page)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	count := min(scanners, shards)
+	for i := range count {
+		group.Go(func() error {
+			r := &region{opts: opts, turn: i}
+			defer r.hangUp()
+			return r.scan(ctx, shardRange{keyspace.Shard(i * shards / count), keyspace.Shard((i + 1) * shards / count), shards}, match, inTurn)
+		})
+	}
+	return group.Wait()
+}
+
+// shardRange is the shards from first up to end, of so many in all.
+type shardRange struct {
+	first, end keyspace.Shard
+	all        int
+}
+
+func (r *region) scan(ctx context.Context, shards shardRange, match string, sink Sink) error {
+	beyond := func(key string) bool { return keyspace.ShardOf([]byte(key), shards.all) >= shards.end }
+	for cursor := node.ScanCursor(shards.first, 0); ; {
 		reply, err := r.do(ctx, "SCAN", strconv.FormatUint(cursor, 10), "MATCH", match, "COUNT", strconv.Itoa(pageRows))
 		if err != nil {
 			return err
@@ -38,12 +68,12 @@ func FromWaypoint(ctx context.Context, opts client.Options, match string, sink S
 		if err != nil {
 			return err
 		}
-		for keys := range slices.Chunk(step.Elements, dumpKeys) {
+		for keys := range slices.Chunk(slices.DeleteFunc(step.Elements, beyond), dumpKeys) {
 			if err := r.dump(ctx, keys, sink); err != nil {
 				return err
 			}
 		}
-		if cursor = step.Cursor; cursor == 0 {
+		if cursor = step.Cursor; cursor == 0 || cursor >= node.ScanCursor(shards.end, 0) {
 			return nil
 		}
 	}
