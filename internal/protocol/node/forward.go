@@ -41,6 +41,20 @@ type part struct {
 	rescuedFrom *peer
 	// heldTill is when a replica that holds the write back will have answered.
 	heldTill stamp.Time
+	// firstAt is when the earliest copy that is still out was sent, and firstOwn says
+	// that it went to this node's own replica.
+	firstAt  stamp.Time
+	firstOwn bool
+}
+
+// tokenWait returns how long a read waited for its token, given the reply to it. The
+// replica that answers a hedge knows only the end of that. The rest counts if that replica
+// had to wait too, or if the first was this node's own, and so was not merely slow.
+func (p *part) tokenWait(m *wire.Reply, mono stamp.Time) stamp.Time {
+	if p.out > 1 && (p.firstOwn || m.WaitedMicros > 0) {
+		return mono - p.firstAt
+	}
+	return stamp.Time(m.WaitedMicros)
 }
 
 // A request's ID is its round (31 bits), its Op's slot (18) and its part (15).
@@ -129,6 +143,9 @@ func (n *Node) dispatch(op *Op, i int) {
 		p.rescuedFrom = p.to
 	}
 	p.tried, p.to, p.sentAt = p.tried|1<<place, to, n.env.Mono
+	if p.out == 0 {
+		p.firstAt, p.firstOwn = n.env.Mono, to == n.self
+	}
 	p.out++
 	if to == n.self {
 		n.replicaOf[p.shard].Serve(to.id, req)

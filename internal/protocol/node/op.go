@@ -103,7 +103,7 @@ type Op struct {
 	Results []Result
 	// Withheld is the sum of the Results' own.
 	Withheld int
-	// TokenWait is the longest that a replica which answered had waited for the token.
+	// TokenWait is the longest that replicas kept any part of it waiting for the token.
 	TokenWait stamp.Time
 
 	progress
