@@ -27,7 +27,7 @@ The store alone: 64 MiB, 4 million reads by Zipf's law, each miss set, the last 
 
 We had expected the policy to make up for a fifth less memory. It does not: the share of the limit matters more than any setting of the policy, because the keys at the margin are read once or twice in the whole run. So eviction starts at 97% of the limit, and the sketch is capped at a few percent of the data.
 
-Those 3% are less than one burst of writes on a small node, and eviction answers a tick late. It first counted the logs at their size of the moment. With a limit of 48 MiB, a flood of 4 KB writes then took a node's count over the limit 27 to 52 times in a run. Counting the logs at their peak of the last second or two brought that to between 0 and 14: a burst that is larger than those before it still goes over until eviction has answered.
+Those 3% are less than one burst of writes on a small node, and eviction answers a tick late. It first counted the logs at their size of the moment. With a limit of 48 MiB, a flood of 4 KB writes then took a node's count over the limit 27 to 52 times in a run. Counting the logs at their peak of the last second or two brought that to between 0 and 14: a burst that was larger than those before it still went over until eviction had answered. [Flow control by headroom](headroom.md) ended that.
 
 The first sampler took 512 keys whatever was needed, and sorted structures. A write that evicted cost 9.1 µs in the store. Sizing the sample by the need, prefetching the sketch and sorting packed ranks brought that to 5.0, on a busy machine.
 

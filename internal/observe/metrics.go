@@ -91,7 +91,7 @@ func (s sink) counters(report *survey.Report) {
 	s.counter("repairs", "Requests for missing writes.", c.Repairs)
 	s.counter("replicated_writes", "Writes taken from other seats.", c.Taken)
 	s.counter("repeated_writes", "Those that came again, by repair.", c.Repeated)
-	s.counter("paced_writes", "Writes held back until other regions kept up.", c.Paced)
+	s.counter("paced_writes", "Writes held back until other regions kept up or memory had room.", c.Paced)
 	s.counter("copies", "Copies of a whole shard begun, to catch up.", c.Copies)
 	s.counter("copied_bytes", "Bytes of such copies.", c.CopiedBytes)
 	s.counter("recommits", "Writes committed again, so that a read could depend on them.", c.Recommits)

@@ -34,8 +34,9 @@ const (
 	logShare, unsettledShare = 10, 4
 	// From crammedShare of unsettled entries, they spill even while the cut moves.
 	crammedShare = 15
-	// From brimShare of everything together, writers are asked to wait.
-	brimShare = 95
+	// Writers wait from brimShare of everything together. A node that evicts stays
+	// that full, so it lets entries take burstShare in any case.
+	brimShare, burstShare = 95, 22
 	// A node overflows once its spilled entries take overflowShare on disk, or
 	// indexShare in memory. If that does not stop them, writes are refused from diskShare.
 	overflowShare, indexShare, diskShare = 200, 10, 400
@@ -75,7 +76,7 @@ func (n *Node) ownLogBytes() int64 {
 
 func (n *Node) measureMemory() {
 	var heap, waiting, index int64
-	n.logBytes, n.spilledBytes = 0, 0
+	n.logBytes, n.spilledBytes, n.env.InFlight = 0, 0, 0
 	for _, s := range n.replicas {
 		logs, unsettled := s.HeapBytes()
 		inMemory, onDisk := s.SpilledBytes()
@@ -89,9 +90,11 @@ func (n *Node) measureMemory() {
 		index += inMemory
 		n.logBytes += logs
 		n.spilledBytes += onDisk
+		n.env.InFlight += s.InFlight()
 	}
 	settled := n.env.Arena.Bytes() + n.env.Reclaimer.Bytes()
 	n.used = settled + heapOverhead*heap + index
+	n.env.Headroom = max(n.share(brimShare)-n.used, 0) / heapOverhead
 	n.env.Incoming = waiting
 	n.env.Crammed = heapOverhead*waiting > n.share(crammedShare)
 	n.env.Overflowing = n.spilledBytes > n.share(overflowShare) || index > n.share(indexShare)
@@ -99,10 +102,11 @@ func (n *Node) measureMemory() {
 	if n.evicts {
 		n.besideArena.note(n.env.Mono, n.used-n.env.Arena.Bytes())
 		n.env.Full = diskFull || n.env.Arena.Bytes() > n.share(evictingFullShare)
+		n.env.Headroom = max(n.env.Headroom, n.share(burstShare)/heapOverhead-max(n.logBytes, waiting))
 		return
 	}
 	room := n.share(fullShare) - settled
-	n.env.Full, n.env.Brimming = diskFull || room < 0, n.used > n.share(brimShare)
+	n.env.Full = diskFull || room < 0
 	n.lendToLogs(room - waiting - index)
 }
 

@@ -8,6 +8,7 @@ const peakWindow = stamp.Second
 // recentPeak is the largest of the sizes that were lately noted.
 type recentPeak struct {
 	previous, current int64
+	last              int64
 	since             stamp.Time
 }
 
@@ -15,7 +16,7 @@ func (p *recentPeak) note(now stamp.Time, bytes int64) {
 	if now-p.since >= peakWindow {
 		*p = recentPeak{previous: p.current, since: now}
 	}
-	p.current = max(p.current, bytes)
+	p.current, p.last = max(p.current, bytes), bytes
 }
 
 func (p *recentPeak) bytes() int64 { return max(p.previous, p.current) }

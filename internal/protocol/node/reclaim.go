@@ -11,9 +11,8 @@ import (
 const (
 	// tombstoneShare is what tombstones take before they move to disk.
 	tombstoneShare = 1
-	// evictShare is the use from which values are evicted. A burst of writes counts
-	// towards it with at most burstShare, or it would evict values for nothing.
-	evictShare, burstShare = 97, 25
+	// evictShare is the use from which values are evicted.
+	evictShare = 97
 )
 
 // minAbsentBytes is the least allowance for deletes of absent keys; see allowDeletes.
@@ -30,7 +29,7 @@ func (n *Node) reclaim() (more bool) {
 	goal := mvcc.Goal{TombstoneBytes: min(n.limit*tombstoneShare/100, n.env.Tuning.TombstoneBytes)}
 	if n.evicts {
 		// A burst takes its memory before eviction can answer, so room is kept for the next.
-		others := min(n.besideArena.bytes(), n.limit*burstShare/100)
+		others := max(n.besideArena.last, min(n.besideArena.bytes(), n.share(burstShare)))
 		goal.Excess = n.env.Arena.LiveBytes() + others - n.limit*evictShare/100
 	}
 	// A disk that takes no more tombstones soon stops the journal, and so the node.
@@ -40,6 +39,19 @@ func (n *Node) reclaim() (more bool) {
 		n.measureMemory()
 	}
 	return out.More && out.Err == nil
+}
+
+// evictToLimit goes on reclaiming while a node that evicts is over its limit. A tick's
+// one step may be too little for what a node finds waiting after it was held up.
+func (n *Node) evictToLimit() {
+	for n.evicts && n.used > n.limit {
+		before := n.env.Arena.LiveBytes()
+		n.reclaim()
+		n.measureMemory()
+		if n.env.Arena.LiveBytes() >= before {
+			return
+		}
+	}
 }
 
 // allowDeletes renews the allowance for deletes of keys that have no value. Each

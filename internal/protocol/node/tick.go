@@ -66,6 +66,7 @@ func (n *Node) Tick() {
 		if n.reclaim() {
 			n.busyAt = env.Mono
 		}
+		n.evictToLimit()
 		n.tickFinisher()
 		n.allowDeletes(env.Mono - n.tickedAt)
 		if streaming {

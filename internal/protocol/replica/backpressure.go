@@ -127,10 +127,14 @@ func (s *Replica) setWindow() {
 
 func (s *Replica) windowOpen() bool { return s.windowEnd == 0 || s.own().last < s.windowEnd }
 
+func (s *Replica) hasRoomFor(req *wire.Request) bool { return s.windowOpen() && !s.awaitsHeadroom(req) }
+
 // writeOrHold lets a write go, or holds it until there is room.
 func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
 	crowded := len(s.heldWrites) >= maxWaiters
-	if len(s.heldWrites) == 0 && s.windowOpen() || crowded && s.deletesValue(req) {
+	// A delete passes writes that wait only for memory.
+	inTurn := len(s.heldWrites) == 0 || deletes(req)
+	if inTurn && s.hasRoomFor(req) || crowded && s.deletesValue(req) {
 		s.write(from, req)
 		return
 	}
@@ -160,7 +164,7 @@ func (s *Replica) releaseHeld() {
 		w := s.heldWrites[0]
 		overdue := s.env.Mono-w.since >= MaxHold
 		switch {
-		case s.windowOpen(), overdue && w.req.Record.Flags&mvcc.Dead != 0:
+		case s.hasRoomFor(&w.req), overdue && w.req.Record.Flags&mvcc.Dead != 0:
 			s.write(w.node, &w.req)
 		case overdue:
 			s.refuse(w.node, w.req.ID, wire.Behind)

@@ -44,8 +44,7 @@ type Env struct {
 	wire.Seals
 	// Full says that the node is too short of memory to take more values.
 	Full bool
-	// Brimming says that logs and unsettled entries have taken the rest for now.
-	Brimming bool
+	Window
 	// LogBytes caps each replica's logs, and CopyCredit is how many bytes of state
 	// the replicas may ask for now. SourceCredit is how many they may give.
 	LogBytes, CopyCredit, SourceCredit int64

@@ -70,7 +70,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	s.dropLapsed()
 	s.pollRetired()
 	m := &s.env.progress
-	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.promisedWatermark(), Gap: s.gap, Stable: s.savedStable, Full: s.env.Full, Brimming: s.env.Brimming}
+	*m = wire.Progress{Replica: s.id.Replica, Watermark: s.promisedWatermark(), Gap: s.gap, Stable: s.savedStable, Full: s.env.Full, Headroom: s.env.Headroom}
 	var silent uint8
 	for r := range s.remotes {
 		if s.silent(r) {
@@ -85,7 +85,7 @@ func (s *Replica) tickFeeds(stream bool) {
 	}
 	m.Watermark, m.Refused = s.watermark, s.refused[s.home]
 	m.Stable, m.Silent = s.groupStable(), silent
-	m.Full, m.Brimming = s.groupMemory()
+	m.Full, m.Headroom = s.groupMemory()
 	for r := range s.remotes {
 		if f := &s.origins[r].feed; s.env.Mono-f.wantedAt >= renewEvery {
 			f.wantedAt, m.Reach = s.env.Mono, s.reach(r)
@@ -104,7 +104,8 @@ func (s *Replica) onProgress(from topology.NodeID, m *wire.Progress) {
 		s.refuseTimes(r, slices.Clone(m.Refused))
 		s.noteReach(&f.follower, m.Reach)
 	} else if m.Replica != s.id.Replica && s.id.Members[m.Replica].Node == from {
-		s.peers[m.Replica].progress = *m
+		p := &s.peers[m.Replica]
+		p.progress, p.reported = *m, true
 	}
 }
 

@@ -53,6 +53,7 @@ type peer struct {
 	wanted   stamp.Time
 	confirms bool // the peer knows this replica's present incarnation
 	progress wire.Progress
+	reported bool // progress has been set
 }
 
 type report struct {

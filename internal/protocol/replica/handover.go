@@ -46,7 +46,7 @@ func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.Sta
 
 func (s *Replica) dropSilentCopiers() {
 	timeout := stepTimeout
-	if s.env.Brimming { // clients' writes are refused for the logs that are kept
+	if s.env.Headroom == 0 { // clients' writes wait for the logs that are kept
 		timeout /= 2
 	}
 	s.copiers = slices.DeleteFunc(s.copiers, func(c copier) bool {

@@ -41,6 +41,7 @@ func activeReplica() (*Replica, *shipments) {
 	env := &Env{
 		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
 		Arena: slab.NewOnHeap(), Rand: rand.New(rand.NewPCG(1, 2)), Out: out, Now: start, Mono: start,
+		Window: Window{Headroom: 1 << 30},
 	}
 	s := New(env, 0)
 	for j := range s.id.Members {

@@ -70,32 +70,44 @@ func (s *Replica) screen(req *wire.Request) *wire.Reply {
 
 // checkLimits judges a write by its age, and by the room that it takes.
 func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
-	key, born, deletes := req.Keys[0], req.Record.Version.Time, req.Record.Flags&mvcc.Dead != 0
+	key, born := req.Keys[0], req.Record.Version.Time
 	switch {
 	case req.Step == wire.RetimeStep:
 		born = req.Retiming.Time
 	case req.Step == wire.MarkStep:
 		mark, _ := mvcc.FirstMark(&req.Record)
-		born, deletes = mark.Version.Time, req.Deletes
+		born = mark.Version.Time
 	case req.Record.Flags&mvcc.Filled != 0:
 		born = req.Now
 	}
-	// The marks have been let in for a commit record, and a value is retimed in place.
-	grows := !deletes && (req.Step == wire.Single || req.Step == wire.MarkStep)
-	full, brimming := s.shardMemory()
+	full, _ := s.shardMemory()
 	switch {
-	case s.tooOld(born), grows && s.mayPredateLoss(req, born):
+	case s.tooOld(born), grows(req) && s.mayPredateLoss(req, born):
 		return wire.TooOld
-	case grows && full:
+	case grows(req) && full:
 		return wire.Full
-	case grows && brimming, req.Step == wire.MarkStep && s.tooMarked(key):
+	case req.Step == wire.MarkStep && s.tooMarked(key):
 		return wire.Behind
-	case deletes && !s.mayDelete(key):
+	case deletes(req) && !s.mayDelete(key):
 		return wire.Throttled
 	case s.store.Crowded(key):
 		return wire.Crowded
 	}
 	return wire.OK
+}
+
+// deletes reports whether a write is a delete, or the mark of one.
+func deletes(req *wire.Request) bool {
+	if req.Step == wire.MarkStep {
+		return req.Deletes
+	}
+	return req.Record.Flags&mvcc.Dead != 0
+}
+
+// grows reports whether a write asks for room for stored data. The marks have been let
+// in for a commit record, and a value is retimed in place.
+func grows(req *wire.Request) bool {
+	return !deletes(req) && (req.Step == wire.Single || req.Step == wire.MarkStep)
 }
 
 // tooOld reports whether a write that was made at a time must be refused, since
@@ -143,6 +155,7 @@ func (s *Replica) coordinate(e *mvcc.Entry) {
 	}
 	own.put(e)
 	s.unconfirmedBytes += e.Bytes()
+	s.env.InFlight += e.Bytes()
 	s.journal(s.logRecord(s.home, s.id.Replica, wire.Run{Prev: e.Seq - 1, Last: e.Seq, Entries: own.after(e.Seq - 1)}))
 	s.env.WroteAt = s.env.Mono
 	s.wake()
@@ -205,27 +218,4 @@ func (s *Replica) retireStandIns() {
 			delete(s.standIns, key)
 		}
 	}
-}
-
-// shardMemory reports whether any replica of the shard, in any region that is in
-// touch, is full, and whether any is brimming.
-func (s *Replica) shardMemory() (full, brimming bool) {
-	full, brimming = s.groupMemory()
-	for r := range s.remotes {
-		if f := &s.origins[r].feed; s.env.Mono-f.farAt < stamp.Second {
-			full, brimming = full || f.far.Full, brimming || f.far.Brimming
-		}
-	}
-	return full, brimming
-}
-
-// groupMemory is shardMemory for this region alone.
-func (s *Replica) groupMemory() (full, brimming bool) {
-	full, brimming = s.env.Full, s.env.Brimming
-	for _, j := range s.others() {
-		if p := &s.peers[j]; s.env.Mono-p.heard < stamp.Second {
-			full, brimming = full || p.progress.Full, brimming || p.progress.Brimming
-		}
-	}
-	return full, brimming
 }

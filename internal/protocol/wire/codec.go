@@ -153,7 +153,7 @@ func (c *codec) uint(v *uint64) {
 }
 
 // small walks a number that must be below limit.
-func small[T ~uint8 | ~uint16 | ~uint32 | ~int](c *codec, v *T, limit int) {
+func small[T ~uint8 | ~uint16 | ~uint32 | ~int | ~int64](c *codec, v *T, limit int) {
 	wide := uint64(*v)
 	if c.uint(&wide); c.reading {
 		c.require(wide < uint64(limit))

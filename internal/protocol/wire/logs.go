@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -282,8 +283,8 @@ type Progress struct {
 	// says that memory is short. To another region they speak for the group.
 	Stable stamp.Time
 	Full   bool
-	// Brimming says that writes in flight take all the memory that data leaves.
-	Brimming bool
+	// Headroom is how many more bytes of entries fit in the memory that data leaves.
+	Headroom int64
 	// Silent has a bit for each region whose plane to this replica has stopped. To
 	// a local peer it includes those that are about to.
 	Silent uint8
@@ -298,7 +299,8 @@ func (m *Progress) walk(c *codec) {
 	c.vector(&m.Watermark)
 	c.gap(&m.Gap)
 	c.time(&m.Stable)
-	c.flags(&m.Full, &m.Brimming)
+	c.flags(&m.Full)
+	small(c, &m.Headroom, math.MaxInt)
 	small(c, &m.Silent, 1<<stamp.MaxRegions)
 	c.time(&m.Reach)
 	c.intervals(&m.Refused)

@@ -1,0 +1,82 @@
+package replica
+
+import (
+	"sort"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Flow control by memory. An entry stays on the heap of each replica until it has
+// settled and every neighbour has it, and no replica can refuse one that another has
+// logged. So each node advertises its headroom, like a receive window, and a write waits
+// at its coordinator until it fits the least of its shard's. A threshold alone would be
+// heard of too late, by however long a node or its link was held up.
+
+// Window is a node's part in that. Both sizes are those of entries.
+type Window struct {
+	// Headroom is how much more the node can take.
+	Headroom int64
+	// InFlight is how much it has coordinated that its peers' last reports may lack.
+	InFlight int64
+}
+
+// admits reports whether a write may be added to what is in flight. Each of a group's
+// coordinators may use its share of the headroom.
+func (w *Window) admits(headroom int64) bool { return w.InFlight*topology.Replicas < headroom }
+
+// awaitsHeadroom reports whether a write must wait for memory. One that deletes, or
+// that will be refused as its shard is full, need not.
+func (s *Replica) awaitsHeadroom(req *wire.Request) bool {
+	if deletes(req) {
+		return false
+	}
+	full, headroom := s.shardMemory()
+	return !s.env.admits(headroom) && (!full || !grows(req))
+}
+
+// shardMemory reports whether any replica of the shard, in any region that is in
+// touch, is full, and returns the least headroom of any.
+func (s *Replica) shardMemory() (full bool, headroom int64) {
+	full, headroom = s.groupMemory()
+	for r := range s.remotes {
+		if f := &s.origins[r].feed; s.env.Mono-f.farAt < stamp.Second {
+			full, headroom = full || f.far.Full, min(headroom, f.far.Headroom)
+		}
+	}
+	return full, headroom
+}
+
+// groupMemory is shardMemory for this region alone.
+func (s *Replica) groupMemory() (full bool, headroom int64) {
+	full, headroom = s.env.Full, s.env.Headroom
+	for _, j := range s.others() {
+		p := &s.peers[j]
+		full = full || p.progress.Full && s.env.Mono-p.heard < stamp.Second
+		if p.reported && s.env.Mono-p.heard < silence {
+			headroom = min(headroom, p.progress.Headroom)
+		}
+	}
+	return full, headroom
+}
+
+// InFlight returns about the size of the own entries that a peer has yet to acknowledge.
+// It leaves out silent peers and old entries, so that a peer which is out or far behind
+// stops nobody. The cap on logs bounds what such a peer is sent.
+func (s *Replica) InFlight() int64 {
+	own := s.own()
+	acked := own.last
+	for _, j := range s.others() {
+		if p := &s.peers[j]; s.env.Mono-p.heard < silence {
+			acked = min(acked, p.acked)
+		}
+	}
+	entries := own.after(acked)
+	old := sort.Search(len(entries), func(i int) bool { return s.env.Now-entries[i].From < silence })
+	var bytes int64
+	for _, e := range entries[old:] {
+		bytes += e.Bytes()
+	}
+	return bytes
+}
