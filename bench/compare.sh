@@ -11,6 +11,7 @@ every result in the output directory. Scenarios:
   tail          at 70% of Valkey's peak: healthy, a node paused, a node killed
   regions       six regions of three nodes, at 20,000 operations a second
   causality     Waypoint with and without tokens, at its peak and at 70% of Valkey's
+  commands      three nodes: atomic writes, changes of TTL, fills and a bulk load
   all           all of these
   table         only print the table"
 
@@ -109,8 +110,31 @@ scenario_causality() {
 	find_peak "$name-peak" waypoint "$from" "${flags[@]}"
 }
 
+# bulk_load SIDE prints how many rows a second the side's own bulk loader takes.
+bulk_load() {
+	local format='SET fare:%d %0100d EX 3600\r\n' loader=(valkey-cli -p "$port" --pipe) began
+	if [[ $1 == waypoint ]]; then
+		format='{"key":"fare:%d","value":"%0100d","rev":1}\n' loader=("$waypoint" fill --dir "$data" --ttl 1h)
+	fi
+	seq "$keys" | awk -v format="$format" '{ printf format, $1, $1 }' >"$data/rows"
+	began=$EPOCHREALTIME
+	taskset -c "$client_cores" "${loader[@]}" <"$data/rows" >&2
+	jq -n "$keys / ($EPOCHREALTIME - $began)"
+}
+
+scenario_commands() {
+	local flags=() cases
+	[[ $1 == waypoint ]] || flags=(--valkey)
+	stop_cluster
+	"start_$1" 1 3
+	cases=$(taskset -c "$client_cores" "$waypoint" bench wide --dir "$data" --only ^compared --json "${flags[@]}")
+	stop_cluster
+	"start_$1" 1 3
+	jq -s "{cases: ., bulk_rows_per_s: $(bulk_load "$1")}" <<<"$cases" >"$out/commands.$1.$round.json"
+}
+
 read_options "$@"
-[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined tail regions causality)
+[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined tail regions causality commands)
 ((${#scenarios[@]})) || die "name a scenario; see --help"
 for scenario in "${scenarios[@]}"; do
 	[[ $scenario == table ]] || declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"

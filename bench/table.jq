@@ -31,6 +31,10 @@ def p99: .latency.booking.p99_ms;
   sides("write visible in its region, p99, ms"; "healthy"; .latency.visible_in_region.p99_ms),
   sides("the same, six regions"; "regions"; .latency.visible_in_region.p99_ms),
   sides("write visible in other regions, beyond the one-way delay, p99, ms"; "regions"; .latency.visible_across.p99_ms),
+  (values("commands.waypoint"; .cases | map(.case))[0] // [] | .[] as $case | ($case | ltrimstr("compared ")) as $title
+    | sides("\($title): p50, ms"; "commands"; .cases[] | select(.case == $case) | .latency.p50_ms),
+      sides("\($title): calls a second"; "commands"; .cases[] | select(.case == $case) | .calls_per_s)),
+  sides("bulk load, rows a second"; "commands"; .bulk_rows_per_s),
   "", "| cost of causality | token kept | token dropped | ratio |", "| --- | --- | --- | --- |",
   tokens("peak, operations a second"; "-peak"; .ops_per_s),
   tokens("operations per server CPU-second at peak"; "-peak"; .ops_per_server_cpu_s),

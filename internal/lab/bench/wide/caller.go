@@ -21,11 +21,17 @@ type caller struct {
 	data     *dataset
 	numbers  []int
 	keys     []string
+	// valkey says that the server is one, and oneSlot is as in a testCase.
+	valkey, oneSlot bool
 }
 
-func newCaller(goClient *client.Client, stock valkey.Client, data *dataset, keys int) (*caller, error) {
+// newCaller takes a nil goClient for Valkey.
+func newCaller(goClient *client.Client, stock valkey.Client, data *dataset, of testCase) (*caller, error) {
 	session, err := client.Import(data.token)
-	return &caller{goClient, session, stock, data.token, data, make([]int, keys), make([]string, keys)}, err
+	return &caller{
+		goClient: goClient, session: session, stock: stock, token: data.token, data: data,
+		numbers: make([]int, of.keys), keys: make([]string, of.keys), valkey: goClient == nil, oneSlot: of.oneSlot,
+	}, err
 }
 
 // spare names a key outside the dataset, for deletes.
@@ -34,7 +40,7 @@ func (c *caller) spare() string { return c.keys[0] + ":spare" }
 func (c *caller) value() []byte { return c.data.value(c.numbers[0]) }
 
 // goCommands return the values that they read, if they read.
-var goCommands = map[string]func(context.Context, *caller) ([][]byte, error){
+var goCommands = map[string]operation{
 	"Get": func(ctx context.Context, c *caller) ([][]byte, error) {
 		value, _, err := c.goClient.Get(ctx, c.keys[0])
 		return [][]byte{value}, err
@@ -48,6 +54,13 @@ var goCommands = map[string]func(context.Context, *caller) ([][]byte, error){
 	"Set": func(ctx context.Context, c *caller) ([][]byte, error) {
 		return nil, c.goClient.Set(ctx, c.keys[0], c.value(), 0)
 	},
+	"Atomic": func(ctx context.Context, c *caller) ([][]byte, error) {
+		changes := make([]client.Change, len(c.keys))
+		for i, key := range c.keys {
+			changes[i] = client.Change{Key: key, Value: c.data.value(c.numbers[i])}
+		}
+		return nil, c.goClient.Atomic(ctx, changes...)
+	},
 	"Del": func(ctx context.Context, c *caller) ([][]byte, error) { return nil, c.goClient.Del(ctx, c.spare()) },
 }
 
@@ -59,6 +72,8 @@ func (c *caller) call(ctx context.Context, command string) (err error) {
 	var values [][]byte
 	if do := goCommands[command]; do != nil {
 		values, err = do(client.WithSession(ctx, c.session), c)
+	} else if do := compared[command]; do != nil {
+		values, err = do(ctx, c)
 	} else {
 		values, err = c.callStock(ctx, command)
 	}

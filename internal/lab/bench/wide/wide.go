@@ -29,6 +29,8 @@ type Config struct {
 	Keys     int            `default:"100000" help:"Number of keys with 100 B values. Larger values get fewer keys."`
 	Duration time.Duration  `default:"1s" help:"How long to time each case."`
 	Only     *regexp.Regexp `placeholder:"REGEXP" help:"Run only the cases whose names match."`
+	Direct   bool           `help:"Have the Go client go straight to a replica of each key."`
+	Valkey   bool           `help:"The first node is a Valkey primary with every slot and a replica. Only the cases named 'compared' run."`
 }
 
 // Result is the timing of one case.
@@ -57,25 +59,34 @@ func Run(ctx context.Context, cfg Config, addr string, access driver.Access, emi
 	if cfg.Keys < 1 || cfg.Duration <= 0 {
 		return errors.New("--keys and --duration must be positive")
 	}
-	goClient, err := client.Dial(ctx, client.Options{Addrs: []string{addr}, TLS: access.TLS, Password: access.Password})
-	if err != nil {
-		return err
+	var goClient *client.Client
+	var err error
+	to := server{access, addr}
+	if !cfg.Valkey {
+		opts := client.Options{Addrs: []string{addr}, TLS: access.TLS, Password: access.Password}
+		if cfg.Direct {
+			opts.Routing = client.Direct
+		}
+		goClient, err = client.Dial(ctx, opts)
+		if err != nil {
+			return err
+		}
+		defer goClient.Close()
 	}
-	defer goClient.Close()
 	sets, unloaded := map[int]*dataset{}, map[int]error{} // by size of value
 	for _, c := range cases() {
-		if cfg.Only != nil && !cfg.Only.MatchString(c.name()) {
+		if cfg.Only != nil && !cfg.Only.MatchString(c.name()) || cfg.Valkey && !c.suitsValkey() {
 			continue
 		}
 		if sets[c.bytes] == nil && unloaded[c.bytes] == nil {
-			if sets[c.bytes], err = load(ctx, goClient, cfg.Keys, c.bytes); err != nil {
+			if sets[c.bytes], err = load(ctx, goClient, to, cfg.Keys, c.bytes); err != nil {
 				unloaded[c.bytes] = fmt.Errorf("loading %d B values: %w", c.bytes, err)
 			}
 		}
 		if unloaded[c.bytes] != nil {
 			continue
 		}
-		result, err := c.time(ctx, goClient, server{access, addr}, sets[c.bytes], cfg.Duration)
+		result, err := c.time(ctx, goClient, to, sets[c.bytes], cfg.Duration)
 		if err != nil {
 			return fmt.Errorf("%s: %w", c.name(), err)
 		}
@@ -117,7 +128,7 @@ func (d *dataset) check(numbers []int, values [][]byte) error {
 	return nil
 }
 
-func load(ctx context.Context, c *client.Client, keys, size int) (*dataset, error) {
+func load(ctx context.Context, goClient *client.Client, to server, keys, size int) (*dataset, error) {
 	if size != usualBytes {
 		keys = min(keys, datasetBytes/max(size, 1000))
 	}
@@ -125,24 +136,37 @@ func load(ctx context.Context, c *client.Client, keys, size int) (*dataset, erro
 	for i := range d.noise {
 		d.noise[i] = byte(rand.Uint32())
 	}
+	writers := testCase{command: "write", keys: 1, callers: min(256, 4*callersFor(size))}
+	stock, err := writers.dialStock(to)
+	if err != nil {
+		return nil, err
+	}
+	defer stock.Close()
 	all := client.NewSession()
+	d.token = all.Export()
 	group, ctx := errgroup.WithContext(ctx)
-	writers := min(256, 4*callersFor(size))
-	for w := range writers {
+	for w := range writers.callers {
 		group.Go(func() error {
-			session := client.NewSession()
-			ctx := client.WithSession(ctx, session)
-			for n := w; n < keys; n += writers {
-				if err := c.Set(ctx, d.key(n), d.value(n), 0); err != nil {
-					return err
-				}
+			c, err := newCaller(goClient, stock, d, writers)
+			for n := w; n < keys && err == nil; n += writers.callers {
+				c.numbers[0], c.keys[0] = n, d.key(n)
+				err = c.store(ctx)
 			}
-			return all.Merge(session.Export())
+			return cmp.Or(err, all.Merge(c.session.Export()))
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	d.token = all.Export()
 	return d, err
+}
+
+// store writes the caller's key, as part of the dataset.
+func (c *caller) store(ctx context.Context) (err error) {
+	if c.valkey {
+		_, err = c.send(ctx, append([]string{"SET"}, c.pairs()...))
+		return err
+	}
+	return c.goClient.Set(client.WithSession(ctx, c.session), c.keys[0], c.value(), 0)
 }
 
 // time runs the case's callers flat out, after one untimed call by each.
@@ -162,7 +186,7 @@ func (c testCase) time(ctx context.Context, goClient *client.Client, to server, 
 		began := time.Now()
 		for range c.callers {
 			group.Go(func() error {
-				caller, err := newCaller(goClient, stock, data, c.keys)
+				caller, err := newCaller(goClient, stock, data, c)
 				for again := err == nil; again; again = time.Since(began) < limit && ctx.Err() == nil {
 					start := time.Now()
 					err := caller.call(ctx, c.command)
