@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -44,7 +45,8 @@ func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
 	if len(ops) >= bulkBytes {
 		lane = bulkLane
 	}
-	cmd := b.add(lane, b.routes.of(keys[0]), 0)
+	// Two of the write's three rounds go to the shard of its lowest key.
+	cmd := b.add(lane, b.routes.of(slices.Min(keys)), 0)
 	cmd.start("WP.ATOMIC", 1+args+2)
 	cmd.text = append(resp.AppendBulk(cmd.text, b.token), ops...)
 	cmd.addID(c.newID(ctx, 0))
