@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Times "waypoint fill" on a dev cluster of three nodes: bench/fill.sh [ROWS]
+# Times "waypoint fill" and then "waypoint export" on a dev cluster of three nodes: bench/fill.sh [ROWS]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -13,3 +13,4 @@ until [[ -f $dir/cluster/cluster.json ]]; do
 done
 seq "${1:-1000000}" | awk '{ printf "{\"key\":\"fare:%d\",\"value\":\"%0100d\",\"rev\":%d}\n", $1, $1, $1 }' >"$dir/rows"
 "$dir/waypoint" fill --dir "$dir/cluster" --ttl 1h <"$dir/rows"
+"$dir/waypoint" export --dir "$dir/cluster" "$dir/export"

@@ -50,13 +50,14 @@ const (
 func NewFill(miss Miss, at stamp.Time, value []byte, expires stamp.Time, revision Revision) Record {
 	h := history{miss: miss, revision: revision}
 	h.miss.Floor = 0
-	about := h.appendTo(binary.AppendVarint(nil, int64(expires)), &Record{Flags: Filled})
+	const usualBytes = 48
+	about := h.appendTo(binary.AppendVarint(make([]byte, 0, usualBytes), int64(expires)), &Record{Flags: Filled})
 	h.miss.Floor = miss.Floor
 	hash := (xxhash.Sum64(value)+xxhash.Sum64(about))%(1<<stepHashBits) | 1
 	floor := uint64(miss.Floor/stepTimeUnit) % (1 << stepFloorBits)
 	step := ((uint64(at/stepTimeUnit)<<stepHashBits|hash)<<stepFloorBits | floor) % MaxFillStep
 	r := Record{Version: miss.Version.Plus(step), Expires: expires, Flags: Filled, Value: value}
-	r.History = h.appendTo(nil, &r)
+	r.History = h.appendTo(about[:0], &r)
 	return r
 }
 
@@ -131,9 +132,12 @@ func (s *Store) Missed(hash uint64, key []byte, view *View) (miss Miss) {
 	shown, _ := s.Find(hash, key, view)
 	miss.Version = shown.Version
 	settled, _ := s.settled.Get(hash, key)
-	add(historyOf(&settled))
 	archived := s.archived(hash, key, always)
-	add(historyOf(&archived))
+	for _, r := range []*Record{&settled, &archived} {
+		if len(r.History) > 0 {
+			add(historyOf(r))
+		}
+	}
 	if miss.Version.Less(archived.Version) {
 		miss.Version = archived.Version
 	}

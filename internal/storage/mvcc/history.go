@@ -76,6 +76,11 @@ const (
 )
 
 // read fills in a zero history from a record's. It ignores what follows a damaged item.
+//
+// It and readEntry stay out of line. A profile would otherwise have them inlined into their
+// constructors, which then grow too large to inline, and put each history on the heap.
+//
+//go:noinline
 func (h *history) read(r *Record) {
 	last, hasWrite := r.Version.Time, false
 	var data []byte
@@ -244,6 +249,7 @@ func (e *Entry) history() *history {
 	return h
 }
 
+//go:noinline
 func (h *history) readEntry(e *Entry) {
 	h.read(&e.Record)
 	if e.hasOwnDot() {
