@@ -22,6 +22,14 @@ var (
 // NewBuffer returns an empty Buffer.
 func NewBuffer() *Buffer { return buffers.Get().(*Buffer) }
 
+// NewBufferFor returns an empty Buffer with room for a message of so many bytes, or a usual one.
+func NewBufferFor(bytes int) *Buffer {
+	if bytes <= smallBytes {
+		return smallBuffers.Get().(*Buffer)
+	}
+	return NewBuffer()
+}
+
 // Free gives the Buffer back.
 func (b *Buffer) Free() {
 	if b.B = b.B[:0]; cap(b.B) < bufferBytes {

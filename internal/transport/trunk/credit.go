@@ -6,8 +6,8 @@ package trunk
 const (
 	// creditRate is the speed that a credit should allow, in bytes a second.
 	creditRate = 256 << 20
-	// minCredit lets the backlog that the reserve is sized for leave at once.
-	minCredit, maxCredit = recoveryBytes, 64 << 20
+	// minCredit lets a node's third of an 8 MB backlog leave at once.
+	minCredit, maxCredit = 4 << 20, 64 << 20
 )
 
 // shareMemory divides the Group's memory among so many trunks, and their two directions.

@@ -25,8 +25,9 @@ type dials struct {
 	endProbes context.CancelFunc
 	// notBefore holds further attempts back.
 	notBefore time.Duration
-	// scouted says that a spare lane has been tried in this stall.
-	scouted bool
+	// reached says that a probe has connected in this stall, and scouted that a
+	// spare lane has been tried.
+	reached, scouted bool
 	// filling counts the attempts under way for the reserve.
 	filling int
 }
@@ -81,7 +82,7 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 	}
 	now := t.group.now()
 	t.dials.stopProbing()
-	t.dials.notBefore = now + holdBack
+	t.dials.reached, t.dials.notBefore = true, now+holdBack
 	spare := t.firstSound()
 	switch wasCut := now-since > t.path.rtt+tickEvery; {
 	case wasCut && spare == nil:

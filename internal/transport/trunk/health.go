@@ -29,8 +29,6 @@ type path struct {
 	stalledAt time.Duration
 	// resumedAt is when the last stall ended. The reserve is in use until reserveUntil.
 	resumedAt, reserveUntil time.Duration
-	// widenedAt is when spare lanes were last put to use: then, or by borrowing.
-	widenedAt time.Duration
 	// overflowedAt is when the working lanes were last too few for that stall's backlog.
 	overflowedAt time.Duration
 }
@@ -71,7 +69,7 @@ func (t *Trunk) tick(now time.Duration) (lanes int, reserved bool) {
 	// A route may have become longer.
 	p.rtt += (p.smoothed - p.rtt) / 4096
 	switch {
-	case p.stalled && now-p.stalledAt+p.timeout() >= giveUpAfter:
+	case p.stalled && t.givenUp(now):
 		t.endSession(errSilent)
 	case p.stalled:
 	case t.unanswered(now) > p.timeout():
@@ -87,6 +85,20 @@ func (t *Trunk) tick(now time.Duration) (lanes int, reserved bool) {
 	t.answer(now)
 	t.probeIfNeeded(now)
 	return t.wish(), t.reserved
+}
+
+// givenUp reports whether a stall has lasted long enough to end the session.
+//
+// The two ends cannot agree on that moment. If the path heals just then, one sends
+// its backlog in a session that the other has left, and a flight is wasted. So a
+// path that takes no connection is given up early, while its backlog is small. A
+// peer whose system answers is only paused, and gets longer.
+func (t *Trunk) givenUp(now time.Duration) bool {
+	p := &t.path
+	if t.dials.endProbes != nil && !t.dials.reached {
+		return now-p.stalledAt > connectTimeout
+	}
+	return now-p.stalledAt+p.timeout() >= giveUpAfter
 }
 
 // unanswered returns how long the trunk has waited for any acknowledgement.
@@ -136,7 +148,7 @@ func (t *Trunk) firstSound() *lane {
 func (t *Trunk) stall(now time.Duration) {
 	p := &t.path
 	p.stalled, p.stalledAt = true, now
-	t.dials.scouted, t.dials.notBefore = false, 0
+	t.dials.reached, t.dials.scouted, t.dials.notBefore = false, false, 0
 	for _, l := range t.lanes {
 		if len(l.flights) > 0 || l.wroteAt > p.arrivedUpTo || l.conn.Unacknowledged() {
 			l.distrust()
@@ -156,9 +168,10 @@ func (t *Trunk) resume() {
 		t.beginSession(t.epoch + 1)
 	}
 	if p.stalled {
-		p.stalled, p.resumedAt, p.widenedAt, p.reserveUntil = false, now, now, now+recoveryWithin
+		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryWithin
 		for i, l := range t.lanes {
 			l.worn = l.worn || l.suspect && i >= workingLanes
+			l.window = firstWindow // TCP's has shrunk in the pause
 			t.takeBack(l)
 			if l.suspect {
 				t.ping(l, now) // an old acknowledgement would prove nothing

@@ -128,7 +128,7 @@ func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
 	if s := t.session; s != nil {
 		h.consumed, s.in.told = s.in.consumed, s.in.consumed
 	}
-	b := socket.NewBuffer()
+	b := socket.NewBufferFor(headerBytes + len(data))
 	b.B = append(h.appendTo(b.B), data...)
 	l.untold, l.wroteAt = 0, now
 	l.conn.Queue(b)

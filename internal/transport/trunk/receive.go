@@ -16,11 +16,13 @@ const (
 	ackBytes = 4 << 10
 	// deliveryBytes is about the most that one call of the Handler is given.
 	deliveryBytes = 56 << 10
+	// keptBytes is the most memory that is kept for putting batches together.
+	keptBytes = 512 << 10
 )
 
 // incoming is a session's receiving half.
 type incoming struct {
-	// seq is the last chunk that came in order, and early holds later ones.
+	// seq is the last chunk that has joined the stream, and early holds later ones.
 	seq   uint64
 	early map[uint64][]byte
 	// ready is the stream that awaits delivery.
@@ -47,16 +49,27 @@ func (in *incoming) add(seq uint64, data []byte) error {
 		in.early[seq] = bytes.Clone(data)
 		return nil
 	}
-	for ; data != nil; data = in.early[in.seq+1] {
-		if n := len(in.ready); n == 0 || len(in.ready[n-1].B) >= deliveryBytes {
-			in.ready = append(in.ready, socket.NewBuffer())
-		}
-		last := in.ready[len(in.ready)-1]
-		last.B = append(last.B, data...)
-		in.seq++
+	in.join(data)
+	in.joinEarly()
+	return nil
+}
+
+func (in *incoming) join(data []byte) {
+	if n := len(in.ready); n == 0 || len(in.ready[n-1].B) >= deliveryBytes {
+		in.ready = append(in.ready, socket.NewBuffer())
+	}
+	last := in.ready[len(in.ready)-1]
+	last.B = append(last.B, data...)
+	in.seq++
+}
+
+// joinEarly makes the next delivery ready. Filling a hole may free many megabytes,
+// which stay where they are until then.
+func (in *incoming) joinEarly() {
+	for len(in.ready) < 2 && in.early[in.seq+1] != nil {
+		in.join(in.early[in.seq+1])
 		delete(in.early, in.seq)
 	}
-	return nil
 }
 
 // receive takes the whole frames in a lane's input.
@@ -178,6 +191,7 @@ func (t *Trunk) deliverOne() (more bool) {
 func (t *Trunk) deliverBatches(s *Session) {
 	b := s.in.ready[0]
 	s.in.ready = s.in.ready[1:]
+	s.in.joinEarly()
 	size := len(b.B)
 	t.mu.Unlock()
 	err := t.delivery.hand(b.B, t.handler)
@@ -198,7 +212,7 @@ func (t *Trunk) deliverBatches(s *Session) {
 }
 
 // hand gives h the batches that the next piece of the stream completes.
-func (d *delivery) hand(stream []byte, h Handler) error {
+func (d *delivery) hand(stream []byte, h Handler) (err error) {
 	if len(d.partial) > 0 {
 		d.partial = append(d.partial, stream...)
 		stream = d.partial
@@ -217,12 +231,14 @@ func (d *delivery) hand(stream []byte, h Handler) error {
 	if len(d.batches) == 0 && len(d.partial) > 0 {
 		return nil
 	}
-	d.partial = append([]byte(nil), stream...)
-	if len(d.batches) == 0 {
-		return nil
+	if len(d.batches) > 0 {
+		err = h.Receive(d.batches)
 	}
-	err := h.Receive(d.batches)
 	clear(d.batches)
 	d.batches = d.batches[:0]
+	if cap(d.partial) > keptBytes {
+		d.partial = nil
+	}
+	d.partial = append(d.partial[:0], stream...)
 	return err
 }

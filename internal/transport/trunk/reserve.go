@@ -12,11 +12,12 @@ import (
 const (
 	// workingLanes carry the ordinary traffic. The others are the reserve.
 	workingLanes          = 4
-	leastLanes, mostLanes = 2 * workingLanes, 104
+	leastLanes, mostLanes = 2 * workingLanes, 152
 	// The reserve is sized to carry recoveryBytes within recoveryWithin of healing.
-	// That is a node's third of an 8 MB backlog, with its framing and room for
-	// second copies, and leaves time to apply it.
-	recoveryBytes  = 4 << 20
+	// That is twice a node's third of an 8 MB backlog, with its framing. So most of
+	// that third goes in the earlier flights, and is applied while the last one travels.
+	// The rest is room for second copies, or for the share of a node that is down.
+	recoveryBytes  = 6_000_000
 	recoveryWithin = 700 * time.Millisecond
 	// fillsAtOnce is how many lanes a trunk dials in a tick, and urgentFills how
 	// many if a backlog waits for them.
@@ -34,8 +35,8 @@ type Group struct {
 	paused, tickedAt atomic.Int64
 	maxLanes         int
 	maxBytes         int64
-	// fairShare is the most that any one trunk may keep.
-	fairShare atomic.Int32
+	// allowance is the most that any one trunk may keep.
+	allowance atomic.Pointer[Allowance]
 	// creditShare is the most bytes that any one may hold, each way.
 	creditShare atomic.Int64
 
@@ -47,7 +48,7 @@ type Group struct {
 // and hold so many bytes, or the least that they need.
 func NewGroup(maxLanes int, maxBytes int64) *Group {
 	g := &Group{born: time.Now(), maxLanes: maxLanes, maxBytes: maxBytes}
-	g.fairShare.Store(int32(fairShare(maxLanes, nil)))
+	g.allowance.Store(allow(maxLanes, nil))
 	return g
 }
 
@@ -89,23 +90,30 @@ func (g *Group) tick() {
 		}
 	}
 	g.shareMemory(reserves)
-	g.fairShare.Store(int32(fairShare(g.maxLanes, wishes)))
+	g.allowance.Store(allow(g.maxLanes, wishes))
+}
+
+// Allowance caps a trunk's lanes: those for a recovery, and those held for the next.
+type Allowance struct {
+	Lanes int `json:"lanes"`
+	Held  int `json:"held"`
+}
+
+// allow shares out total lanes. None is held before every wish has been met.
+func allow(total int, wishes []int) *Allowance {
+	left := total
+	for _, wish := range wishes {
+		left -= wish
+	}
+	return &Allowance{Lanes: max(fairShare(total, wishes), 1), Held: fairShare(max(left, 0), wishes)}
 }
 
 // fairShare returns the highest cap on each wish that keeps their sum within total.
-// It is over mostLanes only if every trunk can have a second reserve.
 func fairShare(total int, wishes []int) int {
-	sum := 0
-	for _, wish := range wishes {
-		sum += wish
-	}
-	if sum > 0 && 2*sum <= total {
-		return 2 * mostLanes
-	}
 	slices.Sort(wishes)
 	for i, wish := range wishes {
 		if even := total / (len(wishes) - i); wish > even {
-			return max(even, 1)
+			return even
 		}
 		total -= wish
 	}
@@ -129,8 +137,6 @@ func (g *Group) remove(t *Trunk) {
 	defer g.mu.Unlock()
 	g.trunks = slices.DeleteFunc(slices.Clone(g.trunks), func(other *Trunk) bool { return other == t })
 }
-
-func (g *Group) share() int { return int(g.fairShare.Load()) }
 
 // lanesFor returns the lanes that a path needs. The first flight arrives a round
 // trip and a half after healing, and each later one is twice as large. So every
@@ -158,45 +164,32 @@ func (t *Trunk) wish() int {
 }
 
 // target returns the lanes that the trunk keeps. A cut that falls in a recovery
-// spoils all that are in use, and new ones would take three round trips. So where
-// both ends have the descriptors, as many again are held for the next recovery.
+// spoils all that are in use, and new ones would take three round trips. So as far
+// as both ends have the descriptors, as many again are held for the next recovery.
 func (t *Trunk) target() int {
-	share := min(t.group.share(), t.peer.Lanes)
-	if t.reserved && share > mostLanes {
-		return 2 * t.wish()
+	ours, theirs := t.group.allowance.Load(), t.peer.Allowance
+	lanes := min(t.wish(), ours.Lanes, theirs.Lanes)
+	if t.reserved {
+		lanes += min(t.wish(), ours.Held, theirs.Held)
 	}
-	return min(t.wish(), share)
+	return lanes
 }
 
-// allot puts as many fresh lanes to use as a recovery needs, and holds the rest.
-// Worn ones serve only if those are too few.
+// enough returns the fewest lanes that carry a recovery with no room to spare.
+func (t *Trunk) enough() int { return (t.wish() + 1) / 2 }
+
+// allot puts as many fresh lanes to use as a recovery wants, and holds the rest.
+// Worn ones serve only if those are not enough.
 func (t *Trunk) allot() {
-	left := t.wish()
+	used := 0
 	for _, l := range t.lanes {
-		if l.held = l.fresh() && left == 0; l.fresh() && left > 0 {
-			left--
+		if l.held = l.fresh() && used == t.wish(); l.fresh() && !l.held {
+			used++
 		}
 	}
 	for _, l := range t.lanes {
-		l.held = l.held || l.worn && left == 0
+		l.held = l.held || l.worn && used >= t.enough()
 	}
-}
-
-// borrow puts half of the held lanes to use, for a backlog that has filled both
-// flights of the others in the first round trip. A replica set with a node down
-// has two links for the work of three. It reports whether it found any.
-func (t *Trunk) borrow(now time.Duration) (found bool) {
-	if !t.path.firstTrip(now) {
-		return false
-	}
-	left := t.wish()*3/2 - t.usableLanes()
-	for _, l := range t.lanes {
-		if left > 0 && l.held && l.fresh() {
-			l.held, found, t.path.widenedAt = false, true, now
-			left--
-		}
-	}
-	return found
 }
 
 func (t *Trunk) usableLanes() (n int) {
@@ -226,7 +219,8 @@ func (t *Trunk) missingLanes() int {
 func (t *Trunk) keepReserve(now time.Duration) {
 	// Probes, and lanes that have come back, add to what is wanted. The end that
 	// does not fill may learn later than the other that a reserve is due.
-	most := t.group.share() + 1
+	allowance := t.group.allowance.Load()
+	most := allowance.Lanes + allowance.Held + 1
 	if t.fills {
 		most = min(most, t.target()+workingLanes)
 	}
@@ -244,7 +238,7 @@ func (t *Trunk) keepReserve(now time.Duration) {
 	// The peer may have a backlog on lanes that are worn only at this end. So none
 	// is replaced during a recovery that can do without.
 	recovering := t.path.resumedAt != 0 && now < t.path.reserveUntil+recoveryWithin
-	if recovering && t.usableLanes() >= t.wish()*3/4 {
+	if recovering && t.usableLanes() >= t.enough() {
 		return
 	}
 	if t.missingLanes() > 0 {

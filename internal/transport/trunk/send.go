@@ -6,12 +6,7 @@ import (
 	"time"
 )
 
-const (
-	maxChunkBytes = firstWindow / 2
-	// duplicateAfter lets the caller hand over all of a backlog before lanes are
-	// spent on second copies.
-	duplicateAfter = 30 * time.Millisecond
-)
+const maxChunkBytes = firstWindow / 2
 
 // outgoing is a session's sending half.
 type outgoing struct {
@@ -35,6 +30,8 @@ type chunk struct {
 	lane     *lane
 	repeated bool
 }
+
+func bySeq(a, b *chunk) int { return cmp.Compare(a.seq, b.seq) }
 
 // next returns a chunk of at most room bytes, or nil. Full says that room was the obstacle.
 func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full bool) {
@@ -71,7 +68,7 @@ func (t *Trunk) transmit(now time.Duration) {
 	}
 	before := len(s.out.stream)
 	for more := true; more; {
-		more = t.fillLanes(now) && (t.writeAhead(now) || t.borrow(now))
+		more = t.fillLanes(now) && t.writeAhead(now)
 	}
 	s.queued.Store(int64(len(s.out.stream)))
 	if before >= largeBytes && len(s.out.stream) < before {
@@ -108,7 +105,7 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 // and reports whether any grew. The second flight then lies evenly in the sockets,
 // and leaves on TCP's own acknowledgements. Ours would wait behind the peer's backlog.
 func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
-	if t.path.widenedAt == 0 || now >= t.path.widenedAt+t.path.rtt*3/2 {
+	if t.path.resumedAt == 0 || now >= t.path.resumedAt+t.path.rtt*3/2 {
 		return false
 	}
 	for _, l := range t.lanes {
@@ -157,45 +154,6 @@ func (t *Trunk) takeBack(l *lane) {
 		}
 	}
 	if taken {
-		slices.SortFunc(t.session.out.again, func(a, b *chunk) int { return cmp.Compare(a.seq, b.seq) })
+		slices.SortFunc(t.session.out.again, bySeq)
 	}
-}
-
-// duplicate sends the chunks in flight once more, on lanes that have nothing else
-// to do. One lost packet would otherwise hold up the whole backlog for a round
-// trip or two, and of a backlog's thousands of packets one usually is lost.
-func (t *Trunk) duplicate(now time.Duration) {
-	// They would leave in the second flight anyway, so the backlog gets the room first.
-	if t.session.out.released > 0 || now-t.path.widenedAt < t.path.rtt*7/8 {
-		return
-	}
-	for grew := true; grew; {
-		grew = t.writeAhead(now)
-	}
-	next := min(len(t.lanes), t.wish()) / 2
-	for _, l := range t.lanes {
-		for _, f := range l.flights {
-			if !t.pending(l, f) || f.chunk.repeated || now-f.sentAt < duplicateAfter {
-				continue
-			}
-			i := t.withRoom(next, l, f.bytes, now)
-			if i < 0 {
-				return
-			}
-			f.chunk.repeated, next = true, i+1
-			t.launch(t.lanes[i], f.chunk, now)
-		}
-	}
-}
-
-// withRoom returns the index of the first lane from start on, but for one, that
-// has room for so many bytes, or -1.
-func (t *Trunk) withRoom(start int, but *lane, bytes int, now time.Duration) int {
-	for n := range t.lanes {
-		i := (start + n) % len(t.lanes)
-		if l := t.lanes[i]; l != but && l.room(now, t.path.rtt) >= bytes {
-			return i
-		}
-	}
-	return -1
 }

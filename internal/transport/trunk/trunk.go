@@ -56,8 +56,8 @@ type Hello struct {
 	Epoch uint32 `json:"epoch"`
 	// Rank, from the dialler, puts the lanes in the same order at both ends.
 	Rank int64 `json:"rank"`
-	// Lanes is the most that the sender will keep.
-	Lanes int `json:"lanes"`
+	// Allowance is the most that the sender will keep.
+	Allowance
 }
 
 // Trunk is the link to one peer. It is safe for concurrent use.
@@ -154,7 +154,7 @@ func (t *Trunk) Accept(c *socket.Conn, theirs Hello, answer func(ours Hello) []b
 }
 
 func (t *Trunk) hello() Hello {
-	h := Hello{Boot: t.boot, Epoch: t.epoch, Rank: time.Now().UnixNano(), Lanes: t.group.share()}
+	h := Hello{Boot: t.boot, Epoch: t.epoch, Rank: time.Now().UnixNano(), Allowance: *t.group.allowance.Load()}
 	if t.session == nil {
 		h.Epoch++
 	}

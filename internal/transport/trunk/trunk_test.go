@@ -329,7 +329,7 @@ func TestMalformedFramesEndTheLane(t *testing.T) {
 }
 
 func TestLanesFollowTheRoundTrip(t *testing.T) {
-	for rtt, want := range map[int]int{0: 8, 70: 8, 100: 9, 150: 25, 170: 49, 225: 104, 2000: 104} {
+	for rtt, want := range map[int]int{0: 8, 70: 8, 100: 12, 150: 34, 170: 68, 225: 152, 2000: 152} {
 		if got := lanesFor(time.Duration(rtt) * time.Millisecond); got != want {
 			t.Errorf("%d ms got %d lanes, want %d", rtt, got, want)
 		}
@@ -338,9 +338,11 @@ func TestLanesFollowTheRoundTrip(t *testing.T) {
 	if got := fairShare(200, []int{104, 8, 104, 24, 8}); got != 80 {
 		t.Errorf("the share is %d", got)
 	}
-	// No link gets a second reserve before all can.
-	if tight, ample := fairShare(223, []int{104, 8}), fairShare(224, []int{104, 8}); tight != 104 || ample != 208 {
-		t.Errorf("the shares are %d and %d", tight, ample)
+	// Lanes are held only once every link has its reserve.
+	for total, want := range map[int]Allowance{150: {142, 0}, 160: {152, 0}, 256: {152, 88}, 320: {152, 152}} {
+		if got := *allow(total, []int{152, 8}); got != want {
+			t.Errorf("%d lanes allow %+v, want %+v", total, got, want)
+		}
 	}
 }
 
