@@ -29,7 +29,8 @@ const (
 	DoCheck Verb = "check"
 	// DoConvene starts a council among the nodes that answer, however few.
 	DoConvene Verb = "convene"
-	// DoRecover gives up the absent holders of the groups that are down.
+	// DoRecover gives up the absent holders of the groups that are down. Nodes count
+	// as absent, though the leader may have heard from them a moment ago.
 	DoRecover Verb = "recover"
 	// DoInvite lets the nodes of a new Region found it.
 	DoInvite Verb = "invite"
@@ -180,7 +181,7 @@ func (t *tenure) execute(c Command) (err error) {
 		if time.Since(t.started) < home.silentAfter() {
 			return errors.New("the leader is new, and has yet to hear from all nodes")
 		}
-		err = next.recoverGroups(t.look(home).present)
+		err = next.recoverGroups(t.look(home).present, c.Nodes)
 	case DoInvite:
 		if all.named(c.Region) == nil && !slices.Contains(next.Invited, c.Region) {
 			next.Invited = append(next.Invited, c.Region)
@@ -223,7 +224,10 @@ func (s *State) setDraining(names []string, drain bool, present Present) error {
 	return nil
 }
 
-func (s *State) recoverGroups(present Present) (err error) {
+func (s *State) recoverGroups(present Present, gone []string) (err error) {
+	for _, name := range gone {
+		delete(present, name)
+	}
 	nodes := plan.Index(s.Planned(present))
 	if len(plan.Down(s.Groups, nodes)) > 0 {
 		s.Founding = true

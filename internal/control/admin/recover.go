@@ -29,8 +29,10 @@ func (a *Admin) Recover(ctx context.Context, name string, confirmed bool) error 
 		a.say("%s: nothing to recover: it has a leader, and every group serves", name)
 		return nil
 	}
+	var gone []string
 	for _, n := range r.Nodes {
 		if r.present[n.Name] == nil {
+			gone = append(gone, n.Name)
 			a.say("%s: %q does not answer", name, n.Name)
 		}
 	}
@@ -50,8 +52,23 @@ func (a *Admin) Recover(ctx context.Context, name string, confirmed bool) error 
 	if len(down) == 0 {
 		return nil
 	}
-	if _, err := a.do(ctx, control.Command{Do: control.DoRecover, Region: name}); err != nil {
+	if _, err := a.do(ctx, control.Command{Do: control.DoRecover, Region: name, Nodes: gone}); err != nil {
 		return err
 	}
-	return a.awaitServing(ctx, name)
+	return a.awaitRecovered(ctx, name, down)
+}
+
+// awaitRecovered waits until the groups of these shards have three replicas serving.
+// Other groups may lack one, which is replaced only once its node counts as dead.
+func (a *Admin) awaitRecovered(ctx context.Context, name string, shards []int) error {
+	return a.watch(ctx, name, func(r region) (bool, error) {
+		whole := 0
+		for _, shard := range shards {
+			if g := r.Groups[shard]; r.nodes.Copies(shard, g) == len(g) {
+				whole++
+			}
+		}
+		a.say("%s: %d of those %d groups have three seats serving", name, whole, len(shards))
+		return whole == len(shards) && !r.Founding, nil
+	})
 }
