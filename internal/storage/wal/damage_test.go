@@ -17,6 +17,8 @@ type specimen struct {
 	*rig
 	files files
 	all   []string
+	// witness is another name of the file that it had, which each Open replaces.
+	witness string
 }
 
 var stops = map[string]func(*rig){
@@ -33,7 +35,9 @@ func newSpecimen(tb testing.TB, stop func(*rig)) specimen {
 		r.add(2)
 	}
 	stop(r)
-	return specimen{r, r.read(r.journal), r.batches}
+	s := specimen{r, r.read(r.journal), r.batches, filepath.Join(tb.TempDir(), witnessName)}
+	r.must(os.Link(r.path(witnessName), s.witness))
+	return s
 }
 
 // openWith opens the specimen with one file replaced, or missing for nil.
@@ -42,6 +46,8 @@ func (s specimen) openWith(name string, content []byte) Recovery {
 	if changed[name] = content; content == nil {
 		delete(changed, name)
 	}
+	s.must(os.RemoveAll(s.path(witnessName)))
+	s.must(os.Link(s.witness, s.path(witnessName)))
 	s.restore(s.journal, changed)
 	s.batches = s.all
 	return s.reopen()

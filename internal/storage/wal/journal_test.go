@@ -73,6 +73,65 @@ func TestLossStandsUntilTheNextBatch(t *testing.T) {
 	r.expect(whole, 3)
 }
 
+func TestOldCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop func(*rig)
+		want Recovery
+	}{
+		"closed":        {func(r *rig) { r.must(r.Close()) }, Recovery{Copied: true, Whole: true}},
+		"running":       {func(*rig) {}, Recovery{Copied: true, Problem: "was not closed"}},
+		"always synced": {func(r *rig) { r.must(r.SetAlwaysSynced(true)) }, Recovery{Copied: true, Whole: true}},
+	} {
+		// copied returns a rig that has gone on since the copy was made.
+		copied := func(t *testing.T) (*rig, files) {
+			r := newRig(t)
+			r.add(2)
+			c.stop(r)
+			backup := r.read(r.journal)
+			r.expect(whole, 2)
+			r.add(1)
+			c.stop(r)
+			return r, backup
+		}
+		t.Run(name+"/in place", func(t *testing.T) {
+			r, backup := copied(t)
+			r.restore(r.journal, backup)
+			r.expect(c.want, 2)
+			if !r.reopen().Copied {
+				t.Fatal("a second start forgot that it is a copy")
+			}
+			r.add(1)
+			r.expect(whole, 3)
+		})
+		t.Run(name+"/elsewhere", func(t *testing.T) {
+			r, backup := copied(t)
+			r.journal += "-copy"
+			r.restore(r.journal, backup)
+			r.expect(c.want, 2)
+		})
+		t.Run(name+"/longer branch", func(t *testing.T) {
+			r, backup := copied(t)
+			longer, batches := r.read(r.journal), r.batches
+			r.restore(r.journal, backup)
+			r.expect(c.want, 2)
+			r.addBatch("")
+			r.restore(r.journal, longer)
+			r.batches = batches
+			r.expect(c.want, 3)
+		})
+		t.Run(name+"/after a wipe", func(t *testing.T) {
+			r, _ := copied(t)
+			latest, batches := r.read(r.journal), r.batches
+			r.restore(r.journal, nil)
+			r.expect(Recovery{Empty: true}, 0)
+			r.add(1)
+			r.restore(r.journal, latest)
+			r.batches = batches
+			r.expect(c.want, 3)
+		})
+	}
+}
+
 func TestOldSegmentsBesideTheWitness(t *testing.T) {
 	for name, stop := range map[string]func(*rig){
 		"closed":        func(r *rig) { r.must(r.Close()) },

@@ -65,7 +65,9 @@ func (j *Journal) recover(m machine, foresee func([]byte), replay func([]byte) e
 	if err := s.replayBehind(foresee, replay); err != nil {
 		return r, err
 	}
-	r = s.verdict(heard)
+	if r = s.verdict(heard); r.Copied {
+		heard.copiedAt = s.end.Chain
+	}
 
 	j.id, j.end, j.number = s.manifest.ID, s.end, s.last()
 	if s.sound == 0 {

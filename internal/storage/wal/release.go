@@ -56,7 +56,7 @@ func (m machine) adoptLeftovers(dir string) (l leftovers, err error) {
 		return l, err
 	}
 	if b != nil && word(b, releaseWitnessBoot) == m.boot {
-		l.testimony = testimony{word(b, appendedWord), word(b, syncedWord)}
+		l.testimony = testimony{appended: word(b, appendedWord), synced: word(b, syncedWord)}
 	}
 	ringDir := filepath.Join(m.releaseDir, "rings")
 	rings, err := os.ReadDir(ringDir)

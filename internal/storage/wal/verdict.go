@@ -17,6 +17,9 @@ type Recovery struct {
 	// stopped partway through the copy that a compaction made. A journal that
 	// is neither Whole nor Damaged is just as it was at some earlier moment.
 	Damaged bool
+	// Copied: the files are copies, and no batch has been added to them. The originals
+	// may have gone on, so Whole then speaks only of the time until the copy was made.
+	Copied bool
 	// Problem is for the operator. It is set whenever the journal is neither
 	// Whole nor Empty, and also when a harmless torn tail was cut off.
 	Problem string
@@ -34,7 +37,7 @@ func (s *survey) verdict(t testimony) Recovery {
 	failed := m.Failed || t.appended == failedChain
 	standing := s.manifestErr == nil && m.LossAt == s.end.Chain
 
-	var r Recovery
+	r := Recovery{Copied: s.end.Batches > 0 && (t.foreign || t.copiedAt == s.end.Chain)}
 	var problems []string
 	if s.ending != intact {
 		problems = append(problems, s.why)

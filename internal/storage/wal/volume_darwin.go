@@ -1,9 +1,5 @@
 package wal
 
-import (
-	"os"
+import "os"
 
-	"github.com/waypoint-cache/waypoint/internal/storage/durable"
-)
-
-func fileIdentity(f *os.File) (string, error) { return durable.Identity(f) }
+func mountIdentity(*os.File) (string, error) { return "", nil }

@@ -6,23 +6,17 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
-// fileIdentity tells a file from its copies, and from itself after its file system
-// was mounted anew. It is the same in every container.
-func fileIdentity(f *os.File) (string, error) {
-	id, err := durable.Identity(f)
-	if err != nil {
-		return "", err
-	}
+// mountIdentity changes when a file's file system is mounted anew. It is the same in
+// every container.
+func mountIdentity(f *os.File) (string, error) {
 	var stat unix.Stat_t
 	if err := unix.Fstat(int(f.Fd()), &stat); err != nil {
 		return "", &os.PathError{Op: "stat", Path: f.Name(), Err: err}
 	}
 	device := fmt.Sprintf("%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev))
-	return fmt.Sprintf("%s %v", id, superblock(device)), nil
+	return fmt.Sprint(superblock(device)), nil
 }
 
 // superblock returns the inode numbers of a device's directories in sysfs. The kernel

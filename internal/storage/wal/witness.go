@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/waypoint-cache/waypoint/internal/boot"
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
 // The witness is a small mapped file beside the segments, which says how far the
@@ -23,11 +24,16 @@ import (
 // that it shares with the unsynced batches has lasted: in the same boot, on the same
 // mount of the file system, and as the same file, not a copy.
 //
+// Each Open makes a new file. So a copy shows even if it was written over the original,
+// unless it is of the same run.
+//
 // The file is these 8-byte words.
 const (
 	appendedWord = iota // the chain after the last Append
 	syncedWord          // and after the last Sync
 	cacheWord           // names the boot, the mount and the file
+	fileWord            // names the file alone
+	copiedWord          // the chain at which the journal was last found to be a copy
 	witnessWords
 
 	wordBytes    = 8
@@ -57,13 +63,21 @@ func thisMachine() (machine, error) {
 }
 
 // testimony is what a witness says. One that cannot be believed says noChain.
-type testimony struct{ appended, synced uint64 }
+type testimony struct {
+	appended, synced uint64
+	// foreign says that it was written as another file, and copiedAt is where the
+	// journal ended when an earlier Open found that.
+	foreign  bool
+	copiedAt uint64
+}
 
 func word(b []byte, i int) uint64 { return binary.NativeEndian.Uint64(b[i*wordBytes:]) }
 
-func (m machine) cacheID(witness *os.File) (uint64, error) {
-	identity, err := fileIdentity(witness)
-	return xxhash.Sum64String(fmt.Sprint(m.boot, identity)), err
+// identify returns the cacheWord and the fileWord of a witness.
+func (m machine) identify(witness *os.File) (cache, file uint64, err error) {
+	identity, identityErr := durable.Identity(witness)
+	mount, err := mountIdentity(witness)
+	return xxhash.Sum64String(fmt.Sprint(m.boot, mount, identity)), xxhash.Sum64String(identity), errors.Join(identityErr, err)
 }
 
 // hear reads the witness in dir.
@@ -76,29 +90,38 @@ func (m machine) hear(dir string) (t testimony, err error) {
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
 	b, readErr := io.ReadAll(io.LimitReader(f, witnessBytes))
-	cache, err := m.cacheID(f)
-	if err := errors.Join(readErr, err); err != nil || len(b) < witnessBytes || word(b, cacheWord) != cache {
+	cache, file, err := m.identify(f)
+	// A loss of power may leave a new one short, or full of zeros.
+	if err := errors.Join(readErr, err); err != nil || len(b) < witnessBytes || word(b, fileWord) == 0 {
 		return t, err
 	}
-	return testimony{word(b, appendedWord), word(b, syncedWord)}, nil
+	t.foreign, t.copiedAt = word(b, fileWord) != file, word(b, copiedWord)
+	if word(b, cacheWord) == cache {
+		t.appended, t.synced = word(b, appendedWord), word(b, syncedWord)
+	}
+	return t, nil
 }
 
 // witness is the mapped file.
 type witness []byte
 
-// mapWitness maps the witness in dir, which then says t.
+// mapWitness replaces the witness in dir with one that says t, and maps it.
 func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
-	f, err := os.OpenFile(filepath.Join(dir, witnessName), os.O_RDWR|os.O_CREATE, fileMode)
+	path := filepath.Join(dir, witnessName)
+	f, err := os.OpenFile(path+".new", os.O_RDWR|os.O_CREATE, fileMode)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	cache, err := m.cacheID(f)
+	cache, file, err := m.identify(f)
 	if err != nil {
 		return nil, err
 	}
-	words := [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, cacheWord: cache}
+	words := [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, cacheWord: cache, fileWord: file, copiedWord: t.copiedAt}
 	if err := binary.Write(f, binary.NativeEndian, words); err != nil {
+		return nil, err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
 		return nil, err
 	}
 	return unix.Mmap(int(f.Fd()), 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)

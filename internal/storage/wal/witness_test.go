@@ -33,7 +33,7 @@ func TestACopyOfAnOpenJournalIsNotWhole(t *testing.T) {
 	r.kill()
 	r.must(os.Rename(r.journal, r.journal+"-newer"))
 	r.restore(r.journal, backup)
-	r.expect(Recovery{Problem: "was not closed"}, 2)
+	r.expect(Recovery{Copied: true, Problem: "was not closed"}, 2)
 }
 
 func TestAWitnessThatCannotBeWrittenStopsTheJournal(t *testing.T) {
