@@ -12,6 +12,8 @@ type disk struct {
 	batches [][]byte
 	// whole says that batches is all that was written.
 	whole bool
+	// copied says that the node will find its files to be copies.
+	copied bool
 	// wentBack says that it lost batches that were synced, when it was last damaged.
 	wentBack bool
 	// backup is the journal as it once was.

@@ -113,12 +113,15 @@ func (m *machine) start() {
 		}
 		clear(batch) // shows up a node that keeps it
 	}
+	if m.disk.copied {
+		m.node.ReplayedCopy()
+	}
 	if w.syncAlways {
 		m.node.SyncAlways()
 	}
 	m.node.Start(m.mono(), m.wall(), m.disk.whole)
 	m.writeJournal()
-	m.disk.whole, m.disk.syncing = true, false
+	m.disk.whole, m.disk.copied, m.disk.syncing = true, false, false
 	m.disk.unsynced = 0
 	m.leave()
 	m.offerMap()

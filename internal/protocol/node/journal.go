@@ -48,6 +48,14 @@ func (n *Node) Replay(batch []byte) error {
 	return nil
 }
 
+// ReplayedCopy says that the journal is a copy of files that may have gone on since.
+// Call it between Replay and Start.
+func (n *Node) ReplayedCopy() {
+	for _, s := range n.replicas {
+		s.NoteCopied()
+	}
+}
+
 // replayOwn applies a frame that belongs to no shard.
 func (n *Node) replayOwn(m wire.Message) {
 	switch m := m.(type) {

@@ -101,7 +101,7 @@ func (n *Node) sendPing(p *peer, m *wire.Ping) {
 func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 	if from.Region() == n.home {
 		n.env.Uptime = n.env.Uptime.Union(m.Uptime...)
-		n.env.HearReached(m.YouReached)
+		n.hearReached(m.YouReached)
 		defer n.witness.hear(wire.NodeReach{Node: from, Reached: m.Reached}) // once it has been answered
 	}
 	n.env.HearRestarts(m.Restarts)
@@ -128,6 +128,17 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		n.tickAt, n.pingAt = n.env.Mono, n.env.Mono
 	}
 	n.announceNews()
+}
+
+// hearReached stops the groups that another node's memory shows to run on an old disk. Their
+// peers must hear of that before any ping passes on the uptime that came with it.
+func (n *Node) hearReached(t stamp.Time) {
+	if !n.env.HearReached(t) {
+		return
+	}
+	for _, s := range n.replicas {
+		s.CheckDisk()
+	}
 }
 
 func (n *Node) pong(sent uint64) *wire.Ping {

@@ -40,14 +40,31 @@ func (s *Replica) witnesses(yield func(topology.NodeID) bool) {
 	}
 }
 
-func (s *Replica) tickAudit() {
-	d := &s.doubts
-	if s.resumedFrom != 0 && s.env.Restarts.outran > s.resumedFrom {
-		s.resumedFrom = 0
-		s.noteFork(s.home)
+// CheckDisk finds a fork if another node remembers this one serving after its journal
+// ends, and the group has resumed without that history. The audit is then opened again,
+// since it dates the loss.
+func (s *Replica) CheckDisk() {
+	t, from := s.env.Restarts.outran, s.resumed
+	if s.phase != wire.Active || t <= max(s.foundOutBy, s.local().loss.At) {
 		return
 	}
-	if !d.auditing() {
+	// A replica that joined the two which resumed has only their outage to go by.
+	for _, in := range s.doubts.Outages {
+		if from.ceiling == 0 && in.From < t && t <= in.To {
+			from = resumption{ceiling: in.From, known: in.From, restarted: in.To}
+		}
+	}
+	if from.ceiling != 0 && t > from.ceiling {
+		s.resumed, s.foundOutBy = resumption{}, t
+		s.addDoubts(&wire.Doubts{Known: from.known, Restarted: from.restarted})
+		s.noteFork(s.home)
+	}
+}
+
+func (s *Replica) tickAudit() {
+	d := &s.doubts
+	s.CheckDisk()
+	if s.phase != wire.Active || !d.auditing() {
 		return
 	}
 	for _, x := range d.suspects {
@@ -71,10 +88,17 @@ func (s *Replica) tickAudit() {
 			s.send(node, &wire.Probe{Round: s.round, Identity: s.id})
 		}
 	}
-	if !open {
-		s.env.Uptime = s.env.Uptime.Union(d.Margins...)
-		s.endAudit()
+	if open {
+		return
 	}
+	if !d.Copied {
+		s.env.Uptime = s.env.Uptime.Union(d.Margins...)
+	}
+	if loss := &s.local().loss; d.Provisional && loss.Until != 0 && loss.Hides == 0 {
+		s.announceDestroyed(loss.Destroyed) // no other region had those writes either
+	}
+	s.resumed.known, s.resumed.restarted = d.Known, d.Restarted
+	s.endAudit()
 }
 
 func (s *Replica) endAudit() {

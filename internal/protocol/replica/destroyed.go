@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -11,6 +10,10 @@ import (
 // A group that is refounded after a restore keeps its older values if no surviving write
 // depends on a destroyed one. That must stay so. The times of the destroyed history are
 // therefore spread by pings, and no shard takes a write from a session that has one.
+//
+// A node may have taken such a write before it heard. So each restart's record keeps
+// covering what later writes depend on from before it, and every replica of the shard
+// hides its older values after all when that reaches into those times.
 
 // destroyed is what a node knows of those times.
 type destroyed struct {
@@ -43,11 +46,54 @@ func (e *Env) HearDestroyed(theirs *wire.Destroyed) {
 // Destroyed returns all that the node knows.
 func (e *Env) Destroyed() *wire.Destroyed { return &e.Restarts.destroyed.Destroyed }
 
-// announceDestroyed spreads the times for which the group answers LOST.
-func (s *Replica) announceDestroyed(loss *wire.Loss) {
+func (s *Replica) announceDestroyed(times stamp.Interval) {
 	var m wire.Destroyed
-	m.Times[s.home] = stamp.Intervals{{From: loss.Recovered, To: cmp.Or(loss.Until, loss.At)}}
+	m.Times[s.home] = stamp.Intervals{times}
 	s.env.HearDestroyed(&m)
+}
+
+// noteDependent adds a write's dependencies from before a restart to the record of that.
+// Plain restarts have such writes too, so the news waits for the next ping. One goes
+// out as soon as the node hears of destroyed times.
+func (e *Env) noteDependent(write *wire.Request) {
+	if write.Era >= e.Restart {
+		return
+	}
+	all, changed := e.Restarts.Restarts, false
+	for _, times := range [...]*stamp.Vector{&write.Cut, &write.Before} {
+		for r, t := range times {
+			for i := len(all) - 1; t != 0 && i >= 0 && all[i].Name >= max(t, write.Era+1); i-- {
+				if t > all[i].Depended[r] {
+					all[i].Depended[r], changed = t, true
+				}
+			}
+		}
+	}
+	if changed {
+		e.Journal.Put(0, &e.Restarts.Restarted)
+	}
+}
+
+// hiddenBy returns a time that covers the versions of region r's destroyed writes, if a
+// surviving write may depend on one, and otherwise zero.
+func (e *Env) hiddenBy(r stamp.Region, destroyed stamp.Interval) stamp.Time {
+	all := e.Restarts.Restarts
+	i := all.After(destroyed.To - 1)
+	forgotten := i == 0 && len(all) == wire.MaxRestarts
+	if forgotten || i == len(all) || all[i].Depended[r] <= destroyed.From {
+		return 0
+	}
+	return max(destroyed.To, all[i].Depended[r]+MaxLead)
+}
+
+// hideForDependents hides what destroyed writes may have replaced, once a write is known
+// to depend on one. All replicas of the shard come to the same, from the same records.
+func (s *Replica) hideForDependents() {
+	for r := range regionsIn(s.lossy) {
+		if loss := &s.origins[r].loss; loss.Destroyed.To != 0 {
+			loss.Hides = max(loss.Hides, min(loss.At, s.env.hiddenBy(r, loss.Destroyed)))
+		}
+	}
 }
 
 // mayPrecede reports whether a destroyed write may be in a writer's past. A session

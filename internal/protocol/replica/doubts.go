@@ -34,7 +34,13 @@ func (d *doubts) merge(more *wire.Doubts) {
 	d.Margins = d.Margins.Union(more.Margins...)
 	d.Unwitnessed = d.Unwitnessed.Union(more.Unwitnessed...)
 	d.Known, d.Restarted = earliest(d.Known, more.Known), earliest(d.Restarted, more.Restarted)
-	d.Provisional = d.Provisional || more.Provisional
+	d.Provisional, d.Copied = d.Provisional || more.Provisional, d.Copied || more.Copied
+}
+
+// NoteCopied says that the journal which was replayed is a copy. The replica remembers
+// that until an audit, a takeover or a refounding has settled what it may lack.
+func (s *Replica) NoteCopied() {
+	s.doubts.Copied, s.history.unsaved = true, true
 }
 
 // vouch takes the watermark of a replica whose writes are all held. One from before
@@ -83,14 +89,16 @@ func cloneDoubts(d *wire.Doubts) wire.Doubts {
 // addDoubts takes on doubts, and begins the audit again if they call for one.
 func (s *Replica) addDoubts(more *wire.Doubts) {
 	d := &s.doubts
+	copied := d.Copied
 	if more.Restarted != 0 {
+		copied = copied || more.Copied // otherwise the group has not started from it
 		if !d.auditing() {
 			d.ceiling = s.Ceiling()
 		}
 		d.passed, d.suspects, d.askedAt = nil, nil, 0
 	}
 	d.merge(more)
-	s.history.unsaved = true
+	d.Copied, s.history.unsaved = copied, true
 	s.tickDoubts()
 }
 
@@ -186,11 +194,25 @@ func (s *Replica) noteUptime() {
 // noteStamp adds the stamp of a write of this region. One that was acknowledged
 // again after a restart may lie in the outage.
 func (s *Replica) noteStamp(safe stamp.Time) {
-	h := &s.history
-	if s.started && (safe <= s.env.uptimeBegan() || safe-h.newest > silence) && !s.env.Uptime.Has(safe) {
+	h, again := &s.history, s.stampedAgain(safe)
+	if s.started && (again || safe <= s.env.uptimeBegan() || safe-h.newest > silence) && !s.env.Uptime.Has(safe) {
 		s.env.Uptime.Extend(stamp.Interval{From: safe - 1, To: safe})
 	}
-	h.newest = max(h.newest, safe)
+	if !again {
+		h.newest = max(h.newest, safe)
+	}
+}
+
+// stampedAgain reports whether a stamp says nothing of the time just before it, since a
+// restart gave it at the ceiling. After a loss of power it stands in for the stamp that
+// the disk lacks; a copy lacks none that its own history gave.
+func (s *Replica) stampedAgain(safe stamp.Time) bool {
+	if s.doubts.Copied && safe == s.stagedUntil+1 {
+		return true
+	}
+	all := s.doubts.Outages
+	return len(all) > 0 && safe <= all[len(all)-1].To &&
+		slices.ContainsFunc(all, func(in stamp.Interval) bool { return in.From <= safe && safe <= in.To })
 }
 
 // UptimeDigest changes with the uptime, unless only its end has moved on.

@@ -25,8 +25,9 @@ type durable struct {
 	savedStable stamp.Time
 	// lastFrom is the stamp of the last entry of the replica's own log.
 	lastFrom stamp.Time
-	// resumedFrom is the ceiling with which the replica last resumed, if it has.
-	resumedFrom stamp.Time
+	resumed  resumption
+	// foundOutBy is the time by which CheckDisk last found a fork.
+	foundOutBy stamp.Time
 	// started is false during replay, when nothing is journalled.
 	started bool
 

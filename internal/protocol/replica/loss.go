@@ -99,15 +99,15 @@ func (s *Replica) keptDisks(a, b *answer) bool {
 	return epoch != 0 && a.Marks[s.home].Epoch == epoch && b.Marks[s.home].Epoch == epoch
 }
 
-// hasOldDisk reports whether some replica is known to have run for longer after the
-// end of its journal than a loss of power can take. Its peers heard it do so, or a
+// hasOldDisk reports whether some journal is a copy, or its replica is known to have run
+// for longer after its end than a loss of power can take. Its peers heard it do so, or a
 // watermark shows that two did.
 func (s *Replica) hasOldDisk(a, b *answer) bool {
 	group := []*wire.Answer{s.describe(0), &a.Answer, &b.Answer}
 	behind := 0
 	for _, x := range group {
 		end := x.Closed + SyncWait
-		if slices.ContainsFunc(group, func(y *wire.Answer) bool { return y.Heard[x.Replica] > end }) {
+		if x.Doubts.Copied || slices.ContainsFunc(group, func(y *wire.Answer) bool { return y.Heard[x.Replica] > end }) {
 			return true
 		}
 		if s.watermark[s.home] > end {

@@ -18,6 +18,8 @@ type refounding struct {
 	urgedAt    stamp.Time
 	// hadData says that some replica of the group had an epoch at that time.
 	hadData bool
+	// announcedAt is when the times that a restore destroyed were spread, if they were.
+	announcedAt stamp.Time
 	// gathered lists the nodes whose state has been merged.
 	gathered []topology.NodeID
 }
@@ -180,6 +182,7 @@ func (s *Replica) gather(a, b *answer) bool {
 
 func (s *Replica) noteLoss(r stamp.Region, loss wire.Loss) {
 	s.origins[r].loss, s.lossy, s.env.Era = loss, s.lossy|1<<r, max(s.env.Era, loss.At)
+	s.hideForDependents()
 }
 
 // found begins the new epoch.
@@ -201,16 +204,12 @@ func (s *Replica) found(a, b *answer) {
 		if o.loss.At != 0 {
 			recovered = min(recovered, o.loss.Recovered)
 		}
-		loss := wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held()}
+		loss := wire.Loss{At: max(s.env.Now, s.env.Era+1), Recovered: recovered, Epoch: o.epoch, Held: o.held(), Destroyed: o.loss.Destroyed}
 		loss.Hides = loss.At
 		if s.keptAllShown(a, b) || s.servedByRelease(a, b) {
 			loss.Hides = o.loss.Hides
 		}
-		restored, hid := o.forked, o.loss.Hides
 		s.noteLoss(s.home, s.redate(s.reunite(loss, closed)))
-		if restored && o.loss.Hides <= hid && !s.doubts.Provisional {
-			s.announceDestroyed(&o.loss)
-		}
 	}
 	o.epoch, o.logs = epoch, [topology.Replicas]log{}
 	s.id.Earlier = nil

@@ -202,6 +202,7 @@ func (s *Replica) LinkUp(node topology.NodeID) {
 // regions are due their messages.
 func (s *Replica) Tick(stream bool) {
 	s.tickDating()
+	s.hideForDependents()
 	if s.phase == wire.Active {
 		s.tickGroup()
 		s.tickFeeds(stream)

@@ -99,10 +99,13 @@ func (e *Env) Reached() stamp.Time {
 	return e.journalledUp
 }
 
-// HearReached takes another node's memory of Reached.
-func (e *Env) HearReached(t stamp.Time) {
+// HearReached takes another node's memory of Reached, and reports whether that is further
+// past the journal's end than was known.
+func (e *Env) HearReached(t stamp.Time) (outran bool) {
 	own := &e.Restarts
-	if t > max(e.replayedCeiling, e.replayedUp) && (own.firstUp == 0 || t < own.firstUp) {
-		own.outran = max(own.outran, t)
+	outran = t > max(e.replayedCeiling, e.replayedUp, own.outran) && (own.firstUp == 0 || t < own.firstUp)
+	if outran {
+		own.outran = t
 	}
+	return outran
 }

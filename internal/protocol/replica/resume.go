@@ -10,6 +10,14 @@ import (
 // The way into office on the strength of two disks; see joining. Either may be a
 // backup. Those who could tell are asked first, and the rest by the audit.
 
+// resumption is how the replica last resumed, if it has. A node of another shard may
+// show that its disk was old even after the audit.
+type resumption struct {
+	ceiling stamp.Time
+	// known and restarted are those of the wire.Doubts, once the audit has ended.
+	known, restarted stamp.Time
+}
+
 // pair reports whether two copies are complete, each by the other's word, and no
 // replica that has answered knows better.
 func (s *Replica) pair(x, y *wire.Answer) bool {
@@ -96,6 +104,7 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 		return
 	}
 	more := wire.Doubts{Outages: stamp.Intervals{{From: reached, To: s.env.Now}}, Known: max(s.watermark[s.home], 1), Restarted: restarted}
+	more.Copied = partner.Doubts.Copied
 	ceiling := s.ceiling
 	if !active(partner) {
 		ceiling = max(ceiling, partner.Closed)
@@ -123,7 +132,7 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 			}
 		}
 	}
-	s.resumedFrom = s.ceiling
+	s.resumed = resumption{ceiling: s.ceiling}
 	s.activate(s.env.Now)
 }
 

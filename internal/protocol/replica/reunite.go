@@ -14,32 +14,22 @@ import (
 // loss as it stands if that epoch may have had two histories. Positions then say
 // nothing, and the watermark vouches only for the later history.
 func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
-	audited, restarted := s.laterHistoryBegan()
-	intact := true
-	for _, j := range s.others() {
-		intact = intact && s.heard(j).Marks[s.home].Epoch == s.local().epoch
-	}
-	s.inheritDoubts()
-	o, d := s.local(), &s.doubts
-	d.Restarted = audited
-	earlier := s.earlierHistoryEnd()
-	far, heardAll := s.gatheredFar(), s.heardEveryFarReplica()
+	o, d, between := s.local(), &s.doubts, s.betweenHistories()
+	far, heardAll, intact := s.gatheredFar(), s.heardEveryFarReplica(), s.intact()
 	switch {
 	case o.forked && d.Provisional && far != nil:
-		loss = s.afterRestore(loss.At, &far.Marks[s.home].Loss, earlier, restarted)
-	case o.forked && d.auditing():
-		loss = s.afterRestore(loss.At, &o.loss, earlier, restarted)
+		loss = s.afterRestore(loss.At, &far.Marks[s.home].Loss, between)
 	case o.forked:
-		loss = s.afterRestore(loss.At, &o.loss, s.watermark[s.home], restarted)
+		loss = s.afterRestore(loss.At, &o.loss, between)
 	case d.auditing() && !heardAll:
-		loss.Recovered, loss.Epoch, loss.Held = min(loss.Recovered, earlier), 0, wire.Positions{}
+		loss.Recovered, loss.Epoch, loss.Held = min(loss.Recovered, between.From), 0, wire.Positions{}
 	}
 	// A region that was not asked may have purged tombstones that these disks lack.
 	next := doubts{Doubts: wire.Doubts{Outages: d.Outages}}
 	// Disks from a group's first moments have an epoch, and no watermark yet.
-	if !heardAll && far == nil && (s.watermark[s.home] != 0 || intact && o.epoch != 0) {
+	if !heardAll && far == nil && (s.watermark[s.home] != 0 || intact) {
 		next.Known, next.Restarted, next.ceiling = max(loss.Recovered, 1), s.env.Now, closed
-		next.Provisional = intact && o.loss.At == 0
+		next.Provisional = s.lossIsProvisional()
 		if next.Provisional {
 			next.Restarted = s.env.restartSince(s.stoppedAt()).Name
 		}
@@ -49,6 +39,30 @@ func (s *Replica) reunite(loss wire.Loss, closed stamp.Time) wire.Loss {
 	}
 	s.doubts, o.forked = next, false
 	return loss
+}
+
+// intact reports whether all three disks are of one epoch.
+func (s *Replica) intact() bool {
+	others := s.others()
+	return s.keptDisks(s.heard(others[0]), s.heard(others[1]))
+}
+
+// lossIsProvisional reports whether a region that is out of reach may have all that the
+// group is about to give up.
+func (s *Replica) lossIsProvisional() bool {
+	return !s.heardEveryFarReplica() && s.gatheredFar() == nil && s.intact() && s.local().loss.At == 0
+}
+
+// betweenHistories takes on the peers' doubts, and returns the times of which nothing
+// has been gathered, should the logs have forked.
+func (s *Replica) betweenHistories() stamp.Interval {
+	audited, restarted := s.laterHistoryBegan()
+	s.inheritDoubts()
+	s.doubts.Restarted = audited
+	if !s.doubts.auditing() {
+		return stamp.Interval{From: s.watermark[s.home], To: restarted}
+	}
+	return stamp.Interval{From: s.earlierHistoryEnd(), To: restarted}
 }
 
 // laterHistoryBegan returns the restart that is yet to be audited, if any, and the
@@ -67,28 +81,46 @@ func (s *Replica) laterHistoryBegan() (audited, began stamp.Time) {
 }
 
 // awaitsDependents reports whether nodes may have yet to say what their writes depend on.
+// If none depends on a destroyed one, they are told to take no such write from now on,
+// and get as long again to tell of any that they took meanwhile.
 func (s *Replica) awaitsDependents() bool {
-	_, began := s.laterHistoryBegan()
-	return s.local().forked && s.env.Now < s.env.restartSince(began).Name+restartSpread
+	if !s.local().forked {
+		return false
+	}
+	if s.announcedAt != 0 {
+		return s.env.Mono-s.announcedAt < restartSpread
+	}
+	if _, began := s.laterHistoryBegan(); s.env.Now < s.env.restartSince(began).Name+restartSpread {
+		return true
+	}
+	destroyed := s.unspared(s.betweenHistories())
+	if s.env.hiddenBy(s.home, destroyed) != 0 || s.lossIsProvisional() {
+		return false
+	}
+	s.announceDestroyed(destroyed)
+	s.announcedAt = s.env.Mono
+	return true
 }
 
-// afterRestore returns the loss of a group that has kept both of its histories, the
-// earlier one as far as recovered. A loss from before stays in force.
+// afterRestore returns the loss of a group that has kept both of its histories. A loss
+// from before stays in force.
 //
-// What that history wrote after recovered is destroyed. If a write that survives in any
-// shard may depend on it, the values that it may have replaced are hidden.
-func (s *Replica) afterRestore(at stamp.Time, before *wire.Loss, recovered, restarted stamp.Time) wire.Loss {
-	loss := wire.Loss{At: at, Recovered: recovered, Hides: before.Hides, Until: restarted}
-	if depended := s.env.restartSince(restarted).Depended[s.home]; depended > max(recovered, s.sparedUntil(restarted)) {
-		loss.Hides = max(loss.Hides, min(at, max(restarted, depended+MaxLead)))
-	}
+// What the earlier history wrote between them is destroyed; see hideForDependents.
+func (s *Replica) afterRestore(at stamp.Time, before *wire.Loss, between stamp.Interval) wire.Loss {
+	loss := wire.Loss{At: at, Recovered: between.From, Hides: before.Hides, Until: between.To, Destroyed: s.unspared(between)}
 	if before.At != 0 {
-		loss.Recovered = min(recovered, before.Recovered)
+		loss.Recovered = min(between.From, before.Recovered)
 		if before.Until == 0 {
 			loss.Until = 0
 		}
 	}
 	return loss
+}
+
+// unspared returns the part of the times between two histories in which writes may have
+// been destroyed.
+func (s *Replica) unspared(between stamp.Interval) stamp.Interval {
+	return stamp.Interval{From: max(between.From, s.sparedUntil(between.To)), To: between.To}
 }
 
 // sparedUntil returns how far a replica that has not served since the restart had come,

@@ -44,6 +44,7 @@ func (s *Replica) write(from topology.NodeID, req *wire.Request) {
 	}
 	e := &mvcc.Entry{Deps: req.Cut, Record: record, Homebound: req.Homebound}
 	e.Own(req.Keys[0], record.Value)
+	s.env.noteDependent(req)
 	s.coordinate(e)
 	s.writers = append(s.writers, writer{seq: e.Seq, node: from, id: req.ID})
 }

@@ -151,6 +151,9 @@ type Doubts struct {
 	// Provisional says that the group was refounded from disks that all had data, with
 	// no other region to ask. If those prove to be backups, its Loss is withdrawn.
 	Provisional bool
+	// Copied says that one of the journals was a copy of the files. What that lacks
+	// was not taken by a loss of power, so the Margins are not dropped.
+	Copied bool
 }
 
 func (c *codec) doubts(d *Doubts) {
@@ -159,7 +162,7 @@ func (c *codec) doubts(d *Doubts) {
 	c.intervals(&d.Unwitnessed)
 	c.time(&d.Known)
 	c.time(&d.Restarted)
-	c.flags(&d.Provisional)
+	c.flags(&d.Provisional, &d.Copied)
 }
 
 // History says which history a replica's logs are of. In a journal it follows a

@@ -32,12 +32,15 @@ type Loss struct {
 	// Until is set if the group had only been restored from a backup. It is when the
 	// later history began, of which nothing is lost.
 	Until stamp.Time
+	// Destroyed has the times of the writes that the latest restore may have destroyed.
+	// Hides is raised once a surviving write is known to depend on one.
+	Destroyed stamp.Interval
 }
 
-// lossEpoch walks Epoch, Hides and Until. Journal 1 has only the first, which is a time
+// lossEpoch walks Epoch and what follows it. Journal 1 has only the first, which is a time
 // or less, so its top bits are free to say that the others follow.
 func (c *codec) lossEpoch(loss *Loss) {
-	const hides, until = 1 << 63, 1 << 62
+	const hides, until, destroyed = 1 << 63, 1 << 62, 1 << 61
 	word := loss.Epoch
 	if loss.Hides != 0 {
 		word |= hides
@@ -45,9 +48,16 @@ func (c *codec) lossEpoch(loss *Loss) {
 	if loss.Until != 0 {
 		word |= until
 	}
+	if loss.Destroyed.To != 0 {
+		word |= destroyed
+	}
 	c.uint(&word)
 	if c.reading {
-		loss.Epoch, loss.Hides, loss.Until = word&^(hides|until), 0, 0
+		*loss = Loss{At: loss.At, Recovered: loss.Recovered, Epoch: word &^ (hides | until | destroyed)}
+	}
+	if word&destroyed != 0 {
+		c.time(&loss.Destroyed.From)
+		c.time(&loss.Destroyed.To)
 	}
 	if word&until != 0 {
 		c.time(&loss.Until)

@@ -36,8 +36,11 @@ func (h *Host) recover() error {
 	if found.Problem != "" {
 		h.cfg.Log.Warn("the journal was not as it was left", "problem", found.Problem, "whole", found.Whole)
 	}
-	h.cfg.Log.Info("journal replayed", "bytes", journal.Bytes(), "whole", found.Whole, "took", time.Since(h.born).Round(time.Millisecond))
+	h.cfg.Log.Info("journal replayed", "bytes", journal.Bytes(), "whole", found.Whole, "copy", found.Copied, "took", time.Since(h.born).Round(time.Millisecond))
 	h.journal, h.syncJournal = journal, journal.Sync
+	if found.Copied {
+		h.node.ReplayedCopy()
+	}
 	if h.cfg.SyncAlways {
 		h.node.SyncAlways()
 	}
