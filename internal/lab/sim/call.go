@@ -276,7 +276,11 @@ func (w *world) check(c *call, owed oracle.Set) {
 		Owed: owed.Without(w.atRisk), Excused: w.excused(&c.session).Or(w.excusedAfterRestore(&c.session)).Or(w.vanishing()),
 		RolledBack: w.rolledBackWrites(),
 	}
-	read.Revived = w.revivedByRestore(&c.session)
+	read.AfterRestore, read.Revived = w.rollsBack && w.now > w.rebuiltFrom, w.revivedByRestore(&c.session)
+	read.End.Retimed = w.knownRetimings(&c.session)
+	for _, result := range c.op.Results {
+		read.Expires = append(read.Expires, result.Expires)
+	}
 	if err := w.history.Check(&read, &c.session.past); err != nil {
 		w.failf("%v: %v", err, c)
 	}

@@ -26,6 +26,7 @@ func (c *client) retime(key int) bool {
 		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) {
 			w.count("TTLs changed")
 			retiming.Target = change.got[0]
+			retiming.MayDelete = op.Deadline != 0 && op.Deadline <= w.moment().Clock
 			change.session.past.Retimed.Add(number)
 		}
 		adopt(change)
@@ -35,13 +36,17 @@ func (c *client) retime(key int) bool {
 	return true
 }
 
+// knownRetimings returns the changes of TTL that a session's reads must reflect.
+func (w *world) knownRetimings(s *session) oracle.Set {
+	if w.doomed != 0 || w.lostRegion != 0 {
+		return oracle.Set{}
+	}
+	return s.past.Retimed
+}
+
 // judgeExpiry checks the expiry time that a read gave for a value.
 func (w *world) judgeExpiry(c *call, wr *write, expires stamp.Time) {
-	known := c.session.past.Retimed
-	if w.doomed != 0 || w.lostRegion != 0 {
-		known = oracle.Set{}
-	}
-	retimed, err := w.history.CheckExpiry(wr.number, expires, known)
+	retimed, err := w.history.CheckExpiry(wr.number, expires, w.knownRetimings(&c.session))
 	switch {
 	case err != nil:
 		w.failf("%v: %v", err, c)

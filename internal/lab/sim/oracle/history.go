@@ -18,10 +18,14 @@ type Past struct {
 	Writes Set
 	// Gone holds values that were seen to be deleted or expired.
 	Gone Set
+	// GoneSinceRestore holds those that a read saw gone after backups were put back.
+	GoneSinceRestore Set
 	// Filled holds fills that were made. They may have lost, but their revisions count.
 	Filled Set
 	// Retimed holds the changes of TTL that were made.
 	Retimed Set
+	// Outlived holds those of them that a miss of their key followed.
+	Outlived Set
 	// Regions has a bit for each region that may have contributed.
 	Regions uint8
 }
@@ -30,6 +34,7 @@ type Past struct {
 func (p *Past) Merge(o *Past) {
 	p.Writes, p.Gone, p.Regions = p.Writes.Or(o.Writes), p.Gone.Or(o.Gone), p.Regions|o.Regions
 	p.Filled, p.Retimed = p.Filled.Or(o.Filled), p.Retimed.Or(o.Retimed)
+	p.GoneSinceRestore, p.Outlived = p.GoneSinceRestore.Or(o.GoneSinceRestore), p.Outlived.Or(o.Outlived)
 }
 
 // Write is one write, however often it is sent.
@@ -59,6 +64,8 @@ type Moment struct {
 	Unheard Set
 	// Hidden holds writes that a shard may hide, having lost others. A miss may have seen those.
 	Hidden Set
+	// Retimed, for a read, holds the changes of TTL that it must reflect.
+	Retimed Set
 }
 
 // History is all the writes of one run, and what is known of their order.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 // Miss is what a read got when it found nothing.
@@ -16,13 +18,17 @@ type Read struct {
 	Keys []int
 	// Got has a write's number, or Miss, for each key.
 	Got []int
+	// Expires has the expiry that came with each, or is empty if none has one.
+	Expires []stamp.Time
 	// Owed holds writes that it must reflect though they are not in its past.
 	Owed Set
 	// Excused holds writes that may be destroyed. It may get a miss in their place,
 	// or a concurrent value, but not one that they had replaced.
 	Excused Set
-	// Revived holds values that it may get though they were seen to be gone.
-	Revived Set
+	// AfterRestore says that backups have been put back. Revived then holds the values that
+	// its session had not seen gone by then; see revived.
+	AfterRestore bool
+	Revived      Set
 	// End is when it was answered.
 	End Moment
 	// RolledBack holds writes that may be lost to old disks that pass for a loss of
@@ -64,12 +70,10 @@ func (h *History) Check(r *Read, p *Past) error {
 			m := miss{r.Name, key, due(), r.End}
 			h.misses = append(h.misses, m)
 			_, err = h.causes(m)
-			if !h.Evicting {
-				p.Gone = p.Gone.Or(p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key])))
-			}
+			h.noteGone(r, key, p)
 		case h.replaced(n, p.Writes.And(r.Excused).Without(r.RolledBack)):
 			err = fmt.Errorf("replaced: got w%d, and depends on a lost write that followed it", n)
-		case p.Gone.Without(r.Excused.Or(r.Revived)).Has(n) && !h.mayRevive(n, r.End):
+		case p.Gone.Without(r.Excused).Has(n) && !h.revived(n, r, p) && !h.extended(n, r.expiry(i), r.End, p):
 			err = fmt.Errorf("returned: got w%d, which was seen to be deleted or expired", n)
 		case h.Writes[n].Fill != nil:
 			err = errors.Join(h.checkFill(n, due().And(h.ordered[key])), h.CheckRevision(n, due().Or(p.Filled.Without(r.Excused))))
@@ -81,6 +85,42 @@ func (h *History) Check(r *Read, p *Past) error {
 		}
 	}
 	return nil
+}
+
+func (r *Read) expiry(i int) stamp.Time {
+	if len(r.Expires) == 0 {
+		return 0
+	}
+	return r.Expires[i]
+}
+
+// noteGone adds to p that a read missed key.
+func (h *History) noteGone(r *Read, key int, p *Past) {
+	if h.Evicting {
+		return
+	}
+	gone := p.Writes.Without(r.Excused).And(h.ordered[key].Or(h.fills[key]))
+	if p.Gone = p.Gone.Or(gone); r.AfterRestore {
+		p.GoneSinceRestore = p.GoneSinceRestore.Or(gone)
+	}
+	for i := range r.End.Retimed.All() {
+		if h.Retimings[i].Key == key {
+			p.Outlived.Add(i)
+		}
+	}
+}
+
+// revived reports whether a restore may have brought write n back. It was seen gone only
+// before that, by the authors of writes that the session has met since, and what ended it
+// may be destroyed.
+func (h *History) revived(n int, r *Read, p *Past) bool {
+	if !r.Revived.Without(p.GoneSinceRestore).Has(n) {
+		return false
+	}
+	var only Set
+	only.Add(n)
+	w := h.Writes[n]
+	return h.erasers(w.Key, only, r.End).Without(only).And(r.Excused) != (Set{}) || h.cutShort(w, r.End, Set{})
 }
 
 // replaced reports whether one of the writes in by set or deleted n's key after n.
@@ -122,7 +162,7 @@ candidates:
 }
 
 func (h *History) erases(w *Write, at Moment) bool {
-	return w.Delete || h.Evicting || w.TTL > 0 && w.Earliest+w.TTL <= at.Clock || h.cutShort(w, at)
+	return w.Delete || h.Evicting || h.expired(w, at)
 }
 
 // causes returns the writes of which a miss must have seen one. There are none

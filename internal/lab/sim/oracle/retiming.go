@@ -15,6 +15,8 @@ type Retiming struct {
 	Writes int
 	// Target is the write that it was acknowledged for, or Miss.
 	Target int
+	// MayDelete says that the deadline had passed by then, which makes it a delete.
+	MayDelete bool
 	// Follows has the retimings in its session's past.
 	Follows Set
 }
@@ -25,24 +27,48 @@ func (h *History) Retime(key int, deadline stamp.Time, p *Past) int {
 	return len(h.Retimings) - 1
 }
 
-func (r *Retiming) mayTouch(w *Write) bool { return r.Key == w.Key && w.number < r.Writes }
+func (r *Retiming) mayTouch(w *Write) bool {
+	return r.Key == w.Key && w.number < r.Writes && (r.Target == Miss || r.Target == w.number || r.MayDelete)
+}
 
-// cutShort reports whether a retiming may have ended w by a moment.
-func (h *History) cutShort(w *Write, at Moment) bool {
-	for _, r := range h.Retimings {
-		if r.mayTouch(w) && r.Deadline != 0 && r.Deadline <= at.Clock {
+// changes reports whether a known retiming was made for write n, and returns the
+// retimings that those replace.
+func (h *History) changes(n int, known Set) (replaced Set, changed bool) {
+	for i := range known.All() {
+		if r := h.Retimings[i]; r.Target == n {
+			replaced, changed = replaced.Or(r.Follows), true
+		}
+	}
+	return replaced, changed
+}
+
+// expired reports whether w may have passed a deadline that holds at a moment.
+func (h *History) expired(w *Write, at Moment) bool {
+	var replaced Set
+	changed := false
+	if w.Fill == nil { // each copy of a fill may have a version of its own
+		replaced, changed = h.changes(w.number, at.Retimed)
+	}
+	return !changed && w.TTL > 0 && w.Earliest+w.TTL <= at.Clock || h.cutShort(w, at, replaced)
+}
+
+// cutShort reports whether a retiming that is not replaced may have ended w by a moment.
+func (h *History) cutShort(w *Write, at Moment, replaced Set) bool {
+	for i, r := range h.Retimings {
+		if r.mayTouch(w) && r.Deadline != 0 && r.Deadline <= at.Clock && (r.MayDelete || !replaced.Has(i)) {
 			return true
 		}
 	}
 	return false
 }
 
-// mayRevive reports whether write n may have expired, and then been given more time by
-// a retiming that had found it alive.
-func (h *History) mayRevive(n int, at Moment) bool {
-	for _, r := range h.Retimings {
-		if w := h.Writes[n]; r.mayTouch(w) && h.erases(w, at) {
-			return true
+// extended reports whether write n may have expired, and then got this expiry from a
+// retiming that had found it alive, and that no miss in p had to reflect.
+func (h *History) extended(n int, expires stamp.Time, at Moment, p *Past) bool {
+	w := h.Writes[n]
+	for i, r := range h.Retimings {
+		if r.mayTouch(w) && r.Deadline == expires && !p.Outlived.Has(i) {
+			return h.expired(w, Moment{Clock: at.Clock})
 		}
 	}
 	return false
@@ -51,13 +77,7 @@ func (h *History) mayRevive(n int, at Moment) bool {
 // CheckExpiry judges the expiry that a read gave for write n, by a session that knows
 // some retimings. It reports whether one explains it. If not, it must be the write's own.
 func (h *History) CheckExpiry(n int, expires stamp.Time, known Set) (retimed bool, err error) {
-	var replaced Set
-	changed := false
-	for i := range known.All() {
-		if r := h.Retimings[i]; r.Target == n {
-			replaced, changed = replaced.Or(r.Follows), true
-		}
-	}
+	replaced, changed := h.changes(n, known)
 	for i, r := range h.Retimings {
 		if r.mayTouch(h.Writes[n]) && r.Deadline == expires && !replaced.Has(i) {
 			return true, nil
