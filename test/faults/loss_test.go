@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -172,12 +171,24 @@ func TestADestroyedGroupShowsNothingThatALostWriteReplaced(t *testing.T) {
 
 // One node of us-east alone has writes that us-west lost, and has yet to hear of
 // that. A peer which has heard copies them, and then that node is destroyed.
+//
+// A loss hides its shard's older values, unless it is a restore on whose destroyed writes
+// nothing depends. So us-west goes back to a backup, and each orphan has its own session.
 func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 	t.Parallel()
 	r := start(t, 2, 3, "--dead-after", "1h", "--memory-limit", "64MiB")
 	r.expected = []string{"LOST"}
 	east, west := r.nodesIn("us-east"), r.nodesIn("us-west")
 	source, heir, third := east[0].Name, east[1].Name, east[2].Name
+	r.dev.Stop()
+	restore := r.backUp(west)
+	for _, n := range r.file.Nodes {
+		r.pool.Forget(n.Addr)
+	}
+	r.startAgain()
+	for _, key := range names("later", 40) { // by which us-east knows the backup for one
+		r.awaitValue(key, r.session(west[0]).mustSet(key), east...)
+	}
 	cut := func(pairs ...string) {
 		for _, pair := range pairs {
 			r.fault(append([]string{"cut"}, strings.Fields(pair)...)...)
@@ -194,24 +205,18 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 	outrunLogs(east[0])
 	cut(source+" "+third, "us-west "+heir, "us-west "+third)
 	orphans := names("orphan", 120)
-	writer := r.session(west[0])
-	writer.mustWrite(history.Set, orphans...)
-	time.Sleep(time.Second) // the source cannot serve, and so cannot say that it has them
-	for _, n := range west {
-		r.fault("kill", n.Name)
+	for _, key := range orphans {
+		r.session(west[0]).mustSet(key)
 	}
+	time.Sleep(time.Second) // the source cannot serve, and so cannot say that it has them
+	restore()
 
 	// It is paused whenever the cuts are lifted to be laid anew.
 	r.fault("pause", source)
 	r.fault("heal")
 	cut(source, heir+" "+third)
 	r.fault("resume", source)
-	for _, n := range west {
-		r.fault("wipe", n.Name)
-	}
-	r.eventually("an emptied node has the map again, and takes the command", func() bool {
-		return exec.CommandContext(t.Context(), r.binary, "recover", "us-west", "--accept-loss", "--addr", west[0].HTTP).Run() == nil
-	})
+	r.each("restart", west)
 	r.ready(west[0].Name, west[1].Name, west[2].Name)
 	outrunLogs(west[0])
 
@@ -231,14 +236,18 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 	r.fault("wipe", source)
 	r.ready(source, heir, third)
 
-	// A lost write may have replaced any orphan, so none is shown until it is written again.
-	for _, n := range r.file.Nodes {
-		r.eventually(n.Name+" misses every orphan", func() bool {
-			return !slices.ContainsFunc(orphans, func(key string) bool { return !slices.Equal(r.session(n).read(key), []string{""}) })
-		})
-	}
-	for _, key := range orphans[:10] {
-		r.awaitValue(key, r.session(east...).mustSet(key), r.file.Nodes...)
-	}
+	r.eventually("every node has the same orphans, and some", func() bool {
+		var first []string
+		for _, n := range r.file.Nodes {
+			got := slices.Concat(r.session(n).read(orphans[:60]...), r.session(n).read(orphans[60:]...))
+			if first == nil {
+				first = got
+			}
+			if len(got) != len(orphans) || !slices.Equal(got, first) {
+				return false
+			}
+		}
+		return strings.Join(first, "") != ""
+	})
 	r.agree(slices.Concat(orphans, names("bulk", 200)), r.file.Nodes)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -120,6 +121,29 @@ func TestALateWitnessDatesTheLossFromTheBackup(t *testing.T) {
 		}
 		w.expect(node.ErrLost, w.get(restored[0], fare, lost))
 		w.shows(w.ask(&call{m: others[0], keys: []int{fare, hold}, session: newSession()}), oracle.Miss, 2)
+	})
+}
+
+// Nothing is hidden, so the write's ID is as good after the refounding as before.
+func TestAWriteThatIsRetriedThroughARestoreIsTaken(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, farApart, func(w *world) {
+		east := w.regions[0]
+		w.takeBackup(east)
+		w.setSoon(east[0], fare)
+		w.runFor(second)
+		w.restoreWhole(east)
+		startAll(east)
+		w.runFor(200 * ms)
+		id := stamp.Version{Time: w.now + w.offset, Rand: 1}
+		first := w.issue(node.Op{Kind: node.Set, ID: id}, hold, east[0], newSession(), nil)
+		w.awaitReady()
+		for end := w.now + recoverWithin; ; w.runFor(5 * ms) {
+			retry := w.ask(&call{m: east[0], keys: first.keys, write: first.write, session: newSession(), repeat: true, op: node.Op{Kind: node.Set, ID: id}})
+			if !errors.Is(retry.op.Err, node.ErrTryAgain) || w.now > end {
+				w.expect(nil, retry)
+				return
+			}
+		}
 	})
 }
 

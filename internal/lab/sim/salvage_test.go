@@ -21,6 +21,8 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 func outliveSource(w *world, heard bool) {
 	near, far := w.regions[0], w.regions[1]
 	source, heir, third := near[:1], near[1:2], near[2:]
+	w.takeBackup(far)
+	w.setSoon(far[0], 0)
 	w.runFor(second)
 	// The heir misses a write of its own region, and so will need a copy.
 	mendHeir, mendThird := w.cutBetween(heir, source), w.cutBetween(heir, third)
@@ -30,12 +32,14 @@ func outliveSource(w *world, heard bool) {
 
 	mendRest := w.cutBetween(near[1:], far)
 	mendPeers := w.cutBetween(source, third)
+	var orphans []*call
 	for key := range w.keys {
-		w.set(far[0], key, newSession())
+		orphans = append(orphans, w.setSoon(far[0], key))
 	}
 	w.runFor(300 * ms)
 	mendSource := w.cutBetween(source, far)
-	w.destroy(1, 0)
+	w.restoreWhole(far) // after any other loss, the orphans would be hidden
+	startAll(far)
 	mendRest()
 	w.runFor(5 * second)
 	if heard {
@@ -59,4 +63,10 @@ func outliveSource(w *world, heard bool) {
 	mendPeers()
 	mendThird()
 	w.runFor(5 * second)
+	for _, orphan := range orphans {
+		first := w.get(heir[0], orphan.keys[0], newSession())
+		for _, m := range w.machines {
+			w.shows(w.get(m, orphan.keys[0], newSession()), first.got...)
+		}
+	}
 }

@@ -82,9 +82,12 @@ func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
 		born = req.Now
 	}
 	full, _ := s.shardMemory()
+	unsure := grows(req) && s.mayPredateLoss(req, born)
 	switch {
-	case s.tooOld(born), grows(req) && s.mayPredateLoss(req, born):
+	case s.tooOld(born), unsure && s.env.Now-s.local().loss.At > farPatience:
 		return wire.TooOld
+	case unsure: // the group has just been refounded, and other regions' streams are starting
+		return wire.Elsewhere
 	case grows(req) && full:
 		return wire.Full
 	case req.Step == wire.MarkStep && s.tooMarked(key):
