@@ -31,7 +31,7 @@ func (r *rig) watchMemory(limit int64) *memoryWatch {
 	for _, n := range r.file.Nodes {
 		wg.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-				w.note(r.usage(n.Name))
+				w.note(r.usage(n.Name, limit))
 			}
 		})
 	}
@@ -47,14 +47,17 @@ func (r *rig) watchMemory(limit int64) *memoryWatch {
 	return w
 }
 
-// usage is zero for a node that is down.
-func (r *rig) usage(name string) (u usage) {
+// usage is zero for a node that is down. It logs the status of one that is over the limit.
+func (r *rig) usage(name string, limit int64) (u usage) {
 	n, _ := r.dev.File().Node(name)
 	if info, err := (&process.Process{Pid: int32(n.PID)}).MemoryInfo(); err == nil && n.PID != 0 {
 		u.resident = int64(info.RSS)
 	}
 	if report := new(survey.Report); r.get(n, survey.ReportPath, report) {
 		u.counted, u.spilled = report.MemoryBytes, report.SpilledBytes
+		if u.counted > limit {
+			r.t.Logf("%v: %s is over its limit: %+v", r.now().Round(time.Millisecond), name, report.Status)
+		}
 	}
 	return u
 }
