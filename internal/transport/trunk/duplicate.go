@@ -12,29 +12,47 @@ const (
 	// duplicateUpTo is how far second copies fill a lane. The rest of its second flight
 	// is kept for a backlog that comes late, such as the share of a node that is down.
 	duplicateUpTo = 2 * firstWindow
+	// duplicateStep is how many lanes are written at a time. Each takes a buffer until then.
+	duplicateStep = 16
 )
 
 // duplicate sends a recovery's chunks once more, on lanes that have room. One lost
 // packet would otherwise hold up the whole backlog for a round trip or two, and of a
 // backlog's thousands of packets one usually is lost. The latest chunks go first,
 // since TCP has time to send earlier ones again.
-func (t *Trunk) duplicate(now time.Duration) {
+func (t *Trunk) duplicate() {
+	for more := true; more; {
+		t.mu.Lock()
+		more = t.duplicateSome(t.group.now())
+		t.unlock()
+	}
+}
+
+// duplicateSome reports whether it left some for another call.
+func (t *Trunk) duplicateSome(now time.Duration) (more bool) {
+	p := &t.path
+	if t.session == nil || p.stalled || p.resumedAt == 0 || now-p.resumedAt >= recoveryWithin {
+		return false
+	}
 	// They would leave in the second flight anyway, so the backlog gets the room first.
-	if t.session.out.released > 0 || now-t.path.resumedAt < t.path.rtt*7/8 {
-		return
+	if t.session.queue.ready() > 0 || now-p.resumedAt < p.rtt*7/8 {
+		return false
 	}
 	for grew := true; grew; {
 		grew = t.writeAhead(now)
 	}
-	next := 0
 	for _, c := range slices.Backward(t.sentOnce(now - duplicateAfter)) {
-		i := t.withRoom(next, c, now)
-		if i < 0 {
-			return
+		l := t.withRoom(c, now)
+		if l == nil {
+			return false
 		}
-		c.repeated, next = true, i+1
-		t.launch(t.lanes[i], c, now)
+		if len(t.unflushed) >= duplicateStep {
+			return true
+		}
+		c.repeated = true
+		t.launch(l, c, now)
 	}
+	return false
 }
 
 // sentOnce returns, in order, the chunks in flight that left by then and have no copy.
@@ -50,15 +68,13 @@ func (t *Trunk) sentOnce(by time.Duration) (chunks []*chunk) {
 	return chunks
 }
 
-// withRoom returns the index of the first lane from start on that has room for a
-// copy of c, or -1.
-func (t *Trunk) withRoom(start int, c *chunk, now time.Duration) int {
-	for n := range t.lanes {
-		i := (start + n) % len(t.lanes)
-		l := t.lanes[i]
-		if l != c.lane && min(l.room(now, t.path.rtt), duplicateUpTo-l.inFlight) >= len(c.data) {
-			return i
+// withRoom returns the least loaded lane that has room for a copy of c, or nil.
+func (t *Trunk) withRoom(c *chunk, now time.Duration) (best *lane) {
+	for _, l := range t.lanes {
+		fits := l != c.lane && min(l.room(now, t.path.rtt), duplicateUpTo-l.inFlight) >= len(c.data)
+		if fits && (best == nil || l.inFlight < best.inFlight) {
+			best = l
 		}
 	}
-	return -1
+	return best
 }

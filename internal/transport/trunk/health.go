@@ -78,9 +78,6 @@ func (t *Trunk) tick(now time.Duration) (lanes int, reserved bool) {
 		t.replaceLateLanes(now)
 		t.keepReserve(now)
 		t.transmit(now)
-		if p.resumedAt != 0 && now-p.resumedAt < recoveryWithin && t.session != nil {
-			t.duplicate(now)
-		}
 	}
 	t.answer(now)
 	t.probeIfNeeded(now)

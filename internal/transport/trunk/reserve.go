@@ -85,6 +85,7 @@ func (g *Group) tick() {
 	reserves := 0
 	for _, t := range g.all() {
 		wish, reserved := t.tick(now)
+		t.duplicate()
 		if wishes = append(wishes, wish); reserved {
 			reserves++
 		}

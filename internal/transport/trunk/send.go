@@ -6,13 +6,14 @@ import (
 	"time"
 )
 
-const maxChunkBytes = firstWindow / 2
+const (
+	maxChunkBytes = firstWindow / 2
+	// largeBytes is the queue from which progress is reported as Drained.
+	largeBytes = 64 << 10
+)
 
 // outgoing is a session's sending half.
 type outgoing struct {
-	// stream holds the bytes that are in no chunk yet. The first released may leave.
-	stream   []byte
-	released int
 	// seq is the last chunk's number. Sent counts the bytes of all chunks, and
 	// consumed those that the peer's Handler has taken.
 	seq, sent, consumed uint64
@@ -45,7 +46,7 @@ func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full boo
 		o.again = o.again[1:]
 		return c, false
 	}
-	size := min(o.released, maxChunkBytes)
+	size := min(s.queue.ready(), maxChunkBytes)
 	if size == 0 || o.sent-o.consumed >= credit {
 		return nil, false
 	}
@@ -54,8 +55,8 @@ func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full boo
 	}
 	size = min(size, room)
 	o.seq++
-	c = &chunk{session: s, seq: o.seq, data: o.stream[:size:size]}
-	o.stream, o.released, o.sent = o.stream[size:], o.released-size, o.sent+uint64(size)
+	o.sent += uint64(size)
+	c = &chunk{session: s, seq: o.seq, data: s.queue.take(size)}
 	return c, false
 }
 
@@ -66,12 +67,11 @@ func (t *Trunk) transmit(now time.Duration) {
 	if s == nil || t.path.stalled {
 		return
 	}
-	before := len(s.out.stream)
+	queued, sent := s.Queued(), s.out.sent
 	for more := true; more; {
 		more = t.fillLanes(now) && t.writeAhead(now)
 	}
-	s.queued.Store(int64(len(s.out.stream)))
-	if before >= largeBytes && len(s.out.stream) < before {
+	if queued >= largeBytes && s.out.sent > sent {
 		t.handler.Drained()
 	}
 }
@@ -90,7 +90,7 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 			continue
 		}
 		// The reserve serves the backlog of a stall, until the working lanes keep up.
-		bulk := t.session.out.released >= maxChunkBytes || len(t.session.out.again) > 0
+		bulk := t.session.queue.ready() >= maxChunkBytes || len(t.session.out.again) > 0
 		if now >= t.path.reserveUntil || bulk && !t.path.backlogged(now) {
 			return false
 		}
