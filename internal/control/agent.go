@@ -60,6 +60,8 @@ type Network interface {
 	Dial(ctx context.Context, addr string, kind link.Kind) (net.Conn, error)
 	// Sought reports whether some cluster's data path is calling this node.
 	Sought() bool
+	// Prepare begins the handshakes that the data path of node id will need.
+	Prepare(id topology.NodeID, cluster *topology.Map)
 }
 
 // Host is the data path.
@@ -149,6 +151,8 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 	moving, arrived := context.WithCancel(a.ctx)
 	defer arrived()
 	if m, ok := a.home().Member(a.cfg.Self.Name); ok && m.PeerAddr != a.cfg.Self.PeerAddr {
+		cached, _ := a.watch()
+		a.cfg.Network.Prepare(m.ID, cached.toMap())
 		a.tasks.Go(func() { a.greetSeniors(moving) })
 		for _, seed := range a.cfg.Seeds {
 			a.tasks.Go(func() { a.announce(moving, seed) })

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
@@ -109,6 +110,8 @@ func (p port) Sought() bool {
 	_, ok := p.sought.Load(p.addr)
 	return ok
 }
+
+func (port) Prepare(topology.NodeID, *topology.Map) {}
 
 func (l *listener) Accept() (net.Conn, error) {
 	select {

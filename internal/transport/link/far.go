@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -219,12 +220,12 @@ func (f *farLink) receive(batches [][]byte) error {
 
 var errUnknownPeer = errors.New("the peer is not in the map")
 
-func (f *farLink) Connect(ctx context.Context) (net.Conn, error) {
+func (f *farLink) Connect(ctx context.Context) (*socket.Conn, time.Duration, error) {
 	addr := f.addr.Load()
 	if addr == nil {
-		return nil, errUnknownPeer
+		return nil, 0, errUnknownPeer
 	}
-	return f.mesh.port.cfg.Dial(ctx, *addr)
+	return f.mesh.port.connect(ctx, *addr)
 }
 
 func (f *farLink) Greet(ctx context.Context, sock *socket.Conn, lane trunk.Hello) (trunk.Hello, error) {

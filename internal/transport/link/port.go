@@ -48,6 +48,7 @@ type Port struct {
 	self       atomic.Pointer[Identity]
 	mesh       atomic.Pointer[Mesh]
 	streams    sync.Map // Kind to *streamListener
+	prepared   sync.Map // address to prepared
 	handshakes atomic.Int32
 	lastWarned atomic.Int64
 	soughtAt   atomic.Pointer[time.Time]
@@ -93,8 +94,9 @@ func (p *Port) hello(kind Kind) hello {
 	return hello{Version: Version, Oldest: OldestVersion, Identity: *p.self.Load(), Kind: kind}
 }
 
+// secure makes the TLS handshake, if one is due.
 func (p *Port) secure(ctx context.Context, c *socket.Conn, side func(net.Conn, *tls.Config) *tls.Conn) error {
-	if p.cfg.TLS == nil {
+	if p.cfg.TLS == nil || c.Secured() {
 		return nil
 	}
 	return c.Secure(ctx, side, p.cfg.TLS())

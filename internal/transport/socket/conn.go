@@ -48,6 +48,9 @@ func (c *Conn) Secure(ctx context.Context, side func(net.Conn, *tls.Config) *tls
 	return c.tls.HandshakeContext(ctx)
 }
 
+// Secured reports whether Secure has been called.
+func (c *Conn) Secured() bool { return c.tls != nil }
+
 // KeepAlive sets how the system checks on an idle TCP connection.
 func (c *Conn) KeepAlive(cfg net.KeepAliveConfig) {
 	if tcp, ok := c.raw.(*net.TCPConn); ok {

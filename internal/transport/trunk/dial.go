@@ -2,7 +2,6 @@ package trunk
 
 import (
 	"context"
-	"net"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
@@ -70,14 +69,14 @@ func (t *Trunk) probeIfNeeded(now time.Duration) {
 
 // probe tries to connect. The first to succeed ends the probing, and becomes a lane.
 func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
-	raw, took, err := t.connect(probing, timeout)
+	c, rtt, err := t.connect(probing, timeout)
 	if err != nil {
 		return
 	}
 	t.mu.Lock()
 	if probing.Err() != nil {
 		t.mu.Unlock()
-		raw.Close()
+		c.Abort()
 		return
 	}
 	now := t.group.now()
@@ -100,24 +99,21 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 		t.ping(spare, now)
 	}
 	t.unlock()
-	t.greet(raw, took, func() {})
+	t.greet(c, rtt, func() {})
 }
 
-func (t *Trunk) connect(ctx context.Context, timeout time.Duration) (raw net.Conn, took time.Duration, err error) {
+func (t *Trunk) connect(ctx context.Context, timeout time.Duration) (c *socket.Conn, rtt time.Duration, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	began := time.Now()
-	raw, err = t.dialer.Connect(ctx)
-	return raw, time.Since(began), err
+	return t.dialer.Connect(ctx)
 }
 
 // greet makes a connection a lane, and serves it. Done is called under the lock,
 // once the handshake has ended either way.
-func (t *Trunk) greet(raw net.Conn, rtt time.Duration, done func()) {
+func (t *Trunk) greet(c *socket.Conn, rtt time.Duration, done func()) {
 	t.mu.Lock()
 	ours := t.hello()
 	t.mu.Unlock()
-	c := socket.New(raw)
 	ctx, cancel := context.WithTimeout(t.life, handshakeTimeout)
 	theirs, err := t.dialer.Greet(ctx, c, ours)
 	cancel()

@@ -268,9 +268,9 @@ func (t *Trunk) addSpares(most int) {
 
 func (t *Trunk) addSpare() {
 	done := func() { t.dials.filling-- }
-	raw, took, err := t.connect(t.life, connectTimeout)
+	c, rtt, err := t.connect(t.life, connectTimeout)
 	if err == nil {
-		t.greet(raw, took, done)
+		t.greet(c, rtt, done)
 		return
 	}
 	t.mu.Lock()

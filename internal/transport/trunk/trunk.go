@@ -20,7 +20,6 @@ package trunk
 import (
 	"context"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
@@ -42,8 +41,8 @@ type Handler interface {
 
 // Dialer makes connections to the peer.
 type Dialer interface {
-	// Connect makes a TCP connection, and sends nothing on it.
-	Connect(ctx context.Context) (net.Conn, error)
+	// Connect makes a TCP connection, and says how long its round trip took.
+	Connect(ctx context.Context) (c *socket.Conn, rtt time.Duration, err error)
 	// Greet authenticates a connection, and has the peer pass it to Accept.
 	Greet(ctx context.Context, c *socket.Conn, ours Hello) (theirs Hello, err error)
 }

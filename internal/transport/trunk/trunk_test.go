@@ -86,16 +86,17 @@ func (e *end) Receive(batches [][]byte) error {
 	return nil
 }
 
-func (e *end) Connect(ctx context.Context) (net.Conn, error) {
+func (e *end) Connect(ctx context.Context) (*socket.Conn, time.Duration, error) {
 	if e.cut.Load() {
 		<-ctx.Done()
-		return nil, ctx.Err()
+		return nil, 0, ctx.Err()
 	}
+	began := time.Now()
 	raw, err := new(net.Dialer).DialContext(ctx, "tcp", e.other.listener.Addr().String())
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return e.wrap(raw), nil
+	return socket.New(e.wrap(raw)), time.Since(began), nil
 }
 
 const helloBytes = 200
