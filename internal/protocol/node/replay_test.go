@@ -73,3 +73,31 @@ func TestReplayOfABacklogReadsLittleOfTheArchive(t *testing.T) {
 		t.Errorf("%d keys have values, want only the %d that were never deleted", values, late)
 	}
 }
+
+// Otherwise each would wait for the cut as an entry, and go into the journal again.
+func TestACopyNeedNotBringTombstonesThatAreArchived(t *testing.T) {
+	const deletes = 20_000
+	r := newReplayer(t)
+	first := mvcc.Record{Version: stamp.Version{Time: r.now()}, Flags: mvcc.Dead}
+	for i := range deletes {
+		r.write(fmt.Sprint("hold:", i), mvcc.Record{Version: stamp.Version{Time: r.now()}, Flags: mvcc.Dead})
+	}
+	store, lacking := r.replicas[0].Store(), 0
+	for cursor := uint64(0); ; {
+		cursor = store.ScanAll(cursor, func(key []byte, record mvcc.Record) {
+			if store.Lacks(key, &record) {
+				lacking++
+			}
+		})
+		if cursor == 0 {
+			break
+		}
+	}
+	if lacking > 0 || store.ArchivedBytes() == 0 {
+		t.Errorf("a store with %d bytes archived lacks %d of its own tombstones", store.ArchivedBytes(), lacking)
+	}
+	later := mvcc.Record{Version: first.Version.Plus(1), Flags: mvcc.Dead}
+	if !store.Lacks([]byte("hold:0"), &later) || !store.Lacks([]byte("other"), &first) {
+		t.Error("it does not lack a later tombstone, or another key's")
+	}
+}

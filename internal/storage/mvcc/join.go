@@ -3,6 +3,7 @@ package mvcc
 import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/archive"
 )
 
 // joiner combines two records of one key. The higher version wins, then the later
@@ -76,7 +77,13 @@ func (s *Store) Lacks(key []byte, r *Record) bool { return s.lacks(key, r, histo
 func (s *Store) LacksEntry(e *Entry) bool { return s.lacks(e.Key, &e.Record, e.history()) }
 
 func (s *Store) lacks(key []byte, r *Record, h *history) bool {
-	old, had := s.settled.Get(keyspace.Hash(key), key)
+	hash := keyspace.Hash(key)
+	old, had := s.settled.Get(hash, key)
+	if !had {
+		// A copy brings every tombstone of the last minute, and most are in the archive.
+		old = s.archived(hash, key, func(b *archive.Bounds) bool { return !b.Version.Less(r.Version) })
+		had = old.Flags != 0
+	}
 	_, added := s.joiner.join(&old, r, h)
 	return added || !had
 }
