@@ -21,11 +21,31 @@ type backlogTurns struct {
 }
 
 const (
-	// backlogBytes is the input from which a reader has a backlog.
-	backlogBytes = 32 << 10
+	// A reader has a backlog from backlogBytes of input with no pause of burstGap in it.
+	// That is less than the time between two messages of a stream.
+	backlogBytes, burstGap = 32 << 10, 2 * time.Millisecond
 	// A slice is as long as the other work took, so that neither starves.
 	minSlice, maxSlice = 500 * time.Microsecond, 8 * time.Millisecond
 )
+
+// burst measures the input that a reader has had without a pause. A backlog may come
+// in batches of any size.
+type burst struct {
+	bytes   int
+	endedAt time.Time
+}
+
+// add counts input that has just come, and reports whether it is part of a backlog.
+func (b *burst) add(bytes int) bool {
+	if time.Since(b.endedAt) > burstGap {
+		b.bytes = 0
+	}
+	b.bytes += bytes
+	return b.bytes >= backlogBytes
+}
+
+// rest notes that the input has been dealt with.
+func (b *burst) rest() { b.endedAt = time.Now() }
 
 // BacklogTurn runs a step of work on a backlog when its turn comes. It is called
 // without the Owner's lock.

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -38,4 +39,22 @@ func TestBacklogWorkGivesWayToInput(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestABacklogInSmallBatchesIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const batches = 8
+		for gap, want := range map[time.Duration]bool{burstGap / 2: true, 2 * burstGap: false} {
+			var b burst
+			backlog := false
+			for range batches {
+				backlog = b.add(backlogBytes / batches)
+				b.rest()
+				time.Sleep(gap)
+			}
+			if backlog != want {
+				t.Errorf("batches %v apart are a backlog: %t", gap, backlog)
+			}
+		}
+	})
 }

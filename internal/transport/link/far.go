@@ -30,6 +30,8 @@ type farLink struct {
 	trunk *trunk.Trunk
 	// addr is nil while the map has no such node.
 	addr atomic.Pointer[string]
+	// burst belongs to whoever is in Receive.
+	burst burst
 
 	// The Owner's lock guards the rest. Session is nil while the node takes the link for down.
 	session        *trunk.Session
@@ -197,7 +199,8 @@ func (f *farLink) Receive(batches [][]byte) (err error) {
 	for _, b := range batches {
 		size += len(b)
 	}
-	if size < backlogBytes {
+	defer f.burst.rest()
+	if !f.burst.add(size) {
 		return f.receive(batches)
 	}
 	f.mesh.BacklogTurn(func() { err = f.receive(batches) })
