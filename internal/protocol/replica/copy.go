@@ -294,7 +294,7 @@ func (s *Replica) adopt(m *wire.State) {
 			}
 			gap := wire.Gap{High: m.Gap.High}
 			gap.Low[r] = low
-			s.gap.Merge(&gap)
+			s.widenGap(&gap)
 		}
 		if region == s.home && s.phase == wire.Active {
 			if mark.Epoch != o.epoch {

@@ -179,7 +179,7 @@ func (s *Replica) progressed() {
 func (s *Replica) openGap(r stamp.Region, high *stamp.Vector) {
 	before, gap := s.gap, wire.Gap{High: *high}
 	gap.Low[r] = max(s.watermark[r], 1)
-	if s.gap.Merge(&gap); s.gap != before {
+	if s.widenGap(&gap); s.gap != before {
 		s.saveMeta()
 	}
 }

@@ -1,6 +1,42 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// seam is where the gap of one backlog ends, and those of later ones begin. Others are told
+// of a single gap, which spans them all. Nothing is missing at the seam, and the regional
+// cut may rest there.
+type seam struct {
+	// end is the High of the earlier gaps, and later covers the rest.
+	end   stamp.Vector
+	later wire.Gap
+}
+
+// maxSeams bounds the seams of a gap that stays open. The cut rests at an early one.
+const maxSeams = 16
+
+// widenGap makes the gap include more.
+func (s *Replica) widenGap(more *wire.Gap) {
+	if s.gap.Open() && s.watermark.Covers(&s.gap.High) && len(s.seams) < maxSeams {
+		s.seams = append(s.seams, seam{end: s.gap.High})
+	}
+	for i := range s.seams {
+		s.seams[i].later.Merge(more)
+	}
+	s.gap.Merge(more)
+}
+
+// closeGap forgets as much of the gap as every view lies beyond.
+func (s *Replica) closeGap() {
+	for len(s.seams) > 0 && s.store.Horizon.Covers(&s.seams[0].end) {
+		s.gap.Low, s.seams = s.seams[0].later.Low, s.seams[1:]
+	}
+	if s.store.Horizon.Covers(&s.gap.High) && s.watermark.Covers(&s.gap.High) {
+		s.gap, s.seams = wire.Gap{}, nil
+	}
+}
 
 // leavesToPeer reports whether a read at this cut should go to another replica,
 // because here it would have to wait for the backlog of a partition.

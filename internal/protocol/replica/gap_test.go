@@ -55,6 +55,29 @@ func TestACopyOpensNoGapBelowTheWatermark(t *testing.T) {
 	}
 }
 
+// The cut has passed one backlog when the next begins. If that gap took in the cut, local
+// sessions would wait for it, and losing the region would hide the shard's values.
+func TestAGapThatOpensBeforeTheLastHasClosedStaysApart(t *testing.T) {
+	const firstEnd, cut, secondStart, secondEnd = start - 400*ms, start - 350*ms, start - 300*ms, start - 100*ms
+	s, _ := activeReplica()
+	s.watermark = stamp.Vector{start, start - 5*stamp.Second}
+	s.openGap(1, &stamp.Vector{1: firstEnd})
+	s.watermark[1] = secondStart
+	s.openGap(1, &stamp.Vector{1: secondEnd})
+	s.watermark[1] = secondStart + ms
+	s.openGap(1, &stamp.Vector{1: secondEnd})
+
+	s.store.Horizon[1] = firstEnd - 1
+	if s.closeGap(); !s.gap.Entered(&stamp.Vector{1: firstEnd - 1}) {
+		t.Error("the first gap was forgotten while a view could lie in it")
+	}
+	s.store.Horizon[1] = cut
+	s.closeGap()
+	if got, want := s.extent(1).Gap, (stamp.Interval{From: secondStart, To: secondEnd}); got != want {
+		t.Errorf("the gap is %v, want %v", got, want)
+	}
+}
+
 // outcomes is an Outbox that keeps those of its replies.
 type outcomes struct {
 	shipments

@@ -19,6 +19,7 @@ type upkeep struct {
 	cappedThrough stamp.Time
 
 	hidden hiddenSweep
+	seams  []seam
 
 	// stable is a time up to which every region's writes have settled here.
 	stable stamp.Time
@@ -75,13 +76,6 @@ func (s *Replica) SettleAhead(most int) (settled int) {
 		s.toSettle = 0
 	}
 	return settled
-}
-
-// closeGap forgets the gap once every view lies beyond it.
-func (s *Replica) closeGap() {
-	if s.store.Horizon.Covers(&s.gap.High) && s.watermark.Covers(&s.gap.High) {
-		s.gap = wire.Gap{}
-	}
 }
 
 func (s *Replica) groupStable() stamp.Time {
