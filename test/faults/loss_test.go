@@ -186,7 +186,8 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 		r.pool.Forget(n.Addr)
 	}
 	r.startAgain()
-	for _, key := range names("later", 40) { // by which us-east knows the backup for one
+	later := names("later", 40) // by which us-east knows the backup for one
+	for _, key := range later {
 		r.awaitValue(key, r.session(west[0]).mustSet(key), east...)
 	}
 	cut := func(pairs ...string) {
@@ -210,6 +211,7 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 	}
 	time.Sleep(time.Second) // the source cannot serve, and so cannot say that it has them
 	restore()
+	time.Sleep(linkTimeout) // or the healing would deliver what us-west sent to the other two
 
 	// It is paused whenever the cuts are lifted to be laid anew.
 	r.fault("pause", source)
@@ -230,7 +232,7 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 		return n
 	}
 	r.fault("resume", source)
-	r.eventually("the heir copies some of the orphans", func() bool { return keys() > 200 })
+	r.eventually("the heir copies some of the orphans", func() bool { return keys() > len(later)+200 })
 	r.fault("kill", source)
 	r.fault("heal")
 	r.fault("wipe", source)
