@@ -27,8 +27,16 @@ func (h *History) Retime(key int, deadline stamp.Time, p *Past) int {
 	return len(h.Retimings) - 1
 }
 
-func (r *Retiming) mayTouch(w *Write) bool {
-	return r.Key == w.Key && w.number < r.Writes && (r.Target == Miss || r.Target == w.number || r.MayDelete)
+// mayTouch reports whether r may have changed w. One that reads its key again may have
+// changed an earlier value too, but none that beats its Target.
+func (h *History) mayTouch(r *Retiming, w *Write) bool {
+	if r.Key != w.Key || w.number >= r.Writes {
+		return false
+	}
+	if r.Target == Miss || r.MayDelete || w.Fill != nil || h.Writes[r.Target].Fill != nil {
+		return true
+	}
+	return !h.beats(w.number, r.Target)
 }
 
 // changes reports whether a known retiming was made for write n, and returns the
@@ -55,7 +63,7 @@ func (h *History) expired(w *Write, at Moment) bool {
 // cutShort reports whether a retiming that is not replaced may have ended w by a moment.
 func (h *History) cutShort(w *Write, at Moment, replaced Set) bool {
 	for i, r := range h.Retimings {
-		if r.mayTouch(w) && r.Deadline != 0 && r.Deadline <= at.Clock && (r.MayDelete || !replaced.Has(i)) {
+		if h.mayTouch(r, w) && r.Deadline != 0 && r.Deadline <= at.Clock && (r.MayDelete || !replaced.Has(i)) {
 			return true
 		}
 	}
@@ -66,8 +74,11 @@ func (h *History) cutShort(w *Write, at Moment, replaced Set) bool {
 // retiming that had found it alive, and that no miss in p had to reflect.
 func (h *History) extended(n int, expires stamp.Time, at Moment, p *Past) bool {
 	w := h.Writes[n]
+	if w.Fill != nil && h.cutShort(w, at, Set{}) {
+		return true // that may have ended only one of its copies
+	}
 	for i, r := range h.Retimings {
-		if r.mayTouch(w) && r.Deadline == expires && !p.Outlived.Has(i) {
+		if h.mayTouch(r, w) && r.Deadline == expires && !p.Outlived.Has(i) {
 			return h.expired(w, Moment{Clock: at.Clock})
 		}
 	}
@@ -79,7 +90,7 @@ func (h *History) extended(n int, expires stamp.Time, at Moment, p *Past) bool {
 func (h *History) CheckExpiry(n int, expires stamp.Time, known Set) (retimed bool, err error) {
 	replaced, changed := h.changes(n, known)
 	for i, r := range h.Retimings {
-		if r.mayTouch(h.Writes[n]) && r.Deadline == expires && !replaced.Has(i) {
+		if h.mayTouch(r, h.Writes[n]) && r.Deadline == expires && !replaced.Has(i) {
 			return true, nil
 		}
 	}
