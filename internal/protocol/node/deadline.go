@@ -96,6 +96,9 @@ func (op *Op) timeout() error {
 	return errReadLate
 }
 
+// TimedOut reports whether a finished Op was sent to replicas, and got no answer in time.
+func (op *Op) TimedOut() bool { return errors.Is(op.Err, errReadLate) || errors.Is(op.Err, errUnacked) }
+
 // Refused reports whether a finished Op ended in ErrTryAgain. That vouches for
 // nothing, so a client may see it before the journal has been written.
 func (op *Op) Refused() bool { return errors.Is(op.Err, ErrTryAgain) }

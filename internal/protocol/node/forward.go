@@ -170,6 +170,7 @@ func (op *Op) requestOf(i int) *wire.Request {
 }
 
 func (n *Node) onReply(from *peer, m *wire.Reply) {
+	from.answeredAt = n.env.Mono
 	op, i := n.lookUp(m.ID)
 	if op == nil || op.parts[i].done {
 		return

@@ -9,6 +9,8 @@ import (
 type hedging struct {
 	// hedges is the budget for asking a second replica when the first is merely slow.
 	hedges int
+	// debt is how far hedges of any kind have outrun their share of requests.
+	debt int
 	// suspects are the nodes that are silent.
 	suspects []*peer
 }
@@ -24,9 +26,14 @@ const (
 	// rescueAfter is when a request is hedged whatever the budget, while there
 	// is still time for another replica to answer. A node that is heard may not hear.
 	rescueAfter = 40 * ms
+	// stormHedges is more than one failure brings. A debt of so many shows overload,
+	// in which every replica is slow and often silent, and copies only add to it.
+	stormHedges = 2048
 )
 
-func (n *Node) earnHedge() { n.hedges = min(n.hedges+1, maxHedges*hedgeCost) }
+func (n *Node) earnHedge() {
+	n.hedges, n.debt = min(n.hedges+1, maxHedges*hedgeCost), max(n.debt-1, 0)
+}
 
 func (n *Node) tickSuspects() {
 	suspects := n.suspects[:0]
@@ -53,6 +60,7 @@ func (n *Node) overdue(op *Op, p *part) bool {
 		return false
 	}
 	n.env.Counters.Hedges++
+	n.debt = min(n.debt+hedgeCost, 2*stormHedges*hedgeCost)
 	return true
 }
 
@@ -77,9 +85,12 @@ func (n *Node) mayAskAgain(op *Op, p *part) bool {
 
 // worthACopy is the rule for hedges. A silent replica is left at once. A slow one
 // is left early if the budget has room, and otherwise late, unless the delay is
-// this node's own or a copy would meet it too.
+// this node's own or a copy would meet it too. In a storm, a replica is left only
+// if it has long answered nothing.
 func (n *Node) worthACopy(op *Op, p *part, age stamp.Time) bool {
 	switch to := p.to; {
+	case n.debt >= stormHedges*hedgeCost && (age < rescueAfter || to.answeredAt > p.sentAt):
+		return false
 	case to != n.self && (to.silent || to.heardAt <= p.sentAt):
 		n.suspect(to)
 		return true

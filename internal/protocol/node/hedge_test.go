@@ -61,3 +61,33 @@ func TestAReplicaThatARescueBeatIsAvoided(t *testing.T) {
 		t.Error("the next round goes to the replica that gave no answer")
 	}
 }
+
+func TestAStormOfHedgesEndsItself(t *testing.T) {
+	n := newLonely(t)
+	for _, p := range n.routes[0] {
+		p.up = true
+	}
+	to, place := n.choose(0, 0)
+	slow := func(answersOthers bool) (hedged bool) {
+		n.earnHedge()
+		p := &part{to: to, tried: 1 << place, sentAt: n.env.Mono}
+		n.env.Mono += rescueAfter
+		n.hear(to)
+		if answersOthers {
+			n.onReply(to, &wire.Reply{})
+		}
+		return n.overdue(&Op{}, p)
+	}
+	const requests = 100_000
+	for range requests {
+		slow(true)
+	}
+	if got := n.env.Counters.Hedges; got < stormHedges || got > stormHedges+requests/hedgeCost+1 {
+		t.Errorf("%d of %d slow requests were hedged", got, requests)
+	}
+	for range 100 {
+		if !slow(false) {
+			t.Fatal("in a storm, a replica that answers nothing was not left")
+		}
+	}
+}
