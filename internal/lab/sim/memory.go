@@ -22,6 +22,8 @@ const (
 type fillers struct {
 	fillerKeys [][]byte
 	filling    bool
+	// sealAwaitsRoom says that they kept some writes from settling after a region's seal.
+	sealAwaitsRoom bool
 }
 
 // squeeze has m write large values for a while, so that nodes spill, evict or refuse
@@ -42,6 +44,19 @@ func (w *world) squeeze(m *machine) {
 			m.submit(&node.Op{Kind: node.Del, Keys: [][]byte{key}, Done: func(*node.Op) {}})
 		}
 	})
+}
+
+// preload begins some runs with memory two thirds full. Writes wait for headroom, so a
+// flood alone seldom lasts long enough to fill it.
+func (w *world) preload() {
+	if !w.squeezes || w.lateRegion || !w.settled() || !w.percent(30) {
+		return
+	}
+	m := w.machines[0]
+	w.squeezed, w.history.Evicting, w.filling = true, w.evict, true
+	w.addFillers(m, 0, new(node.Op))
+	w.runUntil(w.now+second, func() bool { return len(w.fillerKeys)*fillerBytes > tightMemory*2/3 })
+	w.filling = false
 }
 
 // addFillers writes one after another, as a client would. Last is the one before,
@@ -69,16 +84,10 @@ func (m *machine) submit(op *node.Op) {
 }
 
 // tendMemory packs the arena, as a host does between ticks. It fails the run if settled
-// values have gone far past the limit. They may go a little past, since the group's
-// own writes cannot wait on disk, and several may be on their way.
+// values have gone past the limit by more than the last one, and what tombstones take.
 func (m *machine) tendMemory() {
 	m.arena.Groom(fillerBytes * 16)
-	w := m.w
-	if !w.squeezes || m.arena.LiveBytes() <= w.memory*5/4 {
-		return
-	}
-	// Unlike the real control plane, its model moves a replica to a node with no room.
-	if !slices.ContainsFunc(m.node.Status().Replicas, func(s node.ReplicaStatus) bool { return s.Grant > 1 }) {
+	if w := m.w; w.squeezes && m.arena.LiveBytes() > w.memory*9/8 {
 		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arena.LiveBytes(), w.memory)
 	}
 }
@@ -105,6 +114,9 @@ func (w *world) removeFillers() {
 	}
 	if !w.runUntil(w.now+freedWithin, roomy) {
 		w.failf("memory pinned: not every node has room %v after the fillers were deleted", freedWithin.Duration())
+	}
+	if w.sealAwaitsRoom {
+		w.expectSealed(w.machines, (*machine).awaitsSeal)
 	}
 	// Other regions hear that there is room again with the next Progress.
 	w.runFor(convergeWithin / 2)

@@ -74,9 +74,8 @@ func (w *world) awaitSeal() bool {
 	}
 	last := len(w.regions) - 1
 	survivors := w.machines[:w.regions[last][0].index]
-	if !w.runUntil(w.now+sealWithin, func() bool { return !slices.ContainsFunc(survivors, (*machine).awaitsSeal) }) {
-		w.failf("not sealed: some node has no final time, or keeps writes unsettled, after %v", sealWithin.Duration())
-	}
+	w.expectSealed(survivors, func(m *machine) bool { return m.awaitsSeal() && !m.awaitsRoom() })
+	w.sealAwaitsRoom = slices.ContainsFunc(survivors, (*machine).awaitsSeal)
 	w.runFor(second) // clients' retries may yet choose a node of the retired region
 	for _, wr := range w.writes {
 		if w.mayBeCutShort(wr.visited) {
@@ -93,6 +92,19 @@ func (w *world) awaitSeal() bool {
 		w.awaitReady()
 	}
 	return true
+}
+
+func (w *world) expectSealed(survivors []*machine, late func(*machine) bool) {
+	if !w.runUntil(w.now+sealWithin, func() bool { return !slices.ContainsFunc(survivors, late) }) {
+		w.failf("not sealed: some node has no final time, or keeps writes unsettled, after %v", sealWithin.Duration())
+	}
+}
+
+// awaitsRoom reports whether a node has the final time, and values on disk that do not
+// fit. Whether all its writes settle is then checked once the fillers have gone.
+func (m *machine) awaitsRoom() bool {
+	status := m.node.Status()
+	return status.Sealed != 0 && status.Full && status.SpilledBytes > 0
 }
 
 func (m *machine) awaitsSeal() bool {

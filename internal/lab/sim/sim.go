@@ -105,6 +105,7 @@ func (w *world) playAtRandom(seed uint64) {
 		w.tuning.CopyBytes = 200
 	}
 	w.run(func() {
+		w.preload()
 		w.startClients()
 		w.startFaults()
 		w.startForger()

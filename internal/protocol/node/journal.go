@@ -70,6 +70,7 @@ func (n *Node) replayOwn(m wire.Message) {
 		for _, reach := range m.Nodes {
 			n.witness.hear(reach)
 		}
+		n.env.Restarts.Cleared = max(n.env.Restarts.Cleared, n.witness.reached(n.env.Self))
 	}
 }
 
@@ -137,6 +138,8 @@ func (n *Node) BeginCheckpoint() {
 	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
 	n.env.Journal.Put(0, &n.env.Restarts.Restarted)
 	n.env.Journal.Put(0, n.env.Destroyed())
+	// The node is its own witness for the replicas that the checkpoint has no word of.
+	n.witness.hear(wire.NodeReach{Node: n.env.Self, Reached: n.env.Restarts.Cleared})
 	n.env.Journal.Put(0, &n.witness.Witnessed)
 	for _, s := range n.replicas {
 		s.BeginCheckpoint()

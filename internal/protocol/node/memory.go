@@ -19,6 +19,8 @@ type memory struct {
 	besideArena recentPeak
 	// replayed counts the journal's bytes since a replay last reclaimed memory.
 	replayed int64
+	// refillTurn is the index of the replica that ticks first.
+	refillTurn int
 	// stores is a buffer for reclaim.
 	stores []*mvcc.Store
 }
@@ -29,6 +31,8 @@ const (
 	// values stay on disk. A node that evicts does either only if eviction falls behind.
 	fullShare, arenaShare                 = 80, 84
 	evictingFullShare, evictingArenaShare = 110, 100
+	// From settledShare all values do. Some room is left for deletes and changes of TTL.
+	settledShare = 90
 	// logShare is what logs may take without borrowing, and unsettledShare is for
 	// entries that wait for a stalled cut.
 	logShare, unsettledShare = 10, 4
@@ -50,9 +54,9 @@ func (n *Node) setLimit(limit int64, evict bool) {
 	if limit <= 0 {
 		n.limit = math.MaxInt64 / diskShare
 	}
-	n.env.ArenaBytes = n.share(arenaShare)
+	n.env.ArenaBytes, n.env.SettledBytes = n.share(arenaShare), n.share(settledShare)
 	if evict {
-		n.env.ArenaBytes = n.share(evictingArenaShare)
+		n.env.ArenaBytes, n.env.SettledBytes = n.share(evictingArenaShare), n.share(evictingArenaShare)
 	}
 	n.shareLogBytes()
 	n.allowDeletes(n.env.Tuning.Grace)
@@ -80,12 +84,7 @@ func (n *Node) measureMemory() {
 	for _, s := range n.replicas {
 		logs, unsettled := s.HeapBytes()
 		inMemory, onDisk := s.SpilledBytes()
-		// Unsettled entries are mostly the logs' newest, unless they have waited long.
-		if onDisk == 0 {
-			heap += max(logs, unsettled)
-		} else {
-			heap += logs + unsettled
-		}
+		heap += logs + unsettled - s.SharedBytes()
 		waiting += unsettled
 		index += inMemory
 		n.logBytes += logs

@@ -36,6 +36,19 @@ func (n *Node) NextTick() stamp.Time {
 	return min(n.tickAt, n.expireAt) - monoOrigin
 }
 
+// tickReplicas begins after the one that last used up RefillCredit. That one may spend it
+// all on values that find no room until another's deletes have come back from disk.
+func (n *Node) tickReplicas(streaming bool) {
+	first := n.refillTurn
+	for i := range n.replicas {
+		at, hadCredit := (first+i)%len(n.replicas), n.env.RefillCredit > 0
+		n.replicas[at].Tick(streaming)
+		if hadCredit && n.env.RefillCredit <= 0 {
+			n.refillTurn = at + 1
+		}
+	}
+}
+
 // Tick does the work that time brings.
 func (n *Node) Tick() {
 	env := &n.env
@@ -59,9 +72,7 @@ func (n *Node) Tick() {
 	n.paceCopies()
 	env.RefillCredit = replica.RefillPerTick
 	if n.clock.Agreed() {
-		for _, s := range n.replicas {
-			s.Tick(streaming)
-		}
+		n.tickReplicas(streaming)
 		n.journalWatermarks()
 		if n.reclaim() {
 			n.busyAt = env.Mono

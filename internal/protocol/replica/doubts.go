@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // doubts keeps a group that has resumed from answering for a history that it may lack.
@@ -261,4 +262,21 @@ func (s *Replica) replayUptime() {
 	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling(), s.reached())
 	s.env.Uptime.Extend(stamp.Interval{From: s.env.uptimeBegan(), To: s.watermark[s.home]})
 	s.noteUptime()
+}
+
+// noteStampedAlone takes own entries that have just been committed. The replica may have
+// stamped them before it missed its peers, and so in what those take for an outage.
+// Watermarks stop just short of such stamps, and tokens get those times.
+func (s *Replica) noteStampedAlone(entries []*mvcc.Entry) {
+	first := entries[0].From
+	for _, out := range s.doubts.Outages {
+		if first > out.To {
+			continue
+		}
+		for _, e := range entries {
+			if out.From < e.From && e.From <= out.To {
+				s.env.Uptime.Extend(stamp.Interval{From: max(first-2, out.From), To: e.From})
+			}
+		}
+	}
 }

@@ -16,11 +16,13 @@ import (
 
 // copier is a replica that is copying this one, or has just done so.
 type copier struct {
-	node     topology.NodeID
-	origins  uint8
-	held     [stamp.MaxRegions]wire.Positions
-	finished bool
-	servedAt stamp.Time
+	node    topology.NodeID
+	origins uint8
+	// held and watermark are where its last step ended.
+	held      [stamp.MaxRegions]wire.Positions
+	watermark stamp.Vector
+	finished  bool
+	servedAt  stamp.Time
 	// walk has the unsettled entries that it is yet to be sent.
 	walk unsettledWalk
 }
@@ -39,7 +41,7 @@ func (s *Replica) copierOf(node topology.NodeID, origins uint8) *copier {
 func (s *Replica) noteCopier(node topology.NodeID, origins uint8, step *wire.State, walk unsettledWalk) {
 	c := copier{node: node, origins: origins, finished: step.Cursor == 0, servedAt: s.env.Mono, walk: walk}
 	for r := range c.held {
-		c.held[r] = step.Marks[r].Held
+		c.held[r], c.watermark[r] = step.Marks[r].Held, step.Marks[r].Watermark
 	}
 	s.copiers = append(slices.DeleteFunc(s.copiers, func(old copier) bool { return old.node == node && old.origins == origins }), c)
 }
@@ -81,9 +83,7 @@ func (s *Replica) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
 	for i := range s.copiers {
 		c := &s.copiers[i]
 		for r := range regionsIn(c.origins) {
-			streaming := c.finished && slices.ContainsFunc(s.subs, func(sub subscription) bool {
-				return sub.node == c.node && sub.origin == r && sub.acked.Covers(c.held[r])
-			})
+			streaming := s.streamsOn(c, r)
 			for j := 0; j < topology.Replicas && !streaming; j++ {
 				keep(r, j, c.held[r][j])
 			}
@@ -103,6 +103,34 @@ func (s *Replica) spareThrough() (spare [stamp.MaxRegions]wire.Positions) {
 		}
 	}
 	return spare
+}
+
+// streamsOn reports whether a stream has taken over from c's copy of region r. After a
+// whole copy most streams come from elsewhere, and only c's watermark shows those.
+func (s *Replica) streamsOn(c *copier, r stamp.Region) bool {
+	if !c.finished {
+		return false
+	}
+	if report, heard := s.lastReport(c); heard > c.servedAt && report.Watermark[r] > c.watermark[r] {
+		return true
+	}
+	return slices.ContainsFunc(s.subs, func(sub subscription) bool {
+		return sub.node == c.node && sub.origin == r && sub.acked.Covers(c.held[r])
+	})
+}
+
+// lastReport returns the Progress that tells how c gets on, and when it was heard, or zero.
+// Another region copies all only to found its group, and then each plane takes over.
+func (s *Replica) lastReport(c *copier) (*wire.Progress, stamp.Time) {
+	for _, j := range s.others() {
+		if s.id.Members[j].Node == c.node {
+			return &s.peers[j].progress, s.peers[j].heard
+		}
+	}
+	if f := &s.origins[c.node.Region()].feed; c.origins == allOrigins {
+		return &f.far, f.farAt
+	}
+	return nil, 0
 }
 
 // handOver subscribes to the source of a copy from another region, which has just ended.

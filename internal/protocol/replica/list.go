@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -27,7 +29,7 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 	}
 	end := cursor
 	for more := true; more; more = end != 0 && len(keys.met) < listBatch {
-		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), key) })
+		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), bytes.Clone(key)) }) // finding it may replace its record
 	}
 	inStep := func(hash uint64) bool {
 		at := table.Position(hash)

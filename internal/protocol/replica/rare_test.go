@@ -119,10 +119,11 @@ func TestADeleteMakesNoRoomUntilItHasSettled(t *testing.T) {
 	s := nearlyFull()
 	s.env.ArenaBytes = 0
 	s.hold(remoteEntry(start, mvcc.Dead, 0))
-	if s.hold(remoteEntry(start-1, 0, bulkValueBytes)) {
+	if s.hold(remoteEntry(start-1, 0, bulkValueBytes)); s.spilled.Len() != 1 {
 		t.Error("the value was let into a full arena")
 	}
-	if s.store.Settle(1); !s.hold(remoteEntry(start-1, 0, bulkValueBytes)) {
+	s.store.Settle(1)
+	if s.hold(remoteEntry(start-1, 0, bulkValueBytes)); s.spilled.Len() != 1 {
 		t.Error("the value stays on disk after its tombstone has settled")
 	}
 }

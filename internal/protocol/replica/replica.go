@@ -72,6 +72,9 @@ type origin struct {
 	logs  [topology.Replicas]log
 	loss  wire.Loss
 	poll  poll
+	// refilled has a bit for each of the holes that this region's seal left, and that
+	// has been copied.
+	refilled uint8
 	// forked says that the logs have two histories in this epoch.
 	forked bool
 	feed
@@ -91,12 +94,14 @@ const firstEpoch = 1
 // New returns an empty replica. Replay may fill it; it does nothing until Start.
 func New(env *Env, shard keyspace.Shard) *Replica {
 	s := &Replica{env: env, shard: shard, home: env.Self.Region(), store: mvcc.New(env.Arena)}
+	s.store.Divert = s.divert
 	s.forget()
 	return s
 }
 
 // forget drops all data, and the standing that came with it.
 func (s *Replica) forget() {
+	s.env.Restarts.Cleared = max(s.env.Restarts.Cleared, s.watermark[s.home])
 	s.store.Clear()
 	s.history.unsaved, s.doubts, s.tokenGate = true, doubts{}, tokenGate{}
 	s.spilled.Clear()

@@ -25,6 +25,22 @@ type Restarts struct {
 	// outran, unless zero, is a time that the node had reached before it started, by
 	// another's word, and that its journal falls short of.
 	outran stamp.Time
+	// Cleared is the highest local watermark of any replica whose data the node has
+	// dropped. Others remember it as reached, though no replica shows it any more.
+	Cleared stamp.Time
+	// untold is the last of the restarts, while tokens may not be told of it yet.
+	untold untold
+}
+
+// untold is what a restart's name waits for. A token that outlived every record of its
+// name would be refused for good, so the name must be on this disk and on another node.
+//
+// To tokens the node has meanwhile yet to hear, which is true enough for as long as the
+// times that it gives out are within the ceiling that it added to Reached.
+type untold struct {
+	name, ceiling stamp.Time
+	sync          syncNumber
+	shared        bool
 }
 
 // restartSpread is how long nodes in reach get to add their part to a new restart.
@@ -32,6 +48,24 @@ const restartSpread = 300 * ms
 
 // HearRestarts merges another node's list.
 func (e *Env) HearRestarts(theirs wire.Restarts) {
+	e.addRestarts(theirs)
+	if u := &e.Restarts.untold; u.name == theirs.Last() {
+		u.shared = true
+		e.TellRestart()
+	}
+}
+
+// TellRestart lets tokens have the last restart's name, if it is safe or can wait no
+// longer. With Syncs.Always, a higher ceiling counts only once a sync has covered both.
+func (e *Env) TellRestart() {
+	u := &e.Restarts.untold
+	synced, outgrown := e.Syncs.done(u.sync), e.Restarts.ceiling > u.ceiling
+	if synced && u.shared || outgrown && (synced || !e.Syncs.Always) {
+		e.Restart = max(e.Restart, u.name)
+	}
+}
+
+func (e *Env) addRestarts(theirs wire.Restarts) {
 	own, changed := &e.Restarts, false
 	for _, r := range theirs {
 		if !own.Restarts.Knows(r.Name) {
@@ -46,10 +80,12 @@ func (e *Env) HearRestarts(theirs wire.Restarts) {
 	}
 	if changed {
 		own.Changes++
-		e.followRestarts()
 		e.Journal.Put(0, &own.Restarted)
 		e.Syncs.want(e.Syncs.next())
 		e.Promised = true
+	}
+	if last := own.Restarts.Last(); last > max(e.Restart, own.untold.name) {
+		own.untold = untold{name: last, ceiling: own.ceiling, sync: e.Syncs.next()}
 	}
 }
 
@@ -59,24 +95,18 @@ func (e *Env) ReplayRestarts(m *wire.Restarted) {
 		e.Restarts.Restarts.Merge(r)
 	}
 	e.Restarts.Depended.Merge(&m.Depended)
-	e.followRestarts()
-}
-
-func (e *Env) followRestarts() {
-	if all := e.Restarts.Restarts; len(all) > 0 {
-		e.Restart = all[len(all)-1].Name
-	}
+	e.Restart = e.Restarts.Restarts.Last()
 }
 
 // restartSince returns the first restart from time t on, and announces one if there is none.
 func (e *Env) restartSince(t stamp.Time) wire.Restart {
-	if e.Restart < t {
+	if e.Restarts.Restarts.Last() < t {
 		name := max(e.Now, t)
 		// A clock that begins again from the journal shows the same time at each such start.
 		if wait := e.replayedCeiling - name; wait > 0 {
 			name += stamp.Time(e.Rand.Int64N(int64(wait)))
 		}
-		e.HearRestarts(wire.Restarts{{Name: name}})
+		e.addRestarts(wire.Restarts{{Name: name}})
 	}
 	all := e.Restarts.Restarts
 	return all[all.After(t-1)]
@@ -103,7 +133,7 @@ func (e *Env) Reached() stamp.Time {
 // past the journal's end than was known.
 func (e *Env) HearReached(t stamp.Time) (outran bool) {
 	own := &e.Restarts
-	outran = t > max(e.replayedCeiling, e.replayedUp, own.outran) && (own.firstUp == 0 || t < own.firstUp)
+	outran = t > max(e.replayedCeiling, e.replayedUp, own.Cleared, own.outran) && (own.firstUp == 0 || t < own.firstUp)
 	if outran {
 		own.outran = t
 	}

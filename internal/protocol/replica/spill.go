@@ -8,20 +8,24 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 )
 
-// Which of other regions' entries wait on disk, and how they come back.
+// Which entries wait on disk, and how they come back.
 //
 // A replica cannot refuse a write that another region has acknowledged. Nor can it
 // settle one before the cut has passed it, since sessions that follow the cut still
 // read the old value. So after a partition it may have to hold every key twice, or
 // more keys than fit. To the store, a spilled entry is one that has yet to arrive.
+//
+// Other regions' entries are spilled as they come. The group's own stay in the store
+// until every view shows them, and go to disk only if there is no room to settle.
 
 // Spilling is what the replicas of a node share for it.
 type Spilling struct {
 	// Scratch takes the entries. Without it, all stay in memory.
 	Scratch *scratch.Space
 	// UnsettledBytes is how much each replica keeps in memory of what waits for a
-	// stalled cut. No more values enter an arena of ArenaBytes.
-	UnsettledBytes, ArenaBytes int64
+	// stalled cut. No more values are let in for an arena of ArenaBytes, and none
+	// settles into one of SettledBytes.
+	UnsettledBytes, ArenaBytes, SettledBytes int64
 	// Incoming is about the size of the node's unsettled entries, which are on their
 	// way into the arena.
 	Incoming int64
@@ -52,34 +56,60 @@ const (
 	respillFactor           = 16
 )
 
-// hold puts a committed entry in the store or on disk, and reports whether in the store.
-func (s *Replica) hold(e *mvcc.Entry) (stored bool) {
+// hold puts a committed entry in the store or on disk.
+func (s *Replica) hold(e *mvcc.Entry) {
 	if e.Origin != s.home && s.env.Scratch != nil && (s.awaitsStalledCut(e) || s.lacksRoomFor(e)) {
-		due := spill.Due(e)
-		s.spilledDue.Merge(&due)
-		s.spilled.Add(e)
-		return false
+		s.spill(e)
+	} else {
+		s.letIn(e)
 	}
+}
+
+func (s *Replica) spill(e *mvcc.Entry) {
+	due := spill.Due(e)
+	s.spilledDue.Merge(&due)
+	s.spilled.Add(e)
+}
+
+func (s *Replica) letIn(e *mvcc.Entry) {
 	s.store.Add(e)
 	s.env.Incoming += e.Bytes()
+}
+
+// divert is the store's Divert. It holds the limit against the values that nothing can
+// refuse: the group's own, those that a salvage repeats, and those that a read recalled.
+func (s *Replica) divert(e *mvcc.Entry) bool {
+	if s.env.Scratch == nil || s.env.Arena.LiveBytes() < s.env.SettledBytes || !s.growsArena(e) {
+		return false
+	}
+	s.spill(e)
 	return true
 }
 
 // putOrSpill takes a record that has settled at another replica. When the regions have
 // together written more than fits, that one may have had room for other keys. The record
-// then waits on disk, as an entry of another region that every view shows.
+// then waits on disk, as an entry that every view shows.
 func (s *Replica) putOrSpill(record *wire.KeyRecord) {
 	if s.env.Scratch != nil && s.arenaTaken() && s.store.Lacks(record.Key, &record.Record) {
-		for r := range s.remotes {
-			if at := s.store.Horizon[r]; at != 0 {
-				e := unsettled(record, &s.store.Horizon)
-				e.From, e.Safe, e.Origin = at, at, r
-				s.hold(e)
-				return
-			}
+		e, r := unsettled(record, &s.store.Horizon), s.filingRegion()
+		e.From, e.Safe, e.Origin = s.store.Horizon[r], s.store.Horizon[r], r
+		if e.From != 0 && s.growsArena(e) {
+			s.spill(e)
+			return
 		}
 	}
 	s.store.Put(record.Key, record.Record)
+}
+
+// filingRegion returns the origin that a settled record gets on disk. Another region is
+// better, since a peer that copies the entry can then spill it at once.
+func (s *Replica) filingRegion() stamp.Region {
+	for r := range s.remotes {
+		if s.store.Horizon[r] != 0 {
+			return r
+		}
+	}
+	return s.home
 }
 
 // awaitsStalledCut reports whether e is over the replica's budget, and cannot settle
@@ -107,10 +137,12 @@ func (s *Replica) awaitsStalledCut(e *mvcc.Entry) bool {
 // arenaTaken reports whether what has settled, and what is about to, leaves no room.
 func (s *Replica) arenaTaken() bool { return s.env.Arena.Bytes()+s.env.Incoming >= s.env.ArenaBytes }
 
-// lacksRoomFor reports whether memory is full, and e would take more of it. A value that
-// has expired does too, until it has settled and a sweep has come by.
-func (s *Replica) lacksRoomFor(e *mvcc.Entry) bool {
-	if !s.arenaTaken() || e.Flags&mvcc.Dead != 0 {
+func (s *Replica) lacksRoomFor(e *mvcc.Entry) bool { return s.arenaTaken() && s.growsArena(e) }
+
+// growsArena reports whether e would take more memory by settling. A value that has
+// expired does too, until a sweep has come by.
+func (s *Replica) growsArena(e *mvcc.Entry) bool {
+	if e.Flags&mvcc.Dead != 0 {
 		return false
 	}
 	// A later write that has yet to settle makes no room, since e may settle first.
@@ -139,11 +171,13 @@ func (s *Replica) refill() {
 			break
 		}
 		cost := refillCost + e.Bytes()/refillBytes
-		if s.hold(e) {
+		if s.lacksRoomFor(e) {
+			s.spill(e)
+			cost *= respillFactor
+		} else {
+			s.letIn(e)
 			stored++
 			s.env.WroteAt = s.env.Mono
-		} else {
-			cost *= respillFactor
 		}
 		s.env.RefillCredit -= cost
 	}
@@ -171,8 +205,7 @@ func (s *Replica) findHeld(hash uint64, key []byte, view *mvcc.View) (mvcc.Recor
 	}
 	doubtful := s.spilled.MayAmend(hash)
 	if best := s.spilled.Best(hash, key, &view.At, record.Version); best != nil {
-		// Only the store can tell whether a tombstone that it has on disk beats it.
-		doubtful = doubtful || record.Version == (stamp.Version{}) && best.Version.Time <= s.store.ArchivedUpTo()
+		doubtful = doubtful || record.Version == (stamp.Version{}) && s.store.ArchiveBeats(hash, key, best.Version)
 		record, e = best.Record, best
 	}
 	if !doubtful && record.Flags&mvcc.Filled == 0 {

@@ -41,13 +41,28 @@ func (s *Replica) Status() Status {
 // whole copy, if that is promised. Until then its group cannot afford another fault.
 func (s *Replica) officeDurable() bool { return !s.env.Syncs.Always || s.env.Syncs.done(s.recorded) }
 
+// SharedBytes returns about how much of HeapBytes is in both. Unsettled entries are mostly
+// the logs' newest, but those of other regions are not once these are being spilled.
+func (s *Replica) SharedBytes() int64 {
+	if s.spilled.Empty() {
+		logs, unsettled := s.HeapBytes()
+		return min(logs, unsettled)
+	}
+	return min(s.local().logBytes(), s.store.UnsettledBytes(s.home))
+}
+
+func (o *origin) logBytes() (bytes int64) {
+	for j := range o.logs {
+		bytes += o.logs[j].bytes
+	}
+	return bytes
+}
+
 // HeapBytes returns the memory that the replica's logs hold, and that its
 // unsettled entries do. Most entries are in both.
 func (s *Replica) HeapBytes() (logs, unsettled int64) {
 	for r := range s.origins {
-		for j := range s.origins[r].logs {
-			logs += s.origins[r].logs[j].bytes
-		}
+		logs += s.origins[r].logBytes()
 	}
 	_, _, unsettled = s.store.Sizes()
 	return logs, unsettled

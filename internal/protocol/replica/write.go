@@ -175,6 +175,7 @@ func (s *Replica) commit(through uint64, late stamp.Time) {
 	s.note(&s.env.acked)
 	entries := own.after(own.firm)[:through-own.firm]
 	own.firm = through
+	s.noteStampedAlone(entries)
 	answered := 0
 	for _, e := range entries {
 		e.Safe = max(e.From, late)

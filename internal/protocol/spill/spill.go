@@ -24,6 +24,8 @@ type Store struct {
 	// queues are by origin, and nil until needed.
 	queues  [stamp.MaxRegions]*queue
 	entries int
+	// turn is the origin that Pop last tried.
+	turn int
 	// amended has the hashes of the keys that have had marks or retimings spilled.
 	amended map[uint64]bool
 }
@@ -144,10 +146,12 @@ func (s *Store) KeepHidden(view, until *stamp.Vector) {
 	}
 }
 
-// Pop takes out the oldest entry of some origin, if horizon covers it.
+// Pop takes out the oldest entry of some origin, if horizon covers it. Origins take
+// turns, since one's entries may go round until another's deletes have made room.
 func (s *Store) Pop(horizon *stamp.Vector) *mvcc.Entry {
-	for _, q := range &s.queues {
-		if e := q.pop(horizon); e != nil {
+	for range s.queues {
+		s.turn = (s.turn + 1) % len(s.queues)
+		if e := s.queues[s.turn].pop(horizon); e != nil {
 			s.entries--
 			return e
 		}

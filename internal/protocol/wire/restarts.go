@@ -34,6 +34,14 @@ func (all Restarts) After(t stamp.Time) int {
 	return i
 }
 
+// Last returns the name of the latest restart, or zero.
+func (all Restarts) Last() stamp.Time {
+	if len(all) == 0 {
+		return 0
+	}
+	return all[len(all)-1].Name
+}
+
 // Knows reports whether a restart of that name is listed, or may have been forgotten.
 // Zero stands for the time before the first.
 func (all Restarts) Knows(name stamp.Time) bool {

@@ -62,7 +62,8 @@ func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, 
 	return before - s.deadBytes, nil
 }
 
-// recall brings back the archived tombstones that may beat or spoil r.
+// recall brings back the archived tombstones that may beat or spoil r. It moves no other
+// key's record, since a read that adds spilled entries may be holding some.
 func (s *Store) recall(hash uint64, key []byte, r *Record) {
 	if s.archive.Empty() {
 		return
@@ -84,7 +85,9 @@ func (s *Store) recall(hash uint64, key []byte, r *Record) {
 		matters = func(b *archive.Bounds) bool { return b.Settled > after }
 	}
 	if tombstone := s.archived(hash, key, matters); tombstone.Flags != 0 {
+		s.settled.Arena().Pin()
 		s.put(hash, key, &tombstone, historyOf(&tombstone))
+		s.settled.Arena().Unpin()
 	}
 }
 
@@ -93,6 +96,12 @@ func (s *Store) recall(hash uint64, key []byte, r *Record) {
 func (s *Store) archived(hash uint64, key []byte, matters func(*archive.Bounds) bool) (joined Record) {
 	s.archive.Find(hash, key, matters, func(tombstone Record) { joined = tombstoneRules{}.Join(joined, tombstone) })
 	return joined
+}
+
+// ArchiveBeats reports whether a tombstone on disk beats a version of key.
+func (s *Store) ArchiveBeats(hash uint64, key []byte, version stamp.Version) bool {
+	tombstone := s.archived(hash, key, func(b *archive.Bounds) bool { return !b.Version.Less(version) })
+	return !tombstone.Version.Less(version)
 }
 
 func always(*archive.Bounds) bool { return true }

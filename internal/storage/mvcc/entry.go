@@ -42,6 +42,8 @@ type Entry struct {
 	Homebound bool
 	// counted says that the Store counts the entry among its newcomers.
 	counted bool
+	// diverted says that the entry left the Store without settling.
+	diverted bool
 }
 
 // entryBytes is what an Entry costs the heap, besides its key and value.

@@ -22,6 +22,9 @@ type Store struct {
 	// Horizon only rises. Every view must cover it.
 	Horizon stamp.Vector
 	Limits  Limits
+	// Divert, if set, is shown each entry that is about to settle. If it returns true,
+	// it has taken the entry, which to the store has then yet to arrive.
+	Divert func(*Entry) bool
 
 	settled *table.Table
 	archive *archive.Archive
@@ -37,6 +40,7 @@ type Store struct {
 	due            [stamp.MaxRegions]queue
 	unsettled      int
 	unsettledBytes int64
+	originBytes    [stamp.MaxRegions]int64
 
 	joiner    joiner
 	newcomers newcomers
@@ -52,7 +56,7 @@ func New(arena *slab.Arena) *Store {
 func (s *Store) Clear() {
 	s.settled.Clear()
 	s.archive.Clear()
-	*s = Store{settled: s.settled, archive: s.archive}
+	*s = Store{Divert: s.Divert, settled: s.settled, archive: s.archive}
 }
 
 // View says which entries a read may show: those with From and Deps within At.
@@ -179,6 +183,7 @@ func (s *Store) Add(e *Entry) {
 	}
 	s.unsettled++
 	s.unsettledBytes += e.Bytes()
+	s.originBytes[e.Origin] += e.Bytes()
 }
 
 // Settle collapses up to budget entries that the horizon covers, and reports
@@ -220,6 +225,10 @@ func (s *Store) settle(e *Entry) {
 			return
 		}
 	}
+	if s.Divert != nil && s.Divert(e) {
+		s.withdraw(e)
+		return
+	}
 	s.put(e.Hash, e.Key, &e.Record, e.history())
 	s.remove(e)
 }
@@ -233,6 +242,7 @@ func (s *Store) remove(e *Entry) {
 	}
 	s.unsettled--
 	s.unsettledBytes -= e.Bytes()
+	s.originBytes[e.Origin] -= e.Bytes()
 }
 
 // Scan visits a few settled records, as table.Table's Scan does.
@@ -277,6 +287,9 @@ func (s *Store) Count(view *View) int {
 func (s *Store) Sizes() (keys, unsettled int, unsettledBytes int64) {
 	return s.values(), s.unsettled, s.unsettledBytes
 }
+
+// UnsettledBytes returns the bytes of the unsettled entries that region r wrote.
+func (s *Store) UnsettledBytes(r stamp.Region) int64 { return s.originBytes[r] }
 
 // values returns how many of the clients' keys have a settled value.
 func (s *Store) values() int { return s.settled.Len() - s.dead - s.reserved }

@@ -10,13 +10,25 @@ func (s *Store) TakeStuck(r stamp.Region, final stamp.Time, limit int) (stuck []
 		s.remove(e)
 		stuck = append(stuck, e)
 	}
-	// A chain's top outlives its entry only because that has settled.
 	for _, e := range stuck {
-		if c := s.chains.get(e.Hash); c != nil && c.top == e {
-			c.top = c.highest()
-		}
+		s.replaceTop(e)
 	}
 	return stuck
+}
+
+// withdraw forgets an entry that Divert has taken.
+func (s *Store) withdraw(e *Entry) {
+	e.diverted = true
+	s.remove(e)
+	s.replaceTop(e)
+}
+
+// replaceTop follows the removal of an entry that has not settled. Only one that has
+// may stay its chain's top.
+func (s *Store) replaceTop(e *Entry) {
+	if c := s.chains.get(e.Hash); c != nil && c.top == e {
+		c.top = c.highest()
+	}
 }
 
 // WaitsFor reports whether some entry waits for region r's horizon.

@@ -40,6 +40,7 @@ const (
 // Arena is a pool of blocks.
 type Arena struct {
 	onHeap  bool
+	pinned  bool
 	spaces  registry[[]byte] // by the top bits of a Ref
 	pool    pool
 	owners  registry[Owner]

@@ -59,12 +59,21 @@ func (a *Arena) Packed() bool { return len(a.garbage)+len(a.untidy)+len(a.pool.i
 // Tidy keeps waste bounded however seldom Compact runs. Call it after each
 // change, once blocks may move. Its work is in proportion to that change.
 func (a *Arena) Tidy() {
+	if a.pinned {
+		return
+	}
 	a.collect(a.churn, tidySteps)
 	if a.wasteful() {
 		a.pack(2*a.churn, tidySteps)
 	}
 	a.churn = 0
 }
+
+// Pin keeps Tidy from moving any block until Unpin. The next Tidy makes up for it.
+func (a *Arena) Pin() { a.pinned = true }
+
+// Unpin ends a Pin.
+func (a *Arena) Unpin() { a.pinned = false }
 
 // enqueue notes that c has a new hole.
 func (a *Arena) enqueue(c *class) {
