@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -77,6 +78,37 @@ func TestAGapThatSpansTheFinalTimeIsFilled(t *testing.T) {
 		mendOther()
 		w.keepsItsOwn(w.get(other[0], 0, newSession()).session, wrote)
 	})
+}
+
+// The dying region relays the first one's writes to the second, as of its own horizon. Its
+// history then ends before that, since another shard has less of it.
+func TestWritesThatARetiredRelayLeftOutAreFetched(t *testing.T) {
+	shortLogs := func(p *plan) { retiring(p); p.tuning.LogBytes = 1 }
+	for name, ownToo := range map[string]bool{"its own writes came whole": false, "its own writes were copied too": true} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 6}, shortLogs, func(w *world) {
+				first, other, dying := w.regions[0], w.regions[1], w.regions[2]
+				w.runFor(2 * second)
+				for _, p := range pipesBetween(dying[:3], slices.Concat(first, other)) {
+					p.cut()
+				}
+				w.runFor(500 * ms)
+				mendFirst, mendRelay := w.cutBetween(other, first), w.cutBetween(other, dying[3:])
+				resident, wrote := w.writeAll(first[0])
+				w.runFor(second)
+				if ownToo {
+					w.set(dying[3], 1, newSession())
+					w.atRisk.Add(w.lastWrite())
+				}
+				w.runFor(second)
+				mendRelay()
+				w.runFor(2 * second)
+				w.stopLastRegion()
+				mendFirst()
+				w.keepsItsOwn(resident, wrote)
+			})
+		})
+	}
 }
 
 func TestWhatALossHidesIsHiddenFromAllAndFreed(t *testing.T) {

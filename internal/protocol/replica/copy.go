@@ -22,7 +22,7 @@ type copying struct {
 	copied topology.NodeID
 	// keepsHome says that the replica lacks nothing of its own region's logs.
 	keepsHome bool
-	// fillsGap says that the source has all that is left of a sealed region's writes.
+	// fillsGap says that the source has all of that region's writes that a seal has left.
 	fillsGap bool
 	// queued has, for each region, the last word during this copy that it needs one too.
 	queued [stamp.MaxRegions]*shortLogs
@@ -285,7 +285,7 @@ func (s *Replica) adopt(m *wire.State) {
 			high.Merge(&m.Gap.High)
 			s.openGap(region, &high)
 			if s.fillsGap {
-				s.endGap(region)
+				s.gapFilled(region)
 			}
 		} else if low := m.Gap.Low[r]; low != 0 {
 			if mark.Epoch == o.epoch {

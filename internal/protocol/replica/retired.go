@@ -20,6 +20,7 @@ import (
 //  4. A write that is stamped later in that region, or depends on a later time
 //     there, is dropped. A token that is past it gets LOST.
 //  5. A replica whose own gap spans the final time copies from one whose gap does not.
+//     If the gap is in a live region's writes, it copies those from that region.
 //
 // Every aggregator finds the same time, since a drained shard no longer changes. No
 // regional cut has passed it, so no new session was shown what is dropped. A
@@ -69,22 +70,62 @@ func (s *Replica) extent(r stamp.Region) wire.Extent {
 	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
 	if low := s.gap.Low[r]; low != 0 {
 		extent.Gap = stamp.Interval{From: low, To: s.gap.High[r]}
-	} else {
-		// The gap is in another region's writes, and their replacements depend on this.
+	} else if s.gapOrigins()&^s.liveRemotes() != 0 {
+		// The replacements may depend on this, and no region can send what they replaced.
 		extent.Shown = max(extent.Shown, s.gap.High[r])
 	}
 	return extent
 }
 
-// endsInGap reports whether region r is sealed at a time at which the replica lacks
-// writes, since they were left out for replacements that are now dropped.
-func (s *Replica) endsInGap(r stamp.Region) bool {
-	extent := s.extent(r)
-	return s.env.Sealed&(1<<r) != 0 && extent.InGap(s.env.Final[r])
+// gapOrigins returns a bit for each region whose writes the gap leaves out.
+func (s *Replica) gapOrigins() (origins uint8) {
+	for r, low := range s.gap.Low {
+		if low != 0 {
+			origins |= 1 << r
+		}
+	}
+	return origins
 }
 
+func (s *Replica) liveRemotes() (regions uint8) {
+	for r := range s.remotes {
+		if s.env.Map.Live(r) {
+			regions |= 1 << r
+		}
+	}
+	return regions
+}
+
+// holes returns a bit for each region that must be copied now that r is sealed, since
+// writes of it were left out for replacements that are dropped. Those may be any
+// region's, if r relayed them.
+func (s *Replica) holes(r stamp.Region) uint8 {
+	final := s.env.Final[r]
+	if s.env.Sealed&(1<<r) == 0 || s.gap.High[r] <= final {
+		return 0
+	}
+	origins := s.gapOrigins() & s.liveRemotes() &^ s.env.Retired
+	if low := s.gap.Low[r]; low != 0 && low < final {
+		origins |= 1 << r
+	}
+	return origins &^ s.origins[r].refilled
+}
+
+func (s *Replica) endsInGap(r stamp.Region) bool { return s.holes(r) != 0 }
+
 // endGap ends the gap at sealed region r's final time.
-func (s *Replica) endGap(r stamp.Region) { s.gap.High[r] = min(s.gap.High[r], s.env.Final[r]) }
+func (s *Replica) endGap(r stamp.Region) {
+	s.gap.High[r], s.origins[r].refilled = min(s.gap.High[r], s.env.Final[r]), 0
+}
+
+// gapFilled notes the end of a copy that fillGap began for a region.
+func (s *Replica) gapFilled(origin stamp.Region) {
+	for r := range regionsIn(s.env.Sealed) {
+		if s.origins[r].refilled |= 1 << origin; !s.endsInGap(r) {
+			s.endGap(r)
+		}
+	}
+}
 
 // ended reports whether a watermark has reached the end of region r's history.
 func (s *Replica) ended(r stamp.Region, watermark stamp.Time) bool {
@@ -126,9 +167,11 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 	if i < 0 || m.Round != p.mine.Round {
 		return
 	}
-	final := s.env.Final[r]
+	final, holes := s.env.Final[r], s.holes(r)
 	switch {
-	case s.endsInGap(r) && m.Epoch == p.mine.Epoch && m.Watermark >= final && !m.InGap(final):
+	case holes&(1<<from.Region()) != 0:
+		s.fillGap(from, from.Region())
+	case holes&(1<<r) != 0 && m.Epoch == p.mine.Epoch && m.Watermark >= final && !m.InGap(final):
 		s.fillGap(from, r)
 	case holdsMore(m, &p.mine):
 		// The nearest answers first, and one source is enough.
@@ -146,7 +189,7 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 	}
 }
 
-// fillGap copies region r's writes from a replica that has all up to the final time.
+// fillGap copies region r's writes from a replica that lacks none of them.
 func (s *Replica) fillGap(source topology.NodeID, r stamp.Region) {
 	if s.source == 0 {
 		s.beginCopy(source, int(r))
