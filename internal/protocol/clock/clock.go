@@ -20,8 +20,11 @@ const (
 	// Interval is how often an agreed clock wants readings of its neighbours.
 	Interval = 500 * stamp.Millisecond
 	// farAhead is the lead from which a neighbour's clock is adopted outright.
-	// Slowing the faster clock instead would refuse its tokens for a minute.
-	farAhead = 100 * stamp.Millisecond
+	// Slowing the faster clock instead would refuse its tokens for a minute. Reads
+	// wait out any smaller lead, so it must be a small part of their time.
+	farAhead = 25 * stamp.Millisecond
+	// farBehind is the lag from which a neighbour is left to catch up by itself.
+	farBehind = 400 * stamp.Millisecond
 	// slewDivisor makes a clock that is ahead run at 15/16 speed.
 	slewDivisor = 16
 	// maxQueueing is how much longer than a link's shortest round trip one may be
@@ -214,7 +217,7 @@ func (c *Clock) Steer(around Neighbourhood) {
 	c.catchUp()
 	var sum, count stamp.Time
 	for _, r := range c.readings {
-		if lead := r.offset - (c.offset - c.debt); r.agreed && lead > -4*farAhead && c.mono-r.at < 2*Interval {
+		if lead := r.offset - (c.offset - c.debt); r.agreed && lead > -farBehind && c.mono-r.at < 2*Interval {
 			sum, count = sum+lead, count+1
 		}
 	}

@@ -45,3 +45,14 @@ func TestALongerRouteIsTrustedInTime(t *testing.T) {
 		t.Errorf("the clock is still off by %v", off.Duration())
 	}
 }
+
+// Two nodes that start together can agree on different times. A read has 88 ms.
+func TestALeadThatReadsCannotWaitOutIsAdopted(t *testing.T) {
+	var c Clock
+	c.Start(0, 0, 0)
+	follow(&c, 20*stamp.Second, ms, ms)
+	ahead := c.Now() + 60*ms
+	if c.Hear(topology.MakeID(0, 2), 0, &Report{Time: ahead, Agreed: true}); c.Now() < ahead {
+		t.Errorf("the clock stays %v behind", (ahead - c.Now()).Duration())
+	}
+}
