@@ -100,18 +100,10 @@ func FuzzDamage(f *testing.F) {
 	})
 }
 
-// maxDamagedBytes is maxEvents for a run whose messages grow without end. A forged
-// time can keep entries from ever settling, and then each recovery commits them again.
-const maxDamagedBytes = 24 << 20
-
 func damaged(seed uint64) error {
-	d, bytes := dice{rand.New(rand.NewPCG(seed, 1))}, 0
+	d := dice{rand.New(rand.NewPCG(seed, 1))}
 	damage := func(odds int) func([]byte) {
 		return func(batch []byte) {
-			bytes += len(batch)
-			if bytes > maxDamagedBytes {
-				panic(violation{fmt.Errorf("livelock: over %d bytes", maxDamagedBytes)})
-			}
 			if d.IntN(odds) != 0 {
 				return
 			}

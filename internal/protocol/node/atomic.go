@@ -102,7 +102,7 @@ func (n *Node) startStep(op *Op, step wire.Step) {
 	a := op.atomic
 	op.keys, op.parts = op.keys[:0], op.parts[:0]
 	if step == wire.CommitStep || step == wire.RetireStep {
-		op.keys, op.parts = append(op.keys, a.mark.CommitKey()), append(op.parts, part{shard: a.mark.Shard, end: 1})
+		op.keys, op.parts = append(op.keys, a.mark.CommitKey()), append(op.parts, part{shard: n.decidingShard(a.mark), end: 1})
 	} else {
 		for i := range a.changes {
 			key := a.changes[i].Key

@@ -94,7 +94,7 @@ func (n *Node) checkMark(marked mvcc.MarkedKey, t token.Token) {
 	n.finisher.checked = append(n.finisher.checked, check)
 	n.startFinishing(&check.op)
 	check.op.marks = []wire.KeyMark{{Mark: marked.Mark}}
-	check.op.askForCommits()
+	n.askForCommits(&check.op)
 	n.startRound(&check.op, wire.Read)
 }
 

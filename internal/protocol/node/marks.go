@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -59,7 +60,7 @@ func (op *Op) commitOf(mark mvcc.Mark) *commitLookup {
 }
 
 // askForCommits makes the next round ask for the records of the marks that were met.
-func (op *Op) askForCommits() {
+func (n *Node) askForCommits(op *Op) {
 	op.forgetCommits()
 	for _, m := range op.marks {
 		op.commits = append(op.commits, commitLookup{key: m.CommitKey()})
@@ -68,12 +69,18 @@ func (op *Op) askForCommits() {
 	op.commits = slices.CompactFunc(op.commits, func(a, b commitLookup) bool { return bytes.Equal(a.key, b.key) })
 	for i, c := range op.commits {
 		mark, _ := mvcc.MarkOfCommit(c.key)
-		if i == 0 || mark.Shard != op.parts[len(op.parts)-1].shard {
-			op.parts = append(op.parts, part{shard: mark.Shard, first: len(op.keys)})
+		if shard := n.decidingShard(mark); i == 0 || shard != op.parts[len(op.parts)-1].shard {
+			op.parts = append(op.parts, part{shard: shard, first: len(op.keys)})
 		}
 		op.keys = append(op.keys, c.key)
 		op.parts[len(op.parts)-1].end = len(op.keys)
 	}
+}
+
+// decidingShard returns the shard of a mark's commit record. A damaged mark may name one
+// that does not exist. Its record is then looked for in vain, and the mark is dropped.
+func (n *Node) decidingShard(mark mvcc.Mark) keyspace.Shard {
+	return keyspace.Shard(int(mark.Shard) % len(n.replicaOf))
 }
 
 func (op *Op) forgetCommits() {
@@ -91,7 +98,7 @@ func (n *Node) resolveMarks(op *Op) bool {
 		op.overlay()
 		return true
 	}
-	op.askForCommits()
+	n.askForCommits(op)
 	if op.writes() {
 		// Its time allowed for one round of reading. A busy key must not renew that for ever.
 		op.deadline = max(op.deadline, min(n.env.Mono, op.since+readLimit)+n.writeWait(op))

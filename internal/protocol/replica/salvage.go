@@ -33,6 +33,30 @@ type search struct {
 	scanned bool
 	// through is the position of its last entry in the own log.
 	through uint64
+	// repeated has the entries that it has committed again, with their dependencies.
+	repeated map[repeat]stamp.Vector
+}
+
+// repeat is what all copies of one write have in common.
+type repeat struct {
+	key, history string
+	version      stamp.Version
+	flags        uint8
+}
+
+// firstRepeat reports whether the search has yet to commit a copy of e that shows as
+// soon, and notes that it now does. While entries cannot settle, the store keeps each
+// replica's repeats, and repeating them all would multiply them with every loss.
+func (x *search) firstRepeat(e *mvcc.Entry) bool {
+	id := repeat{string(e.Key), string(e.Original().History), e.Version, e.Flags}
+	if deps, ok := x.repeated[id]; ok && e.Deps.Covers(&deps) {
+		return false
+	}
+	if x.repeated == nil {
+		x.repeated = map[repeat]stamp.Vector{}
+	}
+	x.repeated[id] = e.Deps
+	return true
 }
 
 // earliest is min, where zero means none.
@@ -142,7 +166,7 @@ func (s *Replica) news(step *wire.State) *wire.State {
 // commitLost commits again all of part that may have been written since then.
 func (s *Replica) commitLost(part *wire.State, since stamp.Time) {
 	for _, e := range part.Entries {
-		if mayBeLost(&e.Record, since) && !s.inLiveLog(e) {
+		if mayBeLost(&e.Record, since) && !s.inLiveLog(e) && s.search.firstRepeat(e) {
 			s.commitAgain(e)
 		}
 	}
@@ -200,7 +224,7 @@ func (s *Replica) tickSalvage() {
 				s.strays[r] = max(epoch, s.origins[r].epoch)
 			}
 		}
-		s.arriving = wire.Epochs{}
+		s.arriving, search.repeated = wire.Epochs{}, nil
 		s.saveMeta()
 	}
 }

@@ -104,3 +104,23 @@ func TestAnActiveReplicaCommitsAgainWhatACopyBringsOfAnEpochThatIsOver(t *testin
 		}
 	}
 }
+
+// The horizon stands still, so each search finds the repeats of all before it.
+func TestSalvageDoesNotMultiplyItsOwnRepeats(t *testing.T) {
+	s, _ := activeReplica()
+	lost, retried := remoteEntry(start, 0, 1), remoteEntry(start, 0, 1)
+	lost.Coordinator, retried.Coordinator = 1, 2 // fills are judged by each of the two stamps
+	held := []*mvcc.Entry{lost, retried}
+	for loss := range 5 {
+		s.env.Now += ms
+		s.origins[0].loss.At, s.origins[1].loss.At = s.env.Now, s.env.Now
+		s.beginSearch()
+		before := s.own().last
+		s.commitLost(&wire.State{Entries: held}, 1)
+		repeats := s.own().after(before)
+		if len(repeats) != 2 {
+			t.Fatalf("after loss %d, two writes were committed again as %d", loss+1, len(repeats))
+		}
+		held = append(held, repeats...)
+	}
+}
