@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -77,6 +78,9 @@ func (n *Node) expire() {
 	for _, op := range n.ops {
 		switch {
 		case op == nil:
+		case n.env.Mono >= op.deadline && n.mayYetBeAnswered(op):
+			op.deadline = op.fullTime()
+			n.expireAt = min(n.expireAt, op.deadline)
 		case n.env.Mono >= op.deadline:
 			n.env.Counters.Refusals++
 			n.finish(op, op.timeout())
@@ -84,6 +88,33 @@ func (n *Node) expire() {
 			n.expireAt = min(n.expireAt, max(op.deadline, n.env.Mono+expireEvery))
 		}
 	}
+}
+
+// fullTime is a read's deadline before the node's own delays are taken out of it.
+func (op *Op) fullTime() stamp.Time { return op.since + replica.ReadWait + op.transferTime() }
+
+// mayYetBeAnswered reports whether a read is held up only by busy nodes, and has some of
+// its full time left. Refusing it early would spare its client no wait, since it needs
+// nothing from another region, and the replicas that it waits for are in touch.
+func (n *Node) mayYetBeAnswered(op *Op) bool {
+	if !op.started || op.writes() || n.env.Mono >= op.fullTime() {
+		return false
+	}
+	remote := op.request.Cut
+	remote[n.home] = 0
+	return n.env.Cut.Covers(&remote) && !slices.ContainsFunc(op.parts, func(p part) bool { return n.isStranded(&p, op.since) })
+}
+
+// isStranded reports whether a part waits for no replica whose group has been heard
+// from since a time.
+func (n *Node) isStranded(p *part, since stamp.Time) bool {
+	switch s := n.replicaOf[p.shard]; {
+	case p.done:
+		return false
+	case p.to == n.self:
+		return s == nil || !s.HeardSince(since)
+	}
+	return p.to == nil || p.to.heardAt <= since
 }
 
 func (op *Op) timeout() error {

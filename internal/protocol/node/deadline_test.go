@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
@@ -97,5 +98,38 @@ func TestLatenessIsForgotten(t *testing.T) {
 	}
 	if got := l.readWait(&Op{}); got < replica.ReadWait-ms {
 		t.Errorf("long after a stall, a read still gets only %v", got.Duration())
+	}
+}
+
+func TestAReadThatOnlyWaitsForBusyNodesGetsItsFullTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard  bool
+		remote stamp.Time
+		want   stamp.Time
+	}{
+		"its replica is heard from":    {heard: true, want: replica.ReadWait},
+		"its replica is silent":        {want: leastReadWait},
+		"it needs another region, too": {heard: true, remote: 1, want: leastReadWait},
+	} {
+		l := newLonely(t)
+		for _, p := range l.routes[0] {
+			p.up = true
+		}
+		l.tick(stamp.Second)
+		op := &Op{Done: func(*Op) {}}
+		op.started, op.parts, op.request.Cut[1] = true, []part{{}}, c.remote
+		op.since, op.deadline = l.env.Mono, l.env.Mono+l.readWait(op)
+		l.track(op)
+		l.startRound(op, wire.Read)
+		l.proceed()
+		for op.Err == nil {
+			if c.heard {
+				l.hear(op.parts[0].to)
+			}
+			l.tick(0)
+		}
+		if took := l.env.Mono - op.since; took < c.want || took >= c.want+expireEvery {
+			t.Errorf("%s: refused after %v, want %v", name, took.Duration(), c.want.Duration())
+		}
 	}
 }

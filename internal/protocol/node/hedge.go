@@ -26,6 +26,8 @@ const (
 	// rescueAfter is when a request is hedged whatever the budget, while there
 	// is still time for another replica to answer. A node that is heard may not hear.
 	rescueAfter = 40 * ms
+	// keyMicros is the most that a replica takes over one key of a read.
+	keyMicros = 4
 	// stormHedges is more than one failure brings. A debt of so many shows overload,
 	// in which every replica is slow and often silent, and copies only add to it.
 	stormHedges = 2048
@@ -52,7 +54,7 @@ func (n *Node) overdue(op *Op, p *part) bool {
 	if p.to == nil {
 		return n.mayAskAgain(op, p)
 	}
-	age := n.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime()
+	age := n.env.Mono - max(p.sentAt, p.heldTill) - op.transferTime() - stamp.Time(len(op.keys)*keyMicros)
 	if op.request.Leases() && age < rescueAfter { // another replica would grant a second lease
 		return false
 	}
@@ -110,8 +112,16 @@ func (n *Node) suspect(p *peer) {
 }
 
 // waitsForPeers reports whether the node's own replica has the write, and waits for
-// the very peers that a copy would go to.
+// the very peers that a copy would go to. It does unless the node has lately heard
+// from them and the replica has not.
 func (n *Node) waitsForPeers(op *Op, p *part) bool {
 	replica := n.replicaOf[p.shard]
-	return p.to == n.self && op.request.Verb == wire.Write && replica != nil && replica.HeardSince(n.env.Mono-rescueAfter/2)
+	if p.to != n.self || op.request.Verb != wire.Write || replica == nil {
+		return false
+	}
+	var heardAt stamp.Time
+	for _, other := range n.routes[p.shard] {
+		heardAt = max(heardAt, other.heardAt)
+	}
+	return replica.HeardSince(heardAt - rescueAfter/2)
 }
