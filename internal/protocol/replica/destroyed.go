@@ -56,7 +56,7 @@ func (s *Replica) announceDestroyed(times stamp.Interval) {
 // Plain restarts have such writes too, so the news waits for the next ping. One goes
 // out as soon as the node hears of destroyed times.
 func (e *Env) noteDependent(write *wire.Request) {
-	if write.Era >= e.Restart {
+	if write.Era >= e.Restarts.Restarts.Last() {
 		return
 	}
 	all, changed := e.Restarts.Restarts, false

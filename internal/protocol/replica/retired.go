@@ -54,6 +54,9 @@ type poll struct {
 	// fetching says that one of them has been asked for more, and drained that
 	// all have answered, which the node has yet to report.
 	fetching, drained bool
+	// sealed says that the final time was known when it began. Otherwise an answer
+	// may have passed that could have filled a gap.
+	sealed bool
 }
 
 // holding returns what the replica has of region r, and makes that durable.
@@ -67,7 +70,11 @@ func (s *Replica) holding(r stamp.Region) wire.Holding {
 }
 
 func (s *Replica) extent(r stamp.Region) wire.Extent {
-	extent := wire.Extent{Watermark: s.watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
+	// The seal ends gaps. A replica that has yet to hear of it must not take the
+	// rest for whole, or its aggregator would find a later final time.
+	watermark := s.watermark
+	s.env.Clamp(&watermark)
+	extent := wire.Extent{Watermark: watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
 	if low := s.gap.Low[r]; low != 0 {
 		extent.Gap = stamp.Interval{From: low, To: s.gap.High[r]}
 	} else if s.gapOrigins()&^s.liveRemotes() != 0 {
@@ -142,7 +149,7 @@ func (s *Replica) pollRetired() {
 		if s.holdsAll(r) || s.env.Mono-p.at < pollEvery {
 			continue
 		}
-		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: slices.Collect(s.witnesses)}
+		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: slices.Collect(s.witnesses), sealed: s.env.Sealed&(1<<r) != 0}
 		p.mine.Ask, p.mine.Round = true, s.env.Rand.Uint64()
 		p.shard = p.mine.Extent
 		for _, node := range p.awaited {
@@ -184,7 +191,7 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 		p.shard.Add(&m.Extent)
 		p.drained = len(p.awaited) == 0
 	}
-	if p.drained && s.env.Sealed&(1<<r) != 0 && !s.holdsAll(r) {
+	if p.drained && p.sealed && !s.holdsAll(r) {
 		s.giveUpRest(r)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -55,5 +56,46 @@ func TestAWriteStoredAfterTheFinalTimeIsCommittedAgainOnce(t *testing.T) {
 		if keys, unsettled, _ := s.store.Sizes(); keys != 1 || unsettled != 0 || s.own().last != again {
 			t.Errorf("stable at %d: %d keys, %d unsettled, %d committed again", stable, keys, unsettled, s.own().last)
 		}
+	}
+}
+
+// inGap returns a replica whose backlog of region 1, now retired, broke off in a gap.
+func inGap(from stamp.Time) *Replica {
+	s, _ := activeReplica()
+	var group topology.Group
+	for j := range group {
+		group[j].Holder.Node = topology.MakeID(0, j+1)
+	}
+	s.env.Map.Regions[0] = &topology.Region{Groups: []topology.Group{group}}
+	s.env.Retired, s.watermark[1] = 1<<1, from
+	s.openGap(1, &stamp.Vector{1: start})
+	s.watermark[1] = start - ms
+	return s
+}
+
+// The first peer is whole at the final time, but answers before that is known.
+func TestAPollFromBeforeTheSealGivesUpNothing(t *testing.T) {
+	const final = start - stamp.Second
+	s := inGap(final - stamp.Second)
+	s.pollRetired()
+	answer := s.origins[1].poll.mine
+	answer.Ask = false
+	whole := answer
+	whole.Gap.From = final
+	s.onHolding(topology.MakeID(0, 2), &whole)
+	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
+	s.onHolding(topology.MakeID(0, 3), &answer)
+	if s.lastLoss() != 0 {
+		t.Error("it recorded a loss")
+	}
+}
+
+func TestAGapThatTheSealEndedLeadsToNoLaterFinalTime(t *testing.T) {
+	const final = start - stamp.Second
+	s := inGap(final)
+	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
+	s.dropBeyondSeals()
+	if again, _ := (cut.Ending{0: s.holding(1).Extent}).Final(1); again != final {
+		t.Errorf("its answer gives the final time %d, not %d", again, final)
 	}
 }
