@@ -142,3 +142,23 @@ func TestDeletesOnDiskAreNotStarved(t *testing.T) {
 		}
 	})
 }
+
+// Its commit record is a value, but frees more than it takes.
+func TestAnAtomicDeleteNeedsNoHeadroom(t *testing.T) {
+	direct(t, Chaos, []int{3}, tight, func(w *world) {
+		m := w.machines[0]
+		w.offerFillers(m, 2, ms)
+		m.arena.Charge(tightMemory)
+		defer m.arena.Charge(-tightMemory)
+		w.runFor(100 * ms)
+		var outcome *node.Op
+		op := &node.Op{Kind: node.Atomic, Keys: w.fillerKeys, Done: func(op *node.Op) { outcome = op }}
+		for _, key := range w.fillerKeys {
+			op.Changes = append(op.Changes, node.Change{Key: key, Delete: true})
+		}
+		m.submit(op)
+		if w.runFor(100 * ms); outcome == nil || outcome.Err != nil {
+			w.failf("the delete waits, or was refused: %+v", op.Err)
+		}
+	})
+}

@@ -134,6 +134,7 @@ func (a *atomicWrite) describe(req *wire.Request, i int) {
 		req.Record, req.Deletes = a.mark.Record(), a.changes[i].Delete
 	case wire.CommitStep:
 		req.Record = mvcc.Record{Version: version, Value: a.commit}
+		req.Deletes = !slices.ContainsFunc(a.changes, func(c Change) bool { return !c.Delete })
 	case wire.ApplyStep:
 		req.Record = a.changes[i].Record(version)
 	default:

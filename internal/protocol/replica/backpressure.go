@@ -164,7 +164,7 @@ func (s *Replica) releaseHeld() {
 		w := s.heldWrites[0]
 		overdue := s.env.Mono-w.since >= MaxHold
 		switch {
-		case s.hasRoomFor(&w.req), overdue && w.req.Record.Flags&mvcc.Dead != 0:
+		case s.hasRoomFor(&w.req), overdue && (w.req.Record.Flags&mvcc.Dead != 0 || deletes(&w.req)):
 			s.write(w.node, &w.req)
 		case overdue:
 			s.refuse(w.node, w.req.ID, wire.Behind)

@@ -92,7 +92,7 @@ func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
 		return wire.Full
 	case req.Step == wire.MarkStep && s.tooMarked(key):
 		return wire.Behind
-	case deletes(req) && !s.mayDelete(key):
+	case deletes(req) && req.Step != wire.CommitStep && !s.mayDelete(key):
 		return wire.Throttled
 	case s.store.Crowded(key):
 		return wire.Crowded
@@ -100,9 +100,10 @@ func (s *Replica) checkLimits(req *wire.Request) wire.Outcome {
 	return wire.OK
 }
 
-// deletes reports whether a write is a delete, or the mark of one.
+// deletes reports whether a write is a delete, the mark of one, or the commit record
+// of nothing else.
 func deletes(req *wire.Request) bool {
-	if req.Step == wire.MarkStep {
+	if req.Step == wire.MarkStep || req.Step == wire.CommitStep {
 		return req.Deletes
 	}
 	return req.Record.Flags&mvcc.Dead != 0

@@ -51,8 +51,8 @@ type Request struct {
 	Own Own
 	// Record is what a Write writes. For a fill, Now is the time of its miss.
 	Record mvcc.Record
-	// Step says what a Write is part of. Deletes says of a mark that no
-	// value will follow, and Retiming is the ID of a change of TTL.
+	// Step says what a Write is part of. Deletes says of a mark or a commit record
+	// that no value will follow, and Retiming is the ID of a change of TTL.
 	Step     Step
 	Deletes  bool
 	Retiming stamp.Version
