@@ -51,6 +51,20 @@ The same sweep had these refusals. The stories are in `refusals_test.go`, and th
 | a plain delete got `TRYAGAIN` | 25627053, 23931198, 25923749, 24717564, 24208346, 25604190 | It met an atomic write's mark, and read in three rounds with the time for one: 50 ms in these runs. Only the first seed was traced. | Each such round renews its time, if it begins in the first 100 ms. |
 | a view got `TRYAGAIN` | 24000255 | A node was heard but did not hear. The view was rescued after 40 ms, met a mark, and lost as long again in its second round. | A replica that a rescue beats is avoided for 100 ms. Avoiding any that is slow would let a token that nobody can cover steer other sessions' calls. |
 
+Later sweeps had these. Each fix was tried alone on its seed. The failures for memory have [their own entry](settling-into-full-memory.md), and most stories are in `needless_test.go`.
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| needless `LOST` | 38208852 at dbc04b0 | Others remembered how far a node had come with a replica that it then gave up. Its journal no longer showed that, so it took its disk for an old one. | The node remembers it too, through checkpoints. |
+| "a history that this server has not heard of", for good | 38822557 at dbc04b0; 26502521 at 42e23a1 | A token took a restart's name 1 ms before every node lost power. | Tokens get a name once it is synced and another node has it, or when the node's times outgrow what it had vouched for. |
+| `TRYAGAIN` for good | 38954889 at dbc04b0 | Two replicas resumed on each other's word, and the third had stamped writes in their outage. | When those commit, their times count as served. |
+| a view got `TRYAGAIN` | 39025865 at dbc04b0 | Two nodes that started together agreed on times 83 ms apart. A read waits 88 ms, and only a lead of 100 ms was adopted. | 25 ms. |
+| needless `LOST`, and in the story **a false miss** | 26216602 at 42e23a1 | A region relayed another's writes as of its own horizon, and was then retired before that time. Either the history was made to end there, past other shards, or the writes were never fetched. | They are copied from the region that made them. |
+| needless `LOST` | 61439810, near 038fb6b | A poll gave up a retired region's writes, though the one whole replica had answered just before the seal. | Only a poll that began after the seal may give up. |
+| `BUSY` for an atomic write of deletes | 54174813, near 398d538 | Its commit record waited for headroom like any value. | It passes, as deletes do. |
+
+`FuzzDamage` had been capped at 24 MiB, since a forged time made messages grow without end. The time only kept entries from settling. Each salvage then repeated every earlier repeat of every replica, as it could with any cut that stands still. A search now repeats each write once, and the cap is gone. Most other runs over 24 MiB are pings, since each damaged one is news. Wider seeds also found a panic, on a mark that named a shard that does not exist.
+
 ## Wrong guesses
 
 - That a reader need only be lifted out of the outages that its replica knows of. A replica hears of those from its counterpart, which may be the one that is down.
@@ -58,6 +72,8 @@ The same sweep had these refusals. The stories are in `refusals_test.go`, and th
 - That a reader in the region that was out can be lifted to its view. A snapshot's view may be a guess from the clock, and lie in the outage too. Seed 10436120 failed again in just that way.
 - That the simulator was wrong to forbid `BUSY` for a delete. A delete of a stored key must always work, so pacing now only delays deletes.
 - That a node can tell a restored disk from a loss of power by its boot. A restore can come with a reboot, and a file system can drop its unsynced data without one.
+- That a margin after the disks' end would cover what a third replica stamps alone. A journal's last watermark may trail its last message, and the story still failed in some timings.
+- That two aggregators had found different final times in 61439810. They had not. By reading they could, since a sealed replica ends its gap, so that was fixed too.
 
 ## Where the simulator was wrong
 
@@ -65,23 +81,16 @@ The same sweep had these refusals. The stories are in `refusals_test.go`, and th
 - Two disks that go back on a sync, while the third replica is away, [cannot be told from a loss of power](after-a-loss.md#three-ways-round-that). A replaced value is then excused, on that shard alone. That was one schedule in the first 600,000. The excuse does not check that the third was away.
 - Two of four wall clocks were seconds slow, so cluster time began with them, and then they were stepped forward (10837929, 11606570). All wall clocks then lead, and cluster time rightly follows. It may move as far as the earliest of them.
 - After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. Only what the session knew to be gone at the restore must stay so.
-- Ordinary writes took nodes of 512 KiB past 95% before any flood, and they answered `BUSY` as documented (25715099, 23510859, 25504523, 24903401 at 42e23a1). In the two that were looked into, logs took most of it. Allowing that once some node had been there excused every node for good, so it was taken back, and such schedules fail.
-- A full node kept a retired region's values on disk, for want of room, and that counted as not sealed (26404573 at 42e23a1). Allowing that never required them to settle, so it was taken back too.
 
 ## Open
 
-No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of another million, 17 failed at dbc04b0, and those are the last five rows. That sweep excused `BUSY` and unsettled values on full nodes, which had failed 5 of the first million.
+No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of another million, 17 failed at dbc04b0. That sweep excused `BUSY` and unsettled values on full nodes, which had failed 5 of the first million.
 
 | seen as | seed | what is known |
 | --- | --- | --- |
-| "a history that this server has not heard of", for good | 26502521 and 26610021 at 42e23a1 | A token took a restart's name before that was safe. In the first, all three nodes lost power about 1 ms after hearing it. In the second, the one node that knew it lost its journal's end; that seed passes since calls wait for news, but nothing mends its cause. Untried: giving tokens a name only once two disks have it. |
-| needless `LOST` | 26216602 at 42e23a1 | A retired region's final time lay past both shards' watermarks, so they recorded a loss, which also ends sessions that never went there. It equalled the end of a gap in another region's writes, which `extent` counts as shown. |
 | an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
 | no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
 | a false miss in a snapshot | 39110767 | Key 4 showed its part of an atomic write at 849 ms, and was a miss at 858 ms at the same time of the writer's region. Two replicas of its shard were far behind that region, and another shard was not. Unconfirmed: a mark or its record is let go by the purge line of the shard that is ahead. The schedule's grace is 100 ms, where a server's is 60 s. |
 | a stale read or a miss after healing | 38060975, 38347691, 38525338, 39001265, 39415520; 38036460, 38157479, 38535443 | Untraced. In the last three a regional cut was still far behind, as in the row of slow copies. |
-| over the memory limit, by 29 to 45% | 37919741, 39149417, 39324541, 39435800 | Untraced. |
-| needless `LOST` | 38208852 | Untraced. |
-| refused | 38822557, 38954889, 39025865 | Untraced. |
 
 The excuse for a value that returns after a restore is wider than its reason. It does not check that what ended the value was destroyed. So it also lets an older session see a value expire or be deleted after the restore, and then see it again.

@@ -10,4 +10,4 @@ A reading was already ignored if its round trip was well above the link's best. 
 
 Each link's shortest round trip now outlives its readings, and rises by only 0.1 ms a ping. An answer over 10 ms slower than that does not steer, which bounds its error to 5 ms. The same test stays within 10 ms.
 
-Meanwhile a clock runs free, and still adopts one that is 100 ms ahead. A route that really grows by 40 ms counts again after about 150 s. A node that starts during a flood knows no better round trip, and is misled until the flood ends.
+Meanwhile a clock runs free, and still adopts one that is 100 ms ahead (now 25 ms). A route that really grows by 40 ms counts again after about 150 s. A node that starts during a flood knows no better round trip, and is misled until the flood ends.

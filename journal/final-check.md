@@ -181,4 +181,4 @@ Changes to tests were reread, but not run:
 | Simulator: `BUSY` past 95% of memory | **Wider than the docs.** Once any node has passed 95%, it is excused on every node for the rest of the run, except for calls that must succeed. |
 | Simulator: a full node need not settle after a retirement | **Wider than the docs.** It excuses all of that node's unsettled writes. A later check requires that nothing stays on disk, but none that they settle. |
 | `flooder.send` | It retries a documented `BADID`, but takes the node's word that the TTL had ended. |
-| `FuzzDamage` | **Weaker.** A schedule now ends, and passes, after 24 MiB of messages and journal. It only ever failed on panics, but the growth without end that a forged time causes is not fixed. |
+| `FuzzDamage` | **Weaker.** A schedule now ends, and passes, after 24 MiB of messages and journal. It only ever failed on panics, but the growth without end that a forged time causes was not fixed. It [since has been](a-million-schedules.md), and the cap is gone. |
