@@ -42,17 +42,12 @@ func (s *Replica) witnesses(yield func(topology.NodeID) bool) {
 
 // CheckDisk finds a fork if another node remembers this one serving after its journal
 // ends, and the group has resumed without that history. The audit is then opened again,
-// since it dates the loss.
+// since it dates the loss. A replica that copied from its peers took nothing on its
+// disk's word, and that disk says nothing of theirs.
 func (s *Replica) CheckDisk() {
 	t, from := s.env.Restarts.outran, s.resumed
 	if s.phase != wire.Active || t <= max(s.foundOutBy, s.local().loss.At) {
 		return
-	}
-	// A replica that joined the two which resumed has only their outage to go by.
-	for _, in := range s.doubts.Outages {
-		if from.ceiling == 0 && in.From < t && t <= in.To {
-			from = resumption{ceiling: in.From, known: in.From, restarted: in.To}
-		}
 	}
 	if from.ceiling != 0 && t > from.ceiling {
 		s.resumed, s.foundOutBy = resumption{}, t

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Others remember the node serving a little past the last watermarks on its peers' disks.
+func TestAnOldDiskIsAForkOnlyIfTheGroupResumedFromIt(t *testing.T) {
+	const stopped = start - stamp.Second
+	for name, story := range map[string]struct {
+		resumed resumption
+		forked  bool
+	}{
+		"it resumed":                    {resumption{ceiling: stopped, known: stopped, restarted: start}, true},
+		"it copied from those that did": {},
+	} {
+		s, _ := activeReplica()
+		s.addDoubts(&wire.Doubts{Outages: stamp.Intervals{{From: stopped, To: start}}})
+		s.resumed, s.env.Restarts.outran = story.resumed, stopped+ms
+		if s.CheckDisk(); s.local().forked != story.forked {
+			t.Errorf("%s: forked is %t", name, !story.forked)
+		}
+	}
+}
