@@ -65,3 +65,33 @@ func TestAPlainDeleteHasTimeForEachRoundThatItReadsIn(t *testing.T) {
 		writer.start()
 	})
 }
+
+// The other region kept hearing from one shard, and not from the fare's.
+func TestARestoredShardDoesNotVouchForAnother(t *testing.T) {
+	direct(t, Disaster, []int{6, 3}, func(p *plan) { p.shards, p.rollsBack = 2, true }, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		var fares []*machine
+		for _, replica := range w.groups(0)[w.keys[fare].shard] {
+			fares = append(fares, w.machine(replica.Holder.Node))
+		}
+		w.setSoon(east[0], fare)
+		w.runFor(second)
+		w.takeBackup(east)
+		w.awaitReady()
+		w.runFor(100 * ms)
+		mend := w.cutBetween(fares, west)
+		lost := w.setSoon(fares[0], fare)
+		w.runFor(100 * ms)
+		w.restoreWhole(east)
+		w.runFor(second) // what the cut held up is dropped
+		mend()
+		startAll(east)
+		w.awaitReady()
+		w.runFor(second)
+		for _, m := range east {
+			if read := w.get(m, fare, lost.session); read.op.Err == nil {
+				w.failf("%v got w%v", read, read.got)
+			}
+		}
+	})
+}
