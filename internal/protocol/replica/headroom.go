@@ -41,8 +41,11 @@ func (s *Replica) awaitsHeadroom(req *wire.Request) bool {
 func (s *Replica) shardMemory() (full bool, headroom int64) {
 	full, headroom = s.groupMemory()
 	for r := range s.remotes {
-		if f := &s.origins[r].feed; s.env.Mono-f.farAt < stamp.Second {
-			full, headroom = full || f.far.Full, min(headroom, f.far.Headroom)
+		f := &s.origins[r].feed
+		full = full || f.far.Full && s.env.Mono-f.farAt < stamp.Second
+		// Writes that wait for a region when it is cut off go on before MaxHold.
+		if s.env.Mono-f.farAt < stillAfter {
+			headroom = min(headroom, f.far.Headroom)
 		}
 	}
 	return full, headroom
