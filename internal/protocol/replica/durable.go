@@ -56,14 +56,13 @@ func (s *Replica) note(m wire.Message) {
 	}
 }
 
-// journalStep records a step of a copy, but for the records that the store holds,
-// and so the journal too. A replica that copies after a restart has nearly all.
+// journalStep drops from a step of a copy the records that the store holds, and so the
+// journal too, and records the rest. A replica that copies after a restart has nearly all.
 func (s *Replica) journalStep(step *wire.State) {
-	news := *step
-	news.Records = slices.DeleteFunc(slices.Clone(step.Records), func(r wire.KeyRecord) bool {
+	step.Records = slices.DeleteFunc(slices.Clone(step.Records), func(r wire.KeyRecord) bool {
 		return !s.store.Lacks(r.Key, &r.Record)
 	})
-	s.journal(&news)
+	s.journal(step)
 }
 
 func (s *Replica) logRecord(r stamp.Region, j int, run wire.Run) *wire.Logged {

@@ -31,17 +31,14 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 	for more := true; more; more = end != 0 && len(keys.met) < listBatch {
 		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), bytes.Clone(key)) }) // finding it may replace its record
 	}
-	inStep := func(hash uint64) bool {
-		at := table.Position(hash)
-		return at >= cursor && (at < end || end == 0)
-	}
+	first, last := table.FirstHash(cursor), table.FirstHash(end)-1 // the last step ends at zero
 	if s.spilled.MayShow(&keys.soon.At) {
-		for _, key := range s.spilled.Keys(inStep) {
+		for _, key := range s.spilled.Keys(first, last) {
 			add(keyspace.Hash(key), key)
 		}
 	}
 	for e := range s.store.Unsettled() {
-		if inStep(e.Hash) {
+		if first <= e.Hash && e.Hash <= last {
 			add(e.Hash, e.Key)
 		}
 	}

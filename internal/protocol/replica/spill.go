@@ -54,6 +54,8 @@ const (
 	RefillPerTick           = 512
 	refillCost, refillBytes = 1, 4 << 10
 	respillFactor           = 16
+	// indexBudgets is how many times UnsettledBytes the index of spilled entries may take.
+	indexBudgets = 4
 )
 
 // hold puts a committed entry in the store or on disk.
@@ -69,6 +71,7 @@ func (s *Replica) spill(e *mvcc.Entry) {
 	due := spill.Due(e)
 	s.spilledDue.Merge(&due)
 	s.spilled.Add(e)
+	s.spilled.Shed(indexBudgets * s.env.UnsettledBytes)
 }
 
 func (s *Replica) letIn(e *mvcc.Entry) {

@@ -18,8 +18,10 @@ type queue struct {
 	buffers *Buffers
 	// head is the offset of the oldest entry.
 	head int64
-	// newest gives the offset at which each hash's list begins.
-	newest map[uint64]int64
+	// entries counts those that have not been taken out.
+	entries int
+	// index gives the offset at which each hash's list begins.
+	index index
 	// recalled gives, for a hash, the offset up to which its entries have been
 	// taken out of turn.
 	recalled map[uint64]int64
@@ -100,12 +102,37 @@ func (q *queue) push(e *mvcc.Entry) {
 	h.put(buf)
 	q.buffers.write = buf
 	at := q.tape.end()
-	q.newest[e.Hash] = at
+	q.index.recent[e.Hash] = at
+	q.entries++
 	q.noteLow(low{at, h.shows})
 	q.tape.append(buf)
 	if e.Coordinator == 0 {
 		q.noteRecord(at)
 	}
+}
+
+// shedStep is how many entries shed looks at: a few milliseconds of work.
+const shedStep = 512
+
+// shed moves the oldest offsets that are in memory to disk.
+func (q *queue) shed() {
+	var places []place
+	at := max(q.index.shedTo, q.head)
+	for i := 0; i < shedStep && at < q.tape.end(); i++ {
+		h := q.header(at, passAhead)
+		hash := q.entry(at, &h).Hash
+		if newest, ok := q.index.recent[hash]; ok && newest == at {
+			places = append(places, place{hash, at})
+		}
+		at += headerBytes + h.size
+	}
+	q.index.moveToDisk(q.tape.space, places, at)
+}
+
+// trim gives back the disk before head.
+func (q *queue) trim() {
+	q.tape.trim(q.head)
+	q.index.trim(q.head)
 }
 
 // noteRecord adds the last entry, at offset at, to records.
@@ -142,8 +169,11 @@ func (q *queue) list(hash uint64) func(yield func(int64, *header) bool) {
 		if q == nil {
 			return
 		}
-		at, ok := q.newest[hash]
-		for ok && at >= q.head {
+		from := q.head
+		if through, ok := q.recalled[hash]; ok {
+			from = through + 1
+		}
+		for at := q.index.newest(hash); at >= from; {
 			h := q.header(at, lookupAhead)
 			if !yield(at, &h) {
 				return
@@ -181,9 +211,10 @@ func (q *queue) pop(horizon *stamp.Vector) *mvcc.Entry {
 		if !horizon.Covers(&q.headDue) {
 			break
 		}
-		if q.newest[e.Hash] == at {
-			delete(q.newest, e.Hash)
+		if q.index.recent[e.Hash] == at {
+			delete(q.index.recent, e.Hash)
 		}
+		q.entries--
 		q.advance(&h)
 		return e
 	}

@@ -5,7 +5,7 @@
 // A spilled entry is held like any other, and a read whose view admits it shows it.
 // But views that follow the cut lie before all that waits for the cut, and one
 // comparison spares them the disk. Memory holds an offset for each key, however
-// often that key is written.
+// often that key is written, up to a budget.
 package spill
 
 import (
@@ -56,7 +56,7 @@ func (s *Store) Empty() bool { return s.entries == 0 }
 func (s *Store) Add(e *mvcc.Entry) {
 	if s.queues[e.Origin] == nil {
 		s.queues[e.Origin] = &queue{
-			tape: tape{space: s.space}, buffers: s.buffers, newest: map[uint64]int64{}, recalled: map[uint64]int64{},
+			tape: tape{space: s.space}, buffers: s.buffers, index: newIndex(), recalled: map[uint64]int64{},
 		}
 	}
 	s.queues[e.Origin].push(e)
@@ -66,6 +66,25 @@ func (s *Store) Add(e *mvcc.Entry) {
 			s.amended = map[uint64]bool{}
 		}
 		s.amended[e.Hash] = true
+	}
+}
+
+// Shed takes a step towards an index of at most so many bytes in memory. One call for
+// each entry that is added keeps it there.
+func (s *Store) Shed(indexBudget int64) {
+	var largest *queue
+	keys := 0
+	for _, q := range &s.queues {
+		if q == nil {
+			continue
+		}
+		keys += len(q.index.recent)
+		if largest == nil || len(q.index.recent) > len(largest.index.recent) {
+			largest = q
+		}
+	}
+	if int64(keys)*indexBytes > indexBudget {
+		largest.shed()
 	}
 }
 
@@ -162,15 +181,16 @@ func (s *Store) Pop(horizon *stamp.Vector) *mvcc.Entry {
 // Recall takes out every entry whose key has this hash, each origin's oldest first.
 func (s *Store) Recall(hash uint64) (entries []*mvcc.Entry) {
 	for _, q := range &s.queues {
-		before := len(entries)
+		before, newest := len(entries), int64(noEntry)
 		for at, h := range q.list(hash) {
-			entries = append(entries, q.entry(at, h))
+			entries, newest = append(entries, q.entry(at, h)), max(newest, at)
 		}
 		if len(entries) > before {
 			slices.Reverse(entries[before:])
-			q.recalled[hash] = q.newest[hash]
+			q.recalled[hash] = newest
+			q.entries -= len(entries) - before
 			q.headDue = stamp.Vector{}
-			delete(q.newest, hash)
+			delete(q.index.recent, hash)
 		}
 	}
 	s.entries -= len(entries)
@@ -178,17 +198,12 @@ func (s *Store) Recall(hash uint64) (entries []*mvcc.Entry) {
 	return entries
 }
 
-// Keys returns, in order, the keys that have entries and whose hashes are wanted.
-func (s *Store) Keys(wanted func(hash uint64) bool) [][]byte {
+// Keys returns, in order, the keys that have entries and whose hashes lie from first to last.
+func (s *Store) Keys(first, last uint64) [][]byte {
 	var keys [][]byte
 	for _, q := range &s.queues {
-		if q == nil {
-			continue
-		}
-		for hash := range q.newest {
-			if wanted(hash) {
-				keys = q.appendKeys(keys, hash)
-			}
+		if q != nil {
+			q.index.hashes(first, last, func(hash uint64) { keys = q.appendKeys(keys, hash) })
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
@@ -205,10 +220,10 @@ func (s *Store) Trim() {
 		if q == nil {
 			continue
 		}
-		if len(q.newest) == 0 { // whatever is left has been recalled
+		if q.entries == 0 { // whatever is left has been recalled
 			q.head, s.queues[r] = q.tape.end(), nil
 		}
-		q.tape.trim(q.head)
+		q.trim()
 	}
 }
 
@@ -217,21 +232,18 @@ func (s *Store) Clear() {
 	for _, q := range &s.queues {
 		if q != nil {
 			q.head = q.tape.end()
-			q.tape.trim(q.head)
+			q.trim()
 			q.tape.start, q.tape.tail = q.head, nil
 		}
 	}
 	*s = New(s.space, s.buffers)
 }
 
-// indexBytes is what a Go map takes for a hash and an offset, on average over its growth.
-const indexBytes = 32
-
 // Bytes returns the memory and the disk that the Store uses.
 func (s *Store) Bytes() (memory, disk int64) {
 	for r := 0; r < len(s.queues) && !s.Empty(); r++ {
 		if q := s.queues[r]; q != nil {
-			memory += int64(indexBytes*(len(q.newest)+len(q.recalled)) + cap(q.tape.tail))
+			memory += int64(indexBytes*(len(q.index.recent)+len(q.recalled)) + cap(q.tape.tail))
 			disk += q.tape.end() - q.head
 		}
 	}

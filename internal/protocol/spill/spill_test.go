@@ -3,6 +3,7 @@ package spill
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -72,7 +73,7 @@ func (m *model) read() {
 		got = e.Version
 	}
 	hash := keyspace.Hash(key)
-	listed := len(m.store.Keys(func(other uint64) bool { return other == hash })) == 1
+	listed := len(m.store.Keys(hash, hash)) == 1
 	if m.store.Len() != len(m.held) || listed != slices.ContainsFunc(m.held, func(e *mvcc.Entry) bool { return e.Hash == hash }) {
 		m.t.Fatalf("%d entries of %d are counted, and %s is listed: %t", m.store.Len(), len(m.held), key, listed)
 	}
@@ -98,6 +99,7 @@ func TestStoreAgreesWithAList(t *testing.T) {
 			switch n := m.IntN(100); {
 			case n < 50:
 				m.add()
+				m.store.Shed(int64(seed) * 5 * indexBytes) // from none of the offsets in memory to all
 			case n < 94:
 				m.read()
 			case n < 96:
@@ -155,5 +157,33 @@ func TestEntriesStayInMemoryWhileTheDiskFails(t *testing.T) {
 	m.popAll(mvcc.Everything.At)
 	if len(m.held) > 0 {
 		t.Errorf("%d entries were lost", len(m.held))
+	}
+}
+
+func TestTheIndexKeepsToItsBudget(t *testing.T) {
+	const keys, budget = 50_000, 64 << 10
+	space := scratch.InMemory()
+	store := New(space, new(Buffers))
+	key := func(i int) []byte { return fmt.Append(nil, "hold:", i) }
+	for i := range keys {
+		e := &mvcc.Entry{From: 1, Safe: 1, Origin: 1, Record: mvcc.Record{Version: stamp.Version{Time: stamp.Time(i + 1)}, Flags: mvcc.Dead}}
+		e.Own(key(i), nil)
+		store.Add(e)
+		store.Shed(budget)
+	}
+	if memory, _ := store.Bytes(); memory > budget+2*scratch.PageBytes {
+		t.Errorf("%d keys take %d bytes of memory", keys, memory)
+	}
+	for i := 0; i < keys; i += 97 {
+		if store.Best(keyspace.Hash(key(i)), key(i), &mvcc.Everything.At, stamp.Version{}) == nil {
+			t.Fatalf("%s is not found", key(i))
+		}
+	}
+	const middle = 1 << 63
+	if listed := len(store.Keys(0, middle-1)) + len(store.Keys(middle, math.MaxUint64)); listed != keys {
+		t.Errorf("%d keys of %d are listed", listed, keys)
+	}
+	if store.Clear(); space.Bytes() != 0 {
+		t.Errorf("Clear left %d bytes on disk", space.Bytes())
 	}
 }

@@ -4,6 +4,7 @@
 // or as long as a replica is away. It is seldom asked for meanwhile. So tombstones
 // are written in sorted runs, which are merged in tiers as in an LSM tree, and
 // memory holds 16 bytes for each page. A key may be in several runs at once.
+// Package spill keeps the oldest part of its index in the same way.
 //
 // Nothing here is safe for concurrent use, and the same calls always give the
 // same results.
@@ -19,6 +20,8 @@ import (
 
 // Rules is what an Archive needs to know of the records in it.
 type Rules interface {
+	// Hash returns the hash of a key, by which records are ordered and found.
+	Hash(key []byte) uint64
 	// Join returns one record that stands for two of one key. It may alias them.
 	Join(a, b table.Record) table.Record
 	// Lapse returns the time after which a record is not needed.
@@ -61,6 +64,9 @@ func (a *Archive) Bytes() (bytes int64) {
 // the same space.
 func (a *Archive) Add(space *scratch.Space, items []Item, settled stamp.Time) error {
 	a.space = space
+	for i := range items {
+		items[i].at = positionOf(a.rules.Hash(items[i].Key))
+	}
 	slices.SortFunc(items, compareItems)
 	r := &run{Bounds: Bounds{Settled: settled}}
 	for i := range items {
@@ -119,8 +125,8 @@ func (a *Archive) read(runs []*run, from position) (items []Item, end position) 
 				break
 			}
 			p.each(a.space, func(key []byte, r table.Record) {
-				if item := NewItem(key, r); item.at >= from && item.at < end {
-					items = append(items, item)
+				if at := positionOf(a.rules.Hash(key)); at >= from && at < end {
+					items = append(items, Item{key, r, at})
 				}
 			})
 		}
@@ -144,6 +150,9 @@ func (a *Archive) Purge(before stamp.Time) {
 		return
 	}
 	a.purged = before
+	if before > a.all.Lapse {
+		a.abandonMerge()
+	}
 	a.drop(func(r *run) bool { return r.Lapse < before })
 }
 

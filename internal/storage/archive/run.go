@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
@@ -28,10 +27,8 @@ const End = 1 << 62
 
 func positionOf(hash uint64) position { return position(hash >> 2) }
 
-// NewItem returns an Item that aliases key and r.
-func NewItem(key []byte, r table.Record) Item {
-	return Item{Key: key, Record: r, at: positionOf(keyspace.Hash(key))}
-}
+// CursorOf returns the cursor from which a Scan includes the keys with a hash.
+func CursorOf(hash uint64) uint64 { return uint64(positionOf(hash)) }
 
 func compareItems(a, b Item) int { return cmp.Or(cmp.Compare(a.at, b.at), bytes.Compare(a.Key, b.Key)) }
 

@@ -18,6 +18,8 @@ import (
 // tombstoneRules is archive.Rules.
 type tombstoneRules struct{}
 
+func (tombstoneRules) Hash(key []byte) uint64 { return keyspace.Hash(key) }
+
 func (tombstoneRules) Lapse(r *Record) stamp.Time { return Lapse(r) }
 
 func (tombstoneRules) Join(a, b Record) Record {
@@ -45,7 +47,7 @@ func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, 
 	var items []archive.Item
 	for key, r := range table.Records(tombstones) {
 		if Lapse(&r) >= s.Limits.Purge {
-			items = append(items, archive.NewItem(key, r))
+			items = append(items, archive.Item{Key: key, Record: r})
 		}
 	}
 	if len(items) > 0 {

@@ -1,0 +1,39 @@
+# Expired keys in a copy
+
+## The problem
+
+One soak of 30 minutes passed at 87a452d. A second, beside it, had a node count 136 and then 130 MiB of 128, and was stopped. Both times two nodes of a region were paused a few seconds after another region's cut had healed.
+
+The first guess was the logs that a source keeps for a paused copier. A soak of only that sequence showed otherwise. The fullest node was in the healed region, with next to no logs, 37,000 keys, and 400,000 to 540,000 entries waiting for the cut.
+
+A cut of 10 s leaves about 30,000 new keys. The rest were tombstones. A copy from another region brings every tombstone that has not been purged, which is over a minute's worth, and keeps those that the replica lacks. But it looked for them only in the table, and [most are on disk](tombstones-on-disk.md). So each became an entry again, once for every region that was copied. The pause only kept the cut from passing them.
+
+## Two changes
+
+**A copy looks in the archive.** That costs a lookup that settling would have made anyway. Such tombstones also stay out of the journal now.
+
+| cut, heal, and pause two nodes, on two VMs of 8 cores | the most counted, of 128 MiB |
+| --- | --- |
+| before, 11 minutes on each | 120 and 124 MiB |
+| after, 12 minutes on each | 104 and 105 MiB |
+
+**The index of [spilled entries](spilling.md) has a budget.** After a long cut the tombstones are really new, and each took 32 B of memory until the cut passed it, without bound. Beyond 8% of the limit, the offsets of the oldest now go to sorted runs on disk, by the code of the archive.
+
+| a million keys expire during a cut, limit 48 MiB, one run each | the most counted | until the cut had passed them |
+| --- | --- | --- |
+| before | 61 MiB | 3 s |
+| after | 38 MiB | 17 s |
+
+The price is a search of each run for every entry that is spilled, and is paid only beyond the budget.
+
+These were rejected on paper.
+
+| option | why not |
+| --- | --- |
+| Settle at once the tombstone of a key that the replica does not have | An older value may still come from a third region. A session that wrote it would then see a delete without its dependencies. |
+| Stop the copy while the index is large | The cut waits for the whole copy, and the index for the cut. |
+| A filter for each run, to spare the searches | Memory would again grow with the keys, though by less. |
+
+## The node that never served
+
+At a5b4a7f a soak ended when a node had [replayed its journal](journal-on-disk.md#a-slow-replay-after-a-cut) and then logged nothing for 44 s. The later soaks were watched for that, with a dump of any such node ready, and it did not come again. Replays took 0.6 to 13 s. Its cause is still not known.
