@@ -3,25 +3,56 @@ package heap
 
 import (
 	"runtime"
+	"runtime/metrics"
+	"unsafe"
 
 	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
 )
 
-// maxHugeBytes bounds the time that Ballast takes.
-const maxHugeBytes = 256 << 20
+const (
+	// maxHugeBytes bounds the time that Ballast takes.
+	maxHugeBytes  = 256 << 20
+	hugePageBytes = 2 << 20
+)
 
 // Ballast spaces collections out by about size bytes of garbage, for as long as
 // the caller keeps it alive. It is never touched, so it takes no memory.
 //
 // The garbage goes on huge pages where the system has them. It is cold by the
 // time it is reused, and a virtual machine pays dearly for each page it looks up.
-// Their first touch can take milliseconds, so readyBytes of them are touched now.
+// Their first touch can take 25 ms there, with whatever locks the toucher holds. So
+// readyBytes of them are touched now, and the rest in the background, once the process
+// has been busy enough to need a collection.
 func Ballast(size, readyBytes int) []byte {
 	ballast := make([]byte, size)
 	// The allocator takes the lowest free addresses, so it will reuse these.
 	room := make([]byte, min(2*size, maxHugeBytes))
 	sysio.PreferHugePages(room)
 	sysio.Populate(room[:min(readyBytes, len(room))])
+	start, bytes := uintptr(unsafe.Pointer(unsafe.SliceData(room))), len(room)
 	runtime.GC()
+	onceBusy(size, func() {
+		for at := 0; at < bytes; at += hugePageBytes {
+			sysio.PopulateAt(start+uintptr(at), min(hugePageBytes, bytes-at))
+		}
+	})
 	return ballast
+}
+
+// onceBusy runs work after the first collection that follows about size bytes of
+// garbage. An idle process has collections too, but by the clock.
+func onceBusy(size int, work func()) {
+	runtime.AddCleanup(new([64]byte), func(before uint64) {
+		if allocated()-before < uint64(size/2) {
+			onceBusy(size, work)
+		} else {
+			go work()
+		}
+	}, allocated())
+}
+
+func allocated() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

@@ -14,12 +14,15 @@ func PreferHugePages(mem []byte) { _ = unix.Madvise(mem, unix.MADV_HUGEPAGE) }
 
 // Populate makes mapped memory resident without changing it, and gives up the
 // processor meanwhile. If the kernel refuses, the first touch does the work.
+func Populate(mem []byte) { PopulateAt(uintptr(unsafe.Pointer(unsafe.SliceData(mem))), len(mem)) }
+
+// PopulateAt is Populate for memory that no pointer may refer to, such as free heap.
 //
 //go:nosplit
 //go:norace
 //go:nocheckptr
-func Populate(mem []byte) {
+func PopulateAt(address uintptr, bytes int) {
 	entersyscallblock()
-	_, _, _ = syscall.RawSyscall6(unix.SYS_MADVISE, uintptr(unsafe.Pointer(unsafe.SliceData(mem))), uintptr(len(mem)), unix.MADV_POPULATE_WRITE, 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_MADVISE, address, uintptr(bytes), unix.MADV_POPULATE_WRITE, 0, 0, 0)
 	exitsyscall()
 }

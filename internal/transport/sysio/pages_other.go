@@ -7,3 +7,6 @@ func PreferHugePages([]byte) {}
 
 // Populate leaves the work to the first touch.
 func Populate([]byte) {}
+
+// PopulateAt does nothing.
+func PopulateAt(uintptr, int) {}
