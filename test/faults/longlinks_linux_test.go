@@ -168,9 +168,9 @@ func TestLongLinkHealsAfterMinutes(t *testing.T) {
 }
 
 // These two print how long larger backlogs take, and check only the answers and the refusals.
-func TestLongBacklogs(t *testing.T) { drains(t, longPath.BitsPerSecond, 16e6, 64e6, 128e6) }
+func TestLongBacklogs(t *testing.T) { drains(t, longPath.BitsPerSecond, 16e6, 64e6, 192e6) }
 
-func TestLongBacklogsOnANarrowLink(t *testing.T) { drains(t, 100e6, 8e6, 64e6, 128e6) }
+func TestLongBacklogsOnANarrowLink(t *testing.T) { drains(t, 100e6, 8e6, 64e6, 192e6) }
 
 func drains(t *testing.T, bitsPerSecond float64, backlogs ...int) {
 	needLong(t)

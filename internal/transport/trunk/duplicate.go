@@ -31,7 +31,7 @@ func (t *Trunk) duplicate() {
 // duplicateSome reports whether it left some for another call.
 func (t *Trunk) duplicateSome(now time.Duration) (more bool) {
 	p := &t.path
-	if t.session == nil || p.stalled || p.resumedAt == 0 || now-p.resumedAt >= recoveryWithin {
+	if t.session == nil || p.stalled || t.pacer.narrow || p.resumedAt == 0 || now-p.resumedAt >= recoveryWithin {
 		return false
 	}
 	// They would leave in the second flight anyway, so the backlog gets the room first.

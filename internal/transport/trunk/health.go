@@ -39,6 +39,11 @@ func (p *path) backlogged(now time.Duration) bool {
 	return now < max(p.resumedAt+p.rtt*3/2, p.overflowedAt)+2*tickEvery
 }
 
+// overflow keeps the reserve in use for a backlog that goes on.
+func (p *path) overflow(now time.Duration) {
+	p.overflowedAt, p.reserveUntil = now, max(p.reserveUntil, now+p.timeout())
+}
+
 func (p *path) measure(rtt time.Duration) {
 	if p.rtt == 0 {
 		p.rtt, p.smoothed = rtt, rtt
@@ -77,6 +82,7 @@ func (t *Trunk) tick(now time.Duration) (lanes int, reserved bool) {
 	case t.session != nil:
 		t.replaceLateLanes(now)
 		t.keepReserve(now)
+		t.tickPacer(now)
 		t.transmit(now)
 	}
 	t.answer(now)
@@ -166,6 +172,7 @@ func (t *Trunk) resume() {
 	}
 	if p.stalled {
 		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryWithin
+		t.pacer = pacer{}
 		for i, l := range t.lanes {
 			l.worn = l.worn || l.suspect && i >= workingLanes
 			l.window = firstWindow // TCP's has shrunk in the pause

@@ -47,6 +47,8 @@ type lane struct {
 	// socket while another has room. FullAt is when it last turned a chunk away.
 	window, inFlight int
 	fullAt, wroteAt  time.Duration
+	// progress is as the pacer last saw it.
+	progress socket.Progress
 
 	// received counts the peer's chunks and pings. The peer has been told of all
 	// but untold bytes of them.

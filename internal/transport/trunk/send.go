@@ -68,8 +68,12 @@ func (t *Trunk) transmit(now time.Duration) {
 		return
 	}
 	queued, sent := s.Queued(), s.out.sent
-	for more := true; more; {
-		more = t.fillLanes(now) && t.writeAhead(now)
+	if t.pacer.narrow {
+		t.sendPaced(now)
+	} else {
+		for more := true; more; {
+			more = t.fillLanes(now) && t.writeAhead(now)
+		}
 	}
 	if queued >= largeBytes && s.out.sent > sent {
 		t.handler.Drained()
@@ -95,7 +99,7 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 			return false
 		}
 		if bulk {
-			t.path.overflowedAt, t.path.reserveUntil = now, max(t.path.reserveUntil, now+t.path.timeout())
+			t.path.overflow(now)
 		}
 	}
 	return true

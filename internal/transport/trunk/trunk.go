@@ -89,6 +89,7 @@ type Trunk struct {
 	neededAt time.Duration
 
 	path     path
+	pacer    pacer
 	dials    dials
 	delivery delivery
 }

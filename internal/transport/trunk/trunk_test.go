@@ -371,3 +371,24 @@ func TestTrunksShareTheirMemory(t *testing.T) {
 		t.Errorf("the peer granted 5 MiB, and the credit is %d (%v)", first.credit(), err)
 	}
 }
+
+// The node calls these with its lock held, or with clients to answer.
+func TestSendingDoesNotWaitForABusyTrunk(t *testing.T) {
+	a, b := newPair(t, 100)
+	a.trunk.mu.Lock()
+	a.session.Send([]byte("behind the lanes"))
+	a.session.Release()
+	a.session.Flush()
+	a.trunk.mu.Unlock()
+	eventually(t, "the batch comes", func() bool { return b.holds(func() bool { return len(b.batches) == 1 }) })
+}
+
+func TestACutIsGivenUpSoonerThanAPause(t *testing.T) {
+	stalled := &Trunk{path: path{stalled: true}, dials: dials{endProbes: func() {}}}
+	if !stalled.givenUp(connectTimeout + tickEvery) {
+		t.Error("a path that takes no connection keeps its session")
+	}
+	if stalled.dials.reached = true; stalled.givenUp(2*time.Second) || !stalled.givenUp(giveUpAfter) {
+		t.Errorf("a paused peer does not get %v", giveUpAfter)
+	}
+}

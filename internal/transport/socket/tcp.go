@@ -1,0 +1,12 @@
+package socket
+
+// Progress is what TCP has done with a connection's output, in bytes.
+type Progress struct {
+	// Delivered is what the other end's system has, even behind a lost packet.
+	// Resent is what has left more than once.
+	Delivered, Resent int64
+	// Pending is the rest of what was written. Unsent of that has yet to leave, or was lost.
+	Pending, Unsent int64
+	// Rate is about how many bytes a second the connection would send now.
+	Rate int64
+}

@@ -1,0 +1,38 @@
+package socket
+
+import "golang.org/x/sys/unix"
+
+// Unacknowledged reports whether TCP holds bytes that the other end has not acknowledged.
+func (c *Conn) Unacknowledged() bool {
+	bytes := 0
+	if c.sys != nil {
+		// A socket that cannot say is closed, and its reader will tell.
+		_ = c.sys.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	}
+	return bytes > 0
+}
+
+// Progress asks the system. It is zero for a connection that is closed.
+func (c *Conn) Progress() (p Progress) {
+	if c.sys != nil {
+		_ = c.sys.Control(func(fd uintptr) {
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				p = progressOf(info)
+			}
+		})
+	}
+	return p
+}
+
+func progressOf(info *unix.TCPInfo) (p Progress) {
+	const recovering, microseconds = 3, 1e6 // TCP_CA_Recovery, and the unit of Rtt
+	packet := int64(info.Snd_mss)
+	written := int64(info.Bytes_sent-info.Bytes_retrans) + int64(info.Notsent_bytes)
+	p.Delivered, p.Resent = min(int64(info.Bytes_acked)+int64(info.Sacked)*packet, written), int64(info.Bytes_retrans)
+	p.Pending, p.Unsent = written-p.Delivered, int64(info.Notsent_bytes)+int64(info.Lost)*packet
+	p.Rate = int64(min(info.Pacing_rate, uint64(info.Snd_cwnd)*uint64(packet)*microseconds/uint64(max(info.Rtt, 1))))
+	if info.Ca_state >= recovering {
+		p.Rate /= 4 // what is written now waits for the lost packets too
+	}
+	return p
+}

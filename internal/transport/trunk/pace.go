@@ -1,0 +1,132 @@
+package trunk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+const (
+	// A path is narrow once a tick's resent bytes are over narrowBytes, and over one
+	// in narrowShare of those delivered. Packets lost at random are far fewer.
+	narrowBytes, narrowShare = 64 << 10, 16
+	// A rate is measured over rateTicks, and the best of the last ratesKept counts.
+	rateTicks, ratesKept = 9, 40
+	// queueTarget is how long bytes should wait, in the sockets and on the path.
+	queueTarget = 30 * time.Millisecond
+	// mostGain is how far the pace may exceed the rate, which lets that grow.
+	mostGain = 1.1
+	// paceBurst is the most sending that a pause makes up for.
+	paceBurst = 10 * time.Millisecond
+)
+
+// pacer keeps a recovery within a narrow path. Each lane's TCP finds room for itself
+// alone, so together they would keep losing packets, and a lane that loses its last
+// ones holds the stream up for a timeout.
+//
+// It goes by what TCP has delivered. Our own acknowledgements come in bunches, as
+// lost packets are made good.
+type pacer struct {
+	samples []sample
+	narrow  bool
+	// pace is in bytes a second. The next chunk may leave at nextAt.
+	pace   float64
+	nextAt time.Duration
+}
+
+// sample is what had been delivered by a tick, and how fast of late.
+type sample struct {
+	at        time.Duration
+	delivered int64
+	rate      float64
+}
+
+// note takes what the lanes have delivered and resent since the last tick, and have
+// pending. The first call's figures may be old, and only mark the start.
+func (p *pacer) note(now, rtt time.Duration, lanes socket.Progress) {
+	s := sample{at: now}
+	if n := len(p.samples); n > 0 {
+		from := p.samples[max(n-rateTicks, 0)]
+		s.delivered = p.samples[n-1].delivered + lanes.Delivered
+		s.rate = float64(s.delivered-from.delivered) / max(now-from.at, rtt, tickEvery).Seconds()
+		p.narrow = p.narrow || lanes.Resent > max(narrowBytes, lanes.Delivered/narrowShare)
+	}
+	p.samples = append(p.samples[max(len(p.samples)-ratesKept, 0):], s)
+	rate := slices.MaxFunc(p.samples, func(a, b sample) int { return cmp.Compare(a.rate, b.rate) }).rate
+	// What is pending beyond the target is worked off in about a round trip.
+	excess := float64(lanes.Pending) - rate*(rtt+queueTarget).Seconds()
+	p.pace = min(rate-excess/(rtt+tickEvery).Seconds(), rate*mostGain)
+}
+
+// admit reports whether a chunk may leave now. One may in each tick at any pace, so
+// that a rate that has fallen to nothing can grow again.
+func (p *pacer) admit(now time.Duration) bool { return now >= p.nextAt }
+
+func (p *pacer) spend(now time.Duration, bytes int) {
+	seconds := min(float64(bytes)/max(p.pace, 1), tickEvery.Seconds())
+	p.nextAt = max(p.nextAt, now-paceBurst) + time.Duration(seconds*float64(time.Second))
+}
+
+// tickPacer watches the lanes for as long as the reserve is in use.
+func (t *Trunk) tickPacer(now time.Duration) {
+	if now >= t.path.reserveUntil {
+		t.pacer = pacer{}
+		return
+	}
+	var sum socket.Progress
+	for _, l := range t.lanes {
+		p := l.conn.Progress()
+		if l.usable() {
+			sum.Delivered += max(p.Delivered-l.progress.Delivered, 0)
+			sum.Resent += p.Resent - l.progress.Resent
+			sum.Pending += p.Pending
+		}
+		l.progress = p
+	}
+	t.pacer.note(now, t.path.rtt, sum)
+	if t.pacer.narrow && t.session.queue.ready() == 0 {
+		t.overtakeSlowLanes(now)
+	}
+}
+
+// overtakeSlowLanes spends the room that the end of a backlog leaves on its late chunks.
+func (t *Trunk) overtakeSlowLanes(now time.Duration) {
+	for _, l := range t.lanes {
+		if l.waited(now) > t.path.rtt*3/2 && l.progress.Pending > packetBytes {
+			t.takeBack(l)
+		}
+	}
+}
+
+// sendPaced gives the chunks that are due to the lanes that will send them soonest.
+func (t *Trunk) sendPaced(now time.Duration) {
+	s := t.session
+	if s.queue.ready() >= maxChunkBytes {
+		t.path.overflow(now)
+	}
+	for t.pacer.admit(now) && (s.queue.ready() > 0 || len(s.out.again) > 0) {
+		l := t.soonestLane()
+		if l == nil {
+			return
+		}
+		c, _ := s.out.next(s, maxChunkBytes, t.credit())
+		if c == nil {
+			return
+		}
+		t.pacer.spend(now, len(c.data))
+		l.progress.Unsent += int64(len(c.data))
+		t.launch(l, c, now)
+	}
+}
+
+func (t *Trunk) soonestLane() (best *lane) {
+	wait := func(l *lane) float64 { return float64(l.progress.Unsent+maxChunkBytes) / float64(l.progress.Rate+1) }
+	for _, l := range t.lanes {
+		if l.usable() && (best == nil || wait(l) < wait(best)) {
+			best = l
+		}
+	}
+	return best
+}
