@@ -156,6 +156,7 @@ func (t *Trunk) stall(now time.Duration) {
 		if len(l.flights) > 0 || l.wroteAt > p.arrivedUpTo || l.conn.Unacknowledged() {
 			l.distrust()
 		}
+		l.caught = l.suspect
 	}
 }
 
@@ -173,8 +174,10 @@ func (t *Trunk) resume() {
 	if p.stalled {
 		p.stalled, p.resumedAt, p.reserveUntil = false, now, now+recoveryWithin
 		t.pacer = pacer{}
+		// A paused peer's system has acknowledged all, which leaves the working lanes at full speed.
+		wasCut := !t.dials.scouted && now-p.stalledAt > p.rtt+tickEvery
 		for i, l := range t.lanes {
-			l.worn = l.worn || l.suspect && i >= workingLanes
+			l.worn = l.worn || (l.caught || l.suspect) && (wasCut || i >= workingLanes)
 			l.window = firstWindow // TCP's has shrunk in the pause
 			t.takeBack(l)
 			if l.suspect {

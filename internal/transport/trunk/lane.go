@@ -34,10 +34,10 @@ type lane struct {
 	suspect bool
 	// held says that the lane is kept for the next stall, and so gets no chunks.
 	held bool
-	// worn says that a cut has caught the lane. TCP then keeps a small window for as
-	// long as it idles, so the lane is replaced.
-	worn   bool
-	closed bool
+	// caught says that the lane was in use when this stall began. If that was a cut, it
+	// is then worn: TCP keeps a small window for as long as it idles, so it is replaced.
+	caught, worn bool
+	closed       bool
 
 	// flights are the chunks and pings that await acknowledgement, oldest first.
 	// Acked counts those before them.

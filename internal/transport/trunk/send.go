@@ -113,8 +113,12 @@ func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
 		return false
 	}
 	for _, l := range t.lanes {
-		if l.usable() && l.window < twoFlights {
+		switch {
+		case !l.usable() || l.window >= twoFlights:
+		case l.window+maxChunkBytes < twoFlights:
 			l.window, grew = l.window+maxChunkBytes, true
+		default: // a lane that is filled to the brim may need a third flight
+			l.window, grew = l.window+packetBytes, true
 		}
 	}
 	return grew
