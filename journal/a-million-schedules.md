@@ -80,7 +80,8 @@ Later sweeps had these. Each fix was tried alone on its seed. The failures for m
 - A miss on a shard that has lost writes may have seen the value that it hides, so its fill may beat that. This holds only once the group has begun to come back, and not for a write that cannot have arrived.
 - Two disks that go back on a sync, while the third replica is away, [cannot be told from a loss of power](after-a-loss.md#three-ways-round-that). A replaced value is then excused, on that shard alone. That was one schedule in the first 600,000. The excuse does not check that the third was away.
 - Two of four wall clocks were seconds slow, so cluster time began with them, and then they were stepped forward (10837929, 11606570). All wall clocks then lead, and cluster time rightly follows. It may move as far as the earliest of them.
-- After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. Only what the session knew to be gone at the restore must stay so.
+- After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. So a value may return if a write that may be destroyed had ended it, and no read in the session's past saw it gone after the restore.
+- Any change of a key's TTL excused any miss after its deadline, and any return. A value may now return only with the expiry of a change that its miss had not followed, and a deadline that the session has replaced explains no miss. We also tied each change to the one value that it was acknowledged for. That was wrong: one that reads its key again may have changed an earlier value too (77046886 at 1ae2ab0), and a fill's copies are changed one by one (77042777).
 
 ## Open
 
@@ -92,5 +93,3 @@ No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of ano
 | no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
 | a false miss in a snapshot | 39110767 | Key 4 showed its part of an atomic write at 849 ms, and was a miss at 858 ms at the same time of the writer's region. Two replicas of its shard were far behind that region, and another shard was not. Unconfirmed: a mark or its record is let go by the purge line of the shard that is ahead. The schedule's grace is 100 ms, where a server's is 60 s. |
 | a stale read or a miss after healing | 38060975, 38347691, 38525338, 39001265, 39415520; 38036460, 38157479, 38535443 | Untraced. In the last three a regional cut was still far behind, as in the row of slow copies. |
-
-The excuse for a value that returns after a restore is wider than its reason. It does not check that what ended the value was destroyed. So it also lets an older session see a value expire or be deleted after the restore, and then see it again.

@@ -31,7 +31,7 @@ A write that was made before the final time and stored after it is committed aga
 
 With a region lost in every chaos schedule, 2 of 17,252 still gave `LOST` to a session that had never been there. In both, a cut had passed what a shard still held, so it recorded a loss. One followed an emptied disk, and left every replica with the same gap. In the other the cut was 24 ms past a group, and we did not find out why.
 
-One cause of a gap shared by every replica was found later. The cut rested on two replicas that were whole up to it, while the third had a gap across it. When the region was retired, the two copied from the third, which held more, and took on its gap from its start. No replica then seemed whole at the final time, so the shard recorded a loss and hid its values. A copied gap now starts no lower than the copier's own watermark. A replica still keeps only one gap, so one that opens before the last has closed covers the stretch between them.
+One cause of a gap shared by every replica was found later. The cut rested on two replicas that were whole up to it, while the third had a gap across it. When the region was retired, the two copied from the third, which held more, and took on its gap from its start. No replica then seemed whole at the final time, so the shard recorded a loss and hid its values. A copied gap now starts no lower than the copier's own watermark. A gap that opened before the last had closed also covered the stretch between them, where the cut could rest. Reports and journals have room for one gap, and lists of them would have touched every reader. So a replica only remembers the seams, and moves the gap's start up once its horizon has passed one. If no cut has passed the first backlog, the history still ends before it, and nothing that new sessions were shown is dropped.
 
 ## A clean retirement
 
@@ -65,7 +65,7 @@ Each was found by reading, and then gave the replaced value in a story of `loss_
 | Let the read wait, and look again | A key that is written more often than the disk syncs would never be read. Not built. |
 | **Hold the finished reply until what it shows is on three replicas or this one's disk** | Chosen. Only reads of a key that was just written wait, and not those of a session's own write. The horizon waits too, since a settled value has no position. |
 
-**The two disks were old.** Our first story failed to show it: a disk from before the last purge of tombstones is cleared, and that already counted as a loss. It takes a region that is cut off, so that purges stop. Now a disk is old if a peer heard its replica run more than a second past the ceiling in its journal. A snapshot from after the survivor lost touch, or from its last 1.4 s, cannot be told from a loss of power at that moment: all three disks are then the same in both cases. Hiding there would mean hiding after every such loss.
+**The two disks were old.** Our first story failed to show it: a disk from before the last purge of tombstones is cleared, and that already counted as a loss. It takes a region that is cut off, so that purges stop. Now a disk is old if a peer heard its replica run more than a second past the ceiling in its journal. So is [a copy of the files](copied-journals.md). A snapshot of the volume from after the survivor lost touch, or from its last 1.4 s, cannot be told from a loss of power at that moment. Hiding there would mean hiding after every such loss.
 
 **The group was rebuilt while cut off, on slow clocks**, and so dated its loss before values that another region held. Any surviving journal in reach keeps the time, so the story must destroy most of a region and keep the rest down. A loss travels only with a new epoch, so the group is refounded again when its clock leaps to another region's, or when that region's watermark is past the loss. What it took on the slow clocks is then hidden too.
 

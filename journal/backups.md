@@ -4,7 +4,7 @@
 
 A group resumes from two journals that are provably whole. A backup of a stopped node is whole too. With a region restored from one, a token that had written 455 read 399. Worse, the region used its log positions a second time. Other regions held those already and skipped the new entries, so new acknowledged writes were missed there with their own tokens. One restored node was enough, if its partner had been down since before the backup.
 
-Nothing on a disk can say that it is a backup: a snapshot of the volume keeps even inode numbers. So it takes a witness, and there may be none in reach when the group starts.
+A disk cannot always say that it is a backup: [copied files show](copied-journals.md), but a snapshot of the volume keeps even inode numbers. So it takes a witness, and there may be none in reach when the group starts.
 
 ## Never using a position twice
 
@@ -29,7 +29,20 @@ The first version hid too much. A third replica that is killed just after a writ
 
 A shard that has kept its values must gain no dependent later. A session of the destroyed history could still write at another shard, and that was shown beside the older fare. Hiding then would let any token empty a shard. So the founder spreads the lost window by pings, nodes journal it, and every shard answers `LOST` to a write with a time in it. Those sessions already got that from the restored shard.
 
+That left the writes which a node took after it had heard of the restart, and before it heard of the window. One was shown beside the older fare in most timings of a refounding, and always when another region took it behind a cut.
+
+| option | verdict |
+| --- | --- |
+| Hold such writes until the verdict | Nobody knows a restore from a plain restart yet, so every restart would stop other shards' sessions. |
+| Always hide after a restore | The window is never empty, so no history's writes would survive. |
+| Round a node's record up to the restart at its first such write | One message a node, but any session from before the backup would empty the shard. |
+| **Keep the record exact, and derive the hiding from it** | Chosen. |
+
+A coordinator adds each such write to the restart's record, and sends nothing for it. The founder announces the window first, which makes every node send its record, and waits 300 ms more. The loss carries the window, and each replica raises what it hides whenever the record reaches into that. So a node that was out of reach needs no second refounding. We first read the window from the announcement, which a provisional loss does not make, and 1 timing in 30 showed the fare for a moment.
+
 Replicas of the shard are not enough as witnesses, since all three may be restored while other shards go on. With two snapshots and a replica that had died before them, a hold at 455 was shown beside the fare 399 in 20 reads of 20. So nodes journal how far their neighbours said that they had come, and tell them.
+
+Such a witness may speak after the audit has ended. The loss was then dated from the new history's watermark, the destroyed times fell outside it, and their token read 399 for good. A test's fifth timing showed it; CI runs three. A replica now remembers what it resumed from. Making the audit wait 300 ms for witnesses was tried first, and refused new sessions after plain restarts. The fork is also told before any ping passes on the witness's uptime, which would lift the refusal at a peer.
 
 Another price is that refounding needs all three replicas. Two that are found out wait for the third, which usually has everything, so that nothing is refounded at all. If it is dead, `waypoint recover` gives its place to another node.
 
@@ -92,9 +105,8 @@ These cannot be:
 
 The rest could be, and are not:
 
-- A session of the lost history that writes at another shard after that has heard of the restart, and before it hears of the refounding. Its write is shown beside the older values. Nodes would have to add each such write to the restart's record and spread that again, after plain restarts too.
 - Beside a partner that kept running, a time at which other groups served is accepted. Refusing it would refuse sound sessions whenever one of two dead nodes is started.
-- With `--sync=always`, and in journals of the first release, the last watermarks may be missing. So up to 650 ms after the last one are forgiven once all witnesses agree, which is wrong if all of them were restored from snapshots of running nodes. Closing it takes a sync before any watermark becomes a horizon, some 40 a second on an idle node, and a record of whether all three disks came back.
+- Up to 650 ms after the last watermark on the disks are forgiven once all witnesses agree. That is wrong if all of them were restored from [snapshots of whole volumes](copied-journals.md#what-stays).
 
 ## A backup of a group's first moments
 

@@ -61,6 +61,12 @@ The first version passed every test up to 60 nodes, and at 600 took 37 s and 527
 
 Now a State is encoded once into 2 KB with its version on the outside, a member waits 250 ms for each node that outranks it before it calls everyone, and seeds relay only their own region and their callers. The same start takes 8.7 s and 90 CPU-seconds. We changed all three at once, and do not know their shares.
 
+## A recovery that did nothing
+
+`waypoint recover` hung once, when run a second after two nodes were killed. The command asks every node, but the leader went by their last reports, which count for about 3 s. It found no group down and answered that it was done, and the command waited for ever. In a test with a fake clock that happened at 0, 1 and 2 s, and not at 4.
+
+Sending the command again until the groups serve would give new grants to holders that are all back, and so restart their recovery each time. A survey by the leader would block it for 2 s on a paused node. So the command names the nodes that did not answer, which are also those that the operator was shown. It had also waited for groups that lacked just one replica, which takes `--dead-after`.
+
 ## A bug worth remembering
 
 Draining all three voters at once made two of them pass the lead back and forth every 20 ms for ever: each, on becoming leader, found itself first in the list of those to release. It passed the first run, and hung five of the next five. The leader now goes last, and only from a full council.

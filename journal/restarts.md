@@ -85,3 +85,5 @@ The gaps came from keeping a duty (the search) apart from its cause (the strays)
 Searching at every change of epoch would need no strays at all, but each of up to 18 replicas would then write all the shard's fills again.
 
 Closing the gap made clients' writes `BUSY` in 5 of 20 timings of the older test. Pacing the search by the other regions' window did not help, nor did pacing the copy. It took two more changes together: the salvage leaves part of the window to clients, and what is logged while a region is excused stays excused if that region falls silent again.
+
+Once a loss hid its shard's older values, both tests of this passed with no salvage. They now restore a backup on whose destroyed writes nothing depends, which hides nothing. The one on real processes had a second hole: laying the cuts anew delivered what the lost region had sent to the nodes that were meant to lack it. Only running it with the salvage taken out showed that.

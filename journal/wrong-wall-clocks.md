@@ -24,7 +24,11 @@ The boot clock counts sleep, so that a laptop's stopped cluster does not start a
 
 ## When the two meet
 
-One case is left: the machines of a region reboot or lose their disks, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. When it meets the others, they follow it, and their TTLs end early, which shows as misses. We found nothing better that keeps the other promises.
+One case is left: the machines of a region reboot or lose their disks, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. When it meets the others, they follow it, and their TTLs end early, which shows as misses.
+
+**No system can keep all their TTLs.** Take two histories: the region was down for 8 hours and its clocks are right, or for a minute and they are 8 hours fast. Its disks, clocks and messages are the same in both. It must serve while cut off, and in the first history a key with an hour to live must be a miss. So it is a miss in the second too. After healing, that session may not see the key return, and all replicas must agree. So the key ends early in the running regions. A miss is the safe side.
+
+That proves it only for the keys that the region was asked about. Ending all of them, and moving `TIME`, follows from versions being the times of `ID`s. We found nothing better that keeps the other promises.
 
 | option | why not |
 | --- | --- |
@@ -33,6 +37,7 @@ One case is left: the machines of a region reboot or lose their disks, and it st
 | Refuse its writes until the others' clocks get there | Replicas differ, and its sessions are refused, for 8 hours. |
 | Let it stamp from its journal's last time, and use its clocks only for IDs and TTLs | A version comes from an `ID`. Shifting it in one region makes a retry in another a later write, also with right clocks. |
 | After a reboot, trust no clock until another region is heard | No region could move another. But with right clocks, which is the usual case, it would show expired values and refuse right `ID`s for as long as it was cut off. |
+| The same, but leap to the wall clocks once a client's `ID` agrees with them | Clients that ask `TIME` are no witnesses, so with right clocks their TTLs would end early on healing. Clients that share the wrong clock would still move it. |
 | Let stamps leap everywhere, and keep a second time for IDs and TTLs | A late copy of a write undoes a later one; see below. |
 
 Journals may also be all that is right: a region rebuilt on slow clocks must follow one that restarts later. So "the older time wins" is no rule either.
