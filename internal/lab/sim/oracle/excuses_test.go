@@ -45,6 +45,20 @@ func TestExcusesAreNoWiderThanTheirReasons(t *testing.T) {
 			s.judge(a, Miss, Read{})
 			s.judge(a, n, until(99))
 		}},
+		{"a fill of the expired value ends its extension", "", func(s *story, a, b *Past) {
+			n := s.write(a, Write{TTL: 10})
+			s.retime(a, n, 99)
+			s.clock = 20
+			s.write(b, Write{Fill: s.now()})
+			s.judge(a, Miss, Read{})
+		}},
+		{"a fill from before the expiry does not", "false miss", func(s *story, a, b *Past) {
+			n := s.write(a, Write{TTL: 10})
+			s.retime(a, n, 99)
+			s.write(b, Write{Fill: s.now()})
+			s.clock = 20
+			s.judge(a, Miss, Read{})
+		}},
 		{"it returns without the extension", "returned", func(s *story, a, b *Past) {
 			n := s.write(a, Write{TTL: 10})
 			s.retime(b, n, 99)

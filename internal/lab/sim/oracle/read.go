@@ -162,7 +162,7 @@ candidates:
 }
 
 func (h *History) erases(w *Write, at Moment) bool {
-	return w.Delete || h.Evicting || h.expired(w, at)
+	return w.Delete || h.Evicting || h.expired(w, at) || h.refilled(w, at)
 }
 
 // causes returns the writes of which a miss must have seen one. There are none

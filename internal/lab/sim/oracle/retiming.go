@@ -60,6 +60,17 @@ func (h *History) expired(w *Write, at Moment) bool {
 	return !changed && w.TTL > 0 && w.Earliest+w.TTL <= at.Clock || h.cutShort(w, at, replaced)
 }
 
+// refilled reports whether a fill may have followed a miss that found w expired. That
+// fill replaces w, and with it any change of TTL that the miss did not see.
+func (h *History) refilled(w *Write, at Moment) bool {
+	for n := range h.fills[w.Key].All() {
+		if missed := h.Writes[n].Fill; n < at.Writes && w.number < missed.Writes && h.expired(w, *missed) {
+			return true
+		}
+	}
+	return false
+}
+
 // cutShort reports whether a retiming that is not replaced may have ended w by a moment.
 func (h *History) cutShort(w *Write, at Moment, replaced Set) bool {
 	for i, r := range h.Retimings {
