@@ -42,7 +42,13 @@ func (s *Replica) holdCopy(from topology.NodeID, m *wire.Copy) {
 	t.steps = append(t.steps, heldCopy{s, from, *m, s.env.Mono})
 }
 
+// dropHeldCopies refuses the requests that wait, so that their copiers turn elsewhere at once.
 func (s *Replica) dropHeldCopies() {
+	for _, h := range s.env.turns.steps {
+		if h.replica == s {
+			s.send(h.from, &wire.State{Step: h.request.Step})
+		}
+	}
 	s.env.turns.steps = slices.DeleteFunc(s.env.turns.steps, func(h heldCopy) bool { return h.replica == s })
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
@@ -41,5 +42,28 @@ func TestARequestIsAnsweredOneStepAtATime(t *testing.T) {
 	}
 	if s.env.StepDue() || len(copied) < steps {
 		t.Errorf("after the steps that were asked for, %d keys had come, and another is due: %t", len(copied), s.env.StepDue())
+	}
+}
+
+// linkTo is an Outbox that hands all that is sent to one replica.
+type linkTo struct {
+	shipments
+	from topology.NodeID
+	to   *Replica
+}
+
+func (l *linkTo) Send(_ topology.NodeID, _ keyspace.Shard, m wire.Message) { l.to.Receive(l.from, m) }
+
+func TestACopyEndsWhenItsSourceMovesAwayWithTheRequestInHand(t *testing.T) {
+	copier, _ := activeReplica()
+	source, _ := activeReplica()
+	far := topology.MakeID(1, 1)
+	copier.env.Out, source.env.Out = &linkTo{from: copier.env.Self, to: source}, &linkTo{from: far, to: copier}
+	copier.env.CopyCredit = 1
+	if copier.beginCopy(far, 1); len(source.env.turns.steps) != 1 {
+		t.Fatal("the source holds no request")
+	}
+	if source.Close(); copier.source != 0 {
+		t.Error("the copier still waits for it")
 	}
 }
