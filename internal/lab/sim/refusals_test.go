@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // Stories of calls that were refused without need, or for ever.
@@ -94,4 +95,51 @@ func TestARestoredShardDoesNotVouchForAnother(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A session of a sound shard takes the name as soon as its node knows it.
+func TestARestartsNameOutlastsWhatFollowsItsAnnouncement(t *testing.T) {
+	for name, fault := range map[string]func(w *world, first *machine){
+		"all lose power": func(w *world, _ *machine) {
+			for _, m := range w.machines {
+				m.cutPower(0)
+			}
+		},
+		"the first to know loses its disk": func(w *world, first *machine) {
+			stopAll(w.machines)
+			first.disk.batches, first.disk.whole, first.damaged = nil, false, true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, func(p *plan) { p.syncAlways, p.syncTime = true, 4*ms }, func(w *world) {
+				s := w.set(w.machines[0], fare, newSession())
+				w.runFor(second)
+				stopAll(w.machines)
+				startAll(w.machines)
+				first, told := w.firstToNameARestart(s)
+				fault(w, first)
+				startAll(w.machines)
+				w.awaitReady()
+				w.runFor(second)
+				w.expect(nil, w.get(first, fare, told))
+			})
+		})
+	}
+}
+
+// firstToNameARestart waits until some node would put a restart in the session's token.
+func (w *world) firstToNameARestart(s session) (*machine, session) {
+	for end := w.now + recoverWithin; w.now < end; w.runFor(20) {
+		for _, m := range w.machines {
+			op := &node.Op{Keys: [][]byte{w.keys[fare].name}, Done: func(*node.Op) {}}
+			if m.submit(op); op.Token.Restart != 0 {
+				crossed, _ := token.Parse([]byte(s.token))
+				crossed.Cross(op.Token.Restart)
+				s.token = crossed.String()
+				return m, s
+			}
+		}
+	}
+	w.failf("no restart was announced")
+	return nil, s
 }

@@ -64,6 +64,8 @@ func (n *Node) replayOwn(m wire.Message) {
 		n.upgrade.over = true
 	case *wire.Restarted:
 		n.env.ReplayRestarts(m)
+	case *wire.Proposed:
+		n.env.ReplayProposed(m)
 	case *wire.Destroyed:
 		n.env.ReplayDestroyed(m)
 	case *wire.Witnessed:
@@ -85,7 +87,7 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
 	switch m.(type) {
-	case *wire.ClockOffsets, *wire.Restarted, *wire.Destroyed, *wire.Witnessed:
+	case *wire.ClockOffsets, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed:
 		return nil, m, rest, nil
 	}
 	if s = n.replicaOf[shard]; s == nil {
@@ -137,6 +139,7 @@ func (n *Node) CheckpointBytes() int64 {
 func (n *Node) BeginCheckpoint() {
 	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
 	n.env.Journal.Put(0, &n.env.Restarts.Restarted)
+	n.env.Journal.Put(0, n.env.Proposed())
 	n.env.Journal.Put(0, n.env.Destroyed())
 	// The node is its own witness for the replicas that the checkpoint has no word of.
 	n.witness.hear(wire.NodeReach{Node: n.env.Self, Reached: n.env.Restarts.Cleared})

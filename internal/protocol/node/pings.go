@@ -94,7 +94,7 @@ func (n *Node) ping(p *peer) {
 // sendPing adds what both a ping and its answer say of the past.
 func (n *Node) sendPing(p *peer, m *wire.Ping) {
 	m.Uptime, m.Restarts, m.Destroyed = n.env.Uptime, n.env.Restarts.Restarts, *n.env.Destroyed()
-	m.Reached, m.YouReached = n.env.Reached(), n.witness.reached(p.id)
+	m.Offers, m.Reached, m.YouReached = n.env.Offers(), n.env.Reached(), n.witness.reached(p.id)
 	n.send(p, 0, m)
 }
 
@@ -105,6 +105,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		defer n.witness.hear(wire.NodeReach{Node: from, Reached: m.Reached}) // once it has been answered
 	}
 	n.env.HearRestarts(m.Restarts)
+	n.env.HearOffers(&m.Offers)
 	n.env.HearDestroyed(&m.Destroyed)
 	n.env.Restarts.Heard |= 1 << from.Region()
 	if m.Time == 0 {

@@ -26,9 +26,10 @@ func (n *Node) BeginSync() {
 // EndSync says that the sync has succeeded.
 func (n *Node) EndSync() {
 	n.env.Syncs.End()
-	n.env.TellRestart()
 	for _, s := range n.replicas {
 		s.Synced()
 	}
+	n.env.SyncedProposals()
+	n.announceNews()
 	n.proceed()
 }

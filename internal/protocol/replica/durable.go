@@ -135,7 +135,6 @@ func (s *Replica) renewMeta() {
 func (s *Replica) nextMeta() *wire.Meta {
 	s.savedWatermark, s.journalledStable = s.watermark, s.stable
 	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling())
-	s.env.TellRestart()
 	if !s.env.Syncs.Always {
 		s.savedStable = s.stable
 	}

@@ -27,7 +27,7 @@ type Env struct {
 	TickDueAt stamp.Time
 	// Era is the At of the latest loss that the node has heard of, in any shard.
 	Era stamp.Time
-	// Restart is the name of the last of Restarts that tokens are told of.
+	// Restart is the name of the last of Restarts. Tokens are told of it.
 	Restart  stamp.Time
 	Restarts Restarts
 	// StuckAt is when a replica last saw no way back but refounding. MapCurrent then

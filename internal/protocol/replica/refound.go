@@ -189,7 +189,7 @@ func (s *Replica) noteLoss(r stamp.Region, loss wire.Loss) {
 func (s *Replica) found(a, b *answer) {
 	o := s.local()
 	closed := max(s.ceiling, a.Closed, b.Closed, s.watermark[s.home])
-	if s.env.Now <= closed || s.awaitsDependents() {
+	if s.env.Now <= closed || s.awaitsRestart() || s.awaitsDependents() {
 		return
 	}
 	first := s.env.Map.Regions[s.home].Founding && s.watermark[s.home] == 0 && o.epoch <= firstEpoch && o.held() == wire.Positions{} &&

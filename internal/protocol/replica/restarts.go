@@ -14,8 +14,11 @@ import (
 type Restarts struct {
 	wire.Restarted
 	destroyed destroyed
-	// Changes counts the changes to both.
+	proposals proposals
+	// Changes counts the changes to these.
 	Changes uint64
+	// newsAt is when the node last heard of a further restart.
+	newsAt stamp.Time
 	// Heard has a bit for each region whose list has been merged since the node started.
 	Heard uint8
 	// ceiling covers every time that the node's replicas have given to a token.
@@ -28,19 +31,6 @@ type Restarts struct {
 	// Cleared is the highest local watermark of any replica whose data the node has
 	// dropped. Others remember it as reached, though no replica shows it any more.
 	Cleared stamp.Time
-	// untold is the last of the restarts, while tokens may not be told of it yet.
-	untold untold
-}
-
-// untold is what a restart's name waits for. A token that outlived every record of its
-// name would be refused for good, so the name must be on this disk and on another node.
-//
-// To tokens the node has meanwhile yet to hear, which is true enough for as long as the
-// times that it gives out are within the ceiling that it added to Reached.
-type untold struct {
-	name, ceiling stamp.Time
-	sync          syncNumber
-	shared        bool
 }
 
 // restartSpread is how long nodes in reach get to add their part to a new restart.
@@ -48,24 +38,6 @@ const restartSpread = 300 * ms
 
 // HearRestarts merges another node's list.
 func (e *Env) HearRestarts(theirs wire.Restarts) {
-	e.addRestarts(theirs)
-	if u := &e.Restarts.untold; u.name == theirs.Last() {
-		u.shared = true
-		e.TellRestart()
-	}
-}
-
-// TellRestart lets tokens have the last restart's name, if it is safe or can wait no
-// longer. With Syncs.Always, a higher ceiling counts only once a sync has covered both.
-func (e *Env) TellRestart() {
-	u := &e.Restarts.untold
-	synced, outgrown := e.Syncs.done(u.sync), e.Restarts.ceiling > u.ceiling
-	if synced && u.shared || outgrown && (synced || !e.Syncs.Always) {
-		e.Restart = max(e.Restart, u.name)
-	}
-}
-
-func (e *Env) addRestarts(theirs wire.Restarts) {
 	own, changed := &e.Restarts, false
 	for _, r := range theirs {
 		if !own.Restarts.Knows(r.Name) {
@@ -75,17 +47,16 @@ func (e *Env) addRestarts(theirs wire.Restarts) {
 			}
 			r.Reached = max(r.Reached, reached)
 			r.Depended.Merge(&own.Depended)
+			own.newsAt = e.Mono
 		}
 		changed = own.Restarts.Merge(r) || changed
 	}
 	if changed {
 		own.Changes++
+		e.followRestarts()
 		e.Journal.Put(0, &own.Restarted)
 		e.Syncs.want(e.Syncs.next())
 		e.Promised = true
-	}
-	if last := own.Restarts.Last(); last > max(e.Restart, own.untold.name) {
-		own.untold = untold{name: last, ceiling: own.ceiling, sync: e.Syncs.next()}
 	}
 }
 
@@ -95,21 +66,35 @@ func (e *Env) ReplayRestarts(m *wire.Restarted) {
 		e.Restarts.Restarts.Merge(r)
 	}
 	e.Restarts.Depended.Merge(&m.Depended)
+	e.followRestarts()
+}
+
+func (e *Env) followRestarts() {
+	e.Restarts.dropAnnounced()
 	e.Restart = e.Restarts.Restarts.Last()
 }
 
-// restartSince returns the first restart from time t on, and announces one if there is none.
-func (e *Env) restartSince(t stamp.Time) wire.Restart {
-	if e.Restarts.Restarts.Last() < t {
-		name := max(e.Now, t)
-		// A clock that begins again from the journal shows the same time at each such start.
-		if wait := e.replayedCeiling - name; wait > 0 {
-			name += stamp.Time(e.Rand.Int64N(int64(wait)))
-		}
-		e.addRestarts(wire.Restarts{{Name: name}})
+// announcedSince reports whether a restart from time t on is known, and proposes one if not.
+func (e *Env) announcedSince(t stamp.Time) bool {
+	if e.Restart < t {
+		e.proposeSince(t)
 	}
+	return e.Restart >= t
+}
+
+// restartSince returns the first restart from time t on. Until there is one, t stands for it.
+func (e *Env) restartSince(t stamp.Time) wire.Restart {
 	all := e.Restarts.Restarts
-	return all[all.After(t-1)]
+	if i := all.After(t - 1); i < len(all) {
+		return all[i]
+	}
+	return wire.Restart{Name: t}
+}
+
+// spreadSince reports whether a restart from time t on is known, and nodes in reach have
+// had the time to add their part to it. It proposes one if there is none.
+func (e *Env) spreadSince(t stamp.Time) bool {
+	return e.announcedSince(t) && e.Now >= e.restartSince(t).Name+restartSpread && e.Mono >= e.Restarts.newsAt+restartSpread
 }
 
 // restartedAfter reports whether a watermark shows that the group, whose disks end at

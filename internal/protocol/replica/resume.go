@@ -98,7 +98,11 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	// A partner that had lost touch before this replica stopped is no witness either.
 	unwitnessed := !active(partner) || partner.Reached < reached-silence
 	if unwitnessed { // announced before the wait, so that other shards hear of it first
-		restarted = s.env.restartSince(max(restarted, reached+1)).Name
+		restarted = max(restarted, reached+1)
+		if !s.env.announcedSince(restarted) {
+			return
+		}
+		restarted = s.env.restartSince(restarted).Name
 	}
 	if !heardBoth && s.env.Mono-s.since <= preferTaking || s.env.Now <= max(s.ceiling, s.env.replayedCeiling) || !s.heardOtherRegions() {
 		return

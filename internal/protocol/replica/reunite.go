@@ -53,6 +53,11 @@ func (s *Replica) lossIsProvisional() bool {
 	return !s.heardEveryFarReplica() && s.gatheredFar() == nil && s.intact() && s.local().loss.At == 0
 }
 
+// awaitsRestart reports whether a provisional loss has yet to get its name.
+func (s *Replica) awaitsRestart() bool {
+	return s.lossIsProvisional() && !s.env.announcedSince(s.stoppedAt())
+}
+
 // betweenHistories takes on the peers' doubts, and returns the times of which nothing
 // has been gathered, should the logs have forked.
 func (s *Replica) betweenHistories() stamp.Interval {
@@ -90,7 +95,7 @@ func (s *Replica) awaitsDependents() bool {
 	if s.announcedAt != 0 {
 		return s.env.Mono-s.announcedAt < restartSpread
 	}
-	if _, began := s.laterHistoryBegan(); s.env.Now < s.env.restartSince(began).Name+restartSpread {
+	if _, began := s.laterHistoryBegan(); !s.env.spreadSince(began) {
 		return true
 	}
 	destroyed := s.unspared(s.betweenHistories())

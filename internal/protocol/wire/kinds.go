@@ -30,6 +30,7 @@ const (
 	kindRestarted
 	kindWitnessed
 	kindDestroyed
+	kindProposed
 	kinds
 )
 
@@ -59,6 +60,7 @@ var makers = [kinds]func() Message{
 	kindRestarted:    func() Message { return new(Restarted) },
 	kindWitnessed:    func() Message { return new(Witnessed) },
 	kindDestroyed:    func() Message { return new(Destroyed) },
+	kindProposed:     func() Message { return new(Proposed) },
 	kindHistory:      func() Message { return new(History) },
 }
 
@@ -86,5 +88,6 @@ func (*Watermarks) kind() kind   { return kindWatermarks }
 func (*Restarted) kind() kind    { return kindRestarted }
 func (*Witnessed) kind() kind    { return kindWitnessed }
 func (*Destroyed) kind() kind    { return kindDestroyed }
+func (*Proposed) kind() kind     { return kindProposed }
 func (*History) kind() kind      { return kindHistory }
 func (*ClockOffsets) kind() kind { return kindClockOffsets }

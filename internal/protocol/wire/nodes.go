@@ -20,6 +20,8 @@ type Ping struct {
 	// Restarts are those that it has heard of, and Destroyed what they cost.
 	Restarts  Restarts
 	Destroyed Destroyed
+	// Offers are the proposals of restarts that its disk has.
+	Offers Proposed
 	// Reached is how far its journal shows it serving, and YouReached what it remembers
 	// of the receiver's.
 	Reached, YouReached stamp.Time
@@ -44,6 +46,7 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Era)
 	c.restarts(&m.Restarts)
 	m.Destroyed.walk(c)
+	m.Offers.walk(c)
 	c.time(&m.Reached)
 	c.time(&m.YouReached)
 	m.Seals.walk(c)

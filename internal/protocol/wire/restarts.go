@@ -97,6 +97,16 @@ func (m *Restarted) walk(c *codec) {
 	c.vector(&m.Depended)
 }
 
+// Proposed lists names of restarts that are yet to be announced. It belongs to no shard.
+type Proposed struct{ Names []stamp.Time }
+
+func (m *Proposed) walk(c *codec) {
+	sized(c, &m.Names)
+	for i := range m.Names {
+		c.time(&m.Names[i])
+	}
+}
+
 // Destroyed records, for each region, the times of histories that a restore destroyed
 // while the values that they may have replaced stayed readable. It belongs to no shard.
 type Destroyed struct {
