@@ -43,3 +43,13 @@ The first sampler took 512 keys whatever was needed, and sorted structures. A wr
 | 0.99, 5 million, 50 B | 81.3 | 79.2 | 80.3 |
 
 With values of 50 B, Valkey is a point ahead. A record here has 16 bytes of version, and logs count against the limit.
+
+That gap is one of capacity, and no policy closes it. At 542c2c7, with those values, one run:
+
+| | keys held at the end | hits |
+| --- | --- | --- |
+| a cache without limit | 902,000 | 81.9 |
+| Valkey | 699,000 | 81.2 |
+| Waypoint | 594,000 | 80.1 |
+
+A key takes 106 B here against 96 B there, and 6% of the limit is not for keys. With values of 300 B the same run gave 78.7 against Valkey's 78.4, from a tenth fewer keys.

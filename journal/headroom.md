@@ -36,7 +36,7 @@ Only the last was built. The others were weighed by reasoning.
 
 `Progress` carries a node's headroom. A coordinator may have a third of its shard's least headroom in flight, since there are three of them. The next write waits in the queue that [back-pressure](back-pressure.md) already had, rather than being refused. Deletes pass it.
 
-A peer counts for 250 ms after it was last heard, and an entry for 250 ms after it was made. So a peer that is dead, deaf or far behind holds nobody for longer, and holds nobody at all unless a third of the headroom is written in that time.
+A peer counts for 250 ms after it was last heard, and an entry for 250 ms after it was made. So a peer that is dead, deaf or far behind holds nobody for longer, and holds nobody at all unless a third of the headroom is written in that time. Another region's headroom counts for 300 ms, so that a cut gets no write refused.
 
 A node that evicts is always full, so entries may take 22% of its limit in any case. That is above what logs and a backlog hold for long, and leaves values over 70%. If such a node finds itself over the limit, it evicts until it is not, within the same tick.
 

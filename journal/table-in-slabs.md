@@ -111,3 +111,14 @@ agree in their top 20 bits all land in one segment, which gets slower in
 proportion, and the arena panics if it passes about half a million keys. The
 directory does not shrink until the table is cleared; it is 8 B for every
 500 keys or so that the table once held.
+
+## Why a node misses 40 B
+
+`wide.sh --keys 10000000 footprint`, one run each on the same four cores.
+
+| | counted, B a key | resident |
+| --- | --- | --- |
+| 4eca8de | 34.3 | 41.0 |
+| 6e0e2d3 | 38.3 | 44.3 |
+
+The 4 B more fit the stamp that a record now keeps of its write, which [fills are judged by](safe-fill.md): about 3 B, rounded up to the next size class. The other 6 B are 60 MB outside the table, presumably the Go heap's garbage, and do not fall at rest. Neither was changed.
