@@ -71,7 +71,7 @@ func init() {
 		"wp.merge":     {(*conn).wpMerge, 2, 0, 0},
 
 		"get":         {(*conn).get, 2, reads | deferred, 1},
-		"mget":        {(*conn).mget, -2, reads, -1},
+		"mget":        {(*conn).mget, -2, reads | deferred, -1},
 		"exists":      {(*conn).exists, -2, reads, -1},
 		"touch":       {(*conn).exists, -2, reads, -1},
 		"strlen":      {(*conn).strlen, 2, reads, 1},

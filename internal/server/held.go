@@ -5,57 +5,97 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
 const (
-	// maxHeld is the longest run.
-	maxHeld = 128
+	// A run has at most maxHeld reads, and maxHeldKeys keys unless it is one MGET.
+	maxHeld     = 128
+	maxHeldKeys = 512
 	// stretchBytes is the most that several GETs are answered with at once.
 	stretchBytes = 2 << 20
 )
 
-// held is a run of pipelined plain GETs, or of SETs, that has not started yet.
+// held is a run of pipelined plain GETs, of MGETs or of SETs, that has not started yet.
 // All of it has arrived, so one round between replicas tells each command what
 // was acknowledged before it began.
 type held struct {
+	kind heldKind
 	keys [][]byte
-	// writes has a request for each key, or none in a run of GETs.
+	// writes has a request for each key of a run of SETs, and ends says where the
+	// keys of each MGET end.
 	writes []*request
-	// get is the command of a run of GETs.
-	get *command
+	ends   []int
+	// read is the command of a run of GETs or MGETs.
+	read *command
 }
 
-// hold adds a write, or if that is nil a GET, to the run.
-func (c *conn) hold(key []byte, write *request) {
-	h := &c.held
-	if (write != nil) != (len(h.writes) > 0) {
+type heldKind uint8
+
+const (
+	heldGets heldKind = iota
+	heldSnapshots
+	heldWrites
+)
+
+// continueRun returns the run that a command of some kind joins.
+func (c *conn) continueRun(kind heldKind) *held {
+	if c.held.kind != kind {
+		c.runHeld()
+		c.held.kind = kind
+	}
+	return &c.held
+}
+
+func (c *conn) holdGet(key []byte) {
+	h := c.continueRun(heldGets)
+	h.keys, h.read = append(h.keys, key), c.outlast()
+	c.runIfLong(len(h.keys))
+}
+
+func (c *conn) holdSnapshot(keys [][]byte) {
+	if len(c.held.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
-	if h.keys = append(h.keys, key); write != nil {
-		write.command, h.writes = c.outlast(), append(h.writes, write)
-	} else {
-		h.get = c.outlast()
+	h := c.continueRun(heldSnapshots)
+	h.keys, h.read = append(h.keys, keys...), c.outlast()
+	h.ends = append(h.ends, len(h.keys))
+	c.runIfLong(len(h.ends))
+}
+
+func (c *conn) holdWrite(write *request) {
+	h := c.continueRun(heldWrites)
+	write.command = c.outlast()
+	h.keys, h.writes = append(h.keys, write.Keys[0]), append(h.writes, write)
+	if len(h.keys) >= maxHeldKeys {
+		c.runHeld()
 	}
-	if len(h.keys) >= min(maxHeld, c.room) {
+}
+
+// runIfLong keeps a run of reads within the window, which bounds the memory of replies.
+func (c *conn) runIfLong(commands int) {
+	if commands >= min(maxHeld, c.room) {
 		c.runHeld()
 	}
 }
 
 func (c *conn) runHeld() {
 	h := &c.held
-	switch {
-	case len(h.keys) == 0:
+	if len(h.keys) == 0 {
 		return
-	case len(h.writes) > 0:
-		c.runWrites(h)
-	default:
+	}
+	switch h.kind {
+	case heldGets:
 		c.runReads(h.keys)
-		c.ended(h.get, len(h.keys), h.keys, c.lap())
+		c.ended(h.read, len(h.keys), h.keys, c.lap())
+	case heldSnapshots:
+		c.runSnapshots(h.keys, h.ends)
+		c.ended(h.read, len(h.ends), h.keys, c.lap())
+	case heldWrites:
+		c.runWrites(h.keys, h.writes)
 	}
 	clear(h.keys)
 	clear(h.writes)
-	h.keys, h.writes = h.keys[:0], h.writes[:0]
+	h.keys, h.writes, h.ends = h.keys[:0], h.writes[:0], h.ends[:0]
 }
 
 // runReads answers a run of GETs from one snapshot if it can, which is among the
@@ -115,27 +155,3 @@ func (c *conn) runStretches(keys [][]byte, sizes []node.Result) {
 	}
 }
 
-// runWrites cannot overlap the writes themselves: each depends on the one
-// before, whose stamp is known only once that is acknowledged.
-func (c *conn) runWrites(h *held) {
-	var err error
-	unanswered := make([]bool, len(h.keys))
-	if len(h.keys) > 1 {
-		outbid := plain(node.Outbid, h.keys...)
-		if err = c.run(func(*request) {}, outbid); errors.Is(err, node.ErrTryAgain) {
-			unanswered = outbid.Unanswered()
-		}
-	}
-	for i, r := range h.writes {
-		cmd, failure := r.command, err
-		// If one shard does not answer, the writes to the others ask for themselves.
-		if !unanswered[i] {
-			r.Plain = len(h.keys) == 1 || err != nil
-			failure = c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
-		}
-		if failure != nil {
-			c.fail(failure.Error())
-		}
-		c.ended(cmd, 1, h.keys[i:i+1], c.lap())
-	}
-}

@@ -122,17 +122,17 @@ func (c *conn) replyWithValues(r *request, head func([]byte, []node.Result) []by
 func (c *conn) get(args [][]byte) error {
 	err := checkKeys(args[1:])
 	if err == nil {
-		c.hold(args[1], nil)
+		c.holdGet(args[1])
 	}
 	return err
 }
 
 func (c *conn) mget(args [][]byte) error {
-	r, err := c.read(args[1:], 0)
-	if err != nil {
-		return err
+	err := checkKeys(args[1:])
+	if err == nil {
+		c.holdSnapshot(args[1:])
 	}
-	return c.replyWithValues(r, func(dst []byte, results []node.Result) []byte { return resp.AppendArray(dst, len(results)) })
+	return err
 }
 
 func countFound(results []node.Result) (n int64) {
@@ -272,7 +272,7 @@ func (c *conn) write(key, value []byte, ttl stamp.Time) error {
 	if ttl >= 0 {
 		r.Kind, r.Value, r.TTL = node.Set, value, ttl
 	}
-	c.hold(key, r)
+	c.holdWrite(r)
 	return nil
 }
 

@@ -122,7 +122,7 @@ func TestListingsHaveEveryAcknowledgedKey(t *testing.T) {
 	}
 }
 
-func TestDeadShardFailsOnlyItsOwnGets(t *testing.T) {
+func TestDeadShardFailsOnlyItsOwnCommands(t *testing.T) {
 	r := start(t, 1, 6)
 	holders, keys := r.holders(), names("fare", 100)
 	dead := holders("a")
@@ -131,21 +131,26 @@ func TestDeadShardFailsOnlyItsOwnGets(t *testing.T) {
 	r.insist(c, forEach(keys, "SET", "KEY", "399")...)
 	r.fault("kill", dead[0])
 	r.fault("kill", dead[1])
-	// A stall of the machine may refuse a healthy key now and then, but not every time.
-	r.eventually("just the dead shards' keys are refused", func() bool {
-		replies, err := pipeline(c, forEach(keys, "GET", "KEY"))
-		r.must(err)
-		for i, key := range keys {
-			want := "$399"
-			if slices.Contains(holders(key), dead[0]) {
-				want = "-TRYAGAIN"
+	for _, run := range []struct {
+		commands [][]string
+		reply    string
+	}{{forEach(keys, "GET", "KEY"), "$399"}, {forEach(keys, "MGET", "KEY"), "*[$399]"}, {forEach(keys, "SET", "KEY", "399"), "+OK"}} {
+		// A stall of the machine may refuse a healthy key now and then, but not every time.
+		r.eventually("just the dead shards' keys are refused to "+run.commands[0][0], func() bool {
+			replies, err := pipeline(c, run.commands)
+			r.must(err)
+			for i, key := range keys {
+				want := run.reply
+				if slices.Contains(holders(key), dead[0]) {
+					want = "-TRYAGAIN"
+				}
+				if !strings.HasPrefix(resptest.Text(replies[i]), want) {
+					return false
+				}
 			}
-			if !strings.HasPrefix(resptest.Text(replies[i]), want) {
-				return false
-			}
-		}
-		return true
-	})
+			return true
+		})
+	}
 }
 
 // No read of a pipeline waits for an earlier one's refusal before its own time begins.

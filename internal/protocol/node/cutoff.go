@@ -1,6 +1,9 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/protocol/clock"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+)
 
 // cutOffAfter spans two pings and their answers.
 const cutOffAfter = 2*clock.Interval + 250*ms
@@ -36,3 +39,6 @@ func (op *Op) Unanswered() []bool {
 	}
 	return unanswered
 }
+
+// MayHaveWritten reports whether an Op that was Refused may take effect all the same.
+func (op *Op) MayHaveWritten() bool { return op.started && op.request.Verb == wire.Write }
