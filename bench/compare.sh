@@ -8,6 +8,7 @@ every result in the output directory. Scenarios:
 
   peak          nine nodes in one region, at the highest rate that each holds
   unpipelined   the same with one request in flight on each connection
+  stock         such clients at 30,000 a second, entering any of three nodes and of nine
   tail          at 70% of Valkey's peak: healthy, a node paused, a node killed
   regions       six regions of three nodes, at 20,000 operations a second
   causality     Waypoint with and without tokens, at its peak and at 70% of Valkey's
@@ -81,6 +82,15 @@ scenario_unpipelined() {
 	find_peak unpipelined "$1" 80000 --unpipelined
 }
 
+scenario_stock() {
+	local nodes layouts=(3 9) routing=nearest
+	[[ $1 == waypoint ]] || layouts=(9)
+	for nodes in "${layouts[@]}"; do
+		fresh "$1" 1 "$nodes"
+		measure "stock-$nodes" "$1" run --quiet --rate "${rate:-30000}" --warmup 2s --duration 5s --unpipelined
+	done
+}
+
 scenario_tail() {
 	local at
 	at=$(of_peak valkey 0.7)
@@ -134,7 +144,7 @@ scenario_commands() {
 }
 
 read_options "$@"
-[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined tail regions causality commands)
+[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail regions causality commands)
 ((${#scenarios[@]})) || die "name a scenario; see --help"
 for scenario in "${scenarios[@]}"; do
 	[[ $scenario == table ]] || declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"

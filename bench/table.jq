@@ -12,6 +12,7 @@ def p99: .latency.booking.p99_ms;
     select($a + $b != [])
     | "| \($title) | \($a | cell) | \($b | cell) | \(if $a != [] and $b != [] and ($b | median) > 0 then ($a | median) / ($b | median) * 1000 | round / 1000 else "" end) |";
   def sides($title; $name; f): row($title; values($name + ".waypoint"; f); values($name + ".valkey"; f));
+  def stock($title; $nodes; f): row("stock clients, \($nodes) nodes against nine: \($title)"; values("stock-\($nodes).waypoint"; f); values("stock-9.valkey"; f));
   def tokens($title; $suffix; f): row($title; values("token-kept\($suffix).waypoint"; f); values("token-dropped\($suffix).waypoint"; f));
 
   "| measure | Waypoint | Valkey | ratio |", "| --- | --- | --- | --- |",
@@ -19,6 +20,7 @@ def p99: .latency.booking.p99_ms;
   sides("peak, operations a second"; "peak"; .ops_per_s),
   sides("unpipelined: operations per server CPU-second at peak"; "unpipelined"; .ops_per_server_cpu_s),
   sides("unpipelined: peak, operations a second"; "unpipelined"; .ops_per_s),
+  ((3, 9) as $nodes | stock("operations per server CPU-second"; $nodes; .ops_per_server_cpu_s), stock("booking p99, ms"; $nodes; p99)),
   sides("rate for the next four rows"; "healthy"; .ops_per_s),
   sides("booking p50, healthy, ms"; "healthy"; .latency.booking.p50_ms),
   sides("booking p99, healthy, ms"; "healthy"; p99),

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"github.com/waypoint-cache/waypoint/internal/runtime/heap"
+	"github.com/waypoint-cache/waypoint/internal/runtime/threads"
 )
 
 const (
@@ -26,9 +27,11 @@ var ballast []byte
 
 // TuneRuntime sets up the Go runtime for a process that is one node.
 func TuneRuntime(cfg Config) {
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > MaxProcs {
-		runtime.GOMAXPROCS(MaxProcs)
+	most := runtime.GOMAXPROCS(0)
+	if os.Getenv("GOMAXPROCS") == "" {
+		most = min(most, MaxProcs)
 	}
+	threads.Govern(most)
 	limit := int64(cfg.MemoryLimit)
 	ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
 	if os.Getenv("GOMEMLIMIT") == "" {

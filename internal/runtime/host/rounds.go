@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/runtime/threads"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
@@ -16,8 +17,8 @@ import (
 // its input, writes once to each connection, and sleeps out the rest of the round.
 // The node sets their length, from how long it waits for a processor on waking.
 
-// timerSlack is how late Go fires a timer on an idle machine.
-const timerSlack = 1100
+// measureEvery spaces out the measuring of waits, which takes three system calls.
+const measureEvery = 20 * stamp.Millisecond
 
 type rounds struct {
 	// round is the length of a round, or zero.
@@ -26,6 +27,18 @@ type rounds struct {
 	unsentMu sync.Mutex
 	// unsent are the clients whose replies wait for the end of the round.
 	unsent []*socket.Conn
+
+	// The Host's lock guards the rest. Wait is what meter said at measuredAt.
+	meter            threads.WaitMeter
+	wait, measuredAt stamp.Time
+}
+
+// sampleWait runs at each tick.
+func (h *Host) sampleWait() {
+	if h.mono-h.measuredAt >= measureEvery {
+		h.wait, h.measuredAt = stamp.Span(h.meter.Mean()), h.mono
+	}
+	h.noteWait(h.wait)
 }
 
 // noteWait needs the lock.
@@ -62,7 +75,7 @@ func (h *Host) keepRounds(ctx context.Context) {
 			sent := h.flushRound()
 			spare = h.sendUnsent(spare)
 			if busy = (sent || len(spare) > 0) && h.Round() > 0; busy {
-				began = h.restUntil(began.Add(h.Round()))
+				began = restUntil(began.Add(h.Round()))
 				poller.Await()
 			}
 		}
@@ -90,17 +103,9 @@ func (h *Host) sendUnsent(spare []*socket.Conn) []*socket.Conn {
 }
 
 // restUntil returns when the next round began.
-func (h *Host) restUntil(end time.Time) time.Time {
-	rest := time.Until(end)
-	if rest <= 0 {
-		return time.Now()
+func restUntil(end time.Time) time.Time {
+	if rest := time.Until(end); rest > 0 {
+		sysio.Nap(rest)
 	}
-	sysio.Nap(rest)
-	woke := time.Now()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if !h.stopped {
-		h.noteWait(stamp.Span(woke.Sub(end)))
-	}
-	return woke
+	return time.Now()
 }

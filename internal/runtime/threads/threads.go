@@ -1,0 +1,74 @@
+// Package threads keeps a process on one thread until that is not enough.
+//
+// With several, Go wakes another whenever a goroutine becomes ready, and that costs more
+// than a call does. See journal/one-thread-until-busy.md.
+package threads
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// window is how often the process's use of processors is looked at.
+	window = 25 * time.Millisecond
+	// One thread is full at fullLoad cores. Several take about 1.8 times as long over the
+	// same work, so what they do in spareLoad cores leaves one thread room to spare.
+	fullLoad, spareLoad = 0.95, 1.4
+	// A full window brings the other threads in. They go after spanWindows, if the mean
+	// load of those was under spareLoad.
+	spanWindows = 40
+)
+
+// Govern moves GOMAXPROCS between one and most, for as long as the process lives.
+func Govern(most int) {
+	g := governor{most: most, threads: most}
+	runtime.GOMAXPROCS(most)
+	if most == 1 {
+		return
+	}
+	go func() {
+		for at, used := time.Now(), cpuTime(); ; {
+			time.Sleep(window)
+			now, nowUsed := time.Now(), cpuTime()
+			if g.note(float64(nowUsed-used) / float64(now.Sub(at))) {
+				runtime.GOMAXPROCS(g.threads)
+			}
+			at, used = now, nowUsed
+		}
+	}()
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+type governor struct {
+	most, threads int
+	// windows have passed of the present span, and sum is of their loads.
+	windows int
+	sum     float64
+}
+
+// note takes a window's load, in cores, and reports whether threads has changed.
+func (g *governor) note(load float64) bool {
+	before := g.threads
+	if g.threads == 1 {
+		if load >= fullLoad {
+			g.threads = g.most
+		}
+		return g.threads != before
+	}
+	g.windows++
+	g.sum += load
+	if g.windows == spanWindows {
+		if g.sum < spareLoad*spanWindows {
+			g.threads = 1
+		}
+		g.windows, g.sum = 0, 0
+	}
+	return g.threads != before
+}

@@ -1,0 +1,30 @@
+package threads
+
+import "testing"
+
+func TestThreadsFollowTheLoad(t *testing.T) {
+	g := governor{most: 4, threads: 4}
+	for _, step := range []struct {
+		what          string
+		load          float64
+		windows, want int
+	}{
+		{"work for several threads", 2, 3 * spanWindows, 4},
+		{"a short lull", 0.1, spanWindows / 4, 4},
+		{"more work", 2, spanWindows - spanWindows/4, 4},
+		{"a peak", 3, 1, 4},
+		{"little work for the rest of the span", 0.8, spanWindows - 1, 1},
+		{"work that one thread keeps up with", 0.85, 3 * spanWindows, 1},
+		{"a burst", 1, 1, 4},
+		{"most of a quiet span", 0.1, spanWindows - 1, 4},
+		{"its end", 0.1, 1, 1},
+	} {
+		before, changed := g.threads, false
+		for range step.windows {
+			changed = g.note(step.load) || changed
+		}
+		if g.threads != step.want || changed != (before != step.want) {
+			t.Fatalf("after %s: %d threads, changed %v; want %d", step.what, g.threads, changed, step.want)
+		}
+	}
+}
