@@ -46,7 +46,7 @@ func (c *Client) MGet(ctx context.Context, keys ...string) ([][]byte, error) {
 	if len(keys) > keyspace.MaxKeysPerGet {
 		return nil, fmt.Errorf("%w: %d keys are over the limit of %d in one snapshot", ErrInvalid, len(keys), keyspace.MaxKeysPerGet)
 	}
-	for try := 0; try < joinTries && c.opts.Routing == Direct; try++ {
+	for try := 0; try < joinTries && c.routes.Load().byKey; try++ {
 		values, spread, err := c.joinViews(ctx, keys)
 		if values != nil || err != nil {
 			return values, err

@@ -87,6 +87,8 @@ type routes struct {
 	any     *route    // for commands with no key, and slots with no replica
 	groups  []*route  // one for each group of replicas
 	bySlot  []*route  // nil until the region's map is known
+	// byKey says that a command's server depends on its key, even while all is well.
+	byKey bool
 }
 
 func (r *routes) of(key string) *route {
@@ -174,6 +176,8 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 		return
 	}
 	nearest := r.servers[0]
+	entries := hostEntries(nearest, groups)
+	r.byKey = c.opts.Routing == Direct || entries != nil
 	byGroup := map[string]*route{}
 	for i, name := range slices.Sorted(maps.Keys(groups)) {
 		var first []*server
@@ -203,6 +207,10 @@ func (c *Client) routeSlots(r *routes, ranges []slotRange, groups map[string][]*
 			}
 			if len(first) == 1 && len(ready) > 0 {
 				first = append(first, ready[i%len(ready)])
+			}
+			if entry := entries[name]; entry != nil {
+				entry.warm()
+				first = slices.Insert(slices.DeleteFunc(first, func(s *server) bool { return s == entry }), 0, entry)
 			}
 		}
 		rest := slices.DeleteFunc(slices.Clone(r.servers), func(s *server) bool { return slices.Contains(first, s) })

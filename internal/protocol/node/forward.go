@@ -18,6 +18,7 @@ type forwarding struct {
 	// answer from inside their own methods, so the next step has to wait.
 	ready []uint64
 	hedging
+	trips trips
 	deadlines
 	localReads
 	finisher finisher
@@ -180,6 +181,7 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 	case wire.OK, wire.Raise:
 		if from == p.to && from != n.self {
 			from.trip += (min(n.env.Mono-p.sentAt, 2*n.patience(from)) - from.trip) / 16
+			n.trips.note(n.env.Mono - max(p.sentAt, p.heldTill) - stamp.Time(m.WaitedMicros) - op.transferTime())
 		}
 		if p.rescuedFrom != nil && p.rescuedFrom != from { // a further round has no time for another rescue
 			p.rescuedFrom.shunnedUntil = n.env.Mono + shunFor
@@ -249,6 +251,7 @@ func (n *Node) resend(waitingOn *peer) {
 
 func (n *Node) tickForwarding() {
 	n.tickSuspects()
+	n.trips.tick()
 	// A node that was itself held up has not read its links yet, and blames nobody.
 	late := n.env.Mono - n.tickAt
 	prompt := late < 2*n.env.Tuning.Heartbeat

@@ -58,7 +58,7 @@ func (n *Node) overdue(op *Op, p *part) bool {
 	if op.request.Leases() && age < rescueAfter { // another replica would grant a second lease
 		return false
 	}
-	if age < n.patience(p.to) || !n.hasUntried(p) || !n.worthACopy(op, p, age) {
+	if age < max(n.patience(p.to), n.trips.usual()) || !n.hasUntried(p) || !n.worthACopy(op, p, age) {
 		return false
 	}
 	n.env.Counters.Hedges++
