@@ -35,7 +35,7 @@ func (f *fakeRegion) placeOn(groups ...string) {
 // keyIn returns a key of the ith of so many equal ranges.
 func keyIn(i, ranges int) string {
 	for n := 0; ; n++ {
-		if key := fmt.Sprint("fare:", n); int(keyspace.Slot([]byte(key)))/(keyspace.Slots/ranges) == i {
+		if key := fmt.Sprint("fare:", n); keyspace.Slot([]byte(key))/(keyspace.Slots/ranges) == i {
 			return key
 		}
 	}

@@ -33,12 +33,12 @@ A relay wrapped requests and replies in a frame with their path. Only a request'
 - **The Go client treats the nearest machine as one server.** A replica there takes its own keys, and the other replica sets are dealt out. No hop is added, and a machine has one flow for each far replica set. Snapshots are joined in the client, as with direct routing. Stock clients and the other two do not gain.
 - **A node hedges only what is unusually slow.** When every trip takes 30 ms, a limit of 20 or 40 takes sound replicas for silent. Each copy goes over a link that was idle, in a packet of its own, and so slows the rest.
 
-Together they held 300,000 a second in four runs of four with no abort, at 502 to 569 / 950 to 1,548 ms, two of those with a node paused. That is twice the load at the same latency. **It is far from 733,000**, and 400,000 held in only one run of two.
+Together they held 300,000 a second in four runs of four with no abort, at 502 to 569 / 950 to 1,548 ms, two of those with a node paused. Each had 17 to 3,343 refusals, which retries cured. That is half as much load again, at a lower median. **It is far from 733,000**, and 400,000 held in only one run of two.
 
 ## Wrong guesses
 
 - That the number of flows was the whole cause. Hedges alone turned a slow cluster into one that did a third of its load.
-- That a hop within a host is nearly free. On these machines a node spends 30 µs on an operation that it forwards, against 13 on one that comes direct.
+- That a hop within a host is nearly free. At 400,000 a second the nodes spent 23 µs on an operation that came direct, 30 with one hop more, and 37 with three.
 
 ## What is left
 

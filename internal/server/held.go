@@ -154,4 +154,3 @@ func (c *conn) runStretches(keys [][]byte, sizes []node.Result) {
 		first = end
 	}
 }
-
