@@ -127,7 +127,9 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 		{From: ceiling - CeilingLead, To: ceiling},
 	}
 	s.inheritDoubts()
-	s.addDoubts(&more)
+	if !s.wentOnWithout(partner) {
+		s.addDoubts(&more)
+	}
 	for i := range s.answers {
 		if mark := &s.answers[i].Marks[s.home]; mark.Epoch == s.local().epoch {
 			s.vouch(mark.Watermark)
@@ -138,6 +140,13 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	}
 	s.resumed = resumption{ceiling: s.ceiling}
 	s.activate(s.env.Now)
+}
+
+// wentOnWithout reports whether the group was serving when this replica started, as far as
+// an idle watermark tells. It then owes nothing to this disk, and a fork that is found later
+// began before this restart.
+func (s *Replica) wentOnWithout(partner *answer) bool {
+	return active(partner) && partner.Doubts.Restarted == 0 && partner.Marks[s.home].Watermark > s.waitingSince()-uptimeStep
 }
 
 // waitingSince returns the cluster time at which the replica started, or was last active.
