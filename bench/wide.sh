@@ -50,7 +50,7 @@ scenario_overload() {
 	local peak
 	peak=$(load waypoint peak --preload 0 --json --rate "${rate:-200000}" --warmup 1s --duration 3s | jq '.ops_per_s | round')
 	load waypoint run --preload 0 --quiet --json --rate $((2 * peak)) --duration 15s | tee "$out/overload.report" |
-		jq -r --argjson peak "$peak" '"goodput \(.ops_per_s | round), \(.ops_per_s / $peak * 100 | round)% of the peak; \(.refusals) refusals; \(.aborted_bookings) bookings aborted, \(.shed_bookings) shed",
+		jq -r --argjson peak "$peak" '"goodput \(.ops_per_s | round), \(.ops_per_s / $peak * 100 | round)% of the peak; \(.refusals) refusals; \(.aborted_bookings) bookings aborted, \(.turned_away_bookings) turned away, \(.shed_bookings) shed; booking p99 \(.latency.booking.p99_ms) ms",
 			"server memory by second, MiB: \([.timeline[].server_rss_bytes / 1048576 | round] | join(" "))"'
 }
 

@@ -22,6 +22,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/overload"
 )
 
 // Routing says which server a command goes to while all is well.
@@ -66,6 +68,9 @@ type Client struct {
 	routes   atomic.Pointer[routes]
 	watcher  watcher
 	pace     pace
+	gate     overload.Gate
+	retries  retryBudget
+	underWay atomic.Int64 // the commands that callers wait for
 	counters counters
 	batches  sync.Pool
 	seed     maphash.Seed // see shuffle

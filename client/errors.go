@@ -2,7 +2,10 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/overload"
 )
 
 // Errors that a server answers with. Test for them with errors.Is.
@@ -13,6 +16,9 @@ var (
 	// ErrBusy means that the load stayed beyond capacity for as long as the
 	// call retried. A write may or may not have taken effect.
 	ErrBusy = errors.New("waypoint: BUSY")
+	// ErrTurnedAway is the ErrBusy of a session's first call, which overload refuses
+	// at once so that sessions under way can finish. Fail the task rather than retry.
+	ErrTurnedAway = fmt.Errorf("%w %s", ErrBusy, overload.Reason)
 	// ErrBadID means that servers kept refusing a write's ID, although the
 	// client follows their time. The write may or may not have taken effect.
 	ErrBadID = errors.New("waypoint: BADID")
@@ -85,7 +91,12 @@ func (e *ServerError) Error() string {
 }
 
 // Unwrap returns the sentinel error for the prefix, if it has one.
-func (e *ServerError) Unwrap() error { return sentinels[e.Prefix] }
+func (e *ServerError) Unwrap() error {
+	if e.Prefix == "BUSY" && strings.HasPrefix(e.Message, overload.Mark) {
+		return ErrTurnedAway
+	}
+	return sentinels[e.Prefix]
+}
 
 // Retryable reports whether the same call may succeed later: err is
 // ErrTryAgain, ErrBusy or ErrUnavailable.

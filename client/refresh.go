@@ -82,8 +82,9 @@ func (c *Client) readTime(ctx context.Context) error {
 	return nil
 }
 
-// newID returns an ID for a write that is about to be sent.
+// newID returns an ID for a write that is about to be sent, once its turn has come.
 func (c *Client) newID(ctx context.Context, ttl time.Duration) writeID {
+	c.giveWay(ctx)
 	now := time.Now()
 	if c.clock.jumped(now) {
 		_ = c.readTime(ctx) // the write reports an outage itself

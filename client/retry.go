@@ -28,6 +28,11 @@ func (b *batch) run(ctx context.Context) error {
 	}
 	c := b.client
 	now := c.clock.now()
+	if err := b.admit(now); err != nil {
+		return err
+	}
+	c.underWay.Add(int64(len(b.calls)))
+	defer c.underWay.Add(-int64(len(b.calls)))
 	b.deadline = now + cmp.Or(b.timeout, c.opts.Timeout)
 	c.counters.commands.Add(uint64(len(b.calls)))
 	if err := b.attempt(ctx, now); err != nil {
@@ -42,6 +47,7 @@ func (b *batch) run(ctx context.Context) error {
 			}
 		}
 		if len(failed) == 0 {
+			b.noteWait()
 			return nil
 		}
 		if err := b.retry(ctx, failed, round); err != nil {
@@ -61,7 +67,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	}
 	renewals := b.planRenewals(failed)
 	pause := backoff(round, cause)
-	if c.clock.now()+pause >= b.deadline || b.failFast && round+1 >= len(b.routes.any.servers) {
+	if c.clock.now()+pause >= b.deadline || b.failFast && round+1 >= len(b.routes.any.servers) || !b.mayRetry(cause) {
 		return cause
 	}
 	if !ctxtime.Sleep(ctx, pause) {
@@ -77,10 +83,13 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.text, cmd.avoid = append(cmd.text, old.text...), old.from
-		if old.id.lapsed {
+		switch {
+		case old.id.lapsed:
 			cmd.writeDel(old.key, b.token, old.options, old.id)
-		} else if old.idAt != 0 {
+		case old.idAt != 0:
 			cmd.text = old.id.appendBulk(cmd.text[:old.idAt])
+		case errors.Is(old.err, ErrTurnedAway):
+			cmd.text = withToken(cmd.text, b.begunWith())
 		}
 	}
 	c.counters.retries.Add(uint64(len(failed)))

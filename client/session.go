@@ -25,6 +25,7 @@ type Session struct {
 	text string // empty in a new session
 
 	refusals atomic.Int64
+	writes   atomic.Int64 // made with this Session; see giveWay
 }
 
 // NewSession starts a task that has seen nothing yet.

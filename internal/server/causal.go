@@ -60,7 +60,11 @@ func (c *conn) start(r *request, kind node.Kind, keys [][]byte, tokenText []byte
 	if r.Token, err = token.Parse(tokenText); err != nil {
 		return badToken(err)
 	}
-	r.Kind = kind
+	r.Kind, r.first, r.arrived = kind, string(tokenText) == token.New, c.intake.arrived
+	if kind != node.Fill && c.turnsAway(tokenText) {
+		r.free()
+		return errTurnedAway
+	}
 	if (kind == node.Set || kind == node.Del || kind == node.Atomic) && r.ID == (stamp.Version{}) {
 		// The node chooses the version, so it can follow the connection's plain
 		// commands. A client's ID must mean the same on any connection.

@@ -64,6 +64,7 @@ type conn struct {
 	multi      *multi // nil unless one is open
 	localReads localReads
 	stopwatch  stopwatch
+	intake     intake
 	// ending is why no more commands are taken.
 	ending error
 
@@ -144,6 +145,7 @@ func (c *conn) handle(data []byte) (used int, err error) {
 	}
 	c.lap()
 	c.listed.heard.Store(int64(c.stopwatch.lap))
+	c.intake.begin(c.stopwatch.lap, c.sock.LeftInput())
 	c.arrival.begin()
 	c.renewArrival()
 	var count uint64

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/overload"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
@@ -62,12 +63,14 @@ func (c *conn) send() {
 func (c *conn) queueReplies() {
 	b, largest, allowed := socket.NewBuffer(), 0, 0
 	var now time.Duration
+	var ended overload.Calls
 	send := func(r *request) {
 		if r.shape > awaited {
 			if now == 0 {
 				now = c.server.uptime()
 			}
 			c.endRequest(r, now)
+			countWait(&ended, r, now)
 			b.B = c.appendWait(b.B, r)
 		}
 		before, whole := len(b.B), r.shape != text && r.body == nil
@@ -98,6 +101,7 @@ func (c *conn) queueReplies() {
 			send(r)
 		}
 	}
+	c.server.gate.Note(now, ended)
 	if allowed > 0 {
 		c.server.allowed.Add(-int64(allowed))
 	}

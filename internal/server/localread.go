@@ -36,6 +36,9 @@ const (
 
 // wpRead adds a read to the run if it can, and otherwise starts it.
 func (c *conn) wpRead(s shape, keys [][]byte, tokenText []byte) error {
+	if c.turnsAway(tokenText) {
+		return errTurnedAway
+	}
 	g := &c.localReads
 	if len(g.keys)+len(keys) > maxLocalReadKeys {
 		c.runLocalReads()
@@ -98,6 +101,7 @@ func (c *conn) endLocalReads(reads []localRead, first int) {
 	g, took := &c.localReads, c.lap()
 	c.meter.Lookups(reads[len(reads)-1].end-first, g.found)
 	g.found = 0
+	c.noteLocalReads(reads)
 	for len(reads) > 0 {
 		alike := 1
 		for alike < len(reads) && reads[alike].command == reads[0].command {

@@ -46,6 +46,9 @@ type request struct {
 	// command is what it is counted as, and began is the server's uptime at its start.
 	command *command
 	began   time.Duration
+	// arrived is about when the command came, and first says that it begins a session.
+	arrived time.Duration
+	first   bool
 
 	// allowance is what the read has taken of the Server's budget for small values.
 	allowance int
@@ -115,7 +118,7 @@ func (c *conn) appendReply(b *socket.Buffer, r *request) *socket.Buffer {
 	case r.shape == large:
 		return c.queueBody(b, r.body)
 	case r.Err != nil:
-		b.B = c.appendError(b.B, r.Err.Error())
+		b.B = c.appendError(b.B, c.failure(r).Error())
 		return b
 	}
 	b.B = c.appendHead(b.B, r.shape, len(r.Results), &r.Token)

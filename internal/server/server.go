@@ -16,6 +16,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
+	"github.com/waypoint-cache/waypoint/internal/overload"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
@@ -43,6 +44,7 @@ type Server struct {
 	unread   replies
 	unparsed halfSent
 	slow     slowLog
+	gate     overload.Gate
 	// allowed is what the reads in hand may bring of small values, and pieces has an
 	// element for each fetch of large ones.
 	allowed budget

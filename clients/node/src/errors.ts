@@ -14,6 +14,11 @@ export class WaypointError extends Error {
   get retryable(): boolean {
     return ["TRYAGAIN", "CLUSTERDOWN", "LOADING", "BUSY", "UNAVAILABLE"].includes(this.code);
   }
+
+  /** Whether overload refused a session's first call, so that others can finish. Fail the task rather than retry. */
+  get turnedAway(): boolean {
+    return this.message.startsWith("BUSY new sessions");
+  }
 }
 
 export function hasCode(error: unknown, ...codes: string[]): error is WaypointError {

@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { RetryBudget } from "./budget.js";
 import { Clock, WriteId } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { type Argument, type Credentials, Server } from "./server.js";
@@ -55,6 +56,7 @@ export class Region implements Backend {
   readonly stats: Stats = { retries: 0, failures: {} };
   #servers: Server[] = [];
   readonly #clock = new Clock();
+  readonly #retries = new RetryBudget();
   #refresher: NodeJS.Timeout | undefined;
   #closed = false;
 
@@ -103,6 +105,7 @@ export class Region implements Backend {
       try {
         const reply = await server.send(WRITES.has(name), name, id ? [...args, "ID", id.text] : args, deadline, onWait);
         if (refuser !== server) refuser?.avoid(REFUSER_REST_MS);
+        if (args.includes("new")) this.#retries.earn();
         return reply;
       } catch (error) {
         if (!(error instanceof WaypointError)) throw error;
@@ -115,7 +118,7 @@ export class Region implements Backend {
         } else if (id?.mayLand && error.code === "OOM") {
           // OOM would promise that nothing was written.
           throw new WaypointError("TRYAGAIN", `one copy of the write may have taken effect, and another was refused: ${error.message}`);
-        } else if (!error.retryable) {
+        } else if (!error.retryable || (error.turnedAway && !this.#retries.spend())) {
           throw error;
         } else if (id) {
           id.mayLand = true;

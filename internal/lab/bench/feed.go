@@ -43,8 +43,8 @@ func (f *feed) run(ctx context.Context, from time.Time, interval time.Duration) 
 			f.g.meter.count(due, report.Counts{ShedOther: 1})
 			continue
 		}
-		if f.takeStep() != nil {
-			f.g.meter.count(due, report.Counts{AbortedOther: 1})
+		if err := f.takeStep(); err != nil {
+			f.g.meter.count(due, ending(err))
 		}
 	}
 }

@@ -48,7 +48,7 @@ func FindPeak(ctx context.Context, cfg Config, target Target, limit time.Duratio
 			return record, nil
 		}
 		p99, verdict := typicalP99(s), "too much"
-		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
+		if s.OpsPerSecond >= minGoodput*cfg.Rate && s.ShedBookings+s.TurnedAwayBookings+s.Aborted == 0 && p99 <= limit.Seconds()*1000 {
 			best, held, verdict, repeated = record, cfg.Rate, "held", false
 		} else {
 			failed = append(failed, cfg.Rate)

@@ -112,6 +112,9 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 		values, err = c.Get(ctx, call, s.keys, snapshot)
 		return err
 	})
+	if errors.Is(err, driver.ErrTurnedAway) {
+		return err
+	}
 	var counts report.Counts
 	if err == nil {
 		counts.Reads = int64(len(values))
@@ -140,6 +143,9 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) error {
 		return c.Put(ctx, call, key, value, ttl)
 	})
+	if errors.Is(err, driver.ErrTurnedAway) {
+		return err
+	}
 	var counts report.Counts
 	if err == nil {
 		counts.Writes = 1
@@ -155,6 +161,9 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 	for pause := firstRetryPause; ; pause = min(2*pause, longestRetryPause) {
 		s.inCall.Token, s.inCall.Refusals = s.Token, 0
 		err = op(ctx, s.region.entries[s.entry], &s.inCall)
+		if errors.Is(err, driver.ErrTurnedAway) {
+			return start, 0, err
+		}
 		if s.inCall.Refusals > 0 {
 			s.countRefusals(start, s.inCall.Refusals, "retried by the client")
 		}
@@ -179,12 +188,24 @@ func (s *session) call(op func(context.Context, driver.Cache, *driver.Session) e
 }
 
 func (s *session) countFailure(began time.Time, err error) {
+	if errors.Is(err, driver.ErrTurnedAway) {
+		s.meter.count(began, ending(err))
+		return
+	}
 	if errors.Is(err, driver.ErrRefused) {
 		s.countRefusals(began, 1, err.Error())
 		return
 	}
 	s.meter.count(began, report.Counts{Errors: 1})
 	s.meter.note("error", s.where()+err.Error())
+}
+
+// ending counts a session, other than a booking, that failed with err.
+func ending(err error) report.Counts {
+	if errors.Is(err, driver.ErrTurnedAway) {
+		return report.Counts{TurnedAwayOther: 1, Refusals: 1}
+	}
+	return report.Counts{AbortedOther: 1}
 }
 
 func (s *session) countRefusals(began time.Time, n int, why string) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/truth"
 )
@@ -178,14 +179,17 @@ func (s *session) join(tokens []string) {
 }
 
 // finish records the trip. An aborted booking's time counts too, so that giving
-// up cannot improve the tail.
+// up cannot improve the tail. One that was turned away never began.
 func (t *trip) finish(s *session, err error) {
 	var counts report.Counts
 	switch {
 	case !t.Booking && err != nil:
-		s.meter.count(t.Began, report.Counts{AbortedOther: 1})
+		s.meter.count(t.Began, ending(err))
 		return
 	case !t.Booking:
+		return
+	case errors.Is(err, driver.ErrTurnedAway):
+		s.meter.count(t.Began, report.Counts{TurnedAwayBookings: 1, Refusals: 1})
 		return
 	case err == nil:
 		s.g.ledger.addBooking(t)
@@ -211,6 +215,6 @@ func (s *session) callHotKey(due time.Time) {
 		err = s.read(false, report.HotCall)
 	}
 	if err != nil {
-		s.meter.count(due, report.Counts{AbortedOther: 1})
+		s.meter.count(due, ending(err))
 	}
 }

@@ -9,6 +9,9 @@ import (
 // all the input that has arrived by now.
 func (c *Conn) Exhausted() bool { return c.sys == nil || c.starved && nothingToRead(c.fd) }
 
+// LeftInput reports whether the last read stopped for want of room. Only the Handler may call it.
+func (c *Conn) LeftInput() bool { return c.sys != nil && !c.starved }
+
 // IfIdle calls f if all input has been handled and no more has arrived. The Handler
 // does not run meanwhile.
 func (c *Conn) IfIdle(f func()) {

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, Protocol
 
+from ._budget import RetryBudget
 from ._clock import MAX_DOUBT, Clock, WriteId
 from ._io import IO, Word
 from ._server import Credentials, Server, Wait
@@ -63,6 +64,7 @@ class Region:
         self._learned: list[Server] = []
         self._map_due = -math.inf
         self._clock = Clock()
+        self._retries = RetryBudget()
         self._closed = False
 
     async def close(self) -> None:
@@ -133,11 +135,15 @@ class Region:
                     _avoid_refuser(refuser, server)
                 refuser = server if error.code in ("TRYAGAIN", "CLUSTERDOWN") else None
                 _raise_if_final(error, write_id, sent)
+                if error.turned_away and not self._retries.spend():
+                    raise
                 pause = _backoff(attempt, error)
                 if time.monotonic() + pause >= deadline or (quick and attempt >= len(self._given + self._learned)):
                     raise
             else:
                 _avoid_refuser(refuser, server)
+                if "new" in words:
+                    self._retries.earn()
                 return reply
             await self._io.sleep(pause)
             attempt += 1

@@ -22,3 +22,8 @@ class WaypointError(Exception):
     def retryable(self) -> bool:
         """Whether the same call may succeed later. If so, a write may or may not have taken effect."""
         return self.code in _RETRYABLE
+
+    @property
+    def turned_away(self) -> bool:
+        """Whether overload refused a session's first call, so that others can finish. Fail the task, do not retry."""
+        return self.code == "BUSY" and self.detail.startswith("new sessions")

@@ -19,6 +19,8 @@ const NewToken = "new"
 var (
 	// ErrRefused marks an answer that asks the caller to try again.
 	ErrRefused = errors.New("refused")
+	// ErrTurnedAway marks the refusal of a session's first call for overload. It is final.
+	ErrTurnedAway = client.ErrTurnedAway
 	// ErrFinal marks an answer that trying again would not change.
 	ErrFinal = errors.New("failed for good")
 )

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/valkey-io/valkey-go"
+
+	"github.com/waypoint-cache/waypoint/internal/overload"
 )
 
 const (
@@ -52,6 +54,9 @@ func classify(err error) error {
 	var reply *valkey.ValkeyError
 	if !errors.As(err, &reply) {
 		return err
+	}
+	if strings.HasPrefix(reply.Error(), "BUSY "+overload.Mark) {
+		return fmt.Errorf("%w: %w", ErrFinal, ErrTurnedAway)
 	}
 	switch prefix, _, _ := strings.Cut(reply.Error(), " "); prefix {
 	case "TRYAGAIN", "BUSY", "CLUSTERDOWN", "LOADING", "MOVED", "READONLY", "UNBLOCKED":

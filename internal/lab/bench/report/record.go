@@ -25,6 +25,9 @@ type Counts struct {
 	LostHandoffs  int64 `json:"lost_handoffs"`
 	UnseenProbes  int64 `json:"unseen_probes"`
 	Wrong         int64 `json:"wrong_answers"`
+	// Sessions that overload refused at their first call. Each is a refusal, and no abort.
+	TurnedAwayBookings int64 `json:"turned_away_bookings"`
+	TurnedAwayOther    int64 `json:"turned_away_other"`
 }
 
 // Add adds o to c.
@@ -43,6 +46,8 @@ func (c *Counts) Add(o Counts) {
 	c.LostHandoffs += o.LostHandoffs
 	c.UnseenProbes += o.UnseenProbes
 	c.Wrong += o.Wrong
+	c.TurnedAwayBookings += o.TurnedAwayBookings
+	c.TurnedAwayOther += o.TurnedAwayOther
 }
 
 // Timing names a kind of duration that is measured.

@@ -69,6 +69,7 @@ type Moment struct {
 	Refusals       int64   `json:"refusals"`
 	Errors         int64   `json:"other_errors"`
 	Aborted        int64   `json:"aborted_bookings"`
+	TurnedAway     int64   `json:"turned_away"`
 	Shed           int64   `json:"shed"`
 	Wrong          int64   `json:"wrong_answers"`
 	NodesMoment
@@ -82,6 +83,7 @@ func (t *Tally) Moment(second int) Moment {
 		ReadP99: t.Timings[ReadCall].Latency().P99, WriteP99: t.Timings[WriteCall].Latency().P99,
 		VisibleNearP99: t.Timings[VisibleNear].Latency().P99, VisibleFarP99: t.Timings[VisibleFar].Latency().P99,
 		Refusals: t.Refusals, Errors: t.Errors, Aborted: t.Aborted, Shed: t.ShedBookings + t.ShedOther, Wrong: t.Wrong,
+		TurnedAway: t.TurnedAwayBookings + t.TurnedAwayOther,
 	}
 }
 

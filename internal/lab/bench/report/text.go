@@ -10,11 +10,11 @@ import (
 )
 
 // TimelineHeader names the columns of Moment.String.
-const TimelineHeader = "second      ops  booking p99  slowest read  visible near/far  refused  errors  aborted   shed  wrong"
+const TimelineHeader = "second      ops  booking p99  slowest read  visible near/far  refused  errors  aborted   shed  wrong  turned away"
 
 func (m Moment) String() string {
-	return fmt.Sprintf("%6d %8d %9.1f ms %10.1f ms %6.0f /%5.0f ms %8d %7d %8d %6d %6d", m.Second, m.Ops, m.BookingP99,
-		m.ReadMax, m.VisibleNearP99, m.VisibleFarP99, m.Refusals, m.Errors, m.Aborted, m.Shed, m.Wrong)
+	return fmt.Sprintf("%6d %8d %9.1f ms %10.1f ms %6.0f /%5.0f ms %8d %7d %8d %6d %6d %12d", m.Second, m.Ops, m.BookingP99,
+		m.ReadMax, m.VisibleNearP99, m.VisibleFarP99, m.Refusals, m.Errors, m.Aborted, m.Shed, m.Wrong, m.TurnedAway)
 }
 
 func (l Lag) String() string {
@@ -64,6 +64,7 @@ func (s *Summary) Text(timeline bool) string {
 	line("bookings a second", "%.1f", s.BookingsPerSec)
 	line("wrong answers", "%d", s.Wrong)
 	line("aborted bookings", "%d (%d after a change of region; %d other sessions)", s.Aborted, s.AbortedMoved, s.AbortedOther)
+	line("turned away at the first call", "%d bookings, %d other sessions", s.TurnedAwayBookings, s.TurnedAwayOther)
 	line("refusals", "%d (%d after a change of region; %d other errors)", s.Refusals, s.RefusalsMoved, s.Errors)
 	line("shed by the generator", "%d bookings, %d other, %d lost between generators", s.ShedBookings, s.ShedOther, s.LostHandoffs)
 	line("probes not seen in time", "%d", s.UnseenProbes)

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/overload"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// What the Client does about sessions that are turned away. It also turns them away
+// itself, which costs least. Only it sees the whole queue: much of that is in its own
+// process and its sockets, and the rest moves from server to server.
+
+var errOwnOverload = fmt.Errorf("%w: too many of this client's calls are waiting", ErrTurnedAway)
+
+// A first call that a server turns away is retried within a budget, so that one busy
+// server fails no session, and a busy region gets little more load.
+const (
+	// retryCost is how many sessions must begin to pay for one retry.
+	retryCost = 10
+	// retryReserve is how many retries may be made before any has.
+	retryReserve = 100
+)
+
+// retryBudget is safe for concurrent use. The zero retryBudget is full.
+type retryBudget struct{ spent atomic.Int64 }
+
+func (r *retryBudget) earn() {
+	if r.spent.Load() > 0 {
+		r.spent.Add(-1)
+	}
+}
+
+func (r *retryBudget) spend() bool {
+	if r.spent.Load() >= retryReserve*retryCost {
+		return false
+	}
+	r.spent.Add(retryCost)
+	return true
+}
+
+// fills reports whether the batch loads the cache, which is never turned away.
+func (b *batch) fills() bool { return b.calls[0].name == "WP.FILL" }
+
+// first reports whether the batch begins its session.
+func (b *batch) first() bool { return b.token == token.New && !b.fills() }
+
+// admit returns an error if the Client turns the batch away.
+func (b *batch) admit(now instant) error {
+	if !b.first() || !b.client.gate.TurnsAway(now, len(b.calls)) {
+		return nil
+	}
+	b.session.refusals.Add(1)
+	return errOwnOverload
+}
+
+// A session that never ends, such as a feed's, is never turned away, and would crowd out
+// all new ones. So after more writes than a task makes, it pauses while they are refused.
+const (
+	taskWrites = 32
+	feedPause  = 64 * time.Millisecond
+	feedPauses = 4
+)
+
+// giveWay is called before each write.
+func (c *Client) giveWay(ctx context.Context) {
+	session, err := SessionFrom(ctx)
+	if err != nil || session.writes.Add(1) <= taskWrites {
+		return
+	}
+	for range feedPauses {
+		if !c.gate.Shut(c.clock.now()) || !ctxtime.Sleep(ctx, feedPause) {
+			return
+		}
+	}
+}
+
+// noteWait tells the gate how long a batch that has succeeded spent in queues. That is its
+// last attempt, less the quickest round trip. Earlier ones may have met a partition.
+func (b *batch) noteWait() {
+	c, now, n := b.client, b.client.clock.now(), len(b.calls)
+	calls := overload.Calls{Queue: int(c.underWay.Load())}
+	switch {
+	case b.fills():
+		calls.Fills = n
+	case b.first():
+		calls.First = n
+		c.retries.earn()
+	default:
+		calls.Later, calls.Waited = n, time.Duration(n)*max(now-b.sentAt-b.calls[0].from.distance.Load(), 0)
+	}
+	c.gate.Note(now, calls)
+}
+
+// begunWith returns the token of a reply to a first call, or nil. One server's answer
+// begins the session, so the rest of the call follows with that token, and is not wasted.
+func (b *batch) begunWith() []byte {
+	for i := 0; i < len(b.calls) && b.first(); i++ {
+		if b.calls[i].err == nil {
+			return b.calls[i].head
+		}
+	}
+	return nil
+}
+
+// mayRetry reports false if the batch was turned away, and the budget is spent.
+func (b *batch) mayRetry(cause error) bool {
+	return !errors.Is(cause, ErrTurnedAway) || b.begunWith() != nil || b.client.retries.spend()
+}
+
+var endsAsNew = resp.AppendBulk(nil, token.New)
+
+// withToken puts a token in place of the word new at the end of a read.
+func withToken(text, token []byte) []byte {
+	start, found := bytes.CutSuffix(text, endsAsNew)
+	if !found || token == nil {
+		return text
+	}
+	return resp.AppendBulk(start, token)
+}

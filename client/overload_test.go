@@ -1,0 +1,96 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/overload"
+)
+
+// turnAway has servers refuse those first calls that match.
+func (f *fakeRegion) turnAway(match func(r request) bool) {
+	f.answerWith(func(r request) string {
+		if slices.Contains(r.words, "new") && match(r) {
+			return "-BUSY " + overload.Reason + "\r\n"
+		}
+		return ""
+	})
+}
+
+func TestOneBusyServerFailsNoSession(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		f.turnAway(func(r request) bool { return r.addr == "n0:1" })
+		must(t, c.Del(ctx, "k"))
+	})
+}
+
+func TestABusyRegionGetsFewRetries(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		must(t, c.Del(ctx, "k"))
+		f.turnAway(func(request) bool { return true })
+		const sessions, reserve = 500, 100
+		var took time.Duration
+		for range sessions {
+			began := time.Now()
+			_, _, err := c.Get(client.WithSession(ctx, client.NewSession()), "k")
+			if took = time.Since(began); !errors.Is(err, client.ErrTurnedAway) || !errors.Is(err, client.ErrBusy) {
+				t.Fatal(err)
+			}
+		}
+		if sent := len(f.received("WP.GET")); sent > sessions+reserve || took > time.Millisecond {
+			t.Errorf("%d sessions sent %d reads, and the last took %v", sessions, sent, took)
+		}
+		must(t, c.Del(ctx, "k"))
+	})
+}
+
+func TestOneAnswerBeginsASession(t *testing.T) {
+	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		f.turnAway(func(r request) bool { return r.words[1] != "b" })
+		if values, err := c.GetEach(ctx, "a", "b", "c"); fmt.Sprintf("%s", values) != "[a b c]" || err != nil {
+			t.Errorf("got %s, %v", values, err)
+		}
+	})
+}
+
+func TestAnOverloadedClientTurnsSessionsAwayItself(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		must(t, c.Del(ctx, "k"))
+		c.Overload()
+		wantError(t, c.Del(client.WithSession(ctx, client.NewSession()), "k"), client.ErrTurnedAway)
+		must(t, c.Del(ctx, "k"))
+		if dels := f.received("WP.DEL"); len(dels) != 2 {
+			t.Errorf("servers got %v", dels)
+		}
+	})
+}
+
+func TestAFeedGivesWayDuringOverload(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, _ *fakeRegion, c *client.Client) {
+		write := func(ctx context.Context) time.Duration {
+			began := time.Now()
+			must(t, c.Del(ctx, "k"))
+			return time.Since(began)
+		}
+		booking := client.WithSession(ctx, client.NewSession())
+		write(booking)
+		for range 100 {
+			if took := write(ctx); took > time.Millisecond {
+				t.Fatalf("with no overload, a feed's write took %v", took)
+			}
+		}
+		c.Overload()
+		if took := write(ctx); took < 50*time.Millisecond || took > 300*time.Millisecond {
+			t.Errorf("a feed's write took %v", took)
+		}
+		c.Overload()
+		if took := write(booking); took > time.Millisecond {
+			t.Errorf("a booking's write took %v", took)
+		}
+	})
+}

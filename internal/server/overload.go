@@ -1,0 +1,86 @@
+package server
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/overload"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// How connections tell the Server's gate what WP.* commands have waited, and obey it.
+// A wait runs from a command's arrival to its reply, so it takes in the socket, the
+// node's own queue, and a replica that the command is forwarded to.
+
+var (
+	errTurnedAway = fmt.Errorf("%w %s; nothing was done", node.ErrBusy, overload.Reason)
+	errCongested  = fmt.Errorf("%w overloaded replicas did not answer in time; a write may have taken effect, so send it again with the same token and ID", node.ErrBusy)
+)
+
+// unseenShare turns the time since a socket was last empty into a guess at the wait
+// of its input. That queue cannot be measured, since its tail is in the client.
+const unseenShare = 3
+
+// intake is what the gate needs of the input in hand. The connection's goroutine owns it.
+type intake struct {
+	// arrived is about when it came, as the Server's uptime.
+	arrived time.Duration
+	// backloggedAt is when a read first left input in the socket, or zero if the last left none.
+	backloggedAt time.Duration
+}
+
+// begin takes a read at now, and whether that left input in the socket.
+func (in *intake) begin(now time.Duration, leftInput bool) {
+	since := in.backloggedAt
+	if since == 0 {
+		since = now
+	}
+	*in = intake{arrived: now - (now-since)/unseenShare}
+	if leftInput {
+		in.backloggedAt = since
+	}
+}
+
+// turnsAway reports whether a command with this token is refused for overload.
+func (c *conn) turnsAway(tokenText []byte) bool {
+	return string(tokenText) == token.New && c.server.gate.TurnsAway(c.stopwatch.lap, 1)
+}
+
+// failure returns the reply to a WP.* command that failed. A timeout behind a standing
+// queue is no partition, and must not send the client straight to another server.
+func (c *conn) failure(r *request) error {
+	if r.TimedOut() && c.server.gate.Congested(c.server.uptime()) {
+		return errCongested
+	}
+	return r.Err
+}
+
+// countWait adds a WP.* command that has ended to calls.
+func countWait(calls *overload.Calls, r *request, now time.Duration) {
+	switch {
+	case r.TimedOut():
+		calls.TimedOut++
+	case r.Kind == node.Fill:
+		calls.Fills++
+	case r.first:
+		calls.First++
+	case r.Err == nil:
+		calls.Later++
+		calls.Waited += max(now-r.arrived-r.TokenWait.Duration(), 0)
+	}
+}
+
+// noteLocalReads tells the gate of reads that have just been answered together.
+func (c *conn) noteLocalReads(reads []localRead) {
+	var calls overload.Calls
+	for i := range reads {
+		if string(reads[i].token) == token.New {
+			calls.First++
+		}
+	}
+	now := c.stopwatch.lap
+	calls.Later = len(reads) - calls.First
+	calls.Waited = time.Duration(calls.Later) * (now - c.intake.arrived)
+	c.server.gate.Note(now, calls)
+}
