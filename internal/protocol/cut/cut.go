@@ -68,8 +68,9 @@ func (a *Aggregator) Add(m *wire.Reach, mono stamp.Time) {
 // is silent, or that the last cut has left behind. While a node overflows, it also
 // leaves out a group that is starved of a region's writes, which then stops serving.
 // But it does so only where the other groups are up to date. In a partition all
-// stand still, and to pass one would make sessions wait there until it healed.
-func (a *Aggregator) slowest(last *stamp.Vector, now stamp.Time) stamp.Vector {
+// stand still, and to pass one would make sessions wait there until it healed. Nor
+// does it for a retired region, whose history would then end past what that group holds.
+func (a *Aggregator) slowest(retired uint8, last *stamp.Vector, now stamp.Time) stamp.Vector {
 	all := a.shards[0].reach
 	var rest stamp.Vector
 	for r := range rest {
@@ -95,7 +96,7 @@ func (a *Aggregator) slowest(last *stamp.Vector, now stamp.Time) stamp.Vector {
 		}
 	}
 	for r, reach := range rest {
-		if reach != stamp.Never && reach > now-outAfter {
+		if reach != stamp.Never && reach > now-outAfter && retired&(1<<r) == 0 {
 			all[r] = reach
 		}
 	}
@@ -108,8 +109,8 @@ func (a *Aggregator) slowest(last *stamp.Vector, now stamp.Time) stamp.Vector {
 //
 // The cut never stops inside a gap. A session there would be lifted to the
 // gap's end by one shard, and then wait at the others.
-func (a *Aggregator) Cut(home stamp.Region, sealed uint8, last *stamp.Vector, now stamp.Time) stamp.Vector {
-	cut := a.slowest(last, now)
+func (a *Aggregator) Cut(home stamp.Region, retired, sealed uint8, last *stamp.Vector, now stamp.Time) stamp.Vector {
+	cut := a.slowest(retired, last, now)
 	cut[home] = 0
 	for r := range a.gap.High {
 		if stamp.Region(r) == home || sealed&(1<<r) != 0 {

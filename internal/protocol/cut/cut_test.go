@@ -23,7 +23,7 @@ func TestCutIsTheSlowestShardAndStepsOverGaps(t *testing.T) {
 		{shard: 1, watermark: 850, want: 850},
 	} {
 		a.Add(&wire.Reach{Shards: []keyspace.Shard{step.shard}, Watermark: stamp.Vector{1: step.watermark}, Gap: step.gap}, 0)
-		if got := a.Cut(0, 0, &stamp.Vector{}, 1000)[1]; got != step.want {
+		if got := a.Cut(0, 0, 0, &stamp.Vector{}, 1000)[1]; got != step.want {
 			t.Fatalf("after %+v the cut is %d", step, got)
 		}
 	}
@@ -37,8 +37,9 @@ const (
 // region reports two shards' reach for region 1 to an Aggregator.
 type region struct {
 	*Aggregator
-	now stamp.Time
-	cut stamp.Vector
+	now     stamp.Time
+	cut     stamp.Vector
+	retired uint8
 }
 
 func newRegion() *region {
@@ -51,7 +52,7 @@ func newRegion() *region {
 func (r *region) report(shard keyspace.Shard, reach stamp.Time, m wire.Reach) {
 	m.Shards, m.Watermark = []keyspace.Shard{shard}, stamp.Vector{1: reach}
 	r.Add(&m, r.now)
-	cut := r.Cut(0, 0, &r.cut, r.now)
+	cut := r.Cut(0, r.retired, 0, &r.cut, r.now)
 	r.cut.Merge(&cut)
 }
 
@@ -90,6 +91,13 @@ func TestASilentGroupIsLeftOutUntilItHasCaughtUp(t *testing.T) {
 func TestNoGroupIsLeftOutInAPartition(t *testing.T) {
 	r := newRegion()
 	r.run(func() { r.report(0, start+1, wire.Reach{}) })
+	r.expect(t, start)
+}
+
+func TestNoGroupIsLeftOutForARetiredRegion(t *testing.T) {
+	r := newRegion()
+	r.retired = 1 << 1
+	r.run(func() { r.report(0, min(r.now, start+second/2), wire.Reach{}) })
 	r.expect(t, start)
 }
 

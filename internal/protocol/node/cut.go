@@ -129,7 +129,7 @@ func (n *Node) publishCut() {
 		return
 	}
 	n.cutDue = false
-	latest := n.aggregator.Cut(n.home, n.env.Sealed, &n.env.Cut, n.env.Now)
+	latest := n.aggregator.Cut(n.home, n.env.Retired, n.env.Sealed, &n.env.Cut, n.env.Now)
 	n.env.Cut.Merge(&latest)
 	since := n.env.Mono - n.publishedAt
 	if since < n.env.Tuning.Stream/2 || n.env.Cut == n.published && since < shunFor {
