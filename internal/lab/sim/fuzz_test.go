@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -130,4 +131,30 @@ func wellFormed(batch []byte) bool {
 		}
 	}
 	return true
+}
+
+// Until its next step, a replica then asks for a view that the seal forbids.
+func TestASealBehindTheHorizonHangsNoSnapshot(t *testing.T) {
+	w := smallWorld(Options{})
+	w.runFor(second)
+	m := w.machines[0]
+	var frames wire.Writer
+	ping := &wire.Ping{Seals: wire.Seals{Sealed: 1 << 1}}
+	ping.Time, ping.Agreed = m.clock(), true
+	frames.Put(0, ping)
+	m.enter()
+	if err := m.node.Receive(w.machines[1].id, frames.Take()); err != nil {
+		t.Fatal(err)
+	}
+	m.leave()
+	var answer *node.Op
+	m.submit(&node.Op{Kind: node.Get, Keys: [][]byte{[]byte("fare"), []byte("hold")}, Done: func(op *node.Op) { answer = op }})
+	func() {
+		defer tolerate()
+		w.healed = true // other clients would get LOST
+		w.runFor(readWithin)
+	}()
+	if answer == nil || answer.Err != nil {
+		t.Errorf("the read got %+v", answer)
+	}
 }

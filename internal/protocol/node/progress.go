@@ -145,10 +145,7 @@ func (n *Node) endRound(op *Op) {
 	case op.retake && req.Verb == wire.Write:
 		n.retimeAgain(op, errUnacked)
 	case op.retake:
-		n.env.Counters.SnapshotRetries++
-		req.Cut.Merge(&op.past)
-		req.Now = max(req.Now, op.now)
-		n.startSnapshot(op)
+		n.retake(op)
 	case req.Verb == wire.Write && op.atomic != nil:
 		n.endStep(op)
 	case req.Verb == wire.Write:
@@ -164,6 +161,20 @@ func (n *Node) endRound(op *Op) {
 		n.finish(op, nil)
 	case len(op.marks) == 0 || n.resolveMarks(op):
 		n.endRead(op)
+	}
+}
+
+// retake begins a snapshot again, at a view that its replicas have raised. If that is the
+// same view, the next tick asks: this node's own replica would answer alike without end.
+func (n *Node) retake(op *Op) {
+	req, queued := &op.request, len(n.ready)
+	view, now := req.Cut, req.Now
+	n.env.Counters.SnapshotRetries++
+	req.Cut.Merge(&op.past)
+	req.Now = max(req.Now, op.now)
+	n.startSnapshot(op)
+	if req.Cut == view && req.Now == now {
+		n.ready = n.ready[:queued]
 	}
 }
 
