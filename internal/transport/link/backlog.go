@@ -26,6 +26,8 @@ const (
 	backlogBytes, burstGap = 32 << 10, 2 * time.Millisecond
 	// A slice is as long as the other work took, so that neither starves.
 	minSlice, maxSlice = 500 * time.Microsecond, 8 * time.Millisecond
+	// ordinaryOverrun is about what a step takes, and maxRest bounds what one stall costs.
+	ordinaryOverrun, maxRest = 2 * time.Millisecond, 50 * time.Millisecond
 )
 
 // burst measures the input that a reader has had without a pause. A backlog may come
@@ -55,9 +57,22 @@ func (m *Mesh) BacklogTurn(work func()) {
 	defer b.mu.Unlock()
 	began := time.Now()
 	work()
-	if b.left -= time.Since(began); b.left <= 0 {
-		began = time.Now()
-		b.poller.Await()
-		b.left = min(max(time.Since(began), minSlice), maxSlice)
+	b.left -= time.Since(began)
+	if b.left > 0 {
+		return
 	}
+	time.Sleep(restAfter(-b.left))
+	began = time.Now()
+	b.poller.Await()
+	b.left = min(max(time.Since(began), minSlice), maxSlice)
+}
+
+// restAfter returns how long the backlog leaves the node alone, after a turn that ran
+// so far past its slice. A long overrun shows a machine that is short of processors. The
+// poller then finds no input, because the peers that would send it are not running.
+func restAfter(overrun time.Duration) time.Duration {
+	if overrun <= ordinaryOverrun {
+		return 0
+	}
+	return min(2*overrun, maxRest)
 }

@@ -58,3 +58,13 @@ func TestABacklogInSmallBatchesIsNoticed(t *testing.T) {
 		}
 	})
 }
+
+func TestBacklogWorkRestsAfterALongTurn(t *testing.T) {
+	const turn = 10 * time.Millisecond
+	var m Mesh
+	began := time.Now()
+	m.BacklogTurn(func() { time.Sleep(turn) })
+	if took := time.Since(began); took < 3*turn {
+		t.Errorf("a turn of %v and its rest took %v", turn, took)
+	}
+}
