@@ -41,7 +41,7 @@ Six nodes and their network on one 8-core machine, with backlogs of 16, 64 and 1
 | twice that | 8 ms | 0 | 6 | 0.68, 0.62 s | 2.4 s | 6.3 s |
 | **twice that** | **2 ms** | 1 | 2 | 0.67, 0.62 s | 2.4 s | 6.3 s |
 
-Resting cost no time, since the machine was the limit either way.
+Resting cost no time, since the machine was the limit either way. Two more runs of the chosen rule had no refusal, and 7 and 1 late reads; a traced run had one and 20. So the test still fails on 8 cores. In those traces holds of 13 ms used 2 ms of CPU, and nodes worked in rounds of up to 13 ms. What a peer relays takes no turns, and is the next thing to pace.
 
 ## The blocked disk
 
