@@ -30,6 +30,23 @@ func (tombstoneRules) Join(a, b Record) Record {
 // maxRunBytes bounds the time that archiving takes in one go.
 const maxRunBytes = 128 << 10
 
+// pinned is the memory of the tombstones that must stay in the table for their keys'
+// entries or marks. Without it, every step of reclaiming would look at them all in vain.
+type pinned struct {
+	// bytes is what the last pass found, which ended when Limits.Expired was at.
+	// Passing is what the one under way has found.
+	bytes, passing int64
+	at             stamp.Time
+}
+
+// archivableBytes returns about the memory that moving tombstones to disk would free.
+func (s *Store) archivableBytes() int64 {
+	if s.Limits.Expired >= s.pinned.at+sweepEvery {
+		return s.deadBytes
+	}
+	return max(s.deadBytes-s.pinned.bytes, 0)
+}
+
 // archiveSome moves tombstones to disk, and returns the bytes of memory that frees.
 func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, err error) {
 	// A pass that was under way is finished, and followed by a whole one.

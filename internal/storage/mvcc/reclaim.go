@@ -81,7 +81,7 @@ func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 	// The stores with the most go first, since larger runs need fewer merges.
 	mean := dead / int64(max(len(stores), 1))
 	done := r.inTurn(stores, func(s *Store, budget int) int {
-		if dead > goal.TombstoneBytes && s.deadBytes >= mean && out.Err == nil {
+		if dead > goal.TombstoneBytes && s.archivableBytes() >= mean && out.Err == nil {
 			before := s.dead
 			var freed int64
 			freed, out.Err = s.archiveSome(r.space, &r.buffer)
@@ -113,7 +113,7 @@ func (r *Reclaimer) inTurn(stores []*Store, work func(s *Store, budget int) (lef
 
 func sizesOf(stores []*Store) (keys int, deadBytes int64) {
 	for _, s := range stores {
-		keys, deadBytes = keys+s.settled.Len(), deadBytes+s.deadBytes
+		keys, deadBytes = keys+s.settled.Len(), deadBytes+s.archivableBytes()
 	}
 	return keys, deadBytes
 }

@@ -191,3 +191,30 @@ func BenchmarkWriteThatEvicts(b *testing.B) {
 		}
 	}
 }
+
+func TestTombstonesThatMustStayAreNotLookedAtAgainAndAgain(t *testing.T) {
+	s, goal := newShelf(1, false), Goal{TombstoneBytes: 1 << 10}
+	store, later := s.stores[0], s.now+stamp.Second
+	for i := range 1000 {
+		key := fmt.Sprint("hold:", i)
+		s.write(0, key, Record{Version: stamp.Version{Time: s.now}, Flags: Dead})
+		e := &Entry{Origin: 1, From: later, Safe: later, Record: Record{Version: stamp.Version{Time: later}, Flags: Dead}}
+		e.Own([]byte(key), nil)
+		store.Add(e)
+	}
+	s.now++
+	s.reclaimAll(t, goal)
+	passed := store.pinned.at
+	s.now++
+	s.reclaimAll(t, goal)
+	if store.dead != 1000 || store.pinned.at != passed {
+		t.Fatalf("%d tombstones stayed; the last passes ended at %v and %v", store.dead, passed, store.pinned.at)
+	}
+
+	s.now, store.Horizon[1] = later+1, later
+	store.Settle(math.MaxInt)
+	s.reclaimAll(t, goal)
+	if store.deadBytes > goal.TombstoneBytes {
+		t.Errorf("%d bytes of tombstones stayed after their keys' entries had settled", store.deadBytes)
+	}
+}

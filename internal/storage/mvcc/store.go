@@ -35,6 +35,7 @@ type Store struct {
 	reserved int
 	// expiries has the table's values that will expire, and lapses its tombstones.
 	expiries, lapses sweeper
+	pinned           pinned
 
 	chains         chains
 	due            [stamp.MaxRegions]queue

@@ -106,6 +106,9 @@ func (s *Store) purge(budget int, buffer *[]byte) int {
 // and that the caller must drop or note again. It returns false after the last bucket.
 func (s *Store) nextTombstones(dst []byte, before stamp.Time) (_ []byte, visits int, ok bool) {
 	from, end, ok := s.lapses.next(before)
+	if !ok {
+		s.pinned = pinned{bytes: s.pinned.passing, at: s.Limits.Expired}
+	}
 	s.settled.Range(from, end, func(key []byte, r Record) {
 		visits++
 		if r.Flags&Dead == 0 {
@@ -117,8 +120,11 @@ func (s *Store) nextTombstones(dst []byte, before stamp.Time) (_ []byte, visits 
 		hash, lapse := keyspace.Hash(key), Lapse(&r)
 		if lapse < before && !marked && s.chains.get(hash) == nil {
 			dst = table.Append(dst, key, &r)
-		} else {
-			s.lapses.note(hash, lapse, s.settled.Len())
+			return
+		}
+		s.lapses.note(hash, lapse, s.settled.Len())
+		if lapse < before {
+			s.pinned.passing += int64(table.Footprint(key, &r))
 		}
 	})
 	return dst, visits, ok
