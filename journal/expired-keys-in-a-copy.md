@@ -36,4 +36,16 @@ These were rejected on paper.
 
 ## The node that never served
 
-At a5b4a7f a soak ended when a node had [replayed its journal](journal-on-disk.md#a-slow-replay-after-a-cut) and then logged nothing for 44 s. The later soaks were watched for that, with a dump of any such node ready, and it did not come again. Replays took 0.6 to 13 s. Its cause is still not known.
+At a5b4a7f a soak ended when a node had [replayed its journal](journal-on-disk.md#a-slow-replay-after-a-cut) and then logged nothing for 44 s. Later soaks were watched for that, with a dump of any such node ready, and it did not come again. So the cause is not shown, but reading the code found one that fits.
+
+A start reclaims memory until nothing is left to do, and a merge of the archive takes one step for each thousand tombstones. A tombstone that a copy brought again was recalled from the archive, and had to stay in the table while its entry waited. Every step passed twice over all of those, in vain, and that was charged to no budget. So did every tick of a running node.
+
+A store now remembers how much the last pass had to leave, until its horizon has moved by 250 ms. The stores alone, with 400,000 tombstones archived, one run each:
+
+| tombstones that must stay | archiving 100,000 more, before | after |
+| --- | --- | --- |
+| none | 0.3 s | 0.3 s |
+| 40,000 | 0.8 s | 0.3 s |
+| 400,000 | 2.3 s | 0.5 s |
+
+A step with nothing to do took 6 ms beside 40,000 of them, and 79 ms beside 400,000. At that rate a merge of half a million takes 40 s. One such pass still comes every 250 ms, in one piece.

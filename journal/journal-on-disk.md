@@ -187,7 +187,7 @@ The same journals, replayed with a limit of 128 MiB on a busy machine, one run e
 
 In the smallest, lookups still take two fifths of the time, mostly in system calls. `TestReplayOfABacklogReadsLittleOfTheArchive` counts the bytes that they read, and `TestReplaySpillsNothingThatFits` covers the count.
 
-**Not explained:** the soak's slowest node had not logged `serving` 44 s after its replay. The last reclaiming, which lies between the two, took at most 0.1 s on any journal tried. With the stale count, a made-up journal that ended in a checkpoint left 253 MiB counted against the limit of 128 (79 MiB now). The collector may have thrashed on such a heap, but that was not observed.
+**Not explained:** the soak's slowest node had not logged `serving` 44 s after its replay. The last reclaiming, which lies between the two, took at most 0.1 s on any journal tried. With the stale count, a made-up journal that ended in a checkpoint left 253 MiB counted against the limit of 128 (79 MiB now). The collector may have thrashed on such a heap, but that was not observed. [A likelier cause](expired-keys-in-a-copy.md#the-node-that-never-served) was found later.
 
 ## Other journals
 
