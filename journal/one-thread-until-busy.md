@@ -35,6 +35,20 @@ The kernel counts how long each thread waited in its run queue, which leaves the
 
 So that is the signal now, with the same gain. On ten machines with 100 nodes at 733,000 a second, it gave a p50 and p99 of 334 and 1,327 ms, against 377 and 1,434 by lateness, which is a tie. We guessed that the threshold should fall from 120 to 60 µs, since waking no longer counts. Rounds grew too long, and the p50 at 20,000 a second went from 73 to 132 ms.
 
+The new signal at first cost elsewhere. Nine nodes on three busy cores wait 160 to 440 µs, and so began rounds that lateness had never begun: Go's millisecond of timer slack had been a threshold that nobody meant. With nearest routing at 100,000 a second, booking p99 went from 30, 30 and 38 ms to 69, 77 and 80. Rounds now begin at 600 µs and end at 120. In three more turns it was 28 to 43 ms before and 33 to 44 after, and direct at 650,000 a second went from 100 to 114 ms, to 57 to 97.
+
+## Both together
+
+87a452d and 244807b in turn, three runs each, on a quiet 32-core machine with cores to spare:
+
+| | operations per CPU-second, before | after | booking p99 in ms, before | after |
+| --- | --- | --- | --- | --- |
+| three nodes, stock clients at 30,000 a second | 11,300 to 12,100 | 19,700 to 20,300 | 22 to 24 | 16 to 17 |
+| nine nodes, likewise | 6,700 to 6,800 | 7,700 to 8,200 | 32 to 34 | 27 to 29 |
+| three nodes, Go client at 300,000 | 72,000 to 75,000 | 83,000 to 88,000 | 29 to 30 | 22 to 30 |
+
+A hundred unpipelined connections read 171,000 to 200,000 a second before, and 150,000 to 200,000 after.
+
 ## What is left
 
 One lock still serves a node, so pipelined work gains nothing from the other threads: 726,000 reads a second on one, and 799,000 on four.
