@@ -143,3 +143,18 @@ func (w *world) firstToNameARestart(s session) (*machine, session) {
 	w.failf("no restart was announced")
 	return nil, s
 }
+
+func TestASlowDiskAddsNoSecondNameAfterARestart(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		stopAll(w.machines)
+		slow := &w.machines[1].disk
+		slow.slowTill, slow.slowSync = w.now+3*second, 2*second
+		startAll(w.machines)
+		first := w.setSoon(w.machines[0], fare).op.Token.Restart
+		w.runFor(4 * second)
+		if later := w.setSoon(w.machines[0], fare).op.Token.Restart; later != first {
+			w.failf("the restart %d was named %d later", first, later)
+		}
+	})
+}

@@ -105,7 +105,7 @@ func (n *Node) onPing(from topology.NodeID, m *wire.Ping) {
 		defer n.witness.hear(wire.NodeReach{Node: from, Reached: m.Reached}) // once it has been answered
 	}
 	n.env.HearRestarts(m.Restarts)
-	n.env.HearOffers(&m.Offers)
+	n.env.HearOffers(m.Offers)
 	n.env.HearDestroyed(&m.Destroyed)
 	n.env.Restarts.Heard |= 1 << from.Region()
 	if m.Time == 0 {

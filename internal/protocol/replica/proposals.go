@@ -14,23 +14,26 @@ import (
 //  2. A node that hears the offer journals it too. Once that is synced, it announces it.
 //
 // A node that finds a proposal in its journal offers it again, so either disk is enough.
+//
+// One is dropped once another name will do. A slow disk would otherwise add a second name
+// after the group has resumed, and a token keeps its times apart across only one.
 type proposals []proposal
 
 // proposal is a name that this node has journalled, and has not heard announced.
 type proposal struct {
-	name stamp.Time
+	wire.Offer
 	sync syncNumber
 	// seconded says that another node's disk has it.
 	seconded bool
 }
 
 func (all proposals) index(name stamp.Time) int {
-	return slices.IndexFunc(all, func(p proposal) bool { return p.name == name })
+	return slices.IndexFunc(all, func(p proposal) bool { return p.Name == name })
 }
 
 // proposeSince proposes a restart from time t on, unless one has been.
 func (e *Env) proposeSince(t stamp.Time) {
-	if slices.ContainsFunc(e.Restarts.proposals, func(p proposal) bool { return p.name >= t }) {
+	if slices.ContainsFunc(e.Restarts.proposals, func(p proposal) bool { return p.Name >= t }) {
 		return
 	}
 	name := max(e.Now, t)
@@ -38,17 +41,17 @@ func (e *Env) proposeSince(t stamp.Time) {
 	if wait := e.replayedCeiling - name; wait > 0 {
 		name += stamp.Time(e.Rand.Int64N(int64(wait)))
 	}
-	e.addProposal(name)
+	e.addProposal(wire.Offer{Name: name, Since: t})
 	e.journalProposals()
 }
 
 // addProposal reports whether the name is new. It counts as synced after the next sync.
-func (e *Env) addProposal(name stamp.Time) bool {
+func (e *Env) addProposal(offer wire.Offer) bool {
 	own := &e.Restarts
-	if own.Restarts.Knows(name) || own.proposals.index(name) >= 0 {
+	if own.needless(offer) || own.proposals.index(offer.Name) >= 0 {
 		return false
 	}
-	own.proposals = append(own.proposals, proposal{name: name, sync: e.Syncs.next()})
+	own.proposals = append(own.proposals, proposal{Offer: offer, sync: e.Syncs.next()})
 	e.Syncs.want(e.Syncs.next())
 	return true
 }
@@ -62,36 +65,39 @@ func (e *Env) journalProposals() {
 func (e *Env) Proposed() *wire.Proposed {
 	m := &wire.Proposed{}
 	for _, p := range e.Restarts.proposals {
-		m.Names = append(m.Names, p.name)
+		m.Names = append(m.Names, p.Name)
 	}
 	return m
 }
 
-// ReplayProposed applies a frame of the journal.
+// ReplayProposed applies a frame of the journal. Tokens may have been given these names,
+// so no other will do.
 func (e *Env) ReplayProposed(m *wire.Proposed) {
+	e.Restarts.proposals = nil
 	for _, name := range m.Names {
-		e.addProposal(name)
+		e.addProposal(wire.Offer{Name: name, Since: stamp.Never})
 	}
 }
 
 // Offers returns the proposals that are on this node's disk.
-func (e *Env) Offers() (m wire.Proposed) {
+func (e *Env) Offers() (offers []wire.Offer) {
 	for _, p := range e.Restarts.proposals {
 		if e.Syncs.done(p.sync) {
-			m.Names = append(m.Names, p.name)
+			offers = append(offers, p.Offer)
 		}
 	}
-	return m
+	return offers
 }
 
 // HearOffers takes another node's Offers.
-func (e *Env) HearOffers(m *wire.Proposed) {
-	for _, name := range m.Names {
-		if e.addProposal(name) {
+func (e *Env) HearOffers(offers []wire.Offer) {
+	for _, offer := range offers {
+		if e.addProposal(offer) {
 			e.journalProposals()
 		}
-		if i := e.Restarts.proposals.index(name); i >= 0 {
-			e.Restarts.proposals[i].seconded = true
+		if i := e.Restarts.proposals.index(offer.Name); i >= 0 {
+			p := &e.Restarts.proposals[i]
+			p.seconded, p.Since = true, max(p.Since, offer.Since)
 		}
 	}
 	e.announceSeconded()
@@ -109,12 +115,19 @@ func (e *Env) announceSeconded() {
 	var safe wire.Restarts
 	for _, p := range e.Restarts.proposals {
 		if p.seconded && e.Syncs.done(p.sync) {
-			safe.Merge(wire.Restart{Name: p.name})
+			safe.Merge(wire.Restart{Name: p.Name})
 		}
 	}
 	e.HearRestarts(safe)
 }
 
-func (r *Restarts) dropAnnounced() {
-	r.proposals = slices.DeleteFunc(r.proposals, func(p proposal) bool { return r.Restarts.Knows(p.name) })
+func (r *Restarts) needless(offer wire.Offer) bool {
+	return r.Restarts.Knows(offer.Name) || r.Restarts.Last() >= offer.Since
+}
+
+// dropNeedless reports whether it has dropped any proposal.
+func (r *Restarts) dropNeedless() bool {
+	before := len(r.proposals)
+	r.proposals = slices.DeleteFunc(r.proposals, func(p proposal) bool { return r.needless(p.Offer) })
+	return len(r.proposals) < before
 }

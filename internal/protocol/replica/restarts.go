@@ -53,8 +53,11 @@ func (e *Env) HearRestarts(theirs wire.Restarts) {
 	}
 	if changed {
 		own.Changes++
-		e.followRestarts()
+		e.Restart = own.Restarts.Last()
 		e.Journal.Put(0, &own.Restarted)
+		if own.dropNeedless() {
+			e.journalProposals()
+		}
 		e.Syncs.want(e.Syncs.next())
 		e.Promised = true
 	}
@@ -66,11 +69,7 @@ func (e *Env) ReplayRestarts(m *wire.Restarted) {
 		e.Restarts.Restarts.Merge(r)
 	}
 	e.Restarts.Depended.Merge(&m.Depended)
-	e.followRestarts()
-}
-
-func (e *Env) followRestarts() {
-	e.Restarts.dropAnnounced()
+	e.Restarts.dropNeedless()
 	e.Restart = e.Restarts.Restarts.Last()
 }
 

@@ -21,7 +21,7 @@ type Ping struct {
 	Restarts  Restarts
 	Destroyed Destroyed
 	// Offers are the proposals of restarts that its disk has.
-	Offers Proposed
+	Offers []Offer
 	// Reached is how far its journal shows it serving, and YouReached what it remembers
 	// of the receiver's.
 	Reached, YouReached stamp.Time
@@ -46,7 +46,7 @@ func (m *Ping) walk(c *codec) {
 	c.time(&m.Era)
 	c.restarts(&m.Restarts)
 	m.Destroyed.walk(c)
-	m.Offers.walk(c)
+	c.offers(&m.Offers)
 	c.time(&m.Reached)
 	c.time(&m.YouReached)
 	m.Seals.walk(c)

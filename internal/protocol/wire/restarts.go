@@ -107,6 +107,17 @@ func (m *Proposed) walk(c *codec) {
 	}
 }
 
+// Offer is a proposed name, which any known restart from Since on makes needless.
+type Offer struct{ Name, Since stamp.Time }
+
+func (c *codec) offers(all *[]Offer) {
+	sized(c, all)
+	for i := range *all {
+		c.time(&(*all)[i].Name)
+		c.time(&(*all)[i].Since)
+	}
+}
+
 // Destroyed records, for each region, the times of histories that a restore destroyed
 // while the values that they may have replaced stayed readable. It belongs to no shard.
 type Destroyed struct {
