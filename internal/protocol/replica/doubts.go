@@ -54,13 +54,13 @@ func (s *Replica) vouch(t stamp.Time) {
 			return
 		}
 	}
-	for _, set := range []*stamp.Intervals{&d.Outages, &d.Unwitnessed} {
-		i := slices.IndexFunc(*set, func(in stamp.Interval) bool { return in.From < t && t < in.To })
+	for _, set := range []stamp.Intervals{d.Outages, d.Unwitnessed} {
+		i := slices.IndexFunc(set, func(in stamp.Interval) bool { return in.From < t && t < in.To })
 		if i < 0 {
 			continue
 		}
-		served := stamp.Interval{From: max((*set)[i].From, since), To: t}
-		*set = set.Without(served)
+		served := stamp.Interval{From: max(set[i].From, since), To: t}
+		d.Outages, d.Unwitnessed = d.Outages.Without(served), d.Unwitnessed.Without(served)
 		// A copy, or a watermark past the margins, means that other groups' disks may be old
 		// too. They would take this uptime to explain a token that they gave themselves.
 		if d.Margins.Has(t) && !d.Copied {
