@@ -167,6 +167,7 @@ func (s *Replica) onState(from topology.NodeID, m *wire.State) {
 		s.Clear()
 		s.saveMeta()
 	}
+	s.hearLosses(&m.Marks)
 	s.dropPurged(m)
 	bytes, cost := stepBytes(m)
 	s.env.CopyCredit += int64(s.request.Bytes) - cost

@@ -17,6 +17,17 @@ type hiddenSweep struct {
 // hiddenSweepEvery spaces the passes while hidden values may still arrive.
 const hiddenSweepEvery = stamp.Second
 
+// hearLosses takes on what the source of a copy hides, before any of its records. It may
+// have freed such values, and older sessions must get LOST for them, not a miss.
+func (s *Replica) hearLosses(marks *wire.Marks) {
+	for r := range s.remotes {
+		if loss := marks[r].Loss; loss.Hides > s.lastLoss() && loss.At > s.origins[r].loss.At {
+			s.noteLoss(r, loss)
+			s.saveMeta()
+		}
+	}
+}
+
 func (s *Replica) freeHidden() {
 	w, before := &s.hidden, s.lastLoss()
 	// A provisional loss may be withdrawn, and its values shown again.

@@ -186,3 +186,18 @@ func TestAWriteFromBeforeAnUnheardLossIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOlderSessionGetsLostFromTheFirstStepOfACopyAfterALoss(t *testing.T) {
+	s, _ := activeReplica()
+	far := topology.MakeID(1, 1)
+	s.env.Map.Regions[1], s.env.CopyCredit = &topology.Region{}, 1
+	s.beginCopy(far, 1)
+	freed := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start - 1}, Flags: mvcc.Dead}}
+	s.onState(far, &wire.State{
+		Step: s.request.Step, Life: 1, Cursor: 1, Records: []wire.KeyRecord{freed},
+		Marks: wire.Marks{1: {Epoch: uint64(start), Loss: wire.Loss{At: start, Hides: start}}},
+	})
+	if !s.lost(&wire.Request{Cut: stamp.Vector{start - 1}}) {
+		t.Error("it is served, though its value may have been freed")
+	}
+}
