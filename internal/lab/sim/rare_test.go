@@ -8,6 +8,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
@@ -176,6 +177,24 @@ func TestAFillLosesToASetFromTheInstantOfItsDelete(t *testing.T) {
 		w.runFor(second)
 		if got := w.get(m, 0, set.session).got[0]; got != set.write.number {
 			w.failf("got w%d in place of the set", got)
+		}
+	})
+}
+
+// The session's era is news to its entry server, and its ID is from before that.
+func TestAWriteFromBeforeItsSessionsEraIsRefusedWhereThatIsUnheard(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		era := m.clock() - 50*ms
+		for i, want := range []error{node.ErrBadID, nil} {
+			id := era - 1 + stamp.Time(i)
+			op := &node.Op{Kind: node.Set, Keys: [][]byte{[]byte("fare")}, ID: stamp.Version{Time: id}, Done: func(*node.Op) {}}
+			op.Token = token.Token{Cluster: m.view.Cluster, Era: era}
+			m.submit(op)
+			if w.runFor(100 * ms); !errors.Is(op.Err, want) {
+				w.failf("an ID %d after the era gave %v", id-era, op.Err)
+			}
 		}
 	})
 }

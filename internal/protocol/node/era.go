@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // An era is the time since the cluster last lost data. Pings spread it, together
@@ -38,6 +39,13 @@ func (n *Node) hearEra(m *wire.Ping) {
 	default:
 		n.env.Era = m.Era
 	}
+}
+
+// precedesUnheardEra reports whether a version is older than the loss that began its
+// session's era, of which this node has yet to hear. The loss may hide the write from its
+// own session, and replicas are told only of eras that the node knows.
+func (n *Node) precedesUnheardEra(t *token.Token, version stamp.Time) bool {
+	return t.Era > n.env.Era && version < t.Era && t.Era <= n.env.Now
 }
 
 // announceNews spreads a new era at once, since sessions that begin in the old
