@@ -44,7 +44,9 @@ type write struct {
 	number  int
 	visited uint8
 	ackedAt stamp.Time
-	expires stamp.Time // as reads have reported it
+	// sessionBegan is the began of its session.
+	sessionBegan stamp.Time
+	expires      stamp.Time // as reads have reported it
 	// open counts its copies that reached a node and did not get OOM.
 	open int
 	read bool
