@@ -26,6 +26,8 @@ const unseenShare = 3
 type intake struct {
 	// arrived is about when it came, as the Server's uptime.
 	arrived time.Duration
+	// earliest is the soonest that it can have come.
+	earliest time.Duration
 	// backloggedAt is when a read first left input in the socket, or zero if the last left none.
 	backloggedAt time.Duration
 }
@@ -36,11 +38,18 @@ func (in *intake) begin(now time.Duration, leftInput bool) {
 	if since == 0 {
 		since = now
 	}
-	*in = intake{arrived: now - (now-since)/unseenShare}
+	*in = intake{arrived: now - (now-since)/unseenShare, earliest: since}
 	if leftInput {
 		in.backloggedAt = since
 	}
 }
+
+// maxInputWait bounds waited, since a client that never lets its socket empty would
+// seem to wait for ever.
+const maxInputWait = 12 * time.Millisecond
+
+// waited returns how much of a read's time the input in hand may have used up.
+func (in *intake) waited(now time.Duration) time.Duration { return min(now-in.earliest, maxInputWait) }
 
 // turnsAway reports whether a command with this token is refused for overload.
 func (c *conn) turnsAway(tokenText []byte) bool {

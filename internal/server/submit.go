@@ -1,6 +1,9 @@
 package server
 
-import "github.com/waypoint-cache/waypoint/internal/protocol/node"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
 
 // How a connection's requests go to the host, and how it waits for room.
 
@@ -52,6 +55,10 @@ func (c *conn) feed(more bool) {
 		c.mu.Unlock()
 	}
 	if len(c.calls) > 0 || c.unsent {
+		waited := stamp.Span(c.intake.waited(c.server.uptime()))
+		for _, call := range c.calls {
+			call.Waited = waited
+		}
 		c.host.Submit(c.calls, more)
 		clear(c.calls)
 		c.calls = c.calls[:0]

@@ -66,7 +66,7 @@ func (h *Host) admit(room int) {
 		w := h.queue[0]
 		h.queue[0], h.queue = waiter{}, h.queue[1:]
 		for _, c := range w.calls {
-			c.Waited = h.mono - w.since
+			c.Waited += h.mono - w.since
 		}
 		h.start(w.calls)
 		room -= len(w.calls)
