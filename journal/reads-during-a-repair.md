@@ -51,4 +51,10 @@ We had put these refusals down to reads that wait for a sync while a replica is 
 - **The rest were in the writers' region.** When the one live peer was busy for 40 ms, the entry server sent every large write to that same peer again. A write is now hedged from the node's own replica only if the node hears peers that the replica does not.
 - **One late read in 16 runs remained.** A flush held the lock for 53 ms, 48 of them in the kernel, over 220 page faults. We take that for a virtual machine's first touch of huge pages, and did not prove it.
 
+## A refusal that left late
+
+`PipelinedReadsAreRefusedTogether` failed in 2 of 3 runs of the suite on 8 cores, at 100.3 and 101.7 ms. Alone it took 83 to 99 ms in 15 runs, in two clusters 9 ms apart. In the slow ones the node stalled for 8 ms between the start of the pipeline and its rest, whose time began only afterwards. A read's time now begins when its input can first have come, but at most 12 ms back. The next 20 runs took 81 to 89 ms.
+
+## Not found
+
 `WrongClocks` had once refused a call under load. It did not in 31 traced runs, 15 of them three at a time on six cores.
