@@ -145,6 +145,14 @@ A mapped segment saves about a microsecond on small batches and nothing on those
 
 The price is the one named above: a blocked disk counts as a pause at once, as it already did in containers. 29 reads on the frozen node timed out in `TestBlockedDisk`, which now excuses that node. A runtime that hands batches to a writer thread could win this back, since [the node can now wait for a position of its journal](waiting-for-the-disk.md).
 
+That was looked at again, on paper:
+
+| way to keep the frozen node's clients served | why not |
+| --- | --- |
+| A watchdog takes the lock over from a write that blocks. | The writer is the reader of some client or link, which then stays unread. |
+| The replica goes on with its journal in memory. | It must first record that the journal is no longer whole, and the only place for that is the frozen disk. |
+| A writer thread, and the node only forwards meanwhile. | This would work. But every local read that follows a peer's entry would wait for that thread, and would have to be made again elsewhere if it blocked. The thread alone cost a quarter of the work per CPU-second. |
+
 ### What the witness is good for
 
 Our first idea was that the boot ID is proof enough: the page cache outlives a process. It does not outlive its file system. A volume that is torn away and mounted again loses its unsynced batches, and a witness on it goes back with them, so the two agree. The fault suite cuts the power in just that way. No file's contents can tell that from a kill, since the disk then holds what the cache held at some earlier time. The proof has to come from the kernel's memory.

@@ -138,7 +138,8 @@ const (
 	Behind
 	// Throttled means that too many absent keys have been deleted lately.
 	Throttled
-	// Undecided is Elsewhere for a write that the replica has logged, and that may commit.
+	// Undecided is Elsewhere for a write that the replica has logged, and that may commit,
+	// or for a read that it may yet answer.
 	Undecided
 	outcomes
 )
