@@ -18,7 +18,7 @@ type Call struct {
 	// forwarding, queueing and retries.
 	Waited time.Duration
 	// TokenWait is the part of Waited that a replica spent waiting for the token's
-	// writes, as it measured. Attempts that were refused are left out.
+	// writes, as the server measured. Attempts that were refused are left out.
 	TokenWait time.Duration
 	Err       error
 }

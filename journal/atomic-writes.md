@@ -15,9 +15,17 @@ The record lives on the shard of the lowest key. At first all keys were marked i
 | Put the record on a shard that seems healthy | A retry through another node could choose another, and make two records of one write. |
 | Take the marks back after a refusal | A retry elsewhere may be committing on the strength of them. |
 | Show the old value when the record is lost | Stale, if the write had been acknowledged. |
-| **Mark other shards only once the record's has acknowledged** | Chosen. A group that is already out draws in no other. It costs a round, so three in all, where the aim was 2.5 times one write's latency. |
+| **Mark other shards only once the record's has acknowledged** | Chosen. A group that is already out draws in no other. It costs a round, so three in all. |
 
 A group that fails after that acknowledgement still takes the open write's other keys with it. Only a second copy of the decision, on another group, would narrow that.
+
+## What it costs
+
+The aim was 2.5 times one write's latency, and we had assumed that three rounds must miss it. But the client's own round trip is paid once. With equal hops, that is 4 trips against 2, or 7 against 3 if every round is forwarded. [Measured](../docs/performance.md#atomic-writes-ttls-and-fills) between machines it was 2.0 to 2.5, so the protocol was left alone.
+
+The Go client with direct routing sent the write to its first key's replica. By the same count that is up to 7 trips against 2. It now picks the lowest key, whose shard has two of the rounds, which makes at most 5. The first way was not timed.
+
+For other traffic, the commit that added marks (58907f6) and its parent were built without the compiler's profile, and took 15 turns each. Three nodes on three cores of a virtual machine ran bookings at 100,000 operations a second. They did a mean of 79,700 and 80,600 for each CPU-second, with a standard deviation of about 2,300. So the cost is 1.2%, and its 95% interval is about −1 to 3%. The machine had no instruction counter. Reads of a key with an open write were not timed.
 
 ## Where a mark lives
 

@@ -38,6 +38,8 @@ The tests on real processes set all wall clocks forward by 40 s at a time, which
 
 `GET` and `PTTL` are two reads, so a write between them pairs one value with another's TTL. Redis can do both in a transaction. Waypoint got `WP.DUMP`, which also shares one round between replicas among 1,024 keys.
 
-300,000 keys of 100 bytes left a dev cluster in 18.5 s, on 32 cores with a load average over 100. `INFO commandstats` put 14.3 s of that in `SCAN` and 2.1 s in `WP.DUMP`, so scanning shards side by side is the next gain. It was not tried.
+300,000 keys of 100 bytes left a dev cluster in 18.5 s, on 32 cores with a load average over 100. `INFO commandstats` put 14.3 s of that in `SCAN` and 2.1 s in `WP.DUMP`, so the time went in waiting: each step of a scan is 128 keys and a round between replicas. On an idle machine the same code did 122,000 keys a second.
+
+Six scanners now each take a range of shards, through the nodes in turn. A scanner for each shard would repeat work, since one `SCAN` runs on into the next shards until it has its count. With that, with `MATCH *` no longer run as a regular expression, and with values no longer encoded and then checked as JSON, it is 466,000. The three were not timed apart, but a million keys cost the command 2.8 s of CPU where they had cost 5.8. What an export costs the clients beside it was not measured.
 
 A file of JSON lines that is cut at a line's end looks whole, hence the count on its last line. A changed byte inside a value is still good JSON, and was loaded, hence a checksum on each row: one for the file would come after the rows had been cached.

@@ -29,3 +29,5 @@ The Go client has its own parser. ioredis and redis-py expect one reply to a com
 Python then reads once more, and closes a connection that fails between the two. ioredis has by then dropped the command from its queue, so the client puts it back, as ioredis does for `SUBSCRIBE`. That leans on `commandQueue`, which is typed but not documented; `waits.test.ts` pipelines real waits among refusals to notice if it changes.
 
 The figure belongs to the command and not to the connection, so that the wait of a refused or abandoned attempt is never given to the next one.
+
+**Hedges hid waits.** The figure was the answering replica's own. But a read that waits is hedged, and the second replica sees only the end of the wait. Of 60 reads just after a change of region, 7 took 41 to 47 ms and reported 0 to 34. The entry server now counts from its first copy, if that went to its own replica or if the one that answered had to wait too. Otherwise the first may only have been slow, so a node with no replica of the key can still report too little. In 60 more reads, none was over 3 ms short.

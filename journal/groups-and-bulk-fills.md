@@ -42,3 +42,22 @@ A million rows of 100 bytes went to three nodes on one machine of 32 cores, whos
 | for comparison, the benchmark's preload by `WP.SET` | 59,000 | 9.5 µs at the mean node |
 
 At a load average of 29, four runs made 132,000 to 148,000 rows a second. The target of 200,000 was not reached, [nor on an idle machine](../docs/performance.md#what-durability-costs). Each node takes a little over one core, most of it under its lock. Settling into a growing table is 36% of its profile, and system calls 14%. The probe and the fill's record are about a tenth, so the rest has to come from what any write costs.
+
+### A second attempt
+
+On an idle machine of 32 cores, whose like runs differ by 10% or more. Rows a second, in thousands; each line's runs took turns.
+
+| change | without | with | kept |
+| --- | --- | --- | --- |
+| histories stay off the heap; 7 runs | 149 | 165 | yes |
+| the same, with the nodes on three cores | 174 | 193 | |
+| 48 batches in flight; 3 runs | 169 | 177 | no: the ranges overlap |
+| 8 batches | 179 | 163 | no |
+| the compiler's profile taken from a fill | 179 | 169 | no |
+| two connections to each node; 6 runs | 166 | 171 | no |
+| a connection's window of 4,096 commands, with 32 batches | 166 | 169 | no |
+| no JSON at all, as a bound on what the command can give | 150 | 159 | |
+
+The one gain came from an allocation that the source does not show. `historyOf` returns a pointer to about 800 bytes, which stay on the stack if it is inlined. The compiler's profile had the decoder inlined into it, and it then was too large to be inlined anywhere cold. So only the released build paid, and only on paths that bookings seldom take.
+
+Wrong guesses: that the node's lock was saturated (what runs under it is about 70% of the time), that one connection's reader was, and that the command's JSON was. Nodes are quicker on three cores than free on 32, presumably since their goroutines then stay near their cached data. There they are limited by CPU, at 5 µs a row each, of which no function of ours is over 3%. What is left to try is small: the server's search for a reply that can overtake (2 to 3%), the tick's walk over all operations (2 to 5%), and prefetching the calendar of expiries (2%).

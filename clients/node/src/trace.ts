@@ -4,7 +4,7 @@ export interface Call {
   command: string;
   /** By `performance.now()`. */
   start: number;
-  /** How long a replica waited for the token's writes, as it measured. Attempts that failed are left out. */
+  /** How long replicas waited for the token's writes, as the server measured. Attempts that failed are left out. */
   tokenWaitMs: number;
   error?: unknown;
 }

@@ -30,7 +30,7 @@ class Call:
     start_ns: int
     """By time.time_ns."""
     token_wait: float
-    """How many seconds a replica waited for the token's writes, as it measured. Attempts that failed are left out."""
+    """How many seconds replicas waited for the token's writes. Attempts that failed are left out."""
     error: BaseException | None
 
 
