@@ -45,5 +45,5 @@ Operations a second and booking p99, at about twice the peak. Offered rates diff
 
 - Noticing takes 1 to 2 s, and the bookings of those seconds take up to 2.8 s. A quicker onset would take a short stall for overload.
 - At the very peak, a sudden start can tip nearest routing into a second of timeouts. That used to be retried away, and now also turns away 137 to 444 bookings.
-- A client that shares starved cores may have its queue in front of its calls, where nothing sees it. Two generators in twelve on three shared hosts then had a p99 of 8 and 16 s. Clients with a pool of one-call connections also keep their queue to themselves.
+- A client that shares starved cores may have its queue in front of its calls, where nothing sees it. On three shared hosts, two generators in twelve had a p99 of 8 and 16 s. The second began its hops 6 s late; the first was not explained. Clients with a pool of one-call connections also keep their queue to themselves.
 - Each gate decides alone, so clients get unequal shares: 62k to 211k of 300k offered in one run.
