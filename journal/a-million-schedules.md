@@ -62,6 +62,7 @@ Later sweeps had these. Each fix was tried alone on its seed. The failures for m
 | needless `LOST`, and in the story **a false miss** | 26216602 at 42e23a1 | A region relayed another's writes as of its own horizon, and was then retired before that time. Either the history was made to end there, past other shards, or the writes were never fetched. | They are copied from the region that made them. |
 | needless `LOST` | 61439810, near 038fb6b | A poll gave up a retired region's writes, though the one whole replica had answered just before the seal. | Only a poll that began after the seal may give up. |
 | needless `LOST` | 115026021, near 02fd721 | The cut passed a group that had yet to start, for a region that was already retired. The history then had to end past that group. | No group is left out for a retired region. |
+| needless `LOST` | 56027391, near 7063ff9 | A gap lifted a snapshot's view, and the seal then fell below that. | Only the token can be past the end. The view is lowered. |
 | `BUSY` for an atomic write of deletes | 54174813, near 398d538 | Its commit record waited for headroom like any value. | It passes, as deletes do. |
 
 `FuzzDamage` had been capped at 24 MiB, since a forged time made messages grow without end. The time only kept entries from settling. Each salvage then repeated every earlier repeat of every replica, as it could with any cut that stands still. A search now repeats each write once, and the cap is gone. Most other runs over 24 MiB are pings, since each damaged one is news. Wider seeds also found a panic, on a mark that named a shard that does not exist, and **a node that hung**. A seal lay behind a replica's horizon, so it asked a snapshot for a view that the seal forbade, and the node asked again at once. That sent no bytes, so the cap never saw it. A snapshot whose view has not changed now waits for the next tick.

@@ -51,6 +51,7 @@ func (n *Node) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) 
 	floor := n.floor()
 	req.TokenCut = t.Cut
 	req.Cut.Merge(&floor)
+	n.env.Clamp(&req.Cut)
 	req.Cut.Merge(&t.Cut)
 	req.Now = max(req.Now, t.Now, n.env.Now, req.Cut.Max())
 	for r := range until {

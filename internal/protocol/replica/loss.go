@@ -27,7 +27,11 @@ func (s *Replica) lost(req *wire.Request) bool {
 			return true
 		}
 	}
-	return s.env.Exceeded(&req.Cut) || req.Verb == wire.Write && s.env.Restarts.destroyed.mayPrecede(req)
+	own := &req.Cut
+	if req.Verb == wire.Snapshot { // a gap may have lifted its view past a final time
+		own = &req.TokenCut
+	}
+	return s.env.Exceeded(own) || req.Verb == wire.Write && s.env.Restarts.destroyed.mayPrecede(req)
 }
 
 // inLoss reports whether the token may have seen a write that region r's group lost.

@@ -90,7 +90,7 @@ func (s *Replica) look(req *wire.Request, waited stamp.Time) *wire.Reply {
 	view, now := mvcc.View{At: need}, req.Now
 	if req.Verb == wire.Snapshot {
 		view.At = req.Cut
-		if !view.At.Covers(&need) || !view.At.Covers(&s.store.Horizon) {
+		if !view.At.Covers(&need) || !view.At.Covers(&s.store.Horizon) || s.env.Exceeded(&view.At) {
 			reply := s.newReply(req.ID, wire.Raise)
 			reply.Past = floor
 			reply.Past.Merge(&need)

@@ -99,3 +99,15 @@ func TestAGapThatTheSealEndedLeadsToNoLaterFinalTime(t *testing.T) {
 		t.Errorf("its answer gives the final time %d, not %d", again, final)
 	}
 }
+
+func TestAViewThatAGapLiftedPastTheFinalTimeIsTakenAgain(t *testing.T) {
+	const final = start - stamp.Second
+	s, _ := activeReplica()
+	s.env.Seal(&wire.Seals{Sealed: 1 << 1, Final: stamp.Vector{1: final}})
+	for token, want := range map[stamp.Time]wire.Outcome{final: wire.Raise, final + 1: wire.Lost} {
+		req := &wire.Request{Verb: wire.Snapshot, Cut: stamp.Vector{1: start}, TokenCut: stamp.Vector{1: token}}
+		if reply := s.look(req, 0); reply == nil || reply.Outcome != want {
+			t.Errorf("a token at %d got %+v, want outcome %d", token, reply, want)
+		}
+	}
+}
