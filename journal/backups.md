@@ -85,7 +85,19 @@ Times were not enough. Clocks that start behind the lost history go over its tim
 
 We took a time in microseconds to be unique. It is not when the clock begins again from the journal: 1 of 582 restores used the lost history's name again. Such a name is now drawn at random from the wait for the ceiling. After that 0 of 1,212 failed, with skew and clock steps, and with the oracle's excuse for replaced values off.
 
-A restart is announced when two replicas first find each other, before they wait for witnesses. A token that another shard lifted before hearing counts as having the outage's last time.
+A restart is proposed when two replicas first find each other, before they wait for witnesses. A token that another shard lifted before hearing counts as having the outage's last time.
+
+At first tokens got the name at once. If a loss of power or of one disk then took it from all who had heard, those sessions were refused for good: about one schedule in a million.
+
+| option | verdict |
+| --- | --- |
+| Hold replies until the name is safe | A slow disk on a restarting node would stall sessions of sound shards. By reasoning. |
+| Announce it, and keep it from tokens until it is synced and another node has it | Built first. The node has by then said how far its times reach, so it must tell when they outgrow that, safe or not. When the first node to tell then lost its disk, 16 of 30 timings lost the name. |
+| **Announce it only once two disks have it** | Chosen. The proposer syncs it and offers it, and any node that has synced an offer announces it. Until then nobody has vouched for anything. None of 30 timings lost it, nor when all lost power. |
+
+The group waits for two syncs and a round trip, usually within its wait for the ceiling. The 300 ms for dependents count from the announcement, since a slow disk can make a name old by then.
+
+We had kept every proposal until it was announced. A slow disk then added a second name after the group had resumed, in 8 of 20 timings, and a token keeps its times apart across only one (209730387 at 714e952). A proposal is now dropped once another name will do, unless it was found in the journal: tokens may have that one.
 
 The same names tell a killed node's backup from a loss of power, which had taken 3 s of history. A restart is synced at once, so disks that end before one that another region saw are backups.
 
