@@ -77,6 +77,12 @@ func (l *lane) distrust() { l.suspect, l.window = true, firstWindow }
 func (l *lane) fresh() bool  { return !l.suspect && !l.worn }
 func (l *lane) usable() bool { return !l.suspect && !l.held }
 
+// throttled reports whether chunks wait on a lane that sends under half a first flight in a round trip.
+func (l *lane) throttled(rtt time.Duration) bool {
+	waiting := l.usable() && len(l.flights) > 0 && l.progress.Unsent > 0
+	return waiting && float64(l.progress.Rate)*rtt.Seconds() < firstWindow/2
+}
+
 // room returns how many more bytes the lane should be given.
 func (l *lane) room(now, rtt time.Duration) int {
 	if !l.usable() {

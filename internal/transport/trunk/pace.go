@@ -86,8 +86,24 @@ func (t *Trunk) tickPacer(now time.Duration) {
 		l.progress = p
 	}
 	t.pacer.note(now, t.path.rtt, sum)
-	if t.pacer.narrow && t.session.queue.ready() == 0 {
+	switch {
+	case t.session.queue.ready() >= maxChunkBytes: // nothing is sent twice while a backlog waits
+	case !t.pacer.narrow:
+		t.leaveThrottledLanes(now)
+	case now-t.path.overflowedAt > 2*tickEvery:
 		t.overtakeSlowLanes(now)
+	}
+}
+
+// leaveThrottledLanes moves chunks off the lanes that TCP holds to a few packets. It
+// does so after a loss, and BBR does every ten seconds, to measure the round trip.
+func (t *Trunk) leaveThrottledLanes(now time.Duration) {
+	for _, l := range t.lanes {
+		if l.throttled(t.path.rtt) && t.usableLanes() > max(workingLanes, t.enough()/2) {
+			l.distrust()
+			t.takeBack(l)
+			t.path.overflow(now)
+		}
 	}
 }
 

@@ -54,3 +54,19 @@ func TestPacerFillsANarrowPathWithAShortQueue(t *testing.T) {
 		t.Errorf("%d%% of the path was used", percent)
 	}
 }
+
+func TestChunksLeaveAThrottledLane(t *testing.T) {
+	far := &Trunk{reserved: true}
+	far.session = &Session{trunk: far}
+	far.path.measure(225 * time.Millisecond)
+	for seq := range uint64(mostLanes) {
+		l := &lane{progress: socket.Progress{Unsent: firstWindow, Rate: 64_000}} // in its first flight
+		l.flights = []flight{{chunk: &chunk{session: far.session, seq: seq + 1, data: []byte("x"), lane: l}}}
+		far.lanes = append(far.lanes, l)
+	}
+	far.lanes[9].progress.Rate = 25_000 // four packets a round trip
+	far.leaveThrottledLanes(time.Second)
+	if again := far.session.out.again; len(again) != 1 || again[0].seq != 10 || far.lanes[9].usable() {
+		t.Errorf("%d chunks were moved, and the slow lane is usable: %v", len(again), far.lanes[9].usable())
+	}
+}
