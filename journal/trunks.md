@@ -47,9 +47,9 @@ With 128 MB, one node sent 74 MB for its share of 49. Holes held up delivery for
 - **Every lane written to lately should be pinged at a stall.** After a second cut 0.35 s behind a recovery, those pings put 104 lanes into back-off, and it took 2.2 s. Now a lane is suspect only if nothing written later was acknowledged, and is pinged once the path is back. A cut that falls within a recovery still spoils the lanes in use.
 - **Small system buffers on links within a region** would keep a relayed backlog from delaying acknowledgements. With 256 KiB, 128 MB gave 21 refusals, as without. They coincided with garbage collections that marked for 200 to 370 ms.
 
-## Not solved: narrow links
+## Narrow links: a window that failed
 
-At 100 Mbit/s with a buffer of 50 ms, a hundred lanes in slow start lose many packets, and about 70% of the link carries new data. A window for the whole trunk was tried: 1.25 times what a round trip delivered once the quickest flight showed a queue, and else 3 times. It made 128 MB slower, 10.7 s against 7.5 and 8.0. Acknowledgements come in bunches after a hole is filled, so the estimate swung between 1.4 and 13 MB, and each rise left as one burst. Pacing the trunk is the next thing to try.
+At 100 Mbit/s with a buffer of 50 ms, a hundred lanes in slow start lose many packets, and about 70% of the link carries new data. A window for the whole trunk was tried: 1.25 times what a round trip delivered once the quickest flight showed a queue, and else 3 times. It made 128 MB slower, 10.7 s against 7.5 and 8.0. Acknowledgements come in bunches after a hole is filled, so the estimate swung between 1.4 and 13 MB, and each rise left as one burst. [Pacing by TCP's own counts](pacing-a-trunk.md) worked.
 
 ## The idle cost
 
@@ -91,6 +91,6 @@ The slow reads that remain were not separated from the machine's load: the nodes
 | worn lanes that stood in are held once others can serve | 28 |
 | only bulk prolongs the use of the reserve | 30 |
 
-Of the last four misses, three took 1.06 to 1.10 s after a cut of 3 s, which is when a session is given up. One took 2.3 s and is unexplained. In 5 other runs of the 34, a local read took over 100 ms while the backlog was applied; the six nodes, the delay and the clients shared the 8 cores. Neither is fixed.
+Of the last four misses, three took 1.06 to 1.10 s after a cut of 3 s, which is when a session is given up. One took 2.3 s and is unexplained. In 5 other runs of the 34, a local read took over 100 ms while the backlog was applied; the six nodes, the delay and the clients shared the 8 cores. [Both were traced later](slack-after-healing.md).
 
 The wrong guess was that doubting more lanes is safe. It leaves too few for two flights, and starts a hundred handshakes in the middle of the recovery.
