@@ -96,7 +96,12 @@ func (r *run) checkValue(e *event, i int, lanes keyWrites, carried past) {
 		}
 		return missed == nil
 	}
-	if !judge(own, carried.has) || e.isSnapshot() && !judge(snapshots, e.past.has) || !e.Plain {
+	owed := carried.has
+	if e.Kind == readBack {
+		// No token names a plain write, but the recorder's own have had time to arrive.
+		owed = func(v *event) bool { return carried.has(v) || v.Plain && v.from == e.from && v.answered() }
+	}
+	if !judge(own, owed) || e.isSnapshot() && !judge(snapshots, e.past.has) || !e.Plain {
 		return
 	}
 	// The record cannot tell when another region's writes arrived, so a plain read

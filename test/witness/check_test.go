@@ -70,7 +70,9 @@ func (s *story) readBack() {
 	last, all := map[string]*Call{}, s.add(merge, east, nil)
 	for _, c := range s.calls {
 		if c.Kind.writes() && c.answered() {
-			last[c.Keys[0]], all.After = c, append(all.After, c.ID)
+			if last[c.Keys[0]] = c; !c.Plain {
+				all.After = append(all.After, c.ID)
+			}
 		}
 	}
 	for key, w := range last {
@@ -148,6 +150,15 @@ var stories = []struct {
 		w := s.add(set, east, nil, "k")
 		s.add(set, east, w, "k")
 		s.final["k"] = [3]*Call{w, w, w}
+	}},
+	{"a lost plain write", only(durable), func(s *story) {
+		s.add(set, east, nil, "k").Plain = true
+		s.final["k"] = [3]*Call{}
+	}},
+	{"half of an atomic write", only(snapshots), func(s *story) {
+		first := s.add(set, east, nil, "j")
+		first.Last = s.add(set, east, first, "k").ID
+		s.get(west, nil, "j k", first, nil)
 	}},
 	{"a stale read", only(causal), func(s *story) {
 		old := s.add(set, east, nil, "k")

@@ -95,6 +95,8 @@ type Call struct {
 	After []ref    `json:"after,omitempty"`
 	Keys  []string `json:"keys,omitempty"`
 	Got   []ref    `json:"got,omitempty"`
+	// Last is the last part of the atomic write that this call is a part of.
+	Last ref `json:"last,omitempty"`
 	// Token is the length of the token in the reply.
 	Token int `json:"token,omitempty"`
 	// Stuck means that it was retried until the end of the run, in vain.

@@ -72,7 +72,11 @@ func (t *tracer) resolve(e *event) {
 		}
 	}
 	for i := range e.Got {
-		if w := t.seen(e, i); w != nil && !e.past.has(w) {
+		w := t.seen(e, i)
+		if w != nil && w.Last != 0 {
+			w = t.byID[w.Last] // whoever sees a part of an atomic write is owed all
+		}
+		if w != nil && !e.past.has(w) {
 			t.resolve(w)
 			e.past = e.past.union(w.past)
 		}

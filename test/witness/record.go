@@ -134,6 +134,9 @@ func (r *recorder) run() {
 	start(plainSessions, func(s *session, _ int) { s.feedPlainReader() })
 	start(1, func(s *session, _ int) { s.writeRounds() })
 	start(1, func(s *session, _ int) { s.listFreshKeys() })
+	start(1, func(s *session, _ int) { s.writeAtomicRow() })
+	work.Go(r.newSession().writePipelines)
+	work.Go(r.newSession().readPipelines)
 	work.Go(r.watchRounds)
 	work.Wait()
 	// A recorder whose clock is behind is still writing.

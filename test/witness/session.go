@@ -102,17 +102,23 @@ func (s *session) try(words []string) (t try, reply resp.Value) {
 		}
 	}
 	t.Took = s.now() - t.At
+	t.Outcome = s.outcome(t.Node, reply, err)
+	return t, reply
+}
+
+// outcome names how a try ended, and keeps later ones from a node that failed.
+func (s *session) outcome(node int, reply resp.Value, err error) string {
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		t.Outcome = silent
-		s.shunned[t.Node].Store(int64(s.now() + second/2))
+		s.shunned[node].Store(int64(s.now() + second/2))
+		return silent
 	case err != nil:
-		t.Outcome = broken + " " + err.Error()
-		s.pool.Forget(addr)
+		s.pool.Forget(s.cluster.Nodes[node].Addr)
+		return broken + " " + err.Error()
 	case reply.Kind == resp.Error:
-		t.Outcome = string(reply.Text)
+		return string(reply.Text)
 	}
-	return t, reply
+	return ""
 }
 
 // send retries a command, records the call, and carries the session on. A reply
@@ -132,6 +138,11 @@ func (s *session) send(c *Call, elements int, words ...string) []resp.Value {
 		}
 		time.Sleep(time.Duration(min(len(c.Tries)-1, 20)) * 5 * time.Millisecond)
 	}
+	return s.conclude(c, elements, reply)
+}
+
+// conclude records a call whose last try had this reply.
+func (s *session) conclude(c *Call, elements int, reply resp.Value) []resp.Value {
 	defer s.out.add(line{Call: c})
 	if !c.answered() {
 		return nil
@@ -196,7 +207,12 @@ func (s *session) write(k kind, key string) (*Call, []string) {
 }
 
 func (s *session) change(c *Call, words ...string) {
-	if s.send(c, 0, words...); c.answered() {
+	s.send(c, 0, words...)
+	s.noteWritten(c)
+}
+
+func (s *session) noteWritten(c *Call) {
+	if c.answered() {
 		s.hint = c.Keys[0]
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -63,9 +63,14 @@ func (t *task) run(inbox <-chan baton) {
 
 func (t *task) step() {
 	switch n := rand.IntN(100); {
-	case n < 20:
+	case n < 14:
 		t.read(get, anySharedKey())
 		t.follow()
+	case n < 22:
+		t.read(get, t.someRowKeys()...)
+		t.follow()
+	case n < 27:
+		t.writeAtomically()
 	case n < 45:
 		t.read(get, someSharedKeys()...)
 		t.follow()
@@ -183,23 +188,11 @@ func (t *task) fanOut() {
 // connection. It never reads itself, so its writes wait for no other region.
 func (s *session) feedPlainReader() {
 	reader := s.newSession()
-	reader.tries = 1
-	for ; s.running(); time.Sleep(s.pause(4)) {
-		node := s.choose(s.near)
-		conn, err := s.pool.Dial(s.cluster.Nodes[node].Addr, 2*s.wait)
-		if err != nil {
-			continue // the other sessions record that
-		}
-		reader.plain, reader.nodes, reader.after, reader.hint = conn, []int{node}, nil, "-"
-		for until := min(s.now()+3*second, s.end); s.now() < until; time.Sleep(s.pause(4)) {
-			key := fmt.Sprint("p", s.region, rand.IntN(8))
-			s.write(pick([]kind{set, set, set, del}), key)
-			if !reader.plainStep(key) {
-				break
-			}
-		}
-		conn.Close()
-	}
+	reader.onConnections(4, func() bool {
+		key := fmt.Sprint("p", s.region, rand.IntN(8))
+		s.write(pick([]kind{set, set, set, del}), key)
+		return reader.plainStep(key)
+	})
 }
 
 func (s *session) plainStep(fresh string) (answered bool) {
