@@ -57,3 +57,4 @@ Real processes on one busy machine, single runs.
 - **A value that arrives expired needs no room.** It keeps its bytes until it has settled and a sweep has come by. A backlog of them took a simulated node to 126% of its limit (25600055 at 42e23a1). They now wait on disk like any other.
 - **Memory that is nearly all taken means `OOM`.** On a saturated machine, small writes at 40,000 a second got it once with the data near 55%. The likely cause was logs and unsettled entries, which soon go again, so those now give `BUSY`.
 - **A settled record can be filed under any region.** A copied record that finds no room waits on disk as an entry of the first other region, since every view shows it whatever its origin. But a copy for one region took only that region's entries, so the copier passed the write's time without it and never got it. Three of a million schedules ended with a replica that showed an older value (24418927, 24721729 and 24917268 at 42e23a1). Such an entry now goes into every copy, as the record that it is.
+- **A replay spills what the node had spilled.** It went by the age of the cut alone, and capped logs only at a `Meta`. After a burst in the second that a group stopped, a restarted node counted 51 MiB of 48, in one of two failures in 30 runs. A replay now measures memory as ticks do.

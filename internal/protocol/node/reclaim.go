@@ -69,17 +69,18 @@ func (n *Node) reclaimInReplay(batchBytes int) {
 	for n.replayed > n.limit/100 {
 		if !n.reclaim() {
 			n.replayed = 0
-			n.recountIncoming()
+			n.measureInReplay()
 		}
 	}
 }
 
-// recountIncoming stops counting the entries that have settled, as ticks will later.
-// Otherwise a long journal would seem to fill memory, and its values would be spilled.
-func (n *Node) recountIncoming() {
-	n.env.Incoming = 0
+// measureInReplay does what ticks will later, so that entries spill once they take too
+// much memory and no sooner, and logs take no more than they may borrow.
+func (n *Node) measureInReplay() {
+	n.measureMemory()
 	for _, s := range n.replicas {
-		_, unsettled := s.HeapBytes()
-		n.env.Incoming += unsettled
+		s.CapLogs()
 	}
+	// What comes before a Meta is cut to this, which keeps the heap of a replay small.
+	n.env.LogBytes = n.ownLogBytes()
 }

@@ -101,3 +101,25 @@ func TestACopyNeedNotBringTombstonesThatAreArchived(t *testing.T) {
 		t.Error("it does not lack a later tombstone, or another key's")
 	}
 }
+
+// A burst that came just after the cut stopped, and is followed by no Meta.
+func TestReplayOfABurstStaysWithinTheLimit(t *testing.T) {
+	const valueBytes = 16 << 10
+	r := newReplayer(t)
+	r.write("first", mvcc.Record{Version: stamp.Version{Time: r.now()}})
+	for i := range replayLimit / valueBytes {
+		now, record := r.now(), mvcc.Record{Version: stamp.Version{Time: r.now()}, Value: make([]byte, valueBytes)}
+		e := &mvcc.Entry{From: now, Safe: now, Seq: r.seq + 1, Key: fmt.Append(nil, "fare:", i), Record: record}
+		var journal wire.Writer
+		journal.Put(0, &wire.Logged{Origin: 1, Run: wire.Run{Prev: r.seq, Last: e.Seq, Entries: []*mvcc.Entry{e}}})
+		r.seq++
+		err := r.Replay(journal.Take())
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.measureMemory()
+	if r.used > replayLimit {
+		t.Errorf("the node counts %d bytes of %d, with %d in logs", r.used, replayLimit, r.logBytes)
+	}
+}

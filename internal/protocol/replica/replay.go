@@ -110,7 +110,7 @@ func (s *Replica) replayMeta(m *wire.Meta) {
 	s.migrate(m)
 	s.store.Horizon.Merge(&m.Horizon)
 	s.settleEarly()
-	s.capLogs()
+	s.CapLogs()
 }
 
 func (s *Replica) replayRun(m *wire.Logged) error {

@@ -18,7 +18,7 @@ func (s *Replica) trimLogs() {
 	if s.phase == wire.Active && !s.beingCopied() {
 		s.dropUnneeded(new(s.heldEverywhere()))
 	}
-	s.capLogs()
+	s.CapLogs()
 }
 
 // heldEverywhere returns how far all the neighbours that the logs can serve have come.
@@ -64,9 +64,9 @@ func (s *Replica) dropUnneeded(needed *stamp.Vector) {
 	}
 }
 
-// capLogs drops the oldest entries until the logs fit their cap, but for those
+// CapLogs drops the oldest entries until the logs fit their cap, but for those
 // that are about to be sent.
-func (s *Replica) capLogs() {
+func (s *Replica) CapLogs() {
 	bytes, _ := s.HeapBytes()
 	if bytes <= s.env.LogBytes {
 		return
