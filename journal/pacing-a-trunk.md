@@ -22,6 +22,10 @@ The link's floor is 2.4 s for 64 MB and 6.6 s for 192, so that is 80 and 84% of 
 
 The rate over 200 ms read 15 MB/s on a link of 12, since selective acknowledgements reveal a repaired stretch at once. Filling the lanes in order was the larger fault: the first ones had lost most, and 5 MB sat in sockets while the link idled.
 
+Late chunks were at first sent again whenever the queue was empty. A sender that was short of CPU emptied it often, and one link spent a third of its rate on copies. They now wait until the backlog has ended.
+
 ## What it does not do
+
+Those figures were the best. With the machine's load average at 20 to 25, 192 MB took 9.0 to 9.3 s, or about 72% of the link: the node paused, and it queues only 20 ms for a link. With CUBIC it took 9.1 to 10.1 s, since its lanes deliver less in the first flights and the rate climbs from there. On three fresh virtual machines it took 14 to 19 s, and 13 to 15 s at 1 Gbit/s, so the link was not the limit there. That was not traced. Turning off a backlog's rests changed little on the first machine.
 
 The first flight leaves before anything is known, and 152 lanes overrun a narrow link by more than 104 did: 8 MB took 1.2 s with those. Remembering the rate of the last recovery would cure that from the second cut on. It was dropped on paper, because a rate that is wrongly low would break the promise on a fast link, and a cut in a recovery looks just like congestion.
