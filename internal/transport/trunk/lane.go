@@ -91,7 +91,7 @@ func (l *lane) room(now, rtt time.Duration) int {
 	if len(l.flights) == 0 && now-l.wroteAt > 2*rtt+minTimeout {
 		l.window = firstWindow // as TCP does after a pause
 	}
-	return (l.window - l.inFlight) / packetBytes * packetBytes
+	return (max(l.window, l.conn.SureWindow()) - l.inFlight) / packetBytes * packetBytes
 }
 
 // waited returns how long the oldest flight has gone unacknowledged.

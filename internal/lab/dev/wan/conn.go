@@ -179,6 +179,9 @@ func (c *conn) sendSome(fd uintptr, p []byte) (sent int, err error) {
 // delayed is a connection between regions.
 type delayed struct{ *conn }
 
+// Window returns what the link carries in a round trip. It has no slow start.
+func (delayed) Window() int { return windowBytes }
+
 // WriteNow writes as much of p as the socket takes at once. It leaves errors
 // for Write to meet.
 func (d delayed) WriteNow(p []byte) (sent int) {
