@@ -56,7 +56,7 @@ Later sweeps had these. Each fix was tried alone on its seed. The failures for m
 | seen as | seed | cause | fix |
 | --- | --- | --- | --- |
 | needless `LOST` | 38208852 at dbc04b0 | Others remembered how far a node had come with a replica that it then gave up. Its journal no longer showed that, so it took its disk for an old one. | The node remembers it too, through checkpoints. |
-| "a history that this server has not heard of", for good | 38822557 at dbc04b0; 26502521 at 42e23a1 | A token took a restart's name 1 ms before every node lost power. | Tokens get a name once it is synced and another node has it, or when the node's times outgrow what it had vouched for. |
+| "a history that this server has not heard of", for good | 38822557 at dbc04b0; 26502521 at 42e23a1 | A token took a restart's name 1 ms before every node lost power. | A name is [announced once two disks have it](backups.md#naming-restarts). |
 | `TRYAGAIN` for good | 38954889 at dbc04b0 | Two replicas resumed on each other's word, and the third had stamped writes in their outage. | When those commit, their times count as served. |
 | a view got `TRYAGAIN` | 39025865 at dbc04b0 | Two nodes that started together agreed on times 83 ms apart. A read waits 88 ms, and only a lead of 100 ms was adopted. | 25 ms. |
 | needless `LOST`, and in the story **a false miss** | 26216602 at 42e23a1 | A region relayed another's writes as of its own horizon, and was then retired before that time. Either the history was made to end there, past other shards, or the writes were never fetched. | They are copied from the region that made them. |
@@ -66,6 +66,23 @@ Later sweeps had these. Each fix was tried alone on its seed. The failures for m
 | `BUSY` for an atomic write of deletes | 54174813, near 398d538 | Its commit record waited for headroom like any value. | It passes, as deletes do. |
 
 `FuzzDamage` had been capped at 24 MiB, since a forged time made messages grow without end. The time only kept entries from settling. Each salvage then repeated every earlier repeat of every replica, as it could with any cut that stands still. A search now repeats each write once, and the cap is gone. Most other runs over 24 MiB are pings, since each damaged one is news. Wider seeds also found a panic, on a mark that named a shard that does not exist, and **a node that hung**. A seal lay behind a replica's horizon, so it asked a snapshot for a view that the seal forbade, and the node asked again at once. That sent no bytes, so the cap never saw it. A snapshot whose view has not changed now waits for the next tick.
+
+## Wrong answers in the next millions
+
+Each fix was tried on its seed at that commit, and has a test that needs no luck.
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| a false miss in a snapshot | 39110767 at dbc04b0 | A commit record was [retired before a copy's values showed](atomic-writes.md#wrong-guesses). | See there. |
+| a set lost to a fill | 41759026 at 87a452d | A node gave a delete and a set [neighbouring versions](safe-fill.md). | See there. |
+| a stale read after a restore | 41207654 at 87a452d | Another region showed that one shard had served after its backup. That was spread as the region's uptime, so a shard whose writes had not arrived there took its own lost tokens for sound. A story with half a cut gave the old value in 10 of 10 timings. | A watermark past the disks' margins counts for its own group alone. |
+| a false miss after a restore | 41235905 at 87a452d | A group was refounded alone, and again on hearing from the other region. Its clocks had not been checked, so it hid all that had been written in between. | The second refounding checks them, if every region has answered. |
+| false misses and needless `LOST` after one lost disk | about 35 in a million at 02fd721 | A new rule took a node that had lost its journal, and joined two that had resumed, for proof that theirs were old. Others remembered it serving a few milliseconds past their last watermarks. The group was refounded, and hid its values. | The rule is gone. |
+| no convergence in 1 s | 115288508 at 02fd721 | A source moved away with a request for a copy in hand, and dropped it unanswered. | It refuses it. |
+
+The seeds at 02fd721 need the fixes of the two restores above, and proposed restarts, to replay. Exempting the disks' margins from that rule also passed all 17 seeds that we tried. But others remember a node and not a shard, so a false fork would have stayed possible, and one of the two that resumed is always as old. The rule had passed CI and sweeps of some thousands: a change to recovery needs a million.
+
+The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it was listed. Both pass with that change at 3093206. Most stale reads after healing [were only late](late-in-small-steps.md).
 
 ## Wrong guesses
 
@@ -84,6 +101,7 @@ Later sweeps had these. Each fix was tried alone on its seed. The failures for m
 - Two of four wall clocks were seconds slow, so cluster time began with them, and then they were stepped forward (10837929, 11606570). All wall clocks then lead, and cluster time rightly follows. It may move as far as the earliest of them.
 - After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. So a value may return if a write that may be destroyed had ended it, and no read in the session's past saw it gone after the restore.
 - Any change of a key's TTL excused any miss after its deadline, and any return. A value may now return only with the expiry of a change that its miss had not followed, and a deadline that the session has replaced explains no miss. We also tied each change to the one value that it was acknowledged for. That was wrong: one that reads its key again may have changed an earlier value too (77046886 at 1ae2ab0), and a fill's copies are changed one by one (77042777).
+- A miss that had not seen a change of TTL found the value expired, and its fill replaced the value, change and all (114601274, 114660949 and 115672502 at 02fd721). That is as documented, so such a fill may now explain a miss.
 
 ## Open
 
