@@ -160,6 +160,13 @@ func (s *Replica) doubted(req *wire.Request) bool {
 	return req.Verb == wire.Write && s.doubts.auditing() && s.namesUnheardTime(&req.Cut)
 }
 
+// mayBeRefused reports whether some group of this region may refuse a time. One that kept
+// a replica in office has no outage of its own, but knows that nobody served then.
+func (s *Replica) mayBeRefused(t stamp.Time) bool {
+	up := s.env.Uptime
+	return s.refused[s.home].Has(t) || len(up) > 0 && t > up[0].From && !up.Has(t)
+}
+
 // namesUnheardTime reports whether cut is past the watermark of a region that has yet
 // to say which times it refuses. Readers of a write would take that time on.
 func (s *Replica) namesUnheardTime(cut *stamp.Vector) bool {

@@ -201,3 +201,18 @@ func TestAnOlderSessionGetsLostFromTheFirstStepOfACopyAfterALoss(t *testing.T) {
 		t.Error("it is served, though its value may have been freed")
 	}
 }
+
+func TestAReaderIsLiftedOutOfAnotherGroupsOutage(t *testing.T) {
+	const outage = stamp.Second
+	for dep, want := range map[stamp.Time]stamp.Time{start - outage: start - outage, start - outage/2: start + 1} {
+		s, _ := activeReplica()
+		s.watermark[s.home] = start + 1
+		s.env.Uptime = stamp.Intervals{{From: 1, To: start - outage}, {From: start, To: start + 1}}
+		e := remoteEntry(start, 0, 0)
+		e.Deps[s.home] = dep
+		var reply wire.Reply
+		if s.dependOn(e, &mvcc.View{At: stamp.Vector{start, start}}, &reply); reply.Past[s.home] != want {
+			t.Errorf("a dependency on %d gives %d, want %d", dep-start, reply.Past[s.home]-start, want-start)
+		}
+	}
+}

@@ -245,7 +245,7 @@ func (s *Replica) passClaims(e *mvcc.Entry, view *mvcc.View, past *stamp.Vector)
 		served, at := s.store.Horizon[r], min(view.At[r], s.watermark[r])
 		switch {
 		case stamp.Region(r) == s.home:
-			if !s.refused[r].Has(dep) {
+			if !s.mayBeRefused(dep) {
 				continue
 			}
 			served = s.watermark[r]
