@@ -198,3 +198,20 @@ func TestAWriteFromBeforeItsSessionsEraIsRefusedWhereThatIsUnheard(t *testing.T)
 		}
 	})
 }
+
+// The group comes back on empty disks sooner than its last versions lead the clock.
+func TestAQuickRecoveryHidesAValueWhoseVersionLeads(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		m := w.regions[0][0]
+		w.runFor(second)
+		leading := node.Op{Kind: node.Set, ID: stamp.Version{Time: m.clock() + 245*ms}}
+		w.expect(nil, w.ask(w.issue(leading, fare, m, newSession(), nil)))
+		w.runFor(30 * ms)
+		w.destroy(0, 0)
+		w.awaitReady()
+		w.runFor(second)
+		if read := w.get(m, fare, newSession()); read.op.Err != nil || read.got[0] != oracle.Miss {
+			w.failf("%v got w%v, which a lost write may have replaced", read, read.got)
+		}
+	})
+}

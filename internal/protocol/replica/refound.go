@@ -197,6 +197,11 @@ func (s *Replica) found(a, b *answer) {
 	for _, replica := range s.env.Map.Group(s.home, s.shard) {
 		first = first && replica.Holder.Grant == 1
 	}
+	// A loss hides by version, and versions lead their writes. Empty disks have no ceiling
+	// to cover that.
+	if !first && s.env.Mono-s.stuckSince < MaxLead {
+		return
+	}
 	epoch := uint64(firstEpoch)
 	if !first {
 		epoch = max(uint64(s.env.Now), o.epoch+1, a.Marks[s.home].Epoch+1, b.Marks[s.home].Epoch+1)
