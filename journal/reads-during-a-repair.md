@@ -24,6 +24,8 @@ A build that printed every hold of the node's lock over 10 ms, every slow sync, 
 
 Small steps alone did not pass: the next run had two refusals. With the first three changes 8 of 8 runs passed on 8 cores, but the slowest read took 60 ms of its 64. With all five it took 56 ms of 88, in 10 runs.
 
+Later, 1 run in 8 on six shared cores still failed. A snapshot had waited 55 ms at one replica without being referred, and was then taken again. Our reading is that both peers still had a gap open, though the cut had passed it, and so did not count. Such a peer now counts, and a replica that is over two messages short refers a read at once.
+
 A replica that refers a read keeps it. Refusing it would be simpler, but the peer may have paused since its report, and a part whose last replica is silent is not sent to an earlier one again.
 
 **Not built:** letting go of the lock between the frames of a batch. Batches are now rarely over 256 KB, and the simulator delivers them whole, so it would not check that.

@@ -60,13 +60,16 @@ func (s *Replica) leavesToPeer(cut *stamp.Vector) bool {
 }
 
 // peerServes reports whether a live peer has said that it holds the other regions'
-// writes up to cut, with no gap.
+// writes up to cut, with no gap that would lift it.
 func (s *Replica) peerServes(cut *stamp.Vector) bool {
 	remote := *cut
 	remote[s.home] = 0
 	for _, j := range s.others() {
 		p := &s.peers[j]
-		if s.env.Mono-p.heard < silence && p.progress.Watermark.Covers(&remote) && !p.progress.Gap.Entered(cut) {
+		high := p.progress.Gap.High
+		high[s.home] = 0
+		lifts := p.progress.Gap.Entered(cut) && !remote.Covers(&high)
+		if s.env.Mono-p.heard < silence && p.progress.Watermark.Covers(&remote) && !lifts {
 			return true
 		}
 	}

@@ -89,6 +89,7 @@ func (o *outcomes) Reply(_ topology.NodeID, m *wire.Reply) { o.got = append(o.go
 func TestAReadThatWaitsForWhatAPeerHoldsIsReferredAndKept(t *testing.T) {
 	s, _ := activeReplica()
 	out := &outcomes{}
+	s.env.Map.Regions[1], s.env.Tuning.Stream = &topology.Region{}, 12*ms
 	s.env.Out, s.watermark, s.current = out, stamp.Vector{start, start - 60*ms}, true
 	cut := stamp.Vector{start, start - 50*ms}
 	s.Serve(topology.MakeID(0, 9), &wire.Request{Verb: wire.Snapshot, Keys: [][]byte{[]byte("fare")}, Cut: cut, Now: start})
@@ -103,6 +104,8 @@ func TestAReadThatWaitsForWhatAPeerHoldsIsReferredAndKept(t *testing.T) {
 	}
 	after("while no peer is further")
 	s.peers[1].heard, s.peers[1].progress.Watermark = s.env.Mono, cut
+	// Its gap stays open for a while after the regional cut has passed it.
+	s.peers[1].progress.Gap = wire.Gap{Low: stamp.Vector{1: start - stamp.Second}, High: cut}
 	after("once a peer is", wire.Undecided)
 	after("later", wire.Undecided)
 	s.watermark = cut

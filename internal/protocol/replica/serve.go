@@ -58,6 +58,7 @@ func (s *Replica) wait(from topology.NodeID, req *wire.Request, fresh uint64) {
 	}
 	w := s.newWaiter(from, req)
 	w.fresh, s.waiters = fresh, append(s.waiters, w)
+	s.refer(w)
 	for r := range s.remotes {
 		if s.needed[r] > s.watermark[r] {
 			s.repair(r)
@@ -104,21 +105,23 @@ func (s *Replica) retryReads() {
 	s.keepWaiters(func(w *waiter) bool { return w.fresh > s.echoed || !s.answer(w.node, &w.req, s.env.Mono-w.since) })
 }
 
-// referReads has entry servers ask another replica too, for the reads that have waited
-// here for other regions' writes which a peer holds. This replica's plane has a queue,
-// or the peer got them by a copy and cannot pass them on. An entry server that is busy
-// would not hedge by itself.
-func (s *Replica) referReads() {
-	for _, w := range s.waiters {
-		if w.referred || s.env.Mono-w.since < s.patience() {
-			continue
-		}
-		remote := s.needs(&w.req.Cut)
-		remote[s.home] = 0
-		if !s.watermark.Covers(&remote) && s.peerServes(&w.req.Cut) {
-			w.referred = true
-			s.refuse(w.node, w.req.ID, wire.Undecided)
-		}
+// refer has the entry server ask another replica too, if a read is held up here by other
+// regions' writes which a peer holds. This replica's plane has a queue, or the peer got
+// them by a copy and cannot pass them on. An entry server that is busy would not hedge
+// by itself. A replica that is no more than two messages short gets a little time first.
+func (s *Replica) refer(w *waiter) {
+	if w.referred {
+		return
+	}
+	var short stamp.Time
+	need := s.needs(&w.req.Cut)
+	for r := range s.remotes {
+		short = max(short, need[r]-s.watermark[r])
+	}
+	overdue := short > 2*s.env.Tuning.Stream || short > 0 && s.env.Mono-w.since >= s.patience()
+	if overdue && s.peerServes(&w.req.Cut) {
+		w.referred = true
+		s.refuse(w.node, w.req.ID, wire.Undecided)
 	}
 }
 
@@ -126,7 +129,9 @@ func (s *Replica) referReads() {
 func (s *Replica) expireReads() {
 	s.leases.expire(s.env.Mono)
 	s.keepWaiters(func(w *waiter) bool { return s.env.Mono-w.since < ReadWait })
-	s.referReads()
+	for _, w := range s.waiters {
+		s.refer(w)
+	}
 	if len(s.waiters) == 0 {
 		s.needed = stamp.Vector{}
 	}
