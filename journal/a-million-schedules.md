@@ -69,7 +69,7 @@ Later sweeps had these. Each fix was tried alone on its seed. The failures for m
 
 ## Wrong answers in the next millions
 
-Each fix was tried on its seed at that commit, and has a test that needs no luck.
+Each fix was tried on its seed at that commit. All but that of 209155212 have a test that needs no luck.
 
 | seen as | seed | cause | fix |
 | --- | --- | --- | --- |
@@ -77,8 +77,13 @@ Each fix was tried on its seed at that commit, and has a test that needs no luck
 | a set lost to a fill | 41759026 at 87a452d | A node gave a delete and a set [neighbouring versions](safe-fill.md). | See there. |
 | a stale read after a restore | 41207654 at 87a452d | Another region showed that one shard had served after its backup. That was spread as the region's uptime, so a shard whose writes had not arrived there took its own lost tokens for sound. A story with half a cut gave the old value in 10 of 10 timings. | A watermark past the disks' margins counts for its own group alone. |
 | a false miss after a restore | 41235905 at 87a452d | A group was refounded alone, and again on hearing from the other region. Its clocks had not been checked, so it hid all that had been written in between. | The second refounding checks them, if every region has answered. |
-| false misses and needless `LOST` after one lost disk | about 35 in a million at 02fd721 | A new rule took a node that had lost its journal, and joined two that had resumed, for proof that theirs were old. Others remembered it serving a few milliseconds past their last watermarks. The group was refounded, and hid its values. | The rule is gone. |
+| false misses and needless `LOST` after one lost disk | 33 of a million at 02fd721 | A new rule took a node that had lost its journal, and joined two that had resumed, for proof that theirs were old. Others remembered it serving a few milliseconds past their last watermarks. The group was refounded, and hid its values. | The rule is gone. |
 | no convergence in 1 s | 115288508 at 02fd721 | A source moved away with a request for a copy in hand, and dropped it unanswered. | It refuses it. |
+| a miss in place of `LOST` | 209066007 at 714e952 | A group had freed the values that its loss hides. Another region copied their tombstones, and took on the loss only at the copy's end. | It does so with the first step. By reading, a write was also hidden from its own session if the entry server had not heard of the session's era. That now gets `BADID`. |
+| a replaced value after a restore | 209730387 at 714e952 | A slow disk gave a restart [a second name](backups.md#naming-restarts). | See there; the seed passes, but its session was not followed through. |
+| `TRYAGAIN` for good after a restore | 209155212 at 714e952 | A watermark no longer counted as uptime, and so missed the part of an outage that uptime had split off. | It counts for all of it. |
+| a replaced value after a disaster | 313163975 at e02ca8a | A group came back on empty disks in 150 ms, and a version had led its write by 180 ms. The loss was dated before it. | A refounding waits 300 ms. |
+| `TRYAGAIN` for good | 313006000 at e02ca8a | A group that had kept one replica in office had no outage, and handed on a claimed time that the others refused. | Readers are lifted out of any hole in the region's uptime. |
 
 The seeds at 02fd721 need the fixes of the two restores above, and proposed restarts, to replay. Exempting the disks' margins from that rule also passed all 17 seeds that we tried. But others remember a node and not a shard, so a false fork would have stayed possible, and one of the two that resumed is always as old. The rule had passed CI and sweeps of some thousands: a change to recovery needs a million.
 
@@ -102,14 +107,30 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 - After a restore, an older session read a write whose author had seen a value replaced, and then that value (10717251). What replaced it was destroyed. So a value may return if a write that may be destroyed had ended it, and no read in the session's past saw it gone after the restore.
 - Any change of a key's TTL excused any miss after its deadline, and any return. A value may now return only with the expiry of a change that its miss had not followed, and a deadline that the session has replaced explains no miss. We also tied each change to the one value that it was acknowledged for. That was wrong: one that reads its key again may have changed an earlier value too (77046886 at 1ae2ab0), and a fill's copies are changed one by one (77042777).
 - A miss that had not seen a change of TTL found the value expired, and its fill replaced the value, change and all (114601274, 114660949 and 115672502 at 02fd721). That is as documented, so such a fill may now explain a miss.
+- An older session wrote just after a recovery, with an ID from before it, in a region that had yet to hear (209008493 at 714e952). The loss hides that version, so such a write now counts as at risk.
 
 ## Open
 
-No million schedules have passed yet. Of a million, 32 failed at 42e23a1. Of another million, 17 failed at dbc04b0. That sweep excused `BUSY` and unsettled values on full nodes, which had failed 5 of the first million.
+No million schedules have passed yet. The last had three needless refusals and no wrong answer. Each of the five before it found at least one, so more may remain at about one in a million.
+
+| commit | failed, of a million new seeds |
+| --- | --- |
+| 42e23a1 | 32 |
+| dbc04b0 | 17, with `BUSY` and unsettled values on full nodes excused |
+| 87a452d | 25, of which 12 were only late |
+| 038fb6b, with proposed restarts | 12; one part of the sweep was stopped early |
+| 02fd721, with those and two more fixes | 68 |
+| 714e952 | 8 |
+| e02ca8a | 3; one part was stopped early |
+| 604ff84 | 3; another 7 were [late in small steps](late-in-small-steps.md), and passed their repeats |
+
+These refusals of the last three sweeps are not fixed.
 
 | seen as | seed | what is known |
 | --- | --- | --- |
-| an old row | 1621362; 1199959 at 3093206 | A fill whose miss had heard nothing of some region is acknowledged and dropped, and its revision with it. Logging it as a tombstone at its miss's version is untried. |
-| no convergence in 1 s, reported as a stale read | 24313325, 24519412, 25103387, 26030501 and 26504869 at 42e23a1 | Copies go in steps of 200 bytes or 1, and backlogs often in steps of 1 or 3 entries. All five pass if given 4 s, or within the second if steps return to their real sizes 500 ms after healing. The simulator does neither. |
-| a false miss in a snapshot | 39110767 | Key 4 showed its part of an atomic write at 849 ms, and was a miss at 858 ms at the same time of the writer's region. Two replicas of its shard were far behind that region, and another shard was not. Unconfirmed: a mark or its record is let go by the purge line of the shard that is ahead. The schedule's grace is 100 ms, where a server's is 60 s. |
-| a stale read or a miss after healing | 38060975, 38347691, 38525338, 39001265, 39415520; 38036460, 38157479, 38535443 | Untraced. In the last three a regional cut was still far behind, as in the row of slow copies. |
+| `TRYAGAIN` for good, after a restore | 414362277 at 604ff84; 209705278 at 714e952 | Shards resume one after another, so another region's cut stands for a moment at one shard's last watermark, in another's outage. A session that takes that time is refused there. Both pass if that watermark counts as uptime, which is what gave the stale read of 41207654. Untried: a cut that passes over refused times. |
+| `TRYAGAIN` for good | 313975021 at e02ca8a | A replica served for 2 ms on a peer's report, which the peer did not know, and then lost its disk. By the other two, nobody served at that time. |
+| `BADTOKEN`, or `BADID`, for a moment | 209765298 at 714e952; 414765329 at 604ff84 | Cluster time had just leapt to the wall clocks, and the node had yet to follow. |
+| `TRYAGAIN` in place of `LOST` | 414108722 at 604ff84 | A second after a disaster that set the clocks back by 8 hours. Untraced. |
+| a write got `TRYAGAIN` | 209339454 at 714e952 | Its region's horizon lay in another's outage, 200 ms after that had resumed. The check demands success before the second is over. |
+| a delete got `BADID` | 209777736 at 714e952 | One of a burst, in a run whose IDs last 100 ms. Untraced. |
