@@ -33,13 +33,20 @@ The kernel counts how long each thread waited in its run queue, which leaves the
 | one node on each four-core machine, at 40,000 to 100,000 a second | 40 to 330 |
 | ten nodes on each, saturated | 200 to 1,800 |
 
-So that is the signal now, with the same gain. On ten machines with 100 nodes at 733,000 a second, it gave a p50 and p99 of 334 and 1,327 ms, against 377 and 1,434 by lateness, which is a tie. We guessed that the threshold should fall from 120 to 60 µs, since waking no longer counts. Rounds grew too long, and the p50 at 20,000 a second went from 73 to 132 ms.
+We made that the signal, and it took three tries to find that it should only be a veto.
 
-The new signal at first cost elsewhere. Nine nodes on three busy cores wait 160 to 440 µs, and so began rounds that lateness had never begun: Go's millisecond of timer slack had been a threshold that nobody meant. With nearest routing at 100,000 a second, booking p99 went from 30, 30 and 38 ms to 69, 77 and 80. Rounds now begin at 600 µs and end at 120. In three more turns it was 28 to 43 ms before and 33 to 44 after, and direct at 650,000 a second went from 100 to 114 ms, to 57 to 97.
+| rule | what it cost |
+| --- | --- |
+| rounds by that wait, from 60 µs | Too long: on 100 nodes at 20,000 a second, the p50 went from 73 to 132 ms. |
+| from 120 µs | A tie on 100 nodes. But nine nodes on three busy cores wait 160 to 440 µs, and began rounds. At 100,000 a second their booking p99 went from 30, 30 and 38 ms to 69, 77 and 80. |
+| begin at 600 µs, and end at 120 | The nine were well again. But 100 nodes at 733,000 a second began too few: a p99 of 5.3 s and 1,249 aborts, against 1.4 s and none. |
+| **by lateness as before, unless that wait is under 20 µs** | None found. |
+
+Lateness had a threshold that nobody meant, in the millisecond of slack that Go's timers are allowed, and that suits both layouts. The veto changes only the case that was wrong.
 
 ## Both together
 
-87a452d and 244807b in turn, three runs each, on a quiet 32-core machine with cores to spare:
+87a452d and 244807b, which had the second of those rules, in turn, three runs each, on a quiet 32-core machine with cores to spare:
 
 | | operations per CPU-second, before | after | booking p99 in ms, before | after |
 | --- | --- | --- | --- | --- |

@@ -35,6 +35,20 @@ Operations a second and booking p99, at about twice the peak. Offered rates diff
 - **Shedding outlived the overload.** After a surge, a load of 70% of the peak was still losing sessions 5 s later, because its ordinary wait was above the target. The target now rises while under a quarter are turned away. Turned-away calls had also been counted against admitted *commands*, so clients ended an overload too soon and met it again.
 - **Hedges between nodes** for silence and for rescue had no budget: 350,000 to 470,000 in 8 s. With a debt they were 70,000, in the same trial as two other changes.
 
+## A queue that is normal
+
+Those trials had calls of a few milliseconds. With 100 nodes on ten saturated machines a call takes 20 to 40 ms at a load that they can hold, and a sudden start makes the queue grow. So the gate shut, at its first limits of 30 ms for a standing queue and 40 for the target: 440,000 to 527,000 of 733,000 a second were done, where 4eca8de did all. Part of that was [a rule for rounds](one-thread-until-busy.md). With that mended it was 619,000 with the gate, and all without. The limits are now 60 and 80 ms.
+
+On nine nodes and three cores, three runs each in turn, with that rule changed too:
+
+| nearest routing | 30 and 40 ms | 60 and 80 ms |
+| --- | --- | --- |
+| refusals at the peak, 330,000 a second | 33,051, 19,118, 488 | 146, 0, 0 |
+| done of 700,000, thousands | 249, 293, 301 | 289, 355, 381 |
+| booking p99 there, s | 0.33, 0.30, 0.37 | 1.70, 0.68, 0.49 |
+
+It is a trade, and we took the longer tail in overload over refusals without one.
+
 ## Rejected on paper
 
 - **A priority for each user,** as in DAGOR. A new session has no name yet. Instead, any one answer begins the session, and the rest of that call follows with its token.

@@ -7,7 +7,7 @@ const (
 	// A queue stands in an interval if it has standingCalls, and one call in lateShare
 	// waits for standingWait. One replica set may be the bottleneck, with only some of the calls.
 	lateShare     = 4
-	standingWait  = 30 * time.Millisecond
+	standingWait  = 60 * time.Millisecond
 	standingCalls = 256
 )
 

@@ -6,7 +6,7 @@ const (
 	// The wait is held to a target. That starts at minTarget, or at the time to end
 	// shortQueue calls if that is more, and never passes maxTarget.
 	minTarget  = 4 * time.Millisecond
-	maxTarget  = 40 * time.Millisecond
+	maxTarget  = 80 * time.Millisecond
 	shortQueue = 128
 	// A short queue makes small batches, and a call takes some time even in none. So the
 	// target rises while calls end at under fullPace of the capacity, and otherwise falls.

@@ -6,12 +6,10 @@ import "github.com/waypoint-cache/waypoint/internal/stamp"
 // short of processors, the node asks its caller to space out its flushes, and
 // sends reports and streams less often to match.
 const (
-	// The gap is gapGain times the mean wait for a processor beyond calmWait. Rounds
-	// shorten that wait, so they begin only at startWait: below it they cost more
-	// time than they save.
-	gapGain   = 40
-	calmWait  = 120
-	startWait = 600
+	// The gap is gapGain times the mean wait for a processor beyond calmWait, which
+	// is about what waking takes on an idle machine.
+	gapGain  = 40
+	calmWait = 120
 	// maxWait keeps rare stalls out of the mean, which is over waitSamples.
 	maxWait     = ms
 	waitSamples = 64
@@ -45,11 +43,9 @@ type spacing struct {
 // NoteWait takes a sample of how long the node had to wait for a processor. It
 // returns how far apart flushes should now be, or zero if they should not wait.
 func (n *Node) NoteWait(wait stamp.Time) (gap stamp.Time) {
-	n.waits += min(wait, maxWait) - n.waits/waitSamples
+	n.waits += min(max(wait, 0), maxWait) - n.waits/waitSamples
 	work := stamp.Time(n.pacing.ops.rate + n.pacing.taken.rate/2)
-	mean := n.waits / waitSamples
-	gap = min(gapGain*(mean-calmWait), idleGap+work, n.timeToFill()-batchedGap, maxGap)
-	if gap < minGap || n.flushGap == 0 && mean < startWait {
+	if gap = min(gapGain*(n.waits/waitSamples-calmWait), idleGap+work, n.timeToFill()-batchedGap, maxGap); gap < minGap {
 		gap = 0
 	}
 	n.flushGap, n.env.Tuning = gap, n.tuned

@@ -32,6 +32,7 @@ func (n *Node) settle(wait stamp.Time) (gap stamp.Time) {
 
 func TestCalmNodeHasNoRounds(t *testing.T) {
 	for name, waitOf := range map[string]func(sample int) stamp.Time{
+		"early timers":   func(int) stamp.Time { return -ms },
 		"prompt wakings": func(sample int) stamp.Time { return stamp.Time(sample % 60) },
 		"rare stalls": func(sample int) stamp.Time {
 			return map[bool]stamp.Time{false: 20, true: stamp.Second}[sample%200 == 0]
@@ -46,12 +47,14 @@ func TestCalmNodeHasNoRounds(t *testing.T) {
 	}
 }
 
-func TestRoundsBeginAtALongerWaitThanTheyEndAt(t *testing.T) {
-	const between = (calmWait + startWait) / 2
-	n := working(DefaultTuning(), 20_000)
-	before, during, after := n.settle(between), n.settle(ms), n.settle(between)
-	if before != 0 || during <= after || after == 0 {
-		t.Errorf("the gap went from %v to %v and %v", before.Duration(), during.Duration(), after.Duration())
+func TestEarlyTimersDoNotOffsetWaits(t *testing.T) {
+	n, gap := working(DefaultTuning(), 20_000), stamp.Time(0)
+	for range 1000 {
+		n.NoteWait(-ms)
+		gap = n.NoteWait(ms)
+	}
+	if gap == 0 {
+		t.Error("no rounds, though every other waking waits for a millisecond")
 	}
 }
 
@@ -59,9 +62,7 @@ func TestGapGrowsWithTheWaitUpToALimit(t *testing.T) {
 	var last stamp.Time
 	gaps := map[stamp.Time]bool{}
 	for wait := stamp.Time(10); wait < stamp.Second; wait += wait / 10 {
-		n := working(DefaultTuning(), 20_000)
-		n.settle(startWait + 1)
-		gap := n.settle(wait)
+		gap := working(DefaultTuning(), 20_000).settle(wait)
 		// A forwarded write takes several rounds.
 		if gap < last || gap > DefaultTuning().WriteWait/4 {
 			t.Fatalf("a wait of %v gives a gap of %v, after %v", wait.Duration(), gap.Duration(), last.Duration())

@@ -36,8 +36,10 @@ func (h *Host) advance() {
 
 // tickIfDue runs in every flush, so that on a busy node the timer never fires.
 func (h *Host) tickIfDue() {
-	if h.mono >= h.node.NextTick() {
-		h.sampleWait()
+	if late := h.mono - h.node.NextTick(); late >= 0 {
+		if h.Round() == 0 {
+			h.noteLateness(late - timerSlack)
+		}
 		h.node.Tick()
 		h.maySettle.Store(true)
 		h.standing.noteTick(h.node)

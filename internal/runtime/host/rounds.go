@@ -17,8 +17,14 @@ import (
 // its input, writes once to each connection, and sleeps out the rest of the round.
 // The node sets their length, from how long it waits for a processor on waking.
 
-// measureEvery spaces out the measuring of waits, which takes three system calls.
-const measureEvery = 20 * stamp.Millisecond
+const (
+	// timerSlack is how late Go fires a timer on an idle machine.
+	timerSlack = 1100
+	// Threads that wait less than contendedWait in the run queue have processors to spare.
+	// That wait is measured every measureEvery at most, since it takes system calls.
+	contendedWait = 20 * time.Microsecond
+	measureEvery  = 20 * stamp.Millisecond
+)
 
 type rounds struct {
 	// round is the length of a round, or zero.
@@ -28,17 +34,22 @@ type rounds struct {
 	// unsent are the clients whose replies wait for the end of the round.
 	unsent []*socket.Conn
 
-	// The Host's lock guards the rest. Wait is what meter said at measuredAt.
-	meter            threads.WaitMeter
-	wait, measuredAt stamp.Time
+	// The Host's lock guards the rest. Contended is what meter said at measuredAt.
+	meter      threads.WaitMeter
+	contended  bool
+	measuredAt stamp.Time
 }
 
-// sampleWait runs at each tick.
-func (h *Host) sampleWait() {
-	if h.mono-h.measuredAt >= measureEvery {
-		h.wait, h.measuredAt = stamp.Span(h.meter.Mean()), h.mono
+// noteLateness takes how late the node woke. That is a wait for a processor only if others
+// had them all: a virtual machine is also slow to wake one that idles. It needs the lock.
+func (h *Host) noteLateness(late stamp.Time) {
+	if late > 0 && h.mono-h.measuredAt >= measureEvery {
+		h.contended, h.measuredAt = h.meter.Mean() >= contendedWait, h.mono
 	}
-	h.noteWait(h.wait)
+	if !h.contended {
+		late = 0
+	}
+	h.noteWait(late)
 }
 
 // noteWait needs the lock.
@@ -75,7 +86,7 @@ func (h *Host) keepRounds(ctx context.Context) {
 			sent := h.flushRound()
 			spare = h.sendUnsent(spare)
 			if busy = (sent || len(spare) > 0) && h.Round() > 0; busy {
-				began = restUntil(began.Add(h.Round()))
+				began = h.restUntil(began.Add(h.Round()))
 				poller.Await()
 			}
 		}
@@ -103,9 +114,17 @@ func (h *Host) sendUnsent(spare []*socket.Conn) []*socket.Conn {
 }
 
 // restUntil returns when the next round began.
-func restUntil(end time.Time) time.Time {
-	if rest := time.Until(end); rest > 0 {
-		sysio.Nap(rest)
+func (h *Host) restUntil(end time.Time) time.Time {
+	rest := time.Until(end)
+	if rest <= 0 {
+		return time.Now()
 	}
-	return time.Now()
+	sysio.Nap(rest)
+	woke := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.stopped {
+		h.noteLateness(stamp.Span(woke.Sub(end)))
+	}
+	return woke
 }
