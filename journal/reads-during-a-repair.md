@@ -26,6 +26,8 @@ Small steps alone did not pass: the next run had two refusals. With the first th
 
 Later, 1 run in 8 on six shared cores still failed. A snapshot had waited 55 ms at one replica without being referred, and was then taken again. Our reading is that both peers still had a gap open, though the cut had passed it, and so did not count. Such a peer now counts, and a replica that is over two messages short refers a read at once.
 
+The test is still not sure to pass. It then passed 11 of 11 runs on 8 cores with four threads a node, 22 of 23 with one, and 17 of 18 on six shared cores. In one slow read, a single referral had made the entry server avoid its own node, and all 4,096 keys went to one peer. A referral no longer does that, and 14 more runs with one thread passed, which is too few to show a gain. A copy from a local peer also takes no turns, and its unsettled entries cost no credit.
+
 A replica that refers a read keeps it. Refusing it would be simpler, but the peer may have paused since its report, and a part whose last replica is silent is not sent to an earlier one again.
 
 **Not built:** letting go of the lock between the frames of a batch. Batches are now rarely over 256 KB, and the simulator delivers them whole, so it would not check that.

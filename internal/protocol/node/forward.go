@@ -223,7 +223,10 @@ func (n *Node) onReply(from *peer, m *wire.Reply) {
 			n.finish(op, errFull)
 		}
 	default:
-		from.shunnedUntil = n.env.Mono + shunFor
+		// A read that is referred says nothing of the node's other shards.
+		if m.Outcome != wire.Undecided || op.request.Verb == wire.Write {
+			from.shunnedUntil = n.env.Mono + shunFor
+		}
 		if m.Outcome != wire.Undecided {
 			p.out--
 		}
