@@ -16,6 +16,12 @@ The journals showed why. The restored pair had served for 2.5 s when the third r
 
 Only the last was built. Its directed schedule failed 9 of 20 timings before, and none of 400 after.
 
+## The first rule was too wide
+
+An idle watermark lags, so at first one that stood up to 48 ms before the start counted too. That is also true of a partner that was cut off just before, and missed a write. With one of that write's holders back at once on a copy of its disk, its own token read the older value in 100 timings of 100. The watermark must now be past the start, and a replica that cannot tell yet waits for later answers.
+
+That story failed 21 timings of 100 even without the rule. A watermark that leapt by under 250 ms was taken to show that its group had served all along, which erased a short outage. A leap over an outage now vouches only for its end. None of 600 timings has failed since.
+
 ## Wrong guesses
 
 That the random schedules would have found it; no million of them did. And that the story needed only the late start. It also needs a shard that the lost history never wrote, and a backup taken without a restart.

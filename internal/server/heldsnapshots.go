@@ -16,12 +16,14 @@ func (c *conn) runSnapshots(keys [][]byte, ends []int) {
 	r, err := c.read(keys, 0)
 	together := err == nil && r.Withheld == 0
 	unanswered := unansweredBy(r, err)
+	// If no one shard was to blame, asking again would only use each command's time twice.
+	refused := unanswered != nil && !slices.Contains(unanswered, true)
 	first := 0
 	for _, end := range ends {
 		switch {
 		case together:
 			c.out = appendValues(resp.AppendArray(c.out, end-first), c.version, r.Results[first:end])
-		case unanswered != nil && slices.Contains(unanswered[first:end], true):
+		case refused, unanswered != nil && slices.Contains(unanswered[first:end], true):
 			c.fail(err.Error())
 		default:
 			c.runSnapshot(keys[first:end])

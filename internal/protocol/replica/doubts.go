@@ -190,15 +190,16 @@ func tokenTime(req *wire.Request, r stamp.Region) stamp.Time {
 // serving, if it had stood still until then.
 const uptimeStep = 2 * IdleBeat
 
-// noteUptime adds the times that tokens can have got from this replica lately.
+// noteUptime adds the times that tokens can have got from this replica lately. A leap
+// over an outage, however short, vouches only for its end.
 func (s *Replica) noteUptime() {
 	for i, t := range [...]stamp.Time{s.watermark[s.home], s.history.newest} {
 		last := s.history.upAt[i]
 		if t <= last {
 			continue
 		}
-		if t-last > silence {
-			last = t - uptimeStep
+		if t-last > silence || s.doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
+			last = max(last, t-uptimeStep)
 		}
 		s.history.upAt[i] = t
 		s.env.Uptime.Extend(stamp.Interval{From: last, To: t})

@@ -104,7 +104,9 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 		}
 		restarted = s.env.restartSince(restarted).Name
 	}
-	if !heardBoth && s.env.Mono-s.since <= preferTaking || s.env.Now <= max(s.ceiling, s.env.replayedCeiling) || !s.heardOtherRegions() {
+	// An idle watermark lags, so a later answer may show that the group went on.
+	sure := heardBoth && wentOnUntil(partner, s.waitingSince()) == wentOnUntil(partner, s.waitingSince()-uptimeStep)
+	if !sure && s.env.Mono-s.since <= preferTaking || s.env.Now <= max(s.ceiling, s.env.replayedCeiling) || !s.heardOtherRegions() {
 		return
 	}
 	more := wire.Doubts{Outages: stamp.Intervals{{From: reached, To: s.env.Now}}, Known: max(s.watermark[s.home], 1), Restarted: restarted}
@@ -127,7 +129,7 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 		{From: ceiling - CeilingLead, To: ceiling},
 	}
 	s.inheritDoubts()
-	if !s.wentOnWithout(partner) {
+	if !wentOnUntil(partner, s.waitingSince()) {
 		s.addDoubts(&more)
 	}
 	for i := range s.answers {
@@ -142,11 +144,10 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	s.activate(s.env.Now)
 }
 
-// wentOnWithout reports whether the group was serving when this replica started, as far as
-// an idle watermark tells. It then owes nothing to this disk, and a fork that is found later
-// began before this restart.
-func (s *Replica) wentOnWithout(partner *answer) bool {
-	return active(partner) && partner.Doubts.Restarted == 0 && partner.Marks[s.home].Watermark > s.waitingSince()-uptimeStep
+// wentOnUntil reports whether the partner's group served past t. If that is when a replica
+// started, the group owes nothing to its disk, and a fork that is found later began earlier.
+func wentOnUntil(partner *answer, t stamp.Time) bool {
+	return active(partner) && partner.Doubts.Restarted == 0 && partner.Marks[partner.node.Region()].Watermark > t
 }
 
 // waitingSince returns the cluster time at which the replica started, or was last active.
