@@ -29,7 +29,7 @@ They covered commits from 8cd40b4 to 187e64f. Nodes and zones were killed, pause
 | 12, at 30,000 | 18 | 1 | 170,924 | 0 | **7** of 203,902 | 108 | **1** | 488 |
 | 12, at 30,000 | 27 | 1 | 165,300 | 0 | **74** of 194,724 | 349 | **47** | 368 |
 
-**Promises 1, 2 and 4 held, and nothing aborted. Promise 3's limit and its rule of who is refused did not.** Most such refusals that were examined were of pipelined `MGET`s, on keys under constant atomic writes. When the shared snapshot is refused, the `MGET`s whose shards were not to blame ask again in turn, and the replies wait for the last. With `--sync=always` all 18 nodes shared one disk, and in short runs 87a452d missed the limit more often.
+**Promises 1, 2 and 4 held, and nothing aborted. Promise 3's limit and its rule of who is refused did not.** Most such refusals that were examined were of pipelined `MGET`s, on keys under constant atomic writes. When the shared snapshot was refused, the `MGET`s asked again in turn, and the replies waited for the last. Since 405f844 they do so only if some other shard is to blame; no run was recorded after that. With `--sync=always` all 18 nodes shared one disk, and in short runs 87a452d missed the limit more often.
 
 We guessed that marks might starve readers of a hot key. They do not: with 24 connections pipelining `SET`s over 200 keys, no read was refused or took over 20 ms, though a `GET`'s median rose from 0.5 to 2 ms. Random pipelines of 338,000 commands matched a dictionary, and pipelines in a paused node undid no later write.
 
@@ -42,7 +42,7 @@ It was found by reading [the rule for a replica that resumes late](a-replica-tha
 | with the rule | 100 | 82 | 21 | 0 |
 | without it, or without its margin of `uptimeStep` | 21 | 21 | 21 | 0 |
 
-The margin lets a watermark that has just stopped pass for one that is moving. The other 21 were not traced to their cause.
+The margin lets a watermark that has just stopped pass for one that is moving. Both that and the other 21 [were fixed](a-replica-that-resumes-late.md#the-first-rule-was-too-wide) in 405f844, after which none of 2,700 timings failed.
 
 ## Changes to tests since 87a452d
 
