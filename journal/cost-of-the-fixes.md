@@ -35,7 +35,7 @@ One binary had a switch for each row. Three clusters ran at once on a 32-core ma
 | `fadvise` is called once a MiB, not in every sync. | Not timed apart from the manifest. Skipping both took a sync from 1.3 to 0.9 ms. |
 | The compiler's profile was renewed. | None that four disturbed rounds could show. |
 
-Together, with one cluster at a time on a quiet host, they moved no figure beyond its range. [The figures](../docs/performance.md#what-durability-costs) at 7d6240d are from the same rounds as these, from just before the changes: 141,000 (139,000 to 143,000) operations per CPU-second, and a booking p99 of 32 ms (23 to 33) direct, 27 (22 to 28) nearest and 29 (27 to 36) paused.
+Together, with one cluster at a time on a quiet host, they moved no figure beyond its range. The figures at 7d6240d, against 160,000 and a p99 of 21, 19 and 17 ms at 4eca8de, were 141,000 and 31, 21 and 33. After the changes, in the same rounds: 141,000 (139,000 to 143,000) operations per CPU-second, and a booking p99 of 32 ms (23 to 33) direct, 27 (22 to 28) nearest and 29 (27 to 36) paused.
 
 ## What was not
 
