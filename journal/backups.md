@@ -123,3 +123,9 @@ The rest could be, and are not:
 ## A backup of a group's first moments
 
 A loss was provisional only if the disks had a watermark, which was meant to tell them from blank ones. Disks from the first 50 ms of a cluster have an epoch and no watermark, so their loss was final, and sound sessions got `LOST`. `TestRegionRestoredFromBackup` showed it in 6 of 11 runs once the machine was idle enough to kill the cluster that early, and in none of 12 since three disks of one epoch count too.
+
+## A watermark at the old ceiling
+
+`TestAWriteJustAfterABackupOfEveryNode` failed in about 4% of runs on a busy machine: a token of the lost history was answered. In the journals, a replica's outage had been cut back to exactly some replica's old ceiling. Our reading is that a watermark stands there for a moment after a restart, and that a peer which was told of it took it for a time served before. A copied disk now takes no such word from its own region, whose uptime it hears anyway.
+
+We first guessed at skew between nodes, and then at stamps given again at the ceiling. Neither change moved the rate.

@@ -122,7 +122,7 @@ func (s *Replica) audit(from topology.NodeID, m *wire.Answer) {
 		// A peer's node may have outlived the two that resumed. Its other shards then
 		// give tokens times from after their end, as they would had it been the partner.
 		if from.Region() == s.home {
-			s.vouch(m.Reached)
+			s.vouchFrom(from, m.Reached)
 		}
 	case !slices.ContainsFunc(d.suspects, func(x suspect) bool { return x.node == from }):
 		d.suspects = append(d.suspects, suspect{from, mark.Held, mark.Watermark, s.askFresh()})
@@ -131,7 +131,7 @@ func (s *Replica) audit(from topology.NodeID, m *wire.Answer) {
 
 func (s *Replica) pass(node topology.NodeID, watermark stamp.Time) {
 	s.doubts.passed = append(s.doubts.passed, node)
-	s.vouch(watermark)
+	s.vouchFrom(node, watermark)
 }
 
 // purgedPastDisk reports whether tombstones have been purged on the word of a later
@@ -167,7 +167,7 @@ func (s *Replica) awaitsAudit(from topology.NodeID, m *wire.Subscribe) bool {
 		return true
 	}
 	if level && m.Logs == wire.AllLogs {
-		s.vouch(m.Watermark) // the stream will soon have raised it
+		s.vouchFrom(from, m.Watermark) // the stream will soon have raised it
 	}
 	return false
 }

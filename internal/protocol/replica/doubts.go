@@ -69,6 +69,15 @@ func (s *Replica) vouch(t stamp.Time) {
 	}
 }
 
+// vouchFrom is vouch for a time that a node has just told. One of this region may have it
+// from the restart: watermarks begin again at the old ceiling, which leads the disks. For
+// a copy that lead may hold lost writes. What the node really served comes with its uptime.
+func (s *Replica) vouchFrom(node topology.NodeID, t stamp.Time) {
+	if !s.doubts.Copied || node.Region() != s.home {
+		s.vouch(t)
+	}
+}
+
 // stoppedAgainBefore returns where the disks ended, if t lies between that and a further
 // restart during the audit, and otherwise zero.
 func (s *Replica) stoppedAgainBefore(t stamp.Time) stamp.Time {

@@ -134,9 +134,9 @@ func (s *Replica) resume(partner *answer, heardBoth bool) {
 	}
 	for i := range s.answers {
 		if mark := &s.answers[i].Marks[s.home]; mark.Epoch == s.local().epoch {
-			s.vouch(mark.Watermark)
+			s.vouchFrom(s.answers[i].node, mark.Watermark)
 			if s.answers[i].node.Region() == s.home { // elsewhere it is a time of that region
-				s.vouch(s.answers[i].Reached)
+				s.vouchFrom(s.answers[i].node, s.answers[i].Reached)
 			}
 		}
 	}
