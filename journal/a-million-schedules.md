@@ -9,6 +9,8 @@ After restores, spilling and revisions had been added, about one schedule in 9,0
 | `LOST` with nothing lost | 1531449 | A former holder, not yet told of its successor, counted as one of two witnesses that a write had never been. | The two must know each other. |
 | `TRYAGAIN` for good | 1007810 | An altered token claimed a time in another region's outage, and readers of its write took that on. | They take the horizon, or the view if that has just leapt. |
 | the same | 1058769 | The third replica stamped a write after the other two had stopped, and inside the supposed outage. | The margin covers the time that it needs to miss them. |
+| **a stale read** | 700308549 at 51f4400 | An acknowledged atomic write depended on a region that was lost 74 ms later. After every node had restarted, a new session read an older value of one of its keys. Untraced: it may have been rightly dropped. |
+| a token "ahead", or "from the far future" | 701341119 and 700131334 at 51f4400 | Untraced. |
 | a ticket "from the future"; a delete got `TRYAGAIN` | 615827050 and 616040528 at 405f844 | Untraced. |
 | `TRYAGAIN` in place of `LOST` | 442102 | After a disaster one wall clock was put right, which looked like a suspension for 3 s. | A neighbour's clock can rule that out. |
 | TTLs moved | 423499 | A node leapt once its neighbours' wall clocks led, and those can be just three. | All nodes tell the aggregators theirs, and only those leap. |
@@ -112,7 +114,7 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 
 ## Open
 
-No million schedules have passed yet. The last two had only needless refusals. Each of the five before them found a wrong answer, so more may remain at about one in a million.
+No million schedules have passed yet. Two of the last three had only needless refusals. Each of the others found a wrong answer, so more may remain at about one in a million.
 
 | commit | failed, of a million new seeds |
 | --- | --- |
@@ -125,8 +127,9 @@ No million schedules have passed yet. The last two had only needless refusals. E
 | e02ca8a | 3; one part was stopped early |
 | 604ff84 | 3; another 7 were [late in small steps](late-in-small-steps.md), and passed their repeats |
 | 405f844 | 2 |
+| 51f4400 | 3 |
 
-These refusals of the last four sweeps are not fixed.
+These failures of the last five sweeps are not fixed.
 
 | seen as | seed | what is known |
 | --- | --- | --- |
