@@ -76,10 +76,7 @@ func (b Baggage) Extract(ctx context.Context, carrier propagation.TextMapCarrier
 // tokensIn parses members one by one, since parsing a whole header stops at the
 // limits, and keeps only the last of a repeated member.
 func tokensIn(carrier propagation.TextMapCarrier) (tokens []string) {
-	lines := []string{carrier.Get(header)}
-	if repeatable, ok := carrier.(propagation.ValuesGetter); ok {
-		lines = repeatable.Values(header)
-	}
+	lines := client.HeaderValues(carrier, header)
 	for text := range strings.SplitSeq(strings.Join(lines, ","), ",") {
 		key, _, _ := strings.Cut(text, "=")
 		if strings.TrimSpace(key) == client.Header {

@@ -43,6 +43,7 @@ type step struct {
 	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped"
 	//	spread  sets each of Keys to its own name, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
+	//	consume runs Steps in the session of a message with these Headers, and gives their results
 	Op       string   `json:"op"`
 	Key      string   `json:"key"`
 	Keys     []string `json:"keys"`
@@ -51,6 +52,9 @@ type step struct {
 	URL      string   `json:"url"`
 	Group    string   `json:"group"`
 	Revision int64    `json:"revision,omitempty"`
+
+	Headers map[string]string `json:"headers,omitempty"`
+	Steps   []step            `json:"steps,omitempty"`
 }
 
 // drivers start a service and return its URL.
@@ -173,6 +177,8 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 			return fetch(ctx, http.DefaultClient, http.MethodGet, s.URL, "")
 		})
 		return show(value), err
+	case "consume":
+		return d.consume(addrs, s)
 	case "spread":
 		var all errgroup.Group
 		for _, key := range s.Keys {
@@ -184,6 +190,15 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 		return string(body), err
 	}
 	return "", errors.New("no such step")
+}
+
+func (d *goDriver) consume(addrs []string, message step) (string, error) {
+	ctx, err := client.Extract(d.t.Context(), client.MapCarrier(message.Headers))
+	results := make([]string, len(message.Steps))
+	for i := 0; i < len(results) && err == nil; i++ {
+		results[i], err = d.run(ctx, addrs, message.Steps[i])
+	}
+	return strings.Join(results, " "), err
 }
 
 func (s step) loadRow(ctx context.Context, from client.Source) (value []byte, revision int64, err error) {

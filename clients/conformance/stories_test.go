@@ -30,6 +30,8 @@ var stories = []struct {
 	{"warming loses to concurrent writes", warmingLoses},
 	{"callers that miss together share a load", loadIsShared},
 	{"a cache that cannot judge a row leaves it to the primary", unjudgedRow},
+	{"every copy of a message's header counts", copiedHeader},
+	{"a write succeeds although the merge after it fails", failedMerge},
 	{"only entry points go without a token", entryPoints},
 	{"bad input gets its error", badInput},
 	{"a callee's write comes back however it answers", calleesWritesComeBack},

@@ -145,13 +145,13 @@ export class Client {
     const session = Session.current();
     const merge = async (token: string) => {
       session.merge(token);
-      await this.compact(session);
+      await this.compact(session).catch(() => {}); // the rows are cached
     };
     await this.compact(session);
     return new Warmer({ region: this.region, token: session.export(), expiry: expiry(options), check: checkSizes, merge }, options).run(rows);
   }
 
-  /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. */
+  /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
   async compact(session: Session): Promise<void> {
     while (session.tokens().length > FEW_TOKENS) {
       let merging = this.#compacting.get(session);
@@ -159,7 +159,12 @@ export class Client {
         merging = this.#mergeSome(session).finally(() => this.#compacting.delete(session));
         this.#compacting.set(session, merging);
       }
-      await merging;
+      try {
+        await merging;
+      } catch (error) {
+        if (error instanceof WaypointError && error.retryable) return;
+        throw error;
+      }
     }
   }
 
@@ -179,7 +184,7 @@ export class Client {
     const reply = await this.#run(name, [...before, asSent, ...after], write && { ...write, lapsed }, quick);
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
-    await this.compact(session);
+    await this.compact(session).catch(() => {}); // the call has succeeded, and the next one reports a bad branch
     return values;
   }
 

@@ -44,11 +44,12 @@ async function exchange(cache: Client, session: Session, request: Request, optio
   const response = await fetching.run(session, () => fetch(request, options));
   const token = response.headers.get(HEADER);
   try {
-    if (token !== null || response.ok) await cache.compact(session.merge(token));
+    if (token !== null || response.ok) session.merge(token);
   } catch (error) {
     await response.body?.cancel();
     throw error;
   }
+  await cache.compact(session).catch(() => {}); // the callee has answered, and the next call reports a bad branch
   return response;
 }
 

@@ -4,6 +4,6 @@ export { FakeClient } from "./fake.js";
 export { sessionFetch } from "./fetch.js";
 export type { Loaded, Revision, Source } from "./load.js";
 export { middleware, type MiddlewareOptions } from "./middleware.js";
-export { HEADER, Session } from "./session.js";
+export { HEADER, type MessageHeaders, Session } from "./session.js";
 export { type Call, spans, type Tracer } from "./trace.js";
 export type { Row, Warmed, WarmOptions } from "./warm.js";

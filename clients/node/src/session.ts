@@ -4,6 +4,9 @@ import { WaypointError } from "./errors.js";
 /** The name of the token in HTTP headers, baggage and queue messages. */
 export const HEADER = "waypoint-token";
 
+/** A message's headers, as an object or as pairs. A value is a string, a Buffer or a list of them. */
+export type MessageHeaders = Readonly<Record<string, unknown>> | Iterable<readonly [string, unknown]>;
+
 const NEW = "new";
 const current = new AsyncLocalStorage<Session>();
 
@@ -19,6 +22,13 @@ export class Session {
   /** Continues the task that exported the token. A missing token is an error, never a new session. */
   static import(token: string | null | undefined): Session {
     return new Session().merge(token);
+  }
+
+  /** Continues the task that sent a message. Every copy of the header counts, however its name is spelled. */
+  static fromHeaders(headers: MessageHeaders): Session {
+    const fields = Symbol.iterator in headers ? [...(headers as Iterable<readonly [string, unknown]>)] : Object.entries(headers);
+    const copies = fields.filter(([name, value]) => name.toLowerCase() === HEADER && value != null).flatMap(([, value]) => value);
+    return Session.import(copies.length > 0 ? copies.join(".") : undefined);
   }
 
   /** The session of the enclosing `run`. */

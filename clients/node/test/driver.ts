@@ -2,7 +2,7 @@
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
-import { Client, middleware, sessionFetch, WaypointError } from "../src/index.js";
+import { Client, middleware, Session, sessionFetch, WaypointError } from "../src/index.js";
 
 interface Step {
   op: string;
@@ -13,6 +13,8 @@ interface Step {
   url: string;
   group: string;
   revision?: number;
+  headers: Record<string, string>;
+  steps: Step[];
 }
 
 const show = (...values: (Buffer | null)[]) => values.map((value) => value?.toString() ?? "nil").join(",");
@@ -27,7 +29,7 @@ async function* rows(url: string, keys: string[], group: string) {
   yield* keys.map((key) => ({ key, value, group }));
 }
 
-async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, revision }: Step): Promise<string | void> {
+async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, revision, headers, steps }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined };
   switch (op) {
     case "get":
@@ -48,6 +50,12 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
       return Object.values(await cache.warm(rows(url, keys, group), options)).join("/");
     case "load":
       return show(await cache.getOrLoad(key, async () => (await fetch(url)).text(), options));
+    case "consume":
+      return Session.fromHeaders(headers).run(async () => {
+        const results: string[] = [];
+        for (const step of steps) results.push((await run(cache, step)) ?? "ok");
+        return results.join(" ");
+      });
     case "spread":
       return void (await Promise.all(keys.map((key) => cache.set(key, key))));
     case "call":

@@ -74,6 +74,9 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
             return "/".join(map(str, client.warm(rows(step), ttl)))
         case "load":
             return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl))
+        case "consume":
+            with Session.from_headers(step["headers"]):
+                return " ".join([run(client, services, each) for each in step["steps"]])
         case "spread":
             with ThreadPoolExecutor(16) as threads:
                 list(threads.map(set_in_thread, step["keys"]))
@@ -122,6 +125,9 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             return "/".join(map(str, await client.warm(pulled(), ttl)))
         case "load":
             return show(await client.get_or_load(key, load, ttl))
+        case "consume":
+            with Session.from_headers(step["headers"]):
+                return " ".join([await run_async(client, services, each) for each in step["steps"]])
         case "spread":
             await asyncio.gather(*(client.set(key, key) for key in step["keys"]))
         case "call":

@@ -62,6 +62,13 @@ def test_task_continues_the_senders_session_and_no_other() -> None:
     assert outcome(read.delay("sent")) == "NOSESSION"
 
 
+def test_every_copy_of_the_header_counts() -> None:
+    with Session() as other:
+        cache.set("copied", "v")
+    with Session():
+        assert outcome(read.apply_async(["copied"], headers={"Waypoint-Token": other.export()})) == "v"
+
+
 def test_chains_and_retries_carry_what_was_written() -> None:
     with Session():
         assert outcome((write.si("chained") | read.si("chained")).delay()) == "v"

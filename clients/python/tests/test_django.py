@@ -1,5 +1,5 @@
 import asyncio
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import django
@@ -11,6 +11,10 @@ from django.core.cache import caches
 from django.test import override_settings
 
 from waypoint import Session, WaypointError
+from waypoint._clock import Clock
+from waypoint._io import finish
+from waypoint._region import Region
+from waypoint._server import Server
 from waypoint.django.sessions import SessionStore
 from waypoint.testing import Fake
 
@@ -93,6 +97,36 @@ def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) 
     with pytest.raises(UpdateError):
         slow.save()
     assert SessionStore(key).load() == {}
+
+
+def test_late_copy_of_a_save_undoes_nothing(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    if not isinstance(cache.client._commands.backend, Region):
+        pytest.skip("the fake sends no copies")
+    store, ask = logged_in(), Server.ask
+    sent: list[Callable[[], Any]] = []
+
+    async def record(server: Server, words: Any, deadline: float, **options: Any) -> Any:
+        if "SET" in words[0]:
+            sent.append(lambda: finish(ask(server, words, deadline + 60, **options)))
+        return await ask(server, words, deadline, **options)
+
+    monkeypatch.setattr(Server, "ask", record)
+    for cart in (1, 2):
+        store["cart"] = cart
+        store.save()
+    sent[0]()
+    assert SessionStore(store.session_key)["cart"] == 2
+
+
+def test_save_beats_one_from_a_clock_that_is_ahead(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    store, now = logged_in(), Clock.now
+    with monkeypatch.context() as ahead:
+        ahead.setattr(Clock, "now", lambda clock: now(clock) + 0.05)
+        store["cart"] = 1
+        store.save()
+    store["cart"] = 2
+    store.save()
+    assert SessionStore(store.session_key)["cart"] == 2
 
 
 def test_outage_is_an_error_and_no_logout(cluster: Cluster) -> None:

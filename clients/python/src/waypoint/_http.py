@@ -4,8 +4,9 @@ from collections.abc import Iterable
 from fnmatch import fnmatchcase
 from weakref import WeakKeyDictionary
 
+from . import _scope
 from .errors import WaypointError
-from .session import HEADER, Session, current_or_none
+from .session import HEADER, Session
 
 WITHHELD = "withheld: forward requests through waypoint.requests or waypoint.httpx"
 """The token that an application sees in its request's headers.
@@ -35,7 +36,7 @@ class Exchange:
     """A request that is being served. It fails with NOTOKEN or BADTOKEN if the request is to be refused."""
 
     def __init__(self, token: str | None, entry_point: bool) -> None:
-        outer = current_or_none()
+        outer = _scope.current()
         if token == WITHHELD and outer is not None and outer in _sent_with:
             # A request has one session, however many layers of middleware it passes.
             self.session, token = outer, _sent_with[outer]

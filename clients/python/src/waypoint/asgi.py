@@ -6,7 +6,7 @@ from typing import Any
 
 from ._http import WITHHELD, EntryPoints, Exchange, content_length, plain_headers
 from .errors import WaypointError
-from .session import HEADER
+from .session import HEADER, token_in
 
 Message = MutableMapping[str, Any]
 Receive = Callable[[], Awaitable[Message]]
@@ -29,10 +29,9 @@ class Middleware:
             await self._app(scope, receive, send)
             return
         headers = _decode(scope["headers"])
-        tokens = [value for name, value in headers if name.lower() == HEADER]
         entry_point = self._entry_points.match(scope.get("method", "GET"), scope["path"])
         try:
-            exchange = Exchange(",".join(tokens) if tokens else None, entry_point)
+            exchange = Exchange(token_in(headers), entry_point)
         except WaypointError as error:
             if scope["type"] == "websocket":
                 await send({"type": "websocket.close", "code": 1008, "reason": error.code})

@@ -8,7 +8,8 @@ from typing import Any
 
 from celery import current_task, signals
 
-from .session import HEADER, Session, current_or_none, pop, push
+from . import _scope
+from .session import HEADER, Session, token_in
 
 
 def install() -> None:
@@ -19,9 +20,10 @@ def install() -> None:
 
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
-    session = current_or_none()
+    session = _scope.current()
     if session is None or _may_be_chord_callback(headers.get("id")):
-        headers.pop(HEADER, None)
+        for name in [name for name in headers if name.lower() == HEADER]:
+            del headers[name]
     else:
         headers[HEADER] = session.export()
 
@@ -33,15 +35,18 @@ def _may_be_chord_callback(task_id: str | None) -> bool:
 
 
 def _enter(task: Any, **_: Any) -> None:
-    if task.request.is_eager:
-        push(current_or_none())
-        return
-    token = task.request.get(HEADER) or (task.request.headers or {}).get(HEADER)
-    session = Session() if token else None
-    if session:
-        session._relay(str(token))  # Celery would only log an error here, and run the task
-    push(session)
+    task.request.waypoint_session = _scope.current() if task.request.is_eager else _session_of(task.request)
+    _scope.enter(task.request.waypoint_session)
 
 
-def _leave(**_: Any) -> None:
-    pop()
+def _session_of(request: Any) -> Session | None:
+    token = token_in([*vars(request).items(), *(request.headers or {}).items()])
+    if not token:
+        return None
+    session = Session()
+    session._relay(token)  # Celery would only log an error here, and run the task
+    return session
+
+
+def _leave(task: Any, **_: Any) -> None:
+    _scope.leave(task.request.waypoint_session)

@@ -2,14 +2,16 @@
 
 import re
 import threading
-from collections.abc import Sequence
-from contextvars import ContextVar
-from typing import NamedTuple, Self
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Self
 
+from . import _scope
 from .errors import WaypointError
 
 HEADER = "waypoint-token"
 """The name of the token in HTTP headers and messages."""
+
+Headers = Mapping[str, object] | Iterable[tuple[str | bytes, object]]
 
 _NEW = "new"
 _SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas
@@ -37,20 +39,25 @@ class Session:
         session.merge(token)
         return session
 
+    @classmethod
+    def from_headers(cls, headers: Headers) -> Self:
+        """Continues the task that sent a message. Every copy of the header counts, however its name is spelled."""
+        return cls.from_token(token_in(headers))
+
     @staticmethod
     def current() -> "Session":
         """The session of the enclosing `with`."""
-        session = current_or_none()
+        session = _scope.current()
         if session is None:
             raise WaypointError("NOSESSION", "there is no session here; call this inside `with session:` or middleware")
         return session
 
     def __enter__(self) -> Self:
-        push(self)
+        _scope.enter(self)
         return self
 
     def __exit__(self, *_: object) -> None:
-        pop()
+        _scope.leave(self)
 
     def export(self) -> str:
         """The token, as URL-safe text that never expires."""
@@ -94,25 +101,14 @@ def join(tokens: Sequence[str]) -> str:
     return ".".join(tokens) or _NEW
 
 
-class _Frame(NamedTuple):
-    session: Session | None
-    outer: "_Frame | None"
+def token_in(headers: Headers) -> str | None:
+    """Joins every copy of the header. A message that was copied for a retry may have an older one beside the newest."""
+    pairs = headers.items() if isinstance(headers, Mapping) else headers
+    copies = [_text(value) for name, value in pairs if _text(name).lower() == HEADER and value is not None]
+    return ".".join(copies) if copies else None
 
 
-# The stack is kept here rather than in a Session, which many contexts may have entered at once.
-_top: ContextVar[_Frame | None] = ContextVar("waypoint.session", default=None)
-
-
-def current_or_none() -> Session | None:
-    top = _top.get()
-    return top.session if top else None
-
-
-def push(session: Session | None) -> None:
-    """Makes a session current until `pop`. None hides the one that was."""
-    _top.set(_Frame(session, _top.get()))
-
-
-def pop() -> None:
-    top = _top.get()
-    _top.set(top.outer if top else None)
+def _text(field: object) -> str:
+    if isinstance(field, list | tuple):
+        return ".".join(map(_text, field))
+    return field.decode("latin-1") if isinstance(field, bytes) else str(field)

@@ -109,10 +109,6 @@ class _Model:
                 return _token(_past(token))
             case ["MGET", *keys]:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
-            case ["SET", key, value, *options]:
-                return self._store(key, value, options)
-            case ["DEL", key]:
-                return self._store(key, None, [])
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
 
     def _has_lost(self, key: Word, ticket: Word, revision: int) -> bool:

@@ -1,7 +1,8 @@
 """A Django session engine, on the WaypointCache that SESSION_CACHE_ALIAS names.
 
-A browser carries no token, so this uses plain commands, which see every write acknowledged in the region. Unlike
-Django's own cache engine, it reports an outage instead of logging the user out.
+A browser carries no token, so this reads with a plain command, which sees every write acknowledged in the region. It
+writes with IDs, so that a copy which a paused node makes late undoes nothing. Unlike Django's own cache engine, it
+reports an outage instead of logging the user out.
 """
 
 from typing import Any
@@ -11,7 +12,9 @@ from django.contrib.sessions.backends.base import CreateError, SessionBase, Upda
 from django.core.cache import caches
 from django.core.exceptions import ImproperlyConfigured
 
-from .._io import Word, finish
+from .._io import finish
+from .._words import key_word
+from ..session import Session
 from .cache import WaypointCache
 
 
@@ -47,16 +50,17 @@ class SessionStore(SessionBase):
         if self.session_key is None:
             self.create()
             return
-        if self.exists(self.session_key) == must_create:
+        before = self._read(self.session_key)
+        if (before is not None) == must_create:
             raise CreateError if must_create else UpdateError
         key, mark = self._keys(self.session_key)
         age = self.get_expiry_age()
         if age > 0:
-            self._run("SET", key, self.encode(data).encode(), "PX", int(age * 1000))
-        # Either this sees the mark of a concurrent delete, or that delete comes after the SET.
-        deleted = self._run("MGET", mark)[0] is not None
+            self._replace(key, before, self.encode(data).encode(), age)
+        # Either this sees the mark of a concurrent delete, or that delete sees this value.
+        deleted = self._latest(mark)[0] is not None
         if deleted or age <= 0:
-            self._run("DEL", key)
+            self._remove(key)
         if deleted:
             raise UpdateError
 
@@ -64,8 +68,9 @@ class SessionStore(SessionBase):
         session_key = session_key or self.session_key
         if session_key and self.exists(session_key):
             key, mark = self._keys(session_key)
-            self._run("SET", mark, b"", "PX", int(settings.SESSION_COOKIE_AGE * 1000))
-            self._run("DEL", key)
+            with Session():
+                self._cache.client.set(mark, b"", settings.SESSION_COOKIE_AGE)
+            self._remove(key)
 
     @classmethod
     def clear_expired(cls) -> None:
@@ -76,13 +81,27 @@ class SessionStore(SessionBase):
         return bool(super()._validate_session_key(key) and key and len(key) <= 40 and key.isalnum())
 
     def _read(self, session_key: str) -> bytes | None:
-        data: bytes | None
-        data, mark = self._run("MGET", *self._keys(session_key))
+        data, mark = self._latest(*self._keys(session_key))
         return data if mark is None else None
 
     def _keys(self, session_key: str) -> tuple[str, str]:
         key = self._cache.make_key(f"session:{{{session_key}}}")
         return key, f"{key}:deleted"
 
-    def _run(self, *words: Word) -> Any:
-        return finish(self._cache.client._commands.run(words))
+    def _latest(self, *keys: str) -> list[bytes | None]:
+        values: list[bytes | None] = finish(self._cache.client._commands.run(["MGET", *map(key_word, keys)]))
+        return values
+
+    # With no token between them, writes are ordered by their senders' clocks, which differ by a little. So these
+    # write again for as long as they lose to the value that was there before.
+
+    def _replace(self, key: str, before: bytes | None, value: bytes, ttl: float) -> None:
+        with Session():
+            self._cache.client.set(key, value, ttl)
+            while before not in (None, value) and self._latest(key) == [before]:
+                self._cache.client.set(key, value, ttl)
+
+    def _remove(self, key: str) -> None:
+        with Session():
+            while self._latest(key) != [None]:
+                self._cache.client.delete(key)

@@ -1,0 +1,105 @@
+"""Which session is current: the stack of `with session:` statements that are open.
+
+The stack is in a ContextVar, so asyncio tasks inherit it. But a generator has no context of its own, and whoever
+resumes it may do so in another, as servers do with a streamed body. So a `with` in a generator is also remembered
+under that generator, and holds whenever the generator runs.
+"""
+
+import inspect
+import sys
+from collections.abc import Iterator
+from contextvars import ContextVar
+from dataclasses import dataclass
+from types import CodeType, FrameType
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .session import Session
+
+_GENERATOR = inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR
+_WRAPPERS = frozenset({"__enter__", "__aenter__", "enter_context", "enter_async_context"})
+
+_Generator = tuple[int, CodeType]  # names a frame without keeping it alive
+
+
+@dataclass(eq=False)
+class _Scope:
+    session: "Session | None"
+    outer: "_Scope | None"
+    generator: _Generator | None
+    """The generator whose `with` this is."""
+    within: "_Scope | None"
+    """The scope of the generator that was running when this one was entered."""
+
+
+_top: ContextVar[_Scope | None] = ContextVar("waypoint.session", default=None)
+_in_generators: dict[_Generator, list[_Scope]] = {}
+
+
+def current() -> "Session | None":
+    scope = _innermost()
+    return scope.session if scope else None
+
+
+def enter(session: "Session | None") -> None:
+    """Makes a session current until `leave`. None hides the one that was."""
+    scope = _Scope(session, _innermost(), _entering_generator(), _running_generators_scope())
+    if scope.generator:
+        _in_generators.setdefault(scope.generator, []).append(scope)
+    _top.set(scope)
+
+
+def leave(session: "Session | None") -> None:
+    """Ends the last `enter` of the session, and the scopes that unfinished generators have left on top of it."""
+    scope = next((scope for scope in _outwards(_innermost()) if scope.session is session), None)
+    if scope is None:
+        return
+    if scope.generator:
+        scopes = _in_generators.get(scope.generator, [])
+        if scope in scopes:
+            scopes.remove(scope)
+        if not scopes:
+            _in_generators.pop(scope.generator, None)
+    if scope.generator is None or _top.get() is scope:
+        _top.set(scope.outer)
+        return
+    # The generator ends in a context that has other scopes, and those stay.
+    for inner in _outwards(_top.get()):
+        if inner.outer is scope:
+            inner.outer = scope.outer
+
+
+def _innermost() -> _Scope | None:
+    top, generators = _top.get(), _running_generators_scope()
+    return top if generators is None or (top and top.within is generators) else generators
+
+
+def _outwards(scope: _Scope | None) -> Iterator[_Scope]:
+    while scope:
+        yield scope
+        scope = scope.outer
+
+
+def _running_generators_scope() -> _Scope | None:
+    frame = sys._getframe(1) if _in_generators else None
+    while frame:
+        if frame.f_code.co_flags & _GENERATOR and (scopes := _in_generators.get(_name(frame))):
+            return scopes[-1]
+        frame = frame.f_back
+    return None
+
+
+def _entering_generator() -> _Generator | None:
+    """Finds the frame of the `with` statement, past any context managers that wrap the session's."""
+    frame = sys._getframe(2)
+    while frame.f_back and (frame.f_code.co_name in _WRAPPERS or _is_context_manager(frame, frame.f_back)):
+        frame = frame.f_back
+    return _name(frame) if frame.f_code.co_flags & _GENERATOR else None
+
+
+def _is_context_manager(frame: FrameType, caller: FrameType) -> bool:
+    return bool(frame.f_code.co_flags & _GENERATOR) and caller.f_code.co_name in _WRAPPERS
+
+
+def _name(frame: FrameType) -> _Generator:
+    return id(frame), frame.f_code

@@ -1,0 +1,91 @@
+"""A `with session:` in a generator holds until it ends, whoever resumes the generator."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from contextlib import contextmanager
+from contextvars import copy_context
+from wsgiref.types import StartResponse, WSGIEnvironment
+
+import httpx
+import pytest
+from fastapi.responses import StreamingResponse
+
+from waypoint import HEADER, Session, _scope, asgi, wsgi
+from waypoint.testing import Fake
+
+Body = Callable[[], Iterator[bytes]]
+
+
+def by_wsgi(body: Body) -> str:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        start_response("200 OK", [])
+        return body()
+
+    caller = httpx.Client(transport=httpx.WSGITransport(wsgi.Middleware(app)))
+    return caller.get("http://shop/", headers={HEADER: "new"}).text
+
+
+def by_starlette(body: Body) -> str:
+    caller = httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(StreamingResponse(body()))))
+    return asyncio.run(caller.get("http://shop/", headers={HEADER: "new"})).text
+
+
+@contextmanager
+def wrapped(session: Session) -> Iterator[None]:
+    with session:
+        yield
+
+
+@pytest.mark.parametrize("serve", [by_wsgi, by_starlette])
+@pytest.mark.parametrize("wrap", [False, True])
+def test_streamed_body_keeps_its_session(fake: Fake, serve: Callable[[Body], str], wrap: bool) -> None:
+    with Session() as job:
+        fake.client.set("report", "new ")
+
+    def body() -> Iterator[bytes]:
+        request = Session.current()
+        with wrapped(job) if wrap else job:
+            for _ in range(2):
+                yield fake.client.get("report") or b"stale "
+                with Session.current().fork():
+                    yield b""
+                    fake.client.set("progress", "1 ")
+                    yield fake.client.get("progress") or b"stale "
+        yield b"left" if Session.current() is request else b"stuck"
+
+    assert serve(body) == "new 1 new 1 left"
+    assert _scope.current() is None and not _scope._in_generators
+
+
+def currents(session: Session) -> Iterator[bool]:
+    with session:
+        for _ in range(3):
+            yield Session.current() is session
+
+
+def test_interleaved_generators_keep_their_own() -> None:
+    with Session() as outer:
+        first, second = currents(Session()), currents(Session())
+        assert list(zip(first, second, strict=True)) == [(True, True)] * 3
+        assert Session.current() is outer
+
+
+def test_generator_that_ends_elsewhere_leaves_that_context_alone() -> None:
+    generator = currents(Session())
+    copy_context().run(next, generator)
+    with Session() as other:
+        assert list(generator) == [True, True]
+        assert Session.current() is other
+
+
+def test_async_generator_keeps_its_session_in_any_task() -> None:
+    async def steps() -> AsyncIterator[bool]:
+        with Session() as session:
+            for _ in range(3):
+                yield Session.current() is session
+
+    async def pull() -> list[bool | None]:
+        generator = steps()
+        return [await asyncio.ensure_future(anext(generator, None)) for _ in range(4)]
+
+    assert asyncio.run(pull()) == [True, True, True, None]
