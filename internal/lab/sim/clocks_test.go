@@ -66,6 +66,7 @@ func TestARestartedRegionMovesNoOthersTime(t *testing.T) {
 				mend := w.isolateRegion(1)
 				rebootAll(west)
 				stepClocks(west[:c.fast], 8*hour)
+				west[2].trustsClock = c.cutOff
 				w.runFor(2 * second)
 				startAll(west)
 				if w.runFor(c.late); c.cutOff {
@@ -83,7 +84,7 @@ func TestARestartedRegionMovesNoOthersTime(t *testing.T) {
 func TestClocksSteppedWhileARegionIsDownAndCutOffMoveNoTime(t *testing.T) {
 	for _, by := range []stamp.Time{8 * hour, 2 * second, -8 * hour} {
 		for stepped := 1; stepped <= 3; stepped++ {
-			// One wall clock that is right, or one machine that stayed up, is enough.
+			// One machine that stayed up is enough, or one wall clock that is right and trusted.
 			for _, rebooted := range []int{0, 2, 3} {
 				if stepped == 3 && rebooted == 3 {
 					continue
@@ -98,6 +99,7 @@ func TestClocksSteppedWhileARegionIsDownAndCutOffMoveNoTime(t *testing.T) {
 						stopAll(west)
 						rebootAll(west[:rebooted])
 						stepClocks(west[:stepped], by)
+						west[2].trustsClock = rebooted == 3
 						for i, pause := range []stamp.Time{2 * second, 5 * second, second} {
 							w.runFor(pause)
 							west[i].start()
@@ -117,8 +119,39 @@ func TestClocksSteppedWhileARegionIsDownAndCutOffMoveNoTime(t *testing.T) {
 	}
 }
 
-// Nothing can tell this region that its clocks are wrong. The other follows it when
-// they meet, and until then must not call its tokens bad.
+// Nothing in the region can tell a long outage from clocks that were set forward.
+func TestARebootedRegionWaitsToBeToldTheTime(t *testing.T) {
+	for name, nodes := range map[string][]int{"alone": {3, 3}, "with a spare node": {3, 4}, "with another": {3, 3, 3}} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, nodes, farApart, func(w *world) {
+				east, rebooted := w.regions[0], w.machines[3:]
+				w.keys[1].ttls = true
+				held := w.ask(w.issue(node.Op{Kind: node.Set, TTL: hour}, 1, east[0], newSession(), nil))
+				w.runFor(second)
+				mend := w.cutBetween(east, rebooted)
+				rebootAll(rebooted)
+				stepClocks(rebooted, 8*hour)
+				startAll(rebooted)
+				w.runFor(10 * second)
+				for _, m := range rebooted {
+					if status := m.node.Status(); status.Ready || !status.Stranded {
+						w.failf("%v: ready %t, stranded %t", m, status.Ready, status.Stranded)
+					}
+				}
+				mend()
+				w.awaitReady()
+				w.runFor(3 * second)
+				w.expectTime(0)
+				for _, m := range w.machines {
+					w.shows(w.get(m, 1, held.session), held.write.number)
+				}
+			})
+		})
+	}
+}
+
+// The operator has vouched for clocks that are wrong. The other region follows them when
+// they meet, and until then must not call the region's tokens bad.
 func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		east, west := w.regions[0][0], w.regions[1]
@@ -126,6 +159,7 @@ func TestATokenFromARegionThatStartedAheadIsNeverBad(t *testing.T) {
 		mend := w.isolateRegion(1)
 		rebootAll(west)
 		stepClocks(west, 60*second)
+		west[0].trustsClock = true
 		startAll(west)
 		w.awaitReady()
 		wrote := w.set(west[0], 0, newSession())

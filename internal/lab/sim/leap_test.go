@@ -15,6 +15,7 @@ func TestALateCopyUndoesNothingWhileRegionsDisagreeOnTheTime(t *testing.T) {
 		mendApart, mendFast := w.isolateRegion(2), w.cutBetween(met, fast)
 		rebootAll(fast)
 		stepClocks(fast, 8*hour)
+		fast[0].trustsClock = true
 		startAll(fast)
 		w.awaitReady()
 		mendFast()

@@ -35,6 +35,23 @@ func (o *Offsets) Near(other Offsets) bool {
 type past struct {
 	boot     Boot
 	recalled Offsets
+	trusted  bool
+}
+
+// Trust takes an operator's word that the wall clock is not ahead. Start keeps it.
+func (c *Clock) Trust(trusted bool) { c.trusted = trusted }
+
+// mayStartCutOff reports whether the node can tell the time without the other regions.
+// Those may be running, and would have to follow a time that is ahead, which ends their
+// TTLs early. Wall clocks cannot tell a long outage from having been set forward, so it
+// takes a boot clock that has measured the outage. A region that is founded has no past
+// to measure from.
+func (c *Clock) mayStartCutOff() bool {
+	if c.trusted || c.around.Founding && !c.journalled {
+		return true
+	}
+	measured := c.byBootClock()
+	return c.journalled && measured != stamp.Never && !c.refuted(measured-c.mono)
 }
 
 // SetBoot says which boot the node runs in. Start keeps it.

@@ -30,6 +30,9 @@ type Config struct {
 	Expect    int           `help:"With --init, the number of nodes to wait for before the region's first placement. The default is to wait until none has come for 3s." placeholder:"N"`
 	DeadAfter time.Duration `help:"How long a node may be silent before its seats are rebuilt elsewhere." default:"3m"`
 
+	// Off because a clock that is ahead would end TTLs in every region; see journal/wrong-wall-clocks.md.
+	TrustClock bool `help:"After a reboot, start by this machine's clock though other regions are out of reach. Check it first: one that is ahead ends TTLs everywhere."`
+
 	Listen          string `group:"Addresses" help:"Where to take clients." default:"127.0.0.1:7379"`
 	PeerListen      string `group:"Addresses" help:"Where to take other nodes." default:"127.0.0.1:7380"`
 	HTTPListen      string `group:"Addresses" name:"http-listen" help:"Where to serve metrics, health, status and admin actions." default:"127.0.0.1:7381"`

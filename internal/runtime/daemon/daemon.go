@@ -134,7 +134,7 @@ func (d *daemon) run(ctx context.Context) error {
 		return err
 	}
 	h, err := host.Open(host.Config{
-		Node: node.Config{ID: id, Map: cluster, Seed: rand.Uint64(), MemoryLimit: int64(d.cfg.MemoryLimit), Evict: d.cfg.Evict},
+		Node: node.Config{ID: id, Map: cluster, Seed: rand.Uint64(), MemoryLimit: int64(d.cfg.MemoryLimit), Evict: d.cfg.Evict, TrustClock: d.cfg.TrustClock},
 		Dir:  filepath.Join(d.cfg.Dir, "journal"), SyncAlways: d.cfg.Sync == "always",
 		Port: d.port, WallClock: d.hooks.WallClock, Log: d.log,
 	})
