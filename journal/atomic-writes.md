@@ -21,7 +21,7 @@ A group that fails after that acknowledgement still takes the open write's other
 
 ## What it costs
 
-The aim was 2.5 times one write's latency, and we had assumed that three rounds must miss it. But the client's own round trip is paid once. With equal hops, that is 4 trips against 2, or 7 against 3 if every round is forwarded. [Measured](../docs/performance.md#atomic-writes-ttls-and-fills) between machines it was 2.0 to 2.5, so the protocol was left alone.
+The aim was 2.5 times one write's latency, and we had assumed that three rounds must miss it. But the client's own round trip is paid once. With equal hops, that is 4 trips against 2, or 7 against 3 if every round is forwarded. [Measured](figures-on-one-machine.md#atomic-writes-ttls-and-fills) between machines it was 2.0 to 2.5, so the protocol was left alone.
 
 The Go client with direct routing sent the write to its first key's replica. By the same count that is up to 7 trips against 2. It now picks the lowest key, whose shard has two of the rounds, which makes at most 5. The first way was not timed.
 

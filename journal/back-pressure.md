@@ -38,3 +38,8 @@ Writes wait at the seat, in order, for up to 500 ms, and then get `BUSY`. Turns 
 ## What is left
 
 A region that is cut off while it lags by over 500 ms holds writers for up to 2 s. A flood still makes reads after a change of region wait or be refused, since the lag is near a second. And one slow replica is left to fall behind, until it has to copy.
+
+## What writers see
+
+- Writers are held to the pace at which two replicas in every connected region apply their writes. A write waits for up to 500 ms, and then gets `BUSY`; a delete is then made all the same. Other regions then lag by 1 to 3 s, so sessions that change region can be refused. A region that is cut off holds nobody, unless it already lagged by 500 ms: then for up to 2 s. After healing, writers are held only if they take over three quarters of what it can apply.
+- A burst of megabytes on an idle link takes several round trips of TCP's slow start. Sessions that change region wait behind it, and can be refused meanwhile.

@@ -129,3 +129,24 @@ A loss was provisional only if the disks had a watermark, which was meant to tel
 `TestAWriteJustAfterABackupOfEveryNode` failed in about 4% of runs on a busy machine: a token of the lost history was answered. In the journals, a replica's outage had been cut back to exactly some replica's old ceiling. Our reading is that a watermark stands there for a moment after a restart, and that a peer which was told of it took it for a time served before. A copied disk now takes no such word from its own region, whose uptime it hears anyway. None of 280 runs has failed since.
 
 We first guessed at skew between nodes, and then at stamps given again at the ceiling. Neither change moved the rate.
+
+## What each restore leads to
+
+| what was restored | what happens |
+| --- | --- |
+| one node, whose peers both run | It catches up from them. |
+| more, and a node that knows better is in reach | The groups wait for all three of their nodes, and start again from everything that they and the other regions hold. If the third is dead for good, [recover](../docs/runbook.md#recovery) the region. |
+| more, and none is in reach | The groups serve. A token of the missing history gets `TRYAGAIN`. Once a node knows better, they stop and go on as in the row above, and `forks_total` rises. |
+| every node of every region | They serve what the backup has. A token of the missing history gets `LOST`, whatever the clocks say. |
+
+A copy of a journal that was neither closed nor synced counts as a loss of power, until another region shows that the group restarted after it or ran on for a few seconds.
+
+Writes that only the replaced disks held are destroyed, and their sessions are refused. If a surviving write may depend on one, the shard [answers misses](../docs/guarantees.md#1-an-acknowledged-write-survives-a-crash) for values from before the restore. Otherwise every shard answers `LOST` to those sessions' writes. If a node has taken one before it heard, the shard answers misses after all.
+
+Nodes remember the cluster's last 16 restarts of groups from their disks. A session that has made no call since before those, and none for 10 minutes, gets `LOST`.
+
+A token of the missing history can pass if it is merged after a further restart; if clocks were set back over it, and 16 restarts follow within 10 minutes; or if that history began within 0.65 s of snapshots of every running replica that [keep the files' identity](copied-journals.md#what-stays): those of whole volumes, or copies that are written over the files of the same run.
+
+A group's restore goes unnoticed if no replica anywhere got any of its missing writes. A write that depends on those, and that another region holds, is then shown without them. So while other regions run, do not restore a region's directories: start its nodes empty, and [recover](../docs/runbook.md#recovery) it.
+
+To move a directory, stop its node and copy it. Keep the group's other disks until all three nodes serve again, or sessions from its last moments may be refused.

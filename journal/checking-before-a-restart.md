@@ -14,3 +14,9 @@ An exit status is not enough. An empty script exits with 0, and a misspelt `dir`
 The check does not replay the journal or try `join` and the advertised addresses. If a node still fails, the command ends after a minute of silence and names it.
 
 Refusing unknown `WAYPOINT_` variables would have stopped every pod in a namespace with a Service named `waypoint`, since Kubernetes sets `WAYPOINT_PORT` and its kin. Those pass when their `_SERVICE_HOST` is there too.
+
+## What the command does
+
+`waypoint restart` first has every node run its binary with `--check`. It stops none if any has a bad setting or binary, an address that is taken, another name, zone, directory or set of keys, or a release that cannot talk to the running one. The binary is whatever is now at the path by which the node was started. The check does not try `join` or the advertised addresses.
+
+It takes a node only when it is safe to stop, and waits until it is ready again. The node stops cleanly and executes its binary again under the same process ID. The longest-running go first, so a second run begins with those that the first did not reach. If a node stays silent for a minute, the command fails and names it.

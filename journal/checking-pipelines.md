@@ -50,7 +50,7 @@ These are looser. The rest are as strict or stricter.
 
 | change | what it now lets pass |
 | --- | --- |
-| [Repeats](../docs/simulator.md) of schedules that are late in small steps | Up to 3 s to converge, if the same schedule meets 1 s with a server's steps; at most one schedule, and one more in 10,000. Answers are still judged by their pasts. |
+| [Repeats](laboratory.md#the-simulator) of schedules that are late in small steps | Up to 3 s to converge, if the same schedule meets 1 s with a server's steps; at most one schedule, and one more in 10,000. Answers are still judged by their pasts. |
 | `backdated` | A write with an ID from before a recovery may be acknowledged and then hidden, whichever region took it. The guarantees say that it gets `BADID`. |
 | `awaitsRoom` | A full node may settle a retired region's writes late. It must once it has room. |
 | `refilled` | A miss, once a fill may have found the value expired, even if that fill never landed. |

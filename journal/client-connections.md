@@ -40,3 +40,23 @@ A call takes no timer and no goroutine. Its command, reply buffers and channel c
 | `Set` | 1.4 µs | 31 | 1.7 µs | 7 |
 
 One connection gets no faster with more cores: the writer runs sooner, batches shrink, and system calls take 37% of the profile. The writer yields once before each write. At 30,000 operations a second that makes almost no difference (2.7 commands in each write against 2.6), since callers are rarely ready at the same moment.
+
+## When the client writes
+
+Concurrent calls share one pipelined connection to each server. A second carries `PING`, and a third, opened when needed, carries large writes. The client sends [`WP.UNORDERED`](../docs/commands.md#commands-with-a-token), so one session's wait delays no other.
+
+Fewer and larger packets cost both ends less, so the client batches by how busy things are:
+
+| while | a connection is written |
+| --- | --- |
+| its server has under four of its commands in hand | at once |
+| it has more | every half round trip, from 0.15 to 2 ms |
+| 16 or more calls are under way, and round trips exceed the quickest by 1 ms on average | once a round. A round is as long as that queueing, up to 24 ms, and all connections keep the same rounds. One with 48 commands waiting does not wait for its round. |
+
+## Direct routing
+
+- Of a key's three replicas, the client prefers `Addrs[0]`, and then one on the same host. Otherwise each client picks its own at random, and keeps to it.
+- It leaves a replica whose queueing is over 1.5 times the region's mean plus 1 ms, for the replica with the least. That takes about a second, by chance, so that clients do not all move together. After 20 s it tries its first choice again.
+- It goes through a server without the key only when all three replicas are broken, or silent for 250 ms. That server would only add to their load.
+- It returns to a server that was away only once that answers `WP.READY` with `YES`, so a restarted node is left alone while it catches up.
+- `MGet` takes its snapshot in one round trip, by `WP.VIEW`. If the groups' views disagree three times, it sends `WP.MGET`.

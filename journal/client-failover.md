@@ -52,3 +52,22 @@ I expected the length to decide the ratio. It hardly does, since under 1% of the
 **Coming back.** A server that answers again rests for half the time that it was away, so a false alarm costs milliseconds and a long pause gets time to catch up. At first a resting seat was passed over for any other server, and under CPU contention 5% of commands went to servers that could only forward them to those same seats. A resting seat now comes first.
 
 **A refused ID.** `BADID` tempts a client to fix its clock and make a new ID. That is safe only if the refused copy was the only one. After a hedge or retry another copy may still land, and the write would happen twice, so the client keeps the ID.
+
+## The rules in the Go client
+
+The client keeps two fallbacks connected, and resends a write with the same token and ID, so copies are harmless.
+
+| event | the client |
+| --- | --- |
+| a connection breaks | resends its commands to another server at once |
+| a server is quiet for two round trips, or for its longest recent stall (2 to 10 ms) | sends `PING` on a side connection |
+| that goes unanswered as long again | resends everything outstanding elsewhere, and takes the first answer |
+| a write of 32 KiB or more is outstanding | does the same, but each of the two waits is 100 ms |
+| `TRYAGAIN`, `CLUSTERDOWN` or `BUSY` | tries another server, with pauses that grow to 200 ms |
+| the server answers again | returns to it after half the time that it was away, at most 500 ms |
+
+In an overloaded region every server seems silent, so both waits grow with the load:
+
+- They are at least twice the server's quickest round trip, plus three times the region's mean queueing.
+- Resending for silence has a budget of 5% of commands, with a reserve of 2,000. As that drains, they stretch up to 20 ms.
+- Resends beyond the budget are a debt, which adds 100 ms for each 2,000, up to 500 ms, so a dead server is still left. The debt fades from 5 s after the last resend.

@@ -70,3 +70,21 @@ Sending the command again until the groups serve would give new grants to holder
 ## A bug worth remembering
 
 Draining all three voters at once made two of them pass the lead back and forth every 20 ms for ever: each, on becoming leader, found itself first in the list of those to release. It passed the first run, and hung five of the next five. The leader now goes last, and only from a full council.
+
+## What it does by itself
+
+| event | what happens by itself |
+| --- | --- |
+| a node is silent for less than `--dead-after` (3 minutes) | nothing moves; its groups serve from two replicas |
+| it stays silent | a spare in a fitting zone takes all its replicas; with no spare, they are shared among other nodes |
+| it returns after that | it takes replicas again, or is a spare if a spare replaced it |
+| over two nodes and over a fifth of a region are silent | rebuilding waits ten times as long; with only two zones left it waits for a third |
+| half or more of a region's nodes with replicas are silent | nothing moves |
+| a voter restarts or dies | a node joins the council without a vote, catches up, and is promoted |
+| two or three voters do | the nodes convene a new council from the newest map, if over half of those with replicas answer |
+
+A replica moves only while the other two of its group serve. A node takes at most 8 replicas at a time, and is given only replicas that keep it under 75% of its memory limit.
+
+## When a region is founded
+
+- **`--init` may stay in the unit file.** A node founds a cluster only if nodes in three zones are empty, every `--join` address answers that it knows no cluster, and no cluster is calling. List a node of another region too, and that holds even if a whole region comes back wiped and cut off.

@@ -4,7 +4,7 @@
 
 The first version used both of two cores at 50,000 operations a second, with nine nodes in one region and a direct client. Valkey Cluster on the same cores held 300,000 to 400,000. The kernel counted about 60,000 context switches a second, or 28 µs of CPU for each. So the cost was wake-ups, and not the protocol's arithmetic.
 
-All figures here are single 3 to 4 s runs on an 8-core virtual machine, servers on two cores. The same binary varied up to threefold in latency from run to run, so they show steps and no more; `docs/performance.md` has the careful ones.
+All figures here are single 3 to 4 s runs on an 8-core virtual machine, servers on two cores. The same binary varied up to threefold in latency from run to run, so they show steps and no more; [the figures](figures-on-one-machine.md) has the careful ones.
 
 | step | booking p50 / p99 in ms at 50k | at 200k | highest goodput |
 | --- | --- | --- | --- |

@@ -36,7 +36,7 @@ witness check --faults FILE *.record                                           #
 
 Runs 1 to 4 had 6 of an AMD EPYC virtual machine's 32 cores. During runs 1 to 3, the suite had 15 others and shared the disk, and the simulator had 10. Run 4 had the machine nearly to itself.
 
-Runs 5 to 9 had 24 two-core virtual machines in the [six regions of a dev cluster](../docs/dev.md#the-network), with TLS. In each region three served, and one made 500 recorded calls and 2,000 of the benchmark's operations a second. They ran Linux with BBR. Their traffic went through tunnels that used their own cores, and in runs 5 and 6 the median machine was 49 and 61% busy.
+Runs 5 to 9 had 24 two-core virtual machines in the [six regions of a dev cluster](laboratory.md#dev-clusters), with TLS. In each region three served, and one made 500 recorded calls and 2,000 of the benchmark's operations a second. They ran Linux with BBR. Their traffic went through tunnels that used their own cores, and in runs 5 and 6 the median machine was 49 and 61% busy.
 
 - In run 5, one machine was killed, two were paused, two wiped, two deprived of power and one cut off. Between those, `ap-southeast` was cut off for 10 s five times.
 - In run 6, one machine lost power, one was wiped, and all 18 were frozen and then lost power. `/dev/shm` was emptied after each loss of power.
@@ -107,7 +107,7 @@ go run ./internal/sim/cmd/simulate -seed 70000000 -n 600000 -failures 50
 
 - Packet loss together with wide-area delay, congestion control other than BBR, and real hardware. Every machine was virtual, and every loss of power simulated, without a reboot.
 - On several machines: cuts in one direction, cuts of over 10 s, a node that is out at a healing, old disks, and the backlog below which 1 s does hold.
-- The promises at the load and size of [Scale](../docs/scale.md). The recorded runs had 18 nodes, and about 15,000 operations a second at most.
+- The promises at the load and size of [Scale](figures-on-sixty-machines.md). The recorded runs had 18 nodes, and about 15,000 operations a second at most.
 - The backlog table of promise 4, the speed figures and the sizing.
 - Changes of membership, key rotation, stock clients and the Node.js client, which have their own tests; and the suite under the race detector.
 

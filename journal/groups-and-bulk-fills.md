@@ -41,7 +41,7 @@ A million rows of 100 bytes went to three nodes on one machine of 32 cores, whos
 | 6 or 48 batches in flight, in place of 16 | 96,000 and 104,000 | 12 µs at each node |
 | for comparison, the benchmark's preload by `WP.SET` | 59,000 | 9.5 µs at the mean node |
 
-At a load average of 29, four runs made 132,000 to 148,000 rows a second. The target of 200,000 was not reached, [nor on an idle machine](../docs/performance.md#what-durability-costs). Each node takes a little over one core, most of it under its lock. Settling into a growing table is 36% of its profile, and system calls 14%. The probe and the fill's record are about a tenth, so the rest has to come from what any write costs.
+At a load average of 29, four runs made 132,000 to 148,000 rows a second. The target of 200,000 was not reached, [nor on an idle machine](figures-on-one-machine.md#what-durability-costs). Each node takes a little over one core, most of it under its lock. Settling into a growing table is 36% of its profile, and system calls 14%. The probe and the fill's record are about a tenth, so the rest has to come from what any write costs.
 
 ### A second attempt
 

@@ -204,3 +204,18 @@ In the smallest, lookups still take two fifths of the time, mostly in system cal
 ## Names
 
 Key files, the cached map, `--dir` and its `control` directory were created or renamed with no sync of the directory above. The journal synced its own, but a lost `--dir` would have taken it along. All now go through `durable`. The files of `dev` and `fleet` do not, since no promise rests on them.
+
+## Syncs and compaction
+
+Nothing but a refusal leaves a node before the journal records it, so killing processes or containers loses nothing. The proof of that is in the node's directory too. It holds until the machine restarts, the volume is unmounted everywhere, or the directory is copied; after those, only a journal that was stopped cleanly or synced `always` counts as whole. On btrfs, ZFS, overlayfs and macOS, a node cannot tell that its volume was torn away and mounted again without a restart, so start it empty in that case.
+
+`sync` decides what a loss of power can take.
+
+| `sync` | a write is acknowledged once it is | a loss of power to two replicas at once | to all three |
+| --- | --- | --- | --- |
+| `background` | on all three replicas, or on two and the disk of one | takes nothing that was acknowledged, but older sessions may get `LOST` | may take the last second of writes, and [may need an operator](../docs/runbook.md#after-a-loss-of-power) |
+| `always` | on the disks of two replicas | takes nothing, and no session notices | the same |
+
+With `background`, a node syncs every second, and at once when a write has waited about a heartbeat for its third replica. With `always`, a write takes two syncs in turn, each shared with all others that wait. Reads wait only if their token is as recent as a write under way. A write gets up to 1 s for its disks, and then `TRYAGAIN`.
+
+The journal is compacted at about three times the size of the node's data, without its logs, plus 64 MiB. Each node draws its own point within a fifth of that, so that neighbours on one disk do not start together. Allow five times `memory-limit` on disk, and up to twelve times to ride out a long outage of a group, in which [writes are spilled](../docs/deploying.md#memory) and journalled too. A compaction that a crash cuts short starts again, and its first attempt takes room until it ends. What follows damage in a journal is kept in a `damaged-*` directory beside it, which you may delete. A node whose disk is full or failing stops with the cause in its last line, and its peers carry on.

@@ -36,3 +36,27 @@ Those under 64 KiB were exempt from the budget, and one byte could hold a buffer
 We blamed the buffers. The cause was that each closed connection lingered for a second with two goroutines, to be sure that its error arrived.
 
 A first version let the first 4 KiB of any large command push out an older one. Small commands now have 4 MiB of their own.
+
+## The limits on a node
+
+| what | limit | beyond it |
+| --- | --- | --- |
+| keys of a shard whose hashes share their top 20 bits, which takes keys made for it | 8,192 settled, and up to twice as many that have not settled | `ERR` for a write or delete of a further one |
+| a command before `AUTH` | 16 KiB | `NOAUTH`, and closed |
+| a TTL | 1,000 years | `ERR` |
+| connections | `max-clients`, or the limit on open files less an eighth of it, and less at least 512; the log warns at start if that is lower | `ERR`, and closed |
+| HTTP connections | 256 | the one that has been quiet longest is closed, so a health check always gets in |
+| HTTP requests being answered, other than health checks | 128 | status 503 |
+| unfinished commands on a connection | 1,024, and fewer if they or their replies are large | it is not read until some finish |
+| unfinished commands on a node | as many as it finished in the last 20 ms, from 1,024 to 16,384 | likewise |
+| unfinished writes of over 64 KiB on a node; an atomic write counts twice, and a change of TTL as its value | 3% of `memory-limit`, or 8 MiB if that is more | the next waits for as long as a write may take, and then gets `BUSY` |
+| unread replies on a connection | 64 MiB; 64 KiB while all connections together are over the buffer budget | it is not read until the client reads |
+| replies that are being built or are unread, on a node | the buffer budget, or 80 MiB if that is more; half of the budget, or one reply, for each connection | a read with values over 64 KiB waits for room, and gets `BUSY` after 5 s |
+| half-received commands and open transactions on a node | the buffer budget, and 4 MiB more for those under 64 KiB | `BUSY`, and closed: for the connections that have been silent longest, or a large command if none has been for 1 s |
+| time to authenticate | 10 s | closed |
+| time to finish sending a command, or to get on with reading replies | 30 s | closed |
+| unsent bytes to a peer | 256 MiB | the link is dialled again, and the peer catches up |
+
+A read's 100 ms bound its wait for consistency. Moving large values, and waiting for room for them, come on top. A call's deadline allows for time in which the node itself stood still, so a late answer takes the place of `TRYAGAIN`.
+
+The buffer budget is a sixteenth of `memory-limit`, from 32 to 256 MiB, and comes on top of it. An idle connection may stay open for ever.

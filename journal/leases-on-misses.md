@@ -16,3 +16,14 @@
 - **Failure.** A row that does not exist would make a crowd load one after another. After two failed loads nobody waits.
 
 A caller that cannot reach the cache for 300 ms reads the primary. That moves the cache's load to the database in an outage, which we prefer to aborting the booking.
+
+## What a load does
+
+| when | the call |
+| --- | --- |
+| the row is below a revision that the cache knows of | loads it again from the primary, and fails with `STALE` if that row is lower too |
+| the key is written or deleted during the load | returns the row, which is not cached |
+| others in the region miss the same key | waits for the one that loads it, and reads the result with its own token |
+| that loader dies, or takes over 500 ms | loads in its place; after 2 s of waiting, or two failed loads, every caller loads |
+| the cache is unreachable, or silent for 300 ms | reads the primary, and caches nothing |
+| the loader fails | returns its error, and caches nothing |

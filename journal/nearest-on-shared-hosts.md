@@ -35,7 +35,7 @@ A relay wrapped requests and replies in a frame with their path. Only a request'
 
 Together they held 300,000 a second in four runs of four with no abort, at 502 to 569 / 950 to 1,548 ms, two of those with a node paused. Each had 17 to 3,343 refusals, which retries cured. That is half as much load again, at a lower median. **It is far from 733,000**, and 400,000 held in only one run of two.
 
-A second, slower set of machines gave less. [Scale](../docs/scale.md#the-nearest-server) has those runs, in turn with 4eca8de.
+A second, slower set of machines gave less. [Scale](figures-on-sixty-machines.md#the-nearest-server) has those runs, in turn with 4eca8de.
 
 ## Wrong guesses
 

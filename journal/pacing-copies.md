@@ -34,3 +34,12 @@ The crowd test's last read now takes 19 to 55 ms (14 runs). [Reading links in a 
 | flat | 6.3 s | 24 → 90 ms |
 | as for a neighbour | 75 s | 11 → 16 ms at first, and 60 ms at the end |
 | **four times that** | 14.0, 12.6 and 15.2 s | 22 → 54, 20 → 21 and 18 → 27 ms |
+
+## The speeds
+
+| the source | gives, to all its copiers together |
+| --- | --- |
+| is idle | 128 MiB a second |
+| serves 500 operations a second | about 54 MiB |
+| serves 2,000 or more, or is short of CPU | half of what it sent its peers before, and at least 2 MiB; four times that to another region |
+| has been giving for 2 minutes | twice as much as that, and so on every 2 minutes, up to 128 MiB |

@@ -37,3 +37,24 @@ A Celery chord was a new one. Its callback is sent by whichever branch ends last
 A browser has no token, so a new session could miss the login of a moment ago. A token in a cookie would cross regions, but a stolen cookie could then read from before its logout, and one `LOST` would lock a user out. The engine uses plain commands instead.
 
 Django's own cache engine checks that a session exists and then sets it, so a logout in between is undone. Without a conditional write, a delete first sets a mark, and a save looks for it after writing. One of the two always sees the other.
+
+## What the middleware covers
+
+A request without a token gets 400, unless it matches an entry point: a glob of `"METHOD /path"` or `"/path"`. `"*"` opens a whole site to browsers. Wrap the whole application, so that error pages carry the token too. Otherwise the middleware answers a crash that follows a cache call with a plain 500 of its own.
+
+- A response covers what was written before its first chunk. In WSGI, one with a `Content-Length` of up to 64 KiB covers everything.
+- There are no trailers, so a write in the middle of a stream fails with `LATEWRITE` if the caller sent a token. To write without telling the caller, use `with Session.current().fork():`. Background tasks run after the response, and may write.
+- The application does not see the incoming token in its headers, but a stand-in that every service refuses. So a proxy must forward through one of the transports below, which send the current token.
+
+## The Django back end
+
+`OPTIONS` takes the client's options. Values are pickled, as in Django's own back ends. Outside a request, as in a management command, use `with Session():`.
+
+| call | is |
+| --- | --- |
+| `get`, `set`, `delete`, `has_key`, `set_many`, `delete_many`, and their `a` forms | as usual, in the current session |
+| `get_many` | one snapshot for each 4,096 keys |
+| `get_or_set` | a safe fill, if the default is a callable that reads the database |
+| `add`, `incr`, `decr`, `incr_version`, `decr_version`, `touch`, `clear` | `UNSUPPORTED`: keep locks and counters in a database |
+
+Each request from a browser is a new session, so it may miss a `cache.set` of the one before by a few milliseconds. The session engine does not, since it uses [plain commands](../docs/commands.md#plain-commands), which see every write acknowledged in the region. A user who changes region sees their session once it has been replicated. A logout cannot be undone by a request that was still running, and an outage is an error rather than a logout.

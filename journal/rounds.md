@@ -57,3 +57,18 @@ The client uses its round trips' excess over the quickest. At first it took that
 
 - That the cure would be one connection for each pair of machines. It was never built, since rounds brought packets down to where bytes cost as much.
 - That slower heartbeats were useless. They were, while every client packet still woke every node.
+
+## When a node keeps rounds
+
+| on waking, the node waits | it answers |
+| --- | --- |
+| about as long as on an idle machine, or not in the run queue, which only Linux tells | at once |
+| longer | once a round, of 0.5 to 16 ms by how long it waits, or at most about 4 ms if it has little work |
+
+Work that comes fast comes in batches already. So rounds shorten from about 25,000 reads a second, and stop at about 115,000; each write in the node's groups counts as eight reads.
+
+In rounds of over 2 ms it also reports to its peers and streams to other regions less often, down to a fifth as often, so writes become visible later. Every step between nodes can take a round.
+
+[`waypoint_round_seconds`](../docs/metrics.md#prometheus) gives the length. If it stays above zero, add cores or machines, or move other work away. The Go client [keeps rounds of its own](client-connections.md#when-the-client-writes).
+
+On Linux, nodes ask for transparent huge pages, which save CPU under load. They get them if `/sys/kernel/mm/transparent_hugepage/enabled` is `madvise` or `always`, and work without.

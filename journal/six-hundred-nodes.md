@@ -1,6 +1,6 @@
 # Six hundred nodes
 
-The first attempt was on 48 machines at f869f7d. It held about 500,000 operations a second with 600 nodes, and 1.5 million with 94. The second, on 60 machines, is in `docs/scale.md`. This is what they taught.
+The first attempt was on 48 machines at f869f7d. It held about 500,000 operations a second with 600 nodes, and 1.5 million with 94. The second, on 60 machines, is in [its own entry](figures-on-sixty-machines.md). This is what they taught.
 
 ## What ran out first
 
@@ -42,7 +42,7 @@ Faults under load found two collapses that no test on one machine had.
 
 ## The third attempt
 
-The machines were faster this time, by an unknown amount, and the code had gained [shorter rounds and profile-guided builds](shorter-rounds.md). With a generator on each machine, 4.4 million failed exactly as before: one machine, 1.4 times slower than the median at a checksum, saturated. We had read that as the cache running out. Its generator's record alone held the whole tail, while the other 59 generators, which used the same machine's nodes, stayed under 0.9 s. With no generator on the two slowest machines the load held, twice, and one of those runs lost a machine on the way. Half an hour's drift of the hosts took that margin away again, so `docs/scale.md` shows both. Runs at 5.6 and 6.2 million overlapped, since generators were still draining the run before, and are left out.
+The machines were faster this time, by an unknown amount, and the code had gained [shorter rounds and profile-guided builds](shorter-rounds.md). With a generator on each machine, 4.4 million failed exactly as before: one machine, 1.4 times slower than the median at a checksum, saturated. We had read that as the cache running out. Its generator's record alone held the whole tail, while the other 59 generators, which used the same machine's nodes, stayed under 0.9 s. With no generator on the two slowest machines the load held, twice, and one of those runs lost a machine on the way. Half an hour's drift of the hosts took that margin away again, so [its own entry](figures-on-sixty-machines.md) shows both. Runs at 5.6 and 6.2 million overlapped, since generators were still draining the run before, and are left out.
 
 Wrong guesses:
 

@@ -58,3 +58,20 @@ Real processes on one busy machine, single runs.
 - **Memory that is nearly all taken means `OOM`.** On a saturated machine, small writes at 40,000 a second got it once with the data near 55%. The likely cause was logs and unsettled entries, which soon go again, so those now give `BUSY`.
 - **A settled record can be filed under any region.** A copied record that finds no room waits on disk as an entry of the first other region, since every view shows it whatever its origin. But a copy for one region took only that region's entries, so the copier passed the write's time without it and never got it. Three of a million schedules ended with a replica that showed an older value (24418927, 24721729 and 24917268 at 42e23a1). Such an entry now goes into every copy, as the record that it is.
 - **A replay spills what the node had spilled.** It went by the age of the cut alone, and capped logs only at a `Meta`. After a burst in the second that a group stopped, a restarted node counted 51 MiB of 48, in one of two failures in 30 runs. A replay now measures memory as ticks do.
+
+## The thresholds
+
+- **Writes get `OOM` once stored data takes 80% of the limit** at any replica of their shard that is in touch, in any region. Reads and deletes work, and nothing is dropped. So the region with the least memory sets the cluster's capacity.
+- With `--evict`, a node drops its coldest values to stay under 97%, and they read as misses.
+- Expired values are freed without being read. Tombstones beyond 3% of the limit wait on disk.
+- Logs for replicas that are behind get a tenth of the limit, and without `--evict` borrow up to half of the room that values leave, to at most 1 GiB. Nothing is kept for a silent node once it needs more than that. When it is back, it delivers its own writes and copies the rest.
+- A write counts twice until it has been replicated and has settled, which takes about 100 ms. Once such writes take a replica's total to 95%, the next wait for up to 500 ms, and then get `BUSY`. Deletes do not wait. With `--evict`, such writes may always take 22% of the limit.
+
+Other regions' writes wait on disk, as `spilled_bytes`, while they cannot be shown yet or do not fit. Reads and `SCAN` find them there, but `DBSIZE` does not count them.
+
+| when | what waits on disk | until |
+| --- | --- | --- |
+| a cut heals | the backlog | every shard has all of it |
+| the sides of a cut each filled up | values beyond 84% of the limit | enough is deleted; writes get `OOM` meanwhile |
+| settled values take 90% of the limit, as after a recovery | any further value, the region's own too | the same |
+| another region has a group with two replicas down | that region's writes | the group is back, or a node has spilled twice its limit. Other shards then show them, and reads of that group's keys may be refused in this region too. |

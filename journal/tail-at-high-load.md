@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 300,000 operations a second, nine nodes on three cores, booking p99 was 77 ms against Valkey's 61, and work a core at peak was 1.2 times Valkey's. The targets were half and twice. Neither was reached; `docs/performance.md` has the standing. This is what was found.
+At 300,000 operations a second, nine nodes on three cores, booking p99 was 77 ms against Valkey's 61, and work a core at peak was 1.2 times Valkey's. The targets were half and twice. Neither was reached; [the figures](figures-on-one-machine.md) give the standing. This is what was found.
 
 Trials ran three at a time on a 32-core virtual machine, 5 s each. Like runs differed by a third in latency and 5% in efficiency.
 

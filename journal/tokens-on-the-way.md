@@ -51,3 +51,30 @@ A request at an entry point now has the header too, in Go and Node.js. Without i
 ## What we could not fix
 
 With Express 5, `compression`, `express-session` and `http-proxy-middleware`, every answer came back but one: that proxy drops trailers, and with them a write made after a stream's first byte.
+
+## What the Go middleware covers
+
+- A request has one session. Nested handlers, interceptors, `Extract` and baggage all join it, in any order. Only `WithSession` replaces it. For another framework, build middleware on `client.Accept`.
+- A proxy without the transport works only while the session is as it came in. After a cache call or a call to another service, the forwarded request is stopped before it is delivered, and the caller gets 502 with `wphttp.ErrStaleToken`. That closes its connection, which in HTTP/2 fails the other requests on it. To tell such a copy, the header that a handler sees ends in `.new`, which changes nothing.
+- Error responses, redirects, recovered panics and gRPC's own retries carry the token. A hijacked connection has it in `w.Header()`. An HTTP transport that retries goes around `wphttp.Transport`, not in its `Base`.
+- An HTTP response of up to 4 KiB that is not flushed covers everything that its handler did. Any other has the token as it stood when the response began, and the final one in a trailer, which the caller gets by reading to the end. Some proxies drop trailers, and HTTP/1 has none with a `Content-Length`, so write before you stream.
+- A goroutine that outlives its handler keeps the session, but the caller learns nothing of its later writes. Nor does a caller that gets no response.
+- A successful response without a token fails with `ErrNoToken`. Call third parties with a plain `http.Client`.
+- A gRPC stream carries the token when it opens, with the server's first message, and when it ends.
+- Baggage travels only forward, so the caller does not learn of the callee's writes. The token takes one of its 64 members, and others are left out to keep within that and 8,192 bytes.
+
+## Frameworks that were tried
+
+| framework | how |
+| --- | --- |
+| net/http, chi 5.5, Echo 4.16, Gin 1.13 | `wphttp.Handler(router)`. Pass the request's context: in Gin, `c.Request.Context()`. |
+| gRPC for Go 1.85 | `wpgrpc.ServerOptions()` and `wpgrpc.DialOptions()` |
+| Express 5.3 | `app.use(middleware())` |
+| Fastify 5.12 | `app.addHook("onRequest", (request, reply, done) => carry(request.raw, reply.raw, done))`, where `carry = middleware()` |
+| Koa 3.3, Hono 4.13 | `createServer((request, response) => carry(request, response, () => listener(request, response)))`, with `app.callback()` or `getRequestListener(app.fetch)` as the listener |
+| Django 6.0 | `waypoint.wsgi.Middleware` under gunicorn, or `waypoint.asgi.Middleware` under uvicorn |
+| Flask 3.1 | `waypoint.wsgi.Middleware(app)` |
+| FastAPI 0.136 | `waypoint.asgi.Middleware(app)`, for `def` and `async def` routes |
+| Celery 5.6 | `waypoint.celery.install()`; the token travels [only forward](../docs/using.md#python) |
+
+The Python package's tests also pass with Debian 12's Django 3.2, FastAPI 0.92, Flask 2.2, Celery 5.2, httpx 0.23 and redis-py 4.3.

@@ -94,3 +94,46 @@ The slow reads that remain were not separated from the machine's load: the nodes
 Of the last four misses, three took 1.06 to 1.10 s after a cut of 3 s, which is when a session is given up. One took 2.3 s and is unexplained. In 5 other runs of the 34, a local read took over 100 ms while the backlog was applied; the six nodes, the delay and the clients shared the 8 cores. [Both were traced later](slack-after-healing.md).
 
 The wrong guess was that doubting more lanes is safe. It leaves too few for two flights, and starts a hundred handshakes in the middle of the recovery.
+
+## What the lanes cost
+
+Only nodes that replicate to each other keep a reserve: usually one in each other region.
+
+| round trip | lanes |
+| --- | --- |
+| 70 ms | 8 |
+| 150 ms | 34 |
+| 170 ms | 68 |
+| 225 ms or more | 152 |
+
+As far as both ends have the descriptors, they keep as many again, for a cut that falls within a recovery. A link holds 4 to 64 MiB of its stream each way, and above that minimum all links share a sixteenth of `--memory-limit`. That share, in each round trip, also bounds a link's speed.
+
+A node's lanes share a sixteenth of its limit on open files, or 256 if that is more, but never over a quarter. Short links are served first. TCP keep-alives every 30 s keep idle lanes known to firewalls. `/status.json` shows each link's `lanes` and `missing_lanes`.
+
+In a dev cluster of six regions with TLS, 174 idle lanes cost a node 12 MB and 0.2% of a core, and 0.24 s of CPU when it starts.
+
+## Time to converge
+
+With B bytes of distinct values on one side for each replica set, and the full reserve of a long link, replicas agree after about
+
+    RTT × (1.5 + log₂(1 + B / 5 MB)) + B / R
+
+R is the lesser of what the nodes can apply, which was 30 to 55 MB/s here, and twice the bandwidth between two hosts. Three streams share the backlog, and framing and losses take the rest.
+
+| link of 225 ms | B | after healing |
+| --- | --- | --- |
+| 1 Gbit/s, cuts of 2.6 to 120 s | 8 MB | 0.62 to 0.81 s |
+| the same, with a node down | 8 MB | 0.68 to 0.74 s |
+| the same, with a cut straight after a healing | 8 MB | 0.58 to 0.75 s; once in 14, up to 0.91 s |
+| 0.1% loss | 4 MB | 0.63 to 0.75 s |
+| 1 Gbit/s | 16, 64, 192 MB | 0.9 to 1.3, 2.5 to 3.5, 4.9 to 7.9 s |
+| 100 Mbit/s | 8, 64, 192 MB | 1.3 to 1.5, 3.0 to 3.9, 7.8 to 9.3 s |
+
+These are two regions of three nodes with TLS and 300 B values, each node in a network namespace, with the kernel's BBR at an MTU of 1,500. The nodes, the clients and the delay shared 8 virtual cores. The first four rows have 28 runs or more each. CUBIC was the same there in a few runs, and took 4.3 to 4.9 s for 64 MB at 100 Mbit/s. On three other virtual machines, 192 MB took 13 to 19 s on either link, for a reason that is not known.
+
+```sh
+go test -v ./test/faults -long -run 'LongLink|LongBacklogs'    # as root; add -congestion cubic
+```
+
+- A cut that begins while a backlog is crossing spoils the lanes in use, and the second reserve takes over. A third so soon, or one within 3 s of a node's start, finds only some made. Making them then takes three more round trips.
+- A backlog that has outrun the logs is repaired by copying whole shards. That is slower, but ends however small the logs are and however steady the writes.

@@ -6,7 +6,7 @@ Offered twice its peak through the nearest server, a cluster slowed every sessio
 
 ## Method
 
-Nine nodes on two cores of an 8-core AMD EPYC virtual machine, and `waypoint bench` on the other six, with 200,000 keys. Trials ran once each for 6 to 10 s. The machines drifted by a fifth within minutes. [Performance](../docs/performance.md#overload) has the final runs.
+Nine nodes on two cores of an 8-core AMD EPYC virtual machine, and `waypoint bench` on the other six, with 200,000 keys. Trials ran once each for 6 to 10 s. The machines drifted by a fifth within minutes. [Performance](figures-on-one-machine.md#overload) has the final runs.
 
 ## The signal
 
@@ -61,3 +61,24 @@ It is a trade, and we took the longer tail in overload over refusals without one
 - At the very peak, a sudden start can tip nearest routing into a second of timeouts. That used to be retried away, and now also turns away 137 to 444 bookings.
 - A client that shares starved cores may have its queue in front of its calls, where nothing sees it. On three shared hosts, two generators in twelve had a p99 of 8 and 16 s. The second began its hops 6 s late; the first was not explained. Clients with a pool of one-call connections also keep their queue to themselves.
 - Each gate decides alone, so clients get unequal shares: 62k to 211k of 300k offered in one run.
+
+## The rules at a node
+
+| | when |
+| --- | --- |
+| overload begins | For half a second, 256 or more commands have been waiting, a quarter of those of sessions under way have waited 60 ms, and the queue has kept growing or calls time out. |
+| a session is turned away | The queue is longer than 4 to 80 ms of work. It is kept as short as full throughput allows, and longer when the excess is small. |
+| overload ends | For half a second, under one first call in 16 has been turned away. |
+
+- A pause, a burst or a fixed number of callers makes a queue that does not keep growing, and turns nobody away. Nor does a load that is mostly `WP.FILL`, or in which no session makes a second call or hardly any begins.
+- A node cannot see the end of a connection's queue. So one that it never manages to empty counts as growing.
+- Plain commands, `WP.FILL` and `WP.MERGE` are never turned away. A job that must run can get its first token from `WP.MERGE new`.
+- A `WP.` command that times out behind a standing queue gets `BUSY`, and not `TRYAGAIN`.
+- It takes one to two seconds to notice, and bookings that are under way then take 2 to 3 s.
+
+## The rules in the clients
+
+- All three clients retry such a call within a budget: once for every ten sessions that begin, with a reserve of 100. So one busy server fails no session. Later calls are retried until the timeout.
+- `GetOrLoad` reads the primary instead, as whenever the cache is out of reach, so begin a task with another call if the database cannot take the excess.
+- If one server answers part of a first `GetEach` or `MGet`, the session has begun, and the rest is sent again with its token.
+- A Go `Session` that has made over 32 writes, such as a feed's, is slowed while its client turns sessions away: each write waits for up to 256 ms. It is never refused.

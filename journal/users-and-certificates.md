@@ -29,3 +29,17 @@ Checking keys where requests are made would have meant several places, since loc
 The first plan was to shorten the dates and no more. But the cluster is built to outlast wrong wall clocks, and a node a week off would then have lost every link. Peers therefore check the signature and not the dates. That gives nothing away, since a node's key is only in its memory, next to the authorities' keys. Clients do check, and have 3 days of slack each way. Renewal is at the next use by the wall clock, so it also follows a suspension or a step.
 
 Putting the current authority first fixes `keytool` only until a rotation: the nodes then present an authority that Java dropped, and "copy in any order" is false for it. So nodes also send the current authority cross-signed by the other two. With OpenJDK 17, a store of any one of the three works, as does the `ca.pem` of 4eca8de as it is, and a fourth authority is refused. Go refuses the cross-signed path under an authority of 4eca8de, whose path length is 0, but it reads the whole file and has the direct one. New authorities allow 1.
+
+## What each command needs
+
+| command | needs |
+| --- | --- |
+| a read | to read each key |
+| a write, delete or fill | to write each key; `DEL` still tells how many there were |
+| `WP.LOAD` with `LEASE` or `RELEASE`, and so a miss in `GetOrLoad` | both |
+| `SCAN`, `KEYS` | any grant to read; they leave out the keys that the user may not |
+| `DBSIZE` | to read all keys |
+| commands of the connection, `WP.MERGE`, `INFO`, `CLUSTER`, `COMMAND`, `CONFIG GET` | nothing |
+| any other, such as `CLIENT LIST` | to be `default` |
+
+A [group](../docs/using.md#in-front-of-a-database) counts as a key with the group's name. So `--read-write fare:` lets a user fill and invalidate the group `fare:BA`, and reading a row takes a grant for its group too.

@@ -49,7 +49,7 @@ Three nodes and the generator ran on one machine and one disk, for 6 s a run, th
 | 20,000, a node paused for 4 s | default, before | 8.3 (5.7–12) | 22 (13–31) | |
 | | default, now | 9.9 (9.5–13) | 58 (32–73) | |
 
-With a node paused, the tail is now that of the disk. A booking makes several writes in turn, so `always` adds 60 to 85% to its median. On a quiet machine whose servers are short of processors, [it costs far more](../docs/performance.md#what-durability-costs). Two things are left to try: taking the first of both replicas' syncs while the third is out, and `fdatasync` over zeros written ahead, which [halved a sync](journal-on-disk.md#how-to-append).
+With a node paused, the tail is now that of the disk. A booking makes several writes in turn, so `always` adds 60 to 85% to its median. On a quiet machine whose servers are short of processors, [it costs far more](figures-on-one-machine.md#what-durability-costs). Two things are left to try: taking the first of both replicas' syncs while the third is out, and `fdatasync` over zeros written ahead, which [halved a sync](journal-on-disk.md#how-to-append).
 
 ## How we know that the checks bite
 

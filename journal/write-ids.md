@@ -37,3 +37,9 @@ The caller then misses its own hold, as it would had the first copy been answere
 A TTL of 1 ms, at 2 ms from the server, expired on every attempt. The replacement is therefore dated ahead by twice the last round trip, up to 100 ms.
 
 The scripted tests missed a loop that a real cut-off server showed: the write waited there until its TTL ran out, got `BADID` at the next server, and took its new ID back to the first. A server is now avoided once another has answered in its place, even with `BADID`.
+
+## The rules in the clients
+
+A write's ID holds cluster time, and its TTL counts from that. The client asks for the time about every 10 s, and before a write if the wall clock has jumped ahead, as after a suspension. A reply moves its clock only as far as the round trip proves, so one that was read after a stall does no harm.
+
+On `BADID` a write gets a new ID only if no copy of the old one can have shown a value: all were refused, or the ID was too old from the start. A write that may have landed, and whose retries outlast its TTL, has expired. The client then sends a delete with the same token and the next ID (its random part plus one), and the call succeeds. That removes the value which the write replaces, and loses to every later write.

@@ -73,3 +73,9 @@ The first version also counted the clocks of nodes that are heard only when a li
 For 3 s after its own wall clock has leapt, a node gives `TRYAGAIN` and not `BADTOKEN` to a token from about that time, since it may be the one that slept.
 
 Nodes do not leap together. One schedule in 30,000 had an entry server that had leapt forward a read to a replica that had not, which showed an expired value. A read is now judged by the later of their clocks.
+
+## The rules
+
+- A region that starts takes the time of any other that answers within 3 s. If it is cut off, it trusts the earliest of its own clocks, among them the boot clock of any machine that stayed up. Only if its machines have rebooted or lost their disks, and their wall clocks were all set forward, do the other regions follow it on healing, and TTLs end early. It [cannot tell that](wrong-wall-clocks.md#when-the-two-meet) from a long outage.
+- Once every wall clock in every region is 200 ms ahead, as after a suspension, cluster time leaps to them.
+- A token's times are only claims. No replica closes or stamps one that is more than a heartbeat ahead, and a write is held until its node can bear them out (`node/admission.go`).

@@ -14,7 +14,7 @@ import (
 const standbyLag = 200 * time.Millisecond
 
 // flights stands for a table of fares in a database with a primary and a standby.
-// docs/database.md has the same in SQL.
+// docs/using.md has the same in SQL.
 type flights struct {
 	mu sync.Mutex
 	// commits are in order, and each one's revision is its place.

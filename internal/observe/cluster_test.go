@@ -76,7 +76,7 @@ func TestMetricsAreWellFormedAndDocumented(t *testing.T) {
 	rules, _ := os.ReadFile(alertRules)
 	panels, _ := os.ReadFile(dashboard)
 	rules = regexp.MustCompile(`_(bucket|count)\b`).ReplaceAll(append(rules, panels...), nil)
-	manual, err := os.ReadFile("../../docs/monitoring.md")
+	manual, err := os.ReadFile("../../docs/metrics.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +87,7 @@ func TestMetricsAreWellFormedAndDocumented(t *testing.T) {
 	}
 	for _, match := range regexp.MustCompile(`# TYPE waypoint_(\w+)`).FindAllStringSubmatch(metrics, -1) {
 		if !strings.Contains(string(manual), "`"+match[1]) {
-			t.Errorf("docs/monitoring.md does not list %s", match[1])
+			t.Errorf("docs/metrics.md does not list %s", match[1])
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
-// The limits that keep one client from harming others. docs/configuration.md
+// The limits that keep one client from harming others. docs/commands.md
 // states them.
 const (
 	// maxTurningAway is how many connections beyond MaxClients are told why.

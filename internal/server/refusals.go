@@ -11,7 +11,7 @@ const (
 	onlyBlindWrites = "a transaction takes SET, SETEX, PSETEX, MSET, DEL, UNLINK, EXPIRE and its kin, or else only EXISTS; pipeline other commands without it"
 	noScripts       = "nothing here runs atomically across replicas"
 	noMessages      = "this is a cache of strings, and carries no messages"
-	noFlush         = "no instant divides earlier writes from later ones in every region; put the keys in a group and invalidate that, as in docs/database.md"
+	noFlush         = "no instant divides earlier writes from later ones in every region; put the keys in a group and invalidate that, as in docs/using.md"
 	noWait          = "every write is already on 2 of 3 replicas when it is acknowledged"
 	noTracking      = "no invalidations are sent, so a client-side cache would go stale; turn it off (in rueidis, set DisableCache)"
 )

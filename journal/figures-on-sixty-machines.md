@@ -1,18 +1,18 @@
-# Scale
+# Figures on sixty machines
 
 Six hundred nodes on sixty four-core machines hold Larkspur's **4.4 million operations a second** for two minutes, with every answer checked and a booking p99 of 541 ms. That is at the edge of what these machines can do: the slowest have no room for a load generator beside their nodes, and nearly a third of the processors' work is the network's.
 
 ## Setup
 
-Ten virtual machines in each of six regions (AMD EPYC, family 26), with [the test regions' delays](dev.md), TLS on every connection, and the machine as the failure domain. Each runs ten nodes, and all but the two slowest run a load generator too. Their network runs in user space on the same four cores, and they share hosts, so their speeds differ by half and drift. An idle round trip inside a region takes about 2 ms.
+Ten virtual machines in each of six regions (AMD EPYC, family 26), with [the test regions' delays](laboratory.md#dev-clusters), TLS on every connection, and the machine as the failure domain. Each runs ten nodes, and all but the two slowest run a load generator too. Their network runs in user space on the same four cores, and they share hosts, so their speeds differ by half and drift. An idle round trip inside a region takes about 2 ms.
 
-The commit is 17ac1ed unless another is named, and each figure is one run. The commands are those of [Many hosts](fleet.md), with `--dead-after 10s` for the nodes, `--on` for the 58 generators, and these flags for the load:
+The commit is 17ac1ed unless another is named, and each figure is one run. The commands are those of [Many hosts](laboratory.md#many-hosts), with `--dead-after 10s` for the nodes, `--on` for the 58 generators, and these flags for the load:
 
 ```sh
 --seed 7 --keys 20000000 --routing direct --feed-rate 10 --preload 0 --rate RATE --duration TIME
 ```
 
-`--timeout` was 3 s in short runs, 5 s in those of 120 s, and 30 s under faults. Machines this busy work in [rounds](operations.md#processors), so calls take 10 to 20 ms. [Performance](performance.md) has the latency of machines with room.
+`--timeout` was 3 s in short runs, 5 s in those of 120 s, and 30 s under faults. Machines this busy work in [rounds](../docs/design.md#load), so calls take 10 to 20 ms. [Performance](figures-on-one-machine.md) has the latency of machines with room.
 
 ## Load
 
@@ -60,7 +60,7 @@ With ten nodes on each machine, nearest routing holds a third of the load that d
 | nearest, 400,000: done, thousands | 342, 293, 330 | 338, 348, 306 |
 | aborted bookings there | 1,903, 3,507, 1,889 | 246, 133, 570, and 1,791 to 2,796 turned away |
 
-Direct routing is slower than it was; see [what durability costs](performance.md#what-durability-costs). [The journal](../journal/nearest-on-shared-hosts.md) has what else was tried.
+Direct routing is slower than it was; see [what durability costs](figures-on-one-machine.md#what-durability-costs). [The journal](nearest-on-shared-hosts.md) has what else was tried.
 
 ## Faults
 
@@ -85,7 +85,7 @@ The crowd misses the 100 ms at 500,000 operations a second too: its slowest read
 
 ![Booking cache time and visibility while a machine is lost](images/machine-lost.svg)
 
-One machine's disk was smaller than [the journal needs](configuration.md#the-journal), and its ten nodes stopped (c773c27). The load held, with a booking p99 of 455 ms over the two minutes, and the loss itself does not show. There were 10,330 refusals in that region, nearly all in two seconds that came 20 s later. Their cause is unknown; while a group has a replica out, a stall of either other replica is enough.
+One machine's disk was smaller than [the journal needs](../docs/deploying.md#disk), and its ten nodes stopped (c773c27). The load held, with a booking p99 of 455 ms over the two minutes, and the loss itself does not show. There were 10,330 refusals in that region, nearly all in two seconds that came 20 s later. Their cause is unknown; while a group has a replica out, a stall of either other replica is enough.
 
 ### Power loss and a destroyed machine, at 4.4 million a second
 
@@ -107,12 +107,12 @@ Those two machines had no generator either. All 19,646,556 keys that the other 5
 | 200,000 | 2 s | 2 s | 0 |
 | 3,080,000 | 5 s | 13 s | 6,555 |
 
-Lag is sampled once a second and healing took 0.3 s, so the first row is in doubt, and the others **miss** the 1 s. A finer measurement on 24 machines [missed it at 12,000 a second](guarantees.md#4-replicas-converge-within-1-s-of-healing). All written keys were compared in the first two, and agreed. The tall part of the picture is the bookings and probes that waited to cross the cut.
+Lag is sampled once a second and healing took 0.3 s, so the first row is in doubt, and the others **miss** the 1 s. A finer measurement on 24 machines [missed it at 12,000 a second](final-check.md). All written keys were compared in the first two, and agreed. The tall part of the picture is the bookings and probes that waited to cross the cut.
 
 ## Limits
 
 - **Run one node on a machine.** Ten send ten times the reports and streams, and a direct client's batches shrink as replica sets multiply.
-- **Leave room for repair.** A backlog or a crowd gets only the processor time that the load leaves over, and a busy node's copies [speed up only every two minutes](../journal/pacing-copies.md).
+- **Leave room for repair.** A backlog or a crowd gets only the processor time that the load leaves over, and a busy node's copies [speed up only every two minutes](pacing-copies.md).
 - **Reads can pass 100 ms on saturated machines.** At 4.4 million, one read call in a hundred took over 43 ms, and over 470 ms in the overloaded run.
 
-[Operations](operations.md#sizing-for-3-tb) has the arithmetic from here to 600 real servers and 3 TB: memory, bandwidth between regions, and the time to rebuild a node.
+[Operations](../docs/deploying.md#sizing) has the arithmetic from here to 600 real servers and 3 TB: memory, bandwidth between regions, and the time to rebuild a node.

@@ -1,0 +1,149 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and the wrong guesses. Entries are history, so their figures and names are those of their day. A "seat" is a replica, a "trio" a replica set, a "plane" a stream between regions, and the "council" a region's Raft quorum. The [manual](../README.md#documentation) states the present.
+
+**Current** means that the code works this way. **Replaced** means that a later entry took over. **Open** means that it is current, and a problem that it names is unsolved. Start with [why this protocol](why-this-protocol.md).
+
+## The protocol and tokens
+
+| entry | about | state |
+| --- | --- | --- |
+| [why-this-protocol](why-this-protocol.md) | why a read checks one shard, with a watermark of two in three | current |
+| [latest-writes-in-tokens](latest-writes-in-tokens.md) | why a token lists its latest writes | current |
+| [forged-tokens](forged-tokens.md) | why an altered token harms no other session | current |
+| [heartbeat-and-margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
+| [one-crossing](one-crossing.md) | three streams between regions, or one | current |
+| [hot-key-copies](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
+| [clock-under-queues](clock-under-queues.md) | keeping cluster time while links queue | current |
+| [wrong-wall-clocks](wrong-wall-clocks.md) | wrong clocks and suspended machines | current |
+
+## Commands
+
+| entry | about | state |
+| --- | --- | --- |
+| [atomic-writes](atomic-writes.md) | writing keys on several shards together | current |
+| [changing-a-ttl](changing-a-ttl.md) | `EXPIRE` that revives nothing | current |
+| [plain-pipelines](plain-pipelines.md) | making pipelines of plain commands fast | current |
+| [late-plain-writes](late-plain-writes.md) | writes that waited in a paused node | current |
+| [safe-fill](safe-fill.md) | a fill that cannot bring back an old row | current |
+| [revisions](revisions.md) | rows from a lagging standby | current |
+| [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
+| [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current |
+| [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
+
+## Clients
+
+| entry | about | state |
+| --- | --- | --- |
+| [client-connections](client-connections.md) | routing, and sharing connections | current |
+| [client-failover](client-failover.md) | leaving a silent server | current |
+| [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
+| [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current |
+| [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current |
+| [python-client](python-client.md) | one core for blocking and asyncio calls | current |
+| [fakes-and-spans](fakes-and-spans.md) | fakes that show a dropped token | current |
+
+## Storage and memory
+
+| entry | about | state |
+| --- | --- | --- |
+| [table-in-slabs](table-in-slabs.md) | values off the Go heap | current |
+| [journal-on-disk](journal-on-disk.md) | appending, and proving a journal whole | current |
+| [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
+| [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
+| [eviction](eviction.md) | what to evict | current |
+| [spilling](spilling.md) | writes that wait on disk | current |
+| [settling-into-full-memory](settling-into-full-memory.md) | one place that judges room | current |
+| [headroom](headroom.md) | slowing writers before memory fills | open |
+| [large-writes](large-writes.md) | the memory that large writes take | open |
+| [large-replies](large-replies.md) | the memory that large replies take | current |
+| [bounded-steps](bounded-steps.md) | copies and checkpoints in small steps | current |
+
+## Links and repair
+
+| entry | about | state |
+| --- | --- | --- |
+| [peer-links](peer-links.md) | telling a pause from a partition | current within a region; replaced by [trunks](trunks.md) between regions |
+| [trunks](trunks.md) | moving a backlog within a second of healing | current |
+| [slack-after-healing](slack-after-healing.md) | where that second goes | current |
+| [pacing-a-trunk](pacing-a-trunk.md) | narrow links | current |
+| [compacted-backlogs](compacted-backlogs.md) | leaving replaced versions out of a backlog | current |
+| [gaps-below-the-cut](gaps-below-the-cut.md) | local sessions refused after a healing | current |
+| [healing-under-load](healing-under-load.md) | catching up beside clients | current |
+| [reads-during-a-repair](reads-during-a-repair.md) | local reads while a node repairs | current |
+| [repair-on-demand](repair-on-demand.md) | asking neighbours only when someone waits | current |
+| [pacing-copies](pacing-copies.md) | copies that follow the load | current |
+| [copy-handover](copy-handover.md) | ending a copy under steady writes | current |
+| [expired-keys-in-a-copy](expired-keys-in-a-copy.md) | a copy that overfilled a node | current |
+| [back-pressure](back-pressure.md) | holding writers to the pace of other regions | open |
+
+## Restarts and disasters
+
+| entry | about | state |
+| --- | --- | --- |
+| [restarts](restarts.md) | the three ways in which a replica comes back | current |
+| [eras](eras.md) | telling old sessions from new without a clock | current |
+| [after-a-loss](after-a-loss.md) | what is shown once writes are lost | current |
+| [backups](backups.md) | disks that are whole, and old | open |
+| [copied-journals](copied-journals.md) | telling a backup from a loss of power | open |
+| [a-replica-that-resumes-late](a-replica-that-resumes-late.md) | a third replica that returns after a restore | current |
+
+## Membership and operation
+
+| entry | about | state |
+| --- | --- | --- |
+| [control-plane](control-plane.md) | a Raft quorum that keeps nothing on disk | current |
+| [placement](placement.md) | moving replicas step by step | current |
+| [a-region-that-moves](a-region-that-moves.md) | a region whose addresses all change | current |
+| [a-start-that-hung](a-start-that-hung.md) | a cluster that did not start for a minute | current |
+| [checking-before-a-restart](checking-before-a-restart.md) | checking settings before a rolling restart | current |
+| [restart-storm](restart-storm.md) | handshakes when a machine returns | current |
+| [users-and-certificates](users-and-certificates.md) | users, and short-lived certificates | current |
+| [status-at-600-nodes](status-at-600-nodes.md) | naming the slow node among 600 | current |
+| [counting-commands](counting-commands.md) | cheap counters and a slow log | current |
+
+## Speed and overload
+
+| entry | about | state |
+| --- | --- | --- |
+| [host-and-connections](host-and-connections.md) | the shell around the state machine | current |
+| [fewer-wake-ups](fewer-wake-ups.md) | why wake-ups were the main cost | current |
+| [how-links-batch](how-links-batch.md) | batching messages between nodes | current |
+| [rounds](rounds.md) | batching when CPU is short | current |
+| [shorter-rounds](shorter-rounds.md) | rounds that end when they are full | open |
+| [one-thread-until-busy](one-thread-until-busy.md) | how many threads a node uses | open |
+| [cold-caches](cold-caches.md) | nodes that wake seldom | current |
+| [tail-at-high-load](tail-at-high-load.md) | the search for the tail | open |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | what durability cost | open |
+| [nearest-on-shared-hosts](nearest-on-shared-hosts.md) | forwarding with many nodes on a machine | open |
+| [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | open |
+| [crowds-and-crafted-input](crowds-and-crafted-input.md) | clients that could harm a node | current |
+
+## Measurements
+
+| entry | about | state |
+| --- | --- | --- |
+| [figures-on-one-machine](figures-on-one-machine.md) | every run beside Valkey, with its commit | current |
+| [figures-on-sixty-machines](figures-on-sixty-machines.md) | 600 nodes under load and faults | open |
+| [six-hundred-nodes](six-hundred-nodes.md) | what ran out first | current |
+| [idle-cost-by-size](idle-cost-by-size.md) | what an idle node costs | current |
+| [valkey-tuning](valkey-tuning.md) | setting Valkey up fairly | current |
+| [first-version](first-version.md) | the first figures | replaced by [later figures](figures-on-one-machine.md) |
+
+## Checking
+
+| entry | about | state |
+| --- | --- | --- |
+| [laboratory](laboratory.md) | what each tool models, checks and leaves out | current |
+| [network-on-one-machine](network-on-one-machine.md) | distant regions without privileges | current |
+| [benchmark-checker](benchmark-checker.md) | checking every answer under load | current |
+| [generator-beside-servers](generator-beside-servers.md) | a cheap load generator | current |
+| [simulator](simulator.md) | the oracle, and the bugs that it found | current |
+| [a-million-schedules](a-million-schedules.md) | what long sweeps found | open |
+| [four-rare-schedules](four-rare-schedules.md) | four failing seeds, traced | current |
+| [late-in-small-steps](late-in-small-steps.md) | schedules that are late only in the simulator | current |
+| [fault-suite](fault-suite.md) | checking the promises on real processes | current |
+| [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |
+| [checking-pipelines](checking-pipelines.md) | checking pipelines and atomic writes | open |
+| [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
+| [final-check](final-check.md) | independent checks of the promises | replaced by [later recorded runs](checking-pipelines.md) |
