@@ -43,11 +43,14 @@ func FromRedis(ctx context.Context, address, password, match string, sink Sink) 
 	}
 	defer servers.Close()
 	w := &walk{match: match, sink: sink}
-	for addr, server := range servers.Nodes() {
-		w.server = server
-		if err := w.all(ctx, servers.Mode() == valkey.ClientModeCluster); err != nil {
-			return fmt.Errorf("from %s: %w", addr, err)
-		}
+	if servers.Mode() == valkey.ClientModeCluster {
+		err = w.cluster(ctx, servers.Nodes())
+	} else {
+		w.server = servers
+		err = w.all(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the source: %w", err)
 	}
 	if w.leftOut.Keys > 0 {
 		return &w.leftOut
@@ -69,16 +72,91 @@ func (w *walk) do(ctx context.Context, commands ...valkey.Completed) []valkey.Va
 	return w.server.DoMulti(ctx, commands...)
 }
 
-func (w *walk) all(ctx context.Context, inCluster bool) error {
-	info, err := w.do(ctx, w.server.B().Info().Build())[0].ToString()
-	switch {
-	case err != nil:
-		return err
-	case strings.Contains(info, "server_name:waypoint"):
-		return errors.New("this is Waypoint; pipe its export into the import")
-	case inCluster && !strings.Contains(info, "role:master"):
-		return nil
+// cluster walks servers until every slot has been read from one that had all its keys
+// throughout. A replica is asked again after the others, since it may have taken over.
+func (w *walk) cluster(ctx context.Context, servers map[string]valkey.Client) error {
+	var assigned, read slots
+	for {
+		var silent error
+		walked := false
+		for addr, server := range servers {
+			w.server = server
+			before, err := w.ownership(ctx)
+			if err != nil {
+				silent = errors.Join(silent, fmt.Errorf("%s: %w", addr, err))
+				continue
+			}
+			if assigned.add(&before.assigned); before.own.outside(&read) == 0 {
+				continue
+			}
+			if err := w.primary(ctx, before); err != nil {
+				return fmt.Errorf("%s: %w", addr, err)
+			}
+			read.add(&before.own)
+			walked = true
+		}
+		switch missing := assigned.outside(&read); {
+		case missing == 0 && read != slots{}:
+			return nil
+		case missing == 0:
+			return errors.Join(errors.New("no server has a slot"), silent)
+		case !walked:
+			return errors.Join(fmt.Errorf("%d slots are changing hands or have no live primary, so their keys were not read", missing), silent)
+		}
 	}
+}
+
+func (w *walk) ownership(ctx context.Context) (*ownership, error) {
+	nodes, err := w.do(ctx, w.server.B().ClusterNodes().Build())[0].ToString()
+	if err != nil {
+		return nil, err
+	}
+	return parseOwnership(nodes)
+}
+
+// primary walks a server of a cluster, and checks that it kept the slots it began with.
+func (w *walk) primary(ctx context.Context, before *ownership) error {
+	if err := w.all(ctx); err != nil {
+		return err
+	}
+	after, err := w.ownership(ctx)
+	if err == nil && (before.own.outside(&after.own) > 0 || before.epoch != after.epoch) {
+		return errors.New("its slots changed hands while it was read, so keys may be missing; run this again")
+	}
+	return err
+}
+
+// info returns the server's INFO by field.
+func (w *walk) info(ctx context.Context) (map[string]string, error) {
+	text, err := w.do(ctx, w.server.B().Info().Build())[0].ToString()
+	fields := map[string]string{}
+	for line := range strings.Lines(text) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		fields[name] = value
+	}
+	return fields, err
+}
+
+// all walks the server. A cursor means nothing to one that has restarted.
+func (w *walk) all(ctx context.Context) error {
+	before, err := w.info(ctx)
+	if err != nil {
+		return err
+	}
+	if before["server_name"] == "waypoint" {
+		return errors.New("this is Waypoint; pipe its export into the import")
+	}
+	if err := w.scan(ctx); err != nil {
+		return err
+	}
+	after, err := w.info(ctx)
+	if err == nil && after["run_id"] != before["run_id"] {
+		return errors.New("it was restarted or replaced while it was read, so keys may be missing; run this again")
+	}
+	return err
+}
+
+func (w *walk) scan(ctx context.Context) error {
 	for cursor := uint64(0); ; {
 		step, err := w.do(ctx, w.server.B().Scan().Cursor(cursor).Match(w.match).Count(pageRows).Build())[0].AsScanEntry()
 		if err == nil {

@@ -1,0 +1,134 @@
+package transfer
+
+import (
+	"fmt"
+	"net"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+)
+
+// source is a Valkey server.
+type source struct {
+	*resptest.Conn
+	port, url string
+	process   *exec.Cmd
+}
+
+func freePort(t *testing.T) string {
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	return strconv.Itoa(l.Addr().(*net.TCPAddr).Port)
+}
+
+func startSource(t *testing.T, flags ...string) *source {
+	s := &source{port: freePort(t)}
+	addr := "127.0.0.1:" + s.port
+	s.url = "redis://" + addr
+	flags = append([]string{"--bind", "127.0.0.1", "--port", s.port, "--save", "", "--repl-diskless-sync-delay", "0"}, flags...)
+	s.process = exec.CommandContext(t.Context(), devtest.Program(t, "valkey-server"), flags...)
+	s.process.Dir = t.TempDir()
+	if err := s.process.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.process.Wait() }) // it is killed as the test ends
+	hosttest.Eventually(t, "Valkey listens", func() bool {
+		c, err := net.Dial("tcp", addr)
+		if err == nil {
+			s.Conn = resptest.Wrap(t, c)
+		}
+		return err == nil
+	})
+	return s
+}
+
+func (s *source) says(text string, command ...string) bool {
+	return strings.Contains(string(s.Do(command...).Text), text)
+}
+
+// startCluster returns two primaries and then their replicas. The key "b" is on the first, and "a" on the second.
+func startCluster(t *testing.T) (servers []*source) {
+	for range 4 {
+		bus := freePort(t)
+		s := startSource(t, "--cluster-enabled", "yes", "--cluster-port", bus, "--cluster-require-full-coverage", "no")
+		s.Expect(fmt.Sprint("CLUSTER SET-CONFIG-EPOCH ", len(servers)+1), "+OK")
+		for _, earlier := range servers {
+			earlier.Expect("CLUSTER MEET 127.0.0.1 "+s.port+" "+bus, "+OK")
+		}
+		servers = append(servers, s)
+	}
+	for i, primary := range servers[:2] {
+		primary.Expect(fmt.Sprint("CLUSTER ADDSLOTSRANGE ", i*slotCount/2, " ", (i+1)*slotCount/2-1), "+OK")
+		hosttest.Eventually(t, "a replica follows", func() bool {
+			return servers[i+2].says("OK", "CLUSTER", "REPLICATE", string(primary.Do("CLUSTER", "MYID").Text))
+		})
+	}
+	for i, key := range []string{"b", "a"} {
+		hosttest.Eventually(t, "the key is set", func() bool { return servers[i].says("OK", "SET", key, "v") })
+		hosttest.Eventually(t, "its replica has it", func() bool { return servers[i+2].Do("DBSIZE").Int == 1 })
+	}
+	for _, s := range servers {
+		hosttest.Eventually(t, "all know all", func() bool {
+			shards := s.Do("CLUSTER", "SLOTS").Elems
+			return len(shards) == 2 && len(shards[0].Elems) == 4 && len(shards[1].Elems) == 4
+		})
+	}
+	return servers
+}
+
+// keysOf reads a source, and calls meanwhile with each key.
+func keysOf(t *testing.T, url string, meanwhile func(key string)) (map[string]bool, error) {
+	keys := map[string]bool{}
+	err := FromRedis(t.Context(), url, "", "*", func(page []client.Row) error {
+		for _, row := range page {
+			keys[row.Key] = true
+			meanwhile(row.Key)
+		}
+		return nil
+	})
+	return keys, err
+}
+
+func TestAClusterIsReadWholeOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	servers := startCluster(t)
+	failedOver := false
+	keys, err := keysOf(t, servers[0].url, func(key string) {
+		if failedOver {
+			return
+		}
+		failedOver = true
+		unread := map[string]int{"a": 0, "b": 1}[key]
+		servers[unread+2].Expect("CLUSTER FAILOVER", "+OK")
+		hosttest.Eventually(t, "the unread shard fails over", func() bool { return servers[unread].says("role:slave", "INFO") })
+		servers[unread], servers[unread+2] = servers[unread+2], servers[unread]
+	})
+	if len(keys) != 2 || err != nil {
+		t.Errorf("after a failover: %v, %v", keys, err)
+	}
+
+	fails := func(when string) {
+		if keys, err := keysOf(t, servers[0].url, func(string) {}); err == nil || !strings.Contains(err.Error(), "were not read") {
+			t.Errorf("%s: %v, %v", when, keys, err)
+		}
+	}
+	servers[0].Expect("CLUSTER SETSLOT 7 MIGRATING "+string(servers[1].Do("CLUSTER", "MYID").Text), "+OK")
+	fails("while a slot moves")
+	servers[0].Expect("CLUSTER SETSLOT 7 STABLE", "+OK")
+	for _, dead := range []*source{servers[1], servers[3]} {
+		if err := dead.process.Process.Kill(); err != nil {
+			t.Fatal(err)
+		}
+		_ = dead.process.Wait() // it reports the signal
+	}
+	fails("with a dead shard")
+}
