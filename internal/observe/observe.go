@@ -71,7 +71,7 @@ func New(source Source) *Observer {
 		}, []string{"prefix"}),
 	}
 	// A series that begins at its first error would hide that error from rate().
-	for _, prefix := range []string{"TRYAGAIN", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "READONLY", "NOPERM", "ERR"} {
+	for _, prefix := range []string{"TRYAGAIN", "TIMEOUT", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "READONLY", "NOPERM", "ERR"} {
 		o.refusals.WithLabelValues(prefix)
 	}
 	o.registry.MustRegister(collector{o}, o.refusals, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

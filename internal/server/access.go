@@ -45,8 +45,22 @@ func authorize(user *access.User, cmd *command, args [][]byte) error {
 
 func authorizeKeys(user *access.User, cmd *command, args [][]byte) error {
 	writing := cmd.flags&writes != 0 || is(args[0], "WP.LOAD") && asksForLease(args[3:])
-	for _, key := range cmd.keys(args) {
-		if cmd.flags&reads != 0 && !user.Read.Cover(key) {
+	return authorizeUse(user, cmd.keys(args), cmd.flags&reads != 0, writing)
+}
+
+// authorizeQueued judges a transaction as it is run, since grants may have changed.
+func authorizeQueued(user *access.User, queue []queued) error {
+	for _, q := range queue {
+		if err := authorizeUse(user, keysOf(q.changes), q.verb == existsVerb, q.verb != existsVerb); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func authorizeUse(user *access.User, keys [][]byte, reading, writing bool) error {
+	for _, key := range keys {
+		if reading && !user.Read.Cover(key) {
 			return fmt.Errorf("NOPERM User %s has no permissions to read the %s key", user.Name, quote(key))
 		}
 		if writing && !user.Write.Cover(key) {

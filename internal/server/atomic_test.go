@@ -2,7 +2,6 @@ package server
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
@@ -47,7 +46,7 @@ func TestAnAtomicWriteTakesTheMostKeysWithTTLs(t *testing.T) {
 		words = append(words, "SET", fmt.Sprint("k", i), "v", "EX", "100")
 	}
 	// A slow machine may run out of time, which says nothing of the limit.
-	if got := resptest.Text(c.Do(words...)); got[0] != '$' && !strings.HasPrefix(got, "-TRYAGAIN") {
+	if got := resptest.Text(c.Do(words...)); got[0] != '$' && !ranOutOfTime(got) {
 		t.Errorf("got %s", got)
 	}
 }

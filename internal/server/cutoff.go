@@ -15,12 +15,15 @@ import (
 type library uint8
 
 const (
-	// heedsClusterDown is most, ioredis and redis-py among them.
+	// heedsClusterDown is most, redis-py among them.
 	heedsClusterDown library = iota
 	// heedsReadOnly is go-redis.
 	heedsReadOnly
 	// heedsHangUp is node-redis, once it has failed to connect again for 5 s.
 	heedsHangUp
+	// resendsAbandoned is ioredis. It heeds CLUSTERDOWN, but then resends even a command
+	// whose caller has given up. So after a write it gets a hang-up, which it heeds too.
+	resendsAbandoned
 )
 
 const cutOffText = " this node is cut off from its region, so use another; a write may have taken effect"
@@ -35,6 +38,8 @@ func (c *conn) introduce(name string) {
 	switch {
 	case strings.HasPrefix(name, "go-redis"):
 		c.library = heedsReadOnly
+	case strings.HasPrefix(name, "ioredis"), strings.HasPrefix(name, "iovalkey"):
+		c.library = resendsAbandoned
 	case strings.HasPrefix(name, "node-redis"):
 		c.library = heedsHangUp
 		if c.host != nil && c.host.CutOff() {
@@ -58,7 +63,15 @@ func (c *conn) plainFailure(err error) error {
 		return errReadOnly
 	case heedsHangUp:
 		c.ending = errClusterDown
-	case heedsClusterDown:
+	case heedsClusterDown, resendsAbandoned:
 	}
 	return errClusterDown
+}
+
+// leaveIfAnswered hangs up on a client that must move, once it has sent nothing more.
+// It would resend whatever was left without a reply.
+func (c *conn) leaveIfAnswered(unused int) {
+	if c.leaving && c.ending == nil && unused == 0 && c.sock.Exhausted() {
+		c.ending = errClusterDown
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -63,12 +64,13 @@ func parseExpire(args [][]byte) (lifetime, error) {
 	default:
 		return lifetime{}, badOption(args[3])
 	}
-	if n, ok := resp.ParseInt(args[2]); ok && n <= 0 {
-		return lifetimeOver, nil
-	}
 	unit := stamp.Second
 	if name[0] == 'P' {
 		unit = stamp.Millisecond
+	}
+	// As in Redis, a time is valid only if its milliseconds fit in 64 bits.
+	if n, ok := resp.ParseInt(args[2]); ok && n <= 0 && n >= math.MinInt64/int64(unit/stamp.Millisecond) {
+		return lifetimeOver, nil
 	}
 	span, err := parseTTL(args[2], unit, args[0])
 	return newLifetime(span, strings.HasSuffix(name, "AT")), err
@@ -78,7 +80,7 @@ func parseExpire(args [][]byte) (lifetime, error) {
 // over maxValue is left out of that.
 func (c *conn) retime(key []byte, life lifetime, maxValue int, then func(*node.Result)) error {
 	if life.left(c.host.Now()) < 0 {
-		return c.deleteIfFound(key, maxValue, then)
+		return c.readAndDelete(key, maxValue, then)
 	}
 	r := plain(node.Expire, key)
 	r.TTL, r.Deadline, r.MaxValue = life.ttl, life.deadline, maxValue
@@ -88,11 +90,12 @@ func (c *conn) retime(key []byte, life lifetime, maxValue int, then func(*node.R
 	return c.run(func(r *request) { then(&r.Results[0]) }, r)
 }
 
-// deleteIfFound is retime for a lifetime that is over. A mere change of TTL would lose
-// to a later one from another region, which would bring the value back.
-func (c *conn) deleteIfFound(key []byte, maxValue int, then func(*node.Result)) error {
+// readAndDelete is retime for a lifetime that is over. A mere change of TTL would lose
+// to a later one from another region, which would bring the value back. A key that
+// has no value is deleted too, since an earlier write or fill may be on its way.
+func (c *conn) readAndDelete(key []byte, maxValue int, then func(*node.Result)) error {
 	r, err := c.read([][]byte{key}, cmp.Or(maxValue, keyspace.MaxValueBytes))
-	if err == nil && r.Results[0].Found {
+	if err == nil {
 		err = c.run(func(*request) {}, plain(node.Del, key))
 	}
 	if err == nil {

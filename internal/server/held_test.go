@@ -18,7 +18,7 @@ func expectPipeline(t *testing.T, c *resptest.Conn, want string, commands ...str
 		for range commands {
 			got = append(got, resptest.Text(c.Reply()))
 		}
-		if text := strings.Join(got, " "); !strings.Contains(text, "-TRYAGAIN") {
+		if text := strings.Join(got, " "); !ranOutOfTime(text) {
 			if text != want {
 				t.Errorf("got %.500s\nwant %.500s", text, want)
 			}
@@ -57,4 +57,8 @@ func TestPipelinedSnapshotsKeepTheirPlaces(t *testing.T) {
 	expectPipeline(t, c, "*[$1 $2] *[_] $2 *[$2 $2 $1] +OK *[$3] *[_ $3]",
 		"MGET a b", "MGET none", "GET b", "MGET b b a", "SET a 3", "MGET a", "MGET none a")
 	expectPipeline(t, c, "*[$3] *[$2 $"+large+"] *[_]", "MGET a", "MGET b large", "MGET none")
+}
+
+func ranOutOfTime(replies string) bool {
+	return strings.Contains(replies, "-TRYAGAIN") || strings.Contains(replies, "-TIMEOUT")
 }

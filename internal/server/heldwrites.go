@@ -75,7 +75,7 @@ func (c *conn) writeInTurn(keys [][]byte, writes []*request, unanswered []bool, 
 			err = c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
 		}
 		if err != nil {
-			c.fail(err.Error())
+			c.fail(c.plainWriteFailure(err).Error())
 		}
 		c.ended(cmd, 1, keys[i:i+1], c.lap())
 	}

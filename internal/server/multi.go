@@ -14,7 +14,7 @@ import (
 )
 
 // multi is an open transaction. Its sets and deletes become one atomic write, which takes
-// in the expiries of those keys, and any that have passed. Any other is made first, by itself.
+// in the expiries of those keys, and any that have passed. Any other is made afterwards, by itself.
 // A transaction of nothing but EXISTS is one snapshot.
 type multi struct {
 	queue       []queued
@@ -137,31 +137,53 @@ func (c *conn) exec([][]byte) error {
 		return errors.New("ERR EXEC without MULTI")
 	case m.spoilt:
 		return errAborted
-	case len(m.queue) > 0 && m.queue[0].verb == existsVerb:
+	}
+	if err := authorizeQueued(c.user.Load(), m.queue); err != nil {
+		return err
+	}
+	if len(m.queue) > 0 && m.queue[0].verb == existsVerb {
 		return c.execExists(m.queue)
 	}
-	plan := writePlan{index: map[string]int{}, counts: make([]int64, len(m.queue))}
-	for i, q := range m.queue {
-		if q.verb == expireVerb && q.life.left(c.host.Now()) < 0 {
-			q.verb = delVerb
-		}
-		if q.verb != expireVerb || plan.has(q.changes[0].Key) {
-			plan.add(i, &q, c.host.Now())
-			continue
-		}
-		err := c.retime(q.changes[0].Key, q.life, 1, func(r *node.Result) { plan.counts[i] = q.life.changes(r.Found, r.Expires != 0) })
-		if err != nil {
+	if err := c.execWrites(m.queue); err != nil {
+		return c.plainWriteFailure(err)
+	}
+	return nil
+}
+
+// execWrites returns an error only if no step has succeeded in changing anything. The
+// failure of a later step is that command's own reply, as in Redis.
+func (c *conn) execWrites(queue []queued) error {
+	plan := planWrites(queue, c.host.Now())
+	// An expiry of a key that is written afterwards leaves nothing but its reply.
+	var lone []int
+	for _, i := range plan.expiries {
+		q := &queue[i]
+		if !plan.has(q.changes[0].Key) {
+			lone = append(lone, i)
+		} else if err := c.inspect(keysOf(q.changes), func(r []node.Result) { plan.pretend(i, q, &r[0]) }); err != nil {
 			return err
 		}
 	}
 	if err := plan.write(c); err != nil {
 		return err
 	}
-	c.out = resp.AppendArray(c.out, len(m.queue))
-	for i, q := range m.queue {
-		if q.verb == setVerb {
+	failures := map[int]error{}
+	for turn, i := range lone {
+		q := &queue[i]
+		err := c.retime(q.changes[0].Key, q.life, 1, func(r *node.Result) { plan.counts[i] = q.life.changes(r.Found, r.Expires != 0) })
+		if err != nil && turn == 0 && len(plan.changes) == 0 {
+			return err
+		}
+		failures[i] = err
+	}
+	c.out = resp.AppendArray(c.out, len(queue))
+	for i, q := range queue {
+		switch {
+		case failures[i] != nil:
+			c.fail(c.plainWriteFailure(failures[i]).Error())
+		case q.verb == setVerb:
 			c.out = resp.AppendOK(c.out)
-		} else {
+		default:
 			c.out = resp.AppendInt(c.out, plan.counts[i])
 		}
 	}
@@ -190,6 +212,35 @@ type writePlan struct {
 	counts []int64
 	// firstDeletes are the deletes that count only if their keys had values before.
 	firstDeletes []struct{ command, change int }
+	// expiries are the commands that change the TTL of a key which no earlier one wrote.
+	expiries []int
+	// expiring says, of keys whose expiries are only pretended, whether the last left a TTL.
+	expiring map[string]bool
+}
+
+func planWrites(queue []queued, now stamp.Time) *writePlan {
+	p := &writePlan{index: map[string]int{}, expiring: map[string]bool{}, counts: make([]int64, len(queue))}
+	for i, q := range queue {
+		if q.verb == expireVerb && q.life.left(now) < 0 {
+			q.verb = delVerb
+		}
+		if q.verb == expireVerb && !p.has(q.changes[0].Key) {
+			p.expiries = append(p.expiries, i)
+		} else {
+			p.add(i, &q, now)
+		}
+	}
+	return p
+}
+
+// pretend gives the ith command, an expiry, the reply that it would get if it were made.
+func (p *writePlan) pretend(i int, q *queued, stored *node.Result) {
+	key := string(q.changes[0].Key)
+	expires, pretended := p.expiring[key]
+	if !pretended {
+		expires = stored.Expires != 0
+	}
+	p.counts[i], p.expiring[key] = q.life.changes(stored.Found, expires), q.life != lifetime{}
 }
 
 func (p *writePlan) has(key []byte) bool {

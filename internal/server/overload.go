@@ -59,8 +59,13 @@ func (c *conn) turnsAway(tokenText []byte) bool {
 // failure returns the reply to a WP.* command that failed. A timeout behind a standing
 // queue is no partition, and must not send the client straight to another server.
 func (c *conn) failure(r *request) error {
-	if r.TimedOut() && c.server.gate.Congested(c.server.uptime()) {
+	switch {
+	case r.TimedOut() && c.server.gate.Congested(c.server.uptime()):
 		return errCongested
+	case r.Refused() && r.mayStand():
+		return errUnconfirmed
+	case r.lacksID():
+		return noResend(r.Err)
 	}
 	return r.Err
 }

@@ -174,7 +174,7 @@ func TestMixedPipelineIsAnsweredInOrder(t *testing.T) {
 		if expect("*[$A"); i%10 != 0 {
 			continue
 		}
-		value := "" // after TRYAGAIN the write may or may not show
+		value := "" // after TIMEOUT the write may or may not show
 		if expect("+OK") {
 			value = fmt.Sprint("$", i)
 		}
@@ -198,7 +198,7 @@ func TestPipelinedSetsBeatEarlierWritesAndEachOther(t *testing.T) {
 		}
 		text := strings.Join(got, " ")
 		const want = "+OK +OK -ERR invalid expire time in 'set' command +OK +OK +OK $3 +OK *[$3 $late]"
-		if done = !strings.Contains(text, "-TRYAGAIN"); done && text != want {
+		if done = !ranOutOfTime(text); done && text != want {
 			t.Errorf("got %s\nwant %s", text, want)
 		}
 	}
@@ -222,7 +222,7 @@ func TestViewsAndUnorderedReplies(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Send("WP.SET a 2 new ID *\nECHO past\n")
-	for _, want := range []string{"+LATER", "$past", "+NOW 0", "-TRYAGAIN"} {
+	for _, want := range []string{"+LATER", "$past", "+NOW 0", "-TIMEOUT"} {
 		if got := resptest.Text(c.Reply()); !strings.HasPrefix(got, want) {
 			t.Fatalf("got %q; want %q", got, want)
 		}

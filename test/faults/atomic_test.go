@@ -100,8 +100,8 @@ func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
 	for _, key := range keys {
 		s := r.session(others...)
 		s.try(others[0], patience, []string{"WP.ATOMIC", "new", "ID", "*", "SET", key, "new", "SET", doomed, "new"})
-		if s.last.outcome != "TRYAGAIN" {
-			t.Fatalf("want TRYAGAIN: %v", s.last)
+		if s.last.outcome != "TIMEOUT" {
+			t.Fatalf("want TIMEOUT: %v", s.last)
 		}
 	}
 	expectValues("while the group is out")

@@ -96,7 +96,7 @@ func TestWrongClocks(t *testing.T) {
 				if by > time.Hour {
 					refuse(r.tokenFromTheFuture(by), "*", "BADTOKEN")
 				} else { // only the far future is certain to be the caller's fault
-					refuse(r.tokenFromTheFuture(by), "*", "BADTOKEN", "TRYAGAIN")
+					refuse(r.tokenFromTheFuture(by), "*", "BADTOKEN", "TIMEOUT")
 				}
 			}
 		}

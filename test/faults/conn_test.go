@@ -48,5 +48,5 @@ func outcome(reply resp.Value, err error) string {
 }
 
 func retryable(outcome string) bool {
-	return outcome == silent || outcome == "TRYAGAIN" || outcome == "CLUSTERDOWN" || outcome == "BUSY"
+	return outcome == silent || outcome == "TRYAGAIN" || outcome == "TIMEOUT" || outcome == "CLUSTERDOWN" || outcome == "BUSY"
 }

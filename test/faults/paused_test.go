@@ -132,3 +132,49 @@ func TestWriteThatWaitedInACutOffNodeUndoesNothing(t *testing.T) {
 		}
 	}
 }
+
+// Stock clients resend on these, and ioredis does even if its caller has moved on.
+func TestWriteWithoutAnIDGetsNoErrorThatClientsResend(t *testing.T) {
+	r := start(t, 1, 3)
+	victim := r.file.Nodes[0]
+	writes := []string{
+		"SET a 1", "SETEX a 100 1", "DEL a b", "MSET a 1 b 1", "EXPIRE a 100", "EXPIRE a 0", "GETEX a PXAT 1",
+		strings.Repeat("SET a 1\n", 7) + "SET a 1", "MULTI\nSET a 1\nEXEC", "WP.SET a 1 new ID *", "WP.ATOMIC new ID * DEL a",
+	}
+	r.say(r.connect(victim), "SET a 0")
+	// refused sends each write on a connection of its own, between two faults.
+	refused := func(before, after func()) {
+		var conns []*rawresp.Conn
+		for range writes {
+			c := r.connect(victim)
+			r.say(c, "CLIENT SETINFO LIB-NAME ioredis")
+			conns = append(conns, c)
+		}
+		before()
+		for i, c := range conns {
+			_, err := c.Write([]byte(writes[i] + "\n"))
+			r.must(err)
+			r.must(c.Conn.(*net.TCPConn).CloseWrite())
+		}
+		after()
+		for i, c := range conns {
+			r.must(c.SetDeadline(time.Now().Add(patience)))
+			replies, err := io.ReadAll(c)
+			r.must(err)
+			if text := string(replies); !strings.Contains(text, "-") || strings.Count(text, "-") != strings.Count(text, "-TIMEOUT") {
+				t.Errorf("%q got %q", writes[i], text)
+			}
+		}
+	}
+	refused(func() { r.fault("pause", victim.Name) }, func() {
+		time.Sleep(2 * readLimit)
+		r.fault("resume", victim.Name)
+	})
+	refused(func() { r.fault("cut", victim.Name) }, func() {})
+	refused(func() {
+		c := r.connect(victim)
+		r.eventually("the node knows that it is cut off", func() bool {
+			return outcome(c.Do(patience, "GET", "a")) == "CLUSTERDOWN"
+		})
+	}, func() {})
+}

@@ -132,9 +132,13 @@ func TestDeadShardFailsOnlyItsOwnCommands(t *testing.T) {
 	r.fault("kill", dead[0])
 	r.fault("kill", dead[1])
 	for _, run := range []struct {
-		commands [][]string
-		reply    string
-	}{{forEach(keys, "GET", "KEY"), "$399"}, {forEach(keys, "MGET", "KEY"), "*[$399]"}, {forEach(keys, "SET", "KEY", "399"), "+OK"}} {
+		commands       [][]string
+		reply, refusal string
+	}{
+		{forEach(keys, "GET", "KEY"), "$399", "-TRYAGAIN"},
+		{forEach(keys, "MGET", "KEY"), "*[$399]", "-TRYAGAIN"},
+		{forEach(keys, "SET", "KEY", "399"), "+OK", "-TIMEOUT"},
+	} {
 		// A stall of the machine may refuse a healthy key now and then, but not every time.
 		r.eventually("just the dead shards' keys are refused to "+run.commands[0][0], func() bool {
 			replies, err := pipeline(c, run.commands)
@@ -142,7 +146,7 @@ func TestDeadShardFailsOnlyItsOwnCommands(t *testing.T) {
 			for i, key := range keys {
 				want := run.reply
 				if slices.Contains(holders(key), dead[0]) {
-					want = "-TRYAGAIN"
+					want = run.refusal
 				}
 				if !strings.HasPrefix(resptest.Text(replies[i]), want) {
 					return false

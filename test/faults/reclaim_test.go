@@ -41,7 +41,7 @@ func (f flooder) send(count int, command func(i int) []string, allowed ...string
 		got, err := pipeline(f.c, batch)
 		f.r.must(err)
 		for i := range got {
-			for tries := 0; (outcome(got[i], nil) == "TRYAGAIN" || expiredOnArrival(got[i])) && tries < 20; tries++ {
+			for tries := 0; (slices.Contains([]string{"TRYAGAIN", "TIMEOUT"}, outcome(got[i], nil)) || expiredOnArrival(got[i])) && tries < 20; tries++ {
 				if expiredOnArrival(got[i]) {
 					batch[i] = command(len(replies) + i)
 				}

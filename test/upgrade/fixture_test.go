@@ -152,14 +152,14 @@ func dial(t *testing.T, n clusterfile.Node) conn {
 	return conn{t, n.Name, raw}
 }
 
-// try sends a command again while it gets TRYAGAIN or BUSY.
+// try sends a command again while it gets TRYAGAIN, TIMEOUT or BUSY.
 func (c conn) try(words ...string) (reply resp.Value) {
 	c.t.Helper()
 	eventually(c.t, fmt.Sprintf("%s answers %.60q", c.node, words), func() bool {
 		var err error
 		reply, err = c.raw.Do(patience, words...)
 		must(c.t, err)
-		return !refusedWith(reply, "TRYAGAIN") && !refusedWith(reply, "BUSY")
+		return !refusedWith(reply, "TRYAGAIN") && !refusedWith(reply, "TIMEOUT") && !refusedWith(reply, "BUSY")
 	})
 	return reply
 }

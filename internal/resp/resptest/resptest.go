@@ -54,7 +54,7 @@ func (c *Conn) Reply() resp.Value {
 }
 
 // Do sends a command and reads its reply. A busy machine can make a node miss
-// its deadline, so like any client it sends the command again after TRYAGAIN.
+// its deadline, so it sends the command again while the reply is Retryable.
 func (c *Conn) Do(words ...string) resp.Value {
 	c.t.Helper()
 	for ; ; time.Sleep(10 * time.Millisecond) {
@@ -65,8 +65,10 @@ func (c *Conn) Do(words ...string) resp.Value {
 	}
 }
 
-// Retryable reports whether v is TRYAGAIN.
-func Retryable(v resp.Value) bool { return strings.HasPrefix(Text(v), "-TRYAGAIN") }
+// Retryable reports whether v is TRYAGAIN, or the TIMEOUT of a write without an ID.
+func Retryable(v resp.Value) bool {
+	return strings.HasPrefix(Text(v), "-TRYAGAIN") || strings.HasPrefix(Text(v), "-TIMEOUT")
+}
 
 // Expect does a command, given as words and spaces, and checks how the Text of
 // its reply begins.

@@ -1,0 +1,54 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Stock clients send a command again by themselves after TRYAGAIN. A write without a
+// client's ID is then a new write, which replaces whatever came in between: the first
+// copy may have landed, and ioredis resends even once its caller has given up and moved
+// on. So such a write gets TIMEOUT, which they all leave to the caller.
+
+const timeoutPrefix = "TIMEOUT"
+
+var (
+	errUnconfirmed = errors.New(timeoutPrefix + " two replicas did not confirm the write in time; it may have taken effect")
+	errCutOffWrite = errors.New(timeoutPrefix + cutOffText)
+)
+
+// noResend returns the reply to a write without a client's ID that failed with err.
+func noResend(err error) error {
+	if reason, ok := strings.CutPrefix(err.Error(), node.ErrTryAgain.Error()); ok {
+		return errors.New(timeoutPrefix + reason)
+	}
+	return err
+}
+
+// plainWriteFailure is noResend for a plain write. The errors that move a client off a
+// node that is cut off are resent too. That is harmless while the caller still waits,
+// since step gives them only if nothing was written.
+func (c *conn) plainWriteFailure(err error) error {
+	if errors.Is(err, errClusterDown) && c.library == resendsAbandoned {
+		c.leaving = true
+		return errCutOffWrite
+	}
+	return noResend(err)
+}
+
+// writesPlainly reports whether cmd is a write that has no way to give an ID.
+func (cmd *command) writesPlainly() bool {
+	return cmd != nil && cmd.flags&writes != 0 && !strings.HasPrefix(commandNames[cmd], "wp.")
+}
+
+// lacksID reports whether r is a write that would be another if it were sent again.
+func (r *request) lacksID() bool {
+	return slices.Contains([]node.Kind{node.Set, node.Del, node.Atomic, node.Expire}, r.Kind) && r.ID == stamp.Version{}
+}
+
+// mayStand reports whether r, which has ended, is such a write and may take effect.
+func (r *request) mayStand() bool { return r.lacksID() && (r.Err == nil || r.MayHaveWritten()) }
