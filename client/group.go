@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -31,7 +32,7 @@ type generation []byte
 // revisionLife is how long servers remember a revision, and so how far a standby may lag.
 const revisionLife = 60 * stamp.Second
 
-func groupKey(group string) string { return "waypoint:group:" + group }
+func groupKey(group string) string { return keyspace.GroupPrefix + group }
 
 func newGeneration(at stamp.Time) generation { return fmt.Appendf(nil, "%d-%016x:", at, rand.Uint64()) }
 

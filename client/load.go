@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // Source says which copies of the database a Loader may read.
@@ -91,23 +93,42 @@ func (f *filler) get(ctx context.Context, group string) ([]byte, error) {
 	}
 	value, err := f.read(ctx, group)
 	var ticket []byte
-	if err == nil && value == nil {
+	// Only WP.LOAD knows which values are too old for a session that has bypassed the cache.
+	if session, _ := SessionFrom(ctx); err == nil && (value == nil || token.HasBypass(session.Export())) {
 		value, ticket, err = f.awaitTurn(ctx)
 	}
 	switch {
 	case Retryable(err):
 		value, _, err = f.load(ctx, Primary)
-		return value, err
+		if err != nil {
+			return nil, err
+		}
+		return value, f.bypass(ctx)
 	case err != nil:
 		return nil, err
 	case value != nil:
 		return value[len(f.generation):], nil
 	}
+	if bytes.HasPrefix(ticket, []byte{'!'}) {
+		f.from = Primary
+	}
 	value, filled, err := f.loadAndFill(ctx, ticket)
 	if !filled {
 		f.release(ctx)
 	}
+	if !filled && err == nil {
+		err = f.bypass(ctx)
+	}
 	return value, err
+}
+
+// bypass tells the session that it is given a row which the cache did not take.
+func (f *filler) bypass(ctx context.Context) error {
+	if keyspace.OfGroup([]byte(f.key)) {
+		return nil
+	}
+	session, _ := SessionFrom(ctx)
+	return session.Merge(token.BypassOf([]byte(f.key)))
 }
 
 // read returns the stored value, or nil.

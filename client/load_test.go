@@ -161,7 +161,7 @@ func TestLoadsOnRealServers(t *testing.T) {
 				row.Value = []byte("warm")
 				yield(row, nil)
 			}
-		}, client.WarmOptions{})
+		}, client.WarmOptions{From: client.Primary})
 		if err != nil || done.Cached+done.Skipped != len(rows) || done.Skipped < 1 {
 			t.Fatalf("got %+v, %v", done, err)
 		}

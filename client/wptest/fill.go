@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"strings"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
@@ -56,8 +56,9 @@ func (m *model) fill(fill write, tokens, ticket string) ([]byte, error) {
 	}
 	last := m.newest(fill.key, func(int) bool { return true })
 	lost := ticket != strconv.Itoa(last)
-	if digits, dated := strings.CutPrefix(ticket, "@"); dated {
-		readAt, _ := strconv.ParseInt(digits, 10, 64)
+	if lag, dated := map[byte]time.Duration{'@': 0, '~': time.Minute}[ticket[0]]; dated {
+		readAt, _ := strconv.ParseInt(ticket[1:], 10, 64)
+		readAt -= lag.Microseconds()
 		if slices.ContainsFunc(m.writes, func(w write) bool { return w.key == fill.key && w.madeAt >= readAt }) {
 			return nil, errors.New("STALE the key was written after the row was read")
 		}

@@ -40,7 +40,8 @@ type step struct {
 	//	atomic  sets Keys to Value and deletes Key, in one write
 	//	load    a safe fill, whose loader gets URL with a plain HTTP client
 	//	row     one by revision, in Group if set, whose loader gets "value revision" from URL/any or URL/primary
-	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped"
+	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped".
+	//	        If Value is "primary" it says that the rows are current, and otherwise nothing of their age
 	//	spread  sets each of Keys to its own name, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
 	//	consume runs Steps in the session of a message with these Headers, and gives their results
@@ -170,7 +171,7 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, Group: s.Group}, s.loadRow)
 		return show(value), err
 	case "warm":
-		done, err := cache.Warm(ctx, s.rows(ctx), client.WarmOptions{TTL: ttl})
+		done, err := cache.Warm(ctx, s.rows(ctx), client.WarmOptions{TTL: ttl, From: map[string]client.Source{"primary": client.Primary}[s.Value]})
 		return fmt.Sprint(done.Cached, "/", done.Skipped), err
 	case "load":
 		value, err := cache.GetOrLoad(ctx, s.Key, ttl, func(ctx context.Context) ([]byte, error) {

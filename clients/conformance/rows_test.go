@@ -3,14 +3,18 @@
 package conformance
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // row reads a key whose copies in the database are these, each as "value revision".
@@ -38,7 +42,7 @@ func groupIsInvalidated(s *stage) {
 func warmingLoses(s *stage) {
 	set, updater := s.another("us-east-1")
 	warm := s.load("", func() string { set("0", "new"); return "warm" })
-	warm.Op = "warm"
+	warm.Op, warm.Value = "warm", "primary"
 	for i := range 1000 {
 		warm.Keys = append(warm.Keys, s.key(strconv.Itoa(i)))
 	}
@@ -86,12 +90,85 @@ func loadIsShared(s *stage) {
 
 func unjudgedRow(s *stage) {
 	for _, refused := range []string{"WP.GET", "WP.FILL"} {
-		cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
-			if words[0] == refused {
-				return []byte("-TRYAGAIN as the story has it\r\n")
-			}
-			return pass()
-		})
-		s.want("new", cache, s.row(refused, "", "old 1", "new 2"))
+		s.want("new", s.refusing("TRYAGAIN", refused), s.row(refused, "", "old 1", "new 2"))
 	}
+}
+
+// The row changes from 480 to 399 while the east's loader waits, and after the west's has read it.
+func racingLoads(s *stage) {
+	east, west := s.cluster.Client("us-east-1"), s.cluster.Client("us-west-1")
+	for i := range 8 {
+		key, deletes := strconv.Itoa(i), i%2 == 0
+		quote := s.load(key, func() string {
+			_, err := west.GetOrLoad(s.newTask(), s.key(key), 0, func(context.Context) ([]byte, error) { return []byte("480"), nil })
+			if err == nil && deletes {
+				err = east.Del(s.newTask(), s.key(key))
+			}
+			if err != nil {
+				s.Error(err)
+			}
+			return "399"
+		})
+		s.want("nil 399", s.east, s.get(key), quote)
+		charge := s.load(key, func() string { return "399" })
+		s.want("399", s.west, charge)
+		s.want("399", s.east, charge)
+	}
+}
+
+func (s *stage) newTask() context.Context {
+	return client.WithSession(s.Context(), client.NewSession())
+}
+
+// refusing returns a client of the east that gets one error for all commands of some names.
+func (s *stage) refusing(refusal string, names ...string) []string {
+	return s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if slices.Contains(names, words[0]) {
+			return []byte("-" + refusal + " as the story has it\r\n")
+		}
+		return pass()
+	})
+}
+
+// Each row has changed, and its delete has yet to come. No revision tells the two apart.
+func bypassedRow(s *stage) {
+	s.want("kept", s.west, s.row("kept", "", "kept 1", "kept 1"))
+	down := s.refusing("TRYAGAIN", "WP.GET", "WP.MGET", "WP.LOAD")
+	for _, group := range []string{"", s.key("group")} {
+		key := s.keyApartFrom("kept", "fare"+group)
+		s.want("480", s.west, s.row(key, group, "480 1", "480 1"))
+		s.want("399", down, s.row(key, group, "480 1", "399 1"))
+		s.want("399", s.west, s.row(key, group, "480 1", "399 1"))
+		s.want("399 kept", s.east, s.row(key, group, "480 1", "399 1"), s.row("kept", "", "loaded 1", "loaded 1"))
+		if len(s.token) > 171 || strings.Contains(s.token, ".") {
+			s.Errorf("the token is %s", s.token)
+		}
+	}
+
+	s.token = "new"
+	s.want("399", s.refusing("OOM", "WP.FILL"), s.row("full", "", "399 1", "399 1"))
+	given := s.token
+	s.token = "new"
+	s.want("480", s.west, s.row("full", "", "480 1", "399 1"))
+	s.token += "." + given
+	s.want("399", s.west, s.row("full", "", "480 1", "399 1"))
+}
+
+// keyApartFrom returns a name whose key a bypass can tell from that of other.
+func (s *stage) keyApartFrom(other, name string) string {
+	for token.BypassOf([]byte(s.key(name))) == token.BypassOf([]byte(s.key(other))) {
+		name += "+"
+	}
+	return name
+}
+
+func warmingFromAStandby(s *stage) {
+	group := s.key("group")
+	s.want("ok ok", s.east, step{Op: "invalidate", Group: group}, s.del("deleted"))
+	time.Sleep(400 * time.Millisecond) // longer than clocks may differ
+	warm := s.load("", func() string { return "old" })
+	warm.Op, warm.Keys = "warm", []string{s.key("deleted"), s.key("untouched")}
+	s.want("1/1 nil,old", s.east, warm, s.mget("deleted", "untouched"))
+	warm.Group, warm.Keys = group, []string{s.key("a")}
+	s.want("0/1 new", s.east, warm, s.row("a", group, "old 1", "new 1"))
 }

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -53,7 +52,7 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	r := newRequest(tokenOnly)
 	rest, takes := args[5:], takesTTL|takesRevision
 	// A dated row has no miss for a TTL to count from, so it may give a deadline.
-	if len(rest) > 1 && is(rest[0], "PXAT") && bytes.HasPrefix(args[4], []byte{'@'}) {
+	if len(rest) > 1 && is(rest[0], "PXAT") && isRowTime(args[4]) {
 		r.Deadline, err = parseTTL(rest[1], stamp.Millisecond, args[0])
 		if err != nil {
 			return err

@@ -16,8 +16,10 @@ import (
 // A ticket's text is URL-safe base64 of a format byte, the version's random
 // part, its times and its revision as varints, and a CRC-32. That also covers the
 // cluster and the key, so a ticket is good only for the miss that it came from.
+// A "!" before it asks for the primary's row.
 //
-// In its place, a fill may have "@" and the time at which its row was current.
+// In its place, a fill may have "@" and the time at which its row was current, or
+// "~" and the time at which it was read from a copy that may lag.
 const (
 	ticketFormat = 2
 	ticketHeader = 9
@@ -25,10 +27,18 @@ const (
 
 var errTicket = errors.New("ERR the ticket is damaged, or is for another key or cluster; pass the one that WP.LOAD gave for this key")
 
-var errRowTime = errors.New("ERR in place of a ticket, @ must be followed by a time in unix microseconds")
+var errRowTime = errors.New("ERR in place of a ticket, @ or ~ must be followed by a time in unix microseconds")
 
 func ticketSum(body []byte, cluster uint32, key []byte) uint32 {
 	return crc32.Update(crc32.Update(cluster, crc32.IEEETable, key), crc32.IEEETable, body)
+}
+
+// ticketFor returns the text of the ticket that a load got.
+func ticketFor(op *node.Op) (text []byte) {
+	if op.NeedsPrimary() {
+		text = append(text, '!')
+	}
+	return appendTicket(text, &op.Results[0].Ticket, op.Token.Cluster, op.Keys[0])
 }
 
 func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte {
@@ -44,19 +54,21 @@ func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte
 	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, ticketSum(b, cluster, key)))
 }
 
-func parseRowTime(digits []byte) (node.Ticket, error) {
-	micros, ok := resp.ParseInt(digits)
+func isRowTime(text []byte) bool { return len(text) > 0 && (text[0] == '@' || text[0] == '~') }
+
+func parseRowTime(text []byte) (node.Ticket, error) {
+	micros, ok := resp.ParseInt(text[1:])
 	if !ok || micros <= 0 || stamp.Time(micros) >= stamp.Never {
 		return node.Ticket{}, errRowTime
 	}
-	return node.Ticket{At: stamp.Time(micros)}, nil
+	return node.Ticket{At: stamp.Time(micros), Lagging: text[0] == '~'}, nil
 }
 
 func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err error) {
-	if digits, dated := bytes.CutPrefix(text, []byte{'@'}); dated {
-		return parseRowTime(digits)
+	if isRowTime(text) {
+		return parseRowTime(text)
 	}
-	b, err := base64.RawURLEncoding.Strict().AppendDecode(nil, text)
+	b, err := base64.RawURLEncoding.Strict().AppendDecode(nil, bytes.TrimPrefix(text, []byte{'!'}))
 	end := len(b) - crc32.Size
 	if err != nil || end < ticketHeader || b[0] != ticketFormat || binary.LittleEndian.Uint32(b[end:]) != ticketSum(b[:end], cluster, key) {
 		return t, errTicket

@@ -21,6 +21,7 @@ import (
 //
 // A token that has heard of a restart is of format 2, and has after now: restart (7),
 // region mask (1), now-before (6) for each region in the mask, and previous (7) if there is one.
+// Either format may have a bypass before that; see bypass.go.
 const (
 	format        = 1
 	restartFormat = 2
@@ -28,9 +29,9 @@ const (
 	sumBytes      = 4
 	timeBits      = 56
 	// maxBytes is the size with every region present and every varint full.
-	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes + 1 + 2*timeBytes + ageBytes*stamp.MaxRegions
-	// promisedBytes is the most that a token of six regions takes. One of format 2
-	// lists only as many recent writes as fit.
+	maxBytes = headerBytes + 8 + 2 + 8*stamp.MaxRegions + 10*MaxRecent + sumBytes + 1 + 2*timeBytes + ageBytes*stamp.MaxRegions + bypassBytes
+	// promisedBytes is the most that a token of six regions takes. One of format 2,
+	// or with a bypass, lists only as many recent writes as fit.
 	promisedBytes = 128
 )
 
@@ -80,6 +81,8 @@ func (t *Token) parseOne(text []byte) error {
 		return ErrEmpty
 	case string(text) == New:
 		return nil
+	case isBypassText(text):
+		return t.Bypass.parseText(text)
 	case len(text) > encoding.EncodedLen(maxBytes):
 		return ErrDamaged
 	}
@@ -92,13 +95,20 @@ func (t *Token) parseOne(text []byte) error {
 	if checksum(body) != binary.LittleEndian.Uint32(buf[len(body):]) {
 		return ErrDamaged
 	}
-	if body[0] != format && body[0] != restartFormat {
+	kind, bypassed := body[0], body[0]&bypassFormat == bypassFormat
+	if bypassed {
+		kind -= bypassFormat
+	}
+	if kind != format && kind != restartFormat {
 		return ErrFormat
 	}
 	t.Cluster = binary.LittleEndian.Uint32(body[1:])
 	t.Now = stamp.Time(binary.LittleEndian.Uint64(body[4:]) >> 8)
 	rest, ok := body[headerBytes:], true
-	if body[0] == restartFormat {
+	if bypassed {
+		rest, ok = t.parseBypass(rest)
+	}
+	if ok && kind == restartFormat {
 		rest, ok = t.parseRestart(rest)
 	}
 	if !ok || t.Cluster == 0 || !t.parseTimes(rest) || t.overflows(n) {
@@ -148,6 +158,9 @@ func (t *Token) parseAge(b []byte) (stamp.Time, []byte, bool) {
 
 // Append appends the token's text to dst.
 func (t *Token) Append(dst []byte) []byte {
+	if t.Cluster == 0 && t.Bypass.Keys != 0 {
+		return t.Bypass.appendText(dst)
+	}
 	if t.Cluster == 0 {
 		return append(dst, New...)
 	}
@@ -155,10 +168,14 @@ func (t *Token) Append(dst []byte) []byte {
 	now := t.Now
 	binary.LittleEndian.PutUint64(buf[4:], uint64(now)<<8)
 	binary.LittleEndian.PutUint32(buf[1:], t.Cluster)
-	buf[0] = format
 	b := buf[:headerBytes]
+	if t.Bypass.Keys != 0 {
+		buf[0], b = bypassFormat, t.appendBypass(b)
+	}
 	if t.Restart != 0 {
-		buf[0], b = restartFormat, t.appendRestart(b)
+		buf[0], b = buf[0]|restartFormat, t.appendRestart(b)
+	} else {
+		buf[0] |= format
 	}
 	b = binary.AppendUvarint(b, uint64(t.Era))
 	b = append(b, t.Visited)
@@ -176,15 +193,26 @@ func (t *Token) Append(dst []byte) []byte {
 	}
 	if t.overflows(len(b) + sumBytes) {
 		shorter := *t
-		shorter.fold(1)
+		if t.nRecent > 0 {
+			shorter.fold(1)
+		} else {
+			shorter.Bypass = everyKey
+		}
 		return shorter.Append(dst)
 	}
 	return encoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, checksum(b)))
 }
 
-// overflows reports whether a token of this size must list fewer recent writes.
+// overflows reports whether a token of this size must list fewer recent writes, or else
+// tell less exactly what it has bypassed.
 func (t *Token) overflows(size int) bool {
-	return t.Restart != 0 && t.nRecent > 0 && size > promisedBytes
+	if size <= promisedBytes {
+		return false
+	}
+	if t.nRecent > 0 {
+		return t.Restart != 0 || t.Bypass.Keys != 0
+	}
+	return t.Bypass.Keys != 0 && t.Bypass != everyKey
 }
 
 // String returns the token's text.

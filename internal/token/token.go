@@ -36,6 +36,7 @@ type Token struct {
 	// that it named; see Cross.
 	Restart, Previous stamp.Time
 	Before            stamp.Vector
+	Bypass            Bypass
 
 	// recent lists the session's latest writes that Cut does not cover yet,
 	// oldest first. It lets a session read other keys right after a write
@@ -82,6 +83,7 @@ func (t *Token) Merge(o *Token) {
 		t.Era = MixedEras
 	}
 	t.Visited |= o.Visited
+	t.Bypass.merge(o.Bypass)
 	t.mergeBefore(o)
 	t.Saw(&o.Cut, o.Now)
 	if o.nRecent > 0 {

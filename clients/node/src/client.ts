@@ -138,8 +138,8 @@ export class Client {
 
   /**
    * Fills the cache in bulk. Each row loses to every write, delete or invalidation that came after it was read, and
-   * replaces no value. So `rows` must start its query when it is first pulled, as a generator does, or `ageMs` must say
-   * how much earlier. Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
+   * replaces no value. See `ageMs` for when that was.
+   * Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
    */
   async warm(rows: Iterable<Row> | AsyncIterable<Row>, options: WarmOptions = {}): Promise<Warmed> {
     const session = Session.current();

@@ -1,5 +1,6 @@
 import { Client } from "./client.js";
 import { WaypointError } from "./errors.js";
+import { STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
 
@@ -103,8 +104,9 @@ class Model implements Backend {
     const earlier = this.writes.filter((w) => w.key === fill.key);
     const known = earlier.reduce((highest, w) => (w.revision > highest ? w.revision : highest), -1n);
     if (fill.revision >= 0 && fill.revision < known) throw new WaypointError("STALE", `load the row again from the primary; known revision ${known}`);
-    const dated = ticket.startsWith("@");
-    if (dated && earlier.some((w) => 1000 * w.madeAt >= Number(ticket.slice(1)))) throw new WaypointError("STALE", "the key was written after the row was read");
+    const dated = /^[@~]/.test(ticket);
+    const readAt = Number(ticket.slice(1)) / 1000 - (ticket.startsWith("~") ? STANDBY_LAG_MS : 0);
+    if (dated && earlier.some((w) => w.madeAt >= readAt)) throw new WaypointError("STALE", "the key was written after the row was read");
     const last = this.#newest(fill.key, EVERY_WRITE);
     const lost = dated ? this.#value(last) !== null : ticket !== String(last);
     return lost ? tokenOf(pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
@@ -135,7 +137,7 @@ const tokenOf = (past: bigint) => `fake-${past.toString(16)}`;
 function pastOf(tokens: Argument | undefined): bigint {
   let past = 0n;
   for (const token of String(tokens).split(".")) {
-    const bits = token === "new" ? "0" : /^fake-([\da-f]+)$/.exec(token)?.[1];
+    const bits = token === "new" || token.startsWith("db-") ? "0" : /^fake-([\da-f]+)$/.exec(token)?.[1];
     if (!bits) throw new WaypointError("BADTOKEN", "the token is not from a fake");
     past |= BigInt(`0x${bits}`);
   }

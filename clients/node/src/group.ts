@@ -4,7 +4,9 @@ import { randomBytes } from "node:crypto";
 // that, and is a miss under any other. A generation is only ever made by a fill, so it survives only if its miss
 // saw every invalidation. Its time is one by which those had been made.
 
-export const groupKey = (group: string): string => `waypoint:group:${group}`;
+export const GROUP_PREFIX = "waypoint:group:";
+
+export const groupKey = (group: string): string => GROUP_PREFIX + group;
 
 export const newGeneration = (atMs: number): Buffer => Buffer.from(`${Math.floor(1000 * atMs)}-${randomBytes(8).toString("hex")}:`);
 

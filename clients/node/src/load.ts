@@ -1,7 +1,8 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isMarked, mark } from "./bypass.js";
 import { hasCode, WaypointError } from "./errors.js";
-import { beganMs, groupKey, newGeneration } from "./group.js";
+import { beganMs, GROUP_PREFIX, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
 
@@ -25,7 +26,7 @@ export interface Cache {
 }
 
 /** How long servers remember a revision, and so how far a standby may lag. */
-const REVISION_LIFE_MS = 60_000;
+export const STANDBY_LAG_MS = 60_000;
 /** How long a caller waits for others' loads, and the longest pause before it asks again. */
 const LOADER_PATIENCE_MS = 2000;
 const MAX_POLL_MS = 32;
@@ -58,20 +59,26 @@ export class Filler {
     let ticket: Buffer | null | undefined;
     try {
       value = await this.#read(group);
-      if (!value) [value, ticket] = await this.#awaitTurn();
+      if (!value || isMarked(Session.current())) [value, ticket] = await this.#awaitTurn();
     } catch (error) {
       if (!outOfReach(error)) throw error;
-      return Buffer.from((await this.load("primary")).value);
+      return this.#uncached(Buffer.from((await this.load("primary")).value));
     }
     if (value) return value.subarray(this.#generation.length);
+    if (String(ticket).startsWith("!")) this.from = "primary";
     let filled = false;
     try {
       [value, filled] = await this.#loadAndFill(ticket ?? "");
-      return value;
+      return filled ? value : this.#uncached(value);
     } finally {
       // That lets another caller load at once. If it fails, the lease soon lapses.
       if (!filled) Session.current().fork().run(() => this.#lookUp("RELEASE", this.#id)).catch(() => {});
     }
+  }
+
+  #uncached(row: Buffer): Buffer {
+    if (!this.key.startsWith(GROUP_PREFIX)) mark(Session.current(), this.key);
+    return row;
   }
 
   async #read(group?: string): Promise<Buffer | null | undefined> {
@@ -80,7 +87,7 @@ export class Filler {
     const start = async () => ({ value: newGeneration(this.cache.now()) });
     this.#generation = generation ?? (await new Filler(this.cache, groupKey(group), [], start, "primary").get());
     // A standby may lack the change that ended the last generation.
-    if (beganMs(this.#generation) > this.cache.now() - REVISION_LIFE_MS) this.from = "primary";
+    if (beganMs(this.#generation) > this.cache.now() - STANDBY_LAG_MS) this.from = "primary";
     return generation && value?.subarray(0, generation.length).equals(generation) ? value : null;
   }
 

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
-import { type Revision, revisionOption } from "./load.js";
+import { type Revision, revisionOption, STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
 
@@ -21,7 +21,10 @@ export interface Warmed {
 
 export interface WarmOptions {
   ttlMs?: number;
-  /** How far the rows may be behind the primary database when they are first pulled. */
+  /**
+   * How far the rows may be behind the primary database when they are first pulled. Without it they may be from a
+   * standby, so those that were written or invalidated in the last minute are skipped.
+   */
   ageMs?: number;
   /** Told the totals after each batch. */
   onProgress?: (totals: Warmed) => void;
@@ -50,16 +53,20 @@ export class Warmer {
   readonly #totals: Warmed = { cached: 0, skipped: 0 };
   /** Null for a group that may have been invalidated since the rows were read. */
   readonly #generations = new Map<string, Buffer | null>();
+  /** When the rows were current, and that as servers are told it. */
   #readAtMs = 0;
+  #ticket = "";
 
   constructor(private readonly target: Target, private readonly options: WarmOptions) {}
 
   async run(rows: Iterable<Row> | AsyncIterable<Row>): Promise<Warmed> {
-    const { ageMs = 0 } = this.options;
-    if (!(ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must not be negative`);
+    const { ageMs } = this.options;
+    if (ageMs !== undefined && !(ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must not be negative`);
     // The pause keeps the writes that came before the call from counting against it.
     if (ageMs === 0) await sleep(CLOCK_DOUBT_MS);
-    this.#readAtMs = this.target.region.now - ageMs;
+    this.#readAtMs = this.target.region.now - (ageMs ?? 0);
+    this.#ticket = `${ageMs === undefined ? "~" : "@"}${Math.floor(1000 * this.#readAtMs)}`;
+    if (ageMs === undefined) this.#readAtMs -= STANDBY_LAG_MS;
     const sending: Promise<void>[] = [];
     try {
       for await (const batch of batches(rows)) {
@@ -90,7 +97,7 @@ export class Warmer {
   }
 
   #fillArguments(key: string, value: string | Buffer): Argument[] {
-    return [key, value, this.target.token, `@${Math.floor(1000 * this.#readAtMs)}`];
+    return [key, value, this.target.token, this.#ticket];
   }
 
   /** The reply's token, or null if the row is outdated. */

@@ -47,7 +47,7 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
     case "invalidate":
       return cache.invalidate(group);
     case "warm":
-      return Object.values(await cache.warm(rows(url, keys, group), options)).join("/");
+      return Object.values(await cache.warm(rows(url, keys, group), { ...options, ageMs: value === "primary" ? 0 : undefined })).join("/");
     case "load":
       return show(await cache.getOrLoad(key, async () => (await fetch(url)).text(), options));
     case "consume":

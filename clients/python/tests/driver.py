@@ -37,6 +37,10 @@ def row(step: Step, source: Source) -> tuple[str, int]:
     return value, int(revision)
 
 
+def age(step: Step) -> float | None:
+    return 0 if step["value"] == "primary" else None
+
+
 def rows(step: Step) -> Iterator[Row]:
     value = requests.get(step["url"]).text
     yield from (Row(key, value, group=step["group"]) for key in step["keys"])
@@ -71,7 +75,7 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
         case "invalidate":
             client.invalidate(step["group"])
         case "warm":
-            return "/".join(map(str, client.warm(rows(step), ttl)))
+            return "/".join(map(str, client.warm(rows(step), ttl, age=age(step))))
         case "load":
             return show(client.get_or_load(key, lambda: requests.get(step["url"]).content, ttl))
         case "consume":
@@ -122,7 +126,7 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
         case "invalidate":
             await client.invalidate(step["group"])
         case "warm":
-            return "/".join(map(str, await client.warm(pulled(), ttl)))
+            return "/".join(map(str, await client.warm(pulled(), ttl, age=age(step))))
         case "load":
             return show(await client.get_or_load(key, load, ttl))
         case "consume":

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"bytes"
-
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
@@ -29,8 +27,8 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	if marked && req.Verb != wire.Snapshot {
 		return true
 	}
-	if value.Found && len(load.Prefix) > 0 {
-		if record, _ := s.store.Find(hash, key, view); !bytes.HasPrefix(record.Value, load.Prefix) {
+	if value.Found && (len(load.Prefix) > 0 || load.Since != 0) {
+		if record, _ := s.store.Find(hash, key, view); !load.Accepts(&record) {
 			*value = wire.Value{}
 		}
 	}
@@ -46,7 +44,12 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	if (!value.Found || marked) && !s.covers(s.needs(&reply.Past)) {
 		return false
 	}
-	miss := s.store.Missed(hash, key, view)
+	var miss mvcc.Miss
+	if load.Probe {
+		miss = s.store.Probed(hash, key, view, value.Found)
+	} else {
+		miss = s.store.Missed(hash, key, view)
+	}
 	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.env.Mono) {
 		s.dateMiss(&miss, view)
 		if load.Probe {

@@ -1,17 +1,30 @@
 package wire
 
-import "github.com/waypoint-cache/waypoint/internal/keyspace"
+import (
+	"bytes"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
 
 // LoadOptions are those of a read that may be followed by a fill.
 type LoadOptions struct {
 	// Prefix makes a miss of any value that does not begin with it.
 	Prefix []byte
+	// Since, unless zero, makes a miss of any value from before that time.
+	Since stamp.Time
 	// Loader, unless zero, asks for the key's lease. A miss is then described only
 	// if that loader holds it. With Release, it gives the lease up.
 	Loader  uint64
 	Release bool
 	// Probe asks for a description of the key even if it has a value, and not for that.
 	Probe bool
+}
+
+// Accepts reports whether a live record is a hit.
+func (o *LoadOptions) Accepts(r *mvcc.Record) bool {
+	return bytes.HasPrefix(r.Value, o.Prefix) && (o.Since == 0 || mvcc.CurrentAt(r) >= o.Since)
 }
 
 // Leases reports whether the request is about a lease.
@@ -30,6 +43,7 @@ func (c *codec) loadOptions(options **LoadOptions) {
 	}
 	o := *options
 	c.bytes(&o.Prefix, keyspace.MaxKeyBytes)
+	c.time(&o.Since)
 	c.uint(&o.Loader)
 	c.flags(&o.Release, &o.Probe)
 	if c.reading {

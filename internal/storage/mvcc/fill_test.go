@@ -32,13 +32,13 @@ func story(r *rand.Rand) (entries []*Entry) {
 			entries = append(entries, stamped(stamp.Log(r.IntN(5)), someTime(), write))
 		}
 	}
-	for range 1 + r.IntN(3) {
+	for range 1 + r.IntN(5) {
 		miss := Miss{Version: entries[r.IntN(len(entries))].Version}
 		miss.Floor = min(someTime(), someTime(), someTime())
 		for log := range stamp.Log(5) {
 			miss.Seen.Raise(log, max(someTime(), someTime(), someTime()))
 		}
-		entries = append(entries, stamped(stamp.Log(r.IntN(5)), someTime(), NewFill(miss, someTime(), []byte("row"), 0, Revision(r.IntN(5)))))
+		entries = append(entries, stamped(stamp.Log(r.IntN(5)), someTime(), NewFill(miss, someTime(), []byte{byte(r.IntN(3))}, 0, Revision(r.IntN(5)))))
 	}
 	return entries
 }
@@ -58,7 +58,8 @@ func verdict(entries []*Entry) (version stamp.Version, live bool) {
 	writes := slices.DeleteFunc(slices.Clone(entries), func(e *Entry) bool { return e.Flags == Filled })
 	miss, highest := MissOf(&top.Record), slices.MaxFunc(writes, byVersion).Version
 	outdated := slices.ContainsFunc(entries, func(e *Entry) bool {
-		return e.From >= miss.Floor && RevisionOf(&top.Record).Below(RevisionOf(&e.Record))
+		clashes := e.Flags == Filled && !slices.Equal(e.Value, top.Value) && e.From > miss.Seen.At(e.log())
+		return e.From >= miss.Floor && (clashes || RevisionOf(&top.Record).Below(RevisionOf(&e.Record)))
 	})
 	return top.Version, !outdated && !slices.ContainsFunc(writes, func(e *Entry) bool {
 		followed := e.Version == highest && miss.Version == highest
@@ -67,7 +68,7 @@ func verdict(entries []*Entry) (version stamp.Version, live bool) {
 }
 
 // Entries come in any order, and some settle or come by a copy on the way.
-func TestAFillIsShownExactlyIfItsMissSawEveryWriteAndNoRevisionIsHigher(t *testing.T) {
+func TestAFillIsShownExactlyIfItsMissSawEveryWriteAndOtherRowAndNoRevisionIsHigher(t *testing.T) {
 	arena, spoilt := slab.NewOnHeap(), 0
 	for seed := range uint64(20000) {
 		r := rand.New(rand.NewPCG(seed, 0))

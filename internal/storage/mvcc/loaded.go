@@ -17,3 +17,12 @@ func DateFill(fill *Record, at stamp.Time) {
 func Predates(r *Record, t stamp.Time) bool {
 	return r.Version.Time < t && (r.Flags&Filled == 0 || historyOf(r).loaded < t)
 }
+
+// CurrentAt returns a time after which r was written, or its row was asked for.
+func CurrentAt(r *Record) stamp.Time {
+	if r.Flags&Filled == 0 {
+		return r.Version.Time
+	}
+	h := historyOf(r)
+	return max(h.miss.Through, h.loaded)
+}

@@ -99,7 +99,7 @@ class Commands:
 
         return await Filler(self, key_word(key), px_option(ttl_millis(ttl)), revised, "any").get(group)
 
-    async def warm(self, rows: AsyncIterator[Row], ttl: TTL, age: float, progress: Progress | None) -> Warmed:
+    async def warm(self, rows: AsyncIterator[Row], ttl: TTL, age: float | None, progress: Progress | None) -> Warmed:
         session = Session.current()
         await self.compact(session)
         return await Warmer(self.backend, session, px_option(ttl_millis(ttl)), progress).run(rows, age)

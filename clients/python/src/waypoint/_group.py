@@ -9,9 +9,11 @@ import secrets
 
 from ._words import key_word
 
+GROUP_PREFIX = "waypoint:group:"
+
 
 def group_key(group: str) -> bytes:
-    return key_word(f"waypoint:group:{group}")
+    return key_word(GROUP_PREFIX + group)
 
 
 def new_generation(at: float) -> bytes:

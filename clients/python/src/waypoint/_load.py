@@ -7,18 +7,20 @@ from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from typing import Literal, Protocol
 
-from ._group import began, group_key, new_generation
+from . import _bypass
+from ._group import GROUP_PREFIX, began, group_key, new_generation
 from ._io import Word
 from ._region import Backend
 from ._words import Value, revision_option, value_word
 from .errors import WaypointError
+from .session import Session
 
 Source = Literal["any", "primary"]
 """Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary."""
 
 Loader = Callable[[Source], Awaitable[tuple[Value, int | None]]]
 
-_REVISION_LIFE = 60.0  # how long servers remember a revision, and so how far a standby may lag
+STANDBY_LAG = 60.0  # how long servers remember a revision, and so how far a standby may lag
 _LOADER_PATIENCE = 2.0  # how long a caller waits for others' loads
 _MIN_POLL, _MAX_POLL = 0.002, 0.032
 
@@ -40,19 +42,26 @@ class Filler:
     async def get(self, group: str | None = None) -> bytes:
         try:
             value, ticket = await self._read(group), None
-            if value is None:
+            if value is None or _bypass.is_marked(Session.current()):
                 value, ticket = await self._await_turn()
         except WaypointError as error:
             if not error.retryable:
                 raise
-            return value_word((await self._load("primary"))[0])
+            return self._uncached(value_word((await self._load("primary"))[0]))
         if value is not None:
             return value[len(self._generation) :]
+        if ticket and ticket.startswith(b"!"):
+            self._source = "primary"
         try:
             return await self._load_and_fill(ticket or b"")
         except Exception:
             await self._release()
             raise
+
+    def _uncached(self, row: bytes) -> bytes:
+        if not self._key.startswith(GROUP_PREFIX.encode()):
+            _bypass.mark(Session.current(), self._key)
+        return row
 
     async def _read(self, group: str | None) -> bytes | None:
         if not group:
@@ -61,7 +70,7 @@ class Filler:
         self._generation = generation or await Filler(self._cache, group_key(group), [], self._begin, "primary").get()
         if generation and value is not None and value.startswith(generation):
             return value
-        if began(self._generation) > await self._cache.backend.now() - _REVISION_LIFE:
+        if began(self._generation) > await self._cache.backend.now() - STANDBY_LAG:
             self._source = "primary"  # a standby may lack the change that ended the last generation
         return None
 
@@ -107,4 +116,5 @@ class Filler:
                     known, self._source = int(error.detail.partition("known revision ")[2] or 0), "primary"
                     continue
                 await self._release()
+                return self._uncached(value)
             return value

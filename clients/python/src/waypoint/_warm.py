@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from ._group import began, group_key, new_generation
 from ._io import Word
+from ._load import STANDBY_LAG
 from ._region import Backend
 from ._words import Value, key_word, revision_option, value_word
 from .errors import WaypointError
@@ -37,16 +38,19 @@ class Warmer:
         self._backend, self._session, self._expiry, self._progress = backend, session, expiry, progress
         self._start = session.export()  # it goes with every row, so that none waits for another
         self._end = self._start  # it covers the rows so far
-        self._read_at = 0.0
+        self._read_at, self._ticket = 0.0, ""  # when the rows were current, and that as servers are told it
         self._generations: dict[str, bytes | None] = {}
         self._cached = self._rows = 0
 
-    async def run(self, rows: AsyncIterator[Row], age: float) -> Warmed:
-        if not 0 <= age < math.inf:
+    async def run(self, rows: AsyncIterator[Row], age: float | None) -> Warmed:
+        if age is not None and not 0 <= age < math.inf:
             raise WaypointError("INVALID", f"the age is {age}; it must be zero or more seconds")
         if age == 0:  # the pause keeps the writes that came before the call from counting against it
             await self._backend.sleep(_CLOCK_DOUBT)
-        self._read_at = await self._backend.now() - age
+        self._read_at = await self._backend.now() - (age or 0)
+        self._ticket = f"{'~' if age is None else '@'}{math.floor(self._read_at * 1e6)}"
+        if age is None:
+            self._read_at -= STANDBY_LAG
         batch: list[list[Word]] = []
         size = 0
         try:
@@ -66,7 +70,7 @@ class Warmer:
             self._session.merge(self._end)
 
     def _fill(self, key: bytes, value: bytes) -> list[Word]:
-        return ["WP.FILL", key, value, self._start, f"@{math.floor(self._read_at * 1e6)}"]
+        return ["WP.FILL", key, value, self._start, self._ticket]
 
     async def _flush(self, batch: Sequence[Sequence[Word]]) -> Warmed:
         self._cached += await self._send(batch)

@@ -97,12 +97,15 @@ class Client(_Base):
 
         return finish(self._commands.get_or_load_row(key, loaded, ttl, group))
 
-    def warm(self, rows: Iterable[Row], ttl: TTL = None, *, age: float = 0, progress: Progress | None = None) -> Warmed:
+    def warm(
+        self, rows: Iterable[Row], ttl: TTL = None, *, age: float | None = None, progress: Progress | None = None
+    ) -> Warmed:
         """Fills the cache in bulk.
 
-        Each row loses to every write, delete or invalidation that came after it was read, and replaces no value. So
-        `rows` must start its query when it is first pulled, as a generator does, or `age` must say how many seconds
-        earlier. Once the rows are a minute old this fails with BADID: warm a larger table a range at a time.
+        Each row loses to every write, delete or invalidation that came after it was read, and replaces no value. `age`
+        says by how many seconds the rows may be behind the primary when they are first pulled. Without it they may be
+        from a standby, so those that were written or invalidated in the last minute are skipped. Once the rows are a
+        minute old this fails with BADID: warm a larger table a range at a time.
         """
 
         async def pulled() -> AsyncIterator[Row]:
@@ -158,7 +161,7 @@ class AsyncClient(_Base):
         return await self._commands.get_or_load_row(key, load, ttl, group)
 
     async def warm(
-        self, rows: AsyncIterable[Row], ttl: TTL = None, *, age: float = 0, progress: Progress | None = None
+        self, rows: AsyncIterable[Row], ttl: TTL = None, *, age: float | None = None, progress: Progress | None = None
     ) -> Warmed:
         return await self._commands.warm(aiter(rows), ttl, age, progress)
 

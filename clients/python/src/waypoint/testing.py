@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from ._commands import Commands
 from ._io import Word
+from ._load import STANDBY_LAG
 from ._region import Write
 from ._server import Wait
 from .client import AsyncClient, Client
@@ -118,7 +119,8 @@ class _Model:
             raise WaypointError("STALE", f"load the row again from the primary; known revision {known}")
         if not isinstance(ticket, str):
             return int(ticket) != last
-        if any(write.made_at * 1e6 >= int(ticket.removeprefix("@")) for write in earlier):
+        read_at = int(ticket[1:]) / 1e6 - (STANDBY_LAG if ticket.startswith("~") else 0)
+        if any(write.made_at >= read_at for write in earlier):
             raise WaypointError("STALE", "the key was written after the row was read")
         return self._value(last) is not None
 
@@ -149,7 +151,7 @@ def _token(past: int) -> bytes:
 def _past(tokens: Word) -> int:
     past = 0
     for token in str(tokens).split("."):
-        bits = re.fullmatch(r"new|fake-([\da-f]+)", token)
+        bits = re.fullmatch(r"new|db-[\da-f]+|fake-([\da-f]+)", token)
         if not bits:
             raise WaypointError("BADTOKEN", "the token is not from a fake")
         past |= int(bits[1] or "0", 16)

@@ -20,7 +20,7 @@ type Past struct {
 	Gone Set
 	// GoneSinceRestore holds those that a read saw gone after backups were put back.
 	GoneSinceRestore Set
-	// Filled holds fills that were made. They may have lost, but their revisions count.
+	// Filled holds fills that were made. They may have lost, but their revisions and rows count.
 	Filled Set
 	// Retimed holds the changes of TTL that were made.
 	Retimed Set

@@ -1,0 +1,23 @@
+package oracle
+
+import "fmt"
+
+// Every fill has a value of its own, so any two of a key may be rivals.
+
+// Clashing reports whether fill n may have another fill for a rival. Even one that its miss
+// saw may be sent again.
+func (h *History) Clashing(n int) bool {
+	return h.Writes[n].Fill != nil && h.fills[h.Writes[n].Key].Len() > 1
+}
+
+// checkRow judges fill n, which was shown to a session that had been given the rows of
+// some fills. Any that was sent after n's miss may have read the database later.
+func (h *History) checkRow(n int, given Set) error {
+	fill := h.Writes[n]
+	for other := range given.And(h.fills[fill.Key]).All() {
+		if other != n && other >= fill.Fill.Writes && !h.ForgetsRevisions {
+			return fmt.Errorf("went back: got w%d, whose miss did not see the row of w%d", n, other)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package mvcc
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// Of two loads that overlap, nothing tells which read the database later. A session that
+// was given one row must not then be shown the other, so a fill with another value is a
+// rival too, unless the miss saw it. Fills of the same value leave each other alone.
+
+// digest stands for a fill's value. A fill with none is nobody's rival, and has no fill for one.
+type digest uint32
+
+const digestBytes = 4
+
+// row is the dot of a fill, with the digest of its value.
+type row struct {
+	log    stamp.Log
+	at     stamp.Time
+	digest digest
+}
+
+// rows has each log's latest fill, and its latest with another digest. Whatever the
+// digest, the latest that differs from it is one of those two. It is sorted.
+type rows []row
+
+func compareRows(a, b row) int {
+	return cmp.Or(cmp.Compare(a.log, b.log), cmp.Compare(b.at, a.at), cmp.Compare(a.digest, b.digest))
+}
+
+// with returns the rows that also cover r. It may change the elements of rs.
+func (rs rows) with(r row) rows {
+	at, _ := slices.BinarySearchFunc(rs, r, compareRows)
+	rs = slices.Insert(rs, at, r)
+	kept, ofLog := rs[:1], 1
+	for _, next := range rs[1:] {
+		switch last := kept[len(kept)-1]; {
+		case next.log != last.log:
+			kept, ofLog = append(kept, next), 1
+		case ofLog == 1 && next.digest != last.digest:
+			kept, ofLog = append(kept, next), 2
+		}
+	}
+	return kept
+}
+
+func (rs rows) union(others rows) rows {
+	for _, r := range others {
+		rs = rs.with(r)
+	}
+	return rs
+}
+
+// outdo reports whether rs would be the same without any of others.
+func (rs rows) outdo(others rows) bool {
+	return !slices.ContainsFunc(others, func(o row) bool { return slices.Contains(slices.Clone(rs).with(o), o) })
+}
+
+// raise makes dots cover the rows.
+func (rs rows) raise(dots *stamp.Dots) {
+	for _, r := range rs {
+		dots.Raise(r.log, r.at)
+	}
+}
+
+// without drops the rows from before t.
+func (rs rows) without(t stamp.Time) rows {
+	return slices.DeleteFunc(rs, func(r row) bool { return r.at < t })
+}
+
+// clashesWith reports whether the fill whose history is h has a rival among rs.
+func (h *history) clashesWith(rs rows) bool {
+	return h.digest != 0 && slices.ContainsFunc(rs, func(r row) bool { return r.digest != h.digest && r.at > h.miss.saw(r.log) })
+}
+
+// SetInterchangeable says of a new fill that any other of its key would do as well.
+func SetInterchangeable(fill *Record) {
+	h := historyOf(fill)
+	h.digest = 0
+	fill.History = h.appendTo(nil, fill)
+}
