@@ -28,6 +28,7 @@ type disk struct {
 
 func (m *machine) writeJournal() {
 	for batch := range m.node.TakeJournal() {
+		m.w.custody.note(m, batch)
 		if m.w.opts.OnJournal != nil {
 			m.w.opts.OnJournal(batch)
 		}

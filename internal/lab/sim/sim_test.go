@@ -25,7 +25,7 @@ func TestSchedules(t *testing.T) {
 		"reads checked", "writes acknowledged", "refused: TRYAGAIN", "refused: LOST", "late copies", "views joined", "reads answered at a glance",
 		"moves completed", "checkpoints completed", "fault: empty disk", "fault: region added", "fault: crossed takeovers",
 		"schedules: outage", "schedules: partition", "node: repairs", "node: state copies", "node: snapshot retries",
-		"refused: OOM", "node: evictions", "fault: region retired", "rounds begun", "rounds ended", "forged tokens",
+		"refused: OOM", "node: evictions", "fault: region retired", "rounds begun", "rounds ended", "forged tokens", "values found secure",
 	} {
 		if counts[what] == 0 {
 			t.Errorf("%d schedules had no %q", seeds, what)
