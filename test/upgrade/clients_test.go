@@ -15,7 +15,7 @@ import (
 func TestAProgramBuiltWithTheReleasedClientKeepsWorking(t *testing.T) {
 	t.Parallel()
 	source, dir := t.TempDir(), t.TempDir()
-	run(t, "../..", "git", "archive", "--output", filepath.Join(source, "release.zip"), "4eca8de")
+	run(t, "../..", "git", "archive", "--output", filepath.Join(source, "release.zip"), firstRelease)
 	unzip(t, filepath.Join(source, "release.zip"), source)
 	program, err := os.ReadFile("testdata/program.go")
 	must(t, err)

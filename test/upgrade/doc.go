@@ -1,3 +1,3 @@
-// Package upgrade checks that the data directories and tokens of the released
-// version, 4eca8de, open whole on the current code. See testdata/README.md.
+// Package upgrade checks that the data directories and tokens of the releases,
+// 4eca8de and cd69611, open whole on the current code. See testdata/README.md.
 package upgrade

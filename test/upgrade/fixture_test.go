@@ -20,8 +20,14 @@ import (
 )
 
 var (
-	released = flag.String("released", "", "the waypoint command of the release, for the tests that need it")
-	update   = flag.Bool("update", false, "with -released, make the fixtures again")
+	released = flag.String("released", "", "the waypoint command of a release, for the tests that need it")
+	release  = flag.String("release", secondRelease, "which release that is")
+	update   = flag.Bool("update", false, "with -released, make that release's fixtures again")
+)
+
+const (
+	firstRelease  = "4eca8de"
+	secondRelease = "cd69611"
 )
 
 const (
@@ -29,23 +35,26 @@ const (
 	expectedFile = "expected.json"
 )
 
-// fixture is one way in which a cluster of the release ended.
+// fixture is one way in which a cluster of a release ended.
 type fixture struct {
-	name   string
-	signal syscall.Signal
-	flags  []string
+	release string
+	name    string
+	signal  syscall.Signal
+	flags   []string
 	// unproven marks journals that cannot show, on another boot, that they are
 	// complete. Their data must all be there, but their tokens may get LOST.
 	unproven bool
 }
 
 var fixtures = []fixture{
-	{name: "stopped", signal: syscall.SIGTERM},
-	{name: "killed", signal: syscall.SIGKILL, unproven: true},
-	{name: "killed-synced", signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
+	{release: firstRelease, name: "stopped", signal: syscall.SIGTERM},
+	{release: firstRelease, name: "killed", signal: syscall.SIGKILL, unproven: true},
+	{release: firstRelease, name: "killed-synced", signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
+	{release: secondRelease, name: "stopped", signal: syscall.SIGTERM},
+	{release: secondRelease, name: "killed-synced", signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
 }
 
-func (f fixture) path() string { return filepath.Join("testdata", f.name+".zip") }
+func (f fixture) path() string { return filepath.Join("testdata", f.release, f.name+".zip") }
 
 // expectation is what one key must hold.
 type expectation struct {
@@ -62,6 +71,9 @@ func TestMakeFixtures(t *testing.T) {
 		t.Skip("runs with -released and -update")
 	}
 	for _, f := range fixtures {
+		if f.release != *release {
+			continue
+		}
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			dir := f.make(t, inContainer(t, *released))
@@ -79,7 +91,8 @@ func TestMakeFixtures(t *testing.T) {
 // its directory.
 func (f fixture) make(t *testing.T, binary string) string {
 	dir := t.TempDir()
-	args := []string{"dev", "--dir", dir, "--regions=2", "--shards=4", "--no-delay", fmt.Sprint("--port=", devtest.Port()), "--"}
+	regions := map[string]string{firstRelease: "--regions=2", secondRelease: "--regions=3"}[f.release]
+	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", devtest.Port()), "--"}
 	supervisor := exec.CommandContext(t.Context(), binary, append(args, f.flags...)...)
 	supervisor.Stderr = t.Output()
 	must(t, supervisor.Start())
@@ -89,15 +102,18 @@ func (f fixture) make(t *testing.T, binary string) string {
 		return file != nil
 	})
 	s := &story{t: t, binary: binary, dir: dir, file: file}
-	s.tell()
+	s.tell(f.release)
 	if f.signal == syscall.SIGKILL {
-		for _, n := range file.Nodes {
+		for _, n := range s.file.Nodes {
 			must(t, syscall.Kill(n.PID, f.signal))
 		}
 	}
 	must(t, supervisor.Process.Signal(syscall.SIGTERM))
 	must(t, supervisor.Wait())
 
+	if f.release == secondRelease {
+		s.forgetThirdRegion()
+	}
 	expected, err := json.Marshal(s.expected)
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, expectedFile), expected, 0o600))

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"archive/zip"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -21,25 +20,22 @@ import (
 
 func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 	for _, f := range fixtures {
-		t.Run(f.name, func(t *testing.T) {
+		t.Run(f.release+"/"+f.name, func(t *testing.T) {
 			t.Parallel()
-			archive, err := zip.OpenReader(f.path())
-			must(t, err)
-			defer archive.Close()
 			dir := t.TempDir()
-			must(t, os.CopyFS(dir, archive))
+			unzip(t, f.path(), dir)
 			f.open(t, devtest.Binary(t), dir)
 		})
 	}
 }
 
-// This one keeps the machine's shared memory, where a killed node of the release
+// This one keeps the machine's shared memory, where a killed node of a release
 // leaves the end of its journal. No fixture can hold that.
 func TestUpgradeInPlaceAfterAKill(t *testing.T) {
 	if *released == "" {
 		t.Skip("runs with -released")
 	}
-	f := fixture{signal: syscall.SIGKILL}
+	f := fixture{release: *release, signal: syscall.SIGKILL}
 	f.open(t, devtest.Binary(t), f.make(t, *released))
 }
 

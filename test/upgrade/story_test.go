@@ -17,7 +17,9 @@ import (
 const (
 	// keysPerKind is enough for each kind of record to reach every shard.
 	keysPerKind = 12
-	century     = "3155760000"
+	// lastingNodes are those of the east and the west.
+	lastingNodes = 6
+	century      = "3155760000"
 )
 
 // story is what the release's cluster is told, and what it must then hold.
@@ -29,10 +31,24 @@ type story struct {
 	expected    []expectation
 }
 
-func (s *story) tell() {
-	s.east, s.west = dial(s.t, s.file.Nodes[0]), dial(s.t, s.file.Nodes[len(s.file.Nodes)-1])
+func (s *story) tell(release string) {
+	second := release == secondRelease
+	if s.connect(); second {
+		s.retireThirdRegion()
+		s.loseWest()
+		s.restoreWest()
+		s.expectEverywhere("hidden", nil)
+	}
 	s.writeEveryKind("checkpoint")
+	if second {
+		s.writeNewerKinds("checkpoint")
+		s.restartAll()
+	}
 	s.forceCheckpoint()
+	if second {
+		s.restartAll()
+		s.writeNewerKinds("tail")
+	}
 	s.writeEveryKind("tail")
 
 	// The cluster ends while cut in two, so each region owes the other these writes.
@@ -40,6 +56,17 @@ func (s *story) tell() {
 	s.eachKey("unsent:east", func(key string) { s.expect(key, []byte("east"), set(s.east, key, "east", "new")) })
 	s.eachKey("unsent:west", func(key string) { s.expect(key, []byte("west"), set(s.west, key, "west", "new")) })
 	s.eachKey("unsent:rival", s.raceFill)
+	if second {
+		s.commitLargeWrite()
+	}
+}
+
+// connect dials the nodes as they now run.
+func (s *story) connect() {
+	file, err := clusterfile.Read(filepath.Join(s.dir, clusterfile.Name))
+	must(s.t, err)
+	file.Nodes = file.Nodes[:lastingNodes]
+	s.file, s.east, s.west = file, dial(s.t, file.Nodes[0]), dial(s.t, file.Nodes[len(file.Nodes)-1])
 }
 
 func (s *story) eachKey(prefix string, write func(key string)) {
@@ -102,10 +129,12 @@ func (s *story) forceCheckpoint() {
 	s.expect("ballast", nil, del(s.east, "ballast", token))
 }
 
-func (s *story) fault(words ...string) {
-	out, err := exec.CommandContext(s.t.Context(), s.binary, append([]string{"fault", "--dir", s.dir}, words...)...).CombinedOutput()
+func (s *story) fault(words ...string) { s.command(append([]string{"fault"}, words...)...) }
+
+func (s *story) command(words ...string) {
+	out, err := exec.CommandContext(s.t.Context(), s.binary, append(words, "--dir", s.dir)...).CombinedOutput()
 	if err != nil {
-		s.t.Fatalf("fault %v: %v: %s", words, err, out)
+		s.t.Fatalf("%v: %v: %s", words, err, out)
 	}
 }
 
