@@ -30,9 +30,14 @@ func CheckEnvironment(ctx *kong.Context) error {
 
 // isServiceLink reports whether Kubernetes set the variable. For a Service named
 // waypoint, every pod gets WAYPOINT_SERVICE_HOST, WAYPOINT_PORT and more.
+// A Service's own name may end like any of those, so each place to divide the name is tried.
 func isServiceLink(name string) bool {
-	parts := serviceLink.FindStringSubmatch(name)
-	return parts != nil && os.Getenv(parts[1]+"_SERVICE_HOST") != ""
+	for i := range name {
+		if linkEnding.MatchString(name[i:]) && os.Getenv(name[:i]+"_SERVICE_HOST") != "" {
+			return true
+		}
+	}
+	return false
 }
 
-var serviceLink = regexp.MustCompile(`^(.+?)_(SERVICE_HOST|SERVICE_PORT(_.+)?|PORT(_\d+_.+)?)$`)
+var linkEnding = regexp.MustCompile(`^_(SERVICE_HOST|SERVICE_PORT(_.+)?|PORT(_\d+_.+)?)$`)

@@ -42,6 +42,8 @@ func TestSources(t *testing.T) {
 		{env: "WAYPOINT_ZOEN=a", want: "sets WAYPOINT_ZOEN, but there is no such setting"},
 		{env: "WAYPOINT_PORT=7379", want: "sets WAYPOINT_PORT"},
 		{env: "WAYPOINT_SERVICE_HOST=h WAYPOINT_SERVICE_PORT=1 WAYPOINT_SERVICE_PORT_PEERS=2 WAYPOINT_PORT=tcp://h:1 WAYPOINT_PORT_1_TCP_PORT=1 WAYPOINT_EU_SERVICE_HOST=h", want: "none 0"},
+		{env: "WAYPOINT_SERVICE_SERVICE_HOST=h WAYPOINT_SERVICE_SERVICE_PORT=1 WAYPOINT_SERVICE_PORT=tcp://h:1 WAYPOINT_SERVICE_PORT_1_TCP=tcp://h:1", want: "none 0"},
+		{env: "WAYPOINT_PORT_1_SERVICE_HOST=h WAYPOINT_PORT_1_PORT=tcp://h:1", want: "none 0"},
 		{file: "\nzone\u00a0= 'a'", want: "line 2: the no-break space (U+00A0) at column 5"},
 		{file: "zone =\u00a0'a'", want: "no-break space"},
 		{file: "zone = 'a'\u00a0", want: "no-break space"},
