@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
-
-	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // Credentials returns what a tool needs to reach the nodes that use the keys in
@@ -18,7 +16,7 @@ func Credentials(dir, passwordFile string) (*tls.Config, string, error) {
 	if dir == "" {
 		return nil, "", nil
 	}
-	text, err := textfile.Read(filepath.Join(dir, CAFile))
+	text, err := readDerived(dir, CAFile)
 	if err != nil {
 		return nil, "", err
 	}
@@ -26,7 +24,7 @@ func Credentials(dir, passwordFile string) (*tls.Config, string, error) {
 	if !authorities.AppendCertsFromPEM(text) {
 		return nil, "", fmt.Errorf("%s holds no certificate", filepath.Join(dir, CAFile))
 	}
-	password, err := textfile.Read(filepath.Join(dir, passwordFile))
+	password, err := readDerived(dir, passwordFile)
 	config := &tls.Config{RootCAs: authorities, ServerName: serverName, MinVersion: tls.VersionTLS13, DynamicRecordSizingDisabled: true}
 	return config, strings.TrimSpace(string(password)), err
 }

@@ -23,6 +23,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/access"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+	"github.com/waypoint-cache/waypoint/internal/textfile"
 )
 
 // The files of a keys directory. Nodes need only NodeFile, which the others
@@ -130,23 +131,42 @@ func (k *keys) write(dir string) error {
 	if err != nil {
 		return err
 	}
-	var authorities []byte
-	// Some tools take only the first.
-	for _, i := range []int{current, next, previous} {
-		authorities = append(authorities, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: k.Generations[i].Certificate})...)
-	}
-	err = errors.Join(
-		durable.WriteFile(filepath.Join(dir, CAFile), authorities, 0o644),
-		durable.WriteFile(filepath.Join(dir, ClientPasswordFile), []byte(k.Generations[current].ClientPassword+"\n"), 0o600),
-		durable.WriteFile(filepath.Join(dir, AdminPasswordFile), []byte(k.Generations[current].AdminPassword+"\n"), 0o600))
-	for _, u := range append([]*access.User{access.Metrics}, k.Users...) {
-		password := k.Generations[current].password(u)
-		err = errors.Join(err, durable.WriteFile(filepath.Join(dir, PasswordFile(u.Name)), []byte(password+"\n"), 0o600))
+	for name, content := range k.derivedFiles() {
+		mode := fs.FileMode(0o600)
+		if name == CAFile {
+			mode = 0o644
+		}
+		err = errors.Join(err, durable.WriteFile(filepath.Join(dir, name), content, mode))
 	}
 	if err != nil {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(dir, NodeFile), append(text, '\n'), 0o600)
+}
+
+// derivedFiles returns the files beside NodeFile, by name.
+func (k *keys) derivedFiles() map[string][]byte {
+	g := &k.Generations[current]
+	files := map[string][]byte{ClientPasswordFile: []byte(g.ClientPassword + "\n"), AdminPasswordFile: []byte(g.AdminPassword + "\n")}
+	// Some tools take only the first.
+	for _, i := range []int{current, next, previous} {
+		files[CAFile] = append(files[CAFile], pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: k.Generations[i].Certificate})...)
+	}
+	for _, u := range append([]*access.User{access.Metrics}, k.Users...) {
+		files[PasswordFile(u.Name)] = []byte(g.password(u) + "\n")
+	}
+	return files
+}
+
+// readDerived reads one of those files. A node's directory may have only NodeFile to make it from.
+func readDerived(dir, name string) ([]byte, error) {
+	text, err := textfile.Read(filepath.Join(dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		if k, keysErr := readKeys(dir); keysErr == nil && k.derivedFiles()[name] != nil {
+			return k.derivedFiles()[name], nil
+		}
+	}
+	return text, err
 }
 
 func readNodeFile(dir string) ([]byte, error) {
