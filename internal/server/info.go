@@ -46,9 +46,9 @@ func (c *conn) info(args [][]byte) error {
 		traffic = c.server.observer.Traffic()
 		visibility, replication = status.WorstLags(c.host.Map())
 	}
-	keys := 0
+	keys, expiring := 0, 0
 	for _, replica := range status.Replicas {
-		keys += replica.Keys
+		keys, expiring = keys+replica.Keys, expiring+replica.Expiring
 	}
 	s := c.server
 	s.mu.Lock()
@@ -75,8 +75,17 @@ func (c *conn) info(args [][]byte) error {
 	section("Commandstats", commandStats(&traffic)...)
 	section("Latencystats", latencyStats(&traffic)...)
 	section("Cluster", "cluster_enabled", 1)
+	section("Keyspace", keyspaceStats(keys, expiring)...)
 	c.out = c.version.AppendVerbatim(c.out, text.String())
 	return nil
+}
+
+// keyspaceStats has no line for an empty database, and an avg_ttl of zero for unknown, as in Redis.
+func keyspaceStats(keys, expiring int) []any {
+	if keys == 0 {
+		return nil
+	}
+	return []any{"db0", fmt.Sprintf("keys=%d,expires=%d,avg_ttl=0", keys, expiring)}
 }
 
 func commandStats(traffic *survey.Traffic) (fields []any) {
