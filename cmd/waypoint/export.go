@@ -19,11 +19,13 @@ import (
 // sourceFlags name a server to take keys from, and which keys.
 type sourceFlags struct {
 	From  string `placeholder:"URL" help:"A running Redis or Valkey to read, such as redis://host:6379/0, or rediss:// for TLS. Its password may be in REDISCLI_AUTH."`
-	Match string `default:"*" placeholder:"GLOB" help:"Read only the server's keys that match."`
+	Match string `default:"*" placeholder:"GLOB" help:"Read only the server's keys that match, and the keys of their groups."`
 }
 
 func (f sourceFlags) fromRedis(ctx context.Context, sink transfer.Sink) error {
-	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, sink)
+	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, sink, func(warning string) {
+		fmt.Fprintln(os.Stderr, "warning:", warning)
+	})
 }
 
 type exportCmd struct {

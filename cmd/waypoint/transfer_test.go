@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
@@ -101,4 +103,49 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 		}
 		wantFailure(t, want, "import", "--dir", second.Dir(), file)
 	}
+}
+
+func TestAPartOfAClusterIsRestoredWithItsGroupsAndFarDeadlines(t *testing.T) {
+	t.Parallel()
+	first, second := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true}), devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	read := func(cluster *devtest.Cluster, key, group, row string) string {
+		t.Helper()
+		c := resptest.Dial(t, cluster.Node("us-east-1").Addr)
+		cache := cluster.Client("us-east-1")
+		ctx, session := newSession(t)
+		eventually(t, "a new session sees all that is stored", func() bool {
+			seen := c.Do("WP.MGET", key, "waypoint:group:"+group, "new")
+			return afterFirst(seen) == resptest.Text(c.Do("MGET", key, "waypoint:group:"+group)) && session.Merge(string(seen.Elems[0].Text)) == nil
+		})
+		value, err := cache.GetOrLoadRow(ctx, key, client.RowOptions{Group: group}, func(context.Context, client.Source) ([]byte, int64, error) {
+			return []byte(row), 1, nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(value)
+	}
+	read(first, "fare:1", "airline:BA", "399")
+	read(first, "seat:1", "plane:7", "12A")
+	resptest.Dial(t, first.Node("us-east-1").Addr).Expect("SET fare:lasting v EX 31000000000", "+OK")
+	file := filepath.Join(t.TempDir(), "backup.jsonl")
+	wantOutput(t, "3 exported", "export", "--dir", first.Dir(), "--match", "fare:*", file)
+	wantOutput(t, "3 cached", "import", "--dir", second.Dir(), file)
+	if got := read(second, "fare:1", "airline:BA", "a miss"); got != "399" {
+		t.Errorf("the restored row gave %q", got)
+	}
+
+	rows := `{"key":"beyond","value":"v","expires_unix_ms":9223372036854775807}
+		{"key":"far","value":"v","expires_unix_ms":253402300799999}
+		{"exported":2}`
+	if err := os.WriteFile(file, []byte(rows), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wantFailure(t, `1 keys were left out, such as "beyond"`, "import", "--dir", second.Dir(), file)
+	resptest.Dial(t, second.Node("us-east-1").Addr).Expect("PEXPIRETIME far", ":253402300799999")
+}
+
+func afterFirst(v resp.Value) string {
+	v.Elems = v.Elems[1:]
+	return resptest.Text(v)
 }

@@ -54,14 +54,23 @@ func ttlUnit(option []byte) stamp.Time {
 }
 
 func parseTTL(arg []byte, unit stamp.Time, command []byte) (stamp.Time, error) {
+	return parseTime(arg, unit, command, maxTTL, "over 1000 years")
+}
+
+// parseDeadline reads a time since 1970.
+func parseDeadline(arg []byte, unit stamp.Time, command []byte) (stamp.Time, error) {
+	return parseTime(arg, unit, command, keyspace.MaxDeadlineUnixMilli*stamp.Millisecond, "after the year 29999")
+}
+
+func parseTime(arg []byte, unit stamp.Time, command []byte, limit stamp.Time, beyond string) (stamp.Time, error) {
 	n, ok := resp.ParseInt(arg)
 	switch {
 	case !ok:
 		return 0, errNotInteger
 	case n <= 0:
 		return 0, fmt.Errorf("ERR invalid expire time in '%s' command", bytes.ToLower(command))
-	case stamp.Time(n) > maxTTL/unit:
-		return 0, fmt.Errorf("ERR invalid expire time in '%s' command: it is over 1000 years", bytes.ToLower(command))
+	case stamp.Time(n) > limit/unit:
+		return 0, fmt.Errorf("ERR invalid expire time in '%s' command: it is %s", bytes.ToLower(command), beyond)
 	}
 	return stamp.Time(n) * unit, nil
 }

@@ -32,11 +32,13 @@ func (l lifetime) left(now stamp.Time) stamp.Time {
 	return l.deadline - now
 }
 
-func newLifetime(span stamp.Time, absolute bool) lifetime {
+func newLifetime(arg []byte, unit stamp.Time, absolute bool, command []byte) (l lifetime, err error) {
 	if absolute {
-		return lifetime{deadline: span}
+		l.deadline, err = parseDeadline(arg, unit, command)
+	} else {
+		l.ttl, err = parseTTL(arg, unit, command)
 	}
-	return lifetime{ttl: span}
+	return l, err
 }
 
 // parseLifetime reads the one option EX, PX, EXAT or PXAT, if there is any.
@@ -48,8 +50,7 @@ func parseLifetime(command []byte, options [][]byte) (lifetime, error) {
 	if ttlUnit(option) == 0 || len(options) != 2 {
 		return lifetime{}, errSyntax
 	}
-	span, err := parseTTL(options[1], ttlUnit(option), command)
-	return newLifetime(span, absolute), err
+	return newLifetime(options[1], ttlUnit(option), absolute, command)
 }
 
 // parseExpire reads EXPIRE, one of its kin, or PERSIST.
@@ -72,8 +73,7 @@ func parseExpire(args [][]byte) (lifetime, error) {
 	if n, ok := resp.ParseInt(args[2]); ok && n <= 0 && n >= math.MinInt64/int64(unit/stamp.Millisecond) {
 		return lifetimeOver, nil
 	}
-	span, err := parseTTL(args[2], unit, args[0])
-	return newLifetime(span, strings.HasSuffix(name, "AT")), err
+	return newLifetime(args[2], unit, strings.HasSuffix(name, "AT"), args[0])
 }
 
 // retime gives a key's value a lifetime, and calls then with what it was before. A value

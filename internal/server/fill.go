@@ -53,7 +53,7 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	rest, takes := args[5:], takesTTL|takesRevision
 	// A dated row has no miss for a TTL to count from, so it may give a deadline.
 	if len(rest) > 1 && is(rest[0], "PXAT") && isRowTime(args[4]) {
-		r.Deadline, err = parseTTL(rest[1], stamp.Millisecond, args[0])
+		r.Deadline, err = parseDeadline(rest[1], stamp.Millisecond, args[0])
 		if err != nil {
 			return err
 		}

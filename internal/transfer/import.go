@@ -17,7 +17,7 @@ const importAge = 45 * time.Second
 // Import caches rows, and tells progress the totals. No row replaces a value, or undoes a
 // delete from importAge before the call onwards. The caller must RetainDeletes meanwhile.
 func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], progress func(client.Warmed)) (client.Warmed, error) {
-	return cache.Warm(client.WithSession(ctx, client.NewSession()), rows, client.WarmOptions{Age: importAge, Progress: progress})
+	return cache.Warm(client.WithSession(ctx, client.NewSession()), thatFit(rows), client.WarmOptions{Age: importAge, Progress: progress})
 }
 
 var errNoMoreWanted = errors.New("no more rows are wanted")

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,19 +17,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 )
 
-// LeftOutError ends a transfer that is whole but for keys that Waypoint cannot hold.
-type LeftOutError struct {
-	Keys  int
-	First string
-}
-
-func (e *LeftOutError) Error() string {
-	return fmt.Sprintf("%d keys were left out, such as %.100q, because they are not strings or are over the limits; all the others are done", e.Keys, e.First)
-}
-
 // FromRedis reads the keys that match a glob from a running Redis or Valkey, or from
 // every primary of its cluster. It changes nothing there. A password in the URL comes first.
-func FromRedis(ctx context.Context, address, password, match string, sink Sink) error {
+// Warn is told of signs that this is not the source that was meant.
+func FromRedis(ctx context.Context, address, password, match string, sink Sink, warn func(string)) error {
 	if _, err := url.Parse(address); err != nil || !strings.Contains(address, "://") {
 		// The parser's own error would show the password.
 		return errors.New("the source is not a URL such as redis://host:6379/0")
@@ -42,7 +35,7 @@ func FromRedis(ctx context.Context, address, password, match string, sink Sink) 
 		return fmt.Errorf("the source: %w", err)
 	}
 	defer servers.Close()
-	w := &walk{match: match, sink: sink}
+	w := &walk{database: fmt.Sprint("db", opts.SelectDB), match: match, sink: sink, warn: warn}
 	if servers.Mode() == valkey.ClientModeCluster {
 		err = w.cluster(ctx, servers.Nodes())
 	} else {
@@ -60,16 +53,21 @@ func FromRedis(ctx context.Context, address, password, match string, sink Sink) 
 
 // walk goes through the keys of one server after another.
 type walk struct {
-	server  valkey.Client
-	match   string
-	sink    Sink
-	leftOut LeftOutError
+	server valkey.Client
+	// database is named as in INFO.
+	database string
+	match    string
+	sink     Sink
+	warn     func(string)
+	leftOut  LeftOutError
 }
 
+// do runs commands without counting as a use of their keys, by which the source evicts.
+// That is a setting of the connection, which may be new. Redis before 7.2 refuses it.
 func (w *walk) do(ctx context.Context, commands ...valkey.Completed) []valkey.ValkeyResult {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return w.server.DoMulti(ctx, commands...)
+	return w.server.DoMulti(ctx, slices.Insert(commands, 0, w.server.B().ClientNoTouch().On().Build())...)[1:]
 }
 
 // cluster walks servers until every slot has been read from one that had all its keys
@@ -143,8 +141,8 @@ func (w *walk) all(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if before["server_name"] == "waypoint" {
-		return errors.New("this is Waypoint; pipe its export into the import")
+	if err := w.vet(before); err != nil {
+		return err
 	}
 	if err := w.scan(ctx); err != nil {
 		return err
@@ -154,6 +152,25 @@ func (w *walk) all(ctx context.Context) error {
 		return errors.New("it was restarted or replaced while it was read, so keys may be missing; run this again")
 	}
 	return err
+}
+
+// vet judges by a server's INFO whether it has the keys that are meant.
+func (w *walk) vet(info map[string]string) error {
+	unlinked := info["master_link_status"] == "down"
+	switch {
+	case info["server_name"] == "waypoint":
+		return errors.New("this is Waypoint; pipe its export into the import")
+	case unlinked && info[w.database] == "":
+		return errors.New("this replica is empty and out of touch with its primary; read the primary, or wait until it has synced")
+	case unlinked:
+		w.warn("the source is a replica that is out of touch with its primary, so its keys may be old")
+	}
+	for _, name := range slices.Sorted(maps.Keys(info)) {
+		if number, ok := strings.CutPrefix(name, "db"); ok && name != w.database && strings.HasPrefix(info[name], "keys=") {
+			w.warn(fmt.Sprintf("database %q of the source has keys too, which are not read; to read them, end the URL with its number", number))
+		}
+	}
+	return nil
 }
 
 func (w *walk) scan(ctx context.Context) error {
@@ -179,8 +196,8 @@ func (w *walk) pages(ctx context.Context, keys []string) error {
 	for i, reply := range w.do(ctx, commands...) {
 		size, err := reply.AsInt64()
 		switch key := keys[i]; {
-		case wrongType(err) || size > keyspace.MaxValueBytes || len(key) > keyspace.MaxKeyBytes || keyspace.Reserved([]byte(key)):
-			w.leaveOut(key)
+		case wrongType(err) || size > keyspace.MaxValueBytes || !fits(&client.Row{Key: key}):
+			w.leftOut.add(key)
 		case err != nil:
 			return err
 		default:
@@ -216,8 +233,8 @@ func (w *walk) fetch(ctx context.Context, keys []string) error {
 		ttl, ttlErr := pair[1].AsInt64()
 		switch {
 		case valkey.IsValkeyNil(err): // gone since the scan
-		case wrongType(err) || len(value) > keyspace.MaxValueBytes:
-			w.leaveOut(key)
+		case wrongType(err) || len(value) > keyspace.MaxValueBytes || ttl > keyspace.MaxDeadlineUnixMilli-asked.UnixMilli():
+			w.leftOut.add(key)
 		case err != nil || ttlErr != nil:
 			return errors.Join(err, ttlErr)
 		case ttl == -1:
@@ -227,11 +244,6 @@ func (w *walk) fetch(ctx context.Context, keys []string) error {
 		}
 	}
 	return w.sink(page)
-}
-
-func (w *walk) leaveOut(key string) {
-	w.leftOut.Keys++
-	w.leftOut.First = cmp.Or(w.leftOut.First, key)
 }
 
 func wrongType(err error) bool {

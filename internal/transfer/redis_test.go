@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os/exec"
@@ -94,7 +95,7 @@ func keysOf(t *testing.T, url string, meanwhile func(key string)) (map[string]bo
 			meanwhile(row.Key)
 		}
 		return nil
-	})
+	}, func(warning string) { t.Error(warning) })
 	return keys, err
 }
 
@@ -131,4 +132,50 @@ func TestAClusterIsReadWholeOrNotAtAll(t *testing.T) {
 		_ = dead.process.Wait() // it reports the signal
 	}
 	fails("with a dead shard")
+}
+
+func TestReadingLeavesIdleTimesAlone(t *testing.T) {
+	t.Parallel()
+	s := startSource(t)
+	s.Expect("SET model v", "+OK")
+	s.Do("RESTORE", "cold", "0", string(s.Do("DUMP", "model").Text), "IDLETIME", "1000")
+	if keys, err := keysOf(t, s.url, func(string) {}); !keys["cold"] || err != nil {
+		t.Fatalf("got %v, %v", keys, err)
+	}
+	if idle := s.Do("OBJECT", "IDLETIME", "cold").Int; idle < 1000 {
+		t.Errorf("the key has been idle for %d s", idle)
+	}
+}
+
+func TestAKeyWithTooFarADeadlineIsLeftOut(t *testing.T) {
+	t.Parallel()
+	s := startSource(t)
+	s.Expect("SET far v PXAT 253402300799999", "+OK")
+	s.Expect("SET beyond v PXAT 9223372036854775807", "+OK")
+	keys, err := keysOf(t, s.url, func(string) {})
+	if leftOut, ok := errors.AsType[*LeftOutError](err); !ok || leftOut.First != "beyond" || len(keys) != 1 {
+		t.Errorf("got %v, %v", keys, err)
+	}
+}
+
+func TestADoubtfulSourceIsReported(t *testing.T) {
+	t.Parallel()
+	primary, replica := startSource(t, "--repl-diskless-sync-delay", "600"), startSource(t)
+	expect := func(url, want string) {
+		t.Helper()
+		var said string
+		err := FromRedis(t.Context(), url, "", "*", func([]client.Row) error { return nil }, func(warning string) { said += "warning: " + warning })
+		if said += fmt.Sprint(err); !strings.HasPrefix(said, want) {
+			t.Errorf("got %q; want %q", said, want)
+		}
+	}
+	primary.Expect("SELECT 1", "+OK")
+	primary.Expect("SET k v", "+OK")
+	expect(primary.url, `warning: database "1"`)
+	expect(primary.url+"/1", "<nil>")
+	replica.Expect("CONFIG SET replica-read-only no", "+OK")
+	replica.Expect("REPLICAOF 127.0.0.1 "+primary.port, "+OK")
+	expect(replica.url, "the source: this replica is empty")
+	replica.Expect("SET k old", "+OK")
+	expect(replica.url, "warning: the source is a replica")
 }

@@ -29,10 +29,14 @@ const (
 	retryPause            = 100 * time.Millisecond
 )
 
-// FromWaypoint reads the keys that match a glob from the region at opts.Addrs, in a cluster
-// of so many shards. Each key that exists throughout comes at least once. It outlasts the
-// failure of a node, and calls sink from one goroutine at a time.
+// FromWaypoint reads the keys that match a glob, and those of their groups, from the region
+// at opts.Addrs, in a cluster of so many shards. Each key that exists throughout comes at least
+// once. It outlasts the failure of a node, and calls sink from one goroutine at a time.
 func FromWaypoint(ctx context.Context, opts client.Options, shards int, match string, sink Sink) error {
+	return withGroups(func(match string, sink Sink) error { return scanRegion(ctx, opts, shards, match, sink) }, match, sink)
+}
+
+func scanRegion(ctx context.Context, opts client.Options, shards int, match string, sink Sink) error {
 	var mu sync.Mutex
 	inTurn := func(page []client.Row) error {
 		mu.Lock()

@@ -1,0 +1,38 @@
+package transfer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/access"
+)
+
+// generationTag begins the value of a group's row, and is the whole value of the group's key.
+var generationTag = regexp.MustCompile(`^\d{1,19}-[0-9a-f]{16}:`)
+
+// withGroups reads the keys that match a glob, and then the keys of their groups, without
+// which those rows would be misses.
+func withGroups(read func(match string, sink Sink) error, match string, sink Sink) error {
+	if match == "*" {
+		return read(match, sink)
+	}
+	wanted, given := map[string]bool{}, map[string]bool{}
+	err := read(match, func(page []client.Row) error {
+		for _, row := range page {
+			if strings.HasPrefix(row.Key, access.GroupKeyPrefix) {
+				given[row.Key] = true
+			} else if tag := generationTag.Find(row.Value); tag != nil {
+				wanted[string(tag)] = true
+			}
+		}
+		return sink(page)
+	})
+	if err != nil || len(wanted) == 0 {
+		return err
+	}
+	return read(access.GroupKeyPrefix+"*", func(page []client.Row) error {
+		return sink(slices.DeleteFunc(page, func(row client.Row) bool { return given[row.Key] || !wanted[string(row.Value)] }))
+	})
+}

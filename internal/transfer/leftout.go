@@ -1,0 +1,48 @@
+package transfer
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+)
+
+// LeftOutError ends a transfer that is whole but for keys that Waypoint cannot hold.
+type LeftOutError struct {
+	Keys  int
+	First string
+}
+
+func (e *LeftOutError) Error() string {
+	return fmt.Sprintf("%d keys were left out, such as %.100q, because they are not strings, or their size or deadline is over the limits; all the others are done", e.Keys, e.First)
+}
+
+func (e *LeftOutError) add(key string) {
+	if e.Keys++; e.Keys == 1 {
+		e.First = key
+	}
+}
+
+func fits(row *client.Row) bool {
+	return len(row.Key) <= keyspace.MaxKeyBytes && !keyspace.Reserved([]byte(row.Key)) &&
+		len(row.Value) <= keyspace.MaxValueBytes && !row.Expires.After(time.UnixMilli(keyspace.MaxDeadlineUnixMilli))
+}
+
+// thatFit yields the rows that Waypoint can hold, and then a LeftOutError if there were others.
+func thatFit(rows iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		var leftOut LeftOutError
+		for row, err := range rows {
+			if err == nil && !fits(&row) {
+				leftOut.add(row.Key)
+			} else if !yield(row, err) {
+				return
+			}
+		}
+		if leftOut.Keys > 0 {
+			yield(client.Row{}, &leftOut)
+		}
+	}
+}
