@@ -7,7 +7,8 @@ spec:
   serviceName: peers
   # The first pod is not ready until there are pods in three zones.
   podManagementPolicy: Parallel
-  minReadySeconds: 5
+  # A rolling update would stop a pod while another is down. ../roll replaces them safely.
+  updateStrategy: {type: OnDelete}
   template:
     spec:
       # The links would be variables named WAYPOINT_*, which a node takes for settings.
@@ -33,7 +34,8 @@ spec:
           args:
             - serve
             - --init
-            - --name=$(WAYPOINT_REGION)-$(POD_NAME)
+            # A pod that comes back empty in another zone is a new node.
+            - --name=$(WAYPOINT_REGION)-$(POD_NAME)-$(POD_ZONE)
             - --zone=$(POD_ZONE)
             - --advertise=$(POD_IP)
             - --listen=:7379
