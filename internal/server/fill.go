@@ -39,8 +39,9 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 				return nil, errPrefix
 			}
 			options.Prefix = append([]byte{}, args[1]...)
-		case len(args) > 1 && (is(args[0], "LEASE") || is(args[0], "RELEASE")) && options.Loader == 0:
-			options.Loader, options.Release = xxhash.Sum64(args[1])|1, is(args[0], "RELEASE")
+		case len(args) > 1 && (is(args[0], "LEASE") || is(args[0], "RENEW") || is(args[0], "RELEASE")) && options.Loader == 0:
+			options.Loader = xxhash.Sum64(args[1]) | 1
+			options.Renew, options.Release = is(args[0], "RENEW"), is(args[0], "RELEASE")
 		default:
 			return nil, badOption(args[0])
 		}
@@ -51,6 +52,14 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 func (c *conn) wpFill(args [][]byte) (err error) {
 	r := newRequest(tokenOnly)
 	rest, takes := args[5:], takesTTL|takesRevision
+	// A dated row replaces no value, but for one that lacks its prefix.
+	if len(rest) > 1 && is(rest[0], "PREFIX") && isRowTime(args[4]) {
+		r.Load, err = parseLoadOptions(rest[:2])
+		if err != nil {
+			return err
+		}
+		rest = rest[2:]
+	}
 	// A dated row has no miss for a TTL to count from, so it may give a deadline.
 	if len(rest) > 1 && is(rest[0], "PXAT") && isRowTime(args[4]) {
 		r.Deadline, err = parseDeadline(rest[1], stamp.Millisecond, args[0])

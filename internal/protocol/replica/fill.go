@@ -23,7 +23,7 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	load, value, key := req.Load, &reply.Values[0], req.Keys[0]
 	hash := keyspace.Hash(key)
 	// A commit record may yet make a miss of the value, in the snapshot that follows.
-	marked := len(reply.Marks) > 0 && !load.Probe && !load.Release
+	marked := len(reply.Marks) > 0 && !load.Probe && !load.Tends()
 	if marked && req.Verb != wire.Snapshot {
 		return true
 	}
@@ -36,6 +36,9 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	case load.Release:
 		s.leases.release(hash, load.Loader, s.env.Mono)
 		return true
+	case load.Renew:
+		s.leases.renew(hash, load.Loader, s.env.Mono)
+		return true
 	case load.Probe:
 		*value = wire.Value{Found: value.Found}
 	case value.Found && !marked:
@@ -44,13 +47,15 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	if (!value.Found || marked) && !s.covers(s.needs(&reply.Past)) {
 		return false
 	}
+	// Every standby has the earlier revisions, unless the database has lost them.
+	since := s.env.Now - wire.StandbyLag - MaxLead
 	var miss mvcc.Miss
 	if load.Probe {
-		miss = s.store.Probed(hash, key, view, value.Found)
+		miss = s.store.Probed(hash, key, view, since, value.Found)
 	} else {
-		miss = s.store.Missed(hash, key, view)
+		miss = s.store.Missed(hash, key, view, since)
 	}
-	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.env.Mono) {
+	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.outranked(hash, key, view), s.env.Mono) {
 		s.dateMiss(&miss, view)
 		if load.Probe {
 			miss.Floor = s.remembersSince()
@@ -58,6 +63,12 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 		reply.Miss = &miss
 	}
 	return true
+}
+
+// outranked reports whether the key's fills have cancelled each other, and one was from
+// a region with a lower number.
+func (s *Replica) outranked(hash uint64, key []byte, view *mvcc.View) bool {
+	return s.store.Contenders(hash, key, view)&(1<<s.home-1) != 0
 }
 
 // dateMiss gives a miss the times that the store does not know.

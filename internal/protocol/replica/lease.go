@@ -6,19 +6,21 @@ import "github.com/waypoint-cache/waypoint/internal/stamp"
 // again. They only spare the database: no promise depends on them, so they are
 // neither replicated nor journalled.
 type leases struct {
-	// Keys are known by their hashes. Every lease of older lapses by turnAt.
+	// Keys are known by their hashes. Every lease of older lapses by turnAt, or is moved to newer then.
 	newer, older map[uint64]loadLease
 	turnAt       stamp.Time
 }
 
 type loadLease struct {
-	loader uint64
-	until  stamp.Time
+	loader       uint64
+	since, until stamp.Time
 	// missed is the version that the loader's miss saw. Its fill cannot answer a
 	// miss that has seen a higher one.
 	missed stamp.Version
 	// failures counts the loaders that gave it up.
 	failures int
+	// outranked says that the miss followed a clash with a fill of a region that goes first.
+	outranked bool
 }
 
 const (
@@ -28,6 +30,8 @@ const (
 	maxFailures = 2
 	// maxLeases bounds those of one term. Further keys are loaded by all who miss.
 	maxLeases = 4096
+	// otherRegion holds a lease while this one waits for its fill. Clients' loaders are odd.
+	otherRegion = 2
 )
 
 func (ls *leases) find(hash uint64, now stamp.Time) loadLease {
@@ -51,19 +55,33 @@ func (ls *leases) put(hash uint64, l loadLease) {
 }
 
 // acquire reports whether the loader should load the key. It may ask more than once.
-func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, now stamp.Time) bool {
+//
+// Regions learn of a clash together, so a row that differs at each load would clash for
+// ever. After two in a row, an outranked region sits out one load.
+func (ls *leases) acquire(hash, loader uint64, missed stamp.Version, outranked bool, now stamp.Time) bool {
 	l := ls.find(hash, now)
 	switch {
-	case l.missed.Less(missed):
-		l = loadLease{missed: missed}
+	case l.missed.Less(missed) && l.outranked && outranked:
+		ls.put(hash, loadLease{loader: otherRegion, until: now + leaseTerm + (now - l.since), missed: missed})
+		return false
+	case l.missed.Less(missed) && (l.loader != otherRegion || !outranked):
+		l = loadLease{missed: missed, outranked: outranked}
 	case l.loader == loader || l.failures >= maxFailures:
 		return true
 	case l.loader != 0:
 		return false
 	}
-	l.loader, l.until = loader, now+leaseTerm
+	l.loader, l.since, l.until = loader, now, now+leaseTerm
 	ls.put(hash, l)
 	return true
+}
+
+// renew gives the loader's lease, if it has one, another term.
+func (ls *leases) renew(hash, loader uint64, now stamp.Time) {
+	if l := ls.find(hash, now); l.loader == loader {
+		l.until = now + leaseTerm
+		ls.put(hash, l)
+	}
 }
 
 // release ends the loader's lease, if it has one.
@@ -75,7 +93,14 @@ func (ls *leases) release(hash, loader uint64, now stamp.Time) {
 
 // expire frees the leases that have lapsed, a term's at a time.
 func (ls *leases) expire(now stamp.Time) {
-	if now >= ls.turnAt {
-		*ls = leases{older: ls.newer, turnAt: now + leaseTerm}
+	if now < ls.turnAt {
+		return
+	}
+	oldest := ls.older
+	*ls = leases{older: ls.newer, turnAt: now + leaseTerm}
+	for hash, l := range oldest {
+		if _, replaced := ls.older[hash]; !replaced && l.until > now {
+			ls.put(hash, l)
+		}
 	}
 }

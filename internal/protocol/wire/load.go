@@ -8,6 +8,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
+// StandbyLag is how far a copy of the database may be behind its primary.
+const StandbyLag = 60 * stamp.Second
+
 // LoadOptions are those of a read that may be followed by a fill.
 type LoadOptions struct {
 	// Prefix makes a miss of any value that does not begin with it.
@@ -15,12 +18,15 @@ type LoadOptions struct {
 	// Since, unless zero, makes a miss of any value from before that time.
 	Since stamp.Time
 	// Loader, unless zero, asks for the key's lease. A miss is then described only
-	// if that loader holds it. With Release, it gives the lease up.
-	Loader  uint64
-	Release bool
+	// if that loader holds it. With Release it gives the lease up, and with Renew it extends it.
+	Loader         uint64
+	Release, Renew bool
 	// Probe asks for a description of the key even if it has a value, and not for that.
 	Probe bool
 }
+
+// Tends reports whether the read is only about a lease that its loader holds.
+func (o *LoadOptions) Tends() bool { return o.Release || o.Renew }
 
 // Accepts reports whether a live record is a hit.
 func (o *LoadOptions) Accepts(r *mvcc.Record) bool {
@@ -45,7 +51,7 @@ func (c *codec) loadOptions(options **LoadOptions) {
 	c.bytes(&o.Prefix, keyspace.MaxKeyBytes)
 	c.time(&o.Since)
 	c.uint(&o.Loader)
-	c.flags(&o.Release, &o.Probe)
+	c.flags(&o.Release, &o.Probe, &o.Renew)
 	if c.reading {
 		o.Prefix = append([]byte(nil), o.Prefix...)
 	}

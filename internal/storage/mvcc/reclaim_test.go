@@ -109,8 +109,8 @@ func TestTombstonesOnDiskBeatWhatThoseInMemoryDo(t *testing.T) {
 			both(key, NewFill(miss, plain.now, nil, 0, someRevision(step)))
 			delete(misses, key)
 		case !plain.has(0, key) && plain.find(0, key).Version.Time != 0 && r.IntN(2) == 0:
-			miss = archived.stores[0].Missed(hash, []byte(key), &Everything)
-			if want := plain.stores[0].Missed(hash, []byte(key), &Everything); miss != want {
+			miss = archived.stores[0].Missed(hash, []byte(key), &Everything, 0)
+			if want := plain.stores[0].Missed(hash, []byte(key), &Everything, 0); miss != want {
 				t.Fatalf("step %d: a miss saw %+v, want %+v", step, miss, want)
 			}
 			miss.Through = plain.now

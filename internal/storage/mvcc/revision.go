@@ -73,7 +73,8 @@ func (rs revisions) latest() stamp.Time {
 	return rs[len(rs)-1].at
 }
 
-// without drops what was given before t, except the highest, which misses report.
+// without drops what was given before t, except the highest. An entry that repeats a fill
+// would otherwise give its revision anew.
 func (rs revisions) without(t stamp.Time) revisions {
 	for len(rs) > 1 && rs[1].at < t {
 		rs = slices.Delete(rs, 1, 2)

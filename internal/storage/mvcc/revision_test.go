@@ -63,8 +63,26 @@ func TestFallingRevisionsLeaveAHistoryBounded(t *testing.T) {
 		s.Settle(math.MaxInt)
 	}
 	record, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
-	miss := s.Missed(keyspace.Hash(fare), fare, &Everything)
+	miss := s.Missed(keyspace.Hash(fare), fare, &Everything, 0)
 	if len(record.History) > table.MaxHistoryBytes/4 || miss.Revision != math.MaxInt64 {
 		t.Errorf("the history takes %d bytes, and a miss reports revision %d", len(record.History), miss.Revision)
+	}
+}
+
+// A database that loses a commit gives a lower revision for good.
+func TestAMissCountsOnlyTheRevisionsThatAStandbyMayLack(t *testing.T) {
+	s, hash := New(slab.NewOnHeap()), keyspace.Hash(fare)
+	s.Horizon = Everything.At
+	for i, revision := range []Revision{1000, 900} {
+		at := longAgo + stamp.Time(i)*stamp.Second
+		write := Record{Version: stamp.Version{Time: at}}
+		SetRevision(&write, revision)
+		s.Add(stamped(0, at, write))
+	}
+	s.Settle(math.MaxInt)
+	for i, want := range []Revision{1000, 900, 0} {
+		if miss := s.Missed(hash, fare, &Everything, longAgo+stamp.Time(i)*stamp.Second); miss.Revision != want {
+			t.Errorf("from second %d on, the revision is %d, not %d", i, miss.Revision, want)
+		}
 	}
 }

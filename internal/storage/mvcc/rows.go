@@ -82,3 +82,23 @@ func SetInterchangeable(fill *Record) {
 	h.digest = 0
 	fill.History = h.appendTo(nil, fill)
 }
+
+// Contenders returns a bit for each region whose fills of key have cancelled each other,
+// if that is why the view shows no value.
+func (s *Store) Contenders(hash uint64, key []byte, view *View) (regions uint8) {
+	shown, _ := s.Find(hash, key, view)
+	if shown.Flags != Dead|Filled {
+		return 0
+	}
+	fill := historyOf(&shown)
+	_, fills := s.describe(hash, key, view, 0)
+	if !fill.clashesWith(fills) {
+		return 0
+	}
+	for _, r := range fills {
+		if r.at > fill.miss.saw(r.log) {
+			regions |= 1 << (r.log / stamp.LogsPerRegion)
+		}
+	}
+	return regions
+}
