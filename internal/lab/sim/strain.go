@@ -8,6 +8,8 @@ type strain struct {
 	// wait is how long the node waits for a processor, until waitEnds.
 	wait, waitEnds stamp.Time
 	round          stamp.Time
+	// roundsEnded is when the node last stopped keeping rounds.
+	roundsEnded stamp.Time
 }
 
 // noteWaits gives the node many samples at once, so that its heartbeat
@@ -29,6 +31,7 @@ func (m *machine) noteWaits() {
 		w.count("rounds begun")
 		w.logf("%v begins rounds of %v", m, m.round.Duration())
 	case was > 0 && m.round == 0:
+		m.roundsEnded = w.now
 		w.count("rounds ended")
 		w.logf("%v ends its rounds", m)
 	}
@@ -39,4 +42,13 @@ func (m *machine) restOfRound() stamp.Time {
 		return 0
 	}
 	return m.round - m.mono()%m.round
+}
+
+// late reports whether a read that has just ended took too long. A node that is short
+// of processors may add time in queues, but no replica may have made the read wait longer.
+func (c *call) late(now stamp.Time) bool {
+	if c.m.round == 0 && c.m.roundsEnded <= c.start {
+		return now-c.start > readWithin
+	}
+	return now-c.start > readWithin+queueWithin || c.op.TokenWait > readWithin
 }

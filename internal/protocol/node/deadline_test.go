@@ -1,6 +1,7 @@
 package node
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
@@ -64,7 +65,7 @@ func TestWhenAnOpIsRefused(t *testing.T) {
 		"a read after a late tick":       {before: func(l *lonely) { l.tick(15 * ms) }, want: wait - 15*ms},
 		"a read stalled past its time":   {before: func(l *lonely) { l.tick(stamp.Second) }, stallUntil: 70 * ms, want: 74 * ms},
 		"a read stalled up to its limit": {stallUntil: 96 * ms, want: 96 * ms},
-		"a read that is late already":    {stallUntil: 200 * ms, want: 200*ms + rescueAfter},
+		"a read that is late already":    {stallUntil: 200 * ms, want: 200*ms + leastReadWait/2},
 		"a write":                        {op: Op{Kind: Set}, want: wait},
 		"a write in rounds":              {op: Op{Kind: Set}, before: inRounds, want: wait + writeRounds*16*ms},
 		"a stalled write":                {op: Op{Kind: Set}, after: func(l *lonely) { l.tick(200 * ms) }, want: wait + 200*ms},
@@ -101,35 +102,49 @@ func TestLatenessIsForgotten(t *testing.T) {
 	}
 }
 
-func TestAReadThatOnlyWaitsForBusyNodesGetsItsFullTime(t *testing.T) {
+// linked returns a lonely node that takes its links for up, with a read under way.
+func linked(t *testing.T) (*lonely, *Op) {
+	l := newLonely(t)
+	for _, p := range l.routes[0] {
+		p.up = true
+	}
+	l.tick(0)
+	op := &Op{Done: func(*Op) {}}
+	op.started, op.parts = true, []part{{}}
+	op.since, op.deadline = l.env.Mono, l.env.Mono+l.readWait(op)
+	l.track(op)
+	l.startRound(op, wire.Snapshot)
+	l.proceed()
+	return l, op
+}
+
+func TestAReadIsRefusedOnlyIfItIsNotOnItsWay(t *testing.T) {
 	for name, c := range map[string]struct {
-		heard  bool
-		remote stamp.Time
-		want   stamp.Time
+		// queued says that the replica answers earlier requests, and trip how long those take.
+		queued     bool
+		trip, want stamp.Time
 	}{
-		"its replica is heard from":    {heard: true, want: replica.ReadWait},
-		"its replica is silent":        {want: leastReadWait},
-		"it needs another region, too": {heard: true, remote: 1, want: leastReadWait},
+		"no replica is in touch":          {want: replica.ReadWait},
+		"a long queue among idle nodes":   {queued: true, want: replica.ReadWait},
+		"a long queue among busy nodes":   {queued: true, trip: 10 * ms, want: replica.ReadWait + queueStages*10*ms},
+		"a queue that never ends":         {queued: true, trip: maxTrip, want: replica.ReadWait + maxQueueing},
+		"no replica among the busy nodes": {trip: 7 * ms, want: replica.ReadWait},
 	} {
-		l := newLonely(t)
-		for _, p := range l.routes[0] {
-			p.up = true
-		}
-		l.tick(stamp.Second)
-		op := &Op{Done: func(*Op) {}}
-		op.started, op.parts, op.request.Cut[1] = true, []part{{}}, c.remote
-		op.since, op.deadline = l.env.Mono, l.env.Mono+l.readWait(op)
-		l.track(op)
-		l.startRound(op, wire.Read)
-		l.proceed()
+		l, op := linked(t)
 		for op.Err == nil {
-			if c.heard {
-				l.hear(op.parts[0].to)
+			if to := op.parts[0].to; c.queued {
+				l.hear(to)
+				to.lastTrip = l.env.Mono - op.since
 			}
+			l.flushGap = min(c.trip, ms)
+			l.trips.mean, l.trips.sum, l.trips.count = c.trip, c.trip, 1
 			l.tick(0)
 		}
 		if took := l.env.Mono - op.since; took < c.want || took >= c.want+expireEvery {
 			t.Errorf("%s: refused after %v, want %v", name, took.Duration(), c.want.Duration())
+		}
+		if !strings.Contains(op.Err.Error(), "shard 0") {
+			t.Errorf("%s: %q does not name the group", name, op.Err)
 		}
 	}
 }

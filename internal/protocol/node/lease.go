@@ -9,7 +9,7 @@ import "github.com/waypoint-cache/waypoint/internal/keyspace"
 func (n *Node) chooseLessor(key []byte, p *part) (best *peer, place int) {
 	hash, highest := keyspace.Hash(key), uint64(0)
 	for i, to := range n.routes[p.shard] {
-		usable := to.up && (!to.silent || n.env.Mono-to.heardAt < rescueAfter)
+		usable := to.up && (!to.silent || n.env.Mono-to.heardAt < leaseAfter)
 		if to == n.self {
 			usable = n.replicaOf[p.shard] != nil && n.replicaOf[p.shard].Serving()
 		} else if !to.up {

@@ -34,8 +34,10 @@ func (p *pauses) note(due, now stamp.Time) {
 
 // overtook reports whether op is a write that a pause has made unsafe.
 func (p *pauses) overtook(op *Op) bool {
-	return op.Pauses != 0 && op.Pauses != p.count+1 && op.writes() && op.Kind != Fill && op.ID == stamp.Version{}
+	return op.Pauses != 0 && op.Pauses != p.count+1 && op.lacksID()
 }
+
+func (op *Op) lacksID() bool { return op.writes() && op.Kind != Fill && op.ID == stamp.Version{} }
 
 // Pauses returns a number, never zero, that rises whenever the node has stood still.
 func (n *Node) Pauses() uint32 { return n.pauses.count + 1 }

@@ -2,10 +2,8 @@ package node
 
 import "github.com/waypoint-cache/waypoint/internal/stamp"
 
-// trips follows how long the region's replicas take to answer this node.
-//
-// A copy of a request helps only if one replica is slower than the others. When all are
-// slow, copies go over links that were idle, and their packets make every one slower still.
+// trips follows how long the region's replicas take to answer this node, less the time
+// that they keep a request on purpose. So it measures the network and the queues.
 type trips struct {
 	// sum and count are of the answers since the last tick.
 	sum, count stamp.Time
@@ -15,13 +13,19 @@ type trips struct {
 
 const (
 	tripTicks = 16
-	// A request is overdue only after unusualTrips times the mean, up to maxUsualTrip.
+	// A trip is unusual from unusualTrips times the mean. One counts as maxTrip at most.
 	unusualTrips = 3
-	maxUsualTrip = 70 * ms
+	maxTrip      = 70 * ms
+	// calmTrip is the longest trip between zones that has no queue in it.
+	calmTrip = 2 * ms
+	// A replica is slow once its trips are slowTrips times the mean, and calmTrip more.
+	slowTrips = 2
+	// slowFor is how long new requests then go to others.
+	slowFor = stamp.Second
 )
 
 func (t *trips) note(trip stamp.Time) {
-	t.sum += min(max(trip, 0), maxUsualTrip)
+	t.sum += min(trip, maxTrip)
 	t.count++
 }
 
@@ -32,4 +36,27 @@ func (t *trips) tick() {
 }
 
 // usual returns the longest that a sound replica is expected to take.
-func (t *trips) usual() stamp.Time { return min(unusualTrips*t.mean, maxUsualTrip) }
+func (t *trips) usual() stamp.Time { return unusualTrips * t.mean }
+
+// noteTrip takes how long a node took over a request. A write also waits for that
+// node's peers, so only reads count against it.
+func (n *Node) noteTrip(from *peer, trip stamp.Time, write bool) {
+	trip = max(trip, 0)
+	if n.trips.note(trip); write {
+		return
+	}
+	from.lastTrip = trip
+	from.trip += (min(trip, 2*n.patience(from)) - from.trip) / 16
+	if from.trip > slowTrips*n.trips.mean+calmTrip {
+		from.shunnedUntil = n.env.Mono + slowFor
+	}
+}
+
+// queueing returns about how long work waits at each stage, here and at the replicas.
+// It is zero on a node with processors to spare.
+func (n *Node) queueing() stamp.Time {
+	if n.flushGap == 0 && !n.strained() {
+		return 0
+	}
+	return max(n.trips.mean, n.strain, n.flushGap)
+}

@@ -17,7 +17,7 @@ func TestOnlyLastingSlownessPutsHedgesOff(t *testing.T) {
 		{"quick answers", 200, 300, 0, ms},
 		{"one stall", 1, stamp.Second, 0, 15 * ms},
 		{"answers that are all slow", 200, 15 * ms, 44 * ms, 45 * ms},
-		{"answers that are all late", 200, 90 * ms, maxUsualTrip, maxUsualTrip},
+		{"answers that are all late", 200, 90 * ms, 200 * ms, unusualTrips * maxTrip},
 		{"no work", 200, 0, 0, ms},
 	} {
 		for range step.ticks {

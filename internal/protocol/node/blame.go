@@ -1,0 +1,44 @@
+package node
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// How a refusal names what it waited for.
+
+// laggard returns the region whose writes this one is furthest from showing, if it lacks
+// any that a read needs.
+func (n *Node) laggard(need *stamp.Vector) (worst stamp.Region, behind bool) {
+	var most stamp.Time
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if short := need[r] - n.env.Cut[r]; r != n.home && short > most {
+			worst, most = r, short
+		}
+	}
+	return worst, most > 0
+}
+
+func (n *Node) cutOffFrom(r stamp.Region) error {
+	return fmt.Errorf("%w the token needs writes from region %s, which this region does not hear from", ErrTryAgain, n.regionName(r))
+}
+
+func (n *Node) regionName(r stamp.Region) string {
+	if int(r) < len(n.env.Map.Regions) && n.env.Map.Regions[r] != nil {
+		return n.env.Map.Regions[r].Name
+	}
+	return fmt.Sprint(r)
+}
+
+func (n *Node) holderNames(shard keyspace.Shard) string {
+	var names []string
+	for _, replica := range n.env.Map.Group(n.home, shard) {
+		if node, known := n.env.Map.Node(replica.Holder.Node); known {
+			names = append(names, node.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
