@@ -9,7 +9,7 @@ After restores, spilling and revisions had been added, about one schedule in 9,0
 | `LOST` with nothing lost | 1531449 | A former holder, not yet told of its successor, counted as one of two witnesses that a write had never been. | The two must know each other. |
 | `TRYAGAIN` for good | 1007810 | An altered token claimed a time in another region's outage, and readers of its write took that on. | They take the horizon, or the view if that has just leapt. |
 | the same | 1058769 | The third replica stamped a write after the other two had stopped, and inside the supposed outage. | The margin covers the time that it needs to miss them. |
-| **a stale read** | 700308549 at 51f4400 | An acknowledged atomic write depended on a region that was lost 74 ms later. After every node had restarted, a new session read an older value of one of its keys. Untraced: it may have been rightly dropped. |
+| **a stale read** | 700308549 at 51f4400 | An acknowledged atomic write depended on a region that was lost 74 ms later. After every node had restarted, a new session read an older value of one of its keys. A gap had lifted its session past the end of that region's history. | [Such a read waits for the cut.](holes-in-recovery.md#a-gap-that-lifted-a-session-past-the-end-of-a-history) |
 | a token "ahead", or "from the far future" | 701341119 and 700131334 at 51f4400 | Untraced. |
 | a ticket "from the future"; a delete got `TRYAGAIN` | 615827050 and 616040528 at 405f844 | Untraced. |
 | `TRYAGAIN` in place of `LOST` | 442102 | After a disaster one wall clock was put right, which looked like a suspension for 3 s. | A neighbour's clock can rule that out. |

@@ -38,7 +38,7 @@ These were weighed by reasoning; only the last was built.
 | readers apply the values themselves | Fills and large values need no special case. But each apply raises the view, which meets new marks, so a reader of a busy key may never finish. |
 | in the key's own history | The mark leaves in the join that settles its value, so no copy, checkpoint or compaction can part them. |
 
-A mark is a tombstone of version zero with a dot. It therefore hides nothing, and is a rival to fills from the first step, with no new rule.
+A mark is a tombstone of version zero with a dot. It therefore hides nothing, and is a rival to fills from the first step, with no new rule. That [erased filled values](atomic-writes-under-load.md), and has since changed, as has the limit on open marks below.
 
 ## What is left behind
 

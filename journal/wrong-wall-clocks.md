@@ -24,7 +24,7 @@ The boot clock counts sleep, so that a laptop's stopped cluster does not start a
 
 ## When the two meet
 
-One case is left: the machines of a region reboot or lose their disks, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. When it meets the others, they follow it, and their TTLs end early, which shows as misses.
+One case is left: the machines of a region reboot or lose their disks, and it starts cut off with every wall clock that it has by then set forward. Nothing in it can tell that from a long outage. At cd69611 it served, the others followed it when they met, and their TTLs ended early. Now it [waits](#waiting-to-be-told-the-time), and the rest of this section is about an operator who vouches for wrong clocks.
 
 **No system can keep all their TTLs.** Take two histories: the region was down for 8 hours and its clocks are right, or for a minute and they are 8 hours fast. Its disks, clocks and messages are the same in both. It must serve while cut off, and in the first history a key with an hour to live must be a miss. So it is a miss in the second too. After healing, that session may not see the key return, and all replicas must agree. So the key ends early in the running regions. A miss is the safe side.
 
@@ -62,6 +62,23 @@ The third is the only sound way that we know to keep `TIME` still. It is not bui
 - B trusts its clocks, so within 2 s it had freed a value with an hour to live, which A still held. A tombstone beats a value of equal version, so the two would differ until the deadline. B would have to keep expired values while it is unsure, and a key that it had shown as expired would come back.
 - Deadlines that B set are 8 hours late in the others' time, and must be told from theirs. A version does not say which is which, since a fill's is old. Records would need to name their time base.
 
+## Waiting to be told the time
+
+The argument above assumed that the region must serve while it is cut off. But then one region's wrong clocks end the TTLs of all, and a region that has lost power waits for the others anyway.
+
+| option | verdict |
+| --- | --- |
+| serve, and have the others shun it when they meet | Its times cannot go back, so it could only be retired. |
+| start alone if the outage seems short | Any limit moves TTLs by that much. |
+| start if most regions' wall clocks agree | Two rebooted regions would still move a third that ran on. |
+| start alone only if a boot clock has measured the outage | Chosen. |
+
+A node that has no such measure takes the time from any node that has one, or founds it once it hears every region. Until then it is not ready, and `waypoint status` says why. A region that is founded with no journal is exempt.
+
+The price: if every reachable machine has rebooted while some region is out of reach, nothing serves until that region answers, or an operator restarts one node with `--trust-clock`. The same goes for journals of 4eca8de, which name no boot.
+
+The story with two rebooted regions still failed at first. They took the right time on healing, and at once leapt to their own wall clocks, since the 10 s in which a silent region keeps its say had run out while they waited. Those now count from when a clock is agreed.
+
 ## Catching up
 
 To a process, a suspension is a step of the wall clock that the monotonic clock lacks. A paused virtual machine's boot clock lacks it too, so only agreement tells it from a wrong step. Pings now carry each node's wall clock and the earliest around it. Cluster time leaps once every one of them leads it by 200 ms, in every region. A node or a minority of regions that is silent keeps its say for 10 s.
@@ -76,6 +93,6 @@ Nodes do not leap together. One schedule in 30,000 had an entry server that had 
 
 ## The rules
 
-- A region that starts takes the time of any other that answers within 3 s. If it is cut off, it trusts the earliest of its own clocks, among them the boot clock of any machine that stayed up. Only if its machines have rebooted or lost their disks, and their wall clocks were all set forward, do the other regions follow it on healing, and TTLs end early. It [cannot tell that](wrong-wall-clocks.md#when-the-two-meet) from a long outage.
+- A region that starts takes the time of any other that answers within 3 s. If it is cut off, it trusts the earliest of its own clocks, provided that one is the boot clock of a machine that stayed up. Otherwise it [waits](#waiting-to-be-told-the-time).
 - Once every wall clock in every region is 200 ms ahead, as after a suspension, cluster time leaps to them.
 - A token's times are only claims. No replica closes or stamps one that is more than a heartbeat ahead, and a write is held until its node can bear them out (`node/admission.go`).

@@ -94,6 +94,8 @@ func TestProblemsNameTheirCause(t *testing.T) {
 				report.Cut[0] = now - 5*stamp.Second
 			}
 		}, []string{"99 links between us-east and us-west", "us-west is 5.0 s behind on writes from us-east"}},
+		"rebooted behind a cut": {func(s *Survey) { s.Reports[west].Stranded = true },
+			[]string{"until other regions answer: us-west-41; to go on without them"}},
 		"refusing writes": {func(s *Survey) {
 			s.Reports[west].MemoryBytes, s.Reports[west].Full = 600, true
 		}, []string{"writes get OOM: us-west-41 (60%)"}},
