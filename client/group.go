@@ -29,8 +29,8 @@ func (c *Client) Invalidate(ctx context.Context, group string) error {
 // time is one by which those had been made.
 type generation []byte
 
-// revisionLife is how long servers remember a revision, and so how far a standby may lag.
-const revisionLife = 60 * stamp.Second
+// standbyLag is how long servers remember a revision, and so how far a standby may lag.
+const standbyLag = 60 * stamp.Second
 
 func groupKey(group string) string { return keyspace.GroupPrefix + group }
 

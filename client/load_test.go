@@ -125,6 +125,31 @@ func TestLoadsOnRealServers(t *testing.T) {
 		}
 	})
 
+	t.Run("a row that differs at each load comes to rest", func(t *testing.T) {
+		var loads atomic.Int32
+		var readers sync.WaitGroup
+		for _, cache := range []*client.Client{east, west} {
+			readers.Go(func() {
+				for last, since := int32(0), time.Now(); time.Since(since) < time.Second && last < 30; time.Sleep(time.Millisecond) {
+					_, err := cache.GetOrLoad(begin(), "rendered", 0, func(context.Context) ([]byte, error) {
+						time.Sleep(100 * time.Millisecond)
+						return fmt.Append(nil, loads.Add(1)), nil
+					})
+					if err != nil {
+						t.Error(err)
+					}
+					if now := loads.Load(); now != last {
+						last, since = now, time.Now()
+					}
+				}
+			})
+		}
+		readers.Wait()
+		if t.Log(loads.Load(), "loads"); loads.Load() >= 30 {
+			t.Fail()
+		}
+	})
+
 	t.Run("each of a crowd learns that a row does not exist", func(t *testing.T) {
 		noRow := errors.New("no such row")
 		crowd(func(cache *client.Client) {

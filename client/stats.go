@@ -17,12 +17,16 @@ type Stats struct {
 	Hedges uint64
 	// Failovers is how often a server was set aside as silent or unreachable.
 	Failovers uint64
+	// Fallbacks are rows that read-through calls gave from the database without caching them.
+	Fallbacks uint64
 	// Refusals counts error replies by prefix, including those that a retry cured.
 	Refusals map[string]uint64
 }
 
 type counters struct {
 	commands, flushes, retries, hedges, failovers atomic.Uint64
+
+	fallbacks fallbackLog
 
 	mu       sync.Mutex
 	refusals map[string]uint64
@@ -45,6 +49,6 @@ func (c *Client) Stats() Stats {
 	return Stats{
 		Commands: n.commands.Load(), Flushes: n.flushes.Load(),
 		Retries: n.retries.Load(), Hedges: n.hedges.Load(), Failovers: n.failovers.Load(),
-		Refusals: maps.Clone(n.refusals),
+		Fallbacks: n.fallbacks.count.Load(), Refusals: maps.Clone(n.refusals),
 	}
 }

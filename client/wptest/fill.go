@@ -44,7 +44,7 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	return resp.AppendBulk(resp.V2.AppendNull(out), strconv.Itoa(at)), nil
 }
 
-func (m *model) fill(fill write, tokens, ticket string) ([]byte, error) {
+func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) {
 	known := int64(-1)
 	for _, w := range m.writes {
 		if w.key == fill.key {
@@ -62,7 +62,7 @@ func (m *model) fill(fill write, tokens, ticket string) ([]byte, error) {
 		if slices.ContainsFunc(m.writes, func(w write) bool { return w.key == fill.key && w.madeAt >= readAt }) {
 			return nil, errors.New("STALE the key was written after the row was read")
 		}
-		lost = last >= 0 && m.writes[last].liveAt(m.now)
+		lost = last >= 0 && m.writes[last].liveAt(m.now) && bytes.HasPrefix(m.writes[last].value, []byte(prefix))
 	}
 	if lost {
 		return m.write(tokens)

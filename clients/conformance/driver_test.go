@@ -40,6 +40,9 @@ type step struct {
 	//	atomic  sets Keys to Value and deletes Key, in one write
 	//	load    a safe fill, whose loader gets URL with a plain HTTP client
 	//	row     one by revision, in Group if set, whose loader gets "value revision" from URL/any or URL/primary
+	//	page    reads Keys through, each in the group that follows a "@" in its name; its loader posts the missing keys
+	//	        to URL/any or URL/primary, and gets a line "key value revision" for each row
+	//	fallbacks  gives the client's count of them
 	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped".
 	//	        If Value is "primary" it says that the rows are current, and otherwise nothing of their age
 	//	spread  sets each of Keys to its own name, in parallel
@@ -170,6 +173,12 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	case "row":
 		value, err := cache.GetOrLoadRow(ctx, s.Key, client.RowOptions{TTL: ttl, Group: s.Group}, s.loadRow)
 		return show(value), err
+	case "page":
+		groupOf := func(key string) string { _, group, _ := strings.Cut(key, "@"); return group }
+		values, err := cache.GetOrLoadRows(ctx, s.Keys, client.RowOptions{TTL: ttl, GroupOf: groupOf}, s.loadRows)
+		return show(values...), err
+	case "fallbacks":
+		return fmt.Sprint(cache.Stats().Fallbacks), nil
 	case "warm":
 		done, err := cache.Warm(ctx, s.rows(ctx), client.WarmOptions{TTL: ttl, From: map[string]client.Source{"primary": client.Primary}[s.Value]})
 		return fmt.Sprint(done.Cached, "/", done.Skipped), err
@@ -202,8 +211,24 @@ func (d *goDriver) consume(addrs []string, message step) (string, error) {
 	return strings.Join(results, " "), err
 }
 
+var sourcePaths = map[client.Source]string{client.AnyCopy: "/any", client.Primary: "/primary"}
+
+func (s step) loadRows(ctx context.Context, from client.Source, keys []string) (map[string]client.Loaded, error) {
+	body, err := fetch(ctx, http.DefaultClient, http.MethodPost, s.URL+sourcePaths[from], strings.Join(keys, " "))
+	rows := map[string]client.Loaded{}
+	for line := range strings.Lines(string(body)) {
+		var key string
+		var row client.Loaded
+		if _, err := fmt.Sscan(line, &key, &row.Value, &row.Revision); err != nil {
+			return nil, err
+		}
+		rows[key] = row
+	}
+	return rows, err
+}
+
 func (s step) loadRow(ctx context.Context, from client.Source) (value []byte, revision int64, err error) {
-	body, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL+map[client.Source]string{client.AnyCopy: "/any", client.Primary: "/primary"}[from], "")
+	body, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL+sourcePaths[from], "")
 	if err == nil {
 		_, err = fmt.Sscan(string(body), &value, &revision)
 	}
@@ -249,6 +274,7 @@ func codeOf(err error) string {
 	for code, sentinel := range map[string]error{
 		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
 		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost, "STALE": client.ErrStale, "BUSY": client.ErrBusy,
+		"NOPERM": client.ErrNoPerm,
 	} {
 		if errors.Is(err, sentinel) {
 			return code

@@ -74,10 +74,15 @@ func loadIsShared(s *stage) {
 	var loads atomic.Int32
 	load := s.load("k", func() string { loads.Add(1); time.Sleep(100 * time.Millisecond); return "row" })
 	s.want("nil", s.east, s.get("k"))
+	s.crowd("row", load, &loads)
+}
+
+// crowd makes one read in many sessions at once, which must share its loads.
+func (s *stage) crowd(result string, read step, loads *atomic.Int32) {
 	var callers sync.WaitGroup
 	for range 20 {
 		callers.Go(func() {
-			if _, body, _ := s.post("/run", []string{"new"}, encode(s.east, load)); body != "row" {
+			if _, body, _ := s.post("/run", []string{"new"}, encode(s.east, read)); body != result {
 				s.Errorf("got %q", body)
 			}
 		})
@@ -86,6 +91,13 @@ func loadIsShared(s *stage) {
 	if loads.Load() > 3 { // each replica may grant a lease, if another is slow to answer
 		s.Errorf("there were %d loads", loads.Load())
 	}
+}
+
+func slowLoader(s *stage) {
+	var loads atomic.Int32
+	load := s.load("k", func() string { loads.Add(1); time.Sleep(1700 * time.Millisecond); return "row" })
+	load.TTLMs = 1500
+	s.crowd("row", load, &loads)
 }
 
 func unjudgedRow(s *stage) {
@@ -134,12 +146,13 @@ func (s *stage) refusing(refusal string, names ...string) []string {
 func bypassedRow(s *stage) {
 	s.want("kept", s.west, s.row("kept", "", "kept 1", "kept 1"))
 	down := s.refusing("TRYAGAIN", "WP.GET", "WP.MGET", "WP.LOAD")
-	for _, group := range []string{"", s.key("group")} {
+	for i, group := range []string{"", s.key("group")} {
 		key := s.keyApartFrom("kept", "fare"+group)
 		s.want("480", s.west, s.row(key, group, "480 1", "480 1"))
 		s.want("399", down, s.row(key, group, "480 1", "399 1"))
 		s.want("399", s.west, s.row(key, group, "480 1", "399 1"))
 		s.want("399 kept", s.east, s.row(key, group, "480 1", "399 1"), s.row("kept", "", "loaded 1", "loaded 1"))
+		s.want(strconv.Itoa(i+1), down, step{Op: "fallbacks"})
 		if len(s.token) > 171 || strings.Contains(s.token, ".") {
 			s.Errorf("the token is %s", s.token)
 		}
@@ -171,4 +184,28 @@ func warmingFromAStandby(s *stage) {
 	s.want("1/1 nil,old", s.east, warm, s.mget("deleted", "untouched"))
 	warm.Group, warm.Keys = group, []string{s.key("a")}
 	s.want("0/1 new", s.east, warm, s.row("a", group, "old 1", "new 1"))
+}
+
+func warmingAgain(s *stage) {
+	group := s.key("group")
+	for _, value := range []string{"old", "new"} {
+		warm := s.load("", func() string { return value })
+		warm.Op, warm.Value, warm.Group, warm.Keys = "warm", "primary", group, []string{s.key("a")}
+		s.want("1/0 "+value+" ok", s.east, warm, s.row("a", group, "loaded 1", "loaded 1"), step{Op: "invalidate", Group: group})
+	}
+}
+
+func readOnlyUser(s *stage) {
+	reader := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.FILL" || slices.Contains(words, "LEASE") || slices.Contains(words, s.key("secret")) {
+			return []byte("-NOPERM as the story has it\r\n")
+		}
+		return pass()
+	})
+	absent := s.keyApartFrom("cached", "absent")
+	s.want("cached", s.east, s.row("cached", "", "cached 1", "cached 1"))
+	s.want("399 nil cached 1", reader, s.row(absent, "", "480 1", "399 2"), s.get(absent), s.row("cached", "", "loaded 1", "loaded 1"), step{Op: "fallbacks"})
+	s.want("399", s.west, s.row(absent, "", "480 1", "399 2"))
+	s.want("399", reader, s.row("grouped", s.key("group"), "480 1", "399 2"))
+	s.want("!NOPERM", reader, s.row("secret", "", "480 1", "399 2"))
 }

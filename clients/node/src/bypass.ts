@@ -1,11 +1,31 @@
 import { createHash } from "node:crypto";
-import type { Session } from "./session.js";
+import { GROUP_PREFIX } from "./group.js";
+import { Session } from "./session.js";
 
 // A session that was given a row which the cache did not take must not then be given an older one from the cache.
 // So its token gains a part, "db-" and 16 hex digits, with a bit for each such key. A server takes that into the token,
 // which then begins with "d" too, and answers WP.LOAD of those keys with a miss until it has a newer row.
 
-export function mark(session: Session, key: string): void {
+/** An outage makes a fallback of every read. */
+const WARN_EVERY_MS = 10_000;
+
+/** Counts the rows that callers were given and that the cache did not take. */
+export class Fallbacks {
+  count = 0;
+  #warnAt = -Infinity;
+
+  /** Tells the operator, and the current session. */
+  note(key: string, cause: unknown): void {
+    if (key.startsWith(GROUP_PREFIX)) return;
+    mark(Session.current(), key);
+    this.count++;
+    if (performance.now() < this.#warnAt) return;
+    this.#warnAt = performance.now() + WARN_EVERY_MS;
+    process.emitWarning(`rows are coming from the database without being cached (${this.count} so far): ${cause}`, "WaypointWarning");
+  }
+}
+
+function mark(session: Session, key: string): void {
   const parts = session.tokens().filter((token) => /^db-[\da-f]{16}$/.test(token));
   const bit = 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64);
   const keys = parts.reduce((all, part) => all | BigInt(`0x${part.slice(3)}`), bit);

@@ -1,6 +1,7 @@
+import { Fallbacks } from "./bypass.js";
 import { WaypointError } from "./errors.js";
 import { groupKey } from "./group.js";
-import { type Cache, Filler, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
+import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
@@ -30,6 +31,10 @@ export interface RowOptions extends WriteOptions {
   group?: string;
 }
 
+export interface PageOptions extends WriteOptions {
+  group?: Group;
+}
+
 interface CallOptions {
   write?: WriteOptions & RevisionOptions;
   quick?: boolean;
@@ -48,6 +53,7 @@ const MAX_JOINED = 64;
 export class Client {
   readonly #compacting = new WeakMap<Session, Promise<void>>();
   readonly #quick: Cache = {
+    fallbacks: new Fallbacks(),
     now: () => this.region.now,
     call: (name, before, after) => this.#call(name, before, after, { quick: true }),
   };
@@ -72,6 +78,11 @@ export class Client {
 
   get stats(): Stats {
     return structuredClone(this.region.stats);
+  }
+
+  /** How many rows read-through calls have given from the database without caching them. */
+  get fallbacks(): number {
+    return this.#quick.fallbacks.count;
   }
 
   /** The value of a key, or null. */
@@ -109,11 +120,12 @@ export class Client {
    * The value of a key; on a miss, the result of `load`, which is then cached. That fill loses to every write or
    * delete that the miss did not see. `load` must read the primary database; to read standbys, use `getOrLoadRow`.
    *
-   * Of the callers in a region that miss a key together, one loads it and the others wait. If `load` takes over a
-   * minute, or the cache is full or unreachable, its result is not cached.
+   * Of the callers in a region that miss a key together, one loads it and the others wait. If the cache is full,
+   * unreachable or not the user's to write, or `load` takes over a minute, its result is not cached. `fallbacks` counts
+   * that, and the process gets a WaypointWarning. Either way, no later read-through gives the session an older row.
    */
   async getOrLoad(key: string, load: () => Promise<string | Buffer>, options: WriteOptions = {}): Promise<Buffer> {
-    return new Filler(this.#quick, key, expiry(options), async () => ({ value: await load() }), "primary").get();
+    return new Filler(this.#quick, checkedTtl(options), async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);
   }
 
   /**
@@ -122,12 +134,21 @@ export class Client {
    * that row is lower.
    */
   async getOrLoadRow(key: string, load: (from: Source) => Promise<Loaded>, options: RowOptions = {}): Promise<Buffer> {
-    const checked = async (from: Source) => {
-      const row = await load(from);
-      if (row.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
-      return row;
+    return (await this.getOrLoadRows([key], async (from) => new Map([[key, await load(from)]]), options))[0]!;
+  }
+
+  /**
+   * `getOrLoadRow` for a page of keys, with one round trip, and one call of `load` for all the misses. That leaves out
+   * the keys that have no row. Their values are null, and are not cached. The rows that a standby lacks, or has too
+   * old, take a second call with "primary".
+   */
+  async getOrLoadRows(keys: readonly string[], load: (from: Source, keys: string[]) => Promise<ReadonlyMap<string, Loaded>>, options: PageOptions = {}): Promise<Value[]> {
+    const checked = async (from: Source, missing: string[]) => {
+      const rows = await load(from, missing);
+      for (const [key, row] of rows) if (row.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
+      return rows;
     };
-    return new Filler(this.#quick, key, expiry(options), checked, "any").get(options.group);
+    return new Filler(this.#quick, checkedTtl(options), checked, "any").get(keys, options.group);
   }
 
   /** Drops every row of a group in one write, which beats loads that are under way. Call it once the database has committed. */
@@ -216,4 +237,9 @@ function expiry({ ttlMs }: WriteOptions): Argument[] {
   if (ttlMs === undefined) return [];
   if (!(ttlMs > 0)) throw new WaypointError("INVALID", `ttlMs is ${ttlMs}; it must be positive`);
   return ["PX", Math.ceil(ttlMs)];
+}
+
+function checkedTtl(options: WriteOptions): number | undefined {
+  expiry(options);
+  return options.ttlMs;
 }

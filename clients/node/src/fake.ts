@@ -74,7 +74,7 @@ class Model implements Backend {
       case "WP.ATOMIC":
         return this.#writeAll(args[0], args.slice(1));
       case "WP.FILL":
-        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]));
+        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]), String(option(args.slice(4), "PREFIX") ?? ""));
       case "WP.MERGE":
         return tokenOf(pastOf(args[0]));
       default:
@@ -100,7 +100,7 @@ class Model implements Backend {
     };
   }
 
-  #fill(fill: Write, token: Argument | undefined, ticket: string): string {
+  #fill(fill: Write, token: Argument | undefined, ticket: string, prefix: string): string {
     const earlier = this.writes.filter((w) => w.key === fill.key);
     const known = earlier.reduce((highest, w) => (w.revision > highest ? w.revision : highest), -1n);
     if (fill.revision >= 0 && fill.revision < known) throw new WaypointError("STALE", `load the row again from the primary; known revision ${known}`);
@@ -108,7 +108,7 @@ class Model implements Backend {
     const readAt = Number(ticket.slice(1)) / 1000 - (ticket.startsWith("~") ? STANDBY_LAG_MS : 0);
     if (dated && earlier.some((w) => w.madeAt >= readAt)) throw new WaypointError("STALE", "the key was written after the row was read");
     const last = this.#newest(fill.key, EVERY_WRITE);
-    const lost = dated ? this.#value(last) !== null : ticket !== String(last);
+    const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
     return lost ? tokenOf(pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
   }
 

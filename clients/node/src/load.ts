@@ -1,8 +1,8 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { isMarked, mark } from "./bypass.js";
+import { type Fallbacks, isMarked } from "./bypass.js";
 import { hasCode, WaypointError } from "./errors.js";
-import { beganMs, GROUP_PREFIX, groupKey, newGeneration } from "./group.js";
+import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
 
@@ -17,8 +17,12 @@ export interface Loaded {
   revision: Revision;
 }
 
+/** The group of all of a page's keys, or a function that names each key's. */
+export type Group = string | ((key: string) => string | undefined);
+
 /** What a load needs of its client. */
 export interface Cache {
+  readonly fallbacks: Fallbacks;
   /** Cluster time in milliseconds. */
   now(): number;
   /** Runs "name before... token after..." in the current session, and soon gives up on a cache that is out of reach. */
@@ -27,9 +31,14 @@ export interface Cache {
 
 /** How long servers remember a revision, and so how far a standby may lag. */
 export const STANDBY_LAG_MS = 60_000;
-/** How long a caller waits for others' loads, and the longest pause before it asks again. */
-const LOADER_PATIENCE_MS = 2000;
+/** How long a caller waits for others' loads, and makes them wait for its own. */
+const LOADER_PATIENCE_MS = 5000;
+/** The longest pause before it asks again. */
 const MAX_POLL_MS = 32;
+/** Under a third of a lease's term. */
+const RENEW_MS = 150;
+const MAX_KEYS = 4096;
+const EMPTY = Buffer.alloc(0);
 
 export function revisionOption(revision: Revision | undefined): Argument[] {
   if (revision === undefined) return [];
@@ -40,95 +49,199 @@ export function revisionOption(revision: Revision | undefined): Argument[] {
 
 const outOfReach = (error: unknown) => error instanceof WaypointError && error.retryable;
 
-/** One call of `getOrLoad` or `getOrLoadRow`. */
+type Rows = ReadonlyMap<string, { value: string | Buffer; revision?: Revision }>;
+
+/** The work on one key. */
+class Slot {
+  generation: Buffer = EMPTY;
+  value: Buffer | null = null;
+  ticket: Buffer | null = null;
+  /** A revision that the primary had reached before the last load began. */
+  known = 0n;
+  /** What that load gave. */
+  row: Buffer = EMPTY;
+  revision: Argument[] = [];
+
+  constructor(readonly key: string, readonly group: string | undefined) {}
+
+  /** Takes a stored value, unless that is of another generation. */
+  take(stored?: Buffer | null, ticket: Buffer | null = null): void {
+    this.ticket = ticket;
+    if (stored?.subarray(0, this.generation.length).equals(this.generation)) this.value = stored.subarray(this.generation.length);
+  }
+}
+
+/** One read-through call. */
 export class Filler {
-  #generation: Buffer = Buffer.alloc(0);
+  #missing: Slot[] = [];
   /** Names the call as the holder of a lease. */
   #id = "";
+  /** When its turn to load began. */
+  #began = 0;
+  /** The cache has taken the leased key's row. */
+  #filled = false;
 
   constructor(
     private readonly cache: Cache,
-    private readonly key: string,
-    private readonly expiry: Argument[],
-    private readonly load: (from: Source) => Promise<{ value: string | Buffer; revision?: Revision }>,
+    private readonly ttlMs: number | undefined,
+    private readonly load: (from: Source, keys: string[]) => Promise<Rows>,
     private from: Source,
   ) {}
 
-  async get(group?: string): Promise<Buffer> {
-    let value: Buffer | null | undefined;
-    let ticket: Buffer | null | undefined;
+  async get(keys: readonly string[], group?: Group): Promise<(Buffer | null)[]> {
+    const slots = new Map(keys.map((key) => [key, new Slot(key, typeof group === "function" ? group(key) : group)]));
+    this.#missing = [...slots.values()];
+    let refusal: unknown;
     try {
-      value = await this.#read(group);
-      if (!value || isMarked(Session.current())) [value, ticket] = await this.#awaitTurn();
+      // Only WP.LOAD knows which values are too old for a session that has bypassed the cache.
+      await this.#read(!isMarked(Session.current()));
+      refusal = await this.#awaitTurn();
     } catch (error) {
       if (!outOfReach(error)) throw error;
-      return this.#uncached(Buffer.from((await this.load("primary")).value));
+      refusal = error;
     }
-    if (value) return value.subarray(this.#generation.length);
-    if (String(ticket).startsWith("!")) this.from = "primary";
-    let filled = false;
-    try {
-      [value, filled] = await this.#loadAndFill(ticket ?? "");
-      return filled ? value : this.#uncached(value);
-    } finally {
-      // That lets another caller load at once. If it fails, the lease soon lapses.
-      if (!filled) Session.current().fork().run(() => this.#lookUp("RELEASE", this.#id)).catch(() => {});
-    }
+    if (refusal) await this.#fallBack(refusal);
+    else if (this.#missing[0]) await this.#loadUnderLease(this.#missing[0]);
+    return keys.map((key) => slots.get(key)!.value);
   }
 
-  #uncached(row: Buffer): Buffer {
-    if (!this.key.startsWith(GROUP_PREFIX)) mark(Session.current(), this.key);
-    return row;
+  async getOne(key: string, group?: string): Promise<Buffer> {
+    return (await this.get([key], group))[0]!;
   }
 
-  async #read(group?: string): Promise<Buffer | null | undefined> {
-    if (!group) return (await this.cache.call("WP.GET", [this.key]))[0];
-    const [value, generation] = await this.cache.call("WP.MGET", [this.key, groupKey(group)]);
-    const start = async () => ({ value: newGeneration(this.cache.now()) });
-    this.#generation = generation ?? (await new Filler(this.cache, groupKey(group), [], start, "primary").get());
-    // A standby may lack the change that ended the last generation.
-    if (beganMs(this.#generation) > this.cache.now() - STANDBY_LAG_MS) this.from = "primary";
-    return generation && value?.subarray(0, generation.length).equals(generation) ? value : null;
+  #dropFound(): void {
+    this.#missing = this.#missing.filter((slot) => !slot.value);
   }
 
-  /** The value once another caller has filled it, or else a ticket. */
-  async #awaitTurn(): Promise<(Buffer | null)[]> {
-    this.#id = randomUUID();
+  /** Takes the groups' generations, and perhaps the values, from one snapshot. */
+  async #read(withValues: boolean): Promise<void> {
+    const groups = [...new Set(this.#missing.flatMap((slot) => slot.group || []))];
+    if (this.#missing.length + groups.length > MAX_KEYS) throw new WaypointError("INVALID", `a page takes up to ${MAX_KEYS} keys and groups`);
+    const slots = withValues ? this.#missing : [];
+    const keys = [...slots.map((slot) => slot.key), ...groups.map(groupKey)];
+    const values = keys.length ? await this.cache.call(keys.length === 1 ? "WP.GET" : "WP.MGET", keys) : [];
+    const generations = await Promise.all(groups.map((group, i) => values[slots.length + i] ?? this.#startGeneration(groupKey(group))));
+    for (const slot of this.#missing) if (slot.group) slot.generation = generations[groups.indexOf(slot.group)]!;
+    slots.forEach((slot, i) => slot.take(values[i]));
+    this.#dropFound();
+  }
+
+  #startGeneration(key: string): Promise<Buffer> {
+    return new Filler(this.cache, undefined, async () => new Map([[key, { value: newGeneration(this.cache.now()) }]]), "primary").getOne(key);
+  }
+
+  /**
+   * Gives each key a value, once another caller has filled it, or else a ticket. Returns why it may not fill.
+   * The lease is on one key: callers that held some of each other's keys would each wait, or each query.
+   */
+  async #awaitTurn(): Promise<unknown> {
     const giveUpAt = performance.now() + LOADER_PATIENCE_MS;
-    for (let pause = 2; performance.now() < giveUpAt; pause = Math.min(2 * pause, MAX_POLL_MS)) {
-      const reply = await this.#lookUp("LEASE", this.#id);
-      if (reply.some(Boolean)) return reply;
-      await sleep((pause * (1 + Math.random())) / 2);
+    for (let leased; (leased = this.#missing[0]); ) {
+      const refusal = await this.#awaitLease(leased, giveUpAt);
+      this.#began = performance.now();
+      const rest = this.#missing.slice(1);
+      // No reply is taken unless all are, or a late one would give a value to a key that has fallen back.
+      (await Promise.all(rest.map((slot) => this.#lookUp(slot)))).forEach((reply, i) => rest[i]!.take(...reply));
+      this.#dropFound();
+      if (!leased.value) return refusal;
     }
-    return this.#lookUp();
+    return undefined;
   }
 
-  #lookUp(...options: Argument[]): Promise<(Buffer | null)[]> {
-    return this.cache.call("WP.LOAD", [this.key], this.#generation.length ? [...options, "PREFIX", this.#generation] : options);
+  async #awaitLease(slot: Slot, giveUpAt: number): Promise<unknown> {
+    this.#id = randomUUID();
+    let refusal: unknown;
+    try {
+      for (let pause = 2; performance.now() < giveUpAt; pause = Math.min(2 * pause, MAX_POLL_MS)) {
+        slot.take(...(await this.#lookUp(slot, "LEASE", this.#id)));
+        if (slot.value || slot.ticket) return undefined;
+        await sleep((pause * (1 + Math.random())) / 2);
+      }
+    } catch (error) {
+      if (!hasCode(error, "NOPERM")) throw error;
+      refusal = error;
+    }
+    slot.take(...(await this.#lookUp(slot)));
+    return refusal;
   }
 
-  /** A row that the session may see, and whether the cache took it. */
-  async #loadAndFill(ticket: Argument): Promise<[Buffer, boolean]> {
-    /** Once set, a revision that the primary had reached before the load began. */
-    let known: bigint | undefined;
-    for (;;) {
-      const row = await this.load(this.from);
-      const value = Buffer.from(row.value);
-      const options = [ticket, ...this.expiry, ...revisionOption(row.revision)];
-      if (known !== undefined && (row.revision ?? 0) < known) {
-        throw new WaypointError("STALE", `the primary gave revision ${row.revision} of ${this.key}, and the cache knows of ${known}`);
+  #lookUp({ key, generation }: Slot, ...options: Argument[]): Promise<(Buffer | null)[]> {
+    return this.cache.call("WP.LOAD", [key], generation.length ? [...options, "PREFIX", generation] : options);
+  }
+
+  /** Loads the missing keys. Returns those that have rows, and the others. */
+  async #query(): Promise<[present: Slot[], absent: Slot[]]> {
+    const rows = await this.load(this.from, this.#missing.map((slot) => slot.key));
+    const present = this.#missing.filter((slot) => rows.has(slot.key));
+    for (const slot of present) {
+      const { value, revision } = rows.get(slot.key)!;
+      [slot.row, slot.revision] = [Buffer.from(value), revisionOption(revision)];
+      if ((revision ?? 0) < slot.known) {
+        throw new WaypointError("STALE", `the primary gave revision ${revision} of ${slot.key}, and the cache knows of ${slot.known}`);
       }
-      try {
-        await this.cache.call("WP.FILL", [this.key, Buffer.concat([this.#generation, value])], options);
-        return [value, true];
-      } catch (error) {
-        const unjudged = outOfReach(error) || hasCode(error, "BADID");
-        if (!unjudged && !hasCode(error, "STALE", "OOM")) throw error;
-        const again = unjudged ? this.from !== "primary" : hasCode(error, "STALE") && known === undefined;
-        if (!again) return [value, false];
-        known = BigInt(/known revision (\d+)$/.exec(String(error))?.[1] ?? 0);
-        this.from = "primary";
+    }
+    return [present, this.#missing.filter((slot) => !rows.has(slot.key))];
+  }
+
+  #giveUncached(slot: Slot, cause: unknown): void {
+    slot.value = slot.row;
+    this.cache.fallbacks.note(slot.key, cause);
+  }
+
+  async #fallBack(cause: unknown): Promise<void> {
+    this.#dropFound();
+    this.from = "primary";
+    for (const slot of (await this.#query())[0]) this.#giveUncached(slot, cause);
+  }
+
+  async #loadUnderLease(leased: Slot): Promise<void> {
+    const session = Session.current().fork();
+    // If that fails, the lease soon lapses.
+    const tend = (verb: string) => void session.run(() => this.#lookUp(leased, verb, this.#id)).catch(() => {});
+    const renewals = setInterval(() => (performance.now() < this.#began + LOADER_PATIENCE_MS ? tend("RENEW") : clearInterval(renewals)), RENEW_MS);
+    try {
+      await this.#loadAndFill(leased);
+    } finally {
+      clearInterval(renewals);
+      if (!this.#filled) tend("RELEASE");
+    }
+  }
+
+  /** Whether a standby may be behind what the session has been given, or lack the change that ended a generation. */
+  #needsPrimary({ ticket, generation }: Slot): boolean {
+    return String(ticket).startsWith("!") || (generation.length > 0 && beganMs(generation) > this.cache.now() - STANDBY_LAG_MS);
+  }
+
+  /** Gives the missing keys rows that the session may see. */
+  async #loadAndFill(leased: Slot): Promise<void> {
+    if (this.#missing.some((slot) => this.#needsPrimary(slot))) this.from = "primary";
+    for (let again = false; this.#missing.length > 0; again = true, this.from = "primary") {
+      const [present, absent] = await this.#query();
+      this.#missing = this.from === "primary" ? [] : absent;
+      // The leased key goes last, so that whoever waits for it finds the rest too.
+      await Promise.all(present.filter((slot) => slot !== leased).map((slot) => this.#fill(slot, again)));
+      if (present.includes(leased)) this.#filled = await this.#fill(leased, again);
+    }
+  }
+
+  /** Whether the cache took the row. If not, the row is given uncached, or is missing again. */
+  async #fill(slot: Slot, again: boolean): Promise<boolean> {
+    const took = performance.now() - this.#began; // servers count a TTL from the miss
+    const expiry = this.ttlMs === undefined ? [] : ["PX", Math.ceil(this.ttlMs + (took > RENEW_MS ? took : 0))];
+    try {
+      await this.cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
+      slot.value = slot.row;
+      return true;
+    } catch (error) {
+      const unjudged = outOfReach(error) || hasCode(error, "BADID", "NOPERM");
+      if (!unjudged && !hasCode(error, "STALE", "OOM")) throw error;
+      if (unjudged ? this.from !== "primary" : hasCode(error, "STALE") && !again) {
+        slot.known = BigInt(/known revision (\d+)$/.exec(String(error))?.[1] ?? 0);
+        this.#missing.push(slot);
+      } else {
+        this.#giveUncached(slot, error);
       }
+      return false;
     }
   }
 }

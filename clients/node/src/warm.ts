@@ -91,7 +91,7 @@ export class Warmer {
       }
       const stored = generation ? Buffer.concat([generation, Buffer.from(value)]) : value;
       this.target.check([key, stored]);
-      commands.push([...this.#fillArguments(key, stored), ...this.target.expiry, ...revisionOption(revision)]);
+      commands.push([...this.#fillArguments(key, stored), ...(generation ? ["PREFIX", generation] : []), ...this.target.expiry, ...revisionOption(revision)]);
     }
     return commands;
   }

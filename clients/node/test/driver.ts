@@ -24,6 +24,11 @@ async function row(url: string) {
   return { value, revision: Number(revision) };
 }
 
+async function page(url: string, keys: string[]) {
+  const lines = (await (await fetch(url, { method: "POST", body: keys.join(" ") })).text()).split("\n").filter(Boolean);
+  return new Map(lines.map((line) => line.split(" ")).map(([key = "", value = "", revision]) => [key, { value, revision: Number(revision) }]));
+}
+
 async function* rows(url: string, keys: string[], group: string) {
   const value = await (await fetch(url)).text();
   yield* keys.map((key) => ({ key, value, group }));
@@ -44,6 +49,10 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
       return cache.atomic([...keys.map((key) => ({ key, value, ...options })), { key, value: null }]);
     case "row":
       return show(await cache.getOrLoadRow(key, (from) => row(`${url}/${from}`), { ...options, group }));
+    case "page":
+      return show(...(await cache.getOrLoadRows(keys, (from, missing) => page(`${url}/${from}`, missing), { ...options, group: (key) => key.split("@")[1] })));
+    case "fallbacks":
+      return String(cache.fallbacks);
     case "invalidate":
       return cache.invalidate(group);
     case "warm":

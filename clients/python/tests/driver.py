@@ -9,7 +9,7 @@ import socket
 import sys
 from collections.abc import AsyncIterator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache
+from functools import cache, partial
 from typing import Any
 
 import fastapi
@@ -35,6 +35,15 @@ def show(*values: bytes | None) -> str:
 def row(step: Step, source: Source) -> tuple[str, int]:
     value, revision = requests.get(f"{step['url']}/{source}").text.split()
     return value, int(revision)
+
+
+def page(step: Step, source: Source, keys: list[str]) -> dict[str, tuple[str, int]]:
+    lines = requests.post(f"{step['url']}/{source}", data=" ".join(keys)).text.splitlines()
+    return {key: (value, int(revision)) for key, value, revision in map(str.split, lines)}
+
+
+def group_of(key: str) -> str:
+    return key.partition("@")[2]
 
 
 def age(step: Step) -> float | None:
@@ -72,6 +81,10 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
             client.atomic([*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)])
         case "row":
             return show(client.get_or_load_row(key, lambda source: row(step, source), ttl, group=step["group"]))
+        case "page":
+            return show(*client.get_or_load_rows(step["keys"], partial(page, step), ttl, group=group_of))
+        case "fallbacks":
+            return str(client.fallbacks)
         case "invalidate":
             client.invalidate(step["group"])
         case "warm":
@@ -106,6 +119,9 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
     async def load_row(source: Source) -> tuple[str, int]:
         return await asyncio.to_thread(row, step, source)
 
+    async def load_page(source: Source, keys: list[str]) -> dict[str, tuple[str, int]]:
+        return await asyncio.to_thread(page, step, source, keys)
+
     async def pulled() -> AsyncIterator[Row]:
         for each in await asyncio.to_thread(list, rows(step)):
             yield each
@@ -123,6 +139,10 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             await client.atomic([*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)])
         case "row":
             return show(await client.get_or_load_row(key, load_row, ttl, group=step["group"]))
+        case "page":
+            return show(*await client.get_or_load_rows(step["keys"], load_page, ttl, group=group_of))
+        case "fallbacks":
+            return str(client.fallbacks)
         case "invalidate":
             await client.invalidate(step["group"])
         case "warm":

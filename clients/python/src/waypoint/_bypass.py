@@ -5,14 +5,44 @@ which then begins with "d" too, and answers WP.LOAD of those keys with a miss un
 """
 
 import hashlib
+import logging
+import math
 import re
+import threading
+import time
 
+from ._group import GROUP_PREFIX
+from .errors import WaypointError
 from .session import Session
 
 _PART = re.compile(r"db-([\da-f]{16})")
+_WARN_EVERY = 10.0  # an outage makes a fallback of every read
 
 
-def mark(session: Session, key: bytes) -> None:
+class Fallbacks:
+    """Counts the rows that callers were given and that the cache did not take."""
+
+    def __init__(self) -> None:
+        self.count = 0
+        self._warn_at = -math.inf
+        self._lock = threading.Lock()
+
+    def note(self, key: bytes, cause: WaypointError) -> None:
+        """Tells the operator, and the current session."""
+        if key.startswith(GROUP_PREFIX.encode()):
+            return
+        _mark(Session.current(), key)
+        with self._lock:
+            self.count += 1
+            if time.monotonic() < self._warn_at:
+                return
+            self._warn_at = time.monotonic() + _WARN_EVERY
+        logging.getLogger("waypoint").warning(
+            "rows are coming from the database without being cached (%d so far): %s", self.count, cause
+        )
+
+
+def _mark(session: Session, key: bytes) -> None:
     keys, parts = 1 << hashlib.sha256(key).digest()[0] % 64, []
     for found in filter(None, map(_PART.fullmatch, session._branches())):
         keys |= int(found[1], 16)
@@ -21,4 +51,4 @@ def mark(session: Session, key: bytes) -> None:
 
 
 def is_marked(session: Session) -> bool:
-    return any(token.startswith("d") for token in session._branches())
+    return any(token.startswith("d") or ".d" in token for token in session._branches())

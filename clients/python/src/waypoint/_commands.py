@@ -2,14 +2,16 @@
 
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
+from ._bypass import Fallbacks
 from ._group import group_key
 from ._io import Word
-from ._load import Filler, Loader, Source
+from ._lease import Renewer
+from ._load import Command, Filler, Group, Loader, Source
 from ._region import Backend, Write
 from ._server import Wait
 from ._warm import Progress, Row, Warmed, Warmer
@@ -46,6 +48,7 @@ class Change:
 class Commands:
     def __init__(self, backend: Backend, trace: Callable[[Call], None] | None) -> None:
         self.backend, self._trace = backend, trace
+        self.fallbacks = Fallbacks()
 
     async def get(self, key: str) -> bytes | None:
         return (await self._call(["WP.GET", key_word(key)]))[0]
@@ -84,20 +87,24 @@ class Commands:
             raise WaypointError("INVALID", "the group's name is empty")
         await self.delete(group_key(group).decode())
 
-    async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL) -> bytes:
-        async def unrevised(_: Source) -> tuple[Value, None]:
-            return await load(), None
+    async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL, renewer: Renewer) -> bytes:
+        async def unrevised(_: Source, __: list[str]) -> dict[str, tuple[Value, None]]:
+            return {key: (await load(), None)}
 
-        return await Filler(self, key_word(key), px_option(ttl_millis(ttl)), unrevised, "primary").get()
+        return await Filler(self, renewer, ttl_millis(ttl), unrevised, "primary").get_one(key)
 
-    async def get_or_load_row(self, key: str, load: Loader, ttl: TTL, group: str | None) -> bytes:
-        async def revised(source: Source) -> tuple[Value, int]:
-            value, revision = await load(source)
-            if revision is None:
+    async def get_or_load_rows(
+        self, keys: Sequence[str], load: Loader, ttl: TTL, group: Group, renewer: Renewer
+    ) -> list[bytes | None]:
+        async def revised(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int | None]]:
+            rows = await load(source, missing)
+            if any(revision is None for _, revision in rows.values()):
                 raise WaypointError("INVALID", "the row has no revision")
-            return value, revision
+            return rows
 
-        return await Filler(self, key_word(key), px_option(ttl_millis(ttl)), revised, "any").get(group)
+        if isinstance(keys, str):
+            raise WaypointError("INVALID", "get_or_load_rows takes a list of keys")
+        return await Filler(self, renewer, ttl_millis(ttl), revised, "any").get(keys, group)
 
     async def warm(self, rows: AsyncIterator[Row], ttl: TTL, age: float | None, progress: Progress | None) -> Warmed:
         session = Session.current()
@@ -107,6 +114,24 @@ class Commands:
     async def call_quickly(self, before: Sequence[Word], after: Sequence[Word] = ()) -> list[bytes | None]:
         """For a call that can turn to the database, and so soon gives up on a cache that is out of reach."""
         return await self._call(before, after, quick=True)
+
+    async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]:
+        """Pipelines calls like call_quickly's. An error takes its reply's place."""
+        try:
+            if len(commands) < 2:
+                return [await self.call_quickly(*command) for command in commands]
+            session = Session.current()
+            sent = session._branches()
+            replies = await self.backend.run_all([[*before, join(sent), *after] for before, after in commands])
+        except WaypointError as error:
+            return [error] * len(commands)
+        for i, reply in enumerate(replies):
+            if not isinstance(reply, WaypointError):
+                token, *replies[i] = reply if isinstance(reply, list) else [reply]
+                session._advance(sent, token.decode())
+        with suppress(WaypointError):  # the next call reports a bad branch
+            await self.compact(session)
+        return replies
 
     async def compact(self, session: Session) -> None:
         """Keeps a session's token short after a wide fan-out. In an outage it stays long, which is still right."""

@@ -7,6 +7,7 @@ it survives only if its miss saw every invalidation. Its time is one by which th
 import math
 import secrets
 
+from ._io import Word
 from ._words import key_word
 
 GROUP_PREFIX = "waypoint:group:"
@@ -18,6 +19,10 @@ def group_key(group: str) -> bytes:
 
 def new_generation(at: float) -> bytes:
     return f"{math.floor(at * 1e6)}-{secrets.token_hex(8)}:".encode()
+
+
+def prefix_option(generation: bytes) -> list[Word]:
+    return ["PREFIX", generation] if generation else []
 
 
 def began(generation: bytes) -> float:

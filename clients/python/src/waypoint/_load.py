@@ -1,27 +1,35 @@
-"""One call of get_or_load or get_or_load_row."""
+"""One read-through call."""
 
+import math
 import random
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import suppress
+from dataclasses import dataclass
 from typing import Literal, Protocol
 
-from . import _bypass
-from ._group import GROUP_PREFIX, began, group_key, new_generation
+from ._bypass import Fallbacks, is_marked
+from ._group import GROUP_PREFIX, began, group_key, new_generation, prefix_option
 from ._io import Word
+from ._lease import PATIENCE, RENEW_EVERY, Renewer
 from ._region import Backend
-from ._words import Value, revision_option, value_word
+from ._words import Value, key_word, px_option, revision_option, value_word
 from .errors import WaypointError
 from .session import Session
 
 Source = Literal["any", "primary"]
 """Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary."""
 
-Loader = Callable[[Source], Awaitable[tuple[Value, int | None]]]
+Group = str | Callable[[str], str | None] | None
+"""The group of all of a page's keys, or a function that names each key's."""
+
+Loader = Callable[[Source, list[str]], Awaitable[Mapping[str, tuple[Value, int | None]]]]
+Command = tuple[Sequence[Word], Sequence[Word]]
+"""The words before a token, and those after it."""
 
 STANDBY_LAG = 60.0  # how long servers remember a revision, and so how far a standby may lag
-_LOADER_PATIENCE = 2.0  # how long a caller waits for others' loads
+_MAX_KEYS = 4096
 _MIN_POLL, _MAX_POLL = 0.002, 0.032
 
 
@@ -29,92 +37,210 @@ class Cache(Protocol):
     """What a load needs of its client."""
 
     backend: Backend
+    fallbacks: Fallbacks
 
     async def call_quickly(self, before: Sequence[Word], after: Sequence[Word] = ()) -> list[bytes | None]: ...
 
+    async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]: ...
+
+
+@dataclass(eq=False)
+class _Slot:
+    """The work on one key."""
+
+    name: str
+    key: bytes
+    group: str | None
+    generation: bytes = b""
+    value: bytes | None = None
+    ticket: bytes | None = None
+    known: int = 0  # a revision that the primary had reached before the last load began
+    row: bytes = b""  # what that load gave
+    revision: int | None = None
+
+    def take(self, stored: bytes | None, ticket: bytes | None = None) -> None:
+        """Takes a stored value, unless that is of another generation."""
+        self.ticket = ticket
+        if stored is not None and stored.startswith(self.generation):
+            self.value = stored[len(self.generation) :]
+
+    def look_up(self, *options: Word) -> Command:
+        return ["WP.LOAD", self.key], [*options, *prefix_option(self.generation)]
+
 
 class Filler:
-    def __init__(self, cache: Cache, key: bytes, expiry: Sequence[Word], load: Loader, source: Source) -> None:
-        self._cache, self._key, self._expiry, self._load, self._source = cache, key, expiry, load, source
-        self._generation = b""
+    def __init__(self, cache: Cache, renewer: Renewer, millis: int | None, load: Loader, source: Source) -> None:
+        self._cache, self._renewer, self._millis, self._load, self._source = cache, renewer, millis, load, source
+        self._missing: list[_Slot] = []
         self._id = ""  # names the call as the holder of a lease
+        self._began = 0.0  # when its turn to load did
+        self._filled = False  # the cache has taken the leased key's row
 
-    async def get(self, group: str | None = None) -> bytes:
+    async def get(self, names: Sequence[str], group: Group = None) -> list[bytes | None]:
+        slots = {name: _Slot(name, key_word(name), group(name) if callable(group) else group) for name in names}
+        self._missing = list(slots.values())
         try:
-            value, ticket = await self._read(group), None
-            if value is None or _bypass.is_marked(Session.current()):
-                value, ticket = await self._await_turn()
+            # Only WP.LOAD knows which values are too old for a session that has bypassed the cache.
+            await self._read(with_values=not is_marked(Session.current()))
+            refusal = await self._await_turn()
         except WaypointError as error:
             if not error.retryable:
                 raise
-            return self._uncached(value_word((await self._load("primary"))[0]))
-        if value is not None:
-            return value[len(self._generation) :]
-        if ticket and ticket.startswith(b"!"):
-            self._source = "primary"
-        try:
-            return await self._load_and_fill(ticket or b"")
-        except Exception:
-            await self._release()
-            raise
+            refusal = error
+        if refusal:
+            await self._fall_back(refusal)
+        elif self._missing:
+            await self._load_under_lease(self._missing[0])
+        return [slots[name].value for name in names]
 
-    def _uncached(self, row: bytes) -> bytes:
-        if not self._key.startswith(GROUP_PREFIX.encode()):
-            _bypass.mark(Session.current(), self._key)
-        return row
+    async def get_one(self, name: str, group: str | None = None) -> bytes:
+        return (await self.get([name], group))[0] or b""
 
-    async def _read(self, group: str | None) -> bytes | None:
-        if not group:
-            return (await self._cache.call_quickly(["WP.GET", self._key]))[0]
-        value, generation = await self._cache.call_quickly(["WP.MGET", self._key, group_key(group)])
-        self._generation = generation or await Filler(self._cache, group_key(group), [], self._begin, "primary").get()
-        if generation and value is not None and value.startswith(generation):
-            return value
-        if began(self._generation) > await self._cache.backend.now() - STANDBY_LAG:
-            self._source = "primary"  # a standby may lack the change that ended the last generation
+    def _drop_found(self) -> None:
+        self._missing = [slot for slot in self._missing if slot.value is None]
+
+    async def _read(self, with_values: bool) -> None:
+        """Takes the groups' generations, and perhaps the values, from one snapshot."""
+        groups = list({slot.group: None for slot in self._missing if slot.group})
+        if len(self._missing) + len(groups) > _MAX_KEYS:
+            raise WaypointError("INVALID", f"a page takes up to {_MAX_KEYS} keys and groups")
+        slots = self._missing if with_values else []
+        keys = [*(slot.key for slot in slots), *map(group_key, groups)]
+        values = await self._cache.call_quickly(["WP.GET" if len(keys) == 1 else "WP.MGET", *keys]) if keys else []
+        found = zip(groups, values[len(slots) :], strict=True)
+        generations = {group: generation or await self._start_generation(group) for group, generation in found}
+        for slot in self._missing:
+            slot.generation = generations.get(slot.group or "", b"")
+        for slot, value in zip(slots, values, strict=False):
+            slot.take(value)
+        self._drop_found()
+
+    async def _start_generation(self, group: str) -> bytes:
+        async def begin(_: Source, names: list[str]) -> dict[str, tuple[bytes, None]]:
+            return {names[0]: (new_generation(await self._cache.backend.now()), None)}
+
+        return await Filler(self._cache, self._renewer, None, begin, "primary").get_one(GROUP_PREFIX + group)
+
+    async def _await_turn(self) -> WaypointError | None:
+        """Gives each key a value, once another caller has filled it, or else a ticket. Returns why it may not fill.
+
+        The lease is on one key: callers that held some of each other's keys would each wait, or each query.
+        """
+        give_up_at = time.monotonic() + PATIENCE
+        while self._missing:
+            leased, *rest = self._missing
+            refusal = await self._await_lease(leased, give_up_at)
+            self._began = time.monotonic()
+            for slot, reply in zip(rest, await self._cache.call_all([slot.look_up() for slot in rest]), strict=True):
+                if isinstance(reply, WaypointError):
+                    raise reply
+                slot.take(*reply)
+            self._drop_found()
+            if leased.value is None:
+                await self._choose_source()
+                return refusal
         return None
 
-    async def _begin(self, _: Source) -> tuple[bytes, None]:
-        return new_generation(await self._cache.backend.now()), None
-
-    async def _await_turn(self) -> list[bytes | None]:
-        """The value once another caller has filled it, or else a ticket."""
-        self._id = secrets.token_hex(8)
-        pause, give_up_at = _MIN_POLL, time.monotonic() + _LOADER_PATIENCE
+    async def _await_lease(self, slot: _Slot, give_up_at: float) -> WaypointError | None:
+        self._id, pause, refusal = secrets.token_hex(8), _MIN_POLL, None
         while time.monotonic() < give_up_at:
-            reply = await self._look_up("LEASE", self._id)
-            if reply != [None, None]:
-                return reply
+            try:
+                slot.take(*await self._cache.call_quickly(*slot.look_up("LEASE", self._id)))
+            except WaypointError as error:
+                if error.code != "NOPERM":
+                    raise
+                refusal = error
+                break
+            if slot.value is not None or slot.ticket:
+                return None
             await self._cache.backend.sleep(random.uniform(pause / 2, pause))
             pause = min(2 * pause, _MAX_POLL)
-        return await self._look_up()
+        slot.take(*await self._cache.call_quickly(*slot.look_up()))
+        return refusal
 
-    async def _release(self) -> None:
-        """Lets another caller load at once. If that fails, the lease soon lapses."""
-        with suppress(WaypointError):
-            await self._look_up("RELEASE", self._id)
+    async def _choose_source(self) -> None:
+        """A standby may be behind what the session has been given, or lack the change that ended a generation."""
+        for slot in self._missing:
+            young = slot.generation and began(slot.generation) > await self._cache.backend.now() - STANDBY_LAG
+            if young or (slot.ticket or b"").startswith(b"!"):
+                self._source = "primary"
 
-    async def _look_up(self, *options: Word) -> list[bytes | None]:
-        prefix: list[Word] = ["PREFIX", self._generation] if self._generation else []
-        return await self._cache.call_quickly(["WP.LOAD", self._key], [*options, *prefix])
+    async def _query(self) -> tuple[list[_Slot], list[_Slot]]:
+        """Loads the missing keys. Returns those that have rows, and the others."""
+        rows = await self._load(self._source, [slot.name for slot in self._missing])
+        present = [slot for slot in self._missing if slot.name in rows]
+        for slot in present:
+            value, slot.revision = rows[slot.name]
+            slot.row = value_word(value)
+            if revision_option(slot.revision) and (slot.revision or 0) < slot.known:
+                detail = f"the primary gave revision {slot.revision}, and the cache knows of {slot.known}"
+                raise WaypointError("STALE", detail)
+        return present, [slot for slot in self._missing if slot.name not in rows]
 
-    async def _load_and_fill(self, ticket: bytes) -> bytes:
-        """A row that the session may see."""
-        known: int | None = None  # once set, a revision that the primary had reached before the load began
-        while True:
-            loaded, revision = await self._load(self._source)
-            value, options = value_word(loaded), [ticket, *self._expiry, *revision_option(revision)]
-            if known is not None and (revision or 0) < known:
-                raise WaypointError("STALE", f"the primary gave revision {revision}, and the cache knows of {known}")
-            try:
-                await self._cache.call_quickly(["WP.FILL", self._key, value_word(self._generation + value)], options)
-            except WaypointError as error:
-                unjudged, stale = error.retryable or error.code == "BADID", error.code == "STALE"
-                if not unjudged and not stale and error.code != "OOM":
-                    raise
-                if (unjudged and self._source != "primary") or (stale and known is None):
-                    known, self._source = int(error.detail.partition("known revision ")[2] or 0), "primary"
-                    continue
-                await self._release()
-                return self._uncached(value)
-            return value
+    def _give_uncached(self, slot: _Slot, cause: WaypointError) -> None:
+        slot.value = slot.row
+        self._cache.fallbacks.note(slot.key, cause)
+
+    async def _fall_back(self, cause: WaypointError) -> None:
+        self._drop_found()
+        self._source = "primary"
+        for slot in (await self._query())[0]:
+            self._give_uncached(slot, cause)
+
+    async def _load_under_lease(self, leased: _Slot) -> None:
+        session = Session.current().fork()
+
+        async def tend(verb: str) -> None:
+            with session, suppress(WaypointError):  # the lease then soon lapses
+                await self._cache.call_quickly(*leased.look_up(verb, self._id))
+
+        stop = self._renewer(lambda: tend("RENEW"))
+        try:
+            await self._load_and_fill(leased)
+        except Exception:
+            await tend("RELEASE")
+            raise
+        finally:
+            stop()
+        if not self._filled:
+            await tend("RELEASE")
+
+    async def _load_and_fill(self, leased: _Slot) -> None:
+        """Gives the missing keys rows that the session may see."""
+        again = False
+        while self._missing:
+            present, absent = await self._query()
+            self._missing = [] if self._source == "primary" else absent
+            # The leased key goes last, so that whoever waits for it finds the rest too.
+            for slots in ([slot for slot in present if slot is not leased], [leased] if leased in present else []):
+                for slot, refusal in zip(slots, await self._fill(slots), strict=True):
+                    self._judge(slot, refusal, again)
+                    self._filled |= slot is leased and not refusal
+            again, self._source = True, "primary"
+
+    def _judge(self, slot: _Slot, refusal: WaypointError | None, again: bool) -> None:
+        if refusal is None:
+            slot.value = slot.row
+            return
+        unjudged, stale = refusal.retryable or refusal.code in ("BADID", "NOPERM"), refusal.code == "STALE"
+        if (unjudged and self._source != "primary") or (stale and not again):
+            slot.known = int(refusal.detail.partition("known revision ")[2] or 0)
+            self._missing.append(slot)
+        elif unjudged or stale or refusal.code == "OOM":
+            self._give_uncached(slot, refusal)
+        else:
+            raise refusal
+
+    async def _fill(self, slots: Sequence[_Slot]) -> list[WaypointError | None]:
+        took = time.monotonic() - self._began  # servers count a TTL from the miss
+        expiry = px_option(
+            self._millis + math.ceil(1000 * took) if self._millis and took > RENEW_EVERY else self._millis
+        )
+        commands: list[Command] = [
+            (
+                ["WP.FILL", slot.key, value_word(slot.generation + slot.row)],
+                [slot.ticket or b"", *expiry, *revision_option(slot.revision)],
+            )
+            for slot in slots
+        ]
+        return [reply if isinstance(reply, WaypointError) else None for reply in await self._cache.call_all(commands)]

@@ -4,7 +4,7 @@ import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple
 
-from ._group import began, group_key, new_generation
+from ._group import began, group_key, new_generation, prefix_option
 from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Backend
@@ -60,7 +60,8 @@ class Warmer:
                 if generation is None:
                     continue
                 value = value_word(generation + value_word(row.value))
-                batch.append([*self._fill(key_word(row.key), value), *self._expiry, *revision_option(row.revision)])
+                options = [*prefix_option(generation), *self._expiry]
+                batch.append([*self._fill(key_word(row.key), value), *options, *revision_option(row.revision)])
                 size += len(value)
                 if len(batch) == _BATCH_ROWS or size >= _BATCH_BYTES:
                     await self._flush(batch)

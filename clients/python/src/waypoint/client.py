@@ -1,12 +1,13 @@
 """Client and AsyncClient. Their calls use `Session.current()`."""
 
 import ssl
-from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
 
 from ._commands import Call, Change, Commands
 from ._io import IO, AsyncIO, BlockingIO, finish
-from ._load import Source
+from ._lease import in_task, in_thread
+from ._load import Group, Source
 from ._region import Region
 from ._server import Credentials
 from ._warm import Progress, Row, Warmed
@@ -35,6 +36,11 @@ class _Base:
         """
         region = Region(addrs, Credentials(username, password, tls), timeout, type(self)._io(), trace is not None)
         self._commands = Commands(region, trace)
+
+    @property
+    def fallbacks(self) -> int:
+        """How many rows read-through calls have given from the database without caching them."""
+        return self._commands.fallbacks.count
 
 
 class Client(_Base):
@@ -73,14 +79,16 @@ class Client(_Base):
         """The value of a key; on a miss, the result of `load`, which is then cached.
 
         That fill loses to every write or delete that the miss did not see. `load` must read the primary database. Of
-        the callers in a region that miss a key together, one loads it and the others wait. If `load` takes over a
-        minute, or the cache is full or unreachable, its result is returned without being cached.
+        the callers in a region that miss a key together, one loads it and the others wait. If the cache is full,
+        unreachable or not the user's to write, or `load` takes over a minute, its result is returned without being
+        cached. `fallbacks` counts that, and the logger "waypoint" is warned. Either way, no later read-through gives
+        the session an older row.
         """
 
         async def loaded() -> Value:
             return load()
 
-        return finish(self._commands.get_or_load(key, loaded, ttl))
+        return finish(self._commands.get_or_load(key, loaded, ttl, in_thread))
 
     def get_or_load_row(
         self, key: str, load: Callable[[Source], tuple[Value, int]], ttl: TTL = None, *, group: str | None = None
@@ -91,11 +99,26 @@ class Client(_Base):
         "primary" instead, and fails with STALE if even that row is lower. A group lets `invalidate` drop the row, and
         every read of the key must then name it.
         """
+        return self.get_or_load_rows([key], lambda source, _: {key: load(source)}, ttl, group=group)[0] or b""
 
-        async def loaded(source: Source) -> tuple[Value, int]:
-            return load(source)
+    def get_or_load_rows(
+        self,
+        keys: Sequence[str],
+        load: Callable[[Source, list[str]], Mapping[str, tuple[Value, int]]],
+        ttl: TTL = None,
+        *,
+        group: Group = None,
+    ) -> list[bytes | None]:
+        """`get_or_load_row` for a page of keys, with one round trip, and one call of `load` for all the misses.
 
-        return finish(self._commands.get_or_load_row(key, loaded, ttl, group))
+        `load` leaves out the keys that have no row. Their values are None, and are not cached. The rows that a standby
+        lacks, or has too old, take a second call with "primary". `group` may be a function that names each key's.
+        """
+
+        async def loaded(source: Source, missing: list[str]) -> Mapping[str, tuple[Value, int]]:
+            return load(source, missing)
+
+        return finish(self._commands.get_or_load_rows(keys, loaded, ttl, group, in_thread))
 
     def warm(
         self, rows: Iterable[Row], ttl: TTL = None, *, age: float | None = None, progress: Progress | None = None
@@ -148,7 +171,7 @@ class AsyncClient(_Base):
         await self._commands.invalidate(group)
 
     async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL = None) -> bytes:
-        return await self._commands.get_or_load(key, load, ttl)
+        return await self._commands.get_or_load(key, load, ttl, in_task)
 
     async def get_or_load_row(
         self,
@@ -158,7 +181,20 @@ class AsyncClient(_Base):
         *,
         group: str | None = None,
     ) -> bytes:
-        return await self._commands.get_or_load_row(key, load, ttl, group)
+        async def loaded(source: Source, _: list[str]) -> dict[str, tuple[Value, int]]:
+            return {key: await load(source)}
+
+        return (await self.get_or_load_rows([key], loaded, ttl, group=group))[0] or b""
+
+    async def get_or_load_rows(
+        self,
+        keys: Sequence[str],
+        load: Callable[[Source, list[str]], Awaitable[Mapping[str, tuple[Value, int]]]],
+        ttl: TTL = None,
+        *,
+        group: Group = None,
+    ) -> list[bytes | None]:
+        return await self._commands.get_or_load_rows(keys, load, ttl, group, in_task)
 
     async def warm(
         self, rows: AsyncIterable[Row], ttl: TTL = None, *, age: float | None = None, progress: Progress | None = None

@@ -104,7 +104,7 @@ class _Model:
                     ops = ops[size:]
                 return _token(past)
             case ["WP.FILL", key, value, token, ticket, *options]:
-                lost = self._has_lost(key, ticket, _option(options, "REV", -1))
+                lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
                 return _token(_past(token) | (0 if lost else self._store(key, value, options, fill=True)))
             case ["WP.MERGE", token]:
                 return _token(_past(token))
@@ -112,7 +112,7 @@ class _Model:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
 
-    def _has_lost(self, key: Word, ticket: Word, revision: int) -> bool:
+    def _has_lost(self, key: Word, ticket: Word, revision: int, prefix: bytes) -> bool:
         earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)
         known = max((write.revision for write in earlier), default=-1)
         if 0 <= revision < known:
@@ -122,7 +122,8 @@ class _Model:
         read_at = int(ticket[1:]) / 1e6 - (STANDBY_LAG if ticket.startswith("~") else 0)
         if any(write.made_at >= read_at for write in earlier):
             raise WaypointError("STALE", "the key was written after the row was read")
-        return self._value(last) is not None
+        cached: Any = self._value(last)
+        return cached is not None and cached.startswith(prefix)
 
     def _store(self, key: Word, value: Word | None, options: Sequence[Word], fill: bool = False) -> int:
         """Returns the write's bit."""

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// warnEvery spaces the warnings of fallbacks, since an outage makes one of every read.
+const warnEvery = 10 * time.Second
+
+// fallbackLog counts the rows that callers were given and that the cache did not take.
+type fallbackLog struct {
+	count    atomic.Uint64
+	nextWarn atomic.Int64 // an instant
+}
+
+// giveUncached gives a slot its loaded row. It tells the operator, and the session, for
+// which the cache may hold an older one.
+func (c *Client) giveUncached(ctx context.Context, s *slot, cause error) error {
+	s.value = s.row.Value
+	if keyspace.OfGroup([]byte(s.key)) {
+		return nil
+	}
+	f := &c.counters.fallbacks
+	total, now := f.count.Add(1), c.clock.now()
+	if due := f.nextWarn.Load(); int64(now) >= due && f.nextWarn.CompareAndSwap(due, int64(now+warnEvery)) {
+		slog.WarnContext(ctx, "waypoint: rows are coming from the database without being cached", "total", total, "cause", cause)
+	}
+	session, _ := SessionFrom(ctx)
+	return session.Merge(token.BypassOf([]byte(s.key)))
+}
