@@ -13,7 +13,7 @@ import (
 
 // After the upgrade, servers give tokens of a format that the released client does not know.
 func TestAProgramBuiltWithTheReleasedClientKeepsWorking(t *testing.T) {
-	t.Parallel()
+	// It runs alone: another copy of its cluster could be found at the archive's old addresses.
 	source, dir := t.TempDir(), t.TempDir()
 	run(t, "../..", "git", "archive", "--output", filepath.Join(source, "release.zip"), firstRelease)
 	unzip(t, filepath.Join(source, "release.zip"), source)
