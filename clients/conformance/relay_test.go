@@ -18,14 +18,24 @@ type relay struct {
 	// pass sends the command to the server. It is called for one command at a time.
 	meddle func(words []string, pass func() []byte) []byte
 	mu     sync.Mutex
+	// admit, if set, comes first. It may hold up its own connection alone, and false drops that.
+	admit func(words []string) bool
 }
 
 // relayTo returns the addresses of a client that reaches server only through meddle.
 func (s *stage) relayTo(server string, meddle func(words []string, pass func() []byte) []byte) []string {
+	return s.listen(&relay{server: server, meddle: meddle})
+}
+
+// relayWith is relayTo for a story that only holds commands up.
+func (s *stage) relayWith(server string, admit func(words []string) bool) []string {
+	return s.listen(&relay{server: server, admit: admit, meddle: func(_ []string, pass func() []byte) []byte { return pass() }})
+}
+
+func (s *stage) listen(r *relay) []string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(s.T, err)
 	s.Cleanup(func() { _ = listener.Close() })
-	r := &relay{server: server, meddle: meddle}
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			stop := context.AfterFunc(s.Context(), func() { _ = conn.Close() })
@@ -47,6 +57,9 @@ func (r *relay) serve(conn net.Conn) {
 		var words []string
 		for _, word := range command.Elems {
 			words = append(words, string(word.Text))
+		}
+		if r.admit != nil && !r.admit(words) {
+			return
 		}
 		reply := r.answer(words, func() []byte {
 			_, _ = server.Write(resp.AppendCommand(nil, words...))

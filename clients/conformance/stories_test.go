@@ -52,7 +52,12 @@ var stories = []struct {
 	{"a slow reading of the clock is not trusted", slowClock},
 	{"refusals are retried or reported", refusals},
 	{"sessions that are turned away are retried within a budget", turnedAway},
+	{"a session that is turned away is retried once", turnedAwayTwice},
 	{"a paused server is left", pausedServer},
+	{"a silent connection is left", silentConnection},
+	{"a call on its way gets its answer", lateAnswer},
+	{"a server with no room for a connection is left", fullServer},
+	{"a call that its region cannot serve goes to one that can", callGoesAbroad},
 }
 
 func writesFollowTheToken(s *stage) {

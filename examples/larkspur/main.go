@@ -6,7 +6,7 @@
 //
 //	go run ./examples/larkspur
 //
-// The seat service also needs Python 3.11 with redis-py, as python3 or in $PYTHON.
+// The seat service also needs Python 3.11, as python3 or in $PYTHON.
 // services.go, payment/payment.mjs and seats/seats.py are the parts to copy from.
 package main
 
@@ -44,7 +44,7 @@ func run(ctx context.Context, out io.Writer) error {
 		return err
 	}
 	if stage.seatsURL == "" {
-		fmt.Fprintln(out, "Leaving out the seat service, which needs Python 3.11 with redis-py.")
+		fmt.Fprintln(out, "Leaving out the seat service, which needs Python 3.11.")
 	}
 	fmt.Fprintf(out, "Each booking cuts a $%s fare to $%s in us-east, and is charged in us-west.\n", listFare, saleFare)
 	for _, carry := range []bool{false, true} {

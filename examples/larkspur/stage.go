@@ -77,7 +77,7 @@ func (s *stage) open(ctx context.Context) error {
 		return err
 	}
 	python := cmp.Or(os.Getenv("PYTHON"), "python3")
-	if exec.CommandContext(ctx, python, "-c", "import redis, wsgiref.types").Run() != nil {
+	if exec.CommandContext(ctx, python, "-c", "import wsgiref.types").Run() != nil {
 		return nil //nolint:nilerr // the example can do without its seat service
 	}
 	seats := exec.CommandContext(ctx, python, "-B", filepath.Join(here, "seats", "seats.py"), cluster.Addrs("us-east")[2])

@@ -5,7 +5,7 @@ import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOpt
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
-import type { Call } from "./trace.js";
+import { traced } from "./trace.js";
 import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
 
 export type { Options, Stats };
@@ -211,15 +211,7 @@ export class Client {
 
   async #run(command: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown> {
     if (!this.trace) return this.region.run(command, args, write, quick);
-    const call: Call = { command, start: performance.now(), tokenWaitMs: 0 };
-    try {
-      return await this.region.run(command, args, write, quick, (ms) => (call.tokenWaitMs = ms));
-    } catch (error) {
-      call.error = error;
-      throw error;
-    } finally {
-      this.trace(call);
-    }
+    return traced(this.trace, command, (wait) => this.region.run(command, args, write, quick, wait));
   }
 }
 

@@ -1,12 +1,11 @@
 // These tests run against a real cluster, which node_test.go starts and describes in WAYPOINT_TEST.
 import assert from "node:assert/strict";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { type AddressInfo, connect, createServer as createRelay } from "node:net";
 import { after, test } from "node:test";
 import { inspect } from "node:util";
 import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
 import { Client, HEADER, middleware, Session, sessionFetch, spans } from "../src/index.js";
+import { relayTo } from "./relay.js";
 import { inSession, serve } from "./serve.js";
 
 interface Setup {
@@ -152,22 +151,9 @@ inSession("calls move off a paused server to one learned from the cluster", asyn
 
 inSession("OOM is only for a write that cannot have landed", async (t) => {
   const refusals = ["-TRYAGAIN it may have taken effect\r\n"];
-  const relay = createRelay((socket) => {
-    const server = connect(Number(setup.west.split(":")[1]), "127.0.0.1").on("error", () => {});
-    server.pipe(socket);
-    socket.on("error", () => {}).on("close", () => server.destroy());
-    socket.on("data", (data) => {
-      if (data.includes("WP.SET")) socket.write(refusals.pop() ?? "-OOM full\r\n");
-      else if (data.includes("CLUSTER")) socket.write("*0\r\n");
-      else server.write(data);
-    });
-  }).listen(0, "127.0.0.1");
-  await once(relay, "listening");
-  const client = await Client.connect({ addrs: [`127.0.0.1:${(relay.address() as AddressInfo).port}`] });
-  t.after(() => {
-    client.close();
-    relay.close();
-  });
+  const addr = await relayTo(t, setup.west, (name) => (name === "WP.SET" ? (refusals.pop() ?? "-OOM full\r\n") : undefined));
+  const client = await Client.connect({ addrs: [addr] });
+  t.after(() => client.close());
   await assert.rejects(client.set("k", "v"), { code: "TRYAGAIN" });
   await assert.rejects(client.set("k", "v"), { code: "OOM" });
 });

@@ -1,9 +1,8 @@
 // These tests run against the real cluster that node_test.go describes in WAYPOINT_TEST.
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { type AddressInfo, connect, createServer } from "node:net";
 import { after, type TestContext } from "node:test";
 import { type Call, Client, Session } from "../src/index.js";
+import { relayTo } from "./relay.js";
 import { inSession } from "./serve.js";
 
 const setup = JSON.parse(process.env.WAYPOINT_TEST ?? assert.fail("run these tests with npm test")) as { east: string[]; west: string };
@@ -13,24 +12,12 @@ after(() => east.close());
 /** Connects to the west through a relay. The next WP.GETs get the `script`'s answers, and one without a reply hangs up. */
 async function relayed(t: TestContext, trace?: (call: Call) => void) {
   const [script, sent]: [string[], string[]] = [[], []];
-  const relay = createServer((socket) => {
-    const server = connect(Number(setup.west.split(":")[1]), "127.0.0.1").on("error", () => {});
-    server.pipe(socket);
-    socket.on("error", () => {}).on("close", () => server.destroy());
-    socket.on("data", (data) => {
-      sent.push(String(data));
-      const answer = data.includes("CLUSTER") ? "*0\r\n" : data.includes("WP.GET") && script.shift();
-      if (!answer) server.write(data);
-      else if (/^\+WAITED \d+\r\n$/.test(answer)) socket.end(answer);
-      else socket.write(answer);
-    });
-  }).listen(0, "127.0.0.1");
-  await once(relay, "listening");
-  const west = await Client.connect({ addrs: [`127.0.0.1:${(relay.address() as AddressInfo).port}`], trace });
-  t.after(() => {
-    west.close();
-    relay.close();
+  const addr = await relayTo(t, setup.west, (name) => {
+    sent.push(name);
+    return name === "WP.GET" ? script.shift() : undefined;
   });
+  const west = await Client.connect({ addrs: [addr], trace });
+  t.after(() => west.close());
   return { west, script, sent };
 }
 
@@ -56,7 +43,8 @@ inSession("waits shift no reply, in a pipeline, before a refusal or over a lost 
   await overtake(west, calls);
   script.push("+WAITED 7000\r\n-TRYAGAIN not yet\r\n", "+WAITED 8000\r\n");
   assert.equal(await new Session().run(() => west.get("waits:absent")), null);
-  assert.deepEqual([script, calls.at(-1)?.tokenWaitMs], [[], 0]);
+  assert.deepEqual([script, calls.at(-1)?.tokenWaitMs], [[], 7]); // the refused attempt's
+  assert.ok(calls.at(-1)!.attempts >= 3 && calls.at(-1)!.waitedMs >= 7);
   await overtake(west, calls); // so the new connection has asked too
 
   script.push("+WAITED 1500\r\n*2\r\n$3\r\nnew\r\n$1\r\nv\r\n");

@@ -1,5 +1,5 @@
 import asyncio
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import django
@@ -14,7 +14,7 @@ from waypoint import Session, WaypointError
 from waypoint._clock import Clock
 from waypoint._io import finish
 from waypoint._region import Region
-from waypoint._server import Server
+from waypoint._resp import Word, encode
 from waypoint.django.sessions import SessionStore
 from waypoint.testing import Fake
 
@@ -102,19 +102,19 @@ def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) 
 def test_late_copy_of_a_save_undoes_nothing(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
     if not isinstance(cache.client._commands.backend, Region):
         pytest.skip("the fake sends no copies")
-    store, ask = logged_in(), Server.ask
-    sent: list[Callable[[], Any]] = []
+    store = logged_in()
+    sent: list[Sequence[Word]] = []
 
-    async def record(server: Server, words: Any, deadline: float, **options: Any) -> Any:
-        if "SET" in words[0]:
-            sent.append(lambda: finish(ask(server, words, deadline + 60, **options)))
-        return await ask(server, words, deadline, **options)
+    def record(words: Sequence[Word]) -> bytes:
+        if "SET" in str(words[0]):
+            sent.append(words)
+        return encode(words)
 
-    monkeypatch.setattr(Server, "ask", record)
+    monkeypatch.setattr("waypoint._delivery.encode", record)
     for cart in (1, 2):
         store["cart"] = cart
         store.save()
-    sent[0]()
+    finish(cache.client._commands.backend.run(sent[0]))
     assert SessionStore(store.session_key)["cart"] == 2
 
 

@@ -14,6 +14,7 @@ from conftest import Cluster
 from waypoint import AsyncClient, Client, Session
 from waypoint._commands import Call, Commands
 from waypoint._io import finish
+from waypoint._resp import Decoder
 
 pytestmark = pytest.mark.usefixtures("session")
 
@@ -40,15 +41,16 @@ def scripted(answers: list[bytes], sent: list[bytes]) -> Iterator[str]:
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self) -> None:
+            commands = Decoder()
             with suppress(ConnectionError):
                 while data := self.request.recv(4096):
-                    name = data.split(b"\r\n")[2]
-                    sent.append(name)
-                    fixed = b"*0\r\n" if name == b"CLUSTER" else b"+OK\r\n"
-                    answer = answers.pop(0) if name == b"WP.GET" else fixed
-                    self.request.sendall(answer)
-                    if answer.startswith(b"+WAITED") and answer.count(b"\n") == 1:
-                        return
+                    for name, *_ in commands.feed(data):
+                        sent.append(name)
+                        fixed = b"*0\r\n" if name == b"CLUSTER" else b"+OK\r\n"
+                        answer = answers.pop(0) if name == b"WP.GET" else fixed
+                        self.request.sendall(answer)
+                        if answer.startswith(b"+WAITED") and answer.count(b"\n") == 1:
+                            return
 
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
         server.daemon_threads = True
@@ -107,7 +109,8 @@ def test_failed_attempts_shift_no_reply(form: Form) -> None:
 
     with scripted(answers, sent) as addr:
         play(story, form([addr], trace=calls.append))
-    assert [call.token_wait for call in calls] == [0, 0.0015]
+    assert [(call.token_wait, call.attempts) for call in calls] == [(0.007, 2), (0.0015, 2)]
+    assert all(call.waited >= call.token_wait for call in calls)
     assert sent.count(b"WP.WAITS") >= 2  # once for each connection
 
 

@@ -32,8 +32,11 @@ class Call:
     start_ns: int
     """By time.time_ns."""
     token_wait: float
-    """How many seconds replicas waited for the token's writes. Attempts that failed are left out."""
+    """How many seconds replicas waited for the token's writes. It covers all attempts."""
     error: BaseException | None
+    waited: float = 0.0
+    """How many seconds longer the call took than a round trip: for the token, queues, silence and retries."""
+    attempts: int = 1
 
 
 @dataclass(frozen=True)
@@ -147,14 +150,15 @@ class Commands:
     async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
         if self._trace is None:
             return await self.backend.run(words, write, quick)
-        start_ns, wait = time.time_ns(), Wait()
+        start_ns, start, wait, failure = time.time_ns(), time.monotonic(), Wait(), None
         try:
-            reply = await self.backend.run(words, write, quick, wait)
+            return await self.backend.run(words, write, quick, wait)
         except BaseException as error:
-            self._trace(Call(str(words[0]), start_ns, 0.0, error))
+            failure = error
             raise
-        self._trace(Call(str(words[0]), start_ns, wait.seconds, None))
-        return reply
+        finally:
+            waited = max(time.monotonic() - start - wait.trip, wait.seconds)
+            self._trace(Call(str(words[0]), start_ns, wait.seconds, failure, waited, wait.attempts))
 
     async def _call(
         self, before: Sequence[Word], after: Sequence[Word] = (), write: Write | None = None, quick: bool = False

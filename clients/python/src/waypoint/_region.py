@@ -1,32 +1,25 @@
-"""Sends commands to the best server of a region, and again to others until one answers."""
+"""Runs a client's commands on the cluster, and keeps up with the cluster's time and map."""
 
 import math
-import random
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 from typing import Any, Protocol
 
-from ._budget import RetryBudget
-from ._clock import MAX_DOUBT, Clock, WriteId
+from ._clock import MAX_DOUBT, Clock
+from ._delivery import Delivery, Request
+from ._delivery import Write as Write
+from ._detours import Detours
 from ._io import IO, Word
+from ._resp import encode
+from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
+from ._sizes import LargeReads
 from .errors import WaypointError
 
-_FALLBACKS = 3  # how many servers are learned from the cluster
 _QUICK = 0.3
 _MAP_LIFE, _MAP_RETRY = 10.0, 1.0
-
-
-@dataclass(frozen=True)
-class Write:
-    """Marks a command that needs an ID."""
-
-    ttl: float = math.inf
-    lapsed: Sequence[Word] = ()
-    """The command that does what this one would have, once its TTL has run out."""
 
 
 class Backend(Protocol):
@@ -49,7 +42,7 @@ class Backend(Protocol):
 
 
 class Region:
-    """It has no thread or task of its own, so it survives a fork. Calls refresh the time and the map as they go."""
+    """It needs no thread of its own, so it survives a fork. Calls refresh the time and the map as they go."""
 
     def __init__(
         self, addrs: Sequence[str], credentials: Credentials, timeout: float, io: IO, tells_waits: bool
@@ -59,41 +52,36 @@ class Region:
         if not 0 < timeout < math.inf:
             raise WaypointError("INVALID", f"the timeout is {timeout}; it must be a positive number of seconds")
         self._timeout, self._io = timeout, io
-        self._new_server = partial(Server, credentials=credentials, io=io, tells_waits=tells_waits)
-        self._given = [self._new_server(addr) for addr in addrs]
-        self._learned: list[Server] = []
+        self._servers = Servers(addrs, partial(Server, credentials=credentials, io=io, tells_waits=tells_waits))
         self._map_due = -math.inf
         self._clock = Clock()
-        self._retries = RetryBudget()
-        self._closed = False
+        self._large = LargeReads()
+        self._detours = Detours()
 
     async def close(self) -> None:
-        self._closed = True
-        for server in self._given + self._learned:
-            await server.close()
+        self._servers.close()
 
     async def run(
         self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
     ) -> Any:
-        deadline = time.monotonic() + self._timeout
-        async with self._io.turn():
-            if time.monotonic() >= deadline:
-                raise WaypointError("UNAVAILABLE", "the calls before this one took all its time")
-            if quick:
-                deadline = min(deadline, time.monotonic() + _QUICK)
-            if write and self._clock.due():
-                await self._read_time(deadline)
-            reply = await self._retry(words, write, deadline, quick, wait)
-            if time.monotonic() >= self._map_due:
-                self._map_due = time.monotonic() + _MAP_RETRY
-                with suppress(WaypointError):  # the old map stands
-                    await self._read_map(deadline)
-                    self._map_due = time.monotonic() + _MAP_LIFE
-            return reply
+        deadline = time.monotonic() + min(self._timeout, _QUICK if quick else math.inf)
+        # A plain command carries no token, so another region could answer it with a stale value.
+        plain = not str(words[0]).startswith("WP.")
+        if time.monotonic() >= self._map_due:
+            await self._read_map(deadline)
+        if write and self._clock.due():
+            await self._read_time(deadline)
+        request = Request(words, deadline, write, quick, self._large.expects(words))
+        detour = self._detours.of(words)
+        route = Route(self._servers, may_travel=not plain, start=detour.server if detour else None)
+        reply, server = await self._deliver(request, route, wait)
+        if route.is_detour(server):
+            self._detours.note(reply, server, detour)
+        self._large.note(words, reply)
+        return reply
 
     async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
-        async with self._io.turn():
-            replies = await self._pick(failed=None).ask_all(commands, self._timeout)
+        replies = await self._pipeline(commands)
         for i, reply in enumerate(replies):
             if isinstance(reply, WaypointError) and reply.retryable:
                 try:
@@ -112,94 +100,43 @@ class Region:
     async def sleep(self, seconds: float) -> None:
         await self._io.sleep(seconds)
 
-    async def _retry(
-        self, words: Sequence[Word], write: Write | None, deadline: float, quick: bool = False, wait: Wait | None = None
-    ) -> Any:
-        write_id = WriteId(self._clock, write.ttl) if write else None
-        server: Server | None = None
-        refuser: Server | None = None
-        attempt, began = 0, time.monotonic()
-        while True:
-            if self._closed:
-                raise WaypointError("CLOSED", "the client is closed")
-            server, sent = self._pick(failed=server), time.monotonic()
-            command = (
-                [*(write.lapsed if write_id.lapsed else words), "ID", write_id.for_next_copy()]
-                if write and write_id
-                else words
-            )
-            try:
-                reply = await server.ask(command, deadline, spent=sent - began, wait=wait)
-            except WaypointError as error:
-                if error.code == "BADID":  # it counts as an answer, or each new ID would run out at the refuser
-                    _avoid_refuser(refuser, server)
-                refuser = server if error.code in ("TRYAGAIN", "CLUSTERDOWN") else None
-                _raise_if_final(error, write_id, sent)
-                if error.turned_away and not self._retries.spend():
-                    raise
-                pause = _backoff(attempt, error)
-                if time.monotonic() + pause >= deadline or (quick and attempt >= len(self._given + self._learned)):
-                    raise
-            else:
-                _avoid_refuser(refuser, server)
-                if "new" in words:
-                    self._retries.earn()
-                return reply
-            await self._io.sleep(pause)
-            attempt += 1
+    async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
+        return await Delivery(request, route, self._io, self._clock, wait or Wait()).run()
 
-    def _pick(self, failed: Server | None) -> Server:
-        """The nearest well server besides the one that just failed; with none, the one whose rest ends first."""
-        servers = self._given + self._learned
-        for server in servers:
-            if server is not failed and server.claim():
-                return server
-        return min(servers, key=lambda server: (not server.well, server.rest_until))
+    async def _pipeline(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+        """Sends commands once, and waits for as long as the connection is not silent."""
+        unanswered, now = WaypointError("UNAVAILABLE", "the pipeline was not answered"), time.monotonic()
+        server = Route(self._servers, may_travel=True).best(now)
+        if not server or not commands:
+            return [unanswered] * len(commands)
+        attempts, deadline = server.pool.send([encode(words) for words in commands], bulk=True), now + self._timeout
+        try:
+            for attempt in reversed(attempts):
+                while not attempt.done and not attempt.connection.silent and time.monotonic() < deadline:
+                    await self._io.wait([attempt], deadline)
+            return [attempt.reply if attempt.done else unanswered for attempt in attempts]
+        finally:
+            server.pool.release(attempts)
 
     async def _read_time(self, deadline: float) -> None:
         for _ in range(3):
-            sent = time.monotonic()
-            seconds, micros = await self._retry(["TIME"], None, deadline)
+            sent, route = time.monotonic(), Route(self._servers, may_travel=True)
+            (seconds, micros), _server = await self._deliver(Request(["TIME"], deadline), route)
             self._clock.follow(int(seconds) + int(micros) / 1e6, sent)
             if time.monotonic() - sent <= MAX_DOUBT:
                 break
         self._clock.mark_read()
 
     async def _read_map(self, deadline: float) -> None:
-        """Replaces the fallbacks that have failed or left."""
-        ranges = await self._pick(failed=None).ask(["CLUSTER", "SLOTS"], deadline, spent=0)
-        replicas = [(host.decode(), port) for _, _, *replicas in ranges for host, port, *_ in replicas if host]
-        addrs = {f"[{host}]:{port}" if ":" in host else f"{host}:{port}" for host, port in replicas}
-        before = self._learned
-        unused = list(addrs - {server.addr for server in self._given + before})
-        kept = [server for server in before if server.addr in addrs and (server.well or not unused)]
-        added = random.sample(unused, min(len(unused), _FALLBACKS - len(kept)))
-        self._learned = kept + [self._new_server(addr) for addr in added]
-        for server in before:
-            if server not in kept:
-                await server.close()
-
-
-def _avoid_refuser(refuser: Server | None, answerer: Server) -> None:
-    """A server that refused what another then answered may be cut off from its peers."""
-    if refuser and refuser is not answerer:
-        refuser.avoid()
-
-
-def _raise_if_final(error: WaypointError, write_id: WriteId | None, sent: float) -> None:
-    """Takes note of a failed attempt, and returns only if a retry may cure it."""
-    if write_id and error.code == "BADID":
-        write_id.refused(error.detail, sent)
-    elif write_id and write_id.may_land and error.code == "OOM":  # OOM would promise that nothing was written
-        raise WaypointError("TRYAGAIN", f"one copy of the write may have taken effect, and another got: {error}")
-    elif not error.retryable:
-        raise error
-    elif write_id:
-        write_id.may_land = True
-
-
-def _backoff(attempt: int, error: WaypointError) -> float:
-    """The first retry goes elsewhere at once, unless the cause is load."""
-    if attempt == 0 and error.code != "BUSY":
-        return 0
-    return min(2.0 ** min(attempt, 10), 100) * (1 + random.random()) / 1000
+        """It takes at most half of a call's time. If it fails, the old map stands."""
+        now = time.monotonic()
+        self._map_due = now + _MAP_RETRY
+        if self._servers.abroad and all(server.health.failure for server in self._servers.home):
+            return
+        with suppress(WaypointError):
+            request = Request(["CLUSTER", "SLOTS"], now + min((deadline - now) / 2, _QUICK), quick=True)
+            ranges, source = await self._deliver(request, Route(self._servers, may_travel=False))
+            replicas = [(host.decode(), port) for _, _, *replicas in ranges for host, port, *_ in replicas if host]
+            addrs = {f"[{host}]:{port}" if ":" in host else f"{host}:{port}" for host, port in replicas}
+            self._servers.learn(addrs, source)
+            self._map_due = time.monotonic() + _MAP_LIFE

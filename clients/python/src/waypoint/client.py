@@ -4,8 +4,10 @@ import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
 
+from ._asyncio import AsyncIO
+from ._blocking import BlockingIO
 from ._commands import Call, Change, Commands
-from ._io import IO, AsyncIO, BlockingIO, finish
+from ._io import IO, finish
 from ._lease import in_task, in_thread
 from ._load import Group, Source
 from ._region import Region
@@ -30,7 +32,8 @@ class _Base:
         """Connects at the first call, so it may be made at import, before a fork or an event loop.
 
         Args:
-            addrs: Servers of one region as host:port, the nearest first. More are learned from the cluster.
+            addrs: Servers as host:port, the nearest first. More of its region are learned from the cluster. Those of
+                other regions take only the calls that its region cannot serve.
             timeout: Bounds a call, retries included, in seconds.
             trace: Told of each call as it ends. `waypoint.otel.spans` makes one for OpenTelemetry.
         """

@@ -18,6 +18,8 @@ def spans(provider: TracerProvider | None = None) -> Callable[[Call], None]:
                 "db.system.name": "waypoint",
                 "db.operation.name": call.command,
                 "waypoint.token_wait_ms": call.token_wait * 1000,
+                "waypoint.wait_ms": call.waited * 1000,
+                "waypoint.attempts": call.attempts,
             }
         )
         if call.error:

@@ -1,0 +1,94 @@
+//go:build node
+
+package conformance
+
+import (
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
+
+// The server takes the first read, and says nothing more on that connection.
+func silentConnection(s *stage) {
+	if s.isGo() {
+		s.Skip("the Go client asks on another connection")
+	}
+	var reads atomic.Int32
+	cache := s.relayWith(s.east[0], func(words []string) bool {
+		if words[0] == "WP.GET" && reads.Add(1) == 1 {
+			<-s.Context().Done()
+		}
+		return true
+	})
+	s.want("ok v", cache, s.set("k", "v"), s.get("k"))
+}
+
+// The first copy of a read is answered long after its connection seemed silent, and no other ever is.
+func lateAnswer(s *stage) {
+	var reads atomic.Int32
+	cache := s.relayWith(s.east[0], func(words []string) bool {
+		if words[0] != "WP.GET" {
+			return true
+		}
+		first := reads.Add(1) == 1
+		if first {
+			time.Sleep(400 * time.Millisecond)
+		} else {
+			<-s.Context().Done()
+		}
+		return first
+	})
+	s.want("ok v", cache, s.set("k", "v"), s.get("k"))
+	if n := reads.Load(); n > 12 {
+		s.Errorf("the read was sent %d times", n)
+	}
+}
+
+func fullServer(s *stage) {
+	const limit = 20
+	cluster := devtest.Start(s.T, devtest.Options{NoRace: true, ServeArgs: []string{"--max-clients", "20"}})
+	addrs := cluster.File().Addrs("us-east")
+	for range limit {
+		conn, err := net.Dial("tcp", addrs[0])
+		must(s.T, err)
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "PING\r\n")
+		_, _ = conn.Read(make([]byte, 1)) // so that it has been counted
+	}
+	s.want("ok v", addrs, s.set("k", "v"), s.get("k"))
+}
+
+// The west is cut off from a write in the east, whose server the client lists last.
+func callGoesAbroad(s *stage) {
+	if s.isGo() {
+		s.Skip("the Go client's retries alternate between two servers of its own region")
+	}
+	var abroad atomic.Int32
+	east := s.relayWith(s.east[0], func(words []string) bool {
+		if slices.Contains(words, s.key("local")) {
+			abroad.Add(1)
+		}
+		return true
+	})
+	cache := slices.Concat(s.west, east)
+	s.want("nil", cache, s.get("fare"))
+	s.token = "new"
+	s.cluster.Fault("cut us-east")
+	defer s.cluster.Fault("heal")
+	s.want("ok", s.east, s.set("fare", "399"))
+	s.want("399", cache, s.get("fare"))
+	// A write in the west would leave no region with the session's whole past.
+	s.want("ok ok 455,12A", cache, s.set("fare", "455"), s.set("seat", "12A"), s.mget("fare", "seat"))
+	const reads = 10
+	for range reads {
+		s.token = "new"
+		s.want("nil", cache, s.get("local"))
+	}
+	if n := abroad.Load(); n > reads/2 { // on a busy machine, silence may send a copy there
+		s.Errorf("%d of %d local reads went to another region", n, reads)
+	}
+}

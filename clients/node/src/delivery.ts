@@ -1,0 +1,180 @@
+import { type Clock, WriteId } from "./clock.js";
+import type { Attempt } from "./connection.js";
+import { WaypointError } from "./errors.js";
+import type { Argument, Reply } from "./resp.js";
+import type { Route } from "./route.js";
+import type { Server } from "./server.js";
+import { isLarge } from "./sizes.js";
+import type { Wait } from "./trace.js";
+
+/** Each copy leaves this many times as long after the oldest as the last did. */
+const COPY_SPACING = 1.5;
+/** The longest pause that a quick call sits out. */
+const QUICK_PAUSE_MS = 10;
+
+export interface Stats {
+  /** Commands sent again, for any reason. */
+  retries: number;
+  /** Failed attempts by error code, including those that a retry cured. */
+  failures: Record<string, number>;
+}
+
+/** A command that needs an ID. */
+export interface Write {
+  ttlMs?: number;
+  /** The command that does what this one would have, once its TTL has run out. */
+  lapsed?: [name: string, args: Argument[]];
+}
+
+export interface Request {
+  name: string;
+  args: Argument[];
+  deadline: number;
+  write?: Write;
+  quick?: boolean;
+  /** Whether its reply is expected to be large. */
+  bulk?: boolean;
+  wait?: Wait;
+}
+
+export interface Answer {
+  reply: Reply;
+  server: Server;
+}
+
+/**
+ * Gets one command its answer: by a copy when the last has met silence, and by a retry when it has failed. A silent
+ * copy is not given up: whichever is answered first ends the call.
+ */
+export class Delivery {
+  /** Those on their way, the oldest first. */
+  readonly #copies = new Map<Attempt, Server>();
+  readonly #wait: Wait;
+  #id: WriteId | undefined;
+  /** A new ID is made only as its copy leaves, since a pause would come out of its TTL. */
+  #nextId: () => WriteId | undefined;
+  #nextAt = 0;
+  #error: WaypointError | undefined;
+  #turnedAway = false;
+  #cancelled: WaypointError | undefined;
+  #wake = () => {};
+
+  constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly stats: Stats) {
+    const { write, wait } = request;
+    this.#wait = wait ?? { tokenWaitMs: 0, attempts: 0, tripMs: 0 };
+    this.#nextId = () => write && new WriteId(clock, write.ttlMs && Math.ceil(write.ttlMs));
+  }
+
+  async run(): Promise<Answer> {
+    try {
+      for (;;) {
+        await this.#news(this.#sendIfDue());
+        const answer = this.#collect();
+        if (answer) return answer;
+        if (this.#cancelled) throw this.#cancelled;
+        if (performance.now() >= this.request.deadline) throw this.#failure();
+      }
+    } finally {
+      this.#abandon();
+    }
+  }
+
+  cancel(error: WaypointError): void {
+    this.#cancelled = error;
+    this.#wake();
+  }
+
+  /** Resolves when a copy is done or falls silent, and at the latest at the given time. */
+  #news(until: number): Promise<void> {
+    return new Promise((resolve) => {
+      // Whole milliseconds let timers share a list. One that is over 2**31 would fire at once.
+      const timer = setTimeout(resolve, Math.min(Math.ceil(until - performance.now()), 2 ** 30));
+      this.#wake = () => {
+        clearTimeout(timer);
+        resolve();
+      };
+    });
+  }
+
+  /** Returns when to think again, if no copy has news before. */
+  #sendIfDue(): number {
+    const [now, { deadline, quick }] = [performance.now(), this.request];
+    for (const attempt of this.#copies.keys()) if (!attempt.connection.silent) return deadline;
+    if (now >= this.#nextAt) {
+      const server = this.route.best(now);
+      if (server) {
+        this.#send(server);
+        return deadline;
+      }
+      this.#nextAt = this.route.soonest.health.due;
+    }
+    if (this.#copies.size === 0 && (this.#nextAt >= deadline || (quick && this.#nextAt > now + QUICK_PAUSE_MS))) throw this.#failure();
+    return Math.min(this.#nextAt, deadline);
+  }
+
+  #send(server: Server): void {
+    const id = (this.#id = this.#nextId());
+    this.#nextId = () => id;
+    if (id) id.mayLand ||= this.#copies.size > 0;
+    const [name, args] = (id?.lapsed && this.request.write?.lapsed) || [this.request.name, this.request.args];
+    const words = id ? [name, ...args, "ID", id.text] : [name, ...args];
+    const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
+    this.#copies.set(attempt, server);
+    this.route.sent(server);
+    if (this.#wait.attempts++ > 0) this.stats.retries++;
+    const [oldest = attempt] = this.#copies.keys();
+    this.#nextAt = oldest.sent + COPY_SPACING * (attempt.sent - oldest.sent);
+  }
+
+  /** Takes the copies that are done. An answer counts before any failure. */
+  #collect(): Answer | undefined {
+    for (const [{ reply }, server] of this.#copies) {
+      if (reply === undefined || reply instanceof WaypointError) continue;
+      this.route.answered(server);
+      this.#wait.tripMs = server.health.tripMs;
+      return { reply, server };
+    }
+    for (const [attempt, server] of this.#copies) {
+      if (attempt.reply instanceof WaypointError) this.#failed(attempt, attempt.reply, server);
+    }
+    return undefined;
+  }
+
+  /** Returns only if a retry may cure the failure. */
+  #failed(attempt: Attempt, error: WaypointError, server: Server): void {
+    this.#release(attempt);
+    this.stats.failures[error.code] = (this.stats.failures[error.code] ?? 0) + 1;
+    if (this.#id && error.code === "BADID") {
+      this.#abandon(); // their refusals must not be taken for those of a new ID
+      this.#nextId = this.#id.refused(error.message, attempt.sent);
+    } else if (this.#id?.mayLand && error.code === "OOM") {
+      // OOM would promise that nothing was written.
+      throw new WaypointError("TRYAGAIN", `one copy of the write may have taken effect, and another was refused: ${error.message}`);
+    } else if (!error.retryable || (error.turnedAway && this.#turnedAway)) {
+      throw error;
+    } else if (this.#id) {
+      this.#id.mayLand = true;
+    }
+    this.#turnedAway ||= error.turnedAway;
+    // A refusal says more than a server that is out of reach.
+    if (error.code !== "UNAVAILABLE" || (this.#error ?? error).code === "UNAVAILABLE") this.#error = error;
+    const now = performance.now();
+    this.#nextAt = now + this.route.failed(server, error, now);
+  }
+
+  #failure(): WaypointError {
+    const [server] = this.#copies.values();
+    const known = this.#error ?? (server ? undefined : this.route.soonest.health.failure);
+    return known ?? new WaypointError("UNAVAILABLE", `${server?.addr ?? "the cache"} did not answer in time`);
+  }
+
+  #release(attempt: Attempt): void {
+    this.#copies.delete(attempt);
+    this.#wait.tokenWaitMs += attempt.tokenWaitMs;
+    attempt.connection.release(attempt);
+  }
+
+  #abandon(): void {
+    for (const attempt of this.#copies.keys()) this.#release(attempt);
+  }
+}

@@ -1,0 +1,70 @@
+// The wire format, RESP2, with no I/O.
+import { WaypointError } from "./errors.js";
+
+export type Argument = string | number | Buffer;
+/** A string is a status, such as OK. Tokens and values are Buffers. */
+export type Reply = Buffer | string | number | null | WaypointError | Reply[];
+
+const MAX_LINE = 64 << 10;
+const CRLF = "\r\n";
+
+/** It copies Buffers, since their owner may change them while an abandoned copy of a write has yet to leave. */
+export function encode(words: readonly Argument[]): string | Buffer {
+  const parts: Buffer[] = [];
+  let text = `*${words.length}${CRLF}`;
+  for (const word of words) {
+    if (typeof word === "object") {
+      parts.push(Buffer.from(`${text}$${word.length}${CRLF}`), word);
+      text = CRLF;
+    } else {
+      text += `$${Buffer.byteLength(String(word))}${CRLF}${word}${CRLF}`;
+    }
+  }
+  return parts.length === 0 ? text : Buffer.concat([...parts, Buffer.from(text)]);
+}
+
+/** Turns a stream into replies. */
+export class Decoder {
+  #chunks: Buffer[] = [];
+  /** How many more bytes the value at the head of the chunks needs. */
+  #missing = 0;
+  /** The arrays that have begun. */
+  readonly #arrays: { items: Reply[]; length: number }[] = [];
+
+  /** Returns the replies that `chunk` completes. It throws if the stream is not RESP. */
+  feed(chunk: Buffer): Reply[] {
+    const replies: Reply[] = [];
+    this.#chunks.push(chunk);
+    if ((this.#missing -= chunk.length) > 0) return replies;
+    const data = this.#chunks.length === 1 ? chunk : Buffer.concat(this.#chunks);
+    let at = 0;
+    for (let end = data.indexOf(10); end >= 0; end = data.indexOf(10, at)) {
+      const [kind, line] = [String.fromCharCode(data[at]!), data.toString("utf8", at + 1, end - 1)];
+      const number = "$*:".includes(kind) ? Number(line) : 0;
+      if (!"$*:+-".includes(kind) || !Number.isInteger(number)) throw new Error("its reply is not RESP");
+      const next = end + 1 + (kind === "$" && number >= 0 ? number + CRLF.length : 0);
+      if ((this.#missing = next - data.length) > 0) break;
+      at = next;
+      if (kind === "*" && number > 0) this.#arrays.push({ items: [], length: number });
+      else if (kind === "*") this.#add(number === 0 ? [] : null, replies);
+      else if (kind === "$") this.#add(number < 0 ? null : data.subarray(end + 1, end + 1 + number), replies);
+      else this.#add(kind === ":" ? number : kind === "+" ? line : refusal(line), replies);
+    }
+    this.#chunks = at < data.length ? [data.subarray(at)] : [];
+    if (this.#missing <= 0 && data.length - at >= MAX_LINE) throw new Error("its reply is not RESP");
+    return replies;
+  }
+
+  #add(value: Reply, replies: Reply[]): void {
+    for (let array = this.#arrays.at(-1); array; array = this.#arrays.at(-1)) {
+      if (array.items.push(value) < array.length) return;
+      value = this.#arrays.pop()!.items;
+    }
+    replies.push(value);
+  }
+}
+
+function refusal(line: string): WaypointError {
+  const [code = "ERR", ...words] = line.split(" ");
+  return new WaypointError(code, words.join(" "));
+}

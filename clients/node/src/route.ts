@@ -1,0 +1,123 @@
+// Which servers a client knows, and which of them takes a call's next attempt, and when.
+import type { WaypointError } from "./errors.js";
+import { backoff } from "./health.js";
+import type { Server } from "./server.js";
+
+/** How many servers are learned from the cluster. */
+const FALLBACKS = 3;
+/** After either, a call turns to other regions. */
+const REFUSALS_AT_HOME = 2;
+const ATTEMPTS_AT_HOME = 3;
+const FIRST_PAUSE_MS = 25;
+/** A server is slow if its round trip is twice another's, and this. */
+const SLOW_MARGIN_MS = 10;
+
+/** Home is the region of the first listed server that has given its map. The other listed servers are abroad. */
+export class Servers {
+  home: readonly Server[];
+  abroad: readonly Server[] = [];
+  readonly #listed: Server[];
+  #learned: Server[] = [];
+  /** The place of that first server. */
+  #source = Infinity;
+
+  constructor(addrs: readonly string[], private readonly newServer: (addr: string) => Server) {
+    this.home = this.#listed = addrs.map(newServer);
+  }
+
+  /** Takes a home server's map, and replaces the fallbacks that have failed or left. */
+  learn(addrs: ReadonlySet<string>, source: Server): void {
+    if (addrs.size === 0) return;
+    if (this.#listed.includes(source)) this.#source = Math.min(this.#source, this.#listed.indexOf(source));
+    const before = this.#learned;
+    const unused = [...addrs].filter((addr) => ![...this.#listed, ...before].some((server) => server.addr === addr));
+    this.#learned = before.filter((server) => addrs.has(server.addr) && !(server.health.failure && unused.length > 0));
+    while (unused.length > 0 && this.#learned.length < FALLBACKS) {
+      this.#learned.push(this.newServer(unused.splice(Math.floor(Math.random() * unused.length), 1)[0]!));
+    }
+    this.abroad = this.#listed.slice(this.#source + 1).filter((server) => !addrs.has(server.addr));
+    this.home = [...this.#listed.filter((server) => !this.abroad.includes(server)), ...this.#learned];
+    for (const server of before) if (!this.#learned.includes(server)) server.close();
+  }
+
+  close(): void {
+    for (const server of [...this.#listed, ...this.#learned]) server.close();
+  }
+}
+
+/** One call's way through the servers. It starts at home, whatever became of other calls, unless told where. */
+export class Route {
+  readonly #home: readonly Server[];
+  readonly #abroad: readonly Server[];
+  readonly #tried: Server[] = [];
+  readonly #refusers: Server[] = [];
+  #busy = false;
+  #pauses = 0;
+
+  constructor(servers: Servers, mayTravel: boolean, private readonly start?: Server) {
+    this.#home = servers.home;
+    this.#abroad = mayTravel ? servers.abroad : [];
+  }
+
+  /** Overload is not spread to other regions. */
+  get #choices(): readonly Server[] {
+    return this.#busy || this.#abroad.length === 0 ? this.#home : [...this.#home, ...this.#abroad];
+  }
+
+  /** Undefined if every server is down, and not yet due another dial. */
+  best(now: number): Server | undefined {
+    if (this.start && this.#tried.length === 0 && this.start.health.due <= now) return this.start;
+    const leaving = this.#refusers.length >= REFUSALS_AT_HOME || this.#tried.length >= ATTEMPTS_AT_HOME;
+    return least(this.#choices, (server) => {
+      if (server.health.due > now) return Infinity;
+      const abroad = this.#abroad.includes(server);
+      const turns = (abroad ? this.#tried : this.#refusers).filter((other) => other === server).length;
+      return 4 * turns + 2 * Number(abroad !== leaving) + Number(server.health.resting(now)); // each outweighs the rest
+    });
+  }
+
+  /** Whether another region answered what home is thought unable to. */
+  isDetour(answerer: Server): boolean {
+    return this.#abroad.includes(answerer) && (this.#refusers.length > 0 || this.start !== undefined);
+  }
+
+  /** The first server to be due another dial. */
+  get soonest(): Server {
+    return least(this.#choices, (server) => server.health.due)!;
+  }
+
+  sent(server: Server): void {
+    this.#tried.push(server);
+  }
+
+  /** Returns the pause before the next attempt. There is none while another server may well do better. */
+  failed(server: Server, { code }: WaypointError, now: number): number {
+    this.#busy = code === "BUSY";
+    // BADID counts as an answer, or each new ID would run out at a refuser.
+    if (code === "BADID") this.answered(server);
+    else if (code !== "UNAVAILABLE") this.#refusers.push(server);
+    const best = this.best(now);
+    const fresh = best && !this.#tried.includes(best) && (this.#abroad.includes(best) || this.#refusers.length < REFUSALS_AT_HOME);
+    return !this.#busy && (fresh || this.#tried.length === 1) ? 0 : backoff(FIRST_PAUSE_MS, this.#pauses++);
+  }
+
+  /** Steers the next calls off a server that is slow, or that refused what its neighbour could answer. */
+  answered(server: Server): void {
+    if (!this.#home.includes(server)) return;
+    if (this.#refusers.at(-1) !== server && !this.#busy) {
+      for (const refuser of this.#refusers) if (refuser !== server) refuser.health.rest();
+    }
+    const tripMs = server.health.tripMs - SLOW_MARGIN_MS;
+    if (this.#home.some(({ health }) => tripMs > 2 * health.tripMs && !health.failure)) server.health.rest();
+  }
+}
+
+/** The first server with the least finite rank. */
+function least(servers: readonly Server[], rank: (server: Server) => number): Server | undefined {
+  let [best, bestRank] = [undefined as Server | undefined, Infinity];
+  for (const server of servers) {
+    const its = rank(server);
+    if (its < bestRank) [best, bestRank] = [server, its];
+  }
+  return best;
+}

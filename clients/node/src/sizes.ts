@@ -1,0 +1,31 @@
+import { LARGE_BYTES } from "./connection.js";
+import type { Argument, Reply } from "./resp.js";
+
+const REMEMBERED = 4096;
+
+/** Whether a command's words, or a reply's values, would hold up others. */
+export function isLarge(parts: readonly (Argument | Reply)[]): boolean {
+  let bytes = 0;
+  for (const part of parts) if (typeof part === "string" || Buffer.isBuffer(part)) bytes += part.length;
+  return bytes >= LARGE_BYTES;
+}
+
+/** Remembers which reads have large replies, since a read's size is not known before it is sent. */
+export class LargeReads {
+  /** A read is known by its command and first key. */
+  readonly #reads = new Set<string>();
+
+  expects(name: string, args: readonly Argument[]): boolean {
+    return this.#reads.size > 0 && this.#reads.has(`${name} ${args[0]}`);
+  }
+
+  note(name: string, args: readonly Argument[], reply: Reply): void {
+    if (!Array.isArray(reply)) return;
+    if (isLarge(reply)) {
+      if (this.#reads.size >= REMEMBERED) this.#reads.clear();
+      this.#reads.add(`${name} ${args[0]}`);
+    } else if (this.#reads.size > 0) {
+      this.#reads.delete(`${name} ${args[0]}`);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+"""The I/O of AsyncClient. An event loop's calls share one connection to a server, and another for bulk."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Sequence
+from contextvars import Context
+from functools import partial
+from typing import cast
+
+from ._connection import Attempt, Connection
+from ._io import Endpoint, Pool
+
+_Lane = tuple[asyncio.AbstractEventLoop, bool]  # the second says whether it is for bulk
+
+
+class _Connection(Connection, asyncio.Protocol):
+    """A task holds it open. `asyncio.run` cancels that as it ends, so no connection outlives its loop."""
+
+    def __init__(self, endpoint: Endpoint, bulk: bool, on_close: Callable[["_Connection"], None]) -> None:
+        self.loop, self._on_close = asyncio.get_running_loop(), on_close
+        self._transport: asyncio.Transport | None = None
+        self._unsent: list[bytes] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_at = math.inf
+        super().__init__(endpoint.health, endpoint.greeting, bulk)
+        self._task = self.loop.create_task(self._hold(endpoint), context=Context())
+        self._task.add_done_callback(lambda _: self.close())
+
+    async def _hold(self, endpoint: Endpoint) -> None:
+        try:
+            await self.loop.create_connection(lambda: self, endpoint.host, endpoint.port, ssl=endpoint.tls)
+            await self.loop.create_future()
+        except (OSError, UnicodeError) as error:  # the second is for a malformed host name
+            self.broke(error)
+        finally:
+            self.close()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        if self.closed:
+            self._transport.abort()
+            return
+        self.opened()
+        self._write(b"".join(self._unsent))
+        self._unsent.clear()
+        self.watch()
+
+    def data_received(self, data: bytes) -> None:
+        self.received(data)
+        self.watch()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.broke(error or "it closed the connection")
+
+    def watch(self) -> None:
+        """Makes sure of a look by the time that one is due."""
+        if (at := self.next_look) < self._timer_at:
+            if self._timer:
+                self._timer.cancel()
+            self._timer, self._timer_at = self.loop.call_later(at - time.monotonic(), self._on_timer), at
+
+    def _on_timer(self) -> None:
+        polled, self._timer_at = self._timer_at, math.inf  # a loop reads its sockets before it runs its timers
+        self.look(polled)
+        self.watch()
+
+    def _write(self, data: bytes) -> None:
+        if not self._transport:
+            self._unsent.append(data)
+        elif not self._transport.is_closing():
+            self._transport.write(data)
+
+    def _hang_up(self) -> None:
+        self._on_close(self)
+        if self._timer:
+            self._timer.cancel()
+        if not self.loop.is_closed():
+            self._task.cancel()
+            if self._transport:
+                self._transport.abort()  # an orderly close would wait for a silent server
+
+
+class _Pool:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._lanes: dict[_Lane, _Connection] = {}
+        self._closed = False
+
+    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
+        lane = (asyncio.get_running_loop(), bulk)
+        connection = self._lanes.get(lane)
+        if not connection or connection.silent:
+            self._drop(lambda other: other is connection or other.loop.is_closed())
+            self._endpoint.health.dialled()
+            connection = self._lanes[lane] = _Connection(self._endpoint, bulk, partial(self._forget, lane))
+        attempts = connection.send(commands)
+        connection.watch()
+        return attempts
+
+    def release(self, attempts: Sequence[Attempt]) -> None:
+        connection = attempts[0].connection
+        connection.waiting.difference_update(attempts)
+        if not connection.waiting and (self._closed or connection not in list(self._lanes.values())):
+            connection.close()
+
+    def close(self) -> None:
+        self._closed, loop = True, asyncio.get_running_loop()
+        self._drop(lambda connection: connection.loop is loop or connection.loop.is_closed())
+
+    def _drop(self, unwanted: Callable[[_Connection], bool]) -> None:
+        for lane, connection in list(self._lanes.items()):
+            if unwanted(connection):
+                self._forget(lane, connection)
+                if not connection.waiting:
+                    connection.close()
+
+    def _forget(self, lane: _Lane, connection: _Connection) -> None:
+        if self._lanes.get(lane) is connection:
+            self._lanes.pop(lane, None)
+
+
+class AsyncIO:
+    def pool(self, endpoint: Endpoint) -> Pool:
+        return _Pool(endpoint)
+
+    async def wait(self, attempts: Sequence[Attempt], until: float) -> None:
+        if any(attempt.done for attempt in attempts):
+            return
+        loop = asyncio.get_running_loop()
+        woken: asyncio.Future[None] = loop.create_future()
+
+        def wake() -> None:
+            if not woken.done():
+                woken.set_result(None)
+
+        for attempt in attempts:
+            attempt.wake = wake
+        timer = loop.call_later(until - time.monotonic(), wake)
+        try:
+            await woken
+        finally:
+            timer.cancel()
+            for attempt in attempts:
+                attempt.wake = None
+
+    async def sleep(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)

@@ -1,0 +1,177 @@
+"""The I/O of Client. A call has its connections to itself, and its own thread polls them."""
+
+import os
+import socket
+import ssl
+import time
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
+from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
+from typing import cast
+
+from ._connection import Attempt, Connection
+from ._io import Endpoint, Pool
+from .errors import WaypointError
+
+_MAX_IDLE = 64
+_READ_BYTES = 64 << 10
+_NOT_READY = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+
+class _Connection(Connection):
+    sock: socket.socket | None = None
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.pid = os.getpid()
+        self.events = 0
+        """What the socket must be ready for before the next `advance`."""
+        self._unsent = bytearray()
+        self._dialling = self._dial(endpoint)
+        super().__init__(endpoint.health, endpoint.greeting, bulk=False)
+
+    def __del__(self) -> None:
+        self._hang_up()
+
+    def advance(self) -> None:
+        """Does what the socket allows without blocking."""
+        try:
+            if self.open:
+                self._read()
+            else:
+                self.events = next(self._dialling, 0)
+        except (OSError, UnicodeError) as error:  # the second is for a malformed host name
+            self.broke(error)
+        self._write(b"")
+
+    def _dial(self, endpoint: Endpoint) -> Iterator[int]:
+        code = 0
+        for family, kind, protocol, _, address in socket.getaddrinfo(
+            endpoint.host, endpoint.port, 0, socket.SOCK_STREAM
+        ):
+            self._hang_up()
+            try:
+                self.sock = sock = socket.socket(family, kind, protocol)
+                sock.setblocking(False)
+                with suppress(BlockingIOError):
+                    sock.connect(address)
+            except OSError as error:
+                code = error.errno or 0
+                continue
+            yield EVENT_WRITE
+            if not (code := sock.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)):
+                break
+        else:
+            raise OSError(code, os.strerror(code))
+        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if endpoint.tls:
+            self.sock = endpoint.tls.wrap_socket(sock, server_hostname=endpoint.host, do_handshake_on_connect=False)
+            yield from _shake_hands(self.sock)
+        self.opened()
+
+    def _read(self) -> None:
+        assert self.sock
+        with suppress(*_NOT_READY):
+            while self.waiting:
+                if not (data := self.sock.recv(_READ_BYTES)):
+                    raise ConnectionError("it closed the connection")
+                self.received(data)
+
+    def _write(self, data: bytes) -> None:
+        self._unsent += data
+        if not self.open or not self.sock:
+            return
+        try:
+            while self._unsent:
+                del self._unsent[: self.sock.send(self._unsent)]
+        except _NOT_READY:
+            pass
+        except OSError as error:
+            self.broke(error)
+        self.events = EVENT_READ | (EVENT_WRITE if self._unsent else 0)
+
+    def _hang_up(self) -> None:
+        if self.sock:
+            self.sock.close()  # with no shutdown, which would also end a forked process's copy
+            self.sock = None
+
+
+def _shake_hands(sock: ssl.SSLSocket) -> Iterator[int]:
+    while True:
+        try:
+            sock.do_handshake()
+            return
+        except ssl.SSLWantReadError:
+            yield EVENT_READ
+        except ssl.SSLWantWriteError:
+            yield EVENT_WRITE
+
+
+class _Pool:
+    """Threads share it without a lock, since the deque is atomic."""
+
+    def __init__(self, endpoint: Endpoint) -> None:
+        self._endpoint = endpoint
+        self._idle: deque[_Connection] = deque()
+        self._closed = False
+
+    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
+        if self._endpoint.health.failure:
+            self._idle.clear()  # what became of one connection has likely become of all
+        with suppress(IndexError):
+            while (connection := self._idle.pop()).pid != os.getpid():
+                pass  # a forked worker must not share its parent's sockets
+            return connection.send(commands)
+        self._endpoint.health.dialled()
+        return _Connection(self._endpoint).send(commands)
+
+    def release(self, attempts: Sequence[Attempt]) -> None:
+        connection, reply = cast(_Connection, attempts[0].connection), attempts[0].reply
+        lost = isinstance(reply, WaypointError) and reply.code == "LOST"  # plain commands' session is the connection
+        if connection.closed or connection.waiting or lost or self._closed or len(self._idle) >= _MAX_IDLE:
+            connection.close()
+        else:
+            self._idle.append(connection)
+
+    def close(self) -> None:
+        self._closed = True
+        with suppress(IndexError):
+            while True:
+                self._idle.pop().close()
+
+
+class BlockingIO:
+    def pool(self, endpoint: Endpoint) -> Pool:
+        return _Pool(endpoint)
+
+    async def wait(self, attempts: Sequence[Attempt], until: float) -> None:
+        connections = [cast(_Connection, attempt.connection) for attempt in attempts]
+        silent = [connection.silent for connection in connections]
+        for connection in connections:
+            if not connection.sock and not connection.closed:
+                connection.advance()
+        while not any(attempt.done for attempt in attempts):
+            polled = _poll(connections, min([until, *(connection.next_look for connection in connections)]))
+            for connection in connections:
+                connection.look(polled)
+            if polled >= until or silent != [connection.silent for connection in connections]:
+                return
+
+    async def sleep(self, seconds: float) -> None:
+        time.sleep(seconds)  # noqa: ASYNC251 - blocking is this class's job
+
+
+def _poll(connections: Sequence[_Connection], until: float) -> float:
+    """Advances the connections that become ready, and returns a time up to which all have been read."""
+    began = time.monotonic()
+    if not connections:
+        time.sleep(max(until - began, 0))
+        return until
+    with DefaultSelector() as selector:
+        for connection in connections:
+            assert connection.sock
+            selector.register(connection.sock, connection.events, connection)
+        ready = selector.select(until - began)
+    for key, _ in ready:
+        key.data.advance()
+    return began if ready else max(began, until)

@@ -1,0 +1,188 @@
+"""One connection's protocol, with no I/O: it matches replies to commands, and tells when it has fallen silent.
+
+After WP.UNORDERED a PING passes the commands that wait for a token. So a connection that leaves one unanswered is
+dead, or its server is, whatever other connections to the same address may say.
+"""
+
+import math
+import time
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from ._health import Health
+from ._resp import Decoder, Status, Word, encode
+from .errors import WaypointError
+
+LARGE = 32 << 10
+"""The size from which a command or a reply would hold up others."""
+
+_PING_AFTER = 0.005
+_SILENT_AFTER = 0.01  # and three round trips
+_SEND_RATE = 64 << 20  # bytes a second; a PING cannot pass what was written before it
+_MAX_SEND_TIME = 0.064
+_PING = encode(["PING"])
+
+
+class Attempt:
+    """One copy of a command."""
+
+    __slots__ = ("connection", "done", "reply", "sent", "token_wait", "wake")
+
+    def __init__(self, connection: "Connection") -> None:
+        self.connection, self.sent = connection, time.monotonic()
+        self.done = False
+        self.reply: Any = None
+        """A WaypointError if it was refused, or the connection broke."""
+        self.token_wait = 0.0
+        self.wake: Callable[[], None] | None = None
+        """Called when it is done, or its connection falls silent."""
+
+
+class Connection(ABC):
+    """Its transport calls `opened`, `received` and `broke`, and `look` at each `next_look`."""
+
+    def __init__(self, health: Health, greeting: Sequence[Sequence[Word]], bulk: bool) -> None:
+        self.health, self._bulk = health, bulk
+        self.silent = self.closed = self.open = False
+        self.waiting: set[Attempt] = set()
+        """The attempts that are neither done nor abandoned."""
+        self._decoder = Decoder()
+        self._line = deque(Attempt(self) for _ in greeting)
+        self._greetings = len(greeting)
+        self._passed: dict[int, Attempt] = {}  # by the number that "+NOW" will give
+        self._laters = 0
+        self._next: Attempt | None = None  # whose reply "+NOW" has announced
+        self._token_wait = 0.0  # of the next reply
+        self._ping: Attempt | None = self._line[-1]  # the greeting serves as the first
+        self._ping_is_timed = True
+        self._quiet_since = self._ping_at = time.monotonic()
+        self._unread = self._unread_at_ping = 0  # bytes that the server is not known to have read
+        self._write(b"".join(map(encode, greeting)))
+
+    @abstractmethod
+    def _write(self, data: bytes) -> None:
+        """Never blocks, and holds the data until the connection is open."""
+
+    @abstractmethod
+    def _hang_up(self) -> None: ...
+
+    def send(self, commands: Sequence[bytes]) -> list[Attempt]:
+        attempts, data = [Attempt(self) for _ in commands], b"".join(commands)
+        if not self.waiting and self.open:
+            # Nobody may have read the socket meanwhile, so that time says nothing of the server.
+            self._quiet_since, self._ping_is_timed = attempts[0].sent, False
+            self._ping_at = self._quiet_since + _PING_AFTER
+            self._unread = self._unread_at_ping = 0
+        self._line += attempts
+        self.waiting.update(attempts)
+        self._unread += len(data)
+        self._write(data)
+        return attempts
+
+    @property
+    def next_look(self) -> float:
+        if self.silent or not self.waiting:
+            return math.inf
+        if not self._ping:
+            return self._ping_at
+        allowed = _SILENT_AFTER + 3 * self.health.trip + min(self._unread / _SEND_RATE, _MAX_SEND_TIME)
+        return self._quiet_since + (allowed if self.open else 2 * allowed)
+
+    def look(self, polled: float) -> None:
+        """Takes the time up to which the socket has been read, so that a stall of this process is no silence."""
+        if polled < self.next_look:
+            return
+        if self._ping:
+            self.silent = True
+            self.health.failed(self._unavailable("it fell silent"))
+            for attempt in self.waiting:
+                if attempt.wake:
+                    attempt.wake()
+            return
+        self._ping, self._unread_at_ping = Attempt(self), self._unread
+        self._quiet_since, self._ping_is_timed = self._ping.sent, self._unread < LARGE
+        self._line.append(self._ping)
+        self._write(_PING)
+
+    def opened(self) -> None:
+        self.open, self._quiet_since = True, time.monotonic()
+        for attempt in self._line:
+            if attempt is self._ping:
+                attempt.sent = self._quiet_since
+
+    def received(self, data: bytes) -> None:
+        self.silent, self._quiet_since = False, time.monotonic()
+        try:
+            for reply in self._decoder.feed(data):
+                if not self.closed:
+                    self._take(reply)
+        except ValueError as error:
+            self.broke(error)
+        except LookupError:
+            self.broke("it sent a reply to no command")
+
+    def broke(self, reason: object) -> None:
+        failure = self._unavailable(reason)
+        if self.waiting:
+            self.health.failed(failure)
+        self.close(failure)
+
+    def close(self, failure: WaypointError | None = None) -> None:
+        if not self.closed:
+            self.closed = True
+            self._hang_up()
+            for attempt in list(self.waiting):  # each gets its own error, since raising one adds to it
+                cause = failure or self._unavailable("the connection was closed")
+                self._settle(attempt, WaypointError(cause.code, cause.detail))
+
+    def _take(self, reply: Any) -> None:
+        if isinstance(reply, Status) and self._take_notice(reply):
+            return
+        attempt, self._next = self._next or self._line.popleft(), None
+        attempt.token_wait, self._token_wait = self._token_wait, 0.0
+        if self._greetings:
+            self._greetings -= 1
+            if isinstance(reply, WaypointError):
+                self._turned_down(reply)
+                return
+        self.health.answered()
+        is_ping, took = attempt is self._ping, self._quiet_since - attempt.sent
+        if not self._bulk and not self._greetings and (took < self.health.trip or (is_ping and self._ping_is_timed)):
+            self.health.measured(took)
+        if is_ping:
+            self._ping, self._ping_at = None, self._quiet_since + _PING_AFTER
+            self._unread -= self._unread_at_ping
+        self._settle(attempt, reply)
+
+    def _take_notice(self, status: bytes) -> bool:
+        """Returns whether the status is about a reply, and not one itself."""
+        word, _, number = status.partition(b" ")
+        if word == b"LATER":
+            self._passed[self._laters] = self._line.popleft()
+            self._laters += 1
+        elif word == b"NOW":
+            self._next = self._passed.pop(int(number))
+        elif word == b"WAITED":
+            self._token_wait = int(number) / 1e6
+        else:
+            return False
+        return True
+
+    def _turned_down(self, refusal: WaypointError) -> None:
+        """Another server may have room, while a wrong password is wrong everywhere."""
+        if refusal.retryable or refusal.detail.startswith("max number of clients"):
+            self.broke(refusal)
+        else:
+            self.close(refusal)
+
+    def _settle(self, attempt: Attempt, reply: Any) -> None:
+        if attempt in self.waiting:
+            self.waiting.remove(attempt)
+            attempt.done, attempt.reply = True, reply
+            if attempt.wake:
+                attempt.wake()
+
+    def _unavailable(self, reason: object) -> WaypointError:
+        return WaypointError("UNAVAILABLE", f"{self.health.addr}: {reason}")

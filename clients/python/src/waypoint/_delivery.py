@@ -1,0 +1,132 @@
+"""Gets one command its answer: by a copy when the last has met silence, and by a retry when it has failed."""
+
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from ._clock import Clock, WriteId
+from ._connection import LARGE, Attempt
+from ._io import IO, Word
+from ._resp import encode
+from ._route import Route
+from ._server import Server, Wait
+from .errors import WaypointError
+
+_COPY_SPACING = 1.5  # each copy leaves this many times as long after the oldest as the last did
+_QUICK_PAUSE = 0.01  # the longest that a quick call sits out
+
+
+@dataclass(frozen=True)
+class Write:
+    """Marks a command that needs an ID."""
+
+    ttl: float = math.inf
+    lapsed: Sequence[Word] = ()
+    """The command that does what this one would have, once its TTL has run out."""
+
+
+@dataclass(frozen=True)
+class Request:
+    words: Sequence[Word]
+    deadline: float
+    write: Write | None = None
+    quick: bool = False
+    bulk: bool = False
+    """Whether its reply is expected to be large."""
+
+
+class Delivery:
+    """A silent copy is not given up: whichever is answered first ends the call."""
+
+    def __init__(self, request: Request, route: Route, io: IO, clock: Clock, wait: Wait) -> None:
+        self._request, self._route, self._io, self._wait = request, route, io, wait
+        self._id = WriteId(clock, request.write.ttl) if request.write else None
+        self._copies: dict[Attempt, Server] = {}  # those on their way, the oldest first
+        self._next_at = -math.inf
+        self._error: WaypointError | None = None
+        self._turned_away = False
+
+    async def run(self) -> tuple[Any, Server]:
+        """Returns the reply, and who gave it."""
+        try:
+            while True:
+                until = self._send_if_due()
+                await self._io.wait(list(self._copies), until)
+                for attempt in sorted(self._copies, key=lambda copy: isinstance(copy.reply, WaypointError)):
+                    if attempt.done and attempt in self._copies:
+                        server = self._release(attempt)
+                        if not isinstance(attempt.reply, WaypointError):
+                            self._route.answered(server)
+                            self._wait.trip = server.health.trip
+                            return attempt.reply, server
+                        self._failed(attempt, server)
+                if time.monotonic() >= self._request.deadline:
+                    raise self._failure()
+        finally:
+            self._abandon()
+
+    def _send_if_due(self) -> float:
+        """Returns when to think again, if no copy has news before."""
+        now, deadline = time.monotonic(), self._request.deadline
+        if not all(attempt.connection.silent for attempt in self._copies):
+            return deadline
+        if now >= self._next_at:
+            if server := self._route.best(now):
+                self._send(server)
+                return deadline
+            self._next_at = self._route.soonest().health.due
+        hopeless = self._next_at >= deadline or (self._request.quick and self._next_at > now + _QUICK_PAUSE)
+        if hopeless and not self._copies:
+            raise self._failure()
+        return min(self._next_at, deadline)
+
+    def _send(self, server: Server) -> None:
+        words, write = self._request.words, self._request.write
+        if write and self._id:
+            words = [*(write.lapsed if self._id.lapsed else words), "ID", self._id.for_next_copy()]
+            self._id.may_land |= bool(self._copies)
+        command = encode(words)
+        [attempt] = server.pool.send([command], self._request.bulk or len(command) >= LARGE)
+        self._copies[attempt] = server
+        self._route.sent(server)
+        self._wait.attempts += 1
+        oldest = next(iter(self._copies)).sent
+        self._next_at = oldest + _COPY_SPACING * (attempt.sent - oldest)
+
+    def _failed(self, attempt: Attempt, server: Server) -> None:
+        """Returns only if a retry may cure the failure."""
+        error: WaypointError = attempt.reply
+        if self._id and error.code == "BADID":
+            self._abandon()  # their refusals must not be taken for those of a new ID
+            self._id.refused(error.detail, attempt.sent)
+        elif self._id and self._id.may_land and error.code == "OOM":  # OOM would promise that nothing was written
+            raise WaypointError("TRYAGAIN", f"one copy of the write may have taken effect, and another got: {error}")
+        elif not error.retryable or (error.turned_away and self._turned_away):
+            raise error
+        elif self._id:
+            self._id.may_land = True
+        self._turned_away |= error.turned_away
+        if error.code != "UNAVAILABLE" or not self._error or self._error.code == "UNAVAILABLE":
+            self._error = error  # a refusal says more than a server that is out of reach
+        now = time.monotonic()
+        self._next_at = now + self._route.failed(server, error, now)
+
+    def _failure(self) -> WaypointError:
+        if self._error:
+            return self._error
+        if self._copies:
+            return WaypointError("UNAVAILABLE", f"{next(iter(self._copies.values())).addr}: it did not answer in time")
+        known = self._route.soonest().health.failure
+        return WaypointError("UNAVAILABLE", known.detail if known else "no server could be reached in time")
+
+    def _release(self, attempt: Attempt) -> Server:
+        server = self._copies.pop(attempt)
+        self._wait.seconds += attempt.token_wait
+        server.pool.release([attempt])
+        return server
+
+    def _abandon(self) -> None:
+        for attempt in list(self._copies):
+            self._release(attempt)

@@ -1,0 +1,70 @@
+"""The wire format, RESP2, with no I/O."""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+from .errors import WaypointError
+
+Word = str | bytes | int
+
+_MAX_LINE = 64 << 10
+
+
+class Status(bytes):
+    """A reply such as +OK, which no stored value can be taken for."""
+
+
+def encode(words: Sequence[Word]) -> bytes:
+    parts = [b"*%d\r\n" % len(words)]
+    for word in words:
+        data = word if isinstance(word, bytes) else str(word).encode()
+        parts += (b"$%d\r\n" % len(data), data, b"\r\n")
+    return b"".join(parts)
+
+
+class Decoder:
+    """Turns a stream into replies: bytes, Status, int, None, WaypointError, or a list of those."""
+
+    def __init__(self) -> None:
+        self._unread = bytearray()
+        self._arrays: list[tuple[list[Any], int]] = []  # those that have begun, with their lengths
+
+    def feed(self, data: bytes) -> Iterator[Any]:
+        """Yields the replies that `data` completes. Raises ValueError if the stream is not RESP."""
+        unread = self._unread
+        unread += data
+        while (end := unread.find(b"\r\n", 0, _MAX_LINE)) >= 0:
+            kind, line, used = unread[:1], unread[1:end], end + 2
+            value: Any = None
+            if kind == b"$":
+                if (length := int(line)) >= 0:
+                    if len(unread) < used + length + 2:
+                        return
+                    value = bytes(memoryview(unread)[used : used + length])
+                    used += length + 2
+            elif kind == b"*":
+                if (length := int(line)) > 0:
+                    self._arrays.append(([], length))
+                    del unread[:used]
+                    continue
+                value = [] if length == 0 else None
+            elif kind == b"+":
+                value = Status(line)
+            elif kind == b":":
+                value = int(line)
+            elif kind == b"-":
+                code, _, detail = line.decode(errors="replace").partition(" ")
+                value = WaypointError(code, detail)
+            else:
+                raise ValueError("its reply is not RESP")
+            del unread[:used]
+            while self._arrays:
+                items, length = self._arrays[-1]
+                items.append(value)
+                if len(items) < length:
+                    break
+                value = self._arrays.pop()[0]
+            else:
+                yield value
+        if len(unread) >= _MAX_LINE:
+            raise ValueError("its reply is not RESP")

@@ -1,0 +1,29 @@
+"""Remembers which reads have large replies, since a read's size is not known before it is sent."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from ._connection import LARGE
+from ._io import Word
+
+_REMEMBERED = 4096
+
+
+class LargeReads:
+    """A read is known by its command and first key. Threads share this without a lock, since a set is atomic."""
+
+    def __init__(self) -> None:
+        self._reads: set[tuple[Word, ...]] = set()
+
+    def expects(self, words: Sequence[Word]) -> bool:
+        return tuple(words[:2]) in self._reads
+
+    def note(self, words: Sequence[Word], reply: Any) -> None:
+        if not isinstance(reply, list):
+            return
+        if sum(len(value) for value in reply if isinstance(value, bytes)) < LARGE:
+            self._reads.discard(tuple(words[:2]))
+            return
+        if len(self._reads) >= _REMEMBERED:
+            self._reads = set()
+        self._reads.add(tuple(words[:2]))

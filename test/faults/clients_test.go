@@ -1,0 +1,260 @@
+package faults
+
+import (
+	"bufio"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
+
+// The time limits of the Node.js and Python clients.
+const (
+	// silenceLimit is the most that a silent connection or a paused node may cost a call.
+	silenceLimit = 100 * time.Millisecond
+	// returnLimit is how soon a server that is back is in use.
+	returnLimit = 2 * time.Second
+)
+
+// clientLoad is part of the plan that a client's program gets as its last argument. Each caller
+// reads Key, or sets it to SetBytes, again and again in a new session or one from Token.
+type clientLoad struct {
+	Name string `json:"name"`
+	// Loads with the same Client share one.
+	Client   int      `json:"client"`
+	Addrs    []string `json:"addrs"`
+	Callers  int      `json:"callers"`
+	Key      string   `json:"key"`
+	Token    string   `json:"token"`
+	SetBytes int      `json:"setBytes"`
+	PauseMs  int      `json:"pauseMs"`
+}
+
+// clientCall is a line of the program's output, from the client's trace.
+type clientCall struct {
+	Load, Error  string
+	Start        int64 // in Unix nanoseconds
+	Took, Waited time.Duration
+	Attempts     int
+	span         span
+}
+
+// clientRun is a program that makes calls until the test ends.
+type clientRun struct {
+	*rig
+	mu    sync.Mutex
+	calls []clientCall
+}
+
+// forOtherClients runs a test for each of them, on one cluster.
+func forOtherClients(t *testing.T, cluster *rig, test func(r *rig, run func(...clientLoad) *clientRun)) {
+	each := func(t *testing.T, program func(plan string) *exec.Cmd) {
+		r := &rig{t: t, canary: cluster.canary, dev: cluster.dev, file: cluster.file}
+		test(r, func(plan ...clientLoad) *clientRun { return r.runClient(program, plan) })
+	}
+	t.Run("node", func(t *testing.T) {
+		const script = "../../clients/node/dist/test/timed.js"
+		if _, err := os.Stat(script); err != nil && os.Getenv("CI") != "true" {
+			t.Skip("run npm ci in clients/node")
+		}
+		each(t, func(plan string) *exec.Cmd { return exec.Command("node", script, plan) })
+	})
+	t.Run("python", func(t *testing.T) {
+		python := devtest.InstallPython(t)
+		for _, form := range []string{"threads", "asyncio"} {
+			t.Run(form, func(t *testing.T) {
+				each(t, func(plan string) *exec.Cmd { return python.Command("../../clients/python/tests/timed.py", form, plan) })
+			})
+		}
+	})
+}
+
+// runClient returns once the plan's first load has had an answer.
+func (r *rig) runClient(program func(plan string) *exec.Cmd, plan []clientLoad) *clientRun {
+	text, err := json.Marshal(plan)
+	r.must(err)
+	cmd, run := program(string(text)), &clientRun{rig: r}
+	cmd.Stderr = r.t.Output()
+	out, err := cmd.StdoutPipe()
+	r.must(err)
+	r.must(cmd.Start())
+	r.t.Cleanup(func() { _ = cmd.Process.Kill(); _ = cmd.Wait() })
+	go func() {
+		for lines := bufio.NewScanner(out); lines.Scan(); {
+			var call clientCall
+			if json.Unmarshal(lines.Bytes(), &call) == nil {
+				from := time.Unix(0, call.Start).Sub(r.born)
+				call.span = span{from, from + call.Took}
+				run.mu.Lock()
+				run.calls = append(run.calls, call)
+				run.mu.Unlock()
+			}
+		}
+	}()
+	run.answered(plan[0].Name, 0)
+	return run
+}
+
+// ended returns the calls of a load that have ended after a time, the quickest first.
+func (c *clientRun) ended(load string, after time.Duration) []clientCall {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	calls := slices.DeleteFunc(slices.Clone(c.calls), func(call clientCall) bool { return call.Load != load || call.span.to < after })
+	slices.SortFunc(calls, func(a, b clientCall) int { return int(a.Took - b.Took) })
+	return calls
+}
+
+// answered waits for a call of a load to succeed after a time.
+func (c *clientRun) answered(load string, after time.Duration) span {
+	c.t.Helper()
+	return c.eventually(load+" is answered", func() bool {
+		return slices.ContainsFunc(c.ended(load, after), func(call clientCall) bool { return call.Error == "" })
+	})
+}
+
+// unharmed requires that no call since a time has failed, or taken over silenceLimit.
+func (c *clientRun) unharmed(since time.Duration, loads ...string) {
+	c.t.Helper()
+	for _, load := range loads {
+		c.answered(load, c.now())
+		calls := c.ended(load, since)
+		c.t.Logf("%s: %d calls, the slowest %v", load, len(calls), calls[len(calls)-1].Took)
+		for _, call := range calls {
+			if call.Error != "" || c.overran(load, call.span, silenceLimit) {
+				c.t.Fatalf("%+v", call)
+			}
+		}
+	}
+}
+
+func TestSilentConnectionCostsOtherClientsLittle(t *testing.T) {
+	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+		b := r.balance(r.file.Nodes[0].Addr)
+		addrs := []string{b.addr}
+		c := run(
+			clientLoad{Name: "large writes", Addrs: addrs, Callers: 1, Key: "large", SetBytes: 100_000, PauseMs: 20},
+			clientLoad{Name: "large reads", Addrs: addrs, Callers: 1, Key: "large", PauseMs: 20},
+			clientLoad{Name: "writes", Addrs: addrs, Callers: 2, Key: "small", SetBytes: 3, PauseMs: 10},
+			clientLoad{Name: "reads", Addrs: addrs, Callers: 2, Key: "small", PauseMs: 10},
+		)
+		time.Sleep(300 * time.Millisecond)
+		since := r.now()
+		for range 3 {
+			b.forget()
+			time.Sleep(200 * time.Millisecond)
+		}
+		c.unharmed(since, "reads", "writes", "large reads", "large writes")
+		if !slices.ContainsFunc(c.ended("reads", since), func(call clientCall) bool { return call.Attempts > 1 && call.Waited > call.Took/2 }) {
+			r.t.Error("no trace shows the wait for a second attempt")
+		}
+	})
+}
+
+func TestPausedNodeBehindABalancerCostsOtherClientsLittle(t *testing.T) {
+	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+		addrs := []string{r.balance(r.file.Addrs("us-east")...).addr}
+		c := run(clientLoad{Name: "reads", Addrs: addrs, Callers: 4, Key: "fare", PauseMs: 5})
+		time.Sleep(300 * time.Millisecond)
+		since := r.now()
+		for _, n := range r.file.Nodes {
+			r.fault("pause", n.Name)
+			time.Sleep(300 * time.Millisecond)
+			r.fault("resume", n.Name)
+			time.Sleep(300 * time.Millisecond)
+		}
+		c.unharmed(since, "reads")
+	})
+}
+
+func TestOtherClientsRedialWithBackOff(t *testing.T) {
+	// The pauses double from 1 ms at the least, up to half a second at the least.
+	const outage, mostDials = 2 * time.Second, 20
+	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+		b := r.balance(r.file.Nodes[0].Addr)
+		c := run(clientLoad{Name: "reads", Addrs: []string{b.addr}, Callers: 50, Key: "fare", PauseMs: 50})
+		time.Sleep(200 * time.Millisecond)
+		b.down.Store(true)
+		before := b.dials.Load()
+		time.Sleep(outage)
+		dials := b.dials.Load() - before
+		b.down.Store(false)
+		back := c.answered("reads", r.now())
+		r.t.Logf("%d dials in %v, and back after %v", dials, outage, back.length())
+		if dials > mostDials || r.overran("coming back", back, returnLimit) {
+			r.t.Errorf("want at most %d dials, and to be back within %v", mostDials, returnLimit)
+		}
+	})
+}
+
+// A second client in the same process shows a small read's time alone, on as busy a machine.
+func TestLargeReadsHoldUpNoSmallOneInOtherClients(t *testing.T) {
+	cluster := start(t, 1, 3)
+	conn := cluster.connect(cluster.file.Nodes[0])
+	cluster.say(conn, "SET small 399")
+	_, err := conn.Do(patience, "SET", "large", strings.Repeat("v", 1<<20))
+	cluster.must(err)
+	forOtherClients(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
+		addrs := []string{r.file.Nodes[0].Addr}
+		c := run(
+			clientLoad{Name: "large", Addrs: addrs, Callers: 200, Key: "large"},
+			clientLoad{Name: "beside", Addrs: addrs, Callers: 2, Key: "small", PauseMs: 5},
+			clientLoad{Name: "alone", Client: 1, Addrs: addrs, Callers: 2, Key: "small", PauseMs: 5},
+		)
+		r.eventually("each caller has had a large value", func() bool { return len(c.ended("large", 0)) > 400 })
+		since := r.now()
+		r.eventually("there are enough small reads", func() bool {
+			time.Sleep(time.Second)
+			return len(c.ended("beside", since)) >= 100
+		})
+		beside, alone := c.ended("beside", since), c.ended("alone", since)
+		got, want := beside[len(beside)/2].Took, alone[len(alone)/2].Took
+		r.t.Logf("beside %d large reads the median is %v, and %v alone", len(c.ended("large", since)), got, want)
+		if got > 2*want {
+			r.t.Error("that is over twice as long")
+		}
+	})
+}
+
+// Sessions from the east read in the west, which is cut off. One client also lists the east.
+func TestCutCausesNoRetryStormInOtherClients(t *testing.T) {
+	const mostAttempts = 16 // pauses of half their most allow no more within the timeout, with 100 ms for a refusal
+	cluster := start(t, 2, 3)
+	east, west := cluster.nodesIn("us-east")[0], cluster.nodesIn("us-west")[0]
+	cluster.fault("cut", "us-east")
+	written, err := cluster.connect(east).Do(patience, "WP.SET", "fare", "399", "new", "ID", "*")
+	cluster.must(err)
+	token := string(written.Text)
+	forOtherClients(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
+		home, both := []string{west.Addr}, []string{west.Addr, east.Addr}
+		c := run(
+			clientLoad{Name: "local", Addrs: home, Callers: 2, Key: "seat", PauseMs: 10},
+			clientLoad{Name: "stranded", Addrs: home, Callers: 40, Key: "fare", Token: token},
+			clientLoad{Name: "abroad", Client: 1, Addrs: both, Callers: 2, Key: "fare", Token: token, PauseMs: 10},
+		)
+		time.Sleep(500 * time.Millisecond)
+		since := r.now()
+		r.eventually("the stranded calls end", func() bool { return len(c.ended("stranded", 0)) >= 40 })
+		c.unharmed(since, "local")
+		attempts, stranded := 0, c.ended("stranded", 0)
+		for _, call := range stranded {
+			if attempts += call.Attempts; !strings.Contains(call.Error, "TRYAGAIN") || call.Waited < call.Took*9/10 {
+				r.t.Errorf("want TRYAGAIN, and its whole wait in the trace: %+v", call)
+			}
+		}
+		c.answered("abroad", 0)
+		abroad := c.ended("abroad", 0)
+		r.t.Logf("%d stranded calls made %d attempts; a call abroad took %v", len(stranded), attempts, abroad[len(abroad)/2].Took)
+		if attempts > mostAttempts*len(stranded) {
+			r.t.Errorf("that is over %d each", mostAttempts)
+		}
+		if i := slices.IndexFunc(abroad, func(call clientCall) bool { return call.Error != "" }); i >= 0 {
+			r.t.Errorf("the east could have answered %+v", abroad[i])
+		}
+	})
+}
