@@ -23,6 +23,7 @@ type backPressure struct {
 	// windowEnd is how far the own log may grow, or zero for no limit.
 	windowEnd  uint64
 	heldWrites []*waiter
+	sent       recentWrites
 }
 
 // follower is how another region keeps up with the replica's own log.

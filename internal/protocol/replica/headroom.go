@@ -18,7 +18,7 @@ import (
 type Window struct {
 	// Headroom is how much more the node can take.
 	Headroom int64
-	// InFlight is how much it has coordinated that its peers' last reports may lack.
+	// InFlight is how much it has coordinated that the last reports of other replicas may lack.
 	InFlight int64
 }
 
@@ -64,22 +64,58 @@ func (s *Replica) groupMemory() (full bool, headroom int64) {
 	return full, headroom
 }
 
-// InFlight returns about the size of the own entries that a peer has yet to acknowledge.
-// It leaves out silent peers and old entries, so that a peer which is out or far behind
-// stops nobody. The cap on logs bounds what such a peer is sent.
+// InFlight returns about the size of the own entries that a peer or another region has
+// yet to acknowledge. It leaves out silent ones and old entries, so that one which is
+// out or far behind stops nobody. The cap on logs bounds what such a peer is sent.
 func (s *Replica) InFlight() int64 {
-	own := s.own()
-	acked := own.last
+	acked := s.own().last
 	for _, j := range s.others() {
 		if p := &s.peers[j]; s.env.Mono-p.heard < silence {
 			acked = min(acked, p.acked)
 		}
 	}
-	entries := own.after(acked)
-	old := sort.Search(len(entries), func(i int) bool { return s.env.Now-entries[i].From < silence })
-	var bytes int64
-	for _, e := range entries[old:] {
-		bytes += e.Bytes()
+	for r := range s.remotes {
+		if f := &s.origins[r].follower; !f.still(s.env.Mono) {
+			acked = min(acked, f.applied)
+		}
 	}
-	return bytes
+	s.sent.forgetBefore(s.env.Mono - silence)
+	return s.sent.bytesAfter(acked)
+}
+
+// recentWrites sums a replica's latest entries, without a look at each on every tick.
+type recentWrites struct {
+	total   int64
+	batches []writeBatch
+}
+
+// writeBatch is the entries of one millisecond.
+type writeBatch struct {
+	began stamp.Time
+	// last is its last position, and before the total as it began.
+	last   uint64
+	before int64
+}
+
+func (w *recentWrites) add(now stamp.Time, seq uint64, bytes int64) {
+	if n := len(w.batches); n == 0 || now-w.batches[n-1].began >= ms {
+		w.batches = append(w.batches, writeBatch{began: now, before: w.total})
+	}
+	w.batches[len(w.batches)-1].last = seq
+	w.total += bytes
+}
+
+func (w *recentWrites) forgetBefore(t stamp.Time) {
+	for len(w.batches) > 0 && w.batches[0].began < t {
+		w.batches = w.batches[1:]
+	}
+}
+
+// bytesAfter returns the size of the batches that reach past a position.
+func (w *recentWrites) bytesAfter(seq uint64) int64 {
+	i := sort.Search(len(w.batches), func(i int) bool { return w.batches[i].last > seq })
+	if i == len(w.batches) {
+		return 0
+	}
+	return w.total - w.batches[i].before
 }
