@@ -1,5 +1,7 @@
 package socket
 
+import "time"
+
 // Progress is what TCP has done with a connection's output, in bytes.
 type Progress struct {
 	// Delivered is what the other end's system has, even behind a lost packet.
@@ -9,4 +11,6 @@ type Progress struct {
 	Pending, Unsent int64
 	// Rate is about how many bytes a second the connection would send now.
 	Rate int64
+	// Silence is how long ago the last acknowledgement came, if any bytes are pending.
+	Silence time.Duration
 }

@@ -40,7 +40,7 @@ func (d *dials) stopProbing() {
 
 func (t *Trunk) probeIfNeeded(now time.Duration) {
 	d := &t.dials
-	if !t.needed(now) || t.session != nil && !t.path.stalled {
+	if !t.needed(now) || t.session != nil && !t.path.stalled && !t.path.unproven() {
 		d.stopProbing()
 		return
 	}
@@ -84,6 +84,7 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 	t.dials.reached, t.dials.notBefore = true, now+holdBack
 	spare := t.firstSound()
 	switch wasCut := now-since > t.path.rtt+tickEvery; {
+	case t.session != nil && !t.path.stalled: // only in doubt
 	case wasCut && spare == nil:
 		t.addSpares(urgentFills)
 	case spare == nil:
@@ -91,6 +92,7 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 		t.dials.notBefore = 0
 		t.resume()
 		t.transmit(now)
+		t.dialVolley()
 	case !t.dials.scouted:
 		// The very first probe got through. Either the partition was short, or
 		// the peer is paused, and its system answers for it.

@@ -27,8 +27,9 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interv
 
 // lane is one connection. The trunk's lock guards it.
 type lane struct {
-	conn *socket.Conn
-	rank int64
+	conn   *socket.Conn
+	rank   int64
+	madeAt time.Duration
 	// suspect says that TCP may be backing off. The lane gets no chunks until all
 	// that it has sent is acknowledged.
 	suspect bool
@@ -63,10 +64,10 @@ type flight struct {
 	sentAt time.Duration
 }
 
-func newLane(c *socket.Conn, rank int64) *lane {
+func newLane(c *socket.Conn, rank int64, now time.Duration) *lane {
 	c.KeepAlive(keepAlive)
 	c.Start(func() {})
-	return &lane{conn: c, rank: rank, window: firstWindow}
+	return &lane{conn: c, rank: rank, madeAt: now, window: firstWindow}
 }
 
 func byRank(a, b *lane) int { return cmp.Compare(a.rank, b.rank) }
@@ -159,19 +160,27 @@ func (t *Trunk) serveAndUnlock(c *socket.Conn, rank int64) {
 		c.Abort()
 		return
 	}
-	l := newLane(c, rank)
+	now := t.group.now()
+	l := newLane(c, rank, now)
 	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
 	t.lanes, t.unflushed = slices.Insert(t.lanes, at, l), append(t.unflushed, l)
 	l.held = t.usableLanes() > t.wish()
+	t.dropForgottenLanes(now)
 	t.follow(t.peer.Epoch)
 	t.resume()
-	t.transmit(t.group.now())
+	t.transmit(now)
 	t.unlock()
 	err := l.conn.Serve(func(data []byte) (int, error) { return t.receive(l, data) })
 	t.mu.Lock()
 	defer t.unlock()
+	now = t.group.now()
+	broke := !l.closed && len(l.flights) > 0
 	t.closeLane(l, err)
-	t.transmit(t.group.now())
+	if broke && t.session != nil { // some firewalls reset what they have forgotten
+		t.doubt(now)
+		t.probeIfNeeded(now)
+	}
+	t.transmit(now)
 }
 
 // closeLane leaves l's chunks to the other lanes. The session ends with the last lane.

@@ -80,7 +80,7 @@ func (t *Trunk) receive(l *lane, data []byte) (used int, err error) {
 		return 0, net.ErrClosed
 	}
 	now := t.group.now()
-	t.path.heardAt = now
+	t.path.hear(l, now)
 	for len(data)-used >= headerBytes {
 		h := parseHeader(data[used:])
 		if h.size > maxChunkBytes {

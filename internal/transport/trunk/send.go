@@ -112,6 +112,9 @@ func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
 	if t.path.resumedAt == 0 || now >= t.path.resumedAt+t.path.rtt*3/2 {
 		return false
 	}
+	if t.usableLanes() < t.enough()/2 { // lanes are being made, and their first flights leave sooner
+		return false
+	}
 	for _, l := range t.lanes {
 		switch {
 		case !l.usable() || l.window >= twoFlights:

@@ -55,6 +55,8 @@ type Hello struct {
 	Epoch uint32 `json:"epoch"`
 	// Rank, from the dialler, puts the lanes in the same order at both ends.
 	Rank int64 `json:"rank"`
+	// Doubts says that the sender's other lanes have fallen silent.
+	Doubts bool `json:"doubts,omitempty"`
 	// Allowance is the most that the sender will keep.
 	Allowance
 }
@@ -155,6 +157,7 @@ func (t *Trunk) Accept(c *socket.Conn, theirs Hello, answer func(ours Hello) []b
 
 func (t *Trunk) hello() Hello {
 	h := Hello{Boot: t.boot, Epoch: t.epoch, Rank: time.Now().UnixNano(), Allowance: *t.group.allowance.Load()}
+	h.Doubts = t.path.doubtedAt != 0
 	if t.session == nil {
 		h.Epoch++
 	}
@@ -166,6 +169,7 @@ func (t *Trunk) meet(theirs Hello) {
 		t.closeLanes(errRestarted)
 	}
 	t.peer, t.path.heardAt = theirs, t.group.now()
+	t.path.peerDoubts = t.path.peerDoubts || theirs.Doubts
 }
 
 // Status describes a trunk.
