@@ -51,11 +51,21 @@ type lane struct {
 	// progress is as the pacer last saw it.
 	progress socket.Progress
 
-	// received counts the peer's chunks and pings. The peer has been told of all
-	// but untold bytes of them.
+	// received counts the peer's chunks and pings.
 	received uint32
-	untold   int
+	owed     debt
 }
+
+// debt is how soon a lane must acknowledge what it has received. Any frame does that,
+// so in steady traffic no acknowledgement needs a packet of its own.
+type debt uint8
+
+const (
+	settled debt = iota
+	dueInTwoTicks
+	dueNextTick
+	dueNow
+)
 
 // flight is one transmission. A ping has no chunk.
 type flight struct {
@@ -92,8 +102,10 @@ func (l *lane) room(now, rtt time.Duration) int {
 	if len(l.flights) == 0 && now-l.wroteAt > 2*rtt+minTimeout {
 		l.window = firstWindow // as TCP does after a pause
 	}
-	return (max(l.window, l.conn.SureWindow()) - l.inFlight) / packetBytes * packetBytes
+	return l.unused() / packetBytes * packetBytes
 }
+
+func (l *lane) unused() int { return max(l.window, l.conn.SureWindow()) - l.inFlight }
 
 // waited returns how long the oldest flight has gone unacknowledged.
 func (l *lane) waited(now time.Duration) time.Duration {
@@ -133,13 +145,15 @@ func (l *lane) acknowledge(received uint32, now time.Duration, p *path) error {
 
 // write queues a frame on l, for unlock to flush. Every frame acknowledges the peer's.
 func (t *Trunk) write(l *lane, seq uint64, data []byte, now time.Duration) {
-	h := header{size: uint32(len(data)), received: l.received, epoch: t.epoch, seq: seq, credit: t.ownCredit()}
+	h := header{size: uint16(len(data)), received: l.received, epoch: t.epoch, seq: seq, credit: t.ownCredit()}
+	// An acknowledgement is urgent if the next chunk would have to wait for it.
+	h.urgent = seq == ping || seq != ackOnly && (l.unused() < packetBytes || now < t.path.reserveUntil)
 	if s := t.session; s != nil {
 		h.consumed, s.in.told = s.in.consumed, s.in.consumed
 	}
 	b := socket.NewBufferFor(headerBytes + len(data))
 	b.B = append(h.appendTo(b.B), data...)
-	l.untold, l.wroteAt = 0, now
+	l.owed, l.wroteAt = settled, now
 	l.conn.Queue(b)
 	if n := len(t.unflushed); n == 0 || t.unflushed[n-1] != l {
 		t.unflushed = append(t.unflushed, l)

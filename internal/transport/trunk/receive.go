@@ -11,9 +11,6 @@ import (
 )
 
 const (
-	// ackBytes is the input that is acknowledged at once. Less waits for a frame
-	// that goes the other way, or for the next tick.
-	ackBytes = 4 << 10
 	// deliveryBytes is about the most that one call of the Handler is given.
 	deliveryBytes = 56 << 10
 	// keptBytes is the most memory that is kept for putting batches together.
@@ -96,7 +93,7 @@ func (t *Trunk) receive(l *lane, data []byte) (used int, err error) {
 		used = end
 	}
 	t.transmit(now)
-	if l.untold >= ackBytes {
+	if l.owed == dueNow {
 		t.write(l, ackOnly, nil, now)
 	}
 	return used, nil
@@ -114,10 +111,10 @@ func (t *Trunk) take(l *lane, h header, data []byte) error {
 	}
 	if h.seq != ackOnly {
 		l.received++
-		l.untold += headerBytes + len(data)
+		l.owed = max(l.owed, dueInTwoTicks)
 	}
-	if h.seq == ping {
-		l.untold += ackBytes
+	if h.urgent {
+		l.owed = dueNow
 	}
 	s := t.session
 	if s == nil || h.epoch != t.epoch {
