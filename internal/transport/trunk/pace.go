@@ -20,6 +20,10 @@ const (
 	mostGain = 1.1
 	// paceBurst is the most sending that a pause makes up for.
 	paceBurst = 10 * time.Millisecond
+	// The reserve's lanes start openEvery apart, which is a quarter of 1 Gbit/s, since the
+	// trunks of three replicas may share a link. A pause makes up for openBurst at most.
+	openEvery = time.Second * firstWindow / (125e6 / 4)
+	openBurst = 4 * time.Millisecond
 )
 
 // pacer keeps a recovery within a narrow path. Each lane's TCP finds room for itself
@@ -34,6 +38,9 @@ type pacer struct {
 	// pace is in bytes a second. The next chunk may leave at nextAt.
 	pace   float64
 	nextAt time.Duration
+	// The next lane of the reserve may start at opensAt. Waiting says that a timer is set for that.
+	opensAt time.Duration
+	waiting bool
 }
 
 // sample is what had been delivered by a tick, and how fast of late.
@@ -67,6 +74,30 @@ func (p *pacer) admit(now time.Duration) bool { return now >= p.nextAt }
 func (p *pacer) spend(now time.Duration, bytes int) {
 	seconds := min(float64(bytes)/max(p.pace, 1), tickEvery.Seconds())
 	p.nextAt = max(p.nextAt, now-paceBurst) + time.Duration(seconds*float64(time.Second))
+}
+
+// mayOpen spreads out the reserve's first flight, and reports whether l may be given chunks
+// now. CUBIC sends a window at once, and all of them together would overflow a router's
+// queue. TCP's acknowledgements keep the later flights spread.
+func (t *Trunk) mayOpen(l *lane, now time.Duration) bool {
+	p := &t.pacer
+	if !t.path.firstTrip(now) || l.wroteAt >= t.path.resumedAt || t.session.idle() {
+		return true
+	}
+	if now >= p.opensAt {
+		p.opensAt = max(p.opensAt, now-openBurst) + openEvery
+		return true
+	}
+	if !p.waiting {
+		p.waiting = true
+		time.AfterFunc(p.opensAt-now, func() {
+			t.mu.Lock()
+			defer t.unlock()
+			p.waiting = false
+			t.transmit(t.group.now())
+		})
+	}
+	return false
 }
 
 // tickPacer watches the lanes for as long as the reserve is in use.
@@ -122,7 +153,7 @@ func (t *Trunk) sendPaced(now time.Duration) {
 	if s.queue.ready() >= maxChunkBytes {
 		t.path.overflow(now)
 	}
-	for t.pacer.admit(now) && (s.queue.ready() > 0 || len(s.out.again) > 0) {
+	for t.pacer.admit(now) && !s.idle() {
 		l := t.soonestLane()
 		if l == nil {
 			return

@@ -60,6 +60,9 @@ func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full boo
 	return c, false
 }
 
+// idle reports whether nothing waits to be sent.
+func (s *Session) idle() bool { return s.queue.ready() == 0 && len(s.out.again) == 0 }
+
 // transmit gives the lanes what they have room for. It fills them in order, so
 // that as few as possible are in use when a partition begins.
 func (t *Trunk) transmit(now time.Duration) {
@@ -87,7 +90,7 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 		if !l.usable() {
 			continue
 		}
-		if !t.fill(l, now) {
+		if !t.mayOpen(l, now) || !t.fill(l, now) {
 			return false
 		}
 		if full++; full != workingLanes {
