@@ -231,14 +231,17 @@ func (f *farLink) Connect(ctx context.Context) (*socket.Conn, time.Duration, err
 	return f.mesh.port.connect(ctx, *addr)
 }
 
-func (f *farLink) Greet(ctx context.Context, sock *socket.Conn, lane trunk.Hello) (trunk.Hello, error) {
+func (f *farLink) Greet(ctx context.Context, sock *socket.Conn, say func(func(trunk.Hello) []byte)) (trunk.Hello, error) {
 	port := f.mesh.port
-	ours := port.hello(kindLink)
-	ours.To, ours.Lane = f.id, lane
 	var theirs hello
 	err := port.secure(ctx, sock, tls.Client)
 	if err == nil {
-		theirs, err = exchange(ctx, sock, ours)
+		say(func(lane trunk.Hello) []byte {
+			ours := port.hello(kindLink)
+			ours.To, ours.Lane = f.id, lane
+			return ours.encode()
+		})
+		theirs, err = readHello(sock)
 	}
 	if err != nil {
 		port.warn("cannot link to a peer", *f.addr.Load(), err)

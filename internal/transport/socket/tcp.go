@@ -11,6 +11,6 @@ type Progress struct {
 	Pending, Unsent int64
 	// Rate is about how many bytes a second the connection would send now.
 	Rate int64
-	// Silence is how long ago the last acknowledgement came, if any bytes are pending.
+	// Silence is how long ago the last acknowledgement came, if any packet awaits one.
 	Silence time.Duration
 }

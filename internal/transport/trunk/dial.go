@@ -111,21 +111,41 @@ func (t *Trunk) connect(ctx context.Context, timeout time.Duration) (c *socket.C
 }
 
 // greet makes a connection a lane, and serves it. Done is called under the lock,
-// once the handshake has ended either way.
+// once it is a lane or has failed.
 func (t *Trunk) greet(c *socket.Conn, rtt time.Duration, done func()) {
-	t.mu.Lock()
-	ours := t.hello()
-	t.mu.Unlock()
+	c.KeepAlive(diallersKeepAlive)
 	ctx, cancel := context.WithTimeout(t.life, handshakeTimeout)
-	theirs, err := t.dialer.Greet(ctx, c, ours)
+	stop := context.AfterFunc(ctx, c.Abort)
+	var ours Hello
+	var l *lane
+	theirs, err := t.dialer.Greet(ctx, c, func(encode func(Hello) []byte) {
+		t.mu.Lock()
+		ours = t.hello()
+		begin(c, encode(ours))
+		// A secure handshake has shown that the peer is running.
+		if now := t.group.now(); c.Secured() && t.cannotWait(now) {
+			l = t.addLane(c, ours.Rank)
+			done()
+			t.dropForgottenLanes(now)
+			t.transmit(now)
+		}
+		t.unlock()
+		c.Flush()
+	})
+	stop()
 	cancel()
 	t.mu.Lock()
-	done()
+	if l == nil {
+		done()
+	}
 	if err != nil {
 		if !t.path.stalled {
 			t.dials.notBefore = t.group.now() + holdBack
 		}
-		t.mu.Unlock()
+		if l != nil {
+			t.closeLane(l, err)
+		}
+		t.unlock()
 		c.Abort()
 		return
 	}
@@ -133,6 +153,9 @@ func (t *Trunk) greet(c *socket.Conn, rtt time.Duration, done func()) {
 	if t.path.rtt == 0 {
 		t.path.measure(rtt)
 	}
-	t.meet(theirs)
-	t.serveAndUnlock(c, ours.Rank)
+	t.meet(theirs, l)
+	if l == nil {
+		l = t.addLane(c, ours.Rank)
+	}
+	t.serveAndUnlock(l)
 }

@@ -21,9 +21,13 @@ const (
 	maxWindow = 4 << 20
 )
 
-// keepAlive has the system keep idle lanes known to firewalls. Its probes cause no
-// back-off, and a lane outlives an hour in which they go unanswered.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 30 * time.Second, Count: 120}
+// The dialler's system keeps idle lanes known to firewalls. Its probes cause no back-off,
+// and a lane outlives an hour in which they go unanswered. They are answered, so the
+// acceptor need only find the lanes whose closing it has missed.
+var (
+	diallersKeepAlive  = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 30 * time.Second, Count: 120}
+	acceptorsKeepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Minute, Interval: 4 * time.Minute, Count: 15}
+)
 
 // lane is one connection. The trunk's lock guards it.
 type lane struct {
@@ -72,12 +76,6 @@ type flight struct {
 	chunk  *chunk
 	bytes  int
 	sentAt time.Duration
-}
-
-func newLane(c *socket.Conn, rank int64, now time.Duration) *lane {
-	c.KeepAlive(keepAlive)
-	c.Start(func() {})
-	return &lane{conn: c, rank: rank, madeAt: now, window: firstWindow}
 }
 
 func byRank(a, b *lane) int { return cmp.Compare(a.rank, b.rank) }
@@ -167,18 +165,23 @@ func (t *Trunk) ping(l *lane, now time.Duration) {
 	t.write(l, ping, nil, now)
 }
 
-// serveAndUnlock makes a lane of a connection whose handshake is done, and reads it until it ends.
-func (t *Trunk) serveAndUnlock(c *socket.Conn, rank int64) {
-	if t.life.Err() != nil {
-		t.unlock()
-		c.Abort()
-		return
-	}
-	now := t.group.now()
-	l := newLane(c, rank, now)
+// addLane makes a lane of a connection that has begun.
+func (t *Trunk) addLane(c *socket.Conn, rank int64) *lane {
+	l := &lane{conn: c, rank: rank, madeAt: t.group.now(), window: firstWindow}
 	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
 	t.lanes, t.unflushed = slices.Insert(t.lanes, at, l), append(t.unflushed, l)
 	l.held = t.usableLanes() > t.wish()
+	return l
+}
+
+// serveAndUnlock reads a lane whose handshake is done, until it ends.
+func (t *Trunk) serveAndUnlock(l *lane) {
+	if t.life.Err() != nil || l.closed {
+		t.closeLane(l, nil)
+		t.unlock()
+		return
+	}
+	now := t.group.now()
 	t.dropForgottenLanes(now)
 	t.follow(t.peer.Epoch)
 	t.resume()
@@ -211,8 +214,12 @@ func (t *Trunk) closeLane(l *lane, cause error) {
 	}
 }
 
-func (t *Trunk) closeLanes(cause error) {
-	for len(t.lanes) > 0 {
-		t.closeLane(t.lanes[0], cause)
+func (t *Trunk) closeLanes(cause error) { t.closeLanesIf(cause, func(*lane) bool { return true }) }
+
+func (t *Trunk) closeLanesIf(cause error, doomed func(*lane) bool) {
+	for _, l := range slices.Clone(t.lanes) {
+		if doomed(l) {
+			t.closeLane(l, cause)
+		}
 	}
 }

@@ -1,17 +1,15 @@
 package trunk
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A firewall that loses its table kills every lane without a word, the idle ones too,
 // and lets new connections through. Those take three round trips, so on a long path
 // the dialling must begin well before the trunk stalls.
 //
 // So a trunk is in doubt from the first sign of silence, until anything comes on a lane
-// that it had then. Meanwhile it dials. If a new lane is made while both ends are still
-// in doubt, the path works and the old lanes do not.
+// that it had then. Meanwhile it dials. If a new lane is made while the doubt lasts,
+// the path works and the old lanes do not. A peer that wakes from a pause could look the
+// same, so either it must be in doubt too, or its system must have been silent.
 
 // volleyShare says how many lanes are dialled in doubt: one for so many of the reserve.
 // More would carry more in their first flight, but their handshakes would delay it.
@@ -46,7 +44,7 @@ func (t *Trunk) doubt(now time.Duration) {
 	if t.path.unproven() {
 		return
 	}
-	t.path.doubtedAt, t.path.peerDoubts = now, false
+	t.path.doubtedAt, t.path.confirmed = now, false
 	t.dials.reached, t.dials.scouted, t.dials.notBefore = false, false, 0
 	t.dialVolley()
 }
@@ -60,7 +58,7 @@ func (t *Trunk) dialVolley() {
 				return
 			}
 			t.mu.Lock()
-			wanted := t.path.doubtedAt != 0 || t.usableLanes() < t.enough()
+			wanted := t.path.doubtedAt != 0 || t.shortOfLanes(t.group.now())
 			t.mu.Unlock()
 			if wanted {
 				t.greet(c, rtt, func() {})
@@ -71,21 +69,36 @@ func (t *Trunk) dialVolley() {
 	}
 }
 
+// cannotWait reports whether a new lane should carry chunks straight behind its hello.
+// That saves half a round trip, where the trunk has no other lanes for them.
+func (t *Trunk) cannotWait(now time.Duration) bool {
+	p := &t.path
+	if t.session == nil {
+		return false
+	}
+	if p.doubtedAt == 0 {
+		return t.shortOfLanes(now)
+	}
+	l := t.first(func(l *lane) bool { return len(l.flights) > 0 })
+	p.confirmed = p.confirmed || l != nil && l.conn.Progress().Silence >= now-p.doubtedAt
+	return p.confirmed
+}
+
+func (t *Trunk) shortOfLanes(now time.Duration) bool {
+	return now < t.path.reserveUntil && t.usableLanes() < t.enough()
+}
+
 // dropForgottenLanes closes the lanes in doubt once a new one has shown them dead,
 // and starts a recovery on the new ones.
 func (t *Trunk) dropForgottenLanes(now time.Duration) {
 	p := &t.path
-	if p.doubtedAt == 0 || !p.peerDoubts || now-p.resumedAt <= p.rtt+tickEvery { // an answer may be on its way
+	if p.doubtedAt == 0 || !p.confirmed || now-p.resumedAt <= p.rtt+tickEvery { // an answer may be on its way
 		return
 	}
-	old := slices.DeleteFunc(slices.Clone(t.lanes), func(l *lane) bool { return !p.predates(l) })
-	if len(old) == len(t.lanes) {
+	if t.first(func(l *lane) bool { return !p.predates(l) }) == nil {
 		return
 	}
-	p.doubtedAt = 0
-	for _, l := range old {
-		t.closeLane(l, errSilent)
-	}
-	p.stalled = true
+	t.closeLanesIf(errSilent, p.predates)
+	p.doubtedAt, p.stalled = 0, true
 	t.resume()
 }

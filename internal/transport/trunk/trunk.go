@@ -43,8 +43,9 @@ type Handler interface {
 type Dialer interface {
 	// Connect makes a TCP connection, and says how long its round trip took.
 	Connect(ctx context.Context) (c *socket.Conn, rtt time.Duration, err error)
-	// Greet authenticates a connection, and has the peer pass it to Accept.
-	Greet(ctx context.Context, c *socket.Conn, ours Hello) (theirs Hello, err error)
+	// Greet authenticates a connection, and has the peer pass it to Accept. It sends its
+	// greeting by calling say, and from then on only reads. Closing c must end it.
+	Greet(ctx context.Context, c *socket.Conn, say func(encode func(ours Hello) []byte)) (theirs Hello, err error)
 }
 
 // Hello is what the ends of a new lane tell each other.
@@ -53,6 +54,8 @@ type Hello struct {
 	Boot uint64 `json:"boot"`
 	// Epoch numbers the session that the sender is in, or would begin next.
 	Epoch uint32 `json:"epoch"`
+	// With is the Boot of the other end of that session, or zero if it has not begun.
+	With uint64 `json:"with,omitempty"`
 	// Rank, from the dialler, puts the lanes in the same order at both ends.
 	Rank int64 `json:"rank"`
 	// Doubts says that the sender's other lanes have fallen silent.
@@ -148,11 +151,21 @@ func (t *Trunk) Close() {
 // the reply to the peer's Greet.
 func (t *Trunk) Accept(c *socket.Conn, theirs Hello, answer func(ours Hello) []byte) {
 	t.mu.Lock()
-	t.meet(theirs)
+	if theirs.With != 0 && theirs.With != t.boot {
+		theirs.Epoch++ // its session ends with our answer, and whatever it has sent in it is void
+	}
+	t.meet(theirs, nil)
+	c.KeepAlive(acceptorsKeepAlive)
+	begin(c, answer(t.hello()))
+	t.serveAndUnlock(t.addLane(c, theirs.Rank))
+}
+
+// begin queues a connection's first bytes.
+func begin(c *socket.Conn, hello []byte) {
+	c.Start(func() {})
 	b := socket.NewBuffer()
-	b.B = append(b.B, answer(t.hello())...)
+	b.B = append(b.B, hello...)
 	c.Queue(b)
-	t.serveAndUnlock(c, theirs.Rank)
 }
 
 func (t *Trunk) hello() Hello {
@@ -160,16 +173,20 @@ func (t *Trunk) hello() Hello {
 	h.Doubts = t.path.doubtedAt != 0
 	if t.session == nil {
 		h.Epoch++
+	} else {
+		h.With = t.peer.Boot
 	}
 	return h
 }
 
-func (t *Trunk) meet(theirs Hello) {
+// meet takes the hello of a new connection, which may be a lane already.
+func (t *Trunk) meet(theirs Hello, on *lane) {
 	if theirs.Boot != t.peer.Boot {
-		t.closeLanes(errRestarted)
+		t.endSession(errRestarted)
+		t.closeLanesIf(errRestarted, func(l *lane) bool { return l != on })
 	}
 	t.peer, t.path.heardAt = theirs, t.group.now()
-	t.path.peerDoubts = t.path.peerDoubts || theirs.Doubts
+	t.path.confirmed = t.path.confirmed || theirs.Doubts
 }
 
 // Status describes a trunk.

@@ -112,11 +112,8 @@ func readHello(r io.Reader) (h Hello, err error) {
 	return h, errors.Join(err, json.Unmarshal(text, &h))
 }
 
-func (e *end) Greet(ctx context.Context, c *socket.Conn, ours Hello) (Hello, error) {
-	defer context.AfterFunc(ctx, c.Abort)()
-	if _, err := c.Write(encodeHello(ours)); err != nil {
-		return Hello{}, err
-	}
+func (e *end) Greet(_ context.Context, c *socket.Conn, say func(func(Hello) []byte)) (Hello, error) {
+	say(encodeHello)
 	return readHello(c)
 }
 
@@ -390,5 +387,82 @@ func TestACutIsGivenUpSoonerThanAPause(t *testing.T) {
 	}
 	if stalled.dials.reached = true; stalled.givenUp(2*time.Second) || !stalled.givenUp(giveUpAfter) {
 		t.Errorf("a paused peer does not get %v", giveUpAfter)
+	}
+}
+
+// idleLane returns a trunk in a session, with no clock, and its one lane.
+func idleLane(t *testing.T) (*Trunk, *lane) {
+	near, far := net.Pipe()
+	t.Cleanup(func() { far.Close() })
+	go func() { _, _ = io.Copy(io.Discard, far) }()
+	e := &end{t: t}
+	trunk, c := NewGroup(100, 1<<30).Add(e, e, false), socket.New(near)
+	begin(c, nil)
+	trunk.beginSession(1)
+	return trunk, trunk.addLane(c, 0)
+}
+
+func TestAcknowledgementsWaitForData(t *testing.T) {
+	trunk, l := idleLane(t)
+	seq := uint64(0)
+	receive := func(urgent bool) {
+		seq++
+		frame := header{size: maxChunkBytes, urgent: urgent, seq: seq}.appendTo(nil)
+		if _, err := trunk.receive(l, append(frame, make([]byte, maxChunkBytes)...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for range 10 {
+		receive(false)
+	}
+	if trunk.answer(0); l.owed == settled {
+		t.Error("an acknowledgement left alone within a tick")
+	}
+	if trunk.answer(0); l.owed != settled {
+		t.Error("no acknowledgement left in two ticks")
+	}
+	if receive(true); l.owed != settled {
+		t.Error("an urgent chunk was not acknowledged at once")
+	}
+}
+
+func TestLanesInDoubtAreDroppedOnlyOnEvidence(t *testing.T) {
+	for name, c := range map[string]struct{ heard, peerDoubts, dropped bool }{
+		"both ends hear nothing": {peerDoubts: true, dropped: true},
+		"the peer was paused":    {},
+		"an old lane has spoken": {heard: true, peerDoubts: true},
+	} {
+		trunk, old := idleLane(t)
+		old.madeAt = -time.Second
+		trunk.doubt(1)
+		if c.heard {
+			trunk.path.hear(old, 2)
+		}
+		trunk.meet(Hello{Doubts: c.peerDoubts}, nil)
+		_, other := idleLane(t)
+		trunk.addLane(other.conn, 1)
+		if trunk.dropForgottenLanes(time.Second); old.closed != c.dropped || trunk.session == nil {
+			t.Errorf("%s: dropped is %v, and the session is %v", name, old.closed, trunk.session)
+		}
+	}
+}
+
+// A dialler may send chunks behind its hello, before it knows that its peer has restarted.
+func TestChunksForAnEarlierPeerAreVoid(t *testing.T) {
+	near, far := net.Pipe()
+	e := &end{t: t}
+	trunk := NewGroup(100, 1<<30).Add(e, e, false)
+	t.Cleanup(trunk.Close)
+	go trunk.Accept(socket.New(near), Hello{Boot: 1, Epoch: 7, With: trunk.boot + 1}, encodeHello)
+	go func() { _, _ = io.Copy(io.Discard, far) }()
+	for i, batch := range []string{"stale", "fresh"} {
+		chunk := append(binary.LittleEndian.AppendUint32(nil, uint32(len(batch))), batch...)
+		if _, err := far.Write(append(header{size: uint16(len(chunk)), epoch: uint32(7 + i), seq: 1}.appendTo(nil), chunk...)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	eventually(t, "a batch comes", func() bool { return e.holds(func() bool { return len(e.batches) > 0 }) })
+	if !e.holds(func() bool { return e.ups == 1 && string(e.batches[0]) == "fresh" }) {
+		t.Error("the session with the earlier peer was taken up")
 	}
 }
