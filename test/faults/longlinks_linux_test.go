@@ -1,10 +1,12 @@
 package faults
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +52,7 @@ func (d *distant) addHosts(side, generation int) (nodes []node) {
 		subnet := side*subnetsPerSide + generation*3 + zone
 		namespace := fmt.Sprint("host", subnet)
 		host := d.addSubnet(namespace, subnet)
-		d.must(d.wan.AddHost("wan", netip.MustParseAddr(host)))
+		d.must(d.wan.AddHost(distantRegions[side], "wan", netip.MustParseAddr(host)))
 		route := fmt.Sprintf("ip -n %s route add 10.213.%d.0/17 dev wan src %s", namespace, (1-side)*subnetsPerSide, host)
 		if *congestion != "" {
 			route += " congctl " + *congestion
@@ -89,6 +91,8 @@ type wanCut struct {
 	down []node
 	// rushed says that the next cut follows as soon as the nodes agree.
 	rushed bool
+	// forgotten says that the firewall has lost its table by the healing.
+	forgotten bool
 }
 
 // cutAndHeal returns the time from healing until every node shows the other side's
@@ -104,12 +108,15 @@ func (d *distant) cutAndHeal(c wanCut) span {
 	}
 	time.Sleep(began + c.length - time.Second - d.now())
 	l := d.startLoad()
+	if c.forgotten {
+		d.wan.Forget(netem.Drop)
+	}
 	healed := d.now()
 	d.wan.SetCut(false)
 	d.awaitMarkers(markers)
 	apart := span{healed, d.now()}
-	d.t.Logf("%d MB a side, after a cut of %v: converged in %v, with the machine stalled for %v", c.bytes/1e6,
-		(healed - began).Round(time.Millisecond), apart.length().Round(time.Millisecond), d.stalled(apart).Round(time.Millisecond))
+	d.t.Logf("%v MB a side, after a cut of %v: converged in %v, with %d packets dropped by queues and the machine stalled for %v", float64(c.bytes)/1e6,
+		(healed - began).Round(time.Millisecond), apart.length().Round(time.Millisecond), d.wan.TakeCounts().Overflowed, d.stalled(apart).Round(time.Millisecond))
 	late := d.agree(rivals, d.file.Nodes).length()
 	if !c.rushed {
 		time.Sleep(time.Second) // sessions are watched until the last replica has settled the backlog
@@ -160,6 +167,90 @@ func TestLongLinkHealsWithANodeDown(t *testing.T) {
 	d := startDistant(t, longPath)
 	d.convergesAfter(wanCut{length: 5 * time.Second, bytes: 8e6, down: d.nodesIn(distantRegions[1])[1:2]})
 	d.residentsUnharmed()
+}
+
+// CUBIC sends all that its window allows at once, and the queue holds 1 MB.
+func TestLongLinkHealsThroughAShortQueue(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	*congestion = cmp.Or(*congestion, "cubic")
+	path := longPath
+	path.SharedBuffer = 8 * time.Millisecond
+	d := startDistant(t, path)
+	d.convergesAfter(wanCut{length: 5 * time.Second, bytes: 8e6})
+	d.residentsUnharmed()
+}
+
+// New connections pass all along, so the second counts from the forgetting.
+func TestFirewallForgetsALongLink(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	d := startDistant(t, longPath)
+	for _, refusal := range []netem.Refusal{netem.Drop, netem.Reset} {
+		l := d.startLoad()
+		forgot := d.now()
+		d.wan.Forget(refusal)
+		markers, _, _ := d.pileUp(distantRegions, 600, false)
+		d.awaitMarkers(markers)
+		apart := span{forgot, d.now()}
+		t.Logf("converged in %v, with the machine stalled for %v", apart.length().Round(time.Millisecond), d.stalled(apart).Round(time.Millisecond))
+		if d.overran("converging", apart, convergeLimit) {
+			t.Errorf("replicas still differed %v after the firewall had forgotten", apart.length())
+		}
+		l.stop()
+		d.awaitLanes()
+	}
+	d.residentsUnharmed()
+}
+
+// A firewall that restarts passes nothing for a while, and then knows no connection.
+func TestFirewallRestartsOnALongLink(t *testing.T) {
+	if !isolate(t) {
+		return
+	}
+	d := startDistant(t, longPath)
+	d.convergesAfter(wanCut{length: 3 * time.Second, bytes: 2e5, forgotten: true})
+	d.residentsUnharmed()
+}
+
+// It prints the packets between the regions, while each node takes so many writes
+// of 300 B every 10 ms. A small one is an acknowledgement that a trunk sent alone.
+func TestLongLinkAcknowledgesWithData(t *testing.T) {
+	needLong(t)
+	if !isolate(t) {
+		return
+	}
+	d := startDistant(t, longPath)
+	for _, load := range []struct{ writes, seconds int }{{20, 4}, {100, 4}, {0, 30}} {
+		l := d.newLoad()
+		for _, n := range d.file.Nodes {
+			c, err := d.pool.Dial(n.Addr, patience)
+			d.must(err)
+			defer c.Close()
+			var commands [][]string
+			for _, key := range names(n.Name, load.writes) {
+				commands = append(commands, []string{"SET", key, strings.Repeat("x", 300)})
+			}
+			beat := time.Tick(10 * time.Millisecond)
+			l.repeat(func() {
+				<-beat
+				if _, err := pipeline(c, commands); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		time.Sleep(2 * time.Second) // the windows open
+		d.wan.TakeCounts()
+		time.Sleep(time.Duration(load.seconds) * time.Second)
+		got, each := d.wan.TakeCounts(), int64(load.seconds*len(d.file.Nodes))
+		l.stop()
+		t.Logf("%d writes: a node sent %d large, %d small and %d bare packets a second", load.writes, got.Large/each, got.Small/each, got.Bare/each)
+		if most := 10 * each; got.Small > most {
+			t.Errorf("%d acknowledgements went alone, where %d may", got.Small, most)
+		}
+	}
 }
 
 func TestLongLinkHealsAfterMinutes(t *testing.T) {
