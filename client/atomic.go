@@ -2,10 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
@@ -26,12 +27,12 @@ func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
+	if err := checkAtomic(changes); err != nil {
+		return err
+	}
 	var ops []byte
 	keys, args := make([]string, len(changes)), 0
 	for i, change := range changes {
-		if err := errors.Join(checkValue(change.Value), checkTTL(change.TTL)); err != nil {
-			return err
-		}
 		var n int
 		ops, n = change.appendTo(ops)
 		keys[i], args = change.Key, args+n
@@ -49,8 +50,23 @@ func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
 	cmd := b.add(lane, b.routes.of(slices.Min(keys)), 0)
 	cmd.start("WP.ATOMIC", 1+args+2)
 	cmd.text = append(resp.AppendBulk(cmd.text, b.token), ops...)
-	cmd.addID(c.newID(ctx, 0))
+	c.identify(ctx, cmd, 0)
 	return b.exchange(ctx)
+}
+
+func checkAtomic(changes []Change) error {
+	size := 0
+	for i := range changes {
+		if err := checkTTL(changes[i].TTL); err != nil {
+			return err
+		}
+		size += len(changes[i].Key) + len(changes[i].Value)
+	}
+	if len(changes) > keyspace.MaxKeysPerGet || size > keyspace.MaxValueBytes {
+		return fmt.Errorf("%w: %d changes of %d bytes are over the limit of %d changes and %d bytes for an atomic write",
+			ErrInvalid, len(changes), size, keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
+	}
+	return nil
 }
 
 // appendTo appends the change's arguments, and returns how many they are.

@@ -53,14 +53,13 @@ func (c *call) start(name string, args int) {
 	c.name, c.text = name, resp.AppendBulk(resp.AppendArray(c.text[:0], 1+args), name)
 }
 
-// writeDel makes the command a delete.
-func (c *call) writeDel(key, token string, options [][]byte, id writeID) {
+// writeDel makes the command a delete, but for its ID.
+func (c *call) writeDel(key, token string, options [][]byte) {
 	c.start("WP.DEL", 4+len(options))
 	c.text = resp.AppendBulk(resp.AppendBulk(c.text, key), token)
 	for _, option := range options {
 		c.text = resp.AppendBulk(c.text, option)
 	}
-	c.addID(id)
 }
 
 // addRevision adds the option REV.

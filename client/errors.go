@@ -20,9 +20,10 @@ var (
 	// at once so that sessions under way can finish. Fail the task rather than retry.
 	ErrTurnedAway = fmt.Errorf("%w %s", ErrBusy, overload.Reason)
 	// ErrBadID means that servers kept refusing a write's ID, although the
-	// client follows their time. The write may or may not have taken effect.
+	// client follows their time, or that the ID of a message has run out. The write
+	// may or may not have taken effect.
 	ErrBadID = errors.New("waypoint: BADID")
-	// ErrBadToken means that a token is empty, damaged, from another cluster or
+	// ErrBadToken means that a token is empty, damaged or
 	// from the far future. Import and Merge return it too. Retrying cannot help.
 	ErrBadToken = errors.New("waypoint: BADTOKEN")
 	// ErrLost means that the session may depend on writes destroyed by failures

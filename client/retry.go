@@ -85,7 +85,8 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		cmd.text, cmd.avoid = append(cmd.text, old.text...), old.from
 		switch {
 		case old.id.lapsed:
-			cmd.writeDel(old.key, b.token, old.options, old.id)
+			cmd.writeDel(old.key, b.token, old.options)
+			cmd.addID(old.id)
 		case old.idAt != 0:
 			cmd.text = old.id.appendBulk(cmd.text[:old.idAt])
 		case errors.Is(old.err, ErrTurnedAway):

@@ -28,8 +28,11 @@ func TestForkAndMerge(t *testing.T) {
 
 func TestBadTokenLeavesTheSessionAsItWas(t *testing.T) {
 	good := tokenAt(0, 5)
-	foreign := token.Token{Cluster: 8, Now: 1}
-	for _, bad := range []string{"", good[:len(good)-2], good + ".", "a b", foreign.String(), laterFormat() + ".\r\n"} {
+	foreign := token.New
+	for cluster := range uint32(token.MaxClusters) {
+		foreign += "." + (&token.Token{Cluster: 8 + cluster, Now: 1}).String()
+	}
+	for _, bad := range []string{"", good[:len(good)-2], good + ".", "a b", foreign, laterFormat() + ".\r\n"} {
 		s, err := client.Import(good)
 		must(t, err)
 		wantError(t, s.Merge(bad), client.ErrBadToken)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -61,7 +62,8 @@ func (c *Client) joinViews(ctx context.Context, keys []string) (values [][]byte,
 func agree(calls []call) bool {
 	var views token.Views
 	for i := range calls {
-		t, err := token.Parse(calls[i].head)
+		own, _, _ := bytes.Cut(calls[i].head, []byte{'.'}) // other clusters' tokens may follow
+		t, err := token.Parse(own)
 		if err != nil {
 			return false
 		}

@@ -27,7 +27,7 @@ type Fake struct {
 // New returns an empty Fake, which is closed when the test ends.
 func New(t testing.TB) *Fake {
 	t.Helper()
-	f := &Fake{model: model{pasts: map[string]past{}}}
+	f := &Fake{model: model{pasts: map[string]past{}, delivered: map[string]past{}}}
 	var err error
 	f.Client, err = client.Dial(t.Context(), client.Options{Addrs: []string{"fake:0"}, DialContext: f.connect})
 	if err != nil {

@@ -82,3 +82,21 @@ func TestWarmedRowExpiresAtItsDeadline(t *testing.T) {
 	cache.Advance(time.Hour)
 	want(ctx, t, cache, "hold", "")
 }
+
+func TestRedeliveryUndoesNothing(t *testing.T) {
+	cache, sent := wptest.New(t), time.Now()
+	for _, last := range []string{"paid", ""} {
+		ctx := client.WithSession(t.Context(), client.NewSession())
+		once, err := client.WithMessageID(ctx, client.MapCarrier{client.Header: "new"}, sent, 0)
+		if err == nil {
+			err = cache.Set(once, "status", []byte("charging"), 0)
+		}
+		if err == nil && last != "" {
+			err = cache.Set(ctx, "status", []byte(last), 0)
+		}
+		cache.Settle()
+		if status, _, errGet := cache.Get(ctx, "status"); err != nil || errGet != nil || string(status) != "paid" {
+			t.Fatalf("got %q, %v and %v", status, err, errGet)
+		}
+	}
+}

@@ -48,6 +48,8 @@ type step struct {
 	//	spread  sets each of Keys to its own name, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
 	//	consume runs Steps in the session of a message with these Headers, and gives their results
+	//
+	// With SentMs, a set, del or atomic takes its ID from a message with that time, Headers and Step.
 	Op       string   `json:"op"`
 	Key      string   `json:"key"`
 	Keys     []string `json:"keys"`
@@ -59,6 +61,8 @@ type step struct {
 
 	Headers map[string]string `json:"headers,omitempty"`
 	Steps   []step            `json:"steps,omitempty"`
+	SentMs  int64             `json:"sentMs"`
+	Step    int               `json:"step"`
 }
 
 // drivers start a service and return its URL.
@@ -144,6 +148,9 @@ func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, e
 
 func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, error) {
 	cache, err := d.cache(ctx, addrs)
+	if err == nil && s.SentMs != 0 {
+		ctx, err = client.WithMessageID(ctx, client.MapCarrier(s.Headers), time.UnixMilli(s.SentMs), s.Step)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -274,7 +281,7 @@ func codeOf(err error) string {
 	for code, sentinel := range map[string]error{
 		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
 		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost, "STALE": client.ErrStale, "BUSY": client.ErrBusy,
-		"NOPERM": client.ErrNoPerm,
+		"BADID": client.ErrBadID, "NOPERM": client.ErrNoPerm,
 	} {
 		if errors.Is(err, sentinel) {
 			return code

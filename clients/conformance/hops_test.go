@@ -3,8 +3,14 @@
 package conformance
 
 import (
+	"encoding/base64"
+	"encoding/binary"
+	"net/http"
 	"strconv"
 	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
 )
@@ -37,4 +43,104 @@ func failedMerge(s *stage) {
 	}
 	s.want("ok", cache, step{Op: "spread", Keys: keys})
 	s.want(strings.Join(keys, ","), s.west, step{Op: "mget", Keys: keys})
+}
+
+func twoClusters(s *stage) {
+	east, west := []string{s.second.Node("us-east-2").Addr}, []string{s.second.Node("us-west-2").Addr}
+	for _, fare := range []string{"480", "399"} {
+		s.want("ok", s.east, s.set("k", fare))
+		s.want("ok", east, s.set("k", "aisle"+fare))
+		s.want("aisle"+fare+",nil "+fare, west, s.mget("k", "never"), step{Op: "call", URL: s.driver + "/run", Value: encode(s.west, s.get("k"))})
+	}
+	s.want("ok row", east, step{Op: "spread", Keys: strings.Fields("a b c d e f g h i j k l")}, s.load("row", func() string { return "row" }))
+	url := serve(s.T, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write([]byte("warm")) }))
+	s.want("1/0", east, step{Op: "warm", Keys: []string{s.key("warmed")}, URL: url})
+	s.want("ok", s.east, s.set("k", "last"))
+	s.want("l warm", west, step{Op: "get", Key: "l"}, s.get("warmed"))
+	s.want("last", s.west, s.get("k"))
+	if parts := strings.Count(s.token, ".") + 1; parts != 2 {
+		s.Errorf("the token has %d parts", parts)
+	}
+}
+
+// message is a queue's.
+type message struct {
+	headers map[string]string
+	sent    time.Time
+}
+
+func (s *stage) publish() message {
+	return message{map[string]string{client.Header: s.token}, time.Now()}
+}
+
+// identify gives a write the ID of the message's nth step.
+func (m message) identify(n int, write step) step {
+	write.Headers, write.SentMs, write.Step = m.headers, m.sent.UnixMilli(), n
+	return write
+}
+
+func redelivery(s *stage) {
+	s.want("ok ok", s.east, s.set("status", "booked"), s.set("hold", "12A"))
+	m := s.publish()
+	charging, paid, release := m.identify(0, s.set("status", "charging")), m.identify(1, s.set("status", "paid")), m.identify(0, s.del("hold"))
+	issue := m.identify(2, step{Op: "atomic", Keys: []string{s.key("ticket")}, Value: "issued", Key: s.key("draft")})
+	state := s.mget("status", "hold", "ticket")
+	s.want("ok charging ok ok ok paid,nil,issued", s.west, charging, s.get("status"), paid, release, issue, state)
+	// The next handler has seen all that, and stops half way.
+	s.want("ok paid", s.east, charging, s.get("status"))
+	s.want("ok ok ok", s.east, s.set("status", "refunded"), s.set("hold", "14C"), s.set("ticket", "void"))
+	s.want("ok ok ok ok refunded,14C,void", s.west, charging, paid, release, issue, state)
+
+	// Handlers that write different values under one ID leave the same one everywhere.
+	set := func(cache []string, value string) string {
+		_, _, token := s.post("/run", []string{s.token}, encode(cache, m.identify(3, s.set("note", value))))
+		return token
+	}
+	s.token = set(s.east, "east") + "." + set(s.west, "west")
+	_, note, _ := s.post("/run", []string{s.token}, encode(s.east, s.get("note")))
+	s.want(note, s.west, s.get("note"))
+}
+
+func messageFollowsItsSender(s *stage) {
+	s.want("ok", s.east, s.set("status", "booked"))
+	m := s.publish()
+	m.sent = m.sent.Add(-20 * time.Second) // the sender's clock is slow
+	s.want("ok paid", s.west, m.identify(0, s.set("status", "paid")), s.get("status"))
+}
+
+func oldMessage(s *stage) {
+	m := s.publish()
+	s.want("!INVALID", s.east, m.identify(1000, s.set("k", "v")))
+	m.sent = m.sent.Add(-10 * time.Second)
+	s.want("!BADID", s.east, m.identify(0, s.setFor("k", "v", 5000)))
+	m.sent = m.sent.Add(-51 * time.Second)
+	for _, write := range []step{s.set("k", "v"), s.del("k"), {Op: "atomic", Keys: []string{s.key("k")}, Key: s.key("other")}} {
+		s.want("!BADID", s.east, m.identify(0, write))
+	}
+	s.want("nil", s.east, s.get("k"))
+}
+
+// sealed returns a token of a later format, with a body of this size and the right checksum.
+func sealed(size int) string {
+	body := make([]byte, size)
+	for i := range body {
+		body[i] = byte(200 - 7*i)
+	}
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(body, uint32(xxhash.Sum64(body))))
+}
+
+func damagedTokens(s *stage) {
+	s.want("ok", s.east, s.set("k", "v"))
+	for _, token := range []string{"garbage", s.token[:len(s.token)-1], "B" + s.token[1:], s.token + ".garbage", sealed(11)} {
+		if status, body, _ := s.post("/run", []string{token}, encode(s.east, s.get("k"))); status != http.StatusBadRequest {
+			s.Errorf("%s: got %d %q", token, status, body)
+		}
+	}
+	var sizes []string
+	for size := 12; size <= 128; size += 3 {
+		sizes = append(sizes, sealed(size))
+	}
+	if status, body, _ := s.post("/run", sizes, encode(s.east, []step{}...)); status != http.StatusOK {
+		s.Errorf("whole tokens got %d %q", status, body)
+	}
 }

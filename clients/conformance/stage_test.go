@@ -17,13 +17,14 @@ import (
 
 func TestEveryClientPassesEveryStory(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
+	second := devtest.Start(t, devtest.Options{Regions: 2, NoRace: true})
 	for _, name := range slices.Sorted(maps.Keys(drivers)) {
 		t.Run(name, func(t *testing.T) {
 			driver := drivers[name](t)
 			for _, story := range stories {
 				t.Run(story.name, func(t *testing.T) {
 					story.tell(&stage{
-						T: t, cluster: cluster, driver: driver, token: "new",
+						T: t, cluster: cluster, second: second, driver: driver, token: "new",
 						east: []string{cluster.Node("us-east-2").Addr}, west: []string{cluster.Node("us-west-2").Addr},
 					})
 				})
@@ -37,6 +38,7 @@ func TestEveryClientPassesEveryStory(t *testing.T) {
 type stage struct {
 	*testing.T
 	cluster    *devtest.Cluster
+	second     *devtest.Cluster // another cluster, with the same regions
 	driver     string
 	east, west []string
 	token      string

@@ -40,6 +40,15 @@ var stories = []struct {
 	{"callers that miss a page together share a query", pageIsShared},
 	{"a slow loader keeps its lease and its TTL", slowLoader},
 	{"a user that may only read gets the row", readOnlyUser},
+	{"a task uses two clusters through one header", twoClusters},
+	{"a redelivered message makes the same writes", redelivery},
+	{"a message's write beats what its sender knew", messageFollowsItsSender},
+	{"a message's ID is refused once it has run out", oldMessage},
+	{"a browser reads its own writes", browserReadsItsWrites},
+	{"a slow response does not replace a browser's later token", overlappingRequests},
+	{"a forged cookie does no harm", forgedCookies},
+	{"a browser is not stuck after LOST", browserAfterLost},
+	{"a token's checksum is checked on arrival", damagedTokens},
 	{"only entry points go without a token", entryPoints},
 	{"bad input gets its error", badInput},
 	{"a callee's write comes back however it answers", calleesWritesComeBack},
@@ -123,6 +132,13 @@ func badInput(s *stage) {
 	s.want("!INVALID", s.east, s.setFor("k", "v", -1))
 	s.want("!INVALID", s.east, s.set("k", strings.Repeat("x", 4<<20+1)))
 	s.want("!INVALID", s.east, step{Op: "mget", Keys: make([]string, 4097)})
+	long := strings.Repeat("k", 4097)
+	for _, op := range []string{"get", "set", "del", "load", "atomic"} {
+		s.want("!INVALID", s.east, step{Op: op, Key: long, Keys: []string{}})
+	}
+	s.want("!INVALID", s.east, step{Op: "mget", Keys: []string{"k", long}})
+	s.want("!INVALID", s.east, step{Op: "atomic", Keys: make([]string, 4096)})
+	s.want("!INVALID", s.east, step{Op: "atomic", Keys: []string{"a", "b", "c"}, Value: strings.Repeat("x", 3<<19)})
 	s.want("ok", s.east, s.set("k", strings.Repeat("x", 4<<20)))
 }
 

@@ -55,7 +55,7 @@ func (c *conn) wpAtomic(args [][]byte) error {
 		return err
 	}
 	r := newRequest(tokenOnly)
-	if r.ID, err = c.parseID(id); err != nil {
+	if err = c.takeID(r, id); err != nil {
 		return err
 	}
 	keys := keysOf(changes)

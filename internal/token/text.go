@@ -38,6 +38,10 @@ const (
 // New is the text of a session that has done nothing yet.
 const New = "new"
 
+// Broken is joined to a response's token once servers have refused the session for good, so
+// that the service which keeps it in a cookie lets it go. It adds nothing to a causal past.
+const Broken = "broken"
+
 // MaxJoined is the most tokens that one text may join with dots.
 const MaxJoined = 1024
 
@@ -79,7 +83,7 @@ func (t *Token) parseOne(text []byte) error {
 	switch {
 	case len(text) == 0:
 		return ErrEmpty
-	case string(text) == New:
+	case string(text) == New, string(text) == Broken:
 		return nil
 	case isBypassText(text):
 		return t.Bypass.parseText(text)

@@ -1,12 +1,15 @@
 import { Fallbacks } from "./bypass.js";
-import { WaypointError } from "./errors.js";
+import { hasCode, WaypointError } from "./errors.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
+import type { MessageId } from "./message.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
+import { forServer } from "./token.js";
 import { traced } from "./trace.js";
 import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
+import { checkChanges, checkKey, checkKeys, checkValue, expiry } from "./words.js";
 
 export type { Options, Stats };
 
@@ -26,6 +29,11 @@ export interface RevisionOptions {
   revision?: Revision;
 }
 
+export interface IdOptions {
+  /** Makes the write the same in every delivery of a queue's message. */
+  id?: MessageId;
+}
+
 export interface RowOptions extends WriteOptions {
   /** Lets `invalidate` drop the row. Every read of the key must then name it. */
   group?: string;
@@ -36,15 +44,14 @@ export interface PageOptions extends WriteOptions {
 }
 
 interface CallOptions {
-  write?: WriteOptions & RevisionOptions;
+  write?: WriteOptions & RevisionOptions & IdOptions;
   quick?: boolean;
 }
 
 type Value = Buffer | null;
 
-// A longer value would end the connection that all calls share.
-const MAX_BYTES = 4 << 20;
-const MAX_KEYS = 4096;
+/** The commands whose second argument is a value. */
+const STORES = new Set(["WP.SET", "WP.FILL"]);
 /** How many tokens a session may hold before they are merged, and how many go in one WP.MERGE. */
 const FEW_TOKENS = 8;
 const MAX_JOINED = 64;
@@ -92,28 +99,28 @@ export class Client {
 
   /** The values of several keys, from one causal snapshot. */
   async mget(keys: readonly string[]): Promise<Value[]> {
-    if (keys.length > MAX_KEYS) throw new WaypointError("INVALID", `${keys.length} keys are over the limit of ${MAX_KEYS}`);
+    checkKeys(keys);
     return keys.length === 0 ? [] : this.#call("WP.MGET", keys);
   }
 
   /** Stores a value, and resolves once two replicas hold it. */
-  async set(key: string, value: string | Buffer, options: WriteOptions & RevisionOptions = {}): Promise<void> {
+  async set(key: string, value: string | Buffer, options: WriteOptions & RevisionOptions & IdOptions = {}): Promise<void> {
     await this.#call("WP.SET", [key, value], [...expiry(options), ...revisionOption(options.revision)], { write: options });
   }
 
-  async del(key: string, options: RevisionOptions = {}): Promise<void> {
-    await this.#call("WP.DEL", [key], revisionOption(options.revision), { write: {} });
+  async del(key: string, options: RevisionOptions & IdOptions = {}): Promise<void> {
+    await this.#call("WP.DEL", [key], revisionOption(options.revision), { write: { id: options.id } });
   }
 
   /**
    * Makes changes to keys on any shards. They become visible together or not at all, also if this fails. The last
    * change of a key counts. It takes up to 4,096 keys, and 4 MiB in all.
    */
-  async atomic(changes: readonly Change[]): Promise<void> {
+  async atomic(changes: readonly Change[], { id }: IdOptions = {}): Promise<void> {
     if (changes.length === 0) return;
-    checkSizes(changes.flatMap(({ key, value }) => [key, value ?? ""]));
+    checkChanges(changes);
     const ops = changes.flatMap(({ key, value, ...options }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry(options)]));
-    await this.#call("WP.ATOMIC", [], ops, { write: {} });
+    await this.#call("WP.ATOMIC", [], ops, { write: { id } });
   }
 
   /**
@@ -169,15 +176,15 @@ export class Client {
       await this.compact(session).catch(() => {}); // the rows are cached
     };
     await this.compact(session);
-    return new Warmer({ region: this.region, token: session.export(), expiry: expiry(options), check: checkSizes, merge }, options).run(rows);
+    return new Warmer({ region: this.region, token: forServer(session.tokens()), expiry: expiry(options), merge }, options).run(rows);
   }
 
   /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
-  async compact(session: Session): Promise<void> {
+  async compact(session: Session, quick = false): Promise<void> {
     while (session.tokens().length > FEW_TOKENS) {
       let merging = this.#compacting.get(session);
       if (!merging) {
-        merging = this.#mergeSome(session).finally(() => this.#compacting.delete(session));
+        merging = this.#mergeSome(session, quick).finally(() => this.#compacting.delete(session));
         this.#compacting.set(session, merging);
       }
       try {
@@ -189,23 +196,26 @@ export class Client {
     }
   }
 
-  async #mergeSome(session: Session): Promise<void> {
+  async #mergeSome(session: Session, quick: boolean): Promise<void> {
     const sent = session.tokens().slice(0, MAX_JOINED);
-    session.advance(sent, String(await this.region.run("WP.MERGE", [sent.join(".")])));
+    session.advance(sent, String(await this.region.run("WP.MERGE", [forServer(sent)], undefined, quick).catch(failIn(session))));
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
   async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick }: CallOptions = {}): Promise<Value[]> {
     const session = Session.current();
-    checkSizes(before);
-    await this.compact(session);
+    before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
+    await this.compact(session, quick);
     const sent = session.tokens();
-    const asSent = session.export();
+    const asSent = forServer(sent);
     const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
-    const reply = await this.#run(name, [...before, asSent, ...after], write && { ...write, lapsed }, quick);
+    const args = [...before, asSent, ...after];
+    // A write with a message's ID is complete, and is sent again just as it is.
+    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text]) : this.#run(name, args, write && { ...write, lapsed }, quick);
+    const reply = await running.catch(failIn(session));
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
-    await this.compact(session).catch(() => {}); // the call has succeeded, and the next one reports a bad branch
+    await this.compact(session, quick).catch(() => {}); // the call has succeeded, and the next one reports a bad branch
     return values;
   }
 
@@ -215,20 +225,12 @@ export class Client {
   }
 }
 
-function checkSizes(parts: readonly (string | Buffer)[]): void {
-  let total = 0;
-  for (const part of parts) {
-    const bytes = Buffer.byteLength(part);
-    if (bytes > MAX_BYTES || (total += bytes) > 4 * MAX_BYTES) {
-      throw new WaypointError("INVALID", `a key or value of ${bytes} bytes is too large; a value may have ${MAX_BYTES}`);
-    }
-  }
-}
-
-function expiry({ ttlMs }: WriteOptions): Argument[] {
-  if (ttlMs === undefined) return [];
-  if (!(ttlMs > 0)) throw new WaypointError("INVALID", `ttlMs is ${ttlMs}; it must be positive`);
-  return ["PX", Math.ceil(ttlMs)];
+/** Returns what takes note of a command's error in its session, and throws it on. */
+function failIn(session: Session): (error: unknown) => never {
+  return (error) => {
+    session.broken ||= hasCode(error, "LOST", "BADTOKEN");
+    throw error;
+  };
 }
 
 function checkedTtl(options: WriteOptions): number | undefined {

@@ -3,6 +3,7 @@ import { WaypointError } from "./errors.js";
 import { STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
+import { NEW, seal, unseal } from "./token.js";
 
 /**
  * A cache for unit tests, which needs no cluster. It is as stale as Waypoint is allowed to be: a session sees
@@ -45,6 +46,8 @@ class Model implements Backend {
   /** So many of the first writes are visible to all. */
   settled = 0;
   elapsed = 0;
+  /** The replies to writes with a message's ID. */
+  readonly #delivered = new Map<string, string>();
 
   get now(): number {
     return performance.timeOrigin + performance.now();
@@ -53,6 +56,15 @@ class Model implements Backend {
   close(): void {}
 
   async run(name: string, args: Argument[]): Promise<unknown> {
+    const tokenAt = ["WP.ATOMIC", "WP.DEL", "WP.SET"].indexOf(name);
+    if (tokenAt < 0 || args.at(-2) !== "ID" || !/^\d+\+\d+@/.test(String(args.at(-1)))) return this.#answer(name, args);
+    // A redelivered message's write only adds the first one to its session.
+    const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
+    if (!this.#delivered.has(write)) this.#delivered.set(write, String(this.#answer(name, args.slice(0, -2))));
+    return tokenOf(pastOf(args[tokenAt]) | pastOf(this.#delivered.get(write)));
+  }
+
+  #answer(name: string, args: Argument[]): unknown {
     const key = String(args[0]);
     switch (name) {
       case "WP.GET":
@@ -132,14 +144,17 @@ const option = (options: Argument[], name: string) => options.find((_, i) => i %
 
 const EVERY_WRITE = -1n;
 
-const tokenOf = (past: bigint) => `fake-${past.toString(16)}`;
+/** The header of a token in a format that no release will use. */
+const FAKE = Buffer.concat([Buffer.of(0xff), Buffer.alloc(11)]);
+
+const tokenOf = (past: bigint) => seal(Buffer.concat([FAKE, Buffer.from(past.toString(16), "latin1")]));
 
 function pastOf(tokens: Argument | undefined): bigint {
   let past = 0n;
   for (const token of String(tokens).split(".")) {
-    const bits = token === "new" || token.startsWith("db-") ? "0" : /^fake-([\da-f]+)$/.exec(token)?.[1];
-    if (!bits) throw new WaypointError("BADTOKEN", "the token is not from a fake");
-    past |= BigInt(`0x${bits}`);
+    const body = token === NEW || token.startsWith("db-") ? FAKE : unseal(token);
+    if (!body?.subarray(0, FAKE.length).equals(FAKE)) throw new WaypointError("BADTOKEN", "the token is not from a fake");
+    past |= BigInt(`0x0${body.subarray(FAKE.length)}`);
   }
   return past;
 }

@@ -1,5 +1,6 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { WaypointError } from "./errors.js";
+import { BROKEN, NEW, SEPARATOR } from "./token.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
 export const HEADER = "waypoint-token";
@@ -7,17 +8,19 @@ export const HEADER = "waypoint-token";
 /** A message's headers, as an object or as pairs. A value is a string, a Buffer or a list of them. */
 export type MessageHeaders = Readonly<Record<string, unknown>> | Iterable<readonly [string, unknown]>;
 
-const NEW = "new";
 const current = new AsyncLocalStorage<Session>();
 
 /**
  * The causal past of one task, such as a booking. Parallel calls may share it.
  *
  * Tokens are opaque here. The session keeps one for each branch that no later
- * reply covers, and a server merges them at the next call.
+ * reply covers, and a server merges them at the next call. It may be used with
+ * up to four clusters.
  */
 export class Session {
   readonly #tokens = new Set<string>();
+  /** Whether a call in the task has failed with LOST or BADTOKEN, here or in a service that it called. @internal */
+  broken = false;
 
   /** Continues the task that exported the token. A missing token is an error, never a new session. */
   static import(token: string | null | undefined): Session {
@@ -48,6 +51,11 @@ export class Session {
     return this.tokens().join(".") || NEW;
   }
 
+  /** The token for a response. @internal */
+  exportToCaller(): string {
+    return this.broken ? `${this.export()}.${BROKEN}` : this.export();
+  }
+
   /** An independent copy. */
   fork(): Session {
     return Session.import(this.export());
@@ -56,11 +64,12 @@ export class Session {
   /** Adds the causal past of a token. Only its characters are checked here; a server checks the rest. */
   merge(token: string | null | undefined): this {
     if (token == null) throw new WaypointError("NOTOKEN", `the ${HEADER} header is missing`);
-    const parts = token.split(/\.|, ?/); // a proxy joins repeated headers with commas
+    const parts = token.split(SEPARATOR);
     if (!parts.every((part) => /^[\w-]+$/.test(part))) {
       throw new WaypointError("BADTOKEN", "the token is empty or damaged");
     }
-    for (const part of parts) if (part !== NEW) this.#tokens.add(part);
+    for (const part of parts) if (part !== NEW && part !== BROKEN) this.#tokens.add(part);
+    this.broken ||= parts.includes(BROKEN);
     return this;
   }
 
@@ -83,7 +92,8 @@ export class Session {
 
   /** Replaces the tokens that a command was sent with by that of its reply. @internal */
   advance(sent: readonly string[], reply: string): void {
+    const parts = reply.split(".");
     this.merge(reply);
-    for (const token of sent) if (token !== reply) this.#tokens.delete(token);
+    for (const token of sent) if (!parts.includes(token)) this.#tokens.delete(token);
   }
 }

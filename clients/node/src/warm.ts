@@ -4,6 +4,8 @@ import { beganMs, groupKey, newGeneration } from "./group.js";
 import { type Revision, revisionOption, STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
+import { forServer } from "./token.js";
+import { checkKey, checkValue } from "./words.js";
 
 export interface Row {
   key: string;
@@ -36,8 +38,6 @@ export interface Target {
   /** The session's token at the start. It goes with every row, so that none waits for another. */
   token: string;
   expiry: Argument[];
-  /** Refuses a key or a value that is too large. */
-  check(parts: (string | Buffer)[]): void;
   /** Adds a token to the session. */
   merge(token: string): Promise<void>;
 }
@@ -90,7 +90,8 @@ export class Warmer {
         continue;
       }
       const stored = generation ? Buffer.concat([generation, Buffer.from(value)]) : value;
-      this.target.check([key, stored]);
+      checkKey(key);
+      checkValue(stored);
       commands.push([...this.#fillArguments(key, stored), ...(generation ? ["PREFIX", generation] : []), ...this.target.expiry, ...revisionOption(revision)]);
     }
     return commands;
@@ -107,7 +108,7 @@ export class Warmer {
 
   async #send(commands: Argument[][]): Promise<void> {
     const tokens = (await Promise.all(commands.map((args) => this.#fill(args)))).filter((token) => token !== null);
-    if (tokens.length > 0) await this.target.merge(String(await this.target.region.run("WP.MERGE", [[...new Set(tokens)].join(".")])));
+    if (tokens.length > 0) await this.target.merge(String(await this.target.region.run("WP.MERGE", [forServer([...new Set(tokens.flatMap((token) => token.split(".")))])])));
     this.#totals.cached += tokens.length;
     this.#totals.skipped += commands.length - tokens.length;
     this.options.onProgress?.({ ...this.#totals });
@@ -119,7 +120,7 @@ export class Warmer {
     if (generation !== undefined) return generation;
     const own = newGeneration(this.#readAtMs - CLOCK_DOUBT_MS);
     const filled = await this.#fill(this.#fillArguments(groupKey(group), own));
-    const [token, found] = filled ? ((await this.target.region.run("WP.GET", [groupKey(group), filled])) as (Buffer | null)[]) : [];
+    const [token, found] = filled ? ((await this.target.region.run("WP.GET", [groupKey(group), forServer([filled])])) as (Buffer | null)[]) : [];
     if (token) await this.target.merge(String(token));
     generation = found && beganMs(found) <= beganMs(own) ? found : null;
     this.#generations.set(group, generation);

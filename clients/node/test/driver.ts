@@ -2,7 +2,7 @@
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { json } from "node:stream/consumers";
-import { Client, middleware, Session, sessionFetch, WaypointError } from "../src/index.js";
+import { Client, MessageId, middleware, Session, sessionFetch, WaypointError } from "../src/index.js";
 
 interface Step {
   op: string;
@@ -15,6 +15,8 @@ interface Step {
   revision?: number;
   headers: Record<string, string>;
   steps: Step[];
+  sentMs: number;
+  step: number;
 }
 
 const show = (...values: (Buffer | null)[]) => values.map((value) => value?.toString() ?? "nil").join(",");
@@ -34,19 +36,20 @@ async function* rows(url: string, keys: string[], group: string) {
   yield* keys.map((key) => ({ key, value, group }));
 }
 
-async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, revision, headers, steps }: Step): Promise<string | void> {
+async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, revision, headers, steps, sentMs, step }: Step): Promise<string | void> {
   const options = { ttlMs: ttlMs || undefined };
+  const id = sentMs ? new MessageId(headers, sentMs, step) : undefined;
   switch (op) {
     case "get":
       return show(await cache.get(key));
     case "mget":
       return show(...(await cache.mget(keys)));
     case "set":
-      return cache.set(key, value, options);
+      return cache.set(key, value, { ...options, id });
     case "del":
-      return cache.del(key, { revision });
+      return cache.del(key, { revision, id });
     case "atomic":
-      return cache.atomic([...keys.map((key) => ({ key, value, ...options })), { key, value: null }]);
+      return cache.atomic([...keys.map((key) => ({ key, value, ...options })), { key, value: null }], { id });
     case "row":
       return show(await cache.getOrLoadRow(key, (from) => row(`${url}/${from}`), { ...options, group }));
     case "page":
@@ -62,7 +65,7 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
     case "consume":
       return Session.fromHeaders(headers).run(async () => {
         const results: string[] = [];
-        for (const step of steps) results.push((await run(cache, step)) ?? "ok");
+        for (const each of steps) results.push((await run(cache, each)) ?? "ok");
         return results.join(" ");
       });
     case "spread":

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { FakeClient, middleware, Session } from "../src/index.js";
+import { FakeClient, HEADER, MessageId, middleware, Session } from "../src/index.js";
 import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
@@ -43,4 +43,31 @@ inSession("a gateway at an entry point forwards the session that it began", asyn
 inSession("the fake follows revisions, groups and writes made while warming", () => {
   const cache = new FakeClient();
   return rowStory(cache, cache);
+});
+
+inSession("the fake makes a redelivered write once", async () => {
+  const cache = new FakeClient();
+  const id = new MessageId({ [HEADER]: "new" }, Date.now(), 0);
+  await cache.atomic([{ key: "status", value: "charging" }], { id });
+  await cache.set("status", "paid");
+  await cache.atomic([{ key: "status", value: "charging" }], { id });
+  assert.equal(String(await cache.get("status")), "paid");
+});
+
+inSession("a browser's cookie goes beside the application's, unless there are to be none", async (t) => {
+  const cache = new FakeClient();
+  const url = await serve(t, (request, response) =>
+    middleware({ isEntryPoint: () => true, cookies: request.url === "/" })(request, response, async () => {
+      await cache.set("fare", "399");
+      response.writeHead(200, { "Set-Cookie": ["a=1", "b=2"] }).end();
+    }),
+  );
+  const names = async (path: string) => (await fetch(url + path)).headers.getSetCookie().map((cookie) => cookie.split("=")[0]);
+  assert.deepEqual([await names("/"), await names("/none")], [["a", "b", HEADER], ["a", "b"]]);
+});
+
+inSession("a TTL without end, or a missing value, is refused", async () => {
+  const cache = new FakeClient();
+  for (const ttlMs of [Infinity, NaN, 1e21]) await assert.rejects(cache.set("k", "v", { ttlMs }), { code: "INVALID" });
+  await assert.rejects(cache.atomic([{ key: "k", value: undefined as never }]), { code: "INVALID" });
 });

@@ -1,18 +1,20 @@
-// Tokens are opaque to this package, so these tests stand in for cache writes with tokens such as "w1".
+// Tokens are opaque to this package, so these tests stand in for cache writes with tokens that only hold a name, such as "w1".
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { request as forward, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";
 import { text } from "node:stream/consumers";
 import { setImmediate as later } from "node:timers/promises";
 import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+import { seal, unseal } from "../src/token.js";
 import { inSession, serve } from "./serve.js";
 
 const call = sessionFetch({ compact: async () => {} } as unknown as Client);
-const seen = () => Session.current().export().split(".").sort().join(" ");
+const tokenOf = (name: string) => seal(Buffer.from(name.padEnd(12)));
+const seen = () => Session.current().tokens().map((token) => String(unseal(token)).trim()).sort().join(" ");
 
 async function write(name: string): Promise<void> {
   await later();
-  Session.current().merge(name);
+  Session.current().merge(tokenOf(name));
 }
 
 function carry(listener: (request: IncomingMessage, response: ServerResponse) => unknown): RequestListener {
@@ -92,12 +94,12 @@ inSession("a held header keeps its status, fields and trailers", async (t) => {
   const [reply] = (await once(forward(url, { headers: { [HEADER]: "new" } }).end(), "response")) as [IncomingMessage];
   assert.equal(await text(reply), "true 201");
   assert.deepEqual([reply.statusCode, reply.statusMessage, reply.headers["set-cookie"]], [201, "Made", ["a=1", "b=2"]]);
-  assert.deepEqual({ ...reply.trailers }, { sum: "42", [HEADER]: "w1" });
+  assert.deepEqual({ ...reply.trailers }, { sum: "42", [HEADER]: tokenOf("w1") });
 });
 
 inSession("a handler that throws still answers with its writes", async (t) => {
   const handler = carry(() => {
-    Session.current().merge("w1");
+    Session.current().merge(tokenOf("w1"));
     throw new Error("after writing");
   });
   const url = await serve(t, (request, response) => {

@@ -23,13 +23,17 @@ import waypoint.asgi
 import waypoint.httpx
 import waypoint.requests
 import waypoint.wsgi
-from waypoint import AsyncClient, Change, Client, Row, Session, Source, WaypointError
+from waypoint import AsyncClient, Change, Client, MessageId, Row, Session, Source, WaypointError
 
 Step = dict[str, Any]
 
 
 def show(*values: bytes | None) -> str:
     return ",".join("nil" if value is None else value.decode() for value in values)
+
+
+def write_id(step: Step) -> MessageId | None:
+    return MessageId(step["headers"], step["sentMs"] / 1000, step["step"]) if step["sentMs"] else None
 
 
 def row(step: Step, source: Source) -> tuple[str, int]:
@@ -74,11 +78,13 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
         case "mget":
             return show(*client.mget(step["keys"]))
         case "set":
-            client.set(key, step["value"], ttl)
+            client.set(key, step["value"], ttl, write_id=write_id(step))
         case "del":
-            client.delete(key, revision=step.get("revision"))
+            client.delete(key, revision=step.get("revision"), write_id=write_id(step))
         case "atomic":
-            client.atomic([*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)])
+            client.atomic(
+                [*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)], write_id=write_id(step)
+            )
         case "row":
             return show(client.get_or_load_row(key, lambda source: row(step, source), ttl, group=step["group"]))
         case "page":
@@ -132,11 +138,13 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
         case "mget":
             return show(*await client.mget(step["keys"]))
         case "set":
-            await client.set(key, step["value"], ttl)
+            await client.set(key, step["value"], ttl, write_id=write_id(step))
         case "del":
-            await client.delete(key, revision=step.get("revision"))
+            await client.delete(key, revision=step.get("revision"), write_id=write_id(step))
         case "atomic":
-            await client.atomic([*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)])
+            await client.atomic(
+                [*(Change(k, step["value"], ttl) for k in step["keys"]), Change(key, None)], write_id=write_id(step)
+            )
         case "row":
             return show(await client.get_or_load_row(key, load_row, ttl, group=step["group"]))
         case "page":
@@ -164,7 +172,7 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
 def serve_wsgi(listener: socket.socket) -> None:
     app = flask.Flask(__name__)
 
-    @app.post("/<_>")
+    @app.route("/<_>", methods=["GET", "POST"])
     def program(_: str) -> str:
         body, results = flask.request.get_json(force=True), []
         try:
@@ -183,7 +191,7 @@ def serve_asgi(listener: socket.socket) -> None:
     app = fastapi.FastAPI()
     app.add_middleware(waypoint.asgi.Middleware, entry_points=["/enter"])
 
-    @app.post("/{_}")
+    @app.api_route("/{_}", methods=["GET", "POST"])
     async def program(request: fastapi.Request) -> fastapi.Response:
         body, results = await request.json(), []
         try:

@@ -12,10 +12,24 @@ from pathlib import Path
 import pytest
 from conftest import Cluster, fails
 
-from waypoint import AsyncClient, Client, Session, WaypointError
+from waypoint import AsyncClient, Change, Client, MessageId, Session, WaypointError
 from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
+
+
+def test_fake_makes_a_redelivered_write_once(fake: Fake, session: Session) -> None:
+    write_id = MessageId([(b"Waypoint-Token", b"new")], time.time(), 0)
+    fake.client.atomic([Change("status", "charging")], write_id=write_id)
+    fake.client.set("status", "paid")
+    fake.client.atomic([Change("status", "charging")], write_id=write_id)
+    assert fake.client.get("status") == b"paid"
+
+
+@pytest.mark.parametrize("ttl", [float("inf"), float("nan"), 1e18])
+def test_ttl_without_end_is_refused(fake: Fake, session: Session, ttl: float) -> None:
+    with fails("INVALID"):
+        fake.client.set("k", "v", ttl)
 
 
 def test_fake_shows_a_dropped_token(fake: Fake) -> None:

@@ -18,6 +18,7 @@ from werkzeug.serving import make_server
 
 import waypoint.requests
 from waypoint import HEADER, Session, asgi, wsgi
+from waypoint._token import seal
 from waypoint.httpx import AsyncTransport, Transport
 from waypoint.testing import Fake
 
@@ -107,6 +108,25 @@ def test_proxy_never_forwards_an_old_token(fake: Fake, serve: Serve, caller: Any
     assert refused.status_code == 400 and "waypoint.requests" in refused.text
     assert caller.get(front).text == "fresh"
     assert fake.client.get("upstream") == b"v"
+
+
+@pytest.mark.parametrize("cookies", [False, True])
+def test_browsers_cookie_goes_beside_the_applications(fake: Fake, serve: Serve, cookies: bool) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        fake.client.set("k", "v")
+        start_response("200 OK", [("Set-Cookie", "a=1")])
+        return []
+
+    response = requests.get(serve(wsgi.Middleware(app, ["*"], cookies=cookies)))
+    assert response.cookies.keys() == (["a", HEADER] if cookies else ["a"])
+
+
+def test_crash_takes_a_broken_cookie_away(fake: Fake, serve: Serve) -> None:
+    def app(_: WSGIEnvironment, __: StartResponse) -> Iterable[bytes]:
+        return [fake.client.get("k") or b""]
+
+    response = requests.get(serve(wsgi.Middleware(app, ["*"])), cookies={HEADER: seal(bytes(20))})
+    assert response.status_code == 500 and "Max-Age=0" in response.headers["set-cookie"]
 
 
 def test_relayed_token_is_joined(fake: Fake, serve: Serve, caller: Any) -> None:

@@ -18,6 +18,9 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 		return
 	}
 	version := stamp.Version{Time: max(op.ID.Time, op.Token.Now+1, floor+1), Rand: op.ID.Rand}
+	if op.FixedVersion {
+		version = op.ID
+	}
 	if op.ID == (stamp.Version{}) {
 		version = n.chosenIDs.next(max(version.Time, n.env.Now))
 	} else if err := n.checkAge("ID", op.ID.Time); err != nil {

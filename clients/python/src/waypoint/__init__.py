@@ -6,9 +6,22 @@ requests, httpx and celery carry the session from one service to the next.
 
 from ._commands import Call, Change
 from ._load import Source
+from ._message import MessageId
 from ._warm import Row, Warmed
 from .client import AsyncClient, Client
 from .errors import WaypointError
 from .session import HEADER, Session
 
-__all__ = ["HEADER", "AsyncClient", "Call", "Change", "Client", "Row", "Session", "Source", "Warmed", "WaypointError"]
+__all__ = [
+    "HEADER",
+    "AsyncClient",
+    "Call",
+    "Change",
+    "Client",
+    "MessageId",
+    "Row",
+    "Session",
+    "Source",
+    "Warmed",
+    "WaypointError",
+]

@@ -12,14 +12,14 @@ from ._group import group_key
 from ._io import Word
 from ._lease import Renewer
 from ._load import Command, Filler, Group, Loader, Source
+from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
 from ._warm import Progress, Row, Warmed, Warmer
-from ._words import TTL, Value, key_word, px_option, revision_option, ttl_millis, value_word
+from ._words import MAX_KEYS, TTL, Value, check_atomic, key_word, px_option, revision_option, ttl_millis, value_word
 from .errors import WaypointError
 from .session import Session, join
 
-_MAX_KEYS = 4096
 _FEW_TOKENS = 8  # how many a session may hold before they are merged
 _MAX_JOINED = 64  # how many go in one WP.MERGE
 
@@ -57,24 +57,26 @@ class Commands:
         return (await self._call(["WP.GET", key_word(key)]))[0]
 
     async def mget(self, keys: Sequence[str]) -> list[bytes | None]:
-        if isinstance(keys, str) or len(keys) > _MAX_KEYS:
-            raise WaypointError("INVALID", f"mget takes a list of up to {_MAX_KEYS} keys")
+        if isinstance(keys, str) or len(keys) > MAX_KEYS:
+            raise WaypointError("INVALID", f"mget takes a list of up to {MAX_KEYS} keys")
         return await self._call(["WP.MGET", *map(key_word, keys)]) if keys else []
 
-    async def set(self, key: str, value: Value, ttl: TTL, revision: int | None = None) -> None:
+    async def set(
+        self, key: str, value: Value, ttl: TTL, revision: int | None = None, write_id: MessageId | None = None
+    ) -> None:
         millis, options = ttl_millis(ttl), revision_option(revision)
         session = _writing_session()
         await self.compact(session)
         sent = session._branches()
         write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", key_word(key), join(sent), *options])
         words: list[Word] = ["WP.SET", key_word(key), value_word(value), join(sent), *px_option(millis), *options]
-        await self._exchange(session, sent, words, write)
+        await self._exchange(session, sent, *_identified(words, write, write_id))
 
-    async def delete(self, key: str, revision: int | None = None) -> None:
+    async def delete(self, key: str, revision: int | None = None, write_id: MessageId | None = None) -> None:
         _writing_session()
-        await self._call(["WP.DEL", key_word(key)], revision_option(revision), Write())
+        await self._call(["WP.DEL", key_word(key)], *_identified(revision_option(revision), Write(), write_id))
 
-    async def atomic(self, changes: Sequence[Change]) -> None:
+    async def atomic(self, changes: Sequence[Change], write_id: MessageId | None = None) -> None:
         _writing_session()
         ops: list[Word] = []
         for change in changes:
@@ -82,8 +84,9 @@ class Commands:
                 ops += ["DEL", key_word(change.key)]
             else:
                 ops += ["SET", key_word(change.key), value_word(change.value), *px_option(ttl_millis(change.ttl))]
+        check_atomic(len(changes), sum(len(op) for op in ops if isinstance(op, bytes)))
         if ops:
-            await self._call(["WP.ATOMIC"], ops, Write())
+            await self._call(["WP.ATOMIC"], *_identified(ops, Write(), write_id))
 
     async def invalidate(self, group: str) -> None:
         if not group:
@@ -129,22 +132,25 @@ class Commands:
         except WaypointError as error:
             return [error] * len(commands)
         for i, reply in enumerate(replies):
-            if not isinstance(reply, WaypointError):
+            if isinstance(reply, WaypointError):
+                session._note_failure(reply)
+            else:
                 token, *replies[i] = reply if isinstance(reply, list) else [reply]
                 session._advance(sent, token.decode())
         with suppress(WaypointError):  # the next call reports a bad branch
-            await self.compact(session)
+            await self.compact(session, quick=True)
         return replies
 
-    async def compact(self, session: Session) -> None:
+    async def compact(self, session: Session, quick: bool = False) -> None:
         """Keeps a session's token short after a wide fan-out. In an outage it stays long, which is still right."""
         while len(branches := session._branches()) > _FEW_TOKENS:
             sent = branches[:_MAX_JOINED]
             try:
-                session._advance(sent, (await self.backend.run(["WP.MERGE", join(sent)])).decode())
+                session._advance(sent, (await self.backend.run(["WP.MERGE", join(sent)], None, quick)).decode())
             except WaypointError as error:
                 if error.retryable:
                     return
+                session._note_failure(error)
                 raise
 
     async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
@@ -165,7 +171,7 @@ class Commands:
     ) -> list[bytes | None]:
         """Runs "before... token after..." in the current session."""
         session = Session.current()
-        await self.compact(session)
+        await self.compact(session, quick)
         sent = session._branches()
         return await self._exchange(session, sent, [*before, join(sent), *after], write, quick)
 
@@ -173,12 +179,21 @@ class Commands:
         self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None, quick: bool = False
     ) -> list[bytes | None]:
         """Moves the session past the reply, and returns what follows its token."""
-        reply = await self.run(words, write, quick)
+        try:
+            reply = await self.run(words, write, quick)
+        except WaypointError as error:
+            session._note_failure(error)
+            raise
         token, *values = reply if isinstance(reply, list) else [reply]
         session._advance(sent, token.decode())
         with suppress(WaypointError):  # the call has succeeded, and the next one reports a bad branch
-            await self.compact(session)
+            await self.compact(session, quick)
         return values
+
+
+def _identified(words: list[Word], write: Write, write_id: MessageId | None) -> tuple[list[Word], Write | None]:
+    """A write with a message's ID is complete, and is sent again just as it is."""
+    return ([*words, "ID", write_id.text], None) if write_id else (words, write)
 
 
 def _writing_session() -> Session:

@@ -5,6 +5,8 @@ from fnmatch import fnmatchcase
 from weakref import WeakKeyDictionary
 
 from . import _scope
+from ._cookie import Browser
+from ._token import is_whole
 from .errors import WaypointError
 from .session import HEADER, Session
 
@@ -46,8 +48,17 @@ class Exchange:
             raise WaypointError("NOTOKEN", f"the {HEADER} header is missing, and this is no entry point")
         if token is not None and self.session is not outer:
             self.session.merge(token)
+            if not is_whole(token):
+                raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is damaged or cut short")
         _sent_with[self.session] = self._token = token
-        self._arrived_with = self.session.export()
+        self._arrived_with = self.session._export_to_caller()
+        self._outermost = self.session is not outer
+        self._browser: Browser | None = None
+
+    def accept_cookies(self, method: str, cookies: str) -> None:
+        """Takes a caller that sent no token for a browser."""
+        if self._token is None and self._outermost:
+            self._browser = Browser(self.session, method, cookies)
 
     def response_headers(self, headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """Adds the token, joined with any that the application relays from another service."""
@@ -57,7 +68,8 @@ class Exchange:
                 self.session._relay(value)
             else:
                 others.append((name, value))
-        return [*others, (HEADER, self.session.export())]
+        cookies = self._browser.cookies(others) if self._browser else []
+        return [*others, (HEADER, self.session._export_to_caller()), *cookies]
 
     def set_streaming(self, streaming: bool) -> None:
         """Neither WSGI nor the usual ASGI servers have trailers, so a caller that awaits a token has had its last."""
@@ -65,7 +77,9 @@ class Exchange:
 
     def owes_token(self) -> bool:
         """Whether the caller would miss something if it got a response without a token."""
-        return self._token is not None and self.session.export() != self._arrived_with
+        if self._browser:
+            return self._browser.is_stuck()
+        return self._token is not None and self.session._export_to_caller() != self._arrived_with
 
 
 def plain_headers(body: bytes) -> list[tuple[str, str]]:

@@ -36,7 +36,7 @@ Progress = Callable[[Warmed], None]
 class Warmer:
     def __init__(self, backend: Backend, session: Session, expiry: Sequence[Word], progress: Progress | None) -> None:
         self._backend, self._session, self._expiry, self._progress = backend, session, expiry, progress
-        self._start = session.export()  # it goes with every row, so that none waits for another
+        self._start = join(session._branches())  # it goes with every row, so that none waits for another
         self._end = self._start  # it covers the rows so far
         self._read_at, self._ticket = 0.0, ""  # when the rows were current, and that as servers are told it
         self._generations: dict[str, bytes | None] = {}
@@ -82,21 +82,23 @@ class Warmer:
 
     async def _send(self, fills: Sequence[Sequence[Word]]) -> int:
         """Returns how many were not outdated."""
-        tokens = []
+        tokens: set[str] = set()
+        filled = 0
         for reply in await self._backend.run_all(fills):
             if not isinstance(reply, WaypointError):
-                tokens.append(reply.decode())
+                tokens.update(reply.decode().split("."))
+                filled += 1
             elif reply.code != "STALE":
                 raise reply
-        self._end = (await self._backend.run(["WP.MERGE", join([self._end, *set(tokens)])])).decode()
-        return len(tokens)
+        self._end = (await self._backend.run(["WP.MERGE", join([self._end, *tokens])])).decode()
+        return filled
 
     async def _generation_of(self, group: str) -> bytes | None:
         """A group's generation, if that is older than the rows."""
         if group not in self._generations:
             key, own, found = group_key(group), new_generation(self._read_at - _CLOCK_DOUBT), None
             if await self._send([self._fill(key, own)]):
-                token, found = await self._backend.run(["WP.GET", key, self._end])
+                token, found = await self._backend.run(["WP.GET", key, join([self._end])])
                 self._end = token.decode()
             self._generations[group] = found if found and began(found) <= began(own) else None
         return self._generations[group]

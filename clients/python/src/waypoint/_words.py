@@ -11,6 +11,8 @@ TTL = float | timedelta | None
 
 _MAX_KEY_BYTES = 4096
 _MAX_VALUE_BYTES = 4 << 20
+_MAX_TTL = 1000 * 366 * 24 * 3600
+MAX_KEYS = 4096
 
 
 def key_word(key: str) -> bytes:
@@ -30,12 +32,21 @@ def _bytes(what: str, text: object, limit: int) -> bytes:
     return data
 
 
+def check_atomic(changes: int, size: int) -> None:
+    if changes > MAX_KEYS or size > _MAX_VALUE_BYTES:
+        raise WaypointError(
+            "INVALID",
+            f"{changes} changes of {size} bytes are over the limit of {MAX_KEYS} changes and {_MAX_VALUE_BYTES} bytes "
+            "for an atomic write",
+        )
+
+
 def ttl_millis(ttl: TTL) -> int | None:
     if ttl is None:
         return None
     seconds = ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
-    if not 0 < seconds < math.inf:
-        raise WaypointError("INVALID", f"the TTL is {ttl}; it must be positive, or None for no expiry")
+    if not 0 < seconds <= _MAX_TTL:
+        raise WaypointError("INVALID", f"the TTL is {ttl}; it must be positive and at most 1,000 years, or None")
     return math.ceil(seconds * 1000)
 
 

@@ -18,18 +18,20 @@ class Middleware:
     """Runs each request or WebSocket in its caller's session, and answers with the session's token.
 
     A request with a bad token, or with none, gets 400 Bad Request. Only one that matches an entry point, such as
-    "POST /search" or "/shop/*", may come without; it starts a new session.
+    "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
+    cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
     """
 
-    def __init__(self, app: Application, entry_points: Iterable[str] = ()) -> None:
-        self._app, self._entry_points = app, EntryPoints(entry_points)
+    def __init__(self, app: Application, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:
+        self._app, self._entry_points, self._cookies = app, EntryPoints(entry_points), cookies
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] not in ("http", "websocket"):
             await self._app(scope, receive, send)
             return
         headers = _decode(scope["headers"])
-        entry_point = self._entry_points.match(scope.get("method", "GET"), scope["path"])
+        method = scope.get("method", "GET")
+        entry_point = self._entry_points.match(method, scope["path"])
         try:
             exchange = Exchange(token_in(headers), entry_point)
         except WaypointError as error:
@@ -38,6 +40,8 @@ class Middleware:
             else:
                 await _answer(send, 400, f"{error}\n".encode())
             return
+        if self._cookies:
+            exchange.accept_cookies(method, ";".join(value for name, value in headers if name.lower() == "cookie"))
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
         response = _Response(exchange, send)

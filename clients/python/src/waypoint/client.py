@@ -10,6 +10,7 @@ from ._commands import Call, Change, Commands
 from ._io import IO, finish
 from ._lease import in_task, in_thread
 from ._load import Group, Source
+from ._message import MessageId
 from ._region import Region
 from ._server import Credentials
 from ._warm import Progress, Row, Warmed
@@ -59,20 +60,22 @@ class Client(_Base):
         """The values of several keys, from one causal snapshot."""
         return finish(self._commands.mget(keys))
 
-    def set(self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None) -> None:
+    def set(
+        self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None, write_id: MessageId | None = None
+    ) -> None:
         """Stores a value for `ttl` seconds, and returns once two replicas hold it. For `revision`, see `delete`."""
-        finish(self._commands.set(key, value, ttl, revision))
+        finish(self._commands.set(key, value, ttl, revision, write_id))
 
-    def delete(self, key: str, *, revision: int | None = None) -> None:
+    def delete(self, key: str, *, revision: int | None = None, write_id: MessageId | None = None) -> None:
         """Given the revision with which the database committed the change, no `get_or_load_row` caches a lower one."""
-        finish(self._commands.delete(key, revision))
+        finish(self._commands.delete(key, revision, write_id))
 
-    def atomic(self, changes: Sequence[Change]) -> None:
+    def atomic(self, changes: Sequence[Change], *, write_id: MessageId | None = None) -> None:
         """Makes changes to keys on any shards. They become visible together or not at all, also if this raises.
 
         The last change of a key counts. It takes up to 4,096 keys, and 4 MiB in all.
         """
-        finish(self._commands.atomic(changes))
+        finish(self._commands.atomic(changes, write_id))
 
     def invalidate(self, group: str) -> None:
         """Drops every row of a group in one write, which beats loads that are under way."""
@@ -161,14 +164,16 @@ class AsyncClient(_Base):
     async def mget(self, keys: Sequence[str]) -> list[bytes | None]:
         return await self._commands.mget(keys)
 
-    async def set(self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None) -> None:
-        await self._commands.set(key, value, ttl, revision)
+    async def set(
+        self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None, write_id: MessageId | None = None
+    ) -> None:
+        await self._commands.set(key, value, ttl, revision, write_id)
 
-    async def delete(self, key: str, *, revision: int | None = None) -> None:
-        await self._commands.delete(key, revision)
+    async def delete(self, key: str, *, revision: int | None = None, write_id: MessageId | None = None) -> None:
+        await self._commands.delete(key, revision, write_id)
 
-    async def atomic(self, changes: Sequence[Change]) -> None:
-        await self._commands.atomic(changes)
+    async def atomic(self, changes: Sequence[Change], *, write_id: MessageId | None = None) -> None:
+        await self._commands.atomic(changes, write_id)
 
     async def invalidate(self, group: str) -> None:
         await self._commands.invalidate(group)

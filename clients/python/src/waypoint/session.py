@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
 
 from . import _scope
+from ._token import BROKEN, NEW, SEPARATOR
 from .errors import WaypointError
 
 HEADER = "waypoint-token"
@@ -13,8 +14,6 @@ HEADER = "waypoint-token"
 
 Headers = Mapping[str, object] | Iterable[tuple[str | bytes, object]]
 
-_NEW = "new"
-_SEPARATOR = re.compile(r"\.|, ?")  # a proxy joins repeated headers with commas
 _TOKEN = re.compile(r"[A-Za-z0-9_-]+")
 
 
@@ -24,12 +23,13 @@ class Session:
     Cache calls inside `with session:` use it. An asyncio task inherits it, but a thread does not.
 
     Tokens are opaque here. The session keeps one for each branch that no later reply covers, and a server merges
-    them at the next call.
+    them at the next call. It may be used with up to four clusters.
     """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tokens: dict[str, None] = {}  # an ordered set
+        self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
         self._streaming = False  # its response has left with the token, and has yet to end
 
     @classmethod
@@ -61,7 +61,7 @@ class Session:
 
     def export(self) -> str:
         """The token, as URL-safe text that never expires."""
-        return join(self._branches())
+        return ".".join(self._branches()) or NEW
 
     def fork(self) -> "Session":
         """An independent copy."""
@@ -71,11 +71,19 @@ class Session:
         """Adds the causal past of a token. Only its characters are checked here; a server checks the rest."""
         if token is None:
             raise WaypointError("NOTOKEN", f"the {HEADER} header is missing")
-        parts = _SEPARATOR.split(token)
+        parts = SEPARATOR.split(token)
         if not all(_TOKEN.fullmatch(part) for part in parts):
             raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is empty or damaged")
         with self._lock:
-            self._tokens.update((part, None) for part in parts if part != _NEW)
+            self._tokens.update((part, None) for part in parts if part not in (NEW, BROKEN))
+            self._broken |= BROKEN in parts
+
+    def _export_to_caller(self) -> str:
+        return f"{self.export()}.{BROKEN}" if self._broken else self.export()
+
+    def _note_failure(self, error: WaypointError) -> None:
+        if error.code in ("LOST", "BADTOKEN"):
+            self._broken = True
 
     def _relay(self, token: str) -> None:
         """Merges where nobody could catch an error. A damaged token fails the next call, which would miss writes."""
@@ -93,12 +101,12 @@ class Session:
         with self._lock:
             for token in sent:
                 self._tokens.pop(token, None)
-            if reply != _NEW:
-                self._tokens[reply] = None
+            self._tokens.update((part, None) for part in reply.split(".") if part != NEW)
 
 
 def join(tokens: Sequence[str]) -> str:
-    return ".".join(tokens) or _NEW
+    """Joins tokens for a command. The start tells a server that some may be other clusters', which it is to return."""
+    return ".".join([NEW, *tokens])
 
 
 def token_in(headers: Headers) -> str | None:

@@ -1,7 +1,6 @@
 """A fake cache for unit tests, which needs no cluster."""
 
 import math
-import re
 import threading
 import time
 from collections.abc import Sequence
@@ -12,6 +11,7 @@ from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Write
 from ._server import Wait
+from ._token import NEW, seal, unseal
 from .client import AsyncClient, Client
 from .errors import WaypointError
 
@@ -46,6 +46,7 @@ class _Write(NamedTuple):
 
 
 _EVERY_WRITE = -1
+_FAKE = b"\xff" + bytes(11)  # the header of a token in a format that no release will use
 
 
 class _Model:
@@ -56,6 +57,7 @@ class _Model:
         self.settled = 0  # the past of every session
         self.elapsed = 0.0
         self._slept = 0.0
+        self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
         self._lock = threading.Lock()
 
     async def close(self) -> None:
@@ -65,6 +67,9 @@ class _Model:
         self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
     ) -> Any:
         with self._lock:
+            match words:
+                case ["WP.SET" | "WP.DEL" | "WP.ATOMIC", *_, "ID", str(write_id)]:
+                    return self._answer_once(words[:-2], write_id)
             return self._answer(words)
 
     async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
@@ -81,6 +86,14 @@ class _Model:
 
     async def sleep(self, seconds: float) -> None:
         self._slept += seconds
+
+    def _answer_once(self, words: Sequence[Word], write_id: str) -> bytes:
+        """A redelivered message's write only adds the first one to its session."""
+        token_at = {"WP.SET": 3, "WP.DEL": 2}.get(str(words[0]), 1)
+        write = (write_id, *words[:token_at], *words[token_at + 1 :])
+        if write not in self._delivered:
+            self._delivered[write] = self._answer(words)
+        return _token(_past(words[token_at]) | _past(self._delivered[write].decode()))
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
@@ -146,14 +159,14 @@ def _option(options: Sequence[Word], name: str, default: object) -> Any:
 
 
 def _token(past: int) -> bytes:
-    return b"fake-%x" % past
+    return seal(_FAKE + past.to_bytes((past.bit_length() + 7) // 8)).encode()
 
 
 def _past(tokens: Word) -> int:
     past = 0
     for token in str(tokens).split("."):
-        bits = re.fullmatch(r"new|db-[\da-f]+|fake-([\da-f]+)", token)
-        if not bits:
+        body = _FAKE if token == NEW or token.startswith("db-") else unseal(token)
+        if not body or not body.startswith(_FAKE):
             raise WaypointError("BADTOKEN", "the token is not from a fake")
-        past |= int(bits[1] or "0", 16)
+        past |= int.from_bytes(body.removeprefix(_FAKE))
     return past

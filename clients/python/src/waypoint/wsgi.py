@@ -15,11 +15,12 @@ class Middleware:
     """Runs each request in its caller's session, and answers with the session's token.
 
     A request with a bad token, or with none, gets 400 Bad Request. Only one that matches an entry point, such as
-    "POST /search" or "/shop/*", may come without; it starts a new session.
+    "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
+    cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
     """
 
-    def __init__(self, app: WSGIApplication, entry_points: Iterable[str] = ()) -> None:
-        self._app, self._entry_points = app, EntryPoints(entry_points)
+    def __init__(self, app: WSGIApplication, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:
+        self._app, self._entry_points, self._cookies = app, EntryPoints(entry_points), cookies
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
@@ -29,6 +30,8 @@ class Middleware:
             body = f"{error}\n".encode()
             start_response("400 Bad Request", plain_headers(body))
             return [body]
+        if self._cookies:
+            exchange.accept_cookies(environ["REQUEST_METHOD"], environ.get("HTTP_COOKIE", ""))
         response = _Response(exchange, start_response)
         try:
             with exchange.session:

@@ -1,0 +1,139 @@
+//go:build node
+
+package conformance
+
+import (
+	"io"
+	"net/http"
+	"net/http/cookiejar"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
+)
+
+// browser calls a driver's entry point with cookies, and no token.
+type browser struct {
+	*stage
+	site *url.URL
+	jar  http.CookieJar
+}
+
+func (s *stage) browser() browser {
+	site, err := url.Parse(s.driver + "/enter")
+	must(s.T, err)
+	jar, err := cookiejar.New(nil)
+	must(s.T, err)
+	return browser{s, site, jar}
+}
+
+// send requires these results. The browser gets the response's cookies when arrive is called.
+func (b browser) send(method, results string, cache []string, steps ...step) (arrive func()) {
+	b.Helper()
+	request, err := http.NewRequestWithContext(b.Context(), method, b.site.String(), strings.NewReader(encode(cache, steps...)))
+	must(b.T, err)
+	for _, cookie := range b.jar.Cookies(b.site) {
+		request.AddCookie(cookie)
+	}
+	response, err := http.DefaultClient.Do(request)
+	must(b.T, err)
+	defer response.Body.Close()
+	if body, err := io.ReadAll(response.Body); err != nil || string(body) != results {
+		b.Fatalf("got %s %.300q (%v), want %q", response.Status, body, err, results)
+	}
+	cookies := response.Cookies()
+	for _, cookie := range cookies {
+		if !cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode || cookie.MaxAge == 0 || cookie.MaxAge > 60 {
+			b.Errorf("got the cookie %s", cookie)
+		}
+	}
+	return func() { b.jar.SetCookies(b.site, cookies) }
+}
+
+func (b browser) forge(name, value string) {
+	b.jar.SetCookies(b.site, []*http.Cookie{{Name: name, Value: value, Path: "/"}})
+}
+
+func browserReadsItsWrites(s *stage) {
+	b := s.browser()
+	for i, method := range []string{http.MethodPost, http.MethodPost, http.MethodGet, http.MethodPost, http.MethodPost} {
+		b.send(method, "ok", s.east, s.set("k", strconv.Itoa(i)))()
+		b.send(http.MethodGet, strconv.Itoa(i), s.west, s.get("k"))()
+	}
+	if cookies := b.jar.Cookies(b.site); len(cookies) != 2 {
+		s.Errorf("the browser has %v", cookies)
+	}
+	b.site.Path = "/run"
+	request, err := http.NewRequestWithContext(s.Context(), http.MethodPost, b.site.String(), nil)
+	must(s.T, err)
+	response, err := (&http.Client{Jar: b.jar}).Do(request)
+	must(s.T, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		s.Errorf("cookies got %s outside an entry point", response.Status)
+	}
+}
+
+func overlappingRequests(s *stage) {
+	b := s.browser()
+	slow := b.send(http.MethodGet, "nil", s.east, s.get("k"))
+	b.send(http.MethodPost, "ok", s.east, s.set("k", "v"))()
+	slow()
+	b.send(http.MethodGet, "v", s.west, s.get("k"))()
+
+	var burst []func()
+	for range 40 {
+		burst = append(burst, b.send(http.MethodPost, "ok", s.east, s.set("k", "v")))
+	}
+	for _, arrive := range burst {
+		arrive()
+	}
+	if cookies := b.jar.Cookies(b.site); len(cookies) > 9 {
+		s.Errorf("the browser has %d cookies", len(cookies))
+	}
+}
+
+func forgedCookies(s *stage) {
+	s.want("ok", s.east, s.set("k", "v"))
+	own, err := token.Parse([]byte(s.token))
+	must(s.T, err)
+	foreign, future := own, own
+	foreign.Cluster++
+	future.Now += stamp.Span(time.Hour)
+	for _, value := range []string{"garbage", "", "<b>", s.token[1:], foreign.String(), strings.Repeat(future.String()+".", 80) + "new"} {
+		b := s.browser()
+		b.forge(client.Header, value)
+		b.forge(client.Header+"-3", s.token)
+		b.send(http.MethodGet, "v", s.west, s.get("k"))
+	}
+	b := s.browser()
+	b.forge(client.Header, future.String())
+	b.send(http.MethodGet, "!BADTOKEN", s.east, s.get("never"))()
+	b.send(http.MethodGet, "nil", s.east, s.get("never"))
+}
+
+func browserAfterLost(s *stage) {
+	lost := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.GET" {
+			return []byte("-LOST as the story has it\r\n")
+		}
+		return pass()
+	})
+	for _, inCallee := range []bool{false, true} {
+		b := s.browser()
+		b.send(http.MethodPost, "ok", s.east, s.set("k", "v"))()
+		b.send(http.MethodGet, "v", s.east, s.get("k"))()
+		if inCallee {
+			b.send(http.MethodGet, "!LOST", s.east, step{Op: "call", URL: s.driver + "/run", Value: encode(lost, s.get("k"))})()
+		} else {
+			b.send(http.MethodGet, "ok !LOST", lost, s.set("other", "v"), s.get("k"))()
+		}
+		if cookies := b.jar.Cookies(b.site); len(cookies) > 0 {
+			s.Errorf("the browser still has %v", cookies)
+		}
+	}
+}

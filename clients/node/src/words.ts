@@ -1,0 +1,42 @@
+// Checks a call's arguments before anything is sent. A value that is too long would end the connection that all calls share.
+import { WaypointError } from "./errors.js";
+import type { Argument } from "./server.js";
+
+const MAX_KEY_BYTES = 4096;
+const MAX_VALUE_BYTES = 4 << 20;
+const MAX_KEYS = 4096;
+/** A thousand years. */
+const MAX_TTL_MS = 1000 * 366 * 86_400_000;
+
+export const checkKey = (key: unknown): number => sizeOf("key", key, MAX_KEY_BYTES);
+export const checkValue = (value: unknown): number => sizeOf("value", value, MAX_VALUE_BYTES);
+
+export function checkKeys(keys: readonly unknown[]): void {
+  if (!Array.isArray(keys) || keys.length > MAX_KEYS) throw new WaypointError("INVALID", `a call takes a list of up to ${MAX_KEYS} keys`);
+  keys.forEach(checkKey);
+}
+
+export function checkChanges(changes: readonly { key: unknown; value: unknown }[]): void {
+  const bytes = changes.reduce((sum, { key, value }) => sum + checkKey(key) + (value === null ? 0 : checkValue(value)), 0);
+  if (changes.length > MAX_KEYS || bytes > MAX_VALUE_BYTES) {
+    throw new WaypointError(
+      "INVALID",
+      `${changes.length} changes of ${bytes} bytes are over the limit of ${MAX_KEYS} changes and ${MAX_VALUE_BYTES} bytes for an atomic write`,
+    );
+  }
+}
+
+export function expiry({ ttlMs }: { ttlMs?: number }): Argument[] {
+  if (ttlMs === undefined) return [];
+  if (!(ttlMs > 0 && ttlMs <= MAX_TTL_MS)) {
+    throw new WaypointError("INVALID", `ttlMs is ${ttlMs}; it must be positive and at most 1,000 years, or left out for no expiry`);
+  }
+  return ["PX", Math.ceil(ttlMs)];
+}
+
+function sizeOf(what: string, text: unknown, limit: number): number {
+  if (typeof text !== "string" && !Buffer.isBuffer(text)) throw new WaypointError("INVALID", `a ${what} must be a string or a Buffer, not ${typeof text}`);
+  const bytes = Buffer.byteLength(text);
+  if (bytes > limit) throw new WaypointError("INVALID", `a ${what} of ${bytes} bytes is over the limit of ${limit}`);
+  return bytes;
+}
