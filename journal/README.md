@@ -22,14 +22,17 @@ Each entry records one decision: the problem, the options with their numbers, an
 | entry | about | state |
 | --- | --- | --- |
 | [atomic-writes](atomic-writes.md) | writing keys on several shards together | current |
+| [atomic-writes-under-load](atomic-writes-under-load.md) | marks that erased fills, full keys and large records | open |
 | [changing-a-ttl](changing-a-ttl.md) | `EXPIRE` that revives nothing | current |
 | [plain-pipelines](plain-pipelines.md) | making pipelines of plain commands fast | current |
 | [late-plain-writes](late-plain-writes.md) | writes that waited in a paused node | current |
+| [errors-that-clients-resend](errors-that-clients-resend.md) | why a write without an ID gets `TIMEOUT` | current |
 | [safe-fill](safe-fill.md) | a fill that cannot bring back an old row | current |
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
 | [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current |
 | [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
+| [reading-a-redis-cluster](reading-a-redis-cluster.md) | a migration that misses no shard | current |
 
 ## Clients
 
@@ -55,6 +58,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [spilling](spilling.md) | writes that wait on disk | current |
 | [settling-into-full-memory](settling-into-full-memory.md) | one place that judges room | current |
 | [headroom](headroom.md) | slowing writers before memory fills | open |
+| [headroom-across-regions](headroom-across-regions.md) | large writes that overfilled another region | current |
 | [large-writes](large-writes.md) | the memory that large writes take | open |
 | [large-replies](large-replies.md) | the memory that large replies take | current |
 | [bounded-steps](bounded-steps.md) | copies and checkpoints in small steps | current |
@@ -87,6 +91,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [backups](backups.md) | disks that are whole, and old | open |
 | [copied-journals](copied-journals.md) | telling a backup from a loss of power | open |
 | [a-replica-that-resumes-late](a-replica-that-resumes-late.md) | a third replica that returns after a restore | current |
+| [holes-in-recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open |
 
 ## Membership and operation
 
@@ -97,6 +102,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [a-region-that-moves](a-region-that-moves.md) | a region whose addresses all change | current |
 | [a-start-that-hung](a-start-that-hung.md) | a cluster that did not start for a minute | current |
 | [checking-before-a-restart](checking-before-a-restart.md) | checking settings before a rolling restart | current |
+| [updating-pods](updating-pods.md) | evictions in place of a rolling update | current |
 | [restart-storm](restart-storm.md) | handshakes when a machine returns | current |
 | [users-and-certificates](users-and-certificates.md) | users, and short-lived certificates | current |
 | [status-at-600-nodes](status-at-600-nodes.md) | naming the slow node among 600 | current |
@@ -142,6 +148,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [a-million-schedules](a-million-schedules.md) | what long sweeps found | open |
 | [four-rare-schedules](four-rare-schedules.md) | four failing seeds, traced | current |
 | [late-in-small-steps](late-in-small-steps.md) | schedules that are late only in the simulator | current |
+| [checking-the-third-copy](checking-the-third-copy.md) | checking that no client hears of a write too soon | current |
 | [fault-suite](fault-suite.md) | checking the promises on real processes | current |
 | [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |
 | [checking-pipelines](checking-pipelines.md) | checking pipelines and atomic writes | open |
