@@ -161,7 +161,8 @@ func TestWriteWithoutAnIDGetsNoErrorThatClientsResend(t *testing.T) {
 			r.must(c.SetDeadline(time.Now().Add(patience)))
 			replies, err := io.ReadAll(c)
 			r.must(err)
-			if text := string(replies); !strings.Contains(text, "-") || strings.Count(text, "-") != strings.Count(text, "-TIMEOUT") {
+			text := "\n" + string(replies)
+			if refusals := strings.Count(text, "\n-"); refusals == 0 || refusals != strings.Count(text, "\n-TIMEOUT") {
 				t.Errorf("%q got %q", writes[i], text)
 			}
 		}
