@@ -121,6 +121,8 @@ type Agent struct {
 	promised uint32
 	tenure   *tenure
 	notice   string
+	// awaitsOperator says that a replica of this node did so at the last report.
+	awaitsOperator bool
 }
 
 // Start reads the cached map and begins to answer other nodes.

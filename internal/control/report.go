@@ -2,10 +2,12 @@ package control
 
 import (
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
@@ -48,6 +50,8 @@ type Vitals struct {
 	Now        stamp.Time    `json:"now"`
 	Cut        stamp.Vector  `json:"cut"`
 	Writes     uint64        `json:"writes"`
+	// Keys counts those of each shard that the node has a replica of.
+	Keys map[keyspace.Shard]int `json:"keys,omitempty"`
 }
 
 func (r *Report) address() address { return addressOf(r.Region, r.Node) }
@@ -80,22 +84,39 @@ func (a *Agent) report(vitals bool) Report {
 		if step := a.cfg.MemoryLimit / memorySteps; step > 0 {
 			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, a.cfg.MemoryLimit/100*fullPercent
 		}
-		for _, replica := range status.Replicas {
+		v.Keys = map[keyspace.Shard]int{}
+		for _, held := range status.Replicas {
+			v.Keys[held.Shard] = held.Keys
 			switch {
-			case replica.Serving:
-				r.Serving[replica.Shard] = replica.Grant
-			case replica.State == "superseded":
-				r.Superseded[replica.Shard] = replica.Grant
+			case held.Serving:
+				r.Serving[held.Shard] = held.Grant
+			case held.State == "superseded":
+				r.Superseded[held.Shard] = held.Grant
 			default:
-				r.Waiting = append(r.Waiting, replica.Shard)
+				r.Waiting = append(r.Waiting, held.Shard)
+			}
+			if held.State == replica.AwaitsNodes || held.State == replica.AwaitsOperator {
+				r.Gathered = append(r.Gathered, held.Shard)
 			}
 		}
+		a.warnIfAwaitsOperator(status.Replicas)
 		v.Now, v.Cut, v.Writes = status.Now, status.Cut, status.Counters.Writes
 	}
 	if vitals {
 		r.Vitals = v
 	}
 	return r
+}
+
+// warnIfAwaitsOperator logs once each time that groups founded by this node begin to wait.
+func (a *Agent) warnIfAwaitsOperator(replicas []replica.Status) {
+	awaits := slices.ContainsFunc(replicas, func(s replica.Status) bool { return s.State == replica.AwaitsOperator })
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if awaits && !a.awaitsOperator {
+		a.cfg.Log.Warn("a group may have lost writes that others depend on, and waits for the operator", "run", "waypoint recover "+a.cfg.Region)
+	}
+	a.awaitsOperator = awaits
 }
 
 // reportEvery keeps a leader's idle load to about 12 reports a second.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
@@ -94,10 +95,11 @@ func (r *rig) destroy(group, victims []string, emptied bool, inGroup func(key st
 	} else {
 		survivors = without(survivors, victims)
 	}
-	// A group recovers by itself if all its nodes are back and one has its data.
-	if !emptied || len(victims) == len(group) {
-		r.waypoint("recover", "--dir", r.dir, "us-east", "--accept-loss")
+	// One node has its data, but the other shard's writes depend on times that it lacks.
+	if emptied && len(victims) < len(group) {
+		r.awaitFounder(replica.AwaitsOperator, r.nodesIn("us-east"))
 	}
+	r.waypoint("recover", "--dir", r.dir, "us-east", "--accept-loss")
 	for _, n := range survivors {
 		r.ready(n.Name)
 	}

@@ -219,6 +219,7 @@ func TestASalvageOutlastsTheSourceOfACopy(t *testing.T) {
 	cut(source, heir+" "+third)
 	r.fault("resume", source)
 	r.each("restart", west)
+	r.goOnUnasked(west)
 	r.ready(west[0].Name, west[1].Name, west[2].Name)
 	outrunLogs(west[0])
 

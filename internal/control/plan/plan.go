@@ -33,6 +33,8 @@ type Replicas struct {
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
 	// Waiting lists the rest.
 	Waiting []keyspace.Shard `json:"waiting,omitempty"`
+	// Gathered lists those of them that the node could refound now, if it had the operator's word.
+	Gathered []keyspace.Shard `json:"gathered,omitempty"`
 	// UsedBytes is the memory that they take, and MaxBytes the most that more
 	// replicas may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`

@@ -165,6 +165,7 @@ func rebuildAlone(t *testing.T, first int) {
 			w.expect(node.ErrTryAgain, w.get(pick(w.dice, w.regions[1]...), 0, good))
 		}
 		mend()
+		w.awaitReady()
 		w.runFor(3 * second)
 		w.expect(node.ErrLost, w.get(pick(w.dice, w.machines...), 1, doomed))
 		w.expect(nil, w.get(w.regions[0][0], 2, w.set(w.regions[1][0], 2, newSession())))

@@ -207,7 +207,11 @@ func TestAQuickRecoveryHidesAValueWhoseVersionLeads(t *testing.T) {
 		leading := node.Op{Kind: node.Set, ID: stamp.Version{Time: m.clock() + 245*ms}}
 		w.expect(nil, w.ask(w.issue(leading, fare, m, newSession(), nil)))
 		w.runFor(30 * ms)
+		mend := w.isolateRegion(0)
+		lost := w.set(m, cancelled, newSession())
 		w.destroy(0, 0)
+		w.set(w.regions[1][0], hold, lost) // or nothing would be hidden
+		mend()
 		w.awaitReady()
 		w.runFor(second)
 		if read := w.get(m, fare, newSession()); read.op.Err != nil || read.got[0] != oracle.Miss {

@@ -154,6 +154,9 @@ type Doubts struct {
 	// Copied says that one of the journals was a copy of the files. What that lacks
 	// was not taken by a loss of power, so the Margins are not dropped.
 	Copied bool
+	// Unasked says that the group resumed from such a copy, and that some node has yet to
+	// say what its writes depend on. It outlasts the audit.
+	Unasked bool
 }
 
 func (c *codec) doubts(d *Doubts) {
@@ -162,7 +165,7 @@ func (c *codec) doubts(d *Doubts) {
 	c.intervals(&d.Unwitnessed)
 	c.time(&d.Known)
 	c.time(&d.Restarted)
-	c.flags(&d.Provisional, &d.Copied)
+	c.flags(&d.Provisional, &d.Copied, &d.Unasked)
 }
 
 // History says which history a replica's logs are of. In a journal it follows a

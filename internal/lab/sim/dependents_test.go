@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+)
+
+// No replica ever had the lost history, so no fork is found. A session has carried a time
+// of it to the other region, and written there.
+func TestARestoreThatOnlyADependentWriteShows(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		old := w.set(east[0], doomedKey, newSession())
+		kept := w.lastWrite()
+		w.runFor(second)
+		mend := w.isolateRegion(0)
+		w.runFor(4 * second) // the links time out
+		backUp(east)
+		w.runFor(2 * second)
+		w.set(west[0], sparedKey, w.set(east[0], doomedKey, old))
+		w.restoreWhole(east)
+		markCopied(east)
+		startAll(east)
+		mend()
+		w.control.away = true
+		for range 200 {
+			w.runFor(20 * ms)
+			w.follow(pick(w.dice, w.machines...)) // the oracle judges it
+		}
+		w.expectState(east[0], replica.AwaitsOperator)
+		w.shows(w.get(west[0], doomedKey, newSession()), kept)
+		w.acceptLossAndExpectMisses()
+	})
+}
+
+// As TestCopiesOfTwoDisksDoNotPassForALossOfPower, with snapshots of whole volumes.
+func TestSnapshotsOfTwoVolumesDoNotPassForALossOfPower(t *testing.T) {
+	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+		other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
+		old := w.set(pair[0], doomedKey, newSession())
+		w.runFor(second)
+		w.pauseAndSync(third)
+		mend := w.cutBetween(pair, []*machine{third})
+		backUp(pair)
+		w.runFor(30 * ms)
+		w.set(other, sparedKey, w.set(pair[0], doomedKey, old))
+		restore(pair)
+		mend()
+		third.resume()
+		w.restartDamaged(pair)
+		w.shows(w.follow(other), oracle.Miss)
+	})
+}
+
+// dependOnNow makes a write on the spared shard that depends on the present moment.
+func (w *world) dependOnNow(m *machine) {
+	w.set(m, sparedKey, w.set(m, sparedKey, newSession()))
+}
+
+func (w *world) acceptLossAndExpectMisses() {
+	w.control.away = false
+	w.awaitReady()
+	w.runFor(2 * second)
+	for _, m := range w.machines {
+		w.shows(w.follow(m), oracle.Miss)
+	}
+}
+
+// wipe kills machines of the last region and empties their disks. No operator acts unasked.
+func (w *world) wipe(machines []*machine) {
+	w.control.away = true
+	restore(machines)
+	w.rebuiltFrom = w.now
+	r := len(w.regions) - 1
+	for _, g := range w.groups(r) {
+		if _, _, ok := g.Find(machines[0].id); ok {
+			w.destroyed(r, g)
+		}
+	}
+}
+
+func TestLostDisksThatNothingDependsOnTakeNoValues(t *testing.T) {
+	for _, nodes := range [][]int{{3}, {3, 3}, {3, 6}} {
+		for spared := range 3 {
+			t.Run(fmt.Sprint(nodes, " sparing ", spared), func(t *testing.T) {
+				direct(t, Disaster, nodes, twoShards, func(w *world) {
+					if len(nodes) > 1 {
+						w.load(w.machines[0], 8, 5*ms)
+					}
+					_, wrote := w.writeAll(w.darkRegion()[0])
+					w.runFor(second + w.between(0, second))
+					pair := slices.Delete(slices.Clone(w.darkRegion()[:3]), spared, spared+1)
+					w.wipe(pair)
+					startAll(pair)
+					w.awaitReady()
+					w.runFor(2 * second)
+					w.expectValues(w.machines, wrote)
+				})
+			})
+		}
+	}
+}
+
+func TestTheOperatorsWordHidesNothingThatNoWriteDependsOn(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {
+		_, wrote := w.writeAll(w.darkRegion()[0])
+		w.runFor(second)
+		w.wipe(w.darkRegion())
+		w.giveUp(1, w.groups(1)[0], w.darkRegion())
+		startAll(w.darkRegion())
+		w.awaitReady()
+		w.runFor(2 * second)
+		w.expectValues(w.machines, wrote)
+	})
+}
+
+// The pair takes a write that nobody else gets. Its session may have written elsewhere since.
+func TestTwoLostDisksWaitForEveryRegionAndThenForTheOperator(t *testing.T) {
+	for _, depended := range []bool{false, true} {
+		t.Run(fmt.Sprint("a write depends on them: ", depended), func(t *testing.T) {
+			direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {
+				east, pair, third := w.regions[0], w.darkRegion()[:2], w.darkRegion()[2:]
+				old, wrote := w.writeAll(pair[0])
+				w.runFor(second)
+				mend, mendThird := w.isolateRegion(1), w.cutBetween(pair, third)
+				w.runFor(4 * second) // the links time out
+				lost := w.set(pair[0], doomedKey, old)
+				if depended {
+					w.set(east[0], sparedKey, lost)
+				}
+				w.wipe(pair)
+				mendThird()
+				startAll(pair)
+				w.runFor(8 * second)
+				w.expectState(pair[0], replica.AwaitsNodes)
+				mend()
+				w.runFor(5 * second)
+				w.expectValues(east, wrote)
+				if depended {
+					w.expectState(pair[0], replica.AwaitsOperator)
+					w.acceptLossAndExpectMisses()
+					return
+				}
+				w.expectValues(w.machines, wrote)
+				w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, east[0], lost, nil)))
+			})
+		})
+	}
+}
+
+// Every shard's last writes depend on times near the end of the others' disks.
+func TestMovedDirectoriesOfABusyRegionNeedNoOperator(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, twoShards, func(w *world) {
+		east := w.regions[0]
+		w.runFor(second + w.between(0, second))
+		s, _ := w.writeAll(east[0])
+		_, wrote := w.writeAll(east[0])
+		w.set(w.regions[1][0], sparedKey, w.get(east[0], doomedKey, s).session)
+		wrote[sparedKey] = w.lastWrite()
+		stopAll(east)
+		markCopied(east)
+		w.runFor(second)
+		startAll(east)
+		w.runFor(5 * second)
+		w.expectValues(w.machines, wrote)
+	})
+}

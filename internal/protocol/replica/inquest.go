@@ -1,0 +1,121 @@
+package replica
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// A group that is refounded may have lost its last writes. Hiding what those may have
+// replaced empties the shard in every region, and is needed only if a surviving write
+// depends on one. So the founder first asks every node, and there are two ways on:
+//
+//   - All have said what their writes depend on, and none depends on a time that the group
+//     lacks. Nothing is hidden, and the rest is as after a restore; see destroyed.
+//   - The group may hide: the operator has accepted the loss, or there is no other region.
+//
+// Until then it waits, and the other regions go on as if this one were cut off.
+type inquest struct {
+	// verdict is AwaitsNodes or AwaitsOperator while the founder waits, and otherwise empty.
+	verdict string
+	// cleared says that no write depends on a lost one.
+	cleared bool
+	// announced are the times that nodes have been told to take no dependent of.
+	announced stamp.Interval
+	// openedAt is when the founder had gathered all that is left.
+	openedAt stamp.Time
+	// calledAt is when the roll was last called, and answered how often all have spoken.
+	calledAt stamp.Time
+	answered int
+}
+
+// The States of a founder that waits for the end of its inquest.
+const (
+	AwaitsNodes    = "awaits nodes"
+	AwaitsOperator = "awaits operator"
+)
+
+const (
+	// rollCalls is one to see that all nodes are in reach, and one to hear what they have
+	// added to the restart's record since.
+	rollCalls = 2
+	// rollPatience is how long a group that may hide waits for all nodes to speak, which takes
+	// about half of that.
+	rollPatience = 6 * stamp.Second
+)
+
+// needsInquest reports whether the group may have lost a write that anyone was told of.
+func (s *Replica) needsInquest(a, b *answer) bool {
+	if s.dating.wrong { // it only dates anew a loss that already hides
+		return false
+	}
+	return s.local().forked || !s.witnessedTheEnd(a, b) && !s.servedByRelease(a, b)
+}
+
+// mayHide reports whether the group needs nobody's word to give up its older values.
+func (s *Replica) mayHide() bool {
+	for r := range s.remotes {
+		if s.env.Map.Live(r) {
+			return s.env.Map.Regions[s.home].Founding
+		}
+	}
+	return true
+}
+
+// awaitsInquest reports whether the founder has yet to learn if it must hide older values,
+// or that it may.
+func (s *Replica) awaitsInquest(a, b *answer) bool {
+	if s.cleared = false; !s.needsInquest(a, b) {
+		return false
+	}
+	s.openedAt, s.verdict = earliest(s.openedAt, s.env.Mono), AwaitsNodes
+	if !s.env.spreadSince(s.lackedUntil(a, b)) {
+		return true
+	}
+	// A replica that is out of reach may hold what seems to be lacking. A restored group that
+	// goes on without it hides nothing yet, and so must spread the times all the same.
+	if !s.heardEveryFarReplica() && (!s.mayHide() || !s.local().forked || s.lossIsProvisional()) {
+		return !s.mayHide()
+	}
+	lacked := s.lackedTimes(a, b)
+	// A list that has forgotten the restart has forgotten what depends on it.
+	if s.env.hiddenBy(s.home, lacked) != 0 || s.env.Restarts.Restarts.Forgot(lacked.To) {
+		s.verdict = AwaitsOperator
+		return !s.mayHide()
+	}
+	if lacked != s.announced {
+		s.announceDestroyed(lacked)
+		s.announced, s.calledAt, s.answered = lacked, s.env.Now, 0
+	}
+	if s.env.AllHaveSpoken(s.calledAt) {
+		s.calledAt, s.answered = s.env.Now, s.answered+1
+	}
+	s.cleared = s.answered >= rollCalls
+	return !s.cleared && (!s.mayHide() || s.env.Mono-s.openedAt < rollPatience)
+}
+
+// hasTwoHistories reports whether the group was restored. Torn disks vouch for neither history.
+func (s *Replica) hasTwoHistories(a, b *answer) bool {
+	return s.local().forked && (s.hasSurvivor(a, b) || s.doubts.Copied || a.Doubts.Copied || b.Doubts.Copied)
+}
+
+// lackedUntil returns a time from which the group has lost nothing.
+func (s *Replica) lackedUntil(a, b *answer) stamp.Time {
+	if s.hasTwoHistories(a, b) {
+		_, began := s.laterHistoryBegan()
+		return began
+	}
+	return s.stoppedAt()
+}
+
+// lackedTimes returns those at which the group may have taken writes that were not gathered.
+func (s *Replica) lackedTimes(a, b *answer) stamp.Interval {
+	if s.hasTwoHistories(a, b) {
+		return s.unspared(s.betweenHistories())
+	}
+	from := s.watermark[s.home]
+	if s.keptAllShown(a, b) {
+		from = max(from, s.reached(), a.Reached, b.Reached)
+	}
+	// During an audit, the watermark vouches only for the later of two histories.
+	if s.inheritDoubts(); s.doubts.auditing() {
+		from = min(from, s.doubts.Known)
+	}
+	return stamp.Interval{From: from, To: s.env.restartSince(s.stoppedAt()).Name}
+}

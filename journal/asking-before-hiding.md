@@ -1,0 +1,42 @@
+# Asking before hiding
+
+## The problem
+
+A group that is refounded [hides its shard's older values](after-a-loss.md#a-destroyed-group), in every region. We had excused one case, a loss of power on which no write depends. But in an idle cluster of two regions, emptying two disks of one region still took the other region's values, and no log said so. The third disk and the whole other region held every one of them. A restore that another region's write depended on did the same.
+
+The opposite fault stood beside it. Two restores were taken for harmless, and showed a hold beside the fare that its writer had replaced: snapshots of two volumes while the third replica was out, and a region that was restored before any other had got its missing writes.
+
+## The mechanism
+
+Every refounding now holds the same inquest (`replica/inquest.go`), which replaced one question for restores and another for a loss of power. The founder gathers what is left, names the times that it may lack, and calls the roll.
+
+| finding | with other regions | with the operator's word, or in a cluster of one region |
+| --- | --- | --- |
+| No write depends on those times. | It serves, and hides nothing. | The same. |
+| One may. | It waits, logs a warning, and `recover` counts the keys at stake in each region. | It hides. |
+| A node cannot be asked. | It waits. | It hides, after at most 6 s. |
+
+A restored group still hides only once a dependent is known. The roll takes about 3 s in the simulator. It leaves out nodes that hold no replica, or the dead nodes that `recover` has just replaced would cost the shard its values.
+
+The inquest is skipped where one replica kept its power and was in touch until the other two disks end. That is the common loss of power to two machines, and takes nothing.
+
+## What times cannot tell
+
+A token has times and no shards. So "may depend" is all that the roll can say, and a region of over three nodes that goes on writing while one group is out always says it.
+
+**Two machines lose power after the third has been out for 250 ms.** Their disks are the same as two snapshots, and so are the other shards' writes. We had to choose between a replaced value after such a restore and an operator after such a loss of power, and chose the operator. In a cluster of one region the shard is emptied.
+
+## A restore that no replica can show
+
+A group with whole disks resumes, and is not refounded. It now keeps other regions' writes out, and its watermark in, while one of them depends on a time at which no group of the region is known to have served. Once every node has spoken, that counts as a fork (`replica/dependents.go`).
+
+| option | verdict |
+| --- | --- |
+| Ask after every start from disks | Built first. It cures the story, also with snapshots of whole volumes. But a [forged token](forged-tokens.md) can claim a time in any outage, and its write is the same as one from a lost history. One such write made a plain restart wait for the operator, and `TestAClaimedTimeInAnOutageHarmsNoReader` failed. |
+| Refuse a write whose token is ahead of a silent region | Sessions could no longer write after crossing a cut. Not built. |
+| Drop the dependent write, as for a retired region | It would cure both. Every replica must agree before any shows the write, which takes a second kind of seal. Not built. |
+| **Ask if the files are [known to be copies](copied-journals.md)** | Chosen. Only an operator makes those. Snapshots of whole volumes that look whole, as with `--sync=always`, still pass if no replica anywhere got a missing write. |
+
+**A wrong guess:** that it was enough to hold other regions' writes back once the group had resumed. Streams outlive a partition, and had delivered the write while the replica still waited.
+
+**Another:** that `recover` could give new grants as it always had. A restored council has an old term, so its decisions give way to the lost history's when the cut heals. The replicas had then seen grants that the map lacked, and never refounded, in about half of the runs on real processes. A group that has gathered now gets the word alone.
