@@ -1,5 +1,6 @@
 // Larkspur books flights through six small services, on different
-// servers of a two-region Waypoint cluster. It runs the bookings twice: with the
+// servers of a two-region Waypoint cluster. A booking begins in a browser, and ends in
+// a queue's worker, which gets each message twice. It runs the bookings twice: with the
 // token dropped at the queue, and with it carried all the way.
 //
 // Run it from a checkout, with Go and Node.js installed:
@@ -17,6 +18,7 @@ import (
 	"io"
 	"log"
 	"net/http"
+	"net/http/cookiejar"
 	"os"
 	"os/signal"
 	"syscall"
@@ -46,7 +48,7 @@ func run(ctx context.Context, out io.Writer) error {
 	if stage.seatsURL == "" {
 		fmt.Fprintln(out, "Leaving out the seat service, which needs Python 3.11.")
 	}
-	fmt.Fprintf(out, "Each booking cuts a $%s fare to $%s in us-east, and is charged in us-west.\n", listFare, saleFare)
+	fmt.Fprintf(out, "Each booking cuts a $%s fare to $%s in us-east, and is charged in us-west.\nIt begins in a browser, and its message to billing is delivered twice.\n", listFare, saleFare)
 	for _, carry := range []bool{false, true} {
 		mode := map[bool]string{false: "off", true: "on"}[carry]
 		fmt.Fprintf(out, "\nToken %s at the queue:\n", mode)
@@ -75,8 +77,17 @@ func book(ctx context.Context, out io.Writer, l *larkspur, id string) (right boo
 	if err := listFlight(ctx, l, id); err != nil {
 		return false, err
 	}
-	// A customer's browser knows nothing of tokens.
-	quote, err := call(ctx, http.DefaultClient, http.MethodPost, l.storefrontURL+"/book/"+id)
+	// A customer's browser knows nothing of tokens, but keeps cookies.
+	jar, err := cookiejar.New(nil)
+	if err != nil {
+		return false, err
+	}
+	browser := &http.Client{Jar: jar}
+	quote, err := call(ctx, browser, http.MethodPost, l.storefrontURL+"/quote/"+id)
+	if err != nil {
+		return false, err
+	}
+	booked, err := call(ctx, browser, http.MethodPost, l.storefrontURL+"/book/"+id)
 	if err != nil {
 		return false, err
 	}
@@ -88,12 +99,12 @@ func book(ctx context.Context, out io.Writer, l *larkspur, id string) (right boo
 	if err != nil {
 		return false, err
 	}
-	charge, err := call(ctx, http.DefaultClient, http.MethodGet, l.receiptsURL+"/receipt/"+id)
+	charge, err := call(ctx, browser, http.MethodGet, l.receiptsURL+"/receipt/"+id)
 	if err != nil {
 		return false, err
 	}
-	if quote != saleFare {
-		return false, fmt.Errorf("booking %s was quoted the standby's fare of $%s; that is a bug in Waypoint", id, quote)
+	if quote != saleFare || booked != quote {
+		return false, fmt.Errorf("booking %s was quoted $%s and checked out at $%s; that is a bug in Waypoint", id, quote, booked)
 	}
 	fmt.Fprintf(out, "  booking %s: quoted $%s, charged $%s%s\n", id, quote, charge, map[bool]string{false: "  WRONG"}[charge == quote])
 	return charge == quote, nil

@@ -15,20 +15,22 @@ import (
 const listFare, saleFare = "480", "399"
 
 // larkspur is the Go services. They share a process to keep the example short,
-// but a booking's past reaches each only as a token in a header, message or record.
+// but a booking's past reaches each only as a token in a cookie, header, message or record.
 //
+//	            browser
+//	               | cookie
 //	us-east:  storefront --HTTP--> pricing            receipts
 //	               | \----HTTP--> seats (Python)         ^
 //	               | queue                               | booking record
 //	us-west:  billing ----HTTP--> payment (Node.js)      |
 //	               +-------------------------------------+
 type larkspur struct {
-	storefrontCache, pricingCache, billingCache, receiptsCache   *client.Client
-	storefrontURL, pricingURL, seatsURL, paymentURL, receiptsURL string
+	storefrontCache, checkoutCache, pricingCache, billingCache, receiptsCache *client.Client
+	storefrontURL, pricingURL, seatsURL, paymentURL, receiptsURL              string
 
 	// carry is whether billing continues the session of each message.
 	carry bool
-	// publish sends a message to billing.
+	// publish sends a message to billing, at least once.
 	publish func(message)
 	flights flights
 	// records stands for the bookings table: booking ID -> record.
@@ -39,6 +41,7 @@ type larkspur struct {
 
 type message struct {
 	Headers client.MapCarrier
+	Sent    time.Time
 	Booking string
 }
 
@@ -47,38 +50,51 @@ type record struct{ Token string }
 // services calls other services, with the token of the request's session.
 var services = &http.Client{Transport: wphttp.Transport{}}
 
-// storefront is where a booking, and so its session, begins.
+// storefront is where a booking, and so its session, begins. The browser's cookie
+// carries it from the quote to the checkout, which uses another cache server.
 func (l *larkspur) storefront() http.Handler {
-	const book = "POST /book/{id}"
-	return wphttp.Handler(route(book, func(ctx context.Context, id string) ([]byte, error) {
-		if _, err := call(ctx, services, http.MethodPost, l.pricingURL+"/discount/"+id); err != nil {
-			return nil, err
-		}
-		// The token came back with the response, so this misses, refuses the standby's
-		// old fare, and loads the new one from the primary.
-		quote, err := l.storefrontCache.GetOrLoadRow(ctx, "flight:"+id, client.RowOptions{TTL: time.Hour}, l.flights.loader(id))
+	const quote, book = "POST /quote/{id}", "POST /book/{id}"
+	pages := http.NewServeMux()
+	pages.Handle(quote, route(quote, l.quote))
+	pages.Handle(book, route(book, l.checkOut))
+	return wphttp.Handler(pages, quote, book)
+}
+
+func (l *larkspur) quote(ctx context.Context, id string) ([]byte, error) {
+	if _, err := call(ctx, services, http.MethodPost, l.pricingURL+"/discount/"+id); err != nil {
+		return nil, err
+	}
+	// The token came back with the response, so this misses, refuses the standby's
+	// old fare, and loads the new one from the primary.
+	fare, err := l.storefrontCache.GetOrLoadRow(ctx, "flight:"+id, client.RowOptions{TTL: time.Hour}, l.flights.loader(id))
+	if err != nil {
+		return nil, err
+	}
+	return fare, l.storefrontCache.Set(ctx, "fare:"+id, fare, time.Hour)
+}
+
+func (l *larkspur) checkOut(ctx context.Context, id string) ([]byte, error) {
+	fare, found, err := l.checkoutCache.Get(ctx, "fare:"+id)
+	if err != nil {
+		return nil, err
+	} else if !found {
+		return nil, fmt.Errorf("booking %q has no quote", id)
+	}
+	if l.seatsURL != "" {
+		held, err := call(ctx, services, http.MethodPost, l.seatsURL+"/hold/"+id)
 		if err != nil {
 			return nil, err
 		}
-		if err := l.storefrontCache.Set(ctx, "fare:"+id, quote, time.Hour); err != nil {
-			return nil, err
+		if held != string(fare) {
+			return nil, fmt.Errorf("the seat is held at $%s, but the quote is $%s", held, fare)
 		}
-		if l.seatsURL != "" {
-			held, err := call(ctx, services, http.MethodPost, l.seatsURL+"/hold/"+id)
-			if err != nil {
-				return nil, err
-			}
-			if held != string(quote) {
-				return nil, fmt.Errorf("the seat is held at $%s, but the quote is $%s", held, quote)
-			}
-		}
-		m := message{Headers: client.MapCarrier{}, Booking: id}
-		if err := client.Inject(ctx, m.Headers); err != nil {
-			return nil, err
-		}
-		l.publish(m)
-		return quote, nil
-	}), book)
+	}
+	m := message{Headers: client.MapCarrier{}, Sent: time.Now(), Booking: id}
+	if err := client.Inject(ctx, m.Headers); err != nil {
+		return nil, err
+	}
+	l.publish(m)
+	return fare, nil
 }
 
 // pricing cuts a fare in the database. It is no entry point: a request needs a token.
@@ -89,7 +105,7 @@ func (l *larkspur) pricing() http.Handler {
 	}))
 }
 
-// billing handles one message: it has the fare charged and saves the booking.
+// billing is the queue's worker. It has a message's fare charged, and saves the booking.
 func (l *larkspur) billing(ctx context.Context, m message) error {
 	ctx, err := client.Extract(ctx, m.Headers)
 	if err != nil {
@@ -98,18 +114,33 @@ func (l *larkspur) billing(ctx context.Context, m message) error {
 	if !l.carry {
 		ctx = client.WithSession(ctx, client.NewSession()) // the bug that the example shows
 	}
-	if _, err := call(ctx, services, http.MethodPost, l.paymentURL+"/charge/"+m.Booking); err != nil {
-		return err
-	}
-	if err := l.billingCache.Set(ctx, "status:"+m.Booking, []byte("paid"), time.Hour); err != nil {
+	if err := l.setStatus(ctx, m, 0, "charging"); err != nil {
 		return err
 	}
 	session, err := client.SessionFrom(ctx)
 	if err != nil {
 		return err
 	}
+	// The database says whether an earlier delivery has charged the customer.
+	if row, charged := l.records.Load(m.Booking); charged {
+		err = session.Merge(row.(record).Token)
+	} else if _, err = call(ctx, services, http.MethodPost, l.paymentURL+"/charge/"+m.Booking); err == nil {
+		err = l.setStatus(ctx, m, 1, "paid")
+	}
+	if err != nil {
+		return err
+	}
 	l.records.Store(m.Booking, record{Token: session.Export()})
 	return nil
+}
+
+// setStatus writes with the message's ID, so a redelivery cannot turn "paid" back into "charging".
+func (l *larkspur) setStatus(ctx context.Context, m message, step int, status string) error {
+	ctx, err := client.WithMessageID(ctx, m.Headers, m.Sent, step)
+	if err != nil {
+		return err
+	}
+	return l.billingCache.Set(ctx, "status:"+m.Booking, []byte(status), time.Hour)
 }
 
 // receipts answers at any later time, from the token in the booking's record.

@@ -128,11 +128,15 @@ func (s *stage) start(service *exec.Cmd) (url string, err error) {
 // deploy starts the Go services, and the queue between storefront and billing.
 func (s *stage) deploy(ctx context.Context, carry bool) *larkspur {
 	l := &larkspur{
-		storefrontCache: s.caches[0], pricingCache: s.caches[1], receiptsCache: s.caches[2], billingCache: s.caches[3],
+		storefrontCache: s.caches[0], checkoutCache: s.caches[1], pricingCache: s.caches[1],
+		receiptsCache: s.caches[2], billingCache: s.caches[3],
 		paymentURL: s.paymentURL, seatsURL: s.seatsURL, carry: carry, billed: make(chan error, 1),
 	}
-	// A message crosses the same distance as the cache's own replication.
-	l.publish = func(m message) { time.AfterFunc(s.oneWay, func() { l.billed <- l.billing(ctx, m) }) }
+	// A message crosses the same distance as the cache's own replication. It is delivered
+	// twice, as when its acknowledgement is lost.
+	l.publish = func(m message) {
+		time.AfterFunc(s.oneWay, func() { l.billed <- errors.Join(l.billing(ctx, m), l.billing(ctx, m)) })
+	}
 	serve := func(handler http.Handler) string {
 		server := httptest.NewServer(handler)
 		s.onClose(server.Close)
