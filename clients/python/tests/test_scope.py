@@ -70,6 +70,27 @@ def test_interleaved_generators_keep_their_own() -> None:
         assert Session.current() is outer
 
 
+def test_caller_has_its_own_session_between_yields() -> None:
+    with Session() as own:
+        assert [inside and Session.current() is own for inside in currents(Session())] == [True] * 3
+
+
+def test_task_of_a_suspended_generator_keeps_the_generators_session() -> None:
+    async def current() -> Session:
+        return Session.current()
+
+    async def tasks(session: Session) -> AsyncIterator[asyncio.Task[Session]]:
+        with session:
+            yield asyncio.create_task(current())
+
+    async def pull() -> list[bool]:
+        inner = Session()
+        with Session() as own:
+            return [await task is inner and Session.current() is own async for task in tasks(inner)]
+
+    assert asyncio.run(pull()) == [True]
+
+
 def test_generator_that_ends_elsewhere_leaves_that_context_alone() -> None:
     generator = currents(Session())
     copy_context().run(next, generator)

@@ -2,11 +2,13 @@
 
 The stack is in a ContextVar, so asyncio tasks inherit it. But a generator has no context of its own, and whoever
 resumes it may do so in another, as servers do with a streamed body. So a `with` in a generator is also remembered
-under that generator, and holds whenever the generator runs.
+under that generator, and holds whenever the generator runs. While it is suspended, its caller has its own session back.
 """
 
+import asyncio
 import inspect
 import sys
+import threading
 from collections.abc import Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -30,6 +32,8 @@ class _Scope:
     """The generator whose `with` this is."""
     within: "_Scope | None"
     """The scope of the generator that was running when this one was entered."""
+    runner: int
+    """The task or thread that entered a generator's scope."""
 
 
 _top: ContextVar[_Scope | None] = ContextVar("waypoint.session", default=None)
@@ -43,7 +47,8 @@ def current() -> "Session | None":
 
 def enter(session: "Session | None") -> None:
     """Makes a session current until `leave`. None hides the one that was."""
-    scope = _Scope(session, _innermost(), _entering_generator(), _running_generators_scope())
+    generator = _entering_generator()
+    scope = _Scope(session, _innermost(), generator, _running_generators_scope(), _runner() if generator else 0)
     if scope.generator:
         _in_generators.setdefault(scope.generator, []).append(scope)
     _top.set(scope)
@@ -70,8 +75,22 @@ def leave(session: "Session | None") -> None:
 
 
 def _innermost() -> _Scope | None:
-    top, generators = _top.get(), _running_generators_scope()
-    return top if generators is None or (top and top.within is generators) else generators
+    top, running = _top.get(), _running_generators_scope()
+    if running and not (top and top.within is running):
+        return running
+    if top is None or top.generator is None:
+        return top
+    # A suspended generator's scope stays for the tasks that it started, and for a caller that has no other, as with
+    # a test's fixture.
+    runner = _runner()
+    return next((scope for scope in _outwards(top) if scope is running or scope.runner != runner), top)
+
+
+def _runner() -> int:
+    try:
+        return id(asyncio.current_task())
+    except RuntimeError:  # no event loop runs here
+        return threading.get_ident()
 
 
 def _outwards(scope: _Scope | None) -> Iterator[_Scope]:

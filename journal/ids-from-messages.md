@@ -1,0 +1,32 @@
+# A message's ID fixes the write's version
+
+## The problem
+
+A worker sets a booking to "charging" and then to "paid". The queue delivers the message again, and "paid" turns back into "charging".
+
+We expected that letting the caller choose an ordinary ID would do. But a version is the greater of the ID's time and the token's, so a write is the same only with the same token. A second handler that has read anything has another.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Send the write with the message's token | The same version, but "paid" no longer depends on the charge, and could be seen without it. |
+| Allow an ID only in a session that has not moved | Safe, but only a handler's first write could have one. |
+| Remember the IDs that were seen | Replicas take writes independently, so two could each take a copy. |
+| **Let the ID name the token that orders it** | Chosen. `time+step@token` gives the version by the usual rule, with the message's token. The dependencies are still the session's. |
+
+Storage needed no change, since it already orders by version and shows by dependencies, apart. The sender's token is in the ID because a message's timestamp comes from a wall clock: one that is slow must not make the write lose to what the sender had seen.
+
+The random part is a hash of the write, made by the server. Two handlers may write different values, say with the time in them, and replicas must never hold those under one version.
+
+The caller numbers the steps. A counter would give "failed" in one delivery and "paid" in the next the same number, and leave it to the hash.
+
+## What it costs
+
+The write loses to any later write of its key, also on a first delivery. That is the same rule that makes the second harmless.
+
+It holds for 60 s, as long as replicas keep the tombstone that must beat a late copy. Beyond that the write gets `BADID`, and clients make no new ID. A longer time would keep every tombstone for as long.
+
+The conformance stories check this on real clusters. The simulator makes no such writes.
