@@ -184,6 +184,10 @@ func warmingFromAStandby(s *stage) {
 	s.want("1/1 nil,old", s.east, warm, s.mget("deleted", "untouched"))
 	warm.Group, warm.Keys = group, []string{s.key("a")}
 	s.want("0/1 new", s.east, warm, s.row("a", group, "old 1", "new 1"))
+
+	// A reader may begin a group's generation, which invalidates nothing.
+	warm.Group, warm.Keys = s.key("read"), []string{s.key("c")}
+	s.want("new 1/0 old", s.east, s.row("b", warm.Group, "old 1", "new 1"), warm, s.row("c", warm.Group, "loaded 1", "loaded 1"))
 }
 
 func warmingAgain(s *stage) {

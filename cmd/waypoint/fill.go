@@ -18,7 +18,7 @@ type fillCmd struct {
 	clusterFlags
 	Region string         `help:"The region to write in (default: the first). The others get every row too."`
 	TTL    time.Duration  `help:"How long each value lives (default: for ever)."`
-	Age    *time.Duration `help:"How far the rows may be behind the primary database as this starts (default: 5s, plus the age of a file)."`
+	Age    *time.Duration `help:"How far the rows may be behind the primary database as this starts (default: as far as a standby may be, so that rows which changed in the last minute are skipped)."`
 }
 
 func (*fillCmd) Help() string {
@@ -27,7 +27,7 @@ func (*fillCmd) Help() string {
 		`after the rows were read. They must be under a minute old as it starts, and may take any time to load.`
 }
 
-// defaultAge allows for a query that begins just before this command does, on a standby.
+// defaultAge allows for a query that begins just before this command does.
 const defaultAge = 5 * time.Second
 
 func (c *fillCmd) Run(ctx context.Context) error {
@@ -38,6 +38,9 @@ func (c *fillCmd) Run(ctx context.Context) error {
 	}
 	return c.load(ctx, c.Region, func(cache *client.Client, progress func(client.Warmed)) (client.Warmed, error) {
 		opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: progress}
+		if c.Age == nil && opts.Age < time.Minute { // older rows are refused
+			opts.Age, opts.From = 0, client.AnyCopy
+		}
 		return cache.Warm(client.WithSession(ctx, client.NewSession()), jsonrows.Read(os.Stdin), opts)
 	})
 }

@@ -1,6 +1,6 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { hasCode, WaypointError } from "./errors.js";
-import { beganMs, groupKey, newGeneration } from "./group.js";
+import { groupKey, newGeneration } from "./group.js";
 import { type Revision, revisionOption, STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
@@ -97,8 +97,8 @@ export class Warmer {
     return commands;
   }
 
-  #fillArguments(key: string, value: string | Buffer): Argument[] {
-    return [key, value, this.target.token, this.#ticket];
+  #fillArguments(key: string, value: string | Buffer, token = this.target.token): Argument[] {
+    return [key, value, token, this.#ticket];
   }
 
   /** The reply's token, or null if the row is outdated. */
@@ -114,7 +114,10 @@ export class Warmer {
     this.options.onProgress?.({ ...this.#totals });
   }
 
-  /** A group's generation, if that is older than the rows. */
+  /**
+   * A group's generation, unless the group has been invalidated since the rows were read. A fill of its key tells that,
+   * and starts a generation if there is none. The second fill covers the one that was found.
+   */
   async #generationOf(group: string): Promise<Buffer | null> {
     let generation = this.#generations.get(group);
     if (generation !== undefined) return generation;
@@ -122,7 +125,7 @@ export class Warmer {
     const filled = await this.#fill(this.#fillArguments(groupKey(group), own));
     const [token, found] = filled ? ((await this.target.region.run("WP.GET", [groupKey(group), forServer([filled])])) as (Buffer | null)[]) : [];
     if (token) await this.target.merge(String(token));
-    generation = found && beganMs(found) <= beganMs(own) ? found : null;
+    generation = found && (await this.#fill(this.#fillArguments(groupKey(group), own, String(token)))) ? found : null;
     this.#generations.set(group, generation);
     return generation;
   }

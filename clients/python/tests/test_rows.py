@@ -1,10 +1,11 @@
 """The fake follows revisions, groups and warming. The stories in clients/conformance try them on real servers."""
 
+import socket
 from collections.abc import Iterator
 
 import pytest
 
-from waypoint import Row, Session, Source, Warmed, WaypointError
+from waypoint import Client, Row, Session, Source, Warmed, WaypointError
 from waypoint.testing import Fake
 
 
@@ -33,3 +34,12 @@ def test_warming_the_fake_loses_to_deletes_and_invalidations() -> None:
         assert (cache.get("a"), cache.get_or_load_row("b", load, group="g")) == (None, b"warm")
         cache.invalidate("g")
         assert cache.get_or_load_row("b", load, group="g") == b"new"
+
+
+def test_a_fallback_is_counted_and_logged_once(caplog: pytest.LogCaptureFixture) -> None:
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        with Client([f"127.0.0.1:{closed.getsockname()[1]}"]) as cache, Session():
+            assert [cache.get_or_load_row(key, load) for key in "abc"] == [b"new"] * 3
+            assert cache.fallbacks == 3
+    assert [record.name for record in caplog.records if "UNAVAILABLE" in record.getMessage()] == ["waypoint"]

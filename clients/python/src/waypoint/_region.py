@@ -30,7 +30,7 @@ class Backend(Protocol):
     ) -> Any:
         """A quick call soon gives up."""
 
-    async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+    async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
         """Pipelines commands that may be sent twice. A refusal that is final takes its reply's place."""
 
     async def now(self) -> float:
@@ -64,7 +64,7 @@ class Region:
     async def run(
         self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
     ) -> Any:
-        deadline = time.monotonic() + min(self._timeout, _QUICK if quick else math.inf)
+        deadline = time.monotonic() + self._patience(quick)
         # A plain command carries no token, so another region could answer it with a stale value.
         plain = not str(words[0]).startswith("WP.")
         if time.monotonic() >= self._map_due:
@@ -80,12 +80,12 @@ class Region:
         self._large.note(words, reply)
         return reply
 
-    async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
-        replies = await self._pipeline(commands)
+    async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
+        replies = await self._pipeline(commands, self._patience(quick))
         for i, reply in enumerate(replies):
             if isinstance(reply, WaypointError) and reply.retryable:
                 try:
-                    replies[i] = await self.run(commands[i])
+                    replies[i] = await self.run(commands[i], quick=quick)
                 except WaypointError as error:
                     if error.retryable:
                         raise
@@ -100,16 +100,19 @@ class Region:
     async def sleep(self, seconds: float) -> None:
         await self._io.sleep(seconds)
 
+    def _patience(self, quick: bool) -> float:
+        return min(self._timeout, _QUICK if quick else math.inf)
+
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
         return await Delivery(request, route, self._io, self._clock, wait or Wait()).run()
 
-    async def _pipeline(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+    async def _pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
         """Sends commands once, and waits for as long as the connection is not silent."""
         unanswered, now = WaypointError("UNAVAILABLE", "the pipeline was not answered"), time.monotonic()
         server = Route(self._servers, may_travel=True).best(now)
         if not server or not commands:
             return [unanswered] * len(commands)
-        attempts, deadline = server.pool.send([encode(words) for words in commands], bulk=True), now + self._timeout
+        attempts, deadline = server.pool.send([encode(words) for words in commands], bulk=True), now + patience
         try:
             for attempt in reversed(attempts):
                 while not attempt.done and not attempt.connection.silent and time.monotonic() < deadline:

@@ -4,7 +4,7 @@ import math
 from collections.abc import AsyncIterator, Callable, Sequence
 from typing import NamedTuple
 
-from ._group import began, group_key, new_generation, prefix_option
+from ._group import group_key, new_generation, prefix_option
 from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Backend
@@ -60,8 +60,8 @@ class Warmer:
                 if generation is None:
                     continue
                 value = value_word(generation + value_word(row.value))
-                options = [*prefix_option(generation), *self._expiry]
-                batch.append([*self._fill(key_word(row.key), value), *options, *revision_option(row.revision)])
+                options = [*prefix_option(generation), *self._expiry, *revision_option(row.revision)]
+                batch.append([*self._fill(key_word(row.key), value, self._start), *options])
                 size += len(value)
                 if len(batch) == _BATCH_ROWS or size >= _BATCH_BYTES:
                     await self._flush(batch)
@@ -70,8 +70,8 @@ class Warmer:
         finally:
             self._session.merge(self._end)
 
-    def _fill(self, key: bytes, value: bytes) -> list[Word]:
-        return ["WP.FILL", key, value, self._start, self._ticket]
+    def _fill(self, key: bytes, value: bytes, token: str) -> list[Word]:
+        return ["WP.FILL", key, value, token, self._ticket]
 
     async def _flush(self, batch: Sequence[Sequence[Word]]) -> Warmed:
         self._cached += await self._send(batch)
@@ -94,11 +94,15 @@ class Warmer:
         return filled
 
     async def _generation_of(self, group: str) -> bytes | None:
-        """A group's generation, if that is older than the rows."""
+        """A group's generation, unless the group has been invalidated since the rows were read.
+
+        A fill of its key tells that, and starts a generation if there is none. The second covers the one found.
+        """
         if group not in self._generations:
             key, own, found = group_key(group), new_generation(self._read_at - _CLOCK_DOUBT), None
-            if await self._send([self._fill(key, own)]):
+            if await self._send([self._fill(key, own, self._start)]):
                 token, found = await self._backend.run(["WP.GET", key, join([self._end])])
                 self._end = token.decode()
-            self._generations[group] = found if found and began(found) <= began(own) else None
+            current = found and await self._send([self._fill(key, own, join([self._end]))])
+            self._generations[group] = found if current else None
         return self._generations[group]

@@ -72,7 +72,7 @@ class _Model:
                     return self._answer_once(words[:-2], write_id)
             return self._answer(words)
 
-    async def run_all(self, commands: Sequence[Sequence[Word]]) -> list[Any]:
+    async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
         replies: list[Any] = []
         for words in commands:
             try:
