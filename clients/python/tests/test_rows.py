@@ -37,6 +37,7 @@ def test_warming_the_fake_loses_to_deletes_and_invalidations() -> None:
 
 
 def test_a_fallback_is_counted_and_logged_once(caplog: pytest.LogCaptureFixture) -> None:
+    caplog.set_level("WARNING", logger="waypoint")  # Celery, in another test, raises the root's level
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
         with Client([f"127.0.0.1:{closed.getsockname()[1]}"]) as cache, Session():

@@ -128,7 +128,9 @@ class Commands:
                 return [await self.call_quickly(*command) for command in commands]
             session = Session.current()
             sent = session._branches()
-            replies = await self.backend.run_all([[*before, join(sent), *after] for before, after in commands], quick=True)
+            replies = await self.backend.run_all(
+                [[*before, join(sent), *after] for before, after in commands], quick=True
+            )
         except WaypointError as error:
             return [error] * len(commands)
         for i, reply in enumerate(replies):
