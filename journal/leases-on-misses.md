@@ -12,7 +12,7 @@
 - **Waiters ask again**, each with its own token, after 2 to 32 ms. Nothing is handed from one caller to another, so no waiter can get a value that its token forbids.
 - **The caller names itself.** Clients resend by themselves, and the second copy of a request would otherwise be told to wait for the first.
 - **A lease belongs to the version that its miss saw.** After a delete the holder's fill is doomed, so the next miss takes over at once.
-- **No renewal.** A lease lasts 500 ms, so a load of 2 s is made about four times. Renewal would let a hung loader keep it, and would need a timer in each client.
+- **No renewal, at first.** A lease lasted 500 ms, so a load of 2 s was made about four times. [It is now renewed](pages-and-slow-loaders.md#a-slow-loader).
 - **Failure.** A row that does not exist would make a crowd load one after another. After two failed loads nobody waits.
 
 A caller that cannot reach the cache for 300 ms reads the primary. That moves the cache's load to the database in an outage, which we prefer to aborting the booking.

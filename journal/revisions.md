@@ -4,6 +4,8 @@
 
 A fill loses to every write that its miss did not see. That assumes that the database has every change that the miss *did* see. A standby need not. With PostgreSQL 200 ms behind, an update, a `WP.DEL` and a fill in another region left the old price cached for its whole TTL. Only the row can say how old it is, so writes and fills now carry its revision.
 
+Since then, [fills whose values differ cancel each other](rows-that-never-go-back.md), and a revision [counts for a minute](pages-and-slow-loaders.md#how-long-a-revision-counts).
+
 ## Where a fill is judged
 
 All but the last option were rejected by reasoning, before any code.

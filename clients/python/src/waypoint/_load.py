@@ -14,7 +14,7 @@ from ._group import GROUP_PREFIX, began, group_key, new_generation, prefix_optio
 from ._io import Word
 from ._lease import PATIENCE, RENEW_EVERY, Renewer
 from ._region import Backend
-from ._words import Value, key_word, px_option, revision_option, value_word
+from ._words import MAX_KEYS, Value, key_word, px_option, revision_option, value_word
 from .errors import WaypointError
 from .session import Session
 
@@ -29,7 +29,6 @@ Command = tuple[Sequence[Word], Sequence[Word]]
 """The words before a token, and those after it."""
 
 STANDBY_LAG = 60.0  # how long servers remember a revision, and so how far a standby may lag
-_MAX_KEYS = 4096
 _MIN_POLL, _MAX_POLL = 0.002, 0.032
 
 
@@ -102,8 +101,8 @@ class Filler:
     async def _read(self, with_values: bool) -> None:
         """Takes the groups' generations, and perhaps the values, from one snapshot."""
         groups = list({slot.group: None for slot in self._missing if slot.group})
-        if len(self._missing) + len(groups) > _MAX_KEYS:
-            raise WaypointError("INVALID", f"a page takes up to {_MAX_KEYS} keys and groups")
+        if len(self._missing) + len(groups) > MAX_KEYS:
+            raise WaypointError("INVALID", f"a page takes up to {MAX_KEYS} keys and groups")
         slots = self._missing if with_values else []
         keys = [*(slot.key for slot in slots), *map(group_key, groups)]
         values = await self._cache.call_quickly(["WP.GET" if len(keys) == 1 else "WP.MGET", *keys]) if keys else []
