@@ -21,7 +21,7 @@ type changing struct {
 }
 
 func (r *changing) read(ctx context.Context, cache *client.Client) ([]byte, error) {
-	load := func(_ context.Context, from client.Source) ([]byte, int64, error) {
+	var load client.Loader = func(_ context.Context, from client.Source) ([]byte, int64, error) {
 		time.Sleep(rand.N(20 * time.Millisecond))
 		row := r.changes.Load() - map[client.Source]int64{client.AnyCopy: 10}[from]
 		time.Sleep(rand.N(20 * time.Millisecond))

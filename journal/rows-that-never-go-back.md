@@ -10,7 +10,7 @@ A booking that carried its token was quoted 399 and charged 480. A fill already 
 | A caller falls back to the database, and its token says nothing of that | always | never, in three clients |
 | `Warm` takes a standby's rows for current, and undoes an invalidation | always | the rows are skipped |
 
-The rule is now: once a session has been given a row, no later read-through gives it an older one. `TestNoSessionGoesBackWhileRowsChangeAndARegionIsCutOff` tries it with no revisions, late deletes, a lagging standby and a cut. One run of the old code went back 38 times. Six runs of the new made 22,960 reads, 4,169 of them fallbacks, and none went back.
+The rule is now: once a session has been given a row, no later read-through gives it an older one. `TestNoSessionGoesBackWhileRowsChangeAndARegionIsCutOff` tries it with no revisions, late deletes, a lagging standby and a cut. In one run of the old code, 38 reads failed it. Six runs of the new made 22,960 reads, 4,169 of them fallbacks, and none went back.
 
 Only the chosen options below were built. The others were weighed by reasoning.
 

@@ -5,6 +5,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
+import { MAX_KEYS } from "./words.js";
 
 /** Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary. */
 export type Source = "any" | "primary";
@@ -37,7 +38,6 @@ const LOADER_PATIENCE_MS = 5000;
 const MAX_POLL_MS = 32;
 /** Under a third of a lease's term. */
 const RENEW_MS = 150;
-const MAX_KEYS = 4096;
 const EMPTY = Buffer.alloc(0);
 
 export function revisionOption(revision: Revision | undefined): Argument[] {

@@ -125,7 +125,7 @@ export class Warmer {
     const filled = await this.#fill(this.#fillArguments(groupKey(group), own));
     const [token, found] = filled ? ((await this.target.region.run("WP.GET", [groupKey(group), forServer([filled])])) as (Buffer | null)[]) : [];
     if (token) await this.target.merge(String(token));
-    generation = found && (await this.#fill(this.#fillArguments(groupKey(group), own, String(token)))) ? found : null;
+    generation = found && (await this.#fill(this.#fillArguments(groupKey(group), own, forServer([String(token)])))) ? found : null;
     this.#generations.set(group, generation);
     return generation;
   }

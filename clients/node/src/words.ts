@@ -4,7 +4,7 @@ import type { Argument } from "./server.js";
 
 const MAX_KEY_BYTES = 4096;
 const MAX_VALUE_BYTES = 4 << 20;
-const MAX_KEYS = 4096;
+export const MAX_KEYS = 4096;
 /** A thousand years. */
 const MAX_TTL_MS = 1000 * 366 * 86_400_000;
 
