@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -83,12 +84,21 @@ func callGoesAbroad(s *stage) {
 	s.want("399", cache, s.get("fare"))
 	// A write in the west would leave no region with the session's whole past.
 	s.want("ok ok 455,12A", cache, s.set("fare", "455"), s.set("seat", "12A"), s.mget("fare", "seat"))
-	const reads = 10
-	for range reads {
-		s.token = "new"
-		s.want("nil", cache, s.get("local"))
+	crossed := s.token
+	s.token = "new"
+	staysHome := func(who string) {
+		const reads = 10
+		abroad.Store(0)
+		s.want(strings.TrimSpace(strings.Repeat("nil ", reads)), cache, slices.Repeat([]step{s.get("local")}, reads)...)
+		if n := abroad.Load(); n > reads/2 { // on a busy machine, silence may send a copy there
+			s.Errorf("%d of %d reads of %s went to another region", n, reads, who)
+		}
 	}
-	if n := abroad.Load(); n > reads/2 { // on a busy machine, silence may send a copy there
-		s.Errorf("%d of %d local reads went to another region", n, reads)
-	}
+	staysHome("a local session")
+	s.cluster.Fault("heal")
+	s.token = crossed
+	s.want("455", s.west, s.get("fare"))
+	time.Sleep(time.Second) // for so long its reads keep to the detour
+	s.token = crossed
+	staysHome("the session that crossed")
 }

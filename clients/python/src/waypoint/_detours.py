@@ -1,7 +1,8 @@
-"""Remembers the sessions that only another region could serve, so that their writes go there too.
+"""Remembers the sessions that only another region could serve, so that their next calls go there too.
 
 A region takes a write whose token it cannot cover. Across a cut, that would leave the session with a past that no one
-region has, and every read would be refused until the cut heals. Reads still start at home, and so end the detour.
+region has, and every read would be refused until the cut heals. So writes keep to a detour for longer than reads,
+which only save a refusal by it, and end it once home can answer them.
 """
 
 import time
@@ -12,13 +13,13 @@ from ._io import Word
 from ._server import Server
 
 _WRITES = frozenset({"WP.SET", "WP.DEL", "WP.ATOMIC", "WP.FILL"})
-_LIFE = 10.0  # so that a session that only writes comes home too
+_READS_FOLLOW, _WRITES_FOLLOW = 1.0, 10.0  # for how long after home refused
 _REMEMBERED = 16384
 
 
 class Detour(NamedTuple):
     server: Server
-    until: float
+    since: float
 
 
 class Detours:
@@ -29,10 +30,11 @@ class Detours:
         self._until = 0.0
 
     def of(self, words: Sequence[Word]) -> Detour | None:
-        if (now := time.monotonic()) >= self._until or words[0] not in _WRITES:
+        if (now := time.monotonic()) >= self._until:
             return None
+        life = _WRITES_FOLLOW if words[0] in _WRITES else _READS_FOLLOW
         found = (self._by_token.get(part) for word in words if isinstance(word, str) for part in word.split("."))
-        return next((detour for detour in found if detour and now < detour.until), None)
+        return next((detour for detour in found if detour and now < detour.since + life), None)
 
     def note(self, reply: Any, server: Server, followed: Detour | None) -> None:
         token, now = reply[0] if isinstance(reply, list) and reply else reply, time.monotonic()
@@ -40,5 +42,5 @@ class Detours:
             return
         if now >= self._until or len(self._by_token) >= _REMEMBERED:
             self._by_token = {}
-        self._until = now + _LIFE
-        self._by_token[token.decode().partition(".")[0]] = Detour(server, followed.until if followed else self._until)
+        self._until = now + _WRITES_FOLLOW
+        self._by_token[token.decode().partition(".")[0]] = Detour(server, followed.since if followed else now)
