@@ -6,6 +6,7 @@ import (
 	"net"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 // balancer is one address that hands connections to its servers in turn, as a load
@@ -17,6 +18,8 @@ type balancer struct {
 	epoch atomic.Int64
 	// down makes it close each connection that it gets or that carries anything.
 	down atomic.Bool
+	// lag is how long it holds what a client sends.
+	lag atomic.Int64
 }
 
 func (r *rig) balance(servers ...string) *balancer {
@@ -50,6 +53,7 @@ func (b *balancer) serve(ctx context.Context, near net.Conn, server string) {
 	go func() { _, _ = io.Copy(near, far) }()
 	epoch, data := b.epoch.Load(), make([]byte, 64<<10)
 	for n, err := near.Read(data); err == nil && !b.down.Load(); n, err = near.Read(data) {
+		time.Sleep(time.Duration(b.lag.Load()))
 		if b.epoch.Load() == epoch {
 			_, _ = io.WriteString(far, strings.ReplaceAll(string(data[:n]), "SLOTS", "NOMAP"))
 		}

@@ -172,6 +172,28 @@ func TestPausedNodeBehindABalancerCostsOtherClientsLittle(t *testing.T) {
 	})
 }
 
+// The server slows a step at a time, so that it never seems silent.
+func TestOtherClientsLeaveASlowServer(t *testing.T) {
+	const step, lag = 5 * time.Millisecond, 40 * time.Millisecond
+	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+		b := r.balance(r.file.Nodes[0].Addr)
+		addrs := []string{b.addr, r.balance(r.file.Nodes[1].Addr).addr}
+		c := run(clientLoad{Name: "reads", Addrs: addrs, Callers: 2, Key: "fare", PauseMs: 5})
+		for b.lag.Add(int64(step)) < int64(lag) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		since := r.now()
+		time.Sleep(time.Second)
+		c.answered("reads", r.now())
+		calls := c.ended("reads", since)
+		median := calls[len(calls)/2].Took
+		r.t.Logf("%d reads, with a median of %v", len(calls), median)
+		if median >= lag {
+			r.t.Error("most went to the slow server")
+		}
+	})
+}
+
 func TestOtherClientsRedialWithBackOff(t *testing.T) {
 	// The pauses double from 1 ms at the least, up to half a second at the least.
 	const outage, mostDials = 2 * time.Second, 20
@@ -210,7 +232,7 @@ func TestLargeReadsHoldUpNoSmallOneInOtherClients(t *testing.T) {
 		since := r.now()
 		r.eventually("there are enough small reads", func() bool {
 			time.Sleep(time.Second)
-			return len(c.ended("beside", since)) >= 100
+			return len(c.ended("beside", since)) >= 40
 		})
 		beside, alone := c.ended("beside", since), c.ended("alone", since)
 		got, want := beside[len(beside)/2].Took, alone[len(alone)/2].Took

@@ -4,9 +4,6 @@ import { WaypointError } from "./errors.js";
 import type { Health } from "./health.js";
 import { type Argument, Decoder, encode, type Reply } from "./resp.js";
 
-/** The size from which a command or a reply would hold up others. */
-export const LARGE_BYTES = 32 << 10;
-
 const PING_AFTER_MS = 5;
 /** And three round trips. */
 const SILENT_AFTER_MS = 10;
@@ -62,7 +59,6 @@ export class Connection {
   #tokenWaitMs = 0;
   #greetings: number;
   #ping: Attempt | undefined;
-  #pingIsTimed = true;
   #pingAt = 0;
   #quietSince = performance.now();
   /** Bytes that the server is not known to have read. */
@@ -71,6 +67,7 @@ export class Connection {
   #timer: NodeJS.Timeout | undefined;
   #timerAt = Infinity;
 
+  /** @param bulk Keeps its round trips, which large values stretch, out of the server's. */
   constructor(private readonly endpoint: Endpoint, private readonly bulk: boolean) {
     const { host, port, tls, greeting } = endpoint;
     this.#socket = (tls ? connectSecurely({ host, port, servername: isIP(host) ? undefined : host, ...tls }) : connect(port, host))
@@ -159,7 +156,6 @@ export class Connection {
     this.#ping = this.#write(["PING"]);
     this.#quietSince = performance.now();
     this.#unreadAtPing = this.#unread;
-    this.#pingIsTimed = this.#unread < LARGE_BYTES;
   }
 
   #fallSilent(): void {
@@ -203,7 +199,7 @@ export class Connection {
     const { health } = this.endpoint;
     const [isPing, tookMs] = [attempt === this.#ping, this.#quietSince - attempt.sent];
     health.answered();
-    if (!this.bulk && this.#greetings === 0 && (tookMs < health.tripMs || (isPing && this.#pingIsTimed))) health.measured(tookMs);
+    if (!this.bulk && this.#greetings === 0 && (tookMs < health.tripMs || isPing)) health.measured(tookMs);
     if (isPing) {
       this.#ping = undefined;
       this.#pingAt = this.#quietSince + PING_AFTER_MS;

@@ -1,6 +1,6 @@
-import { LARGE_BYTES } from "./connection.js";
 import type { Argument, Reply } from "./resp.js";
 
+const LARGE_BYTES = 32 << 10;
 const REMEMBERED = 4096;
 
 /** Whether a command's words, or a reply's values, would hold up others. */

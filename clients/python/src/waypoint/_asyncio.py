@@ -17,13 +17,13 @@ _Lane = tuple[asyncio.AbstractEventLoop, bool]  # the second says whether it is 
 class _Connection(Connection, asyncio.Protocol):
     """A task holds it open. `asyncio.run` cancels that as it ends, so no connection outlives its loop."""
 
-    def __init__(self, endpoint: Endpoint, bulk: bool, on_close: Callable[["_Connection"], None]) -> None:
+    def __init__(self, endpoint: Endpoint, on_close: Callable[["_Connection"], None]) -> None:
         self.loop, self._on_close = asyncio.get_running_loop(), on_close
         self._transport: asyncio.Transport | None = None
         self._unsent: list[bytes] = []
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
-        super().__init__(endpoint.health, endpoint.greeting, bulk)
+        super().__init__(endpoint.health, endpoint.greeting)
         self._task = self.loop.create_task(self._hold(endpoint), context=Context())
         self._task.add_done_callback(lambda _: self.close())
 
@@ -93,8 +93,8 @@ class _Pool:
         if not connection or connection.silent:
             self._drop(lambda other: other is connection or other.loop.is_closed())
             self._endpoint.health.dialled()
-            connection = self._lanes[lane] = _Connection(self._endpoint, bulk, partial(self._forget, lane))
-        attempts = connection.send(commands)
+            connection = self._lanes[lane] = _Connection(self._endpoint, partial(self._forget, lane))
+        attempts = connection.send(commands, bulk)
         connection.watch()
         return attempts
 

@@ -1,13 +1,14 @@
 """The I/O of Client. A call has its connections to itself, and its own thread polls them."""
 
 import os
+import selectors
 import socket
 import ssl
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
+from selectors import EVENT_READ, EVENT_WRITE
 from typing import cast
 
 from ._connection import Attempt, Connection
@@ -17,6 +18,8 @@ from .errors import WaypointError
 _MAX_IDLE = 64
 _READ_BYTES = 64 << 10
 _NOT_READY = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+# poll takes one system call where epoll takes four. Windows has only select.
+_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
 
 class _Connection(Connection):
@@ -28,7 +31,7 @@ class _Connection(Connection):
         """What the socket must be ready for before the next `advance`."""
         self._unsent = bytearray()
         self._dialling = self._dial(endpoint)
-        super().__init__(endpoint.health, endpoint.greeting, bulk=False)
+        super().__init__(endpoint.health, endpoint.greeting)
 
     def __del__(self) -> None:
         self._hang_up()
@@ -121,9 +124,9 @@ class _Pool:
         with suppress(IndexError):
             while (connection := self._idle.pop()).pid != os.getpid():
                 pass  # a forked worker must not share its parent's sockets
-            return connection.send(commands)
+            return connection.send(commands, bulk)
         self._endpoint.health.dialled()
-        return _Connection(self._endpoint).send(commands)
+        return _Connection(self._endpoint).send(commands, bulk)
 
     def release(self, attempts: Sequence[Attempt]) -> None:
         connection, reply = cast(_Connection, attempts[0].connection), attempts[0].reply
@@ -167,7 +170,7 @@ def _poll(connections: Sequence[_Connection], until: float) -> float:
     if not connections:
         time.sleep(max(until - began, 0))
         return until
-    with DefaultSelector() as selector:
+    with _Selector() as selector:
         for connection in connections:
             assert connection.sock
             selector.register(connection.sock, connection.events, connection)

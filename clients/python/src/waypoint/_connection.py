@@ -15,9 +15,6 @@ from ._health import Health
 from ._resp import Decoder, Status, Word, encode
 from .errors import WaypointError
 
-LARGE = 32 << 10
-"""The size from which a command or a reply would hold up others."""
-
 _PING_AFTER = 0.005
 _SILENT_AFTER = 0.01  # and three round trips
 _SEND_RATE = 64 << 20  # bytes a second; a PING cannot pass what was written before it
@@ -43,8 +40,9 @@ class Attempt:
 class Connection(ABC):
     """Its transport calls `opened`, `received` and `broke`, and `look` at each `next_look`."""
 
-    def __init__(self, health: Health, greeting: Sequence[Sequence[Word]], bulk: bool) -> None:
-        self.health, self._bulk = health, bulk
+    def __init__(self, health: Health, greeting: Sequence[Sequence[Word]]) -> None:
+        self.health = health
+        self._bulk = False  # whether large values stretch its round trips, which then say nothing of the server
         self.silent = self.closed = self.open = False
         self.waiting: set[Attempt] = set()
         """The attempts that are neither done nor abandoned."""
@@ -68,13 +66,14 @@ class Connection(ABC):
     @abstractmethod
     def _hang_up(self) -> None: ...
 
-    def send(self, commands: Sequence[bytes]) -> list[Attempt]:
+    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
         attempts, data = [Attempt(self) for _ in commands], b"".join(commands)
         if not self.waiting and self.open:
             # Nobody may have read the socket meanwhile, so that time says nothing of the server.
             self._quiet_since, self._ping_is_timed = attempts[0].sent, False
             self._ping_at = self._quiet_since + _PING_AFTER
             self._unread = self._unread_at_ping = 0
+        self._bulk = bulk
         self._line += attempts
         self.waiting.update(attempts)
         self._unread += len(data)
@@ -102,7 +101,7 @@ class Connection(ABC):
                     attempt.wake()
             return
         self._ping, self._unread_at_ping = Attempt(self), self._unread
-        self._quiet_since, self._ping_is_timed = self._ping.sent, self._unread < LARGE
+        self._quiet_since, self._ping_is_timed = self._ping.sent, True
         self._line.append(self._ping)
         self._write(_PING)
 

@@ -7,11 +7,12 @@ from dataclasses import dataclass
 from typing import Any
 
 from ._clock import Clock, WriteId
-from ._connection import LARGE, Attempt
+from ._connection import Attempt
 from ._io import IO, Word
 from ._resp import encode
 from ._route import Route
 from ._server import Server, Wait
+from ._sizes import LARGE
 from .errors import WaypointError
 
 _COPY_SPACING = 1.5  # each copy leaves this many times as long after the oldest as the last did

@@ -3,8 +3,10 @@
 from collections.abc import Sequence
 from typing import Any
 
-from ._connection import LARGE
 from ._io import Word
+
+LARGE = 32 << 10
+"""The size from which a command or a reply would hold up others."""
 
 _REMEMBERED = 4096
 
