@@ -15,7 +15,7 @@ Python teams reached for django-redis. When `EVAL` is refused it falls back to `
 
 There is no background thread for the same reason. Calls read the time and the map when those are due.
 
-Each call in flight has its own connection, which is how redis-py works. Silence is a reply that is late and then a `PING` that is late on another. The limit was first 10 ms plus two of the quickest round trips. On a machine with twice as many runnable threads as cores, round trips took 4 ms at the median and 13 ms at p99, and the client left a healthy server. It now follows a clipped running mean.
+At first each call in flight had its own connection, which is how redis-py works, and silence was a reply that was late and then a `PING` that was late on another. [That has been replaced](silence-by-connection.md). The limit was first 10 ms plus two of the quickest round trips. On a machine with twice as many runnable threads as cores, round trips took 4 ms at the median and 13 ms at p99, and the client left a healthy server. So it follows a clipped running mean.
 
 The port first made a new ID as `BADID` came in, before the pause. Once pauses outgrew a short TTL, every copy arrived expired. It showed only on a busy machine, and is now a story for all clients.
 
