@@ -71,7 +71,9 @@ Each was found by reading, and then gave the replaced value in a story of `loss_
 
 ### Can a loss of power to a whole group hide less?
 
-It makes the shard cold in every region, to guard against at most a second of writes. We found no sound way that helps a busy cache, and built none of these.
+The first option below has since been built, as [an inquest](asking-before-hiding.md), for the quiet groups that it does help.
+
+Hiding makes the shard cold in every region, to guard against at most a second of writes. We found no sound way that helps a busy cache, and at first built none of these.
 
 | option | why not |
 | --- | --- |

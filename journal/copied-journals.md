@@ -31,7 +31,7 @@ A snapshot of a whole volume keeps inodes, and so does a copy that is written ov
 
 **Two disks, with the third replica out.** No system can do better here. In one history, two machines lose power at time t. In the other they are snapshotted at t, acknowledge a write, and are put back. If no other node heard of that write, every node and disk is the same in both, and so is a new session's request. It gets the same answer. In the first history that must be the value, or an acknowledged write would be lost with its disks intact. So in the second it is the value too, though that was replaced. The writer's own token differs, and gets `LOST`.
 
-The argument does not cover a node of another shard that took a dependent write. Tokens have times and no shards, so that node cannot tell either, unless it heard the two run on for 1.4 s.
+The argument does not cover a node of another shard that took a dependent write. Tokens have times and no shards, so that node cannot tell either, unless it heard the two run on for 1.4 s. If the third had been out for 250 ms, the group now [assumes the worse](asking-before-hiding.md#what-times-cannot-tell).
 
 **Every disk, with `--sync=always`.** This could be closed, and is not. A write's stamp is given after its second sync, so no disk has it when the session gets it, and a token of either history can have the same time.
 
