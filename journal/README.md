@@ -30,6 +30,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [safe-fill](safe-fill.md) | a fill that cannot bring back an old row | current |
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
+| [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current |
+| [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
 | [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current |
 | [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
 | [reading-a-redis-cluster](reading-a-redis-cluster.md) | a migration that misses no shard | current |
@@ -40,9 +42,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 | --- | --- | --- |
 | [client-connections](client-connections.md) | routing, and sharing connections | current |
 | [client-failover](client-failover.md) | leaving a silent server | current |
+| [silence-by-connection](silence-by-connection.md) | how Node.js and Python tell a dead connection from a waiting call | current |
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
 | [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current |
 | [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current |
+| [cookies](cookies.md) | a browser's token | current |
+| [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | current |
+| [two-clusters](two-clusters.md) | several clusters in one token | current |
+| [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | current |
 | [python-client](python-client.md) | one core for blocking and asyncio calls | current |
 | [fakes-and-spans](fakes-and-spans.md) | fakes that show a dropped token | current |
 
@@ -92,6 +99,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [copied-journals](copied-journals.md) | telling a backup from a loss of power | open |
 | [a-replica-that-resumes-late](a-replica-that-resumes-late.md) | a third replica that returns after a restore | current |
 | [holes-in-recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open |
+| [asking-before-hiding](asking-before-hiding.md) | asking what depends on a loss before hiding values | open |
 
 ## Membership and operation
 
