@@ -124,3 +124,20 @@ def test_no_trace_asks_for_no_waits(form: Form) -> None:
     with scripted([b"*2\r\n$3\r\nnew\r\n$-1\r\n"], sent) as addr:
         play(story, form([addr]))
     assert b"WP.WAITS" not in sent
+
+
+@both_forms
+def test_refused_pipeline_moves_to_a_server_that_answers(cluster: Cluster, form: Form) -> None:
+    keys = [f"piped:{i}" for i in range(20)]
+    with Client(cluster.addrs) as writer:
+        for key in keys:
+            writer.set(key, key)
+    sent: list[bytes] = []
+
+    async def story(cache: Commands) -> None:
+        replies = await cache.backend.run_all([["WP.GET", key, Session.current().export()] for key in keys])
+        assert [value.decode() for _, value in replies] == keys
+
+    with scripted([b"-TRYAGAIN cut off\r\n"] * 100, sent) as addr:
+        play(story, form([addr, *cluster.addrs]))
+    assert sent.count(b"WP.GET") < 2 * len(keys)

@@ -15,11 +15,12 @@ from ._io import IO, Word
 from ._resp import encode
 from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
-from ._sizes import LargeReads
+from ._sizes import LARGE, LargeReads
 from .errors import WaypointError
 
 _QUICK = 0.3
 _MAP_LIFE, _MAP_RETRY = 10.0, 1.0
+_MAX_PIPELINES = 3  # after so many, what is left of a batch goes one command at a time
 
 
 class Backend(Protocol):
@@ -65,27 +66,29 @@ class Region:
         self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
     ) -> Any:
         deadline = time.monotonic() + self._patience(quick)
-        # A plain command carries no token, so another region could answer it with a stale value.
-        plain = not str(words[0]).startswith("WP.")
-        if time.monotonic() >= self._map_due:
-            await self._read_map(deadline)
-        if write and self._clock.due():
-            await self._read_time(deadline)
-        request = Request(words, deadline, write, quick, self._large.expects(words))
-        detour = self._detours.of(words)
-        route = Route(self._servers, may_travel=not plain, start=detour.server if detour else None)
-        reply, server = await self._deliver(request, route, wait)
-        if route.is_detour(server):
-            self._detours.note(reply, server, detour)
-        self._large.note(words, reply)
+        reply, _ = await self._run(Request(words, deadline, write, quick, self._large.expects(words)), wait)
         return reply
 
     async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
-        replies = await self._pipeline(commands, self._patience(quick))
-        for i, reply in enumerate(replies):
-            if isinstance(reply, WaypointError) and reply.retryable:
+        """A command that fails goes alone, to find a server that answers. The rest follow it there."""
+        replies: list[Any] = [None] * len(commands)
+        rest, pipelines = list(range(len(commands))), 0
+        detour = self._detours.of(commands[0]) if commands else None
+        server = Route(self._servers, may_travel=True, start=detour.server if detour else None).best(time.monotonic())
+        while rest:
+            if server and pipelines < _MAX_PIPELINES:
+                pipelines += 1
+                answers = await self._pipeline([commands[i] for i in rest], server, self._patience(quick))
+                for i, reply in zip(rest, answers, strict=True):
+                    replies[i] = reply
+                    self._large.note(commands[i], reply)
+                    if server in self._servers.abroad:
+                        self._detours.note(reply, server, detour)
+                rest = [i for i in rest if isinstance(replies[i], WaypointError) and replies[i].retryable]
+            if rest:
+                i, deadline = rest.pop(0), time.monotonic() + self._patience(quick)
                 try:
-                    replies[i] = await self.run(commands[i], quick=quick)
+                    replies[i], server = await self._run(Request(commands[i], deadline, quick=quick))
                 except WaypointError as error:
                     if error.retryable:
                         raise
@@ -103,16 +106,30 @@ class Region:
     def _patience(self, quick: bool) -> float:
         return min(self._timeout, _QUICK if quick else math.inf)
 
+    async def _run(self, request: Request, wait: Wait | None = None) -> tuple[Any, Server]:
+        if time.monotonic() >= self._map_due:
+            await self._read_map(request.deadline)
+        if request.write and self._clock.due():
+            await self._read_time(request.deadline)
+        # A plain command carries no token, so another region could answer it with a stale value.
+        plain = not str(request.words[0]).startswith("WP.")
+        detour = None if plain else self._detours.of(request.words)
+        route = Route(self._servers, may_travel=not plain, start=detour.server if detour else None)
+        reply, server = await self._deliver(request, route, wait)
+        if route.is_detour(server):
+            self._detours.note(reply, server, detour)
+        self._large.note(request.words, reply)
+        return reply, server
+
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
         return await Delivery(request, route, self._io, self._clock, wait or Wait()).run()
 
-    async def _pipeline(self, commands: Sequence[Sequence[Word]], patience: float) -> list[Any]:
+    async def _pipeline(self, commands: Sequence[Sequence[Word]], server: Server, patience: float) -> list[Any]:
         """Sends commands once, and waits for as long as the connection is not silent."""
-        unanswered, now = WaypointError("UNAVAILABLE", "the pipeline was not answered"), time.monotonic()
-        server = Route(self._servers, may_travel=True).best(now)
-        if not server or not commands:
-            return [unanswered] * len(commands)
-        attempts, deadline = server.pool.send([encode(words) for words in commands], bulk=True), now + patience
+        encoded = [encode(words) for words in commands]
+        bulk = sum(map(len, encoded)) >= LARGE or any(map(self._large.expects, commands))
+        attempts, deadline = server.pool.send(encoded, bulk), time.monotonic() + patience
+        unanswered = WaypointError("UNAVAILABLE", f"{server.addr}: it did not answer in time")
         try:
             for attempt in reversed(attempts):
                 while not attempt.done and not attempt.connection.silent and time.monotonic() < deadline:
