@@ -42,8 +42,10 @@ type call struct {
 	avoid   *server // the server that failed the last attempt
 	conn    *conn   // where the caller is about to queue it
 
-	hedgedTo *conn        // where the watcher, which owns this field, last sent it
-	copies   atomic.Int32 // hedges sent
+	// The watcher owns these: where it last sent a copy, and when it may send another.
+	copiedTo *conn
+	copyAt   instant
+	copies   atomic.Int32 // those that it has sent
 	settled  atomic.Bool
 	reply    // written by whoever settles it
 }
@@ -95,6 +97,7 @@ type batch struct {
 	calls    []call
 	sentAt   instant // when the last attempt began
 	deadline instant
+	pauses   int // before its retries so far
 	// failFast gives up once every known server has failed once.
 	failFast bool
 	// timeout, unless zero, replaces the client's.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 
 // instant is a reading of the monotonic clock: the time since Dial.
 type instant = time.Duration
+
+const never instant = math.MaxInt64
 
 // atomicDuration holds an instant or a span.
 type atomicDuration struct{ n atomic.Int64 }

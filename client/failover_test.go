@@ -224,19 +224,18 @@ func TestIDIsKeptWhileACopyMayLand(t *testing.T) {
 
 func TestRestingReplicaComesBeforeAServerThatForwards(t *testing.T) {
 	scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		resumeAt := time.Now().Add(900 * time.Millisecond)
 		for n := range 3 {
-			time.AfterFunc(900*time.Millisecond, f.pause(fmt.Sprintf("n%d:1", n)))
+			time.AfterFunc(time.Until(resumeAt), f.pause(fmt.Sprintf("n%d:1", n)))
 		}
-		// The read that finds all three silent has no copy left for a fourth server.
-		short, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-		defer cancel()
-		wantError(t, get(short, c, "b")(), context.DeadlineExceeded)
+		// The first read waits until their silence can no longer be put down to load.
+		within(t, 400*time.Millisecond, get(ctx, c, "b"))
 		for range 5 {
 			if within(t, 0, get(ctx, c, "b")); lastRead(f).addr < "n3" {
 				t.Fatalf("with every seat silent, a read went to %s", lastRead(f).addr)
 			}
 		}
-		time.Sleep(500 * time.Millisecond) // they answer again, and have only begun to rest
+		time.Sleep(time.Until(resumeAt) + 10*time.Millisecond) // they answer again, and have only begun to rest
 		if must(t, get(ctx, c, "b")()); lastRead(f).addr >= "n3" {
 			t.Errorf("with every seat answering, a read went to %s", lastRead(f).addr)
 		}

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	minBackoff = 2 * time.Millisecond
-	maxBackoff = 200 * time.Millisecond
+	firstPause = 25 * time.Millisecond
+	maxBackoff = time.Second
+	// promptTries is how many attempts may follow broken connections with no pause.
+	promptTries = 3
 	// refuserRest is how long a server is avoided after it refused what another
 	// then answered. It may be cut off from its peers, and take 100 ms to refuse.
 	refuserRest = time.Second
@@ -66,7 +68,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 	}
 	renewals := b.planRenewals(failed)
-	pause := backoff(round, cause)
+	pause := b.pause(round, failed[0])
 	if c.clock.now()+pause >= b.deadline || b.failFast && round+1 >= len(b.routes.any.servers) || !b.mayRetry(cause) {
 		return cause
 	}
@@ -106,7 +108,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		// BADID counts as an answer, or each new ID would run out at the refuser.
 		answered := cmd.err == nil || errors.Is(cmd.err, ErrBadID)
 		if answered && cmd.from != old.from && errors.Is(old.err, ErrTryAgain) {
-			old.from.avoidFor(refuserRest)
+			old.from.rest(refuserRest)
 		}
 		old.copyFrom(&cmd.reply)
 		old.copies.Store(cmd.copies.Load())
@@ -161,12 +163,19 @@ func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
 	return leads
 }
 
-// backoff is the pause before a retry. The first goes elsewhere at once, unless
-// the cause is load.
-func backoff(round int, cause error) time.Duration {
-	if round == 0 && !errors.Is(cause, ErrBusy) {
+// pause returns how long to wait before a retry. The first goes elsewhere at once, unless
+// the cause is load. So does one that can leave a broken connection for a server that is up.
+func (b *batch) pause(round int, failed *call) time.Duration {
+	broke := errors.Is(failed.err, ErrUnavailable)
+	if round == 0 && !errors.Is(failed.err, ErrBusy) || broke && round < promptTries && failed.route.healthy(failed.from) != nil {
 		return 0
 	}
-	limit := min(minBackoff<<min(round, 10), maxBackoff)
+	b.pauses++
+	return backoff(firstPause, b.pauses-1)
+}
+
+// backoff doubles a wait n times, up to maxBackoff, and takes up to half off at random.
+func backoff(first time.Duration, n int) time.Duration {
+	limit := min(first<<min(n, 10), maxBackoff)
 	return limit/2 + rand.N(limit/2)
 }

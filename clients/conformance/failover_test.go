@@ -15,9 +15,6 @@ import (
 
 // The server takes the first read, and says nothing more on that connection.
 func silentConnection(s *stage) {
-	if s.isGo() {
-		s.Skip("the Go client asks on another connection")
-	}
 	var reads atomic.Int32
 	cache := s.relayWith(s.east[0], func(words []string) bool {
 		if words[0] == "WP.GET" && reads.Add(1) == 1 {
