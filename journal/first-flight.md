@@ -11,7 +11,7 @@ After a cut, all of a [trunk](trunks.md)'s 152 lanes sent their first window at 
 | option | CUBIC | BBR |
 | --- | --- | --- |
 | all lanes at once | 1.26 s, 2,055 dropped | 1.03 and 1.06 s, 791 and 985 dropped |
-| **lanes start 0.43 ms apart** | 0.74 and 0.84 s, none dropped | 0.76 and 1.00 s, none and 290 dropped |
+| **lanes start 0.43 ms apart** | 0.74 to 0.91 s in three runs, 85 dropped at most | 0.76 and 1.00 s, none and 290 dropped |
 
 That pace is a quarter of the link, since three trunks share it, and it spreads the flight over 65 ms. TCP's acknowledgements then clock the second flight.
 

@@ -18,7 +18,7 @@ Seconds to converge at 225 ms with TLS and 0.2 MB a side. Six nodes, the clients
 | --- | --- | --- | --- | --- |
 | none | 5.9 | 14.8 | 5.2 | 1 |
 | Dial at TCP's first silence, 19 connections at once, and drop the old lanes once a new one is made. | 0.94 | 0.94 | 1.00 | 1 |
-| Chunks follow the hello, without waiting for its answer. | 0.86 to 0.87 | 0.84 to 0.85 | 0.87 to 0.88 | 2 |
+| Chunks follow the hello, without waiting for its answer. | 0.85 to 0.87 | 0.84 to 0.85 | 0.87 to 0.99 | 3 |
 
 - **The sign is TCP's silence, not the peer's.** A busy peer is often silent for 100 ms, but its system goes on acknowledging. So load starts no handshakes. This takes Linux; elsewhere the dialling begins with the stall.
 - **A connection is greeted only if the doubt outlasts its round trip.** After an ordinary cut the old lanes speak by then, so the 19 cost no TLS.
