@@ -47,6 +47,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} trails its region on writes from {{ $labels.origin }}."
 
+      - alert: WaypointNodeStalls
+        expr: rate(waypoint_stalled_seconds_total[2m]) > 0.1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} stands still {{ $value | humanizePercentage }} of the time. Look for a CPU limit, a busy machine, swapping or a slow disk."
+
+      # The minimum blames a node only if every peer that pings it finds it slow.
+      - alert: WaypointSlowToAnswer
+        expr: >-
+          min by (region, peer) (rate(waypoint_peer_ping_seconds_sum[2m]) / (rate(waypoint_peer_ping_seconds_count[2m]) > 0)) > 0.02
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} takes {{ $value | humanizeDuration }} to answer its peers."
+
       - alert: WaypointRefusing
         expr: >-
           sum by (region) (rate(waypoint_errors_total{prefix=~"TRYAGAIN|TIMEOUT|BUSY"}[2m]))

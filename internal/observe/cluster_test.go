@@ -75,7 +75,7 @@ func TestMetricsAreWellFormedAndDocumented(t *testing.T) {
 	}
 	rules, _ := os.ReadFile(alertRules)
 	panels, _ := os.ReadFile(dashboard)
-	rules = regexp.MustCompile(`_(bucket|count)\b`).ReplaceAll(append(rules, panels...), nil)
+	rules = regexp.MustCompile(`_(bucket|count|sum)\b`).ReplaceAll(append(rules, panels...), nil)
 	manual, err := os.ReadFile("../../docs/metrics.md")
 	if err != nil {
 		t.Fatal(err)

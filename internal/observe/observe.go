@@ -2,7 +2,7 @@
 // health and readiness, its status as JSON, and a page for the whole cluster.
 // All of it is read-only.
 //
-// The caller makes an Observer, mounts it, and gives each client connection a Meter.
+// The caller makes an Observer, mounts it, runs Watch, and gives each client connection a Meter.
 package observe
 
 import (
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,6 +49,7 @@ type Observer struct {
 	refusals *prometheus.CounterVec
 	hot      hotKeys
 	page     page
+	recent   atomic.Pointer[survey.Recent]
 
 	mu     sync.Mutex // guards the rest
 	meters map[*Meter]struct{}
@@ -70,6 +72,7 @@ func New(source Source) *Observer {
 			Name: "waypoint_errors_total", Help: "Error replies to clients, by prefix.",
 		}, []string{"prefix"}),
 	}
+	o.recent.Store(&survey.Recent{})
 	// A series that begins at its first error would hide that error from rate().
 	for _, prefix := range []string{"TRYAGAIN", "TIMEOUT", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "READONLY", "NOPERM", "ERR"} {
 		o.refusals.WithLabelValues(prefix)
@@ -120,7 +123,7 @@ func (o *Observer) report() *survey.Report {
 	sizes, clients := o.readMeters()
 	return &survey.Report{
 		Name: o.source.Name, Version: version.String(), Status: o.source.Status(), Wall: o.source.WallClock(),
-		Started: o.started, MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(),
+		Started: o.started, MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(), Recent: *o.recent.Load(),
 		Clients: clients, Traffic: o.Traffic(), HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
 	}
 }

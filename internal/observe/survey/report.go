@@ -33,6 +33,7 @@ type Report struct {
 	Clients     int           `json:"clients"`
 	HotKeys     []HotKey      `json:"hot_keys"`
 	Traffic     Traffic       `json:"traffic"`
+	Recent      Recent        `json:"recent"`
 	// LargestToken is in bytes, before text encoding.
 	LargestToken int `json:"largest_token_bytes"`
 }

@@ -81,6 +81,17 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		}, []string{"no answer from us-west-41, us-west-42: down", "us-west has fewer than two seats known to serve in shards 52-55"}},
 		"a slow node": {func(s *Survey) { s.Reports[west].Replicas[1].Watermark[2] -= 3 * stamp.Second },
 			[]string{"slow: us-west-41, 3.0 s behind the rest of us-west on writes from eu-west"}},
+		"stalling nodes": {func(s *Survey) {
+			s.Reports[west].Recent.StalledShare, s.Reports[topology.MakeID(1, 7)].Recent.StalledShare = 0.91, 0.3
+			s.Reports[east].Recent.StalledShare = 0.05
+		}, []string{"us-west-41 (91% of the time), us-west-7 (30% of the time)"}},
+		"a node with a slow network": {func(s *Survey) {
+			const quick, slow = Lag(time.Millisecond), Lag(40 * time.Millisecond)
+			b, c := topology.MakeID(1, 42), topology.MakeID(1, 43)
+			s.Reports[west].Recent.PingTrips = map[topology.NodeID]Lag{b: slow, c: slow}
+			s.Reports[b].Recent.PingTrips = map[topology.NodeID]Lag{west: slow, c: quick}
+			s.Reports[c].Recent.PingTrips = map[topology.NodeID]Lag{west: slow, b: quick}
+		}, []string{"slow to answer its peers: us-west-41 (40 ms)"}},
 		"one link": {func(s *Survey) { s.sever(func(a, b topology.NodeID) bool { return a == west && b == east }) },
 			[]string{"link us-east-41 <-> us-west-41: silent"}},
 		"a node cut off": {func(s *Survey) { s.sever(func(a, _ topology.NodeID) bool { return a == west }) },

@@ -16,7 +16,13 @@ type pauses struct {
 	count uint32
 	// endedAt is when the last one ended.
 	endedAt stamp.Time
+	// stalled is all the time that the node was overdue by more than stallAfter. It is for
+	// operators: many short stalls hold clients up as much as one long pause.
+	stalled stamp.Time
 }
+
+// stallAfter is well above a timer's slack, and is the time from which a command counts as slow.
+const stallAfter = 10 * ms
 
 // pauseAfter is how overdue a tick must be. An idle node ticks every IdleBeat, so
 // every pause of 100 ms is noticed. A write may take that long in any case.
@@ -26,6 +32,10 @@ var errPaused = fmt.Errorf("%w this write has waited so long that it could undo 
 
 // note is told when the node should have run, and when it did.
 func (p *pauses) note(due, now stamp.Time) {
+	if now-due <= stallAfter {
+		return
+	}
+	p.stalled += now - due
 	if now-due > pauseAfter {
 		p.count++
 		p.endedAt = now

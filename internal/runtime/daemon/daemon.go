@@ -141,7 +141,7 @@ func (d *daemon) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d.attach(h)
+	observer := d.attach(h)
 	d.log.Info("serving", "id", id, "cluster", fmt.Sprintf("%08x", cluster.Cluster))
 
 	// The node outlives ctx until its clients have their answers.
@@ -150,6 +150,7 @@ func (d *daemon) run(ctx context.Context) error {
 	defer stopNode()
 	parts.Go(func() error { return h.Run(nodeCtx) })
 	parts.Go(func() error { return members.Run(ctx, h) })
+	parts.Go(func() error { observer.Watch(ctx, d.log); return nil })
 	select {
 	case <-h.CanServe():
 		d.takeClients()

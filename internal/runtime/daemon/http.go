@@ -17,7 +17,7 @@ import (
 )
 
 // attach shows the node over HTTP, and gives it to the server.
-func (d *daemon) attach(h *host.Host) {
+func (d *daemon) attach(h *host.Host) *observe.Observer {
 	status := func() node.Status {
 		s := h.Status()
 		s.Ready = s.Ready && d.server.Listening()
@@ -33,6 +33,7 @@ func (d *daemon) attach(h *host.Host) {
 	observer := observe.New(source)
 	observer.Mount(&d.mux)
 	d.server.Attach(h, observer)
+	return observer
 }
 
 func (d *daemon) serveHTTP() *http.Server {
