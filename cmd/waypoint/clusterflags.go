@@ -50,24 +50,27 @@ func (f clusterFlags) addrs(last string) ([]string, error) {
 	return append(first, rest...), nil
 }
 
-func (f clusterFlags) findMap(ctx context.Context) (*topology.Map, error) {
+// connect returns the cluster's map, and a way to ask its nodes.
+func (f clusterFlags) connect(ctx context.Context) (survey.Asker, *topology.Map, error) {
 	addrs, err := f.addrs("")
 	if err != nil {
-		return nil, err
+		return survey.Asker{}, nil, err
 	}
 	asker, err := survey.WithKeys(f.Keys)
 	if err != nil {
-		return nil, err
+		return asker, nil, err
 	}
-	return asker.FindMap(ctx, addrs)
+	m, err := asker.FindMap(ctx, addrs)
+	return asker, m, err
+}
+
+func (f clusterFlags) findMap(ctx context.Context) (*topology.Map, error) {
+	_, m, err := f.connect(ctx)
+	return m, err
 }
 
 func (f clusterFlags) survey(ctx context.Context) (*survey.Survey, error) {
-	m, err := f.findMap(ctx)
-	if err != nil {
-		return nil, err
-	}
-	asker, err := survey.WithKeys(f.Keys)
+	asker, m, err := f.connect(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -15,7 +16,7 @@ type tokenCmd struct {
 }
 
 func (*tokenCmd) Help() string {
-	return "Given --dir, --cluster or --addr, it also names the regions, and says which servers still lack part of the token's past. " +
+	return "Given --dir, --cluster or --addr, it also names the regions, and says which servers still lack part of the token's past, or why it gets LOST. " +
 		"Without one it asks no cluster."
 }
 
@@ -28,13 +29,14 @@ func (c *tokenCmd) Run(ctx context.Context) error {
 		fmt.Print(survey.ExplainToken(&t, nil))
 		return nil
 	}
-	s, err := c.survey(ctx)
+	asker, m, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}
-	if t.Cluster != s.Map.Cluster {
-		return fmt.Errorf("%w: it is from %08x, and this is %08x", token.ErrForeign, t.Cluster, s.Map.Cluster)
+	if t.Cluster != m.Cluster {
+		return fmt.Errorf("%w: it is from %08x, and this is %08x", token.ErrForeign, t.Cluster, m.Cluster)
 	}
-	fmt.Print(survey.ExplainToken(&t, s.Map), "\n", s.Coverage(&t))
+	s := asker.CollectFor(ctx, m, &t)
+	fmt.Print(survey.ExplainToken(&t, m), "\n", cmp.Or(s.Verdict(), s.Coverage(&t)))
 	return nil
 }

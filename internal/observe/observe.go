@@ -21,6 +21,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/version"
+	"github.com/waypoint-cache/waypoint/internal/token"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
@@ -33,6 +34,7 @@ type Source struct {
 	// Map returns nil until the node has joined a cluster.
 	Map   func() *topology.Map
 	Links func() []link.Status
+	Judge func(token.Token) node.Verdict
 	// WallClock and Asker, which the page uses to reach other nodes, may be left
 	// zero for time.Now and survey.Plain.
 	WallClock func() time.Time
@@ -99,7 +101,7 @@ func (o *Observer) Mount(mux *http.ServeMux) {
 		}
 		fmt.Fprintln(w, "ready")
 	})
-	mux.HandleFunc("GET "+survey.ReportPath, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, o.report()) })
+	mux.HandleFunc("GET "+survey.ReportPath, o.serveReport)
 	mux.HandleFunc("GET "+survey.MapPath, func(w http.ResponseWriter, _ *http.Request) {
 		if m := o.source.Map(); m != nil {
 			writeJSON(w, m)
@@ -107,6 +109,19 @@ func (o *Observer) Mount(mux *http.ServeMux) {
 			notJoined(w)
 		}
 	})
+}
+
+func (o *Observer) serveReport(w http.ResponseWriter, r *http.Request) {
+	report := o.report()
+	if text := r.URL.Query().Get(survey.TokenParameter); text != "" {
+		t, err := token.Parse([]byte(text))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadRequest)
+			return
+		}
+		report.Verdict = o.source.Judge(t)
+	}
+	writeJSON(w, report)
 }
 
 func notJoined(w http.ResponseWriter) {

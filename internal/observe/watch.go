@@ -45,6 +45,8 @@ type watcher struct {
 	// samples reach back just over survey.Window.
 	samples  []sample
 	warnedAt map[string]time.Time
+	// lastLoss is the time of the latest loss that has been logged.
+	lastLoss stamp.Time
 }
 
 type sample struct {
@@ -67,6 +69,12 @@ func (w *watcher) take(now time.Time, status *node.Status, m *topology.Map) *sur
 	for id, trip := range recent.PingTrips {
 		if peer, known := m.Node(id); known && trip > survey.SlowTrip {
 			w.warn(now, peer.Name, "a peer answers slowly; if others say so too, the cause is there", "peer", peer.Name, "round_trip", trip.String())
+		}
+	}
+	for _, loss := range slices.Backward(survey.Losses(m, status)) {
+		if loss.At > w.lastLoss {
+			w.lastLoss = loss.At
+			w.log.Warn("data was lost, so sessions from before may get LOST", "what", loss.Text)
 		}
 	}
 	return recent

@@ -14,6 +14,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 const (
@@ -50,7 +51,7 @@ type Survey struct {
 func (a Asker) get(ctx context.Context, addr, path string, into any) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: a.Scheme, Host: addr, Path: path}).String(), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, (&url.URL{Scheme: a.Scheme, Host: addr}).String()+path, nil)
 	if err != nil {
 		return err
 	}
@@ -140,6 +141,15 @@ func (a Asker) FindMap(ctx context.Context, addrs []string) (*topology.Map, erro
 
 // Collect asks every node of m at once.
 func (a Asker) Collect(ctx context.Context, m *topology.Map) *Survey {
+	return a.collect(ctx, m, ReportPath)
+}
+
+// CollectFor also asks them where a token gets LOST.
+func (a Asker) CollectFor(ctx context.Context, m *topology.Map, t *token.Token) *Survey {
+	return a.collect(ctx, m, ReportPath+"?"+url.Values{TokenParameter: {t.String()}}.Encode())
+}
+
+func (a Asker) collect(ctx context.Context, m *topology.Map, path string) *Survey {
 	s := &Survey{m, map[topology.NodeID]*Report{}, map[topology.NodeID]error{}}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
@@ -147,7 +157,7 @@ func (a Asker) Collect(ctx context.Context, m *topology.Map) *Survey {
 		for _, n := range region.Nodes {
 			wg.Go(func() {
 				var report Report
-				err := a.get(ctx, n.HTTPAddr, ReportPath, &report)
+				err := a.get(ctx, n.HTTPAddr, path, &report)
 				if err == nil && report.Name != n.Name {
 					err = fmt.Errorf("%q answers at its address", report.Name)
 				}

@@ -17,9 +17,11 @@ type Overview struct {
 	Shards  int      `json:"shards"`
 	Regions []Region `json:"regions"`
 	// Problems has likely causes before their effects.
-	Problems     []Problem `json:"problems"`
-	HotKeys      []HotKey  `json:"hot_keys"`
-	LargestToken int       `json:"largest_token_bytes"`
+	Problems []Problem `json:"problems"`
+	// Losses are in the past, and so are not Problems. The latest is first.
+	Losses       []Loss   `json:"losses"`
+	HotKeys      []HotKey `json:"hot_keys"`
+	LargestToken int      `json:"largest_token_bytes"`
 }
 
 // Region is one region's part of an Overview.
@@ -116,7 +118,7 @@ func (s *Survey) name(id topology.NodeID) string {
 
 // Overview sums the survey up.
 func (s *Survey) Overview() *Overview {
-	o := &Overview{Cluster: s.Map.Cluster, Shards: s.Map.Shards}
+	o := &Overview{Cluster: s.Map.Cluster, Shards: s.Map.Shards, Losses: s.losses()}
 	for r, region := range s.regions() {
 		o.Regions = append(o.Regions, s.region(r, region))
 	}

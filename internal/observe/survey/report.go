@@ -19,6 +19,9 @@ const (
 	MapPath    = "/topology.json"
 )
 
+// TokenParameter, in the query of ReportPath, asks for the Report's Verdict on a token.
+const TokenParameter = "token"
+
 // Report is one node's account of itself.
 type Report struct {
 	Name    string `json:"name"`
@@ -34,6 +37,7 @@ type Report struct {
 	HotKeys     []HotKey      `json:"hot_keys"`
 	Traffic     Traffic       `json:"traffic"`
 	Recent      Recent        `json:"recent"`
+	Verdict     node.Verdict  `json:"verdict,omitzero"`
 	// LargestToken is in bytes, before text encoding.
 	LargestToken int `json:"largest_token_bytes"`
 }

@@ -75,6 +75,14 @@ func (o *Overview) Text(all bool) string {
 	if len(o.HotKeys) > 0 {
 		fmt.Fprintf(&b, "\nHottest key: %s, %.0f a second\n", o.HotKeys[0].Key, o.HotKeys[0].PerSecond)
 	}
+	const fewLosses = 2
+	for i, loss := range o.Losses {
+		if i == fewLosses && !all {
+			fmt.Fprintf(&b, "   and %d earlier losses; see --all\n", len(o.Losses)-i)
+			break
+		}
+		fmt.Fprintf(&b, "\nData loss: %s\n", loss.Text)
+	}
 	const screenLines = 23
 	shown := o.Problems
 	if room := max(3, screenLines-2-strings.Count(b.String(), "\n")); !all && len(shown) > room {

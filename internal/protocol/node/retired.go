@@ -48,7 +48,7 @@ func (n *Node) checkRetirement(t *token.Token) error {
 	}
 	past := t.Past()
 	if n.env.Exceeded(&past) {
-		return errLost
+		return n.lostInRetirement(&past)
 	}
 	return nil
 }
