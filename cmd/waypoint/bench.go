@@ -25,6 +25,7 @@ type benchCmd struct {
 	Peak  benchPeakCmd  `cmd:"" help:"Find the highest rate at which the cluster keeps up."`
 	Merge benchMergeCmd `cmd:"" help:"Merge the records of several generators into one report."`
 	Wide  benchWideCmd  `cmd:"" help:"Time every command over a range of value sizes, key counts and connections."`
+	Echo  benchEchoCmd  `cmd:"" hidden:""`
 }
 
 func (benchCmd) Help() string {
@@ -72,7 +73,7 @@ func (o benchOutput) print(record *report.Record) error {
 
 type benchLoad struct {
 	benchCluster
-	Store       string `group:"Cluster" enum:"waypoint,valkey" default:"waypoint" help:"What the cluster runs (${enum})."`
+	Store       string `group:"Cluster" enum:"waypoint,valkey,echo" default:"waypoint" help:"What the cluster runs (${enum}). Echo measures the floor: it starts servers that only answer, in place of a stopped cluster's nodes."`
 	Routing     string `group:"Cluster" enum:"nearest,direct" default:"nearest" help:"Enter through each hop's nearest server, or go straight to a seat (${enum})."`
 	Unpipelined bool   `group:"Cluster" help:"Use a stock client, with one request in flight on each connection."`
 	bench.Config
@@ -90,7 +91,10 @@ func (c *benchLoad) target() (bench.Target, error) {
 		}
 		return &driver.Waypoint{Access: t.Access, Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
 	}
-	if c.Store == "waypoint" {
+	switch c.Store {
+	case "echo":
+		t.StartEcho = func(n clusterfile.Node) (func(), error) { return c.startEcho(t.Path, n) }
+	case "waypoint":
 		t.DialNearest = func() driver.Driver { return &driver.Waypoint{Access: t.Access, Timeout: c.Timeout} }
 	}
 	return t, err

@@ -27,13 +27,13 @@ func (p *Peer) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// listenAddr leaves out a host name, which may resolve on its own machine to an
+// ListenAddr leaves out a host name, which may resolve on its own machine to an
 // address that others cannot reach.
-func (p Peer) listenAddr() string {
-	if host, port, _ := net.SplitHostPort(p.Addr); net.ParseIP(host) == nil && host != "localhost" {
+func ListenAddr(addr string) string {
+	if host, port, _ := net.SplitHostPort(addr); net.ParseIP(host) == nil && host != "localhost" {
 		return ":" + port
 	}
-	return p.Addr
+	return addr
 }
 
 // handoff is a booking, or a probe to watch for, on its way to another region.
@@ -96,7 +96,7 @@ func (g *generator) openExchange() (*exchange, error) {
 		return x, nil
 	}
 	var err error
-	if x.listener, err = net.Listen("tcp", g.cfg.Generators[g.cfg.Index].listenAddr()); err != nil {
+	if x.listener, err = net.Listen("tcp", ListenAddr(g.cfg.Generators[g.cfg.Index].Addr)); err != nil {
 		return nil, fmt.Errorf("listening for other generators: %w", err)
 	}
 	x.accepting.Go(x.accept)

@@ -27,6 +27,9 @@ type Target struct {
 	Cluster *clusterfile.File
 	// Path is the cluster file. Faults go to the dev cluster in its directory.
 	Path string
+	// StartEcho, unless nil, puts a server that only answers at a node's address. The run
+	// then measures the floor; see package echo.
+	StartEcho func(clusterfile.Node) (stop func(), err error)
 }
 
 // generator is one process's part in a run.
@@ -60,7 +63,11 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	g := newGenerator(cfg, target, progress, fail)
-	var err error
+	stopEchoes, err := g.startEchoes()
+	defer stopEchoes()
+	if err != nil {
+		return nil, err
+	}
 	if g.driver, err = target.Dial(); err != nil {
 		return nil, err
 	}
@@ -139,6 +146,9 @@ func (g *generator) schedule() error {
 	}
 	g.meter.start, g.joined = now.Add(wait), now.Add(max(0, wait-c.Warmup))
 	store, client := g.driver.Names()
+	if g.target.StartEcho != nil {
+		store = "echo"
+	}
 	g.setup = report.Setup{
 		Store: store, Client: client, Start: g.meter.start.Round(time.Millisecond).UTC(), Seconds: int(c.Duration.Seconds()),
 		Rate: c.Rate, Keys: c.Keys, Preload: c.Preload, ValueBytes: c.ValueSize, Seed: c.Seed, DropToken: c.DropToken, Hot: c.Hot,

@@ -137,7 +137,7 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 	var value []byte
 	if v != nil {
 		v.Run = s.g.checker.Run
-		s.value = v.Encode(s.value, key, valueSize(s.rng, s.g.cfg.ValueSize), s.rng.Uint64())
+		s.value = v.Encode(s.value, key, truth.DrawSize(s.rng, s.g.cfg.ValueSize), s.rng.Uint64())
 		value = s.value
 	}
 	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) error {

@@ -16,16 +16,11 @@ import (
 )
 
 // watchServers records what servers, and this generator, use and count in the
-// measured seconds. One generator alone watches every server, since idle regions
-// still receive the writes; each of several watches the ones it enters through.
+// measured seconds.
 func (g *generator) watchServers(ctx context.Context) {
-	nodes := g.target.Cluster.Nodes
-	if len(g.cfg.Generators) > 1 {
-		nodes = g.nodes(g.own[0].name, g.cfg.Near)
-	}
 	servers := map[string]report.Server{}
 	var wg sync.WaitGroup
-	for _, n := range nodes {
+	for _, n := range g.ownNodes() {
 		if g.target.Line == nil {
 			break
 		}

@@ -54,6 +54,8 @@ type Checker struct {
 	Run uint32
 	// Preloaded is how many fares were written by their feeds before step 1.
 	Preloaded int
+	// Forgetful is for a server that keeps nothing: its values need only be sound.
+	Forgetful bool
 }
 
 // Check judges the answers to one call against the session's past, adds what
@@ -102,6 +104,7 @@ func (c *Checker) judge(past Past, r *Read) (Wrong, bool) {
 		want.Present = want.Step > 0 || seen > 0 && r.Fare < c.Preloaded
 	}
 	switch {
+	case c.Forgetful:
 	case r.Got == nil && want.Present:
 		return Wrong{FalseMiss, fmt.Sprintf("%s: missing, but version %d is in the session's past", r.Key, want.Step)}, true
 	case r.Got == nil:

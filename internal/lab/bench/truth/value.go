@@ -3,6 +3,7 @@ package truth
 import (
 	"encoding/binary"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,6 +24,20 @@ const (
 )
 
 var le = binary.LittleEndian
+
+// DrawSize draws a value's size from a mix of small, medium and a few large values.
+func DrawSize(rng *rand.Rand, mean int) int {
+	factor := 10.0
+	switch p := rng.IntN(100); {
+	case p < 60:
+		factor = 1.0 / 3
+	case p < 90:
+		factor = 4.0 / 3
+	case p < 99:
+		factor = 10.0 / 3
+	}
+	return int(float64(mean) * factor * (0.5 + rng.Float64()))
+}
 
 // Encode returns v's bytes for key, padded to size with incompressible filler
 // drawn from seed. It overwrites room, if that is large enough.
