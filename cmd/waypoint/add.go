@@ -12,7 +12,7 @@ type addCmd struct {
 }
 
 func (*addCmd) Help() string {
-	return `A node that is started with --join is added by itself. This waits until it has its share of the seats, and ends a drain of it.`
+	return `A node that is started with --join is added by itself. This waits until it has its share of the replicas, and ends a drain of it.`
 }
 
 func (c *addCmd) Run(ctx context.Context) error {

@@ -74,7 +74,7 @@ func (o benchOutput) print(record *report.Record) error {
 type benchLoad struct {
 	benchCluster
 	Store       string `group:"Cluster" enum:"waypoint,valkey,echo" default:"waypoint" help:"What the cluster runs (${enum}). Echo measures the floor: it starts servers that only answer, in place of a stopped cluster's nodes."`
-	Routing     string `group:"Cluster" enum:"nearest,direct" default:"nearest" help:"Enter through each hop's nearest server, or go straight to a seat (${enum})."`
+	Routing     string `group:"Cluster" enum:"nearest,direct" default:"nearest" help:"Enter through each hop's nearest server, or go straight to a replica (${enum})."`
 	Unpipelined bool   `group:"Cluster" help:"Use a stock client, with one request in flight on each connection."`
 	bench.Config
 	benchOutput

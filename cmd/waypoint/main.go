@@ -32,12 +32,12 @@ type cli struct {
 	Fill       fillCmd       `cmd:"" help:"Fill the cache in bulk from JSON lines, without undoing any write."`
 	Export     exportCmd     `cmd:"" help:"Write the keys of a cluster, or of a Redis, as JSON lines with their deadlines."`
 	Import     importCmd     `cmd:"" help:"Load an export, or a running Redis or Valkey, without undoing any write."`
-	Add        addCmd        `cmd:"" group:"Operating a cluster" help:"Wait until new nodes have their share of the seats."`
-	Drain      drainCmd      `cmd:"" group:"Operating a cluster" help:"Move all seats off nodes, so that they can leave."`
+	Add        addCmd        `cmd:"" group:"Operating a cluster" help:"Wait until new nodes have their share of the replicas."`
+	Drain      drainCmd      `cmd:"" group:"Operating a cluster" help:"Move all replicas off nodes, so that they can leave."`
 	Restart    restartCmd    `cmd:"" group:"Operating a cluster" help:"Restart nodes in turn, each when that is safe."`
 	SafeToStop safeToStopCmd `cmd:"" group:"Operating a cluster" help:"Say, by the exit status, whether nodes can be stopped now."`
 	Region     regionCmd     `cmd:"" group:"Operating a cluster" help:"Add or retire a region."`
-	Recover    recoverCmd    `cmd:"" group:"Operating a cluster" help:"Refound groups whose seats are gone for good."`
+	Recover    recoverCmd    `cmd:"" group:"Operating a cluster" help:"Refound groups whose replicas are gone for good."`
 }
 
 const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.

@@ -13,7 +13,7 @@ type recoverCmd struct {
 }
 
 func (*recoverCmd) Help() string {
-	return `For groups that have lost two or three seats for good, and for a region that has lost over half of its nodes. Writes that only those nodes held are lost. If the nodes can be started again with their disks, do that instead.`
+	return `For groups that have lost two or three replicas for good, and for a region that has lost over half of its nodes. Writes that only those nodes held are lost. If the nodes can be started again with their disks, do that instead.`
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {

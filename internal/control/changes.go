@@ -44,7 +44,7 @@ func logChanges(log *slog.Logger, old, next *State) {
 	if left := next.Target.Remaining(next.Groups); !slices.Equal(old.Target, next.Target) {
 		log.Info("planned a new placement", "seats_to_move", left)
 	} else if !slices.Equal(old.Groups, next.Groups) {
-		log.Info("moving seats", "seats_to_move", left)
+		log.Info("moving replicas", "seats_to_move", left)
 	}
 	if old.Founding && !next.Founding {
 		log.Info("every group serves")

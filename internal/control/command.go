@@ -218,7 +218,7 @@ func (s *State) setDraining(names []string, drain bool, present Present) error {
 	load := plan.Retarget(s.Target, s.Groups, plan.Index(list), false).Load()
 	for _, name := range names {
 		if m, _ := s.Member(name); drain && load[m.ID] > 0 {
-			return RefusedError(fmt.Sprintf("the seats of %q have nowhere to go that keeps three zones; add a node in zone %q first", name, m.Zone))
+			return RefusedError(fmt.Sprintf("the replicas of %q have nowhere to go that keeps three zones; add a node in zone %q first", name, m.Zone))
 		}
 	}
 	return nil

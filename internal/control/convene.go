@@ -42,7 +42,7 @@ func (a *Agent) consider(present Present) {
 		if self := present[a.cfg.Self.Name]; self == nil || self.Vitals.Leaderless < home.leaderlessLimit() {
 			return
 		}
-		a.explain("over half of the nodes with seats in region %q, to convene a council; if they are gone for good, run \"waypoint recover\"", home.Name)
+		a.explain("over half of the nodes with replicas in region %q, to convene a council; if they are gone for good, run \"waypoint recover\"", home.Name)
 		return
 	}
 	leaderless := time.Duration(math.MaxInt64)

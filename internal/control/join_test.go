@@ -36,7 +36,7 @@ func TestRegionsJoinAtOnce(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b", "c", "d", "e", "f", "g", "h")
 		for _, m := range list {
-			c.expect("seats", m.replicas(), shards)
+			c.expect("replicas", m.replicas(), shards)
 			c.expect("the first placement's grant", m.state().Groups[0][0].Holder.Grant, uint16(1))
 		}
 		ninth := c.define("i", 1, 3, 3)
@@ -58,7 +58,7 @@ func TestNodesStartOneByOneThroughAChain(t *testing.T) {
 			time.Sleep(3 * time.Second)
 		}
 		c.settle(10 * time.Second)
-		c.expect("seats", list[5].replicas(), shards/2)
+		c.expect("replicas", list[5].replicas(), shards/2)
 	})
 }
 

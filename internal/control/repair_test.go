@@ -61,7 +61,7 @@ func TestDeadLeaderIsRebuiltAndReturns(t *testing.T) {
 		start(dead)
 		time.Sleep(3 * time.Second)
 		c.settle(5 * time.Second)
-		c.expect("seats", dead.replicas(), shards/2)
+		c.expect("replicas", dead.replicas(), shards/2)
 	})
 }
 
@@ -159,7 +159,7 @@ func TestLeaderKilledDuringAMove(t *testing.T) {
 		leader.kill()
 		c.settle(3 * deadAfter)
 		if added[5].replicas() < shards/4 {
-			c.Errorf("an added node has %d seats", added[5].replicas())
+			c.Errorf("an added node has %d replicas", added[5].replicas())
 		}
 	})
 }
@@ -178,7 +178,7 @@ func TestDrain(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		c.expect("members", len(list[5].state().Nodes), 3)
-		c.expect("seats", list[5].replicas(), shards)
+		c.expect("replicas", list[5].replicas(), shards)
 	})
 }
 
@@ -188,7 +188,7 @@ func TestRestartInTurn(t *testing.T) {
 		before := list[0].state().Groups
 		a := list[0].admin()
 		if err := a.SafeToStop(c.Context(), []string{"a04", "a05"}); err == nil {
-			c.Error("two seats of a group are safe to stop")
+			c.Error("two replicas of a group are safe to stop")
 		}
 		c.must(a.Restart(c.Context(), nil, "", false))
 		c.must(a.Restart(c.Context(), nil, "a", true))
@@ -212,7 +212,7 @@ func TestRecoverWithNewNodesOnly(t *testing.T) {
 		c.expect("error", list[0].admin().Recover(c.Context(), "b", false), admin.ErrUnconfirmed)
 		c.must(list[0].admin().Recover(c.Context(), "b", true))
 		c.settle(5 * time.Second)
-		c.expect("seats", added[0].replicas(), shards)
+		c.expect("replicas", added[0].replicas(), shards)
 	})
 }
 

@@ -96,7 +96,7 @@ func (o *Observer) Mount(mux *http.ServeMux) {
 	})
 	mux.HandleFunc("GET "+survey.ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
 		if !o.source.Status().Ready {
-			http.Error(w, "not ready: the node is still calling its region, the clock is not agreed, or a seat does not serve yet", http.StatusServiceUnavailable)
+			http.Error(w, "not ready: the node is still calling its region, the clock is not agreed, or a replica does not serve yet", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")

@@ -17,7 +17,7 @@ func TestGrowAndShrink(t *testing.T) {
 		r.run(append([]string{"add"}, added...)...)
 		for _, name := range append(added, "us-east-1") {
 			if replicas := r.replicas(name); replicas != 6 {
-				t.Errorf("%s holds %d of 72 seats", name, replicas)
+				t.Errorf("%s holds %d of 72 replicas", name, replicas)
 			}
 		}
 		canaries.check(home)
@@ -34,7 +34,7 @@ func TestDestroyedNodeIsRebuilt(t *testing.T) {
 	canaries := r.plant()
 	r.underLoad(15*time.Second, func() {
 		r.destroy("us-east-1")
-		r.refuses("only 1 of its 3 seats", "safe-to-stop", "us-east-2")
+		r.refuses("only 1 of its 3 replicas", "safe-to-stop", "us-east-2")
 		r.await("every group has three copies", whole)
 		r.Fault("kill us-east-2")
 		canaries.check(home)
@@ -53,7 +53,7 @@ func TestRestartInTurn(t *testing.T) {
 		}
 	}
 	if !slices.Equal(before.Groups, after.Groups) {
-		t.Error("restarts moved seats")
+		t.Error("restarts moved replicas")
 	}
 	canaries.check(home)
 }
@@ -64,7 +64,7 @@ func TestLeaderKilledDuringAMove(t *testing.T) {
 	r.underLoad(17*time.Second, func() {
 		added := r.serve(home, 7, 9)
 		var leader string
-		r.await("a seat is moving", func(s *control.State, present control.Present) bool {
+		r.await("a replica is moving", func(s *control.State, present control.Present) bool {
 			for name, report := range present {
 				if report.Leading {
 					leader = name

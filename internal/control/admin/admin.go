@@ -177,7 +177,7 @@ func (r region) obstacle() string {
 		}
 		for shard, g := range r.Groups {
 			if _, _, has := g.Find(n.ID); !has && slices.Contains(r.Target[shard][:], n.ID) && !r.nodes.HasRoom(n.ID, g, 1) {
-				return fmt.Sprintf("; %q has no memory for more seats", n.Name)
+				return fmt.Sprintf("; %q has no memory for more replicas", n.Name)
 			}
 		}
 	}

@@ -42,12 +42,12 @@ func (a *Admin) balanced(r region, names []string) bool {
 	}
 	// The leader waits a little for more nodes, so look ahead to its plan.
 	if left := plan.Retarget(r.Target, r.Groups, r.nodes, true).Remaining(r.Groups); left > 0 {
-		a.say("%s: %d seats to move%s", r.Name, left, r.obstacle())
+		a.say("%s: %d replicas to move%s", r.Name, left, r.obstacle())
 		return false
 	}
 	for _, name := range names {
 		if m, _ := r.Member(name); r.Replicas(m.ID) > 0 {
-			a.say("%s: %q holds %d seats", r.Name, name, r.Replicas(m.ID))
+			a.say("%s: %q holds %d replicas", r.Name, name, r.Replicas(m.ID))
 		} else {
 			a.say("%s: %q is a spare, until a node dies or spares in three zones make a trio", r.Name, name)
 		}
@@ -85,7 +85,7 @@ func (a *Admin) drained(r region, names []string) bool {
 	}
 	switch {
 	case replicas > 0:
-		a.say("%s: %d seats to move%s", r.Name, replicas, r.obstacle())
+		a.say("%s: %d replicas to move%s", r.Name, replicas, r.obstacle())
 	case votes > 0:
 		a.say("%s: waiting for other nodes to join the council", r.Name)
 	default:

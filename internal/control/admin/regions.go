@@ -34,7 +34,7 @@ func (a *Admin) AddRegion(ctx context.Context, name string) error {
 
 func (a *Admin) awaitServing(ctx context.Context, name string) error {
 	return a.watch(ctx, name, func(r region) (bool, error) {
-		a.say("%s: %d of %d groups have three seats serving", name, r.Shards-r.short(), r.Shards)
+		a.say("%s: %d of %d groups have three replicas serving", name, r.Shards-r.short(), r.Shards)
 		return r.short() == 0 && !r.Founding, nil
 	})
 }

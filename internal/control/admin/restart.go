@@ -47,9 +47,9 @@ func (r region) safeToStop(names []string) error {
 			}
 		}
 		if copies := r.nodes.Copies(shard, rest); touched && copies < topology.Replicas-1 {
-			return fmt.Errorf("shard %d in %s would have only %d of its 3 seats serving", shard, r.Name, copies)
+			return fmt.Errorf("shard %d in %s would have only %d of its 3 replicas serving", shard, r.Name, copies)
 		} else if touched && moving {
-			return fmt.Errorf("another seat of shard %d in %s is moving", shard, r.Name)
+			return fmt.Errorf("another replica of shard %d in %s is moving", shard, r.Name)
 		}
 	}
 	// Two voters out cost only a pause in repairs, but a short wait avoids it.

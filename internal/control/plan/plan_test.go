@@ -77,7 +77,7 @@ func (w *world) step() (changed bool) {
 	for shard, g := range next {
 		for i, replica := range g {
 			if !ns.joins(replica.Holder.Node, g, i) {
-				w.Fatalf("shard %d has two seats in a zone: %v", shard, g)
+				w.Fatalf("shard %d has two replicas in a zone: %v", shard, g)
 			}
 			was := w.groups[shard][i]
 			if replica.Holder != was.Holder && replica.Holder != was.Next || was.Next.Node != 0 && replica.Next.Node == 0 && replica.Holder != was.Next {
@@ -94,7 +94,7 @@ func (w *world) step() (changed bool) {
 			}
 			for j, other := range g {
 				if j != i && (!ns.Serves(shard, other.Holder) || other.Next.Node != 0 && ns.Serves(shard, replica.Holder)) {
-					w.Fatalf("shard %d moves seat %d while another is out or moving: %v", shard, i, g)
+					w.Fatalf("shard %d moves replica %d while another is out or moving: %v", shard, i, g)
 				}
 			}
 		}
@@ -151,7 +151,7 @@ func TestSpareTakesAllReplicas(t *testing.T) {
 	w := newWorld(t, 8, 3, 64)
 	w.nodes[0].Health = Dead
 	w.expect("moves", w.settle(), 32)
-	w.expect("the spare's seats", w.load(6), 32)
+	w.expect("the spare's replicas", w.load(6), 32)
 	w.expect("trios", w.replicaSets(), 2)
 	w.nodes[0].Health = Alive
 	w.expect("moves once the dead node is back", w.settle(), 0)
@@ -161,7 +161,7 @@ func TestBorrowAndReturn(t *testing.T) {
 	w := newWorld(t, 6, 3, 64)
 	w.nodes[0].Health = Dead
 	w.expect("moves", w.settle(), 32)
-	w.expect("its zone mate's seats", w.load(3), 64)
+	w.expect("its zone mate's replicas", w.load(3), 64)
 	w.nodes[0].Health = Alive
 	w.expect("moves back", w.settle(), 32)
 	w.expect("busiest", w.busiest(), 32)
@@ -192,14 +192,14 @@ func TestLostMachine(t *testing.T) {
 		lost += w.load(i)
 	}
 	w.expect("moves", w.settle(), lost)
-	t.Logf("%d seats rebuilt; %d trios; busiest node has %d seats", lost, w.replicaSets(), w.busiest())
+	t.Logf("%d replicas rebuilt; %d trios; busiest node has %d replicas", lost, w.replicaSets(), w.busiest())
 	if w.busiest() > 10 {
-		t.Errorf("a node has %d seats where the mean is 8.5", w.busiest())
+		t.Errorf("a node has %d replicas where the mean is 8.5", w.busiest())
 	}
 	for i := range w.nodes {
 		w.nodes[i].Health = Alive
 	}
-	t.Logf("%d moves on return; %d trios; busiest node has %d seats", w.settle(), w.replicaSets(), w.busiest())
+	t.Logf("%d moves on return; %d trios; busiest node has %d replicas", w.settle(), w.replicaSets(), w.busiest())
 	w.expect("trios", w.replicaSets(), 33)
 	w.expect("busiest", w.busiest(), 8)
 }
@@ -223,7 +223,7 @@ func TestGrowAndShrink(t *testing.T) {
 			w.expect("moves to shrink", moves, 96)
 		}
 		if w.busiest() > 33 || w.replicaSets() > 4 {
-			t.Errorf("together %v: %d trios, and a node with %d seats", together, w.replicaSets(), w.busiest())
+			t.Errorf("together %v: %d trios, and a node with %d replicas", together, w.replicaSets(), w.busiest())
 		}
 	}
 }
@@ -235,8 +235,8 @@ func TestDeathDuringMove(t *testing.T) {
 		w.step()
 		w.nodes[dead].Health = Dead
 		w.settle()
-		w.expect("seats left to move", w.target.Remaining(w.groups), 0)
-		w.expect("the dead node's seats", w.load(dead), 0)
+		w.expect("replicas left to move", w.target.Remaining(w.groups), 0)
+		w.expect("the dead node's replicas", w.load(dead), 0)
 	}
 }
 
@@ -308,7 +308,7 @@ func TestRandomChurnSettles(t *testing.T) {
 				w.nodes[i].Health, w.nodes[i].Draining = Alive, false
 			}
 			w.settle()
-			w.expect("seats left to move", w.target.Remaining(w.groups), 0)
+			w.expect("replicas left to move", w.target.Remaining(w.groups), 0)
 		})
 	}
 }

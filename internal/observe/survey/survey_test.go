@@ -75,10 +75,10 @@ func TestProblemsNameTheirCause(t *testing.T) {
 		"nothing": {func(*Survey) {}, nil},
 		"a paused node": {func(s *Survey) { s.silence(west, context.DeadlineExceeded) },
 			[]string{"no answer from us-west-41: paused"}},
-		"two seats down": {func(s *Survey) {
+		"two replicas down": {func(s *Survey) {
 			s.silence(west, syscall.ECONNREFUSED)
 			s.silence(topology.MakeID(1, 42), syscall.ECONNREFUSED)
-		}, []string{"no answer from us-west-41, us-west-42: down", "us-west has fewer than two seats known to serve in shards 52-55"}},
+		}, []string{"no answer from us-west-41, us-west-42: down", "us-west has fewer than two replicas known to serve in shards 52-55"}},
 		"a slow node": {func(s *Survey) { s.Reports[west].Replicas[1].Watermark[2] -= 3 * stamp.Second },
 			[]string{"slow: us-west-41, 3.0 s behind the rest of us-west on writes from eu-west"}},
 		"stalling nodes": {func(s *Survey) {
