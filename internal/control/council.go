@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
 )
 
@@ -64,7 +63,7 @@ func (a *Agent) leaveCouncil() {
 func (a *Agent) newCouncil() (*council, error) {
 	c := &council{id: a.voter, stream: a.newVoteStream(), log: &decisions{publish: a.publish}, ended: make(chan struct{})}
 	cfg := raft.DefaultConfig()
-	cfg.LocalID, cfg.Logger = raft.ServerID(c.id), hclog.NewNullLogger()
+	cfg.LocalID, cfg.Logger = raft.ServerID(c.id), newRaftLog(a.cfg.Log)
 	cfg.HeartbeatTimeout, cfg.ElectionTimeout, cfg.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
 	// Followers learn decisions from the leader's calls, as other members do.
 	cfg.CommitTimeout = electionTimeout

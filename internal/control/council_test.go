@@ -1,12 +1,13 @@
 package control
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 )
 
 func TestRequestsEndWithTheirCouncil(t *testing.T) {
-	a := &Agent{ctx: t.Context(), process: randomID(), voter: randomID()}
+	a := &Agent{cfg: Config{Log: slog.New(slog.DiscardHandler)}, ctx: t.Context(), process: randomID(), voter: randomID()}
 	c, err := a.newCouncil()
 	if err != nil {
 		t.Fatal(err)
