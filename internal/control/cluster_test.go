@@ -309,7 +309,7 @@ func (c *cluster) settle(limit time.Duration) {
 			}
 			common = view
 			if s.Founding || s.Target.Remaining(s.Groups) > 0 || len(s.Voters) != 3 {
-				return fmt.Errorf("%s: founding %v, %d seats to move, voters %v", s.Name, s.Founding, s.Target.Remaining(s.Groups), s.Voters)
+				return fmt.Errorf("%s: founding %v, %d replicas to move, voters %v", s.Name, s.Founding, s.Target.Remaining(s.Groups), s.Voters)
 			}
 			if n, _ := s.Member(name); n.Name != s.Nodes[slices.IndexFunc(s.Nodes, func(n topology.Node) bool { return c.nodes[n.Name].running() })].Name {
 				continue

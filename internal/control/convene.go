@@ -35,30 +35,54 @@ const (
 // leaderlessLimit outlasts an election, and the old leader's last reports.
 func (s *State) leaderlessLimit() time.Duration { return s.silentAfter() + 3*electionTimeout }
 
-// consider convenes a council if that is safe.
-func (a *Agent) consider(present Present) {
-	home := a.home()
+// course is what a node without a leader should do.
+type course string
+
+const (
+	keepWaiting    course = "keep waiting"
+	askForOperator course = "ask for an operator"
+	conveneNow     course = "convene now"
+)
+
+// consider says whether the node named self may convene a council, given who has just answered.
+func consider(home *State, self string, present Present) course {
 	if !home.hasMajority(present.has) {
-		if self := present[a.cfg.Self.Name]; self == nil || self.Vitals.Leaderless < home.leaderlessLimit() {
-			return
+		if own := present[self]; own != nil && own.Vitals.Leaderless >= home.leaderlessLimit() {
+			return askForOperator
 		}
-		a.explain("over half of the nodes with replicas in region %q, to convene a council; if they are gone for good, run \"waypoint recover\"", home.Name)
-		return
+		return keepWaiting
 	}
 	leaderless := time.Duration(math.MaxInt64)
 	for _, r := range present {
 		leaderless = min(leaderless, r.Vitals.Leaderless)
 	}
+	complete := len(present) >= len(home.Nodes) || leaderless >= stragglerWait
+	if home.councilEnded(present) && complete || leaderless >= home.leaderlessLimit() {
+		return conveneNow
+	}
+	return keepWaiting
+}
+
+// councilEnded reports whether successors prove that too few voters still run for a quorum.
+func (s *State) councilEnded(present Present) bool {
 	standing := 0
-	for _, v := range home.Voters {
-		m, _ := home.Member(v.Name)
+	for _, v := range s.Voters {
+		m, _ := s.Member(v.Name)
 		if r := present[v.Name]; r == nil || !r.outlives(v, m.PeerAddr) {
 			standing++
 		}
 	}
-	ended := standing == 0 || standing == 1 && len(home.Voters) > 1
-	complete := len(present) >= len(home.Nodes) || leaderless >= stragglerWait
-	if ended && complete || leaderless >= home.leaderlessLimit() {
+	return standing == 0 || standing == 1 && len(s.Voters) > 1
+}
+
+// conveneIfSafe takes the course that consider finds.
+func (a *Agent) conveneIfSafe(present Present) {
+	home := a.home()
+	switch consider(home, a.cfg.Self.Name, present) {
+	case keepWaiting:
+	case askForOperator:
+		a.explain("over half of the nodes with replicas in region %q, to convene a council; if they are gone for good, run \"waypoint recover\"", home.Name)
+	case conveneNow:
 		if err := a.convene(a.ctx, false); err != nil {
 			a.cfg.Log.Info("could not convene a council yet", "error", err)
 		}

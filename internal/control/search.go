@@ -61,7 +61,7 @@ func (s *search) round(home *State) {
 		if present := s.survey(s.ctx, home, surveyTimeout, message{WantVitals: true}); s.defers(home, rank, present.list()) {
 			s.aloneSince = time.Now()
 		} else {
-			s.consider(present)
+			s.conveneIfSafe(present)
 		}
 	}
 }
