@@ -17,6 +17,7 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // waypoint runs the command outside the checkout, and returns all that it printed.
@@ -42,15 +43,6 @@ func wantFailure(t *testing.T, want string, args ...string) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for giveUp := time.Now().Add(time.Minute); !holds(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(giveUp) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
 // runDev starts "waypoint dev", and waits for a cluster.json other than last.
 func runDev(t *testing.T, dir string, last *clusterfile.File, flags ...string) (cmd *exec.Cmd, file *clusterfile.File) {
 	t.Helper()
@@ -60,7 +52,7 @@ func runDev(t *testing.T, dir string, last *clusterfile.File, flags ...string) (
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
-	eventually(t, "cluster.json is written", func() bool {
+	testutil.Eventually(t, "cluster.json is written", func() bool {
 		file, _ = clusterfile.Read(filepath.Join(dir, clusterfile.Name))
 		return file != nil && (last == nil || file.Nodes[0].PID != last.Nodes[0].PID)
 	})
@@ -111,7 +103,7 @@ func TestDevDiesWholeAndComesBackWithItsData(t *testing.T) {
 
 	_, _ = first.Process.Kill(), first.Wait()
 	for _, n := range file.Nodes {
-		eventually(t, n.Name+" has ended", func() bool { return !listening(n) })
+		testutil.Eventually(t, n.Name+" has ended", func() bool { return !listening(n) })
 	}
 	wantFailure(t, "no dev cluster is running", "fault", "--dir", dir, "heal")
 	wantFailure(t, "--regions 1 --nodes 3", "dev", "--dir", dir, "--nodes", "6")
@@ -143,7 +135,7 @@ func TestFaultsShowInTheFilesAndInStatus(t *testing.T) {
 		}
 		var out string
 		defer func() { t.Logf("after %s:\n%s", words, out) }()
-		eventually(t, "status says "+wantStatus, func() bool {
+		testutil.Eventually(t, "status says "+wantStatus, func() bool {
 			out, _ = waypoint(t, "status", "--addr", file.Nodes[0].HTTP)
 			return strings.Contains(out, wantStatus)
 		})
@@ -213,7 +205,7 @@ func TestTokenSaysWhatACutOffRegionLacks(t *testing.T) {
 	wantOutput(t, "region 0", "token", session.Export())
 	wantOutput(t, "writes from us-east lacking at us-west-1", "token", "--dir", c.Dir(), session.Export())
 	c.Fault("heal")
-	eventually(t, "both regions cover the token", func() bool {
+	testutil.Eventually(t, "both regions cover the token", func() bool {
 		out, _ := waypoint(t, "token", "--dir", c.Dir(), session.Export())
 		return strings.Count(out, "covered by every server") == 2
 	})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 func writeHosts(t *testing.T, text string) string {
@@ -41,7 +42,7 @@ func TestFleet(t *testing.T) {
 	}
 	status := func(want string) {
 		t.Helper()
-		eventually(t, "status says "+want, func() bool {
+		testutil.Eventually(t, "status says "+want, func() bool {
 			out, _ := waypoint(t, "status", "--keys", keys, "--cluster", filepath.Join(dirs[0], "cluster.json"))
 			return strings.Contains(out, want)
 		})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // slowImport is an import into us-east, which waits for its rows while time leaps.
@@ -58,7 +59,7 @@ func (s *slowImport) awaitRenewals(more int) {
 		return sum
 	}
 	want := count() + more
-	eventually(s.t, "the import renews its lease", func() bool { return count() >= want })
+	testutil.Eventually(s.t, "the import renews its lease", func() bool { return count() >= want })
 }
 
 // leap sets every wall clock so far ahead, and waits for cluster time to follow.
@@ -68,7 +69,7 @@ func (s *slowImport) leap(ahead time.Duration) {
 	}
 	for _, n := range s.cluster.File().Nodes {
 		c := s.dial(n.Name)
-		eventually(s.t, n.Name+" follows its clock", func() bool {
+		testutil.Eventually(s.t, n.Name+" follows its clock", func() bool {
 			seconds, _ := strconv.ParseInt(string(c.Do("TIME").Elems[0].Text), 10, 64)
 			return time.Until(time.Unix(seconds, 0)) > ahead-2*time.Second
 		})
@@ -85,7 +86,7 @@ func TestALongImportLosesToDeletesThroughRestarts(t *testing.T) {
 	for node, fault := range map[string]string{"us-east-1": "restart", "us-east-2": "wipe", "us-west-1": "restart"} {
 		s.cluster.Fault(fault + " " + node)
 		c := s.dial(node)
-		eventually(t, node+" serves", func() bool { return string(c.Do("WP.READY").Text) == "YES" })
+		testutil.Eventually(t, node+" serves", func() bool { return string(c.Do("WP.READY").Text) == "YES" })
 	}
 	s.leap(80 * time.Second)
 	s.awaitRenewals(3) // by now the deletes would have been forgotten
@@ -100,7 +101,7 @@ func TestALongImportLosesToDeletesThroughRestarts(t *testing.T) {
 	}
 	for _, n := range s.cluster.File().Nodes {
 		c := s.dial(n.Name)
-		eventually(t, n.Name+" has the one row", func() bool {
+		testutil.Eventually(t, n.Name+" has the one row", func() bool {
 			return resptest.Text(c.Do("MGET", "east", "west", "other")) == "*[_ _ $old]" && c.Do("DBSIZE").Int == 1
 		})
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 func startValkey(t *testing.T) (conn *resptest.Conn, url string) {
@@ -26,7 +27,7 @@ func startValkey(t *testing.T) (conn *resptest.Conn, url string) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Wait() })
-	eventually(t, "Valkey listens", func() bool {
+	testutil.Eventually(t, "Valkey listens", func() bool {
 		c, err := net.Dial("unix", socket)
 		if err == nil {
 			conn = resptest.Wrap(t, c)
@@ -113,7 +114,7 @@ func TestAPartOfAClusterIsRestoredWithItsGroupsAndFarDeadlines(t *testing.T) {
 		c := resptest.Dial(t, cluster.Node("us-east-1").Addr)
 		cache := cluster.Client("us-east-1")
 		ctx, session := newSession(t)
-		eventually(t, "a new session sees all that is stored", func() bool {
+		testutil.Eventually(t, "a new session sees all that is stored", func() bool {
 			seen := c.Do("WP.MGET", key, "waypoint:group:"+group, "new")
 			return afterFirst(seen) == resptest.Text(c.Do("MGET", key, "waypoint:group:"+group)) && session.Merge(string(seen.Elems[0].Text)) == nil
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // standbyDelay is longer than the second within which everyone must see a change,
@@ -30,14 +31,14 @@ type postgres struct {
 // startPostgres runs schema on a new primary, and then copies that to the standby.
 func startPostgres(t *testing.T, schema string) *postgres {
 	dir, err := os.MkdirTemp("", "postgres") //nolint:usetesting // t.TempDir is closed to other users
-	must(t, err)
-	t.Cleanup(func() { must(t, os.RemoveAll(dir)) })
-	must(t, os.Chmod(dir, 0o777))
+	testutil.NoError(t, err)
+	t.Cleanup(func() { testutil.NoError(t, os.RemoveAll(dir)) })
+	testutil.NoError(t, os.Chmod(dir, 0o777))
 	db := &postgres{t: t, dir: dir}
 	db.run("initdb", "--pgdata=primary", "--username=postgres", "--auth=trust", "--no-sync", "--no-locale")
 	db.primary = db.serve("primary", 1)
 	_, err = db.primary.Exec(t.Context(), schema)
-	must(t, err)
+	testutil.NoError(t, err)
 	db.run("pg_basebackup", "--pgdata=standby", "--dbname="+db.url(1), "--write-recovery-conf", "--checkpoint=fast", "--no-sync")
 	db.standby = db.serve("standby", 2, fmt.Sprint("--recovery_min_apply_delay=", standbyDelay.Milliseconds()))
 	return db
@@ -69,10 +70,10 @@ func (db *postgres) serve(name string, port int, settings ...string) *pgxpool.Po
 	args := []string{"-D", filepath.Join(db.dir, name), "-k", db.dir, "-p", fmt.Sprint(port), "--listen_addresses=", "--fsync=off"}
 	server := db.command("postgres", append(args, settings...)...)
 	server.Stderr = t.Output()
-	must(t, server.Start())
-	t.Cleanup(func() { must(t, errors.Join(server.Process.Signal(syscall.SIGQUIT), server.Wait())) })
+	testutil.NoError(t, server.Start())
+	t.Cleanup(func() { testutil.NoError(t, errors.Join(server.Process.Signal(syscall.SIGQUIT), server.Wait())) })
 	pool, err := pgxpool.New(context.Background(), db.url(port))
-	must(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(pool.Close)
 	for deadline := time.Now().Add(time.Minute); pool.Ping(t.Context()) != nil; time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -80,11 +81,4 @@ func (db *postgres) serve(name string, port int, settings ...string) *pgxpool.Po
 		}
 	}
 	return pool
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

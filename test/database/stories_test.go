@@ -15,6 +15,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 var fares = flag.Int("fares", 20000, "how many fares the table has")
@@ -61,7 +62,7 @@ func (a *agency) loader(id int) client.Loader {
 // raise adds 1,000 to the prices of some fares, and returns the highest new revision.
 func (a *agency) raise(t *testing.T, which string) (revision int64) {
 	t.Helper()
-	must(t, a.db.primary.QueryRow(t.Context(), `
+	testutil.NoError(t, a.db.primary.QueryRow(t.Context(), `
 		WITH changed AS (UPDATE fares SET price = price + 1000, revision = nextval('revisions') WHERE `+which+` RETURNING revision)
 		SELECT max(revision) FROM changed`).Scan(&revision))
 	return revision
@@ -71,7 +72,7 @@ func (a *agency) raise(t *testing.T, which string) (revision int64) {
 func (a *agency) expectRaised(session context.Context, t *testing.T, group string, ids ...int) {
 	t.Helper()
 	origin, err := client.SessionFrom(session)
-	must(t, err)
+	testutil.NoError(t, err)
 	for _, cache := range a.everywhere {
 		for _, id := range ids {
 			// Each read has a fork, so that it gains nothing from the one before.
@@ -93,10 +94,10 @@ func (a *agency) fillFromAStandby(t *testing.T) {
 	revision := a.raise(t, "id = 112")
 	// This fill comes between the commit and the delete.
 	_, err := a.west.GetOrLoadRow(begin(t), key(raced), options, a.loader(raced))
-	must(t, err)
-	must(t, a.east.DelRow(ctx, key(raced), revision))
-	must(t, a.east.DelRow(ctx, key(followed), a.raise(t, "id = 111")))
-	must(t, a.east.DelRow(ctx, key(untouched), a.raise(t, "id = 113")))
+	testutil.NoError(t, err)
+	testutil.NoError(t, a.east.DelRow(ctx, key(raced), revision))
+	testutil.NoError(t, a.east.DelRow(ctx, key(followed), a.raise(t, "id = 111")))
+	testutil.NoError(t, a.east.DelRow(ctx, key(untouched), a.raise(t, "id = 113")))
 	changed := time.Now()
 
 	var loaded []string
@@ -118,19 +119,19 @@ func (a *agency) purgeWithAFillInFlight(t *testing.T) {
 	ctx, options := begin(t), client.RowOptions{TTL: time.Hour, Group: "BA"}
 	for id := 8; id <= 100; id++ {
 		_, err := a.west.GetOrLoadRow(ctx, key(id), options, a.loader(id))
-		must(t, err)
+		testutil.NoError(t, err)
 	}
 	var changed time.Time
 	_, err := a.west.GetOrLoadRow(begin(t), key(inFlight), options, func(loadCtx context.Context, from client.Source) ([]byte, int64, error) {
 		price, revision, err := a.loader(inFlight)(loadCtx, from)
 		if changed.IsZero() {
 			a.raise(t, "airline = 'BA'")
-			must(t, a.east.Invalidate(ctx, "BA"))
+			testutil.NoError(t, a.east.Invalidate(ctx, "BA"))
 			changed = time.Now()
 		}
 		return price, revision, err
 	})
-	must(t, err)
+	testutil.NoError(t, err)
 	a.expectRaised(ctx, t, "BA", 1, inFlight, 8, 50)
 	aSecondAfter(changed)
 	a.expectRaised(begin(t), t, "BA", 1, 2, inFlight, 8, 9, 100)
@@ -143,28 +144,28 @@ func (a *agency) changeWhileWarming(t *testing.T) {
 	query := a.db.command("psql", a.db.url(1), "-Atc",
 		"SELECT json_build_object('key', 'fare:' || id, 'value', price) FROM fares WHERE id >= 199 ORDER BY id")
 	rows, err := query.StdoutPipe()
-	must(t, err)
+	testutil.NoError(t, err)
 	fill := exec.CommandContext(t.Context(), devtest.Binary(t), "fill", "--dir", a.cluster.Dir(), "--ttl", "1h", "--region", "us-east")
 	var report strings.Builder
 	fill.Stdout, fill.Stderr = &report, t.Output()
 	input, err := fill.StdinPipe()
-	must(t, err)
-	must(t, query.Start())
-	must(t, fill.Start())
+	testutil.NoError(t, err)
+	testutil.NoError(t, query.Start())
+	testutil.NoError(t, fill.Start())
 
 	lines := bufio.NewReader(rows)
 	_, err = io.CopyN(input, lines, 200<<10)
-	must(t, err)
+	testutil.NoError(t, err)
 	for _, id := range []int{first, last} {
 		a.raise(t, fmt.Sprint("id = ", id))
-		must(t, a.west.Del(ctx, key(id)))
+		testutil.NoError(t, a.west.Del(ctx, key(id)))
 	}
 	changed := time.Now()
 	_, err = io.Copy(input, lines)
-	must(t, err)
-	must(t, input.Close())
-	must(t, query.Wait())
-	must(t, fill.Wait())
+	testutil.NoError(t, err)
+	testutil.NoError(t, input.Close())
+	testutil.NoError(t, query.Wait())
+	testutil.NoError(t, fill.Wait())
 	t.Log(&report)
 
 	a.expectCached(ctx, t, []int{first, last}, "", "")

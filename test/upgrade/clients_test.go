@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
@@ -18,14 +19,14 @@ func TestAProgramBuiltWithTheReleasedClientKeepsWorking(t *testing.T) {
 	run(t, "../..", "git", "archive", "--output", filepath.Join(source, "release.zip"), firstRelease)
 	unzip(t, filepath.Join(source, "release.zip"), source)
 	program, err := os.ReadFile("testdata/program.go")
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(source, "program.go"), program, 0o600))
+	testutil.NoError(t, err)
+	testutil.NoError(t, os.WriteFile(filepath.Join(source, "program.go"), program, 0o600))
 	run(t, source, "go", "build", "-o", "program", "program.go")
 
 	unzip(t, fixtures[0].path(), dir)
 	file := start(t, devtest.Binary(t), dir).File()
 	given, err := token.Parse([]byte(set(dial(t, file.Nodes[0]), "probe", "1", token.New)))
-	if must(t, err); given.Restart == 0 {
+	if testutil.NoError(t, err); given.Restart == 0 {
 		t.Fatal("the servers give tokens of the released format")
 	}
 	run(t, source, "./program", file.Addrs("us-east")...)
@@ -34,14 +35,14 @@ func TestAProgramBuiltWithTheReleasedClientKeepsWorking(t *testing.T) {
 func unzip(t *testing.T, path, dir string) {
 	t.Helper()
 	archive, err := zip.OpenReader(path)
-	must(t, err)
+	testutil.NoError(t, err)
 	defer archive.Close()
-	must(t, os.CopyFS(dir, archive))
+	testutil.NoError(t, os.CopyFS(dir, archive))
 }
 
 func run(t *testing.T, dir, name string, args ...string) {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), name, args...)
 	command.Dir, command.Stdout, command.Stderr = dir, t.Output(), t.Output()
-	must(t, command.Run())
+	testutil.NoError(t, command.Run())
 }

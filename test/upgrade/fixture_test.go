@@ -16,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
@@ -78,11 +79,11 @@ func TestMakeFixtures(t *testing.T) {
 			t.Parallel()
 			dir := f.make(t, inContainer(t, *released))
 			out, err := os.Create(f.path())
-			must(t, err)
+			testutil.NoError(t, err)
 			archive := zip.NewWriter(out)
-			must(t, archive.AddFS(os.DirFS(dir)))
-			must(t, archive.Close())
-			must(t, out.Close())
+			testutil.NoError(t, archive.AddFS(os.DirFS(dir)))
+			testutil.NoError(t, archive.Close())
+			testutil.NoError(t, out.Close())
 		})
 	}
 }
@@ -95,9 +96,9 @@ func (f fixture) make(t *testing.T, binary string) string {
 	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", devtest.Port()), "--"}
 	supervisor := exec.CommandContext(t.Context(), binary, append(args, f.flags...)...)
 	supervisor.Stderr = t.Output()
-	must(t, supervisor.Start())
+	testutil.NoError(t, supervisor.Start())
 	var file *clusterfile.File
-	eventually(t, "the cluster serves", func() bool {
+	testutil.Eventually(t, "the cluster serves", func() bool {
 		file, _ = clusterfile.Read(filepath.Join(dir, clusterfile.Name)) // it appears once all nodes serve
 		return file != nil
 	})
@@ -105,20 +106,20 @@ func (f fixture) make(t *testing.T, binary string) string {
 	s.tell(f.release)
 	if f.signal == syscall.SIGKILL {
 		for _, n := range s.file.Nodes {
-			must(t, syscall.Kill(n.PID, f.signal))
+			testutil.NoError(t, syscall.Kill(n.PID, f.signal))
 		}
 	}
-	must(t, supervisor.Process.Signal(syscall.SIGTERM))
-	must(t, supervisor.Wait())
+	testutil.NoError(t, supervisor.Process.Signal(syscall.SIGTERM))
+	testutil.NoError(t, supervisor.Wait())
 
 	if f.release == secondRelease {
 		s.forgetThirdRegion()
 	}
 	expected, err := json.Marshal(s.expected)
-	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, expectedFile), expected, 0o600))
+	testutil.NoError(t, err)
+	testutil.NoError(t, os.WriteFile(filepath.Join(dir, expectedFile), expected, 0o600))
 	for _, name := range []string{"logs", "faults.log", "conditions", "lock"} {
-		must(t, os.RemoveAll(filepath.Join(dir, name)))
+		testutil.NoError(t, os.RemoveAll(filepath.Join(dir, name)))
 	}
 	return dir
 }
@@ -133,24 +134,8 @@ func inContainer(t *testing.T, binary string) string {
 	// A process that forked while the script was open for writing would keep it from running.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	must(t, os.WriteFile(path, []byte(script), 0o700))
+	testutil.NoError(t, os.WriteFile(path, []byte(script), 0o700))
 	return path
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for began := time.Now(); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > patience {
-			t.Fatalf("%s: not after %v", what, patience)
-		}
-	}
 }
 
 // conn is a connection to one node.
@@ -163,7 +148,7 @@ type conn struct {
 func dial(t *testing.T, n clusterfile.Node) conn {
 	t.Helper()
 	raw, err := new(rawresp.Pool).Dial(n.Addr, patience)
-	must(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(func() { raw.Close() })
 	return conn{t, n.Name, raw}
 }
@@ -171,10 +156,10 @@ func dial(t *testing.T, n clusterfile.Node) conn {
 // try sends a command again while it gets TRYAGAIN, TIMEOUT or BUSY.
 func (c conn) try(words ...string) (reply resp.Value) {
 	c.t.Helper()
-	eventually(c.t, fmt.Sprintf("%s answers %.60q", c.node, words), func() bool {
+	testutil.Eventually(c.t, fmt.Sprintf("%s answers %.60q", c.node, words), func() bool {
 		var err error
 		reply, err = c.raw.Do(patience, words...)
-		must(c.t, err)
+		testutil.NoError(c.t, err)
 		return !refusedWith(reply, "TRYAGAIN") && !refusedWith(reply, "TIMEOUT") && !refusedWith(reply, "BUSY")
 	})
 	return reply

@@ -16,6 +16,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 func TestReleasedDirectoriesOpenWhole(t *testing.T) {
@@ -43,14 +44,14 @@ func TestUpgradeInPlaceAfterAKill(t *testing.T) {
 // any migration wrote. Then it writes over every key.
 func (f fixture) open(t *testing.T, binary, dir string) {
 	text, err := os.ReadFile(filepath.Join(dir, expectedFile))
-	must(t, err)
+	testutil.NoError(t, err)
 	var expected []expectation
-	must(t, json.Unmarshal(text, &expected))
+	testutil.NoError(t, json.Unmarshal(text, &expected))
 
 	cluster := start(t, binary, dir)
 	f.checkAll(t, cluster, expected)
 	cluster.Stop()
-	must(t, cluster.Crashes())
+	testutil.NoError(t, cluster.Crashes())
 
 	cluster = start(t, binary, dir)
 	f.checkAll(t, cluster, expected)
@@ -87,10 +88,10 @@ func start(t *testing.T, binary, dir string) *dev.Cluster {
 	cluster, err := dev.Start(ctx, dev.Options{
 		Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
-	must(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(func() {
 		cluster.Stop()
-		must(t, cluster.Crashes())
+		testutil.NoError(t, cluster.Crashes())
 	})
 	return cluster
 }
@@ -103,12 +104,12 @@ func (f fixture) checkAll(t *testing.T, cluster *dev.Cluster, expected []expecta
 		c := dial(t, n)
 		for _, want := range expected {
 			session, err := client.Import(want.Token)
-			must(t, err)
+			testutil.NoError(t, err)
 			err = want.check(c, session.Export())
 			if err != nil && (!f.unproven || !strings.Contains(err.Error(), "LOST")) {
 				t.Fatal(err)
 			}
-			eventually(t, fmt.Sprintf("a new session reads %s on %s", want.Key, n.Name), func() bool { return want.check(c, "new") == nil })
+			testutil.Eventually(t, fmt.Sprintf("a new session reads %s on %s", want.Key, n.Name), func() bool { return want.check(c, "new") == nil })
 			if want.Expires > c.nowMillis()+patience.Milliseconds() {
 				if got := c.do("PEXPIRETIME", want.Key).Int; got != want.Expires {
 					t.Fatalf("%s: %s expires at %d, want %d", n.Name, want.Key, got, want.Expires)

@@ -14,13 +14,14 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // The parts of the story that only the second release can be told.
 
 func (s *story) retireThirdRegion() {
 	file, err := clusterfile.Read(filepath.Join(s.dir, clusterfile.Name))
-	must(s.t, err)
+	testutil.NoError(s.t, err)
 	s.command("region", "retire", file.Nodes[lastingNodes].Region)
 }
 
@@ -32,15 +33,15 @@ func (s *story) forgetThirdRegion() {
 		Shards int `json:"shards"`
 	}
 	text, err := os.ReadFile(path)
-	must(s.t, err)
-	must(s.t, json.Unmarshal(text, &plan))
+	testutil.NoError(s.t, err)
+	testutil.NoError(s.t, json.Unmarshal(text, &plan))
 	for _, n := range plan.Nodes[lastingNodes:] {
-		must(s.t, os.RemoveAll(n.Dir))
+		testutil.NoError(s.t, os.RemoveAll(n.Dir))
 	}
 	plan.Nodes = plan.Nodes[:lastingNodes]
 	text, err = json.Marshal(plan)
-	must(s.t, err)
-	must(s.t, os.WriteFile(path, text, 0o600))
+	testutil.NoError(s.t, err)
+	testutil.NoError(s.t, os.WriteFile(path, text, 0o600))
 }
 
 // restoreWest puts back a backup of the west. The east has the writes that it lacks.
@@ -54,8 +55,8 @@ func (s *story) restoreWest() {
 		}
 		for _, name := range names {
 			journal := filepath.Join(name, "journal")
-			must(s.t, os.RemoveAll(filepath.Join(to, journal)))
-			must(s.t, os.CopyFS(filepath.Join(to, journal), os.DirFS(filepath.Join(from, journal))))
+			testutil.NoError(s.t, os.RemoveAll(filepath.Join(to, journal)))
+			testutil.NoError(s.t, os.CopyFS(filepath.Join(to, journal), os.DirFS(filepath.Join(from, journal))))
 		}
 		s.revive("restart", names)
 		time.Sleep(quiet)
@@ -70,7 +71,7 @@ func (s *story) restoreWest() {
 func (s *story) expectEverywhere(prefix string, value []byte) {
 	s.eachKey(prefix, func(key string) {
 		want := expectation{Key: key, Value: value}
-		eventually(s.t, "both regions agree on "+key, func() bool { return want.check(s.east, "new") == nil && want.check(s.west, "new") == nil })
+		testutil.Eventually(s.t, "both regions agree on "+key, func() bool { return want.check(s.east, "new") == nil && want.check(s.west, "new") == nil })
 		s.expect(key, value, string(s.east.do("WP.GET", key, "new").Elems[0].Text))
 	})
 }
@@ -103,12 +104,12 @@ func (s *story) revive(fault string, names []string) {
 		s.fault(fault, name)
 	}
 	for _, n := range s.file.Nodes {
-		eventually(s.t, n.Name+" listens", func() bool {
+		testutil.Eventually(s.t, n.Name+" listens", func() bool {
 			c, err := new(net.Dialer).DialContext(s.t.Context(), "tcp", n.Addr)
 			return err == nil && c.Close() == nil
 		})
 		c := dial(s.t, n)
-		eventually(s.t, n.Name+" is ready", func() bool { return string(c.try("WP.READY").Text) == "YES" })
+		testutil.Eventually(s.t, n.Name+" is ready", func() bool { return string(c.try("WP.READY").Text) == "YES" })
 	}
 	s.connect()
 }
@@ -139,7 +140,7 @@ func (s *story) leaveMarks(prefix string) {
 	})
 	s.fault("cut", "us-east-1")
 	reply, err := s.east.raw.Do(patience, words...)
-	if must(s.t, err); !refusedWith(reply, "TRYAGAIN") {
+	if testutil.NoError(s.t, err); !refusedWith(reply, "TRYAGAIN") {
 		s.t.Fatalf("an atomic write on a node that is cut off got %s", reply.Text)
 	}
 	s.fault("heal")
@@ -171,11 +172,11 @@ func TestTheSecondReleasesJournalsHoldWhatItAdded(t *testing.T) {
 		unzip(t, f.path(), dir)
 		found := contents{frames: map[string]bool{}, marks: map[mvcc.Mark]bool{}, commits: map[mvcc.Mark]bool{}, retired: map[mvcc.Mark]bool{}}
 		journals, err := filepath.Glob(filepath.Join(dir, "*", "journal"))
-		must(t, err)
+		testutil.NoError(t, err)
 		for _, path := range journals {
 			journal, _, err := wal.Open(path, func([]byte) {}, found.add)
-			must(t, err)
-			must(t, journal.Close())
+			testutil.NoError(t, err)
+			testutil.NoError(t, journal.Close())
 		}
 		for _, frame := range []string{"ClockOffsets", "History", "Watermarks", "Restarted", "Proposed", "Witnessed", "Destroyed", "Seals"} {
 			if !found.frames[frame] {

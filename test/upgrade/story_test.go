@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 const (
@@ -64,7 +65,7 @@ func (s *story) tell(release string) {
 // connect dials the nodes as they now run.
 func (s *story) connect() {
 	file, err := clusterfile.Read(filepath.Join(s.dir, clusterfile.Name))
-	must(s.t, err)
+	testutil.NoError(s.t, err)
 	file.Nodes = file.Nodes[:lastingNodes]
 	s.file, s.east, s.west = file, dial(s.t, file.Nodes[0]), dial(s.t, file.Nodes[len(file.Nodes)-1])
 }
@@ -100,7 +101,7 @@ func (s *story) writeEveryKind(phase string) {
 	s.fault("cut", "us-east", "us-west")
 	s.eachKey(phase+":fill-withdrawn", s.raceFill)
 	s.fault("heal")
-	eventually(s.t, "the release holds what is expected", func() bool {
+	testutil.Eventually(s.t, "the release holds what is expected", func() bool {
 		return !slices.ContainsFunc(s.expected, func(want expectation) bool {
 			return want.check(e, want.Token) != nil || want.check(w, want.Token) != nil
 		})
@@ -118,11 +119,11 @@ func (s *story) raceFill(key string) {
 // forceCheckpoint rewrites one key until every node has compacted its journal.
 func (s *story) forceCheckpoint() {
 	ballast, token := strings.Repeat("b", 256<<10), "new"
-	eventually(s.t, "every journal is compacted", func() bool {
+	testutil.Eventually(s.t, "every journal is compacted", func() bool {
 		token = set(s.east, "ballast", ballast, token)
 		return !slices.ContainsFunc(s.file.Nodes, func(n clusterfile.Node) bool {
 			log, err := os.ReadFile(filepath.Join(s.dir, "logs", n.Name+".log"))
-			must(s.t, err)
+			testutil.NoError(s.t, err)
 			return !bytes.Contains(log, []byte("journal compacted"))
 		})
 	})

@@ -23,14 +23,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 func baseConfig(t *testing.T) Config {
 	const anyPort = "127.0.0.1:0"
@@ -42,7 +36,7 @@ func baseConfig(t *testing.T) Config {
 }
 
 func TestBadSettingsAreNamed(t *testing.T) {
-	taken := must(net.Listen("tcp", "127.0.0.1:0"))
+	taken := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer taken.Close()
 	for want, change := range map[string]func(*Config){
 		`--listen: ":0" is beyond loopback`:             func(c *Config) { c.Listen = ":0" },
@@ -110,7 +104,7 @@ func startNode(t *testing.T, cfg Config) *testNode {
 	}
 	for line := range strings.Lines(n.log.String()) {
 		if strings.Contains(line, `"starting"`) {
-			must(0, json.Unmarshal([]byte(line), &starting))
+			testutil.Must(0, json.Unmarshal([]byte(line), &starting))
 		}
 	}
 	n.Addr, n.PeerAddr, n.HTTPAddr = starting.Addr, starting.Peer, starting.HTTP
@@ -118,7 +112,7 @@ func startNode(t *testing.T, cfg Config) *testNode {
 }
 
 func httpStatus(c *http.Client, method, addr, path string) int {
-	reply, err := c.Do(must(http.NewRequest(method, "http://"+addr+path, nil)))
+	reply, err := c.Do(testutil.Must(http.NewRequest(method, "http://"+addr+path, nil)))
 	if err != nil {
 		return 0
 	}
@@ -128,13 +122,13 @@ func httpStatus(c *http.Client, method, addr, path string) int {
 
 func copyKeys(t *testing.T, from string) string {
 	to := t.TempDir()
-	must(0, os.CopyFS(to, os.DirFS(from)))
+	testutil.Must(0, os.CopyFS(to, os.DirFS(from)))
 	return to
 }
 
 func TestSecureClusterAndKeyRotation(t *testing.T) {
 	keys := t.TempDir()
-	must(0, secure.Create(keys))
+	testutil.Must(0, secure.Create(keys))
 	firstKeys, dirs := copyKeys(t, keys), t.TempDir()
 	var nodes [3]*testNode
 	start := func(i int, keys string) {
@@ -146,14 +140,14 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 		nodes[i] = startNode(t, cfg)
 	}
 	ready := func(i int) {
-		web := must(secure.HTTPClient(keys, secure.ClientPasswordFile))
+		web := testutil.Must(secure.HTTPClient(keys, secure.ClientPasswordFile))
 		hosttest.Eventually(t, "the node is ready", func() bool { return httpStatus(web, "GET", nodes[i].HTTPAddr, "/readyz") == http.StatusOK })
 	}
 	connect := func(keys, passwordFile string) (*resptest.Conn, string) {
 		config, password, err := secure.Credentials(keys, passwordFile)
-		must(0, err)
+		testutil.Must(0, err)
 		config.ServerName = "" // as a stock client would, check the address
-		return resptest.Wrap(t, must(tls.Dial("tcp", nodes[0].Addr, config))), password
+		return resptest.Wrap(t, testutil.Must(tls.Dial("tcp", nodes[0].Addr, config))), password
 	}
 	for i := range nodes {
 		start(i, keys)
@@ -178,7 +172,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 	old.Expect("SET k "+large, "+OK")
 
 	strangerKeys := copyKeys(t, keys)
-	must(0, os.WriteFile(filepath.Join(strangerKeys, secure.ClientPasswordFile), nil, 0o600))
+	testutil.Must(0, os.WriteFile(filepath.Join(strangerKeys, secure.ClientPasswordFile), nil, 0o600))
 	for _, c := range []struct {
 		keys, password, method, path string
 		refused                      bool
@@ -191,14 +185,14 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 		{keys, secure.ClientPasswordFile, "POST", "/admin/profile", true},
 		{keys, secure.AdminPasswordFile, "POST", "/admin/anything", false},
 	} {
-		if got := httpStatus(must(secure.HTTPClient(c.keys, c.password)), c.method, nodes[0].HTTPAddr, c.path); got == 0 || (got == http.StatusUnauthorized) != c.refused {
+		if got := httpStatus(testutil.Must(secure.HTTPClient(c.keys, c.password)), c.method, nodes[0].HTTPAddr, c.path); got == 0 || (got == http.StatusUnauthorized) != c.refused {
 			t.Errorf("%+v gave status %d", c, got)
 		}
 	}
 
 	// A node and a client that are one rotation behind still get in.
 	rotate := func(times int) {
-		must(0, secure.Rotate(keys))
+		testutil.Must(0, secure.Rotate(keys))
 		hosttest.Eventually(t, "the keys are reloaded", func() bool {
 			ready(0)
 			return strings.Count(nodes[0].log.String(), "keys reloaded") == times
@@ -209,8 +203,8 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 	start(2, firstKeys)
 	ready(2)
 	config, password, err := secure.Credentials(firstKeys, secure.ClientPasswordFile)
-	must(0, err)
-	cache := must(client.Dial(t.Context(), client.Options{Addrs: []string{nodes[2].Addr}, TLS: config, Password: password}))
+	testutil.Must(0, err)
+	cache := testutil.Must(client.Dial(t.Context(), client.Options{Addrs: []string{nodes[2].Addr}, TLS: config, Password: password}))
 	defer cache.Close()
 	old.Expect("GET k", "$"+large)
 
@@ -220,7 +214,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 	c.Expect("AUTH "+password, "+OK")
 
 	// A damaged file changes nothing.
-	must(0, os.WriteFile(filepath.Join(keys, secure.NodeFile), []byte(`{"format": 1, "gener`), 0o600))
+	testutil.Must(0, os.WriteFile(filepath.Join(keys, secure.NodeFile), []byte(`{"format": 1, "gener`), 0o600))
 	hosttest.Eventually(t, "the damage is noticed", func() bool {
 		ready(0)
 		return strings.Contains(nodes[0].log.String(), "old ones stay in use")
@@ -241,18 +235,18 @@ func TestProfile(t *testing.T) {
 		}
 		defer reply.Body.Close()
 		profile, err := gzip.NewReader(reply.Body)
-		return err == nil && bytes.Contains(must(io.ReadAll(profile)), []byte("nanoseconds"))
+		return err == nil && bytes.Contains(testutil.Must(io.ReadAll(profile)), []byte("nanoseconds"))
 	})
 }
 
 func TestKeylessNodeRefusesWebPages(t *testing.T) {
 	url := "http://" + startNode(t, baseConfig(t)).HTTPAddr
-	rebound, crossSite := must(http.NewRequest(http.MethodGet, url+"/status.json", nil)), must(http.NewRequest(http.MethodPost, url+"/admin/anything", nil))
+	rebound, crossSite := testutil.Must(http.NewRequest(http.MethodGet, url+"/status.json", nil)), testutil.Must(http.NewRequest(http.MethodPost, url+"/admin/anything", nil))
 	rebound.Host = "page.example:80"
 	crossSite.Header.Set("Sec-Fetch-Site", "cross-site")
 	for _, request := range []*http.Request{rebound, crossSite} {
 		reply, err := http.DefaultClient.Do(request)
-		must(0, err)
+		testutil.Must(0, err)
 		if reply.Body.Close(); reply.StatusCode != http.StatusForbidden {
 			t.Errorf("%s %s gave %s", request.Method, request.URL, reply.Status)
 		}

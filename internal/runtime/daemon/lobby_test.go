@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 func TestHealthChecksGetPastACrowd(t *testing.T) {
-	d := &daemon{log: slog.New(slog.DiscardHandler), web: endpoint{Listener: must(net.Listen("tcp", "127.0.0.1:0"))}}
+	d := &daemon{log: slog.New(slog.DiscardHandler), web: endpoint{Listener: testutil.Must(net.Listen("tcp", "127.0.0.1:0"))}}
 	begun, finish := make(chan struct{}), make(chan struct{})
 	d.mux.HandleFunc("/healthz", func(http.ResponseWriter, *http.Request) {})
 	d.mux.HandleFunc("/slow", func(http.ResponseWriter, *http.Request) {
@@ -20,9 +22,9 @@ func TestHealthChecksGetPastACrowd(t *testing.T) {
 	})
 	defer d.serveHTTP().Close()
 	send := func(text string) net.Conn {
-		c := must(net.Dial("tcp", d.web.Addr().String()))
+		c := testutil.Must(net.Dial("tcp", d.web.Addr().String()))
 		t.Cleanup(func() { c.Close() })
-		must(fmt.Fprint(c, text))
+		testutil.Must(fmt.Fprint(c, text))
 		return c
 	}
 	get := func(path string) net.Conn { return send("GET " + path + " HTTP/1.1\r\nHost: localhost:1\r\n\r\n") }

@@ -6,14 +6,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 func TestANodesFileAloneGivesCredentials(t *testing.T) {
 	ring, secret := newRing(t), t.TempDir()
-	must(0, os.WriteFile(filepath.Join(secret, NodeFile), must(readNodeFile(ring.dir)), 0o600))
+	testutil.Must(0, os.WriteFile(filepath.Join(secret, NodeFile), testutil.Must(readNodeFile(ring.dir)), 0o600))
 	client, password, err := Credentials(secret, AdminPasswordFile)
-	must(0, err)
-	must(shake(client, ring.ClientTLS()))
+	testutil.Must(0, err)
+	testutil.Must(shake(client, ring.ClientTLS()))
 	if !ring.IsAdmin([]byte(password)) {
 		t.Error("the password is not the administrator's")
 	}

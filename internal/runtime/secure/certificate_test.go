@@ -11,26 +11,21 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"github.com/waypoint-cache/waypoint/internal/testutil"
+)
 
 func newRing(t *testing.T) *Ring {
 	dir := t.TempDir()
-	must(0, Create(dir))
-	return must(Open(dir, nil, slog.New(slog.DiscardHandler)))
+	testutil.Must(0, Create(dir))
+	return testutil.Must(Open(dir, nil, slog.New(slog.DiscardHandler)))
 }
 
 // shake returns the server's certificate, and the errors of both ends.
 func shake(client, server *tls.Config) (*x509.Certificate, error) {
 	near, far := net.Pipe()
 	// A pipe has no buffer, so an alert may find the other end still writing.
-	must(0, near.SetDeadline(time.Now().Add(time.Second)))
+	testutil.Must(0, near.SetDeadline(time.Now().Add(time.Second)))
 	served := make(chan error)
 	go func() { served <- errors.Join(tls.Server(far, server).Handshake(), far.Close()) }()
 	c := tls.Client(near, client)
@@ -44,12 +39,12 @@ func TestCertificatesAreShortLivedAndRenewThemselves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ring := newRing(t)
 		client, _, err := Credentials(ring.dir, ClientPasswordFile)
-		must(0, err)
-		must(0, os.Remove(filepath.Join(ring.dir, NodeFile)))
+		testutil.Must(0, err)
+		testutil.Must(0, os.Remove(filepath.Join(ring.dir, NodeFile)))
 		first := ring.ClientTLS()
 		for _, pause := range []time.Duration{0, 23 * time.Hour, 2 * time.Hour, 400 * 24 * time.Hour} {
 			time.Sleep(pause)
-			leaf := must(shake(client, ring.ClientTLS()))
+			leaf := testutil.Must(shake(client, ring.ClientTLS()))
 			const day = 24 * time.Hour
 			if leaf.NotAfter.Sub(leaf.NotBefore) > 7*day || time.Until(leaf.NotAfter) < 3*day || time.Since(leaf.NotBefore) < 3*day {
 				t.Errorf("at %v it is valid from %v to %v", time.Now(), leaf.NotBefore, leaf.NotAfter)
@@ -65,9 +60,9 @@ func TestPeersCheckKeysButNotClocks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ring, stranger := newRing(t), newRing(t).PeerTLS()
 		own := ring.PeerTLS()
-		authorities := must(new(must(readKeys(ring.dir))).authorities())
+		authorities := testutil.Must(new(testutil.Must(readKeys(ring.dir))).authorities())
 		for _, years := range []int{-30, 0, 40} {
-			other := peerConfig(must(issue(authorities, nil, time.Now().AddDate(years, 0, 0))), authorities)
+			other := peerConfig(testutil.Must(issue(authorities, nil, time.Now().AddDate(years, 0, 0))), authorities)
 			_, dialling := shake(other, own)
 			_, dialled := shake(own, other)
 			if err := errors.Join(dialling, dialled); err != nil {

@@ -10,29 +10,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
 )
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // connect returns a wrapped connection and its other end. Their buffers are small.
 func connect(t *testing.T) (near net.Conn, far *net.TCPConn) {
 	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
-	must(t, err)
+	testutil.NoError(t, err)
 	defer l.Close()
 	plain, err := net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr))
-	must(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(func() { plain.Close() })
 	far, err = l.AcceptTCP()
-	must(t, err)
+	testutil.NoError(t, err)
 	t.Cleanup(func() { far.Close() })
 	never := time.Now().Add(time.Minute)
-	must(t, errors.Join(plain.SetWriteBuffer(128<<10), far.SetReadBuffer(128<<10), plain.SetDeadline(never), far.SetDeadline(never)))
+	testutil.NoError(t, errors.Join(plain.SetWriteBuffer(128<<10), far.SetReadBuffer(128<<10), plain.SetDeadline(never), far.SetDeadline(never)))
 	return sysio.Wrap(plain), far
 }
 
@@ -53,7 +47,7 @@ func TestLargeWriteArrivesWholeWhileItsEchoIsRead(t *testing.T) {
 	}()
 	echo := make([]byte, len(sent))
 	_, err := io.ReadFull(near, echo)
-	must(t, err)
+	testutil.NoError(t, err)
 	if n := <-written; n != len(sent) || !bytes.Equal(echo, sent) {
 		t.Errorf("wrote %d of %d bytes, and the echo is the same: %t", n, len(sent), bytes.Equal(echo, sent))
 	}
@@ -62,7 +56,7 @@ func TestLargeWriteArrivesWholeWhileItsEchoIsRead(t *testing.T) {
 func TestEndOfStreamComesAfterTheData(t *testing.T) {
 	near, far := connect(t)
 	_, err := io.WriteString(far, "last")
-	must(t, errors.Join(err, far.Close()))
+	testutil.NoError(t, errors.Join(err, far.Close()))
 	if n, err := near.Read(nil); n != 0 || err != nil {
 		t.Errorf("an empty read gave %d, %v", n, err)
 	}
@@ -79,7 +73,7 @@ func TestEndOfStreamComesAfterTheData(t *testing.T) {
 
 func TestResetIsAnErrorAndNoEndOfStream(t *testing.T) {
 	near, far := connect(t)
-	must(t, errors.Join(far.SetLinger(0), far.Close()))
+	testutil.NoError(t, errors.Join(far.SetLinger(0), far.Close()))
 	failed := func(err error) bool {
 		return err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, os.ErrDeadlineExceeded)
 	}
@@ -94,12 +88,12 @@ func TestResetIsAnErrorAndNoEndOfStream(t *testing.T) {
 func TestReadDeadlineEndsAWaitAndLosesNothing(t *testing.T) {
 	near, far := connect(t)
 	got := make([]byte, 8)
-	must(t, near.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
+	testutil.NoError(t, near.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
 	if n, err := near.Read(got); n != 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !os.IsTimeout(err) {
 		t.Errorf("a read gave %d, %v", n, err)
 	}
 	_, err := io.WriteString(far, "x")
-	must(t, errors.Join(err, near.SetReadDeadline(time.Time{})))
+	testutil.NoError(t, errors.Join(err, near.SetReadDeadline(time.Time{})))
 	if n, err := near.Read(got); string(got[:n]) != "x" || err != nil {
 		t.Errorf("the next read gave %q, %v", got[:n], err)
 	}
@@ -118,12 +112,12 @@ func TestInterruptedWriteCountsWhatItSent(t *testing.T) {
 			interrupted <- errors.Join(err, interrupt(near))
 		}()
 		n, err := near.Write(sent)
-		if must(t, <-interrupted); !errors.Is(err, want) {
+		if testutil.NoError(t, <-interrupted); !errors.Is(err, want) {
 			t.Errorf("got %v, want %v", err, want)
 		}
 		near.Close()
 		rest, err := io.ReadAll(far)
-		if must(t, err); !bytes.Equal(append(first, rest...), sent[:n]) {
+		if testutil.NoError(t, err); !bytes.Equal(append(first, rest...), sent[:n]) {
 			t.Errorf("%v: wrote %d bytes, and %d arrived", want, n, 1+len(rest))
 		}
 	}

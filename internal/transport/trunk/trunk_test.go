@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -146,15 +147,6 @@ func (e *end) send(batch []byte) {
 	}
 }
 
-func eventually(t *testing.T, what string, f func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !f(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
-}
-
 // newPair returns two ends with a session and their reserve.
 func newPair(t *testing.T, maxLanes int) (a, b *end) {
 	t.Parallel()
@@ -173,7 +165,7 @@ func newPair(t *testing.T, maxLanes int) (a, b *end) {
 		go g.Run(t.Context())
 		go e.accept()
 	}
-	eventually(t, "the reserve is made", func() bool {
+	testutil.Eventually(t, "the reserve is made", func() bool {
 		a.trunk.Open()
 		b.trunk.Open()
 		s := a.trunk.Status()
@@ -202,7 +194,7 @@ func stream(t *testing.T, a, b *end, meanwhile func(i int)) {
 		b.send(batch)
 	}
 	for _, e := range []*end{a, b} {
-		eventually(t, "all have come", func() bool { return e.holds(func() bool { return len(e.batches) >= len(sent) }) })
+		testutil.Eventually(t, "all have come", func() bool { return e.holds(func() bool { return len(e.batches) >= len(sent) }) })
 		for i := range sent {
 			if !e.holds(func() bool { return bytes.Equal(e.batches[i], sent[i]) }) {
 				t.Fatalf("batch %d changed on the way", i)
@@ -234,7 +226,7 @@ func TestShortCutLosesNothing(t *testing.T) {
 		case 0:
 			a.cut.Store(true)
 		case 150:
-			eventually(t, "both stall", func() bool { return !a.trunk.Status().Up && !b.trunk.Status().Up })
+			testutil.Eventually(t, "both stall", func() bool { return !a.trunk.Status().Up && !b.trunk.Status().Up })
 			a.cut.Store(false)
 		}
 	})
@@ -243,7 +235,7 @@ func TestShortCutLosesNothing(t *testing.T) {
 func TestLongCutLeavesTheReserveUntouched(t *testing.T) {
 	a, b := newPair(t, 100)
 	a.cut.Store(true)
-	eventually(t, "both give up", func() bool {
+	testutil.Eventually(t, "both give up", func() bool {
 		a.send(make([]byte, 8<<10))
 		b.send(make([]byte, 8<<10))
 		return !a.isUp() && !b.isUp()
@@ -262,7 +254,7 @@ func TestLongCutLeavesTheReserveUntouched(t *testing.T) {
 		}
 	}
 	a.cut.Store(false)
-	eventually(t, "both are back", func() bool {
+	testutil.Eventually(t, "both are back", func() bool {
 		a.trunk.Open()
 		return a.isUp() && b.isUp()
 	})
@@ -279,7 +271,7 @@ func TestAllLanesFallSilent(t *testing.T) {
 		}
 		e.mu.Unlock()
 	}
-	eventually(t, "a batch comes", func() bool {
+	testutil.Eventually(t, "a batch comes", func() bool {
 		a.send([]byte("still there"))
 		return b.holds(func() bool { return len(b.batches) > 0 })
 	})
@@ -297,18 +289,18 @@ func TestSlowHandlerHoldsTheSenderBack(t *testing.T) {
 		defer b.trunk.mu.Unlock()
 		return b.trunk.session.in.held
 	}
-	eventually(t, "the credit is used", func() bool { return held() >= minCredit })
+	testutil.Eventually(t, "the credit is used", func() bool { return held() >= minCredit })
 	if queued := a.session.Queued(); queued < size/2 {
 		t.Errorf("only %d bytes wait at the sender", queued)
 	}
 	b.mu.Unlock()
-	eventually(t, "all have come", func() bool { return b.holds(func() bool { return len(b.batches) == size>>16 }) })
+	testutil.Eventually(t, "all have come", func() bool { return b.holds(func() bool { return len(b.batches) == size>>16 }) })
 }
 
 func TestFewDescriptors(t *testing.T) {
 	a, b := newPair(t, 2)
 	stream(t, a, b, func(int) {})
-	eventually(t, "the lanes fit", func() bool { return a.trunk.Status().Lanes <= 3 })
+	testutil.Eventually(t, "the lanes fit", func() bool { return a.trunk.Status().Lanes <= 3 })
 }
 
 func TestMalformedFramesEndTheLane(t *testing.T) {
@@ -377,7 +369,7 @@ func TestSendingDoesNotWaitForABusyTrunk(t *testing.T) {
 	a.session.Release()
 	a.session.Flush()
 	a.trunk.mu.Unlock()
-	eventually(t, "the batch comes", func() bool { return b.holds(func() bool { return len(b.batches) == 1 }) })
+	testutil.Eventually(t, "the batch comes", func() bool { return b.holds(func() bool { return len(b.batches) == 1 }) })
 }
 
 func TestACutIsGivenUpSoonerThanAPause(t *testing.T) {
@@ -461,7 +453,7 @@ func TestChunksForAnEarlierPeerAreVoid(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	eventually(t, "a batch comes", func() bool { return e.holds(func() bool { return len(e.batches) > 0 }) })
+	testutil.Eventually(t, "a batch comes", func() bool { return e.holds(func() bool { return len(e.batches) > 0 }) })
 	if !e.holds(func() bool { return e.ups == 1 && string(e.batches[0]) == "fresh" }) {
 		t.Error("the session with the earlier peer was taken up")
 	}

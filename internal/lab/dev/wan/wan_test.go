@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // link is two nodes, of which node 1 listens.
@@ -23,15 +24,8 @@ type link struct {
 	listener net.Listener
 }
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func newLink(t testing.TB, rttMs float64) link {
-	raw := must(net.Listen("tcp", "127.0.0.1:0"))
+	raw := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 	t.Cleanup(func() { raw.Close() })
 	cluster := &clusterfile.File{
 		Nodes: []clusterfile.Node{{Region: "a"}, {Region: "b", Peer: raw.Addr().String()}},
@@ -39,13 +33,13 @@ func newLink(t testing.TB, rttMs float64) link {
 	}
 	// Each party maps the file for itself, as processes do.
 	path := filepath.Join(t.TempDir(), "conditions")
-	open := func() *Conditions { return must(OpenConditions(path, 2)) }
+	open := func() *Conditions { return testutil.Must(OpenConditions(path, 2)) }
 	return link{open(), New(cluster, open(), 0), New(cluster, open(), 1).Listen(raw)}
 }
 
 func (l link) connect(t testing.TB) (near, far net.Conn) {
-	near = must(l.dialler.Dial(t.Context(), l.listener.Addr().String()))
-	far = must(l.listener.Accept())
+	near = testutil.Must(l.dialler.Dial(t.Context(), l.listener.Addr().String()))
+	far = testutil.Must(l.listener.Accept())
 	t.Cleanup(func() { near.Close(); far.Close() })
 	return near, far
 }
@@ -67,8 +61,8 @@ func TestDiallingAndSendingTakeTheirTime(t *testing.T) {
 	}
 	for _, way := range [][2]net.Conn{{near, far}, {far, near}} {
 		start = time.Now()
-		must(way[0].Write([]byte("x")))
-		must(way[1].Read(make([]byte, 1)))
+		testutil.Must(way[0].Write([]byte("x")))
+		testutil.Must(way[1].Read(make([]byte, 1)))
 		if took := time.Since(start); took < 20*time.Millisecond {
 			t.Errorf("a byte took %v, under the delay", took)
 		}
@@ -80,9 +74,9 @@ func TestCutIsSilentAndLosesNothing(t *testing.T) {
 		l := newLink(t, rtt)
 		near, far := l.connect(t)
 		l.Cut(0, 1)
-		must(near.Write([]byte("held")))
-		must(far.Write([]byte("b")))
-		must(near.Read(make([]byte, 1))) // the other direction is open
+		testutil.Must(near.Write([]byte("held")))
+		testutil.Must(far.Write([]byte("b")))
+		testutil.Must(near.Read(make([]byte, 1))) // the other direction is open
 		near.Close()
 		wantSilence(t, far)
 
@@ -94,7 +88,7 @@ func TestCutIsSilentAndLosesNothing(t *testing.T) {
 		}
 
 		l.Heal()
-		if got := must(io.ReadAll(far)); string(got) != "held" {
+		if got := testutil.Must(io.ReadAll(far)); string(got) != "held" {
 			t.Fatalf("after healing, read %q", got)
 		}
 	}
@@ -121,7 +115,7 @@ func TestStreamSurvivesDeadlinesAndFlapping(t *testing.T) {
 	l := newLink(t, 30)
 	near, far := l.connect(t)
 	want := make([]byte, 3*windowBytes)
-	must(rand.NewChaCha8([32]byte{}).Read(want))
+	testutil.Must(rand.NewChaCha8([32]byte{}).Read(want))
 	start := time.Now()
 	go func() {
 		for rest := want; len(rest) > 0 && t.Context().Err() == nil; {
@@ -154,10 +148,10 @@ func TestStreamSurvivesDeadlinesAndFlapping(t *testing.T) {
 func TestStrangersPassUnchanged(t *testing.T) {
 	l := newLink(t, 10)
 	for _, text := range []string{"hello", greeting + "\xff\xff\xff\xff!", "\xfe"} {
-		c := must(net.Dial("tcp", l.listener.Addr().String()))
-		must(io.WriteString(c, text))
+		c := testutil.Must(net.Dial("tcp", l.listener.Addr().String()))
+		testutil.Must(io.WriteString(c, text))
 		c.Close()
-		if got := must(io.ReadAll(must(l.listener.Accept()))); string(got) != text {
+		if got := testutil.Must(io.ReadAll(testutil.Must(l.listener.Accept()))); string(got) != text {
 			t.Errorf("sent %q, read %q", text, got)
 		}
 	}
@@ -177,8 +171,8 @@ func BenchmarkLateness(b *testing.B) {
 	var late []time.Duration
 	for b.Loop() {
 		start := time.Now()
-		must(near.Write([]byte("x")))
-		must(far.Read(make([]byte, 1)))
+		testutil.Must(near.Write([]byte("x")))
+		testutil.Must(far.Read(make([]byte, 1)))
 		late = append(late, time.Since(start)-32500*time.Microsecond)
 	}
 	slices.Sort(late)
