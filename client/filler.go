@@ -321,9 +321,9 @@ func (c *Client) quickRead(ctx context.Context, keys []string) ([][]byte, error)
 	}
 	defer b.release()
 	if len(keys) == 1 {
-		b.addRead("WP.GET", keys[0], 1)
+		b.addRead("WP.ROWS", keys[0], 1)
 	} else if len(keys) > 1 {
-		b.addReads("WP.MGET", b.routes.ofMost(keys), keys, len(keys))
+		b.addReads("WP.ROWS", b.routes.ofMost(keys), keys, len(keys))
 	}
 	return b.values(ctx, len(keys))
 }

@@ -30,7 +30,7 @@ func TestRowThatTheCacheCannotJudgeComesFromThePrimary(t *testing.T) {
 		command, answer string
 		want            []client.Source
 	}{
-		{"WP.GET", "-TRYAGAIN later\r\n", primary},
+		{"WP.ROWS", "-TRYAGAIN later\r\n", primary},
 		{"WP.LOAD", "-BUSY later\r\n", primary},
 		{"WP.FILL", "-TRYAGAIN later\r\n", both},
 		{"WP.FILL", "-BADID the ticket is too old; server time 5\r\n", both},

@@ -58,6 +58,6 @@ Allowing 5 s by default would have passed the first story, and failed one with a
 
 A generation's own time was the wrong test of whether its group had been invalidated: any reader of a cold cache begins one, and the whole group was then skipped. A second fill of the group's key now asks the server.
 
-## What the rule does not cover
+## Writes that store the row
 
-A value stored by `Set` beats every fill that did not see it. If that fill's row was newer still, its session reads the older value until the next write arrives. Without revisions this cannot be told from the usual case, a slow load of an older row, where the write must win. With revisions it could, but a hit is a plain read, which must return the write. Deleting after each commit has no such gap.
+A value stored by `Set` beats every fill that did not see it, even one of a newer row. See [Writes that race a load](disputed-writes.md).

@@ -77,7 +77,7 @@ func pageOfRows(s *stage) {
 	want("primary,primary", "primary:y@other", s.west, one, other)
 
 	want("any,primary,nil", "primary:d,none", s.refusing("TRYAGAIN", "WP.LOAD"), "a", "d", "none")
-	want("primary,primary", "primary:a,b", s.refusing("TRYAGAIN", "WP.MGET", "WP.LOAD"), "a", "b")
+	want("primary,primary", "primary:a,b", s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), "a", "b")
 	want("primary,primary", "primary:a,b", s.west, "a", "b")
 }
 

@@ -101,7 +101,7 @@ func slowLoader(s *stage) {
 }
 
 func unjudgedRow(s *stage) {
-	for _, refused := range []string{"WP.GET", "WP.FILL"} {
+	for _, refused := range []string{"WP.ROWS", "WP.FILL"} {
 		s.want("new", s.refusing("TRYAGAIN", refused), s.row(refused, "", "old 1", "new 2"))
 	}
 }
@@ -145,7 +145,7 @@ func (s *stage) refusing(refusal string, names ...string) []string {
 // Each row has changed, and its delete has yet to come. No revision tells the two apart.
 func bypassedRow(s *stage) {
 	s.want("kept", s.west, s.row("kept", "", "kept 1", "kept 1"))
-	down := s.refusing("TRYAGAIN", "WP.GET", "WP.MGET", "WP.LOAD")
+	down := s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD")
 	for i, group := range []string{"", s.key("group")} {
 		key := s.keyApartFrom("kept", "fare"+group)
 		s.want("480", s.west, s.row(key, group, "480 1", "480 1"))
@@ -212,4 +212,51 @@ func readOnlyUser(s *stage) {
 	s.want("399", s.west, s.row(absent, "", "480 1", "399 2"))
 	s.want("399", reader, s.row("grouped", s.key("group"), "480 1", "399 2"))
 	s.want("!NOPERM", reader, s.row("secret", "", "480 1", "399 2"))
+}
+
+// The row has gone from 480 to 399, and the first change's write comes while 399 is being loaded.
+func writeRacesLoad(s *stage) {
+	writes := map[string]func(context.Context, *client.Client, string) error{
+		"set": func(ctx context.Context, c *client.Client, key string) error {
+			return c.Set(ctx, key, []byte("480"), 0)
+		},
+		"row": func(ctx context.Context, c *client.Client, key string) error {
+			return c.SetRow(ctx, key, []byte("480"), 0, 1)
+		},
+		"atomic": func(ctx context.Context, c *client.Client, key string) error {
+			return c.Atomic(ctx, client.Change{Key: key, Value: []byte("480")}, client.Change{Key: key + "+", Value: []byte("480")})
+		},
+	}
+	for _, node := range []string{"us-east-1", "us-west-1"} {
+		cache := s.cluster.Client(node)
+		for name, write := range writes {
+			key, writer := name+node, client.NewSession()
+			s.want("399", s.east, s.load(key, func() string {
+				if err := write(client.WithSession(s.Context(), writer), cache, s.key(key)); err != nil {
+					s.Error(err)
+				}
+				return "399"
+			}))
+			s.token += "." + writer.Export()
+			s.want("480 399", s.west, s.get(key), s.row(key, "", "350 3", "399 3"))
+			s.want("399", s.east, s.row(key, "", "loaded 3", "loaded 3"))
+		}
+	}
+}
+
+func writeComesLate(s *stage) {
+	east := s.cluster.Client("us-east-1")
+	setRow := func(value string, revision int64) {
+		writer := client.NewSession()
+		must(s.T, east.SetRow(client.WithSession(s.Context(), writer), s.key("k"), []byte(value), 0, revision))
+		s.token += "." + writer.Export()
+	}
+	s.want("399", s.east, s.row("k", "", "399 2", "399 2"))
+	setRow("480", 1)
+	s.want("480 399", s.west, s.get("k"), s.row("k", "", "480 1", "399 2"))
+	s.want("ok 420", s.east, s.set("k", "420"), s.row("k", "", "loaded 3", "loaded 3"))
+	setRow("455", 5)
+	s.want("455", s.west, s.row("k", "", "loaded 5", "loaded 5"))
+	setRow("440", 4)
+	s.want("455", s.east, s.row("k", "", "440 4", "455 5"))
 }

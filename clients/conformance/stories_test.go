@@ -33,6 +33,8 @@ var stories = []struct {
 	{"every copy of a message's header counts", copiedHeader},
 	{"a write succeeds although the merge after it fails", failedMerge},
 	{"loads that race in two regions take no session back", racingLoads},
+	{"a write that races a load takes no session back", writeRacesLoad},
+	{"a write of a lower revision takes no session back", writeComesLate},
 	{"a row that the cache did not take is not followed by an older one", bypassedRow},
 	{"warming allows for a standby unless it is told otherwise", warmingFromAStandby},
 	{"warming replaces an invalidated row", warmingAgain},

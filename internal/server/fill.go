@@ -21,8 +21,14 @@ var (
 	errPrefix   = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
 )
 
+func (c *conn) wpRows(args [][]byte) error {
+	last := len(args) - 1
+	return c.wpRead(tokenRows, args[1:last], args[last])
+}
+
 func (c *conn) wpLoad(args [][]byte) (err error) {
 	r := newRequest(tokenTicket)
+	r.ReadsThrough = true
 	r.Load, err = parseLoadOptions(args[3:])
 	if err != nil {
 		return err

@@ -68,6 +68,7 @@ class Model implements Backend {
     const key = String(args[0]);
     switch (name) {
       case "WP.GET":
+      case "WP.ROWS":
       case "WP.MGET": {
         const past = pastOf(args.at(-1));
         return [tokenOf(past), ...args.slice(0, -1).map((key) => this.#value(this.#newest(String(key), past)))];

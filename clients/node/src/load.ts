@@ -119,7 +119,7 @@ export class Filler {
     if (this.#missing.length + groups.length > MAX_KEYS) throw new WaypointError("INVALID", `a page takes up to ${MAX_KEYS} keys and groups`);
     const slots = withValues ? this.#missing : [];
     const keys = [...slots.map((slot) => slot.key), ...groups.map(groupKey)];
-    const values = keys.length ? await this.cache.call(keys.length === 1 ? "WP.GET" : "WP.MGET", keys) : [];
+    const values = keys.length ? await this.cache.call("WP.ROWS", keys) : [];
     const generations = await Promise.all(groups.map((group, i) => values[slots.length + i] ?? this.#startGeneration(groupKey(group))));
     for (const slot of this.#missing) if (slot.group) slot.generation = generations[groups.indexOf(slot.group)]!;
     slots.forEach((slot, i) => slot.take(values[i]));

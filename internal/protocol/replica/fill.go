@@ -29,7 +29,7 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 	}
 	if value.Found && (len(load.Prefix) > 0 || load.Since != 0) {
 		if record, _ := s.store.Find(hash, key, view); !load.Accepts(&record) {
-			*value = wire.Value{}
+			*value = wire.Value{Disputed: value.Disputed}
 		}
 	}
 	switch {
@@ -63,6 +63,16 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 		reply.Miss = &miss
 	}
 	return true
+}
+
+// dispute leaves a disputed value out of the reply that it is about to join.
+func (s *Replica) dispute(hash uint64, key []byte, shown *mvcc.Record, e *mvcc.Entry, view *mvcc.View, reply *wire.Reply, value *wire.Value) {
+	if value.Found && s.store.Disputed(hash, key, shown, e, view) {
+		*value = wire.Value{Disputed: true}
+	}
+	for i := len(reply.Marks) - 1; i >= 0 && reply.Marks[i].Key == len(reply.Values); i-- {
+		value.Disputed = value.Disputed || s.store.DisputedMark(hash, key, reply.Marks[i].Mark)
+	}
 }
 
 // outranked reports whether the key's fills have cancelled each other, and one was from

@@ -9,7 +9,7 @@ import (
 )
 
 // StandbyLag is how far a copy of the database may be behind its primary.
-const StandbyLag = 60 * stamp.Second
+const StandbyLag = mvcc.StandbyLag
 
 // LoadOptions are those of a read that may be followed by a fill.
 type LoadOptions struct {

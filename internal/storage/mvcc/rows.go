@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
@@ -15,6 +17,10 @@ import (
 type digest uint32
 
 const digestBytes = 4
+
+func digestOf(value []byte) digest { return digestOfSum(xxhash.Sum64(value)) }
+
+func digestOfSum(sum uint64) digest { return max(digest(sum>>32), 1) }
 
 // row is the dot of a fill, with the digest of its value.
 type row struct {

@@ -105,7 +105,7 @@ class Filler:
             raise WaypointError("INVALID", f"a page takes up to {MAX_KEYS} keys and groups")
         slots = self._missing if with_values else []
         keys = [*(slot.key for slot in slots), *map(group_key, groups)]
-        values = await self._cache.call_quickly(["WP.GET" if len(keys) == 1 else "WP.MGET", *keys]) if keys else []
+        values = await self._cache.call_quickly(["WP.ROWS", *keys]) if keys else []
         found = zip(groups, values[len(slots) :], strict=True)
         generations = {group: generation or await self._start_generation(group) for group, generation in found}
         for slot in self._missing:

@@ -97,7 +97,7 @@ class _Model:
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
-            case ["WP.GET" | "WP.MGET", *keys, token]:
+            case ["WP.GET" | "WP.MGET" | "WP.ROWS", *keys, token]:
                 return [_token(_past(token)), *(self._value(self._newest(key, _past(token))) for key in keys)]
             case ["WP.LOAD", key, token, *options]:
                 seen = self._newest(key, _past(token))

@@ -68,7 +68,9 @@ class WaypointCache(BaseCache):
         ttl = self._ttl(timeout)
         if ttl is not None and ttl <= 0:
             return pickle.loads(self.client.get(self.make_key(key, version)) or load())
-        return pickle.loads(self.client.get_or_load(self.make_key(key, version), load, ttl))
+        # A read-through loads again over a write that raced it, which a constant must not do.
+        found = None if callable(default) else self.client.get(self.make_key(key, version))
+        return pickle.loads(found or self.client.get_or_load(self.make_key(key, version), load, ttl))
 
     def delete(self, key: str, version: int | None = None) -> bool:
         """Returns whether this session saw a value. Concurrent deletes may each return True."""
