@@ -23,7 +23,7 @@ type specimen struct {
 
 var stops = map[string]func(*rig){
 	"closed":     func(r *rig) { r.must(r.Close()); r.reboot() },
-	"killed":     func(r *rig) { r.kill() },
+	"killed":     func(r *rig) { r.drain(); r.kill() },
 	"power lost": func(r *rig) { r.must(r.SetAlwaysSynced(true)); r.reboot() },
 }
 
@@ -141,6 +141,7 @@ func TestDamageDoesNotDoubleTheJournal(t *testing.T) {
 	r := newRig(t)
 	r.addBatch(strings.Repeat("x", size))
 	r.addBatch("last")
+	r.drain()
 	r.reboot()
 	r.edit(segmentName(1), func(b []byte) []byte { b[len(b)-sumBytes-1]++; return b })
 	r.expect(Recovery{Damaged: true, Problem: "is kept in"}, 1)
@@ -191,7 +192,7 @@ func sample(batches []string) []byte {
 	b := seal(segmentMagic, segmentHeader{ID: 7, Number: 1, Start: at})
 	for _, batch := range batches {
 		at = at.after([]byte(batch))
-		b = order.AppendUint64(append(appendFrameHead(b, len(batch)), batch...), at.Chain)
+		b = appendFrame(b, []byte(batch), at.Chain)
 	}
 	return b
 }

@@ -121,3 +121,7 @@ func lengthCheck(length uint32) uint32 { return ^(length * 0x9e3779b1) }
 func appendFrameHead(b []byte, length int) []byte {
 	return order.AppendUint32(order.AppendUint32(b, uint32(length)), lengthCheck(uint32(length)))
 }
+
+func appendFrame(b, batch []byte, chain uint64) []byte {
+	return order.AppendUint64(append(appendFrameHead(b, len(batch)), batch...), chain)
+}

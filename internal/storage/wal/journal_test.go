@@ -204,7 +204,7 @@ func TestCompaction(t *testing.T) {
 	r.batches = r.batches[5:]
 	checkSize := func() {
 		t.Helper()
-		if all := r.read(r.journal); len(all) != 3 || r.Bytes() != int64(len(all[segmentName(mark)])) {
+		if all := r.read(r.journal); len(all) != 4 || r.Bytes() != int64(len(all[segmentName(mark)])) {
 			t.Fatalf("%d bytes in %q", r.Bytes(), slices.Collect(maps.Keys(all)))
 		}
 	}
@@ -235,19 +235,24 @@ func (f *brokenFile) Write(b []byte) (int, error) {
 func (f *brokenFile) Sync() error { return syscall.EIO }
 
 func TestDiskErrors(t *testing.T) {
+	large := strings.Repeat("x", tailBytes) // it passes the tail by
 	for _, c := range []struct {
 		cause   error
 		room    int
+		last    string
 		batches int
-	}{{syscall.ENOSPC, 0, 2}, {syscall.ENOSPC, 10, 2}, {syscall.EIO, 1000, 3}} {
+	}{
+		{syscall.ENOSPC, 0, large, 2}, {syscall.ENOSPC, 10, large, 2},
+		{syscall.ENOSPC, 0, "last", 3}, {syscall.ENOSPC, 10, "last", 3}, {syscall.EIO, 1000, "last", 3},
+	} {
 		for _, lose := range []string{"the witness", "the mark on the disk"} {
 			r := newRig(t)
 			r.add(2)
 			r.must(r.SetAlwaysSynced(true))
 			unmarked, healthy := r.read(r.journal)[manifestName], r.current
 			r.current = &brokenFile{healthy, c.room}
-			r.batches = append(r.batches, "last")
-			err := r.Append([]byte("last"))
+			r.batches = append(r.batches, c.last)
+			err := r.Append([]byte(c.last))
 			if err == nil {
 				err = r.Sync()
 			}

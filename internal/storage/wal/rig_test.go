@@ -56,6 +56,9 @@ func (r *rig) rotate() uint64 {
 	return mark
 }
 
+// drain puts every batch in a segment, without a sync.
+func (r *rig) drain() { r.must(r.tail.drain(r.current)) }
+
 // kill stops the journal as the death of its process would.
 func (r *rig) kill() {
 	if r.Journal != nil && !r.released {

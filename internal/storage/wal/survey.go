@@ -17,8 +17,10 @@ type survey struct {
 
 	segments []uint64 // those present from manifest.First on
 	sound    int      // how many of them were replayed, the last perhaps in part
-	tailSize int64    // the sound bytes of that last one
-	tailCut  bool     // it has more than that
+	lastSize int64    // the sound bytes of that last one
+	lastCut  bool     // it has more than that
+	tail     []byte   // that file's content
+	rescued  []byte   // the frames that were replayed from it
 	end      position
 
 	ending ending
@@ -40,6 +42,9 @@ func newSurvey(dir string) (*survey, error) {
 	}
 	numbers, err := listSegments(dir)
 	if err != nil {
+		return nil, err
+	}
+	if s.tail, err = readTail(dir); err != nil {
 		return nil, err
 	}
 	for i, n := range numbers {
@@ -90,6 +95,11 @@ func (s *survey) replay(replay func([]byte) error) error {
 			return fmt.Errorf("replay %s: %w", segmentName(n), err)
 		}
 	}
+	if s.sound > 0 {
+		if err := s.replayTail(replay); err != nil {
+			return fmt.Errorf("replay %s: %w", tailName, err)
+		}
+	}
 	m := s.manifest
 	switch short := s.end.Batches < m.Synced; {
 	case s.ending == intact && s.last() < m.Last:
@@ -136,7 +146,7 @@ func (s *survey) replaySegment(number uint64, replay func([]byte) error) (err er
 		return replay(batch)
 	})
 	s.sound++
-	s.tailSize, s.tailCut = r.good, r.good < info.Size()
+	s.lastSize, s.lastCut = r.good, r.good < info.Size()
 	switch end {
 	case torn:
 		s.stop(end, "%s ends in an unfinished batch at byte %d", name, r.good)

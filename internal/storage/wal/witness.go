@@ -127,19 +127,24 @@ func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
 	return unix.Mmap(int(f.Fd()), 0, witnessBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-var errWitnessFault = errors.New("cannot write " + witnessName + ": the disk is full or failing")
+var errFault = errors.New("the disk is full or failing")
 
-// store sets a word in one step, so that no death leaves half of it. A file system
-// that refuses a write to a mapped page says so with a fault.
-func (w witness) store(i int, v uint64) (err error) {
+// writeMapped runs write, which stores to the named file's mapping. A file system that
+// refuses that says so with a fault.
+func writeMapped(name string, write func()) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if recover() != nil {
-			err = errWitnessFault
+			err = fmt.Errorf("cannot write %s: %w", name, errFault)
 		}
 	}()
-	atomic.StoreUint64((*uint64)(unsafe.Pointer(&w[i*wordBytes])), v)
+	write()
 	return nil
+}
+
+// store sets a word in one step, so that no death leaves half of it.
+func (w witness) store(i int, v uint64) error {
+	return writeMapped(witnessName, func() { atomic.StoreUint64((*uint64)(unsafe.Pointer(&w[i*wordBytes])), v) })
 }
 
 // attest makes both words say chain.

@@ -13,7 +13,7 @@ func TestTheProofIsAllInTheDirectory(t *testing.T) {
 	r := newRig(t)
 	r.add(5)
 	r.rotate()
-	r.addBatch(strings.Repeat("large", maxCopyBytes))
+	r.addBatch(strings.Repeat("large", tailBytes))
 	r.add(5)
 	r.kill()
 	if left := r.read(r.releaseDir); len(left) != 0 {
@@ -40,7 +40,7 @@ func TestAWitnessThatCannotBeWrittenStopsTheJournal(t *testing.T) {
 	r := newRig(t)
 	r.add(2)
 	r.must(os.Truncate(r.path(witnessName), 0)) // so that a store faults
-	if err := r.Append(nil); !errors.Is(err, ErrFailed) || !errors.Is(err, errWitnessFault) {
+	if err := r.Append(nil); !errors.Is(err, ErrFailed) || !errors.Is(err, errFault) {
 		t.Fatal(err)
 	}
 }
