@@ -97,7 +97,8 @@ type batch struct {
 	calls    []call
 	sentAt   instant // when the last attempt began
 	deadline instant
-	pauses   int // before its retries so far
+	// pauses counts those before its retries, and turnedAway the attempts that overload refused.
+	pauses, turnedAway int
 	// failFast gives up once every known server has failed once.
 	failFast bool
 	// timeout, unless zero, replaces the client's.

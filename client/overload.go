@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/overload"
@@ -20,32 +19,6 @@ import (
 
 var errOwnOverload = fmt.Errorf("%w: too many of this client's calls are waiting", ErrTurnedAway)
 
-// A first call that a server turns away is retried within a budget, so that one busy
-// server fails no session, and a busy region gets little more load.
-const (
-	// retryCost is how many sessions must begin to pay for one retry.
-	retryCost = 10
-	// retryReserve is how many retries may be made before any has.
-	retryReserve = 100
-)
-
-// retryBudget is safe for concurrent use. The zero retryBudget is full.
-type retryBudget struct{ spent atomic.Int64 }
-
-func (r *retryBudget) earn() {
-	if r.spent.Load() > 0 {
-		r.spent.Add(-1)
-	}
-}
-
-func (r *retryBudget) spend() bool {
-	if r.spent.Load() >= retryReserve*retryCost {
-		return false
-	}
-	r.spent.Add(retryCost)
-	return true
-}
-
 // fills reports whether the batch loads the cache, which is never turned away.
 func (b *batch) fills() bool { return b.calls[0].name == "WP.FILL" }
 
@@ -54,7 +27,7 @@ func (b *batch) first() bool { return b.token == token.New && !b.fills() }
 
 // admit returns an error if the Client turns the batch away.
 func (b *batch) admit(now instant) error {
-	if !b.first() || !b.client.gate.TurnsAway(now, len(b.calls)) {
+	if !b.first() || !b.client.gate.Shut(now) {
 		return nil
 	}
 	b.session.refusals.Add(1)
@@ -86,13 +59,12 @@ func (c *Client) giveWay(ctx context.Context) {
 // last attempt, less the quickest round trip. Earlier ones may have met a partition.
 func (b *batch) noteWait() {
 	c, now, n := b.client, b.client.clock.now(), len(b.calls)
-	calls := overload.Calls{Queue: int(c.underWay.Load())}
+	var calls overload.Calls
 	switch {
 	case b.fills():
 		calls.Fills = n
 	case b.first():
 		calls.First = n
-		c.retries.earn()
 	default:
 		calls.Later, calls.Waited = n, time.Duration(n)*max(now-b.sentAt-b.calls[0].from.distance.Load(), 0)
 	}
@@ -110,9 +82,14 @@ func (b *batch) begunWith() []byte {
 	return nil
 }
 
-// mayRetry reports false if the batch was turned away, and the budget is spent.
+// mayRetry reports false if the batch has been turned away twice. So one busy server fails
+// no session, and a busy region is not asked again and again.
 func (b *batch) mayRetry(cause error) bool {
-	return !errors.Is(cause, ErrTurnedAway) || b.begunWith() != nil || b.client.retries.spend()
+	if !errors.Is(cause, ErrTurnedAway) || b.begunWith() != nil {
+		return true
+	}
+	b.turnedAway++
+	return b.turnedAway < 2
 }
 
 var endsAsNew = resp.AppendBulk(nil, token.New)

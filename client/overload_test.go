@@ -29,21 +29,20 @@ func TestOneBusyServerFailsNoSession(t *testing.T) {
 	})
 }
 
-func TestABusyRegionGetsFewRetries(t *testing.T) {
+func TestABusyRegionGetsOneRetry(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		must(t, c.Del(ctx, "k"))
 		f.turnAway(func(request) bool { return true })
-		const sessions, reserve = 500, 100
-		var took time.Duration
+		const sessions = 500
 		for range sessions {
 			began := time.Now()
 			_, _, err := c.Get(client.WithSession(ctx, client.NewSession()), "k")
-			if took = time.Since(began); !errors.Is(err, client.ErrTurnedAway) || !errors.Is(err, client.ErrBusy) {
-				t.Fatal(err)
+			if took := time.Since(began); !errors.Is(err, client.ErrTurnedAway) || !errors.Is(err, client.ErrBusy) || took > 25*time.Millisecond {
+				t.Fatalf("got %v after %v", err, took)
 			}
 		}
-		if sent := len(f.received("WP.GET")); sent > sessions+reserve || took > time.Millisecond {
-			t.Errorf("%d sessions sent %d reads, and the last took %v", sessions, sent, took)
+		if sent := len(f.received("WP.GET")); sent != 2*sessions {
+			t.Errorf("%d sessions sent %d reads", sessions, sent)
 		}
 		must(t, c.Del(ctx, "k"))
 	})

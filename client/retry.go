@@ -33,8 +33,6 @@ func (b *batch) run(ctx context.Context) error {
 	if err := b.admit(now); err != nil {
 		return err
 	}
-	c.underWay.Add(int64(len(b.calls)))
-	defer c.underWay.Add(-int64(len(b.calls)))
 	b.deadline = now + cmp.Or(b.timeout, c.opts.Timeout)
 	c.counters.commands.Add(uint64(len(b.calls)))
 	if err := b.attempt(ctx, now); err != nil {

@@ -62,9 +62,6 @@ func fullServer(s *stage) {
 
 // The west is cut off from a write in the east, whose server the client lists last.
 func callGoesAbroad(s *stage) {
-	if s.isGo() {
-		s.Skip("the Go client's retries alternate between two servers of its own region")
-	}
 	var abroad atomic.Int32
 	east := s.relayWith(s.east[0], func(words []string) bool {
 		if slices.Contains(words, s.key("local")) {

@@ -62,7 +62,6 @@ var stories = []struct {
 	{"a new ID is dated after the pause before it", renewalAfterPauses},
 	{"a slow reading of the clock is not trusted", slowClock},
 	{"refusals are retried or reported", refusals},
-	{"sessions that are turned away are retried within a budget", turnedAway},
 	{"a session that is turned away is retried once", turnedAwayTwice},
 	{"a paused server is left", pausedServer},
 	{"a silent connection is left", silentConnection},

@@ -6,6 +6,8 @@
 // As in CoDel, a queue counts only if it stands. It must also keep growing. A pause
 // or a burst leaves a queue that shrinks, and a fixed number of callers one that is
 // level, however long. Turning sessions away would help with neither.
+//
+// During overload, as in RED, the share that is turned away rises with the wait.
 package overload
 
 import (
@@ -21,54 +23,73 @@ const (
 	Reason = Mark + " are turned away during overload"
 )
 
-// Calls counts some calls that have ended.
+const (
+	// A queue stands in a window whose calls wait standingWait on average, standingCalls
+	// at a time. A busy machine that keeps up has waits of up to normalWait.
+	window        = 250 * time.Millisecond
+	standingWait  = 80 * time.Millisecond
+	standingCalls = 128
+	normalWait    = 50 * time.Millisecond
+	// Overload begins once a standing queue has outgrown its longest by an eighth in so many
+	// windows, and ends after as many with a normal wait.
+	proof = 4
+	// Turning sessions away helps only if one call in firstShare, or more, begins one.
+	firstShare = 32
+
+	// The gate is shut for a share of each slice: none at openWait, and all at shutWait.
+	slice    = 20 * time.Millisecond
+	openWait = 25 * time.Millisecond
+	shutWait = 125 * time.Millisecond
+)
+
+// Calls counts some calls that have been answered. One that was refused or timed out
+// may have met a partition, and says nothing of load.
 type Calls struct {
 	// First began a session, Later belong to one under way, and Fills load the cache.
 	First, Later, Fills int
 	// Waited is the sum of the time that the Later ones spent in queues.
 	Waited time.Duration
-	// TimedOut got no answer. That may be a partition's doing, so they are counted apart.
-	TimedOut int
-	// Queue is how many calls still wait, or zero if that must be guessed from Waited.
-	Queue int
 }
 
-func (c *Calls) add(o Calls) {
-	c.First += o.First
-	c.Later += o.Later
-	c.Fills += o.Fills
-	c.Waited += o.Waited
-	c.TimedOut += o.TimedOut
-	c.Queue = o.Queue
+// tally is the calls since some time.
+type tally struct {
+	Calls
+	since time.Duration
 }
 
-func (c *Calls) all() int { return c.First + c.Later + c.Fills }
+// add takes calls that ended at now. Once a span has passed, it returns all and begins anew.
+func (t *tally) add(now, span time.Duration, calls Calls) (all Calls, took time.Duration) {
+	t.Calls = Calls{t.First + calls.First, t.Later + calls.Later, t.Fills + calls.Fills, t.Waited + calls.Waited}
+	if now-t.since < span {
+		return Calls{}, 0
+	}
+	all, took, *t = t.Calls, now-t.since, tally{since: now}
+	return all, took
+}
 
-func (c *Calls) meanWait() time.Duration { return c.Waited / time.Duration(max(c.Later, 1)) }
+func (c Calls) meanWait() time.Duration { return c.Waited / time.Duration(max(c.Later, 1)) }
+
+// stand reports whether the calls of a span met a standing queue of sessions.
+func (c Calls) stand(span time.Duration) bool {
+	all := c.First + c.Later + c.Fills
+	queued := c.Waited / span // by Little's law
+	return c.meanWait() >= standingWait && queued >= standingCalls && c.First*firstShare >= all && 2*c.Fills < all
+}
 
 // Gate is safe for concurrent use. The zero Gate is open.
 type Gate struct {
-	shutUntil      atomic.Int64
-	turnedAway     atomic.Int64 // in this interval
-	congestedUntil atomic.Int64
+	shutUntil, congestedUntil atomic.Int64
 
-	mu       sync.Mutex // guards the rest
-	interval interval
-	onset    onset
-	shedding *shedding // nil unless there is overload
+	mu            sync.Mutex // guards the rest
+	window, slice tally
+	overloaded    bool
+	// windows counts toward the proof that overload has begun, or that it has ended.
+	windows int
+	longest time.Duration // the wait of the standing queue
 }
 
-// Shut reports whether the queue is too long for new sessions.
+// Shut reports whether new sessions must be turned away.
 func (g *Gate) Shut(now time.Duration) bool { return int64(now) < g.shutUntil.Load() }
-
-// TurnsAway reports whether so many first calls must be refused, and if so counts them.
-func (g *Gate) TurnsAway(now time.Duration, calls int) bool {
-	if !g.Shut(now) {
-		return false
-	}
-	g.turnedAway.Add(int64(calls))
-	return true
-}
 
 // Congested reports whether there is overload, or a standing queue that may become one.
 func (g *Gate) Congested(now time.Duration) bool { return int64(now) < g.congestedUntil.Load() }
@@ -80,29 +101,32 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.interval.add(calls)
-	if g.interval.endsBy(now) {
-		g.endInterval(now)
+	if all, took := g.window.add(now, window, calls); took > 0 {
+		if g.judge(all, took); g.overloaded || g.windows > 0 {
+			g.congestedUntil.Store(int64(now + 2*window))
+		}
 	}
-	if g.shedding != nil && calls.Later+calls.Queue > 0 {
-		g.shutUntil.Store(int64(g.shedding.note(now, calls)))
+	if !g.overloaded {
+		return
+	}
+	if all, took := g.slice.add(now, slice, calls); took > 0 {
+		// A share over one keeps the gate shut though the next slice ends late.
+		share := min(float64(all.meanWait()-openWait)/float64(shutWait-openWait), 2)
+		g.shutUntil.Store(int64(now) + int64(share*float64(min(took, window/2))))
 	}
 }
 
-func (g *Gate) endInterval(now time.Duration) {
-	ended, turnedAway := g.interval, int(g.turnedAway.Swap(0))
-	ended.length = now - ended.began
-	g.interval = interval{began: now}
-	switch {
-	case g.shedding == nil:
-		if g.onset.reached(&ended) {
-			g.onset, g.shedding = onset{}, newShedding(now, g.onset.pace())
-		}
-	case !g.shedding.goesOn(&ended, turnedAway):
-		g.shedding = nil
-		g.shutUntil.Store(0)
+// judge takes a window's calls, and decides whether there is overload.
+func (g *Gate) judge(calls Calls, span time.Duration) {
+	switch wait := calls.meanWait(); {
+	case g.overloaded && wait > normalWait, !g.overloaded && !calls.stand(span):
+		g.windows, g.longest = 0, 0
+	case g.overloaded:
+		g.windows += int(span / window)
+	case wait > g.longest+g.longest/8:
+		g.windows, g.longest = g.windows+1, wait
 	}
-	if g.shedding != nil || ended.stands() {
-		g.congestedUntil.Store(int64(now + ended.meanWait() + maxLapse))
+	if g.windows >= proof {
+		g.overloaded, g.windows, g.longest = !g.overloaded, 0, 0
 	}
 }

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
@@ -30,8 +31,8 @@ type model struct {
 	hopping map[time.Duration][]call
 	// loops makes each session that ends start another, as a fixed number of callers do.
 	loops bool
-	// counts says that the Gate is told the queue's length, as a client's is.
-	counts bool
+	// calls, unless zero, replaces sessionCalls.
+	calls int
 	// fills is how many end beside each call.
 	fills int
 }
@@ -61,7 +62,7 @@ func (m *model) run(span time.Duration, sessions, speed int) (o outcome) {
 }
 
 func (m *model) begin(o *outcome) {
-	if m.gate.TurnsAway(m.now, 1) {
+	if m.gate.Shut(m.now) {
 		o.turnedAway++
 	} else {
 		m.queue = append(m.queue, call{sent: m.now})
@@ -76,34 +77,32 @@ func (m *model) serve(o *outcome) {
 	if c.made == 0 {
 		calls = Calls{First: 1, Fills: m.fills}
 	}
-	if m.counts {
-		calls.Queue = len(m.queue) + 1
-	}
 	m.gate.Note(m.now, calls)
-	if back := m.now + hopSteps*step; c.made+1 < sessionCalls {
+	if back := m.now + hopSteps*step; c.made+1 < cmp.Or(m.calls, sessionCalls) {
 		m.hopping[back] = append(m.hopping[back], call{back, c.made + 1})
 	} else if m.loops {
 		m.begin(o)
 	}
 }
 
-func TestGate(t *testing.T) {
-	for name, counts := range map[string]bool{"node": false, "client": true} {
-		t.Run(name+"/sheds overload and then forgets it", func(t *testing.T) { testOverload(t, counts) })
-		t.Run(name+"/bears a queue that does not grow", func(t *testing.T) { testLongQueues(t, counts) })
+func TestOverloadIsShedAndThenForgotten(t *testing.T) {
+	for _, calls := range []int{2, sessionCalls, 25} {
+		testOverload(t, calls)
 	}
 }
 
-func testOverload(t *testing.T, counts bool) {
+func testOverload(t *testing.T, calls int) {
+	peak := capacity / calls
 	for _, offered := range []int{peak * 3 / 2, 2 * peak, 4 * peak} {
-		m := model{counts: counts}
+		m := model{calls: calls}
 		m.run(time.Second, peak/2, capacity)
 		m.run(8*time.Second, offered, capacity)
 		const span = 5 * time.Second
 		held := m.run(span, offered, capacity)
-		if most := capacity * int(span/step); held.served < most*9/10 || held.longestWait > 3*maxTarget {
+		if most := capacity * int(span/step); held.served < most*9/10 || held.longestWait > 240*time.Millisecond {
 			t.Errorf("offered %d: %+v, where %d calls could be served", offered, held, most)
 		}
+		t.Logf("%d calls a session, %d offered: %+v", calls, offered, held)
 		m.run(2*time.Second, peak*9/10, capacity)
 		if after := m.run(span, peak*9/10, capacity); after.turnedAway > 0 || m.gate.Congested(m.now) {
 			t.Errorf("after %d were offered: %+v", offered, after)
@@ -111,13 +110,14 @@ func testOverload(t *testing.T, counts bool) {
 	}
 }
 
-func testLongQueues(t *testing.T, counts bool) {
+func TestQueueThatDoesNotGrowIsBorne(t *testing.T) {
 	for name, disturb := range map[string]func(m *model) outcome{
 		"a pause":           func(m *model) outcome { return m.run(1500*time.Millisecond, peak/2, 0) },
 		"a slow moment":     func(m *model) outcome { return m.run(400*time.Millisecond, peak/2, capacity/10) },
 		"a burst":           func(m *model) outcome { return m.run(step, 10_000, capacity) },
 		"a slow idle node":  func(m *model) outcome { return m.run(time.Second, 0, 1) },
 		"a stuttering node": stutter,
+		"a busy machine":    busy,
 		"many callers": func(m *model) outcome {
 			m.run(time.Second, 0, capacity)
 			m.loops = true
@@ -132,10 +132,10 @@ func testLongQueues(t *testing.T, counts bool) {
 			return m.run(2*time.Second, 2*peak, capacity)
 		},
 	} {
-		m := model{counts: counts}
+		m := model{}
 		m.run(time.Second, peak/2, capacity)
 		during, after := disturb(&m), m.run(10*time.Second, peak/2, capacity)
-		if during.turnedAway+after.turnedAway > 0 || max(during.longestWait, after.longestWait) < standingWait {
+		if during.turnedAway+after.turnedAway > 0 || max(during.longestWait, after.longestWait) < 60*time.Millisecond {
 			t.Errorf("%s: %+v, and then %+v", name, during, after)
 		}
 	}
@@ -145,6 +145,21 @@ func testLongQueues(t *testing.T, counts bool) {
 func stutter(m *model) (all outcome) {
 	for range 20 {
 		stopped, running := m.run(200*time.Millisecond, peak/3, 0), m.run(200*time.Millisecond, peak/3, capacity)
+		all.turnedAway += stopped.turnedAway + running.turnedAway
+		all.longestWait = max(all.longestWait, running.longestWait)
+	}
+	return all
+}
+
+// busy is a server at nine tenths of its peak, on a machine that stalls for 20 to 50 ms
+// in every 100, and for 200 ms every two seconds.
+func busy(m *model) (all outcome) {
+	for i := range 300 {
+		stall, run := time.Duration(20+i*7%31)*step, 65*step
+		if i%20 == 0 {
+			stall = 200 * step
+		}
+		stopped, running := m.run(stall, peak*9/10, 0), m.run(run, peak*9/10, capacity*5/3)
 		all.turnedAway += stopped.turnedAway + running.turnedAway
 		all.longestWait = max(all.longestWait, running.longestWait)
 	}

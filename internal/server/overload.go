@@ -53,7 +53,7 @@ func (in *intake) waited(now time.Duration) time.Duration { return min(now-in.ea
 
 // turnsAway reports whether a command with this token is refused for overload.
 func (c *conn) turnsAway(tokenText []byte) bool {
-	return string(tokenText) == token.New && c.server.gate.TurnsAway(c.stopwatch.lap, 1)
+	return string(tokenText) == token.New && c.server.gate.Shut(c.stopwatch.lap)
 }
 
 // failure returns the reply to a WP.* command that failed. A timeout behind a standing
@@ -73,13 +73,12 @@ func (c *conn) failure(r *request) error {
 // countWait adds a WP.* command that has ended to calls.
 func countWait(calls *overload.Calls, r *request, now time.Duration) {
 	switch {
-	case r.TimedOut():
-		calls.TimedOut++
+	case r.Err != nil:
 	case r.Kind == node.Fill:
 		calls.Fills++
 	case r.first:
 		calls.First++
-	case r.Err == nil:
+	default:
 		calls.Later++
 		calls.Waited += max(now-r.arrived-r.TokenWait.Duration(), 0)
 	}

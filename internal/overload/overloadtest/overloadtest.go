@@ -12,7 +12,7 @@ import (
 func Shut(g *overload.Gate) {
 	const calls = 10_000
 	now := time.Hour
-	for wait := 100 * time.Millisecond; !g.Shut(now); wait *= 2 {
+	for wait := 100 * time.Millisecond; !g.Shut(now); wait += wait / 2 {
 		now += wait
 		g.Note(now, overload.Calls{First: calls, Later: calls, Waited: calls * 2 * wait})
 	}
