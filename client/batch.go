@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -31,7 +32,7 @@ func (r *reply) copyFrom(o *reply) {
 type call struct {
 	batch   *batch
 	name    string   // the command's, for Options.Trace
-	key     string   // of a write that may lapse
+	key     string   // the first
 	options [][]byte // those of a write that its delete must keep too
 	text    []byte   // the encoded command; constant once sent
 	idAt    int      // where in text the write ID starts; 0 if there is none
@@ -49,6 +50,11 @@ type call struct {
 	settled  atomic.Bool
 	reply    // written by whoever settles it
 }
+
+// way returns the servers that may take the call as it is sent.
+func (c *call) way() *route { return cmp.Or(c.batch.via, c.route) }
+
+func (c *call) reads() bool { return c.values > 0 }
 
 // start begins the text of a command with so many arguments.
 func (c *call) start(name string, args int) {
@@ -99,7 +105,11 @@ type batch struct {
 	deadline instant
 	// pauses counts those before its retries, and turnedAway the attempts that overload refused.
 	pauses, turnedAway int
-	// failFast gives up once every known server has failed once.
+	journey
+	// attempts and tokenWait are sums for Options.Trace.
+	attempts  int
+	tokenWait time.Duration
+	// failFast gives up where it would have to pause.
 	failFast bool
 	// timeout, unless zero, replaces the client's.
 	timeout time.Duration
@@ -164,7 +174,7 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 	b.pending.Store(int32(len(b.calls)))
 	for i := range b.calls {
 		c := &b.calls[i]
-		c.conn = c.route.pickInTurn(b.turn, c.avoid).conn(c.lane)
+		c.conn = c.way().pickInTurn(b.turn, c.avoid).conn(c.lane)
 	}
 	for i := range b.calls {
 		if conn := b.calls[i].conn; conn != nil {

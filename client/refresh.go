@@ -51,12 +51,19 @@ func (c *Client) refresh(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	ranges, err := parseSlots(r.rest, r.from.addr)
-	if err == nil && len(ranges) > 0 && !reflect.DeepEqual(ranges, c.ranges) {
-		c.ranges = ranges
+	ranges, err := parseSlots(r.rest, r.from.addr, c.opts.Zone)
+	if err != nil || len(ranges) == 0 || c.routes.Load().isAbroad(r.from) {
+		return err
+	}
+	homeUpTo := c.homeUpTo
+	if at := slices.Index(c.opts.Addrs, r.from.addr); at >= 0 {
+		homeUpTo = min(homeUpTo, at)
+	}
+	if homeUpTo != c.homeUpTo || !reflect.DeepEqual(ranges, c.ranges) {
+		c.ranges, c.homeUpTo = ranges, homeUpTo
 		c.setRoutes(ranges)
 	}
-	return err
+	return nil
 }
 
 // readTime sets the clock by a server's, and asks again if the answer was slow.
@@ -107,7 +114,7 @@ func (c *Client) ask(ctx context.Context, words ...string) (r reply, err error) 
 }
 
 // parseSlots reads the reply to CLUSTER SLOTS from the server at addr.
-func parseSlots(entries []resp.Value, addr string) ([]slotRange, error) {
+func parseSlots(entries []resp.Value, addr, zone string) ([]slotRange, error) {
 	malformed := fmt.Errorf("waypoint: %s sent a malformed reply to CLUSTER SLOTS", addr)
 	ownHost, _, _ := net.SplitHostPort(addr)
 	var ranges []slotRange
@@ -125,10 +132,26 @@ func parseSlots(entries []resp.Value, addr string) ([]slotRange, error) {
 				return nil, malformed
 			}
 			host := cmp.Or(string(replica.Elems[0].Text), ownHost)
-			r.replicas = append(r.replicas, net.JoinHostPort(host, strconv.FormatInt(replica.Elems[1].Int, 10)))
+			addr := net.JoinHostPort(host, strconv.FormatInt(replica.Elems[1].Int, 10))
+			if r.replicas = append(r.replicas, addr); zone != "" && zoneOf(replica) == zone {
+				r.inZone = append(r.inZone, addr)
+			}
 		}
 		slices.Sort(r.replicas) // each server lists them in an order of its own
+		slices.Sort(r.inZone)
 		ranges = append(ranges, r)
 	}
 	return ranges, nil
+}
+
+// zoneOf returns the zone among the metadata of a replica in CLUSTER SLOTS.
+func zoneOf(replica resp.Value) string {
+	if len(replica.Elems) > 3 {
+		for pair := range slices.Chunk(replica.Elems[3].Elems, 2) {
+			if len(pair) == 2 && string(pair[0].Text) == "availability-zone" {
+				return string(pair[1].Text)
+			}
+		}
+	}
+	return ""
 }

@@ -15,8 +15,6 @@ import (
 const (
 	firstPause = 25 * time.Millisecond
 	maxBackoff = time.Second
-	// promptTries is how many attempts may follow broken connections with no pause.
-	promptTries = 3
 	// refuserRest is how long a server is avoided after it refused what another
 	// then answered. It may be cut off from its peers, and take 100 ms to refuse.
 	refuserRest = time.Second
@@ -35,7 +33,9 @@ func (b *batch) run(ctx context.Context) error {
 	}
 	b.deadline = now + cmp.Or(b.timeout, c.opts.Timeout)
 	c.counters.commands.Add(uint64(len(b.calls)))
-	if err := b.attempt(ctx, now); err != nil {
+	b.follow(now)
+	err := b.attempt(ctx, now)
+	if b.count(b, err); err != nil {
 		return err
 	}
 	for round := 0; ; round++ {
@@ -66,8 +66,11 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 	}
 	renewals := b.planRenewals(failed)
-	pause := b.pause(round, failed[0])
-	if c.clock.now()+pause >= b.deadline || b.failFast && round+1 >= len(b.routes.any.servers) || !b.mayRetry(cause) {
+	via, pause := b.nextVia(round+1, cause), time.Duration(0)
+	if via == nil || errors.Is(cause, ErrBadID) {
+		pause = b.pause(round, failed[0])
+	}
+	if c.clock.now()+pause >= b.deadline || b.failFast && pause > 0 || !b.mayRetry(cause) {
 		return cause
 	}
 	if !ctxtime.Sleep(ctx, pause) {
@@ -75,7 +78,10 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	}
 	again := c.newBatch()
 	defer again.release()
-	again.deadline = b.deadline
+	again.deadline, again.via = b.deadline, via
+	if via != b.trail.via {
+		b.trail = trail{via, c.clock.now()}
+	}
 	for _, old := range failed {
 		if lead, renew := renewals[old]; renew {
 			old.id = newWriteID(&c.clock, time.Now(), old.id.ttl)
@@ -94,7 +100,8 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 	}
 	c.counters.retries.Add(uint64(len(failed)))
-	if err := again.attempt(ctx, c.clock.now()); err != nil {
+	err := again.attempt(ctx, c.clock.now())
+	if b.count(again, err); err != nil {
 		return fmt.Errorf("%w, after: %w", err, cause)
 	}
 	b.sentAt = again.sentAt
@@ -105,7 +112,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 		// BADID counts as an answer, or each new ID would run out at the refuser.
 		answered := cmd.err == nil || errors.Is(cmd.err, ErrBadID)
-		if answered && cmd.from != old.from && errors.Is(old.err, ErrTryAgain) {
+		if answered && via == nil && cmd.from != old.from && errors.Is(old.err, ErrTryAgain) {
 			old.from.rest(refuserRest)
 		}
 		old.copyFrom(&cmd.reply)
@@ -165,7 +172,7 @@ func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
 // the cause is load. So does one that can leave a broken connection for a server that is up.
 func (b *batch) pause(round int, failed *call) time.Duration {
 	broke := errors.Is(failed.err, ErrUnavailable)
-	if round == 0 && !errors.Is(failed.err, ErrBusy) || broke && round < promptTries && failed.route.healthy(failed.from) != nil {
+	if round == 0 && !errors.Is(failed.err, ErrBusy) || broke && round+1 < len(b.routes.servers) && failed.route.healthy(failed.from) != nil {
 		return 0
 	}
 	b.pauses++

@@ -105,11 +105,13 @@ func (c *conn) ping(now instant) {
 // ponged takes the answer to the PING.
 func (c *conn) ponged(r *reply) {
 	now := c.heard.Load()
-	c.lane.pinged(now - c.pingAt.Load())
+	trip := now - c.pingAt.Load()
+	c.lane.pinged(trip)
 	c.greeted.Store(true)
 	c.silent.Store(false)
 	c.pingAt.Store(0)
 	if c == c.server.lanes[mainLane].conn.Load() && string(r.head) != "NO" {
+		c.server.pong.Store(trip)
 		c.server.answered(now)
 	}
 }
@@ -127,7 +129,7 @@ func (c *conn) rescue(now instant) (again time.Duration) {
 	for _, cmd := range c.outstanding(func(cmd *call) bool {
 		return now >= cmd.copyAt && (cmd.copiedTo == nil || cmd.copiedTo == c)
 	}) {
-		s := cmd.route.pick(c.server)
+		s := cmd.way().pick(c.server)
 		// Asking for the connection redials a server that is down.
 		if other := s.conn(cmd.lane); !s.down.Load() && other != c {
 			other.sendCopy(cmd, now)

@@ -17,22 +17,36 @@ type Call struct {
 	// server. For a read that is the wait for the token's writes, plus any
 	// forwarding, queueing and retries.
 	Waited time.Duration
-	// TokenWait is the part of Waited that a replica spent waiting for the token's
-	// writes, as the server measured. Attempts that were refused are left out.
+	// TokenWait is the part of Waited that replicas spent waiting for the token's
+	// writes, as the servers reported it over all attempts.
 	TokenWait time.Duration
-	Err       error
+	// Attempts is how often the call was sent, with retries and second copies.
+	Attempts int
+	Err      error
+}
+
+// count adds an attempt to the batch's sums. Its error says that the caller left early,
+// and then a connection may still be about to settle a call.
+func (b *batch) count(attempt *batch, err error) {
+	if b.client.opts.Trace == nil {
+		return
+	}
+	var copies int32
+	var tokenWait time.Duration
+	for i := range attempt.calls {
+		if copies = max(copies, attempt.calls[i].copies.Load()); err == nil {
+			tokenWait = max(tokenWait, attempt.calls[i].tokenWait)
+		}
+	}
+	b.attempts, b.tokenWait = b.attempts+1+int(copies), b.tokenWait+tokenWait
 }
 
 func (b *batch) trace(ctx context.Context, start time.Time, err error) {
 	first, waited := &b.calls[0], time.Since(start)
-	var tokenWait time.Duration
-	if err == nil { // otherwise a connection may still be about to settle the call
+	if err == nil {
 		waited = max(waited-first.from.distance.Load(), 0)
-		for i := range b.calls {
-			tokenWait = max(tokenWait, b.calls[i].tokenWait)
-		}
 	}
-	b.client.opts.Trace(ctx, Call{Command: first.name, Start: start, Waited: waited, TokenWait: tokenWait, Err: err})
+	b.client.opts.Trace(ctx, Call{Command: first.name, Start: start, Waited: waited, TokenWait: b.tokenWait, Attempts: b.attempts, Err: err})
 }
 
 func (c *conn) askForWaits(socket net.Conn, in *resp.Reader) error {

@@ -17,7 +17,7 @@ Both clients asked a quiet server for a `PING` on *another* connection. That say
 
 ## Results
 
-`go test ./test/faults -run OtherClients -v`, with the cluster and the client on three cores of a shared AMD EPYC. Each cell is one run, before → after.
+`go test ./test/faults -run "Client|LargeReads|RetryStorm" -v`, with the cluster and the client on three cores of a shared AMD EPYC. Each cell is one run, before → after.
 
 | | Node.js | Python, threads | Python, asyncio |
 | --- | --- | --- | --- |

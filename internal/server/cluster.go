@@ -145,7 +145,8 @@ func (c *conn) clusterSlots(r *region) {
 		for _, id := range s.replicas {
 			host, port := r.address(id)
 			c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 4), host), int64(port))
-			c.out = c.version.AppendMap(resp.AppendBulk(c.out, r.nodeID(id)), 0)
+			n, _ := r.Node(id)
+			c.out = c.appendFields(resp.AppendBulk(c.out, r.nodeID(id)), "availability-zone", n.Zone)
 		}
 	}
 }

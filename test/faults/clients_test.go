@@ -2,6 +2,8 @@ package faults
 
 import (
 	"bufio"
+	"cmp"
+	"context"
 	"encoding/json"
 	"os"
 	"os/exec"
@@ -11,10 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
-// The time limits of the Node.js and Python clients.
+// The time limits of the Go, Node.js and Python clients.
 const (
 	// silenceLimit is the most that a silent connection or a paused node may cost a call.
 	silenceLimit = 100 * time.Millisecond
@@ -52,12 +55,16 @@ type clientRun struct {
 	calls []clientCall
 }
 
-// forOtherClients runs a test for each of them, on one cluster.
-func forOtherClients(t *testing.T, cluster *rig, test func(r *rig, run func(...clientLoad) *clientRun)) {
+// forEachClient runs a test for each client, on one cluster.
+func forEachClient(t *testing.T, cluster *rig, test func(r *rig, run func(...clientLoad) *clientRun)) {
 	each := func(t *testing.T, program func(plan string) *exec.Cmd) {
 		r := &rig{t: t, canary: cluster.canary, dev: cluster.dev, file: cluster.file}
 		test(r, func(plan ...clientLoad) *clientRun { return r.runClient(program, plan) })
 	}
+	t.Run("go", func(t *testing.T) {
+		r := &rig{t: t, canary: cluster.canary, dev: cluster.dev, file: cluster.file}
+		test(r, func(plan ...clientLoad) *clientRun { return r.runGoClient(plan) })
+	})
 	t.Run("node", func(t *testing.T) {
 		const script = "../../clients/node/dist/test/timed.js"
 		if _, err := os.Stat(script); err != nil && os.Getenv("CI") != "true" {
@@ -89,16 +96,61 @@ func (r *rig) runClient(program func(plan string) *exec.Cmd, plan []clientLoad) 
 		for lines := bufio.NewScanner(out); lines.Scan(); {
 			var call clientCall
 			if json.Unmarshal(lines.Bytes(), &call) == nil {
-				from := time.Unix(0, call.Start).Sub(r.born)
-				call.span = span{from, from + call.Took}
-				run.mu.Lock()
-				run.calls = append(run.calls, call)
-				run.mu.Unlock()
+				run.add(call)
 			}
 		}
 	}()
 	run.answered(plan[0].Name, 0)
 	return run
+}
+
+// runGoClient is runClient for the Go client, which runs in this process.
+func (r *rig) runGoClient(plan []clientLoad) *clientRun {
+	type loadName struct{}
+	run, caches := &clientRun{rig: r}, map[int]*client.Client{}
+	trace := func(ctx context.Context, c client.Call) {
+		call := clientCall{Start: c.Start.UnixNano(), Took: time.Since(c.Start), Waited: c.Waited, Attempts: c.Attempts}
+		if call.Load, _ = ctx.Value(loadName{}).(string); c.Err != nil {
+			call.Error = c.Err.Error()
+		}
+		run.add(call)
+	}
+	var callers sync.WaitGroup
+	r.t.Cleanup(callers.Wait)
+	for _, load := range plan {
+		cache := caches[load.Client]
+		if cache == nil {
+			var err error
+			cache, err = client.Dial(r.t.Context(), client.Options{Addrs: load.Addrs, Trace: trace})
+			r.must(err)
+			r.t.Cleanup(func() { _ = cache.Close() })
+			caches[load.Client] = cache
+		}
+		begun, err := client.Import(cmp.Or(load.Token, "new"))
+		r.must(err)
+		ctx, value := context.WithValue(r.t.Context(), loadName{}, load.Name), make([]byte, load.SetBytes)
+		for range load.Callers {
+			callers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Duration(load.PauseMs) * time.Millisecond) {
+					if task := client.WithSession(ctx, begun.Fork()); len(value) > 0 {
+						_ = cache.Set(task, load.Key, value, 0) // the trace reports a failure
+					} else {
+						_, _, _ = cache.Get(task, load.Key)
+					}
+				}
+			})
+		}
+	}
+	run.answered(plan[0].Name, 0)
+	return run
+}
+
+func (c *clientRun) add(call clientCall) {
+	from := time.Unix(0, call.Start).Sub(c.born)
+	call.span = span{from, from + call.Took}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.calls = append(c.calls, call)
 }
 
 // ended returns the calls of a load that have ended after a time, the quickest first.
@@ -133,8 +185,8 @@ func (c *clientRun) unharmed(since time.Duration, loads ...string) {
 	}
 }
 
-func TestSilentConnectionCostsOtherClientsLittle(t *testing.T) {
-	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+func TestSilentConnectionCostsClientsLittle(t *testing.T) {
+	forEachClient(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
 		b := r.balance(r.file.Nodes[0].Addr)
 		addrs := []string{b.addr}
 		c := run(
@@ -156,8 +208,8 @@ func TestSilentConnectionCostsOtherClientsLittle(t *testing.T) {
 	})
 }
 
-func TestPausedNodeBehindABalancerCostsOtherClientsLittle(t *testing.T) {
-	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+func TestPausedNodeBehindABalancerCostsClientsLittle(t *testing.T) {
+	forEachClient(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
 		addrs := []string{r.balance(r.file.Addrs("us-east")...).addr}
 		c := run(clientLoad{Name: "reads", Addrs: addrs, Callers: 4, Key: "fare", PauseMs: 5})
 		time.Sleep(300 * time.Millisecond)
@@ -173,9 +225,9 @@ func TestPausedNodeBehindABalancerCostsOtherClientsLittle(t *testing.T) {
 }
 
 // The server slows a step at a time, so that it never seems silent.
-func TestOtherClientsLeaveASlowServer(t *testing.T) {
+func TestClientsLeaveASlowServer(t *testing.T) {
 	const step, lag = 5 * time.Millisecond, 40 * time.Millisecond
-	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+	forEachClient(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
 		b := r.balance(r.file.Nodes[0].Addr)
 		addrs := []string{b.addr, r.balance(r.file.Nodes[1].Addr).addr}
 		c := run(clientLoad{Name: "reads", Addrs: addrs, Callers: 2, Key: "fare", PauseMs: 5})
@@ -194,10 +246,10 @@ func TestOtherClientsLeaveASlowServer(t *testing.T) {
 	})
 }
 
-func TestOtherClientsRedialWithBackOff(t *testing.T) {
+func TestClientsRedialWithBackOff(t *testing.T) {
 	// The pauses double from 1 ms at the least, up to half a second at the least.
 	const outage, mostDials = 2 * time.Second, 20
-	forOtherClients(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
+	forEachClient(t, start(t, 1, 3), func(r *rig, run func(...clientLoad) *clientRun) {
 		b := r.balance(r.file.Nodes[0].Addr)
 		c := run(clientLoad{Name: "reads", Addrs: []string{b.addr}, Callers: 50, Key: "fare", PauseMs: 50})
 		time.Sleep(200 * time.Millisecond)
@@ -215,13 +267,13 @@ func TestOtherClientsRedialWithBackOff(t *testing.T) {
 }
 
 // A second client in the same process shows a small read's time alone, on as busy a machine.
-func TestLargeReadsHoldUpNoSmallOneInOtherClients(t *testing.T) {
+func TestLargeReadsHoldUpNoSmallOne(t *testing.T) {
 	cluster := start(t, 1, 3)
 	conn := cluster.connect(cluster.file.Nodes[0])
 	cluster.say(conn, "SET small 399")
 	_, err := conn.Do(patience, "SET", "large", strings.Repeat("v", 1<<20))
 	cluster.must(err)
-	forOtherClients(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
+	forEachClient(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
 		addrs := []string{r.file.Nodes[0].Addr}
 		c := run(
 			clientLoad{Name: "large", Addrs: addrs, Callers: 200, Key: "large"},
@@ -244,7 +296,7 @@ func TestLargeReadsHoldUpNoSmallOneInOtherClients(t *testing.T) {
 }
 
 // Sessions from the east read in the west, which is cut off. One client also lists the east.
-func TestCutCausesNoRetryStormInOtherClients(t *testing.T) {
+func TestCutCausesNoRetryStorm(t *testing.T) {
 	const mostAttempts = 16 // pauses of half their most allow no more within the timeout, with 100 ms for a refusal
 	cluster := start(t, 2, 3)
 	east, west := cluster.nodesIn("us-east")[0], cluster.nodesIn("us-west")[0]
@@ -252,7 +304,7 @@ func TestCutCausesNoRetryStormInOtherClients(t *testing.T) {
 	written, err := cluster.connect(east).Do(patience, "WP.SET", "fare", "399", "new", "ID", "*")
 	cluster.must(err)
 	token := string(written.Text)
-	forOtherClients(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
+	forEachClient(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
 		home, both := []string{west.Addr}, []string{west.Addr, east.Addr}
 		c := run(
 			clientLoad{Name: "local", Addrs: home, Callers: 2, Key: "seat", PauseMs: 10},
