@@ -112,8 +112,9 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 		// BADID counts as an answer, or each new ID would run out at the refuser.
 		answered := cmd.err == nil || errors.Is(cmd.err, ErrBadID)
-		if answered && via == nil && cmd.from != old.from && errors.Is(old.err, ErrTryAgain) {
-			old.from.rest(refuserRest)
+		refusal, refused := errors.AsType[*ServerError](old.err)
+		if answered && via == nil && cmd.from != old.from && refused && errors.Is(refusal, ErrTryAgain) {
+			old.from.refused(refusal)
 		}
 		old.copyFrom(&cmd.reply)
 		old.copies.Store(cmd.copies.Load())

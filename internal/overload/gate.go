@@ -33,6 +33,8 @@ const (
 	// Overload begins once a standing queue has outgrown its longest by an eighth in so many
 	// windows, and ends after as many with a normal wait.
 	proof = 4
+	// Timeouts cap a queue, so one beyond hopelessWait need not grow.
+	hopelessWait = 500 * time.Millisecond
 	// Turning sessions away helps only if one call in firstShare, or more, begins one.
 	firstShare = 32
 
@@ -69,11 +71,11 @@ func (t *tally) add(now, span time.Duration, calls Calls) (all Calls, took time.
 
 func (c Calls) meanWait() time.Duration { return c.Waited / time.Duration(max(c.Later, 1)) }
 
-// stand reports whether the calls of a span met a standing queue of sessions.
-func (c Calls) stand(span time.Duration) bool {
+// crowd reports whether the calls of a span waited in numbers, and sessions were the load.
+func (c Calls) crowd(span time.Duration) bool {
 	all := c.First + c.Later + c.Fills
 	queued := c.Waited / span // by Little's law
-	return c.meanWait() >= standingWait && queued >= standingCalls && c.First*firstShare >= all && 2*c.Fills < all
+	return queued >= standingCalls && c.First*firstShare >= all && 2*c.Fills < all
 }
 
 // Gate is safe for concurrent use. The zero Gate is open.
@@ -85,6 +87,7 @@ type Gate struct {
 	overloaded    bool
 	// windows counts toward the proof that overload has begun, or that it has ended.
 	windows int
+	recent  time.Duration // the wait of the last few slices
 	longest time.Duration // the wait of the standing queue
 }
 
@@ -110,20 +113,27 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 		return
 	}
 	if all, took := g.slice.add(now, slice, calls); took > 0 {
-		// A share over one keeps the gate shut though the next slice ends late.
-		share := min(float64(all.meanWait()-openWait)/float64(shutWait-openWait), 2)
-		g.shutUntil.Store(int64(now) + int64(share*float64(min(took, window/2))))
+		// A queue beyond shutWait keeps the gate shut for longer, since its answers come in bursts.
+		// Slow answers come in clumps, which most slices miss. So a fall counts by degrees.
+		g.recent = max(all.meanWait(), (all.meanWait()+g.recent)/2)
+		wait := g.recent
+		share := min(float64(wait-openWait)/float64(shutWait-openWait), 1)
+		g.shutUntil.Store(int64(now + time.Duration(share*float64(min(took, shutWait))) + min(max(wait-shutWait, 0)/4, window)))
 	}
 }
 
 // judge takes a window's calls, and decides whether there is overload.
 func (g *Gate) judge(calls Calls, span time.Duration) {
 	switch wait := calls.meanWait(); {
-	case g.overloaded && wait > normalWait, !g.overloaded && !calls.stand(span):
-		g.windows, g.longest = 0, 0
+	case g.overloaded && wait > normalWait:
+		g.windows = 0
 	case g.overloaded:
 		g.windows += int(span / window)
-	case wait > g.longest+g.longest/8:
+	case wait < standingWait: // a queue that moves between servers may be out of sight for a moment
+		if g.windows = max(g.windows-int(span/window), 0); g.windows == 0 {
+			g.longest = 0
+		}
+	case calls.crowd(span) && wait > min(g.longest+g.longest/8, hopelessWait):
 		g.windows, g.longest = g.windows+1, wait
 	}
 	if g.windows >= proof {
