@@ -15,11 +15,15 @@ import (
 const (
 	// minQuiet is the least of each of those two waits.
 	minQuiet = 2 * time.Millisecond
-	// The second wait is longer for a new connection, which has handshakes to make, for a
-	// server whose distance is unknown, and for large values, which a PING cannot pass.
+	// queueingTrips is how many times the mean queueing of all calls any server is allowed.
+	queueingTrips = 4
+	// The second wait is longer for a new connection, which has handshakes to make, and for a
+	// server whose distance is unknown.
 	dialQuiet     = 8 * time.Millisecond
 	strangerQuiet = 100 * time.Millisecond
-	bulkQuiet     = 50 * time.Millisecond
+	// Large values, which a PING cannot pass, add byteQuiet a byte, up to maxBulkQuiet.
+	byteQuiet    = 50 * time.Nanosecond
+	maxBulkQuiet = 50 * time.Millisecond
 )
 
 var errSilent = errors.New("the server stopped answering")
@@ -62,7 +66,8 @@ func (c *conn) listen(since, now instant, slept time.Duration) (silent bool) {
 
 // patience returns how long a PING may be out with nothing heard.
 func (c *conn) patience() time.Duration {
-	patience := max(2*c.lane.usual(), minQuiet)
+	// What is known of a server that gets few calls may be from calmer times.
+	patience := max(2*c.lane.usual(), queueingTrips*c.server.client.pace.queueing.Load(), minQuiet)
 	if !c.greeted.Load() {
 		main := &c.server.lanes[mainLane]
 		patience = max(patience, 4*main.usual()) + dialQuiet
@@ -71,9 +76,18 @@ func (c *conn) patience() time.Duration {
 		}
 	}
 	if c.lane == &c.server.lanes[bulkLane] {
-		patience += bulkQuiet
+		patience += min(time.Duration(c.unansweredBytes())*byteQuiet, maxBulkQuiet)
 	}
 	return patience
+}
+
+func (c *conn) unansweredBytes() (bytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for cmd := range c.unanswered {
+		bytes += len(cmd.text)
+	}
+	return bytes
 }
 
 // owes reports whether the server has been sent anything that it has yet to answer.
