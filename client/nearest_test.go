@@ -55,8 +55,8 @@ func TestSaturatedRegionGetsNoCopiesAndFewPings(t *testing.T) {
 func TestStutteringServerStaysOutOfUse(t *testing.T) {
 	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
 		const stall, period = 150 * time.Millisecond, 250 * time.Millisecond
-		for i := range time.Duration(40) {
-			time.AfterFunc(i*period, func() { time.AfterFunc(stall, f.pause("n0:1")) })
+		for i := range 40 {
+			time.AfterFunc(time.Duration(i)*period, func() { time.AfterFunc(stall, f.pause("n0:1")) })
 		}
 		shareOfFirst(ctx, t, f, c, 3*time.Second)
 		if share := shareOfFirst(ctx, t, f, c, 7*time.Second); share > 0.1 {
