@@ -105,6 +105,7 @@ type batch struct {
 	deadline instant
 	// pauses counts those before its retries, and turnedAway the attempts that overload refused.
 	pauses, turnedAway int
+	stranded           bool // it counts in the Client's
 	journey
 	// attempts and tokenWait are sums for Options.Trace.
 	attempts  int

@@ -15,6 +15,12 @@ import (
 const (
 	firstPause = 25 * time.Millisecond
 	maxBackoff = time.Second
+	// A call that a partition keeps refusing is stranded. It pauses crowdPause for each that is,
+	// up to maxCrowdPause, so that thousands retry little more often than hundreds. But it
+	// tries once more, lastTry before its deadline.
+	crowdPause    = time.Millisecond
+	maxCrowdPause = 2 * time.Second
+	lastTry       = 200 * time.Millisecond
 	// refuserRest is how long a server is avoided after it refused what another
 	// then answered. It may be cut off from its peers, and take 100 ms to refuse.
 	refuserRest = time.Second
@@ -38,6 +44,7 @@ func (b *batch) run(ctx context.Context) error {
 	if b.count(b, err); err != nil {
 		return err
 	}
+	defer b.endRetries()
 	for round := 0; ; round++ {
 		var failed []*call
 		for i := range b.calls {
@@ -177,11 +184,30 @@ func (b *batch) pause(round int, failed *call) time.Duration {
 		return 0
 	}
 	b.pauses++
-	return backoff(firstPause, b.pauses-1)
+	pause := backoff(firstPause, b.pauses-1)
+	if b.pauses > 1 && errors.Is(failed.err, ErrTryAgain) {
+		if !b.stranded {
+			b.stranded = true
+			b.client.stranded.Add(1)
+		}
+		crowd := jitter(min(time.Duration(b.client.stranded.Load())*crowdPause, maxCrowdPause))
+		if left := b.deadline - b.client.clock.now() - lastTry; left > 0 {
+			pause = min(max(pause, crowd), left)
+		}
+	}
+	return pause
 }
 
-// backoff doubles a wait n times, up to maxBackoff, and takes up to half off at random.
-func backoff(first time.Duration, n int) time.Duration {
-	limit := min(first<<min(n, 10), maxBackoff)
-	return limit/2 + rand.N(limit/2)
+func (b *batch) endRetries() {
+	if b.stranded {
+		b.client.stranded.Add(-1)
+	}
 }
+
+// backoff doubles a wait n times, up to maxBackoff, with jitter.
+func backoff(first time.Duration, n int) time.Duration {
+	return jitter(min(first<<min(n, 10), maxBackoff))
+}
+
+// jitter takes up to half off at random.
+func jitter(d time.Duration) time.Duration { return d - rand.N(d/2) }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -55,5 +56,21 @@ func TestHedgeStormEndsAndAPausedServerIsStillLeft(t *testing.T) {
 			t.Errorf("after calm work, leaving a paused server took %v", later)
 		}
 		t.Logf("%d and %d hedges; a paused server was left in %v before, %v just after and %v later", early, late, fresh, atOnce, later)
+	})
+}
+
+func TestThousandsOfStrandedCallsRetryRarelyAndOutliveTheCut(t *testing.T) {
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		const calls, cut = 3000, 4500 * time.Millisecond
+		f.answerWith(func(r request) string { return map[string]string{"WP.GET": "-TRYAGAIN cut off\r\n"}[r.words[0]] })
+		time.AfterFunc(cut, func() { f.answerWith(nil) })
+		var callers sync.WaitGroup
+		for range calls {
+			callers.Go(func() { within(t, client.DefaultTimeout, get(ctx, c, "k")) })
+		}
+		callers.Wait()
+		if retries := c.Stats().Retries; retries > 8*calls {
+			t.Errorf("%d retries of %d calls", retries, calls)
+		}
 	})
 }
