@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -27,7 +28,7 @@ func (c *conn) runWrites(keys [][]byte, writes []*request) {
 		first.Kind, first.Changes, first.MaxValue = node.Atomic, changes, 1
 	}
 	if err := c.step(first); err != nil {
-		c.writeInTurn(keys, writes, unansweredBy(first, err), err)
+		c.writeInTurn(keys, writes, unansweredAmong(keys, first, err), err)
 		return
 	}
 	if first.Kind == node.Atomic {
@@ -46,12 +47,12 @@ func changesOf(writes []*request) []node.Change {
 	if len(writes) < minTogether {
 		return nil
 	}
-	changes, bytes := make([]node.Change, len(writes)), 0
+	changes, size := make([]node.Change, len(writes)), 0
 	for i, r := range writes {
 		changes[i] = node.Change{Key: r.Keys[0], Value: r.Value, TTL: r.TTL, Delete: r.Kind == node.Del}
-		bytes += len(r.Keys[0]) + len(r.Value)
+		size += len(r.Keys[0]) + len(r.Value)
 	}
-	if bytes > maxTogetherBytes {
+	if size > maxTogetherBytes {
 		return nil
 	}
 	return changes
@@ -91,4 +92,13 @@ func unansweredBy(r *request, err error) []bool {
 		return slices.Repeat([]bool{true}, len(r.Keys))
 	}
 	return r.Unanswered()
+}
+
+// unansweredAmong is unansweredBy for a run's keys, of which r may have each just once.
+func unansweredAmong(keys [][]byte, r *request, err error) (unanswered []bool) {
+	own := unansweredBy(r, err)
+	for i := 0; own != nil && i < len(keys); i++ {
+		unanswered = append(unanswered, own[slices.IndexFunc(r.Keys, func(key []byte) bool { return bytes.Equal(key, keys[i]) })])
+	}
+	return unanswered
 }

@@ -1,12 +1,17 @@
 package faults
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
@@ -178,4 +183,37 @@ func TestWriteWithoutAnIDGetsNoErrorThatClientsResend(t *testing.T) {
 			return outcome(c.Do(patience, "GET", "a")) == "CLUSTERDOWN"
 		})
 	}, func() {})
+}
+
+// This is valkey-benchmark's load: 64 connections, 32 deep, and by default all on one key.
+func TestABusyNodeDoesNotTakeItselfForPaused(t *testing.T) {
+	r := start(t, 1, 3)
+	n := r.file.Nodes[0]
+	for _, keys := range []int{1, 100_000} {
+		var group errgroup.Group
+		var written atomic.Int64
+		began := r.now()
+		for range 64 {
+			c := r.connect(n)
+			group.Go(func() error {
+				for commands := make([][]string, 32); r.now()-began < 2*time.Second; {
+					for i := range commands {
+						commands[i] = []string{"SET", fmt.Sprint("key:", rand.IntN(keys)), "xxx"}
+					}
+					call := span{from: r.now()}
+					replies, err := pipeline(c, commands)
+					call.to = r.now()
+					for _, reply := range replies {
+						if err = cmp.Or(err, reply.Err()); err != nil && r.stalled(call) == 0 {
+							return err
+						}
+					}
+					written.Add(int64(len(commands)))
+				}
+				return nil
+			})
+		}
+		r.must(group.Wait())
+		t.Logf("%d writes to %d keys; the node has stood still for %v", written.Load(), keys, r.status(n).Stalled.Duration())
+	}
 }
