@@ -69,6 +69,9 @@ func New(cfg Config) *Server {
 	}
 	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
 	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
+	if err := socket.ReserveDescriptors(min(s.MaxClients(), maxReservedFiles)); err != nil {
+		cfg.Log.Warn("cannot reserve file descriptors, so the first crowd of clients may wait", "error", err)
+	}
 	go s.watch()
 	if cfg.Users != nil {
 		go s.followUsers()

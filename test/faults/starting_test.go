@@ -1,8 +1,12 @@
 package faults
 
 import (
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
@@ -32,4 +36,40 @@ func TestRestartedNodeServesItsFirstConnection(t *testing.T) {
 		}
 		r.ready(target.Name)
 	}
+}
+
+// Each session's time runs from its connect to the reply of its one read.
+func TestThousandsConnectToANewProcess(t *testing.T) {
+	const sessions, over = 4500, 300 * time.Millisecond
+	r := start(t, 1, 6)
+	target := r.file.Nodes[4]
+	token := r.say(r.connect(r.file.Nodes[0]), "WP.SET fare 399 new ID *")[1:]
+	// This process must not stand still for its own table of descriptors.
+	r.must(socket.ReserveDescriptors(2 * sessions))
+	for range 3 {
+		r.fault("restart", target.Name)
+		var wg sync.WaitGroup
+		conns, began := make([]*rawresp.Conn, sessions), time.Now()
+		for i := range conns {
+			time.Sleep(time.Until(began.Add(over * time.Duration(i) / sessions)))
+			wg.Go(func() {
+				a := attempt{span: span{from: r.now()}, command: "WP.GET", node: target.Name}
+				var reply resp.Value
+				c, err := r.pool.Dial(target.Addr, patience)
+				if conns[i] = c; err == nil {
+					reply, err = c.Do(patience, "WP.GET", "fare", token)
+				}
+				a.to, a.outcome, a.text = r.now(), outcome(reply, err), string(reply.Text)
+				r.noteAttempt(a)
+			})
+		}
+		wg.Wait()
+		r.ready(target.Name)
+		for _, c := range conns {
+			if c != nil {
+				c.Close()
+			}
+		}
+	}
+	r.served(func(attempt) bool { return true })
 }

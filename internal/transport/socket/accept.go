@@ -4,8 +4,11 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"os"
 	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // acceptsAtOnce is how many connections are taken before they get to run. The
@@ -29,4 +32,19 @@ func Accept(l net.Listener, log *slog.Logger, handle func(net.Conn)) {
 			time.Sleep(250 * time.Millisecond)
 		}
 	}
+}
+
+// ReserveDescriptors has the kernel make room for so many open files now. Linux doubles a
+// process's table of them as it fills, and each time every accept waits for 10 to 35 ms.
+func ReserveDescriptors(count int) error {
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return err
+	}
+	defer null.Close()
+	last, err := unix.FcntlInt(null.Fd(), unix.F_DUPFD_CLOEXEC, count-1)
+	if err != nil {
+		return err
+	}
+	return unix.Close(last)
 }
