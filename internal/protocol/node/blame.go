@@ -22,9 +22,16 @@ func (n *Node) laggard(need *stamp.Vector) (worst stamp.Region, behind bool) {
 	return worst, most > 0
 }
 
-func (n *Node) cutOffFrom(r stamp.Region) error {
-	return fmt.Errorf("%w the token needs writes from region %s, which this region does not hear from", ErrTryAgain, n.regionName(r))
+// cutOffError names a region. It is cheap to make, since a cut brings a flood of them.
+type cutOffError string
+
+func (e cutOffError) Error() string {
+	return ErrTryAgain.Error() + " the token needs writes from region " + string(e) + ", which this region does not hear from"
 }
+
+func (cutOffError) Unwrap() error { return ErrTryAgain }
+
+func (n *Node) cutOffFrom(r stamp.Region) error { return cutOffError(n.regionName(r)) }
 
 func (n *Node) regionName(r stamp.Region) string {
 	if int(r) < len(n.env.Map.Regions) && n.env.Map.Regions[r] != nil {

@@ -110,14 +110,16 @@ func TestFloodWaitsItsTurnAndAllFinishes(t *testing.T) {
 	t.Parallel()
 	replicaSet := hosttest.Start(t, false)
 	h := replicaSet.Hosts[0]
-	// Without peers every write takes its whole deadline, so they pile up.
+	// Without peers every write takes its whole deadline, so they pile up. Those
+	// with values this large keep their places in the window meanwhile.
+	value := strings.Repeat("v", 2<<10)
 	if err := errors.Join(replicaSet.Stop[1](), replicaSet.Stop[2]()); err != nil {
 		t.Fatal(err)
 	}
 	var clients sync.WaitGroup
 	for i := range 3 * host.MinInFlight {
 		clients.Go(func() {
-			call, done := submit(h, node.Set, fmt.Sprint(i), "value")
+			call, done := submit(h, node.Set, fmt.Sprint(i), value)
 			if inFlight := h.InFlight(); inFlight > 2*host.MinInFlight {
 				t.Errorf("%d calls are in hand", inFlight)
 			}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// outage is a circuit breaker for a group with no replica in touch. Calls that wait for
+// one cost the node more than those that it serves, and hold up their connections. So
+// once a call has waited in vain, a few trials go on asking and the rest are refused at
+// once. Any answer ends the outage.
+type outage struct {
+	// until is when it lapses, unless another trial fails.
+	until stamp.Time
+	// trialAt is when the latest trials began.
+	trialAt stamp.Time
+	refusal error
+}
+
+// outageLasts lets the next trials fail before an outage lapses.
+const outageLasts = 3 * replica.ReadWait
+
+// noteOutage takes a part that every replica has had its turn with. Unless a crowd
+// waits, it must have run out of time, with no replica in touch still holding it.
+func (n *Node) noteOutage(op *Op, p *part) {
+	hopeful := n.env.Mono < op.deadline || p.to != nil && !p.to.silent
+	if hopeful && n.waiting < crowdInVain || p.done || !p.exhausted || !n.lacksQuorum(*p) {
+		return
+	}
+	o := n.outages[p.shard]
+	if o == nil {
+		o = &outage{refusal: fmt.Errorf("%w no replica of shard %d is serving, on %s; nothing was done", ErrTryAgain, p.shard, n.holderNames(p.shard))}
+		n.outages[p.shard] = o
+	}
+	o.until = n.env.Mono + outageLasts
+}
+
+func (n *Node) endOutage(shard keyspace.Shard) {
+	if len(n.outages) > 0 {
+		delete(n.outages, shard)
+	}
+}
+
+// refuseForOutage returns an error if the Op needs a group that is out, and is no trial.
+// It leaves only the parts of those groups unanswered.
+func (n *Node) refuseForOutage(op *Op) (err error) {
+	if len(n.outages) == 0 {
+		return nil
+	}
+	for i := range op.parts {
+		p := &op.parts[i]
+		if p.done = !n.isOut(*p); !p.done {
+			err = n.outages[p.shard].refusal
+		}
+	}
+	return err
+}
+
+func (n *Node) isOut(p part) bool {
+	o := n.outages[p.shard]
+	switch {
+	case o == nil:
+		return false
+	case n.env.Mono >= o.until || !n.lacksQuorum(p):
+		n.endOutage(p.shard)
+		return false
+	case n.env.Mono-o.trialAt >= replica.ReadWait:
+		o.trialAt = n.env.Mono
+	}
+	// Calls that come while the first trial could still be answered are trials too.
+	return n.env.Mono-o.trialAt > calmTrip
+}
+
+// lacksQuorum reports whether the node is in touch with under two replicas of a part's shard.
+func (n *Node) lacksQuorum(p part) bool {
+	inTouch := 0
+	for _, to := range n.routes[p.shard] {
+		if to == n.self || to.up && !to.silent {
+			inTouch++
+		}
+	}
+	return inTouch < 2
+}

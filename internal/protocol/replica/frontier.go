@@ -1,0 +1,53 @@
+package replica
+
+import "github.com/waypoint-cache/waypoint/internal/stamp"
+
+// frontier is the furthest that a node knows anybody to hold another region's writes.
+// It rises with every message of a stream, whichever way that comes. So it stands
+// still only if that region is cut off.
+type frontier struct {
+	at stamp.Time
+	// movedAt is the monotonic time since which it has stood still.
+	movedAt stamp.Time
+}
+
+// catchUp is how much standing still each microsecond of progress makes up for. The
+// last writes before a cut may come late, by a third region, and must not end the silence.
+const catchUp = 4
+
+// note takes a time up to which somebody holds the region's writes.
+func (f *frontier) note(at, mono stamp.Time) {
+	if at > f.at {
+		f.at, f.movedAt = at, min(f.movedAt+catchUp*min(at-f.at, mono), mono)
+	}
+}
+
+// stillFor returns how long the frontier has stood still.
+func (f *frontier) stillFor(mono stamp.Time) stamp.Time { return mono - f.movedAt }
+
+// Hearing is how a region's writes are coming in.
+type Hearing uint8
+
+// A region is Late once its next message is overdue, and Unheard after twice that.
+const (
+	Heard Hearing = iota
+	Late
+	Unheard
+)
+
+// Listen brings region r's frontier up to date, and judges it. A node that has no
+// replica in office passes nil, and goes by the regional cut alone.
+func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
+	at, patience := e.Cut[r], silentAfter
+	if s != nil {
+		at, patience = max(at, s.watermark[r], s.knownReach(r)), s.origins[r].patience
+	}
+	f := &e.frontiers[r]
+	switch f.note(at, e.Mono); {
+	case f.at != 0 && f.stillFor(e.TickDueAt) > max(2*patience, silentAfter):
+		return Unheard
+	case f.stillFor(e.Mono) > patience:
+		return Late
+	}
+	return Heard
+}
