@@ -18,15 +18,18 @@ import (
 )
 
 type fleetCmd struct {
-	Start   fleetStartCmd `cmd:"" help:"Start this host's nodes that are down, and write D/cluster.json."`
-	Wait    fleetNodesCmd `cmd:"" help:"Wait until they serve."`
-	Stop    fleetNodesCmd `cmd:"" help:"Shut them down cleanly."`
-	Kill    fleetNodesCmd `cmd:"" help:"End them with SIGKILL."`
-	Restart fleetNodesCmd `cmd:"" help:"Start them again on their data, after a kill if they are up."`
-	Wipe    fleetNodesCmd `cmd:"" help:"Kill them, erase their data and start them again."`
-	Pause   fleetPauseCmd `cmd:"" help:"Freeze them with SIGSTOP."`
-	Resume  fleetNodesCmd `cmd:"" help:"Let them run again."`
-	Load    fleetLoadCmd  `cmd:"" help:"Run this host's load generator."`
+	Start   fleetStartCmd    `cmd:"" help:"Start this host's nodes that are down, and write D/cluster.json."`
+	Wait    fleetNodesCmd    `cmd:"" help:"Wait until they serve."`
+	Stop    fleetNodesCmd    `cmd:"" help:"Shut them down cleanly."`
+	Kill    fleetNodesCmd    `cmd:"" help:"End them with SIGKILL."`
+	Restart fleetNodesCmd    `cmd:"" help:"Start them again on their data, after a kill if they are up."`
+	Wipe    fleetNodesCmd    `cmd:"" help:"Kill them, erase their data and start them again."`
+	Pause   fleetPauseCmd    `cmd:"" help:"Freeze them with SIGSTOP."`
+	Resume  fleetNodesCmd    `cmd:"" help:"Let them run again."`
+	Stutter fleetThrottleCmd `cmd:"" help:"Freeze them for 50 ms in every 100."`
+	Slow    fleetThrottleCmd `cmd:"" help:"Let them run for 1 ms in every 4."`
+	Silence fleetNodesCmd    `cmd:"" help:"Drop what clients send on the connections that are open. It needs root."`
+	Load    fleetLoadCmd     `cmd:"" help:"Run this host's load generator."`
 }
 
 func (*fleetCmd) Help() string {

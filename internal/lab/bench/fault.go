@@ -43,7 +43,7 @@ func (f *Fault) UnmarshalText(text []byte) (err error) {
 		return err
 	}
 	switch f.Do.Action {
-	case "pause":
+	case "pause", "stutter", "slow":
 		f.Undo = dev.Fault{Action: "resume", Targets: f.Do.Targets}
 	case "kill":
 		f.Undo = dev.Fault{Action: "restart", Targets: f.Do.Targets}
@@ -52,7 +52,7 @@ func (f *Fault) UnmarshalText(text []byte) (err error) {
 	case "skew":
 		f.Undo = dev.Fault{Action: "skew", Targets: []string{f.Do.Targets[0], "0"}}
 	default:
-		return bad("cannot be undone: only a pause, kill, cut or skew takes 'for'")
+		return bad("cannot be undone: only a pause, stutter, slow, kill, cut or skew takes 'for'")
 	}
 	return nil
 }

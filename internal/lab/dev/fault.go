@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/lab/sicken"
 )
 
 // Fault is an action and its arguments, as "waypoint fault" takes them.
@@ -35,7 +36,10 @@ var actions = []action{
 	{"restart", "NODE", 1, 1, "start it again on its data, after a kill if it is up", onNode(kill, revive)},
 	{"wipe", "NODE", 1, 1, "kill it, empty its disk and start it again", onNode(kill, emptyDisk, revive)},
 	{"pause", "NODE", 1, 1, "freeze it with SIGSTOP", onNode(send(syscall.SIGSTOP, clusterfile.Paused))},
-	{"resume", "NODE", 1, 1, "let it run again", onNode(send(syscall.SIGCONT, clusterfile.Running))},
+	{"stutter", "NODE", 1, 1, "freeze it for 50 ms in every 100", onNode(resume, throttle(sicken.Throttles["stutter"]))},
+	{"slow", "NODE", 1, 1, "let it run for 1 ms in every 4", onNode(resume, throttle(sicken.Throttles["slow"]))},
+	{"resume", "NODE", 1, 1, "let it run freely again", onNode(resume)},
+	{"silence", "NODE", 1, 1, "drop what clients send on its open connections; new ones work", onNode(silence)},
 	{"cut", "A [B]", 1, 2, "silence all server traffic between A and B, or A and the rest", cut(true)},
 	{"cut-one-way", "A [B]", 1, 2, "silence only what A sends", cut(false)},
 	{"heal", "", 0, 0, "end every cut", heal},
@@ -117,6 +121,27 @@ func onNode(steps ...step) func(context.Context, *Cluster, []string) error {
 	}
 }
 
+var resume = send(syscall.SIGCONT, clusterfile.Running)
+
+func throttle(t sicken.Throttle) step {
+	return func(_ context.Context, m *member) error {
+		m.throttle(t)
+		return nil
+	}
+}
+
+func silence(_ context.Context, m *member) error {
+	node, _ := m.state()
+	if node.State == clusterfile.Down {
+		return errDown(node)
+	}
+	return sicken.Silence(node.PID, node.Addr)
+}
+
+func errDown(node clusterfile.Node) error {
+	return fmt.Errorf("%s is down; restart it first", node.Name)
+}
+
 func kill(_ context.Context, m *member) error {
 	m.signal(syscall.SIGKILL)
 	m.await(clusterfile.Down)
@@ -152,7 +177,7 @@ func send(signal syscall.Signal, want clusterfile.State) step {
 	return func(_ context.Context, m *member) error {
 		if !m.signal(signal) {
 			node, _ := m.state()
-			return fmt.Errorf("%s is down; restart it first", node.Name)
+			return errDown(node)
 		}
 		m.await(want)
 		return nil

@@ -2,6 +2,7 @@ package dev
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/launch"
+	"github.com/waypoint-cache/waypoint/internal/lab/sicken"
 )
 
 const (
@@ -33,6 +35,8 @@ type member struct {
 	process *os.Process // nil while the node is down
 	asked   bool        // the process was told to end
 	crash   error       // why the last process ended unasked
+	// unthrottle is nil unless the process is throttled. It returns once that has ended.
+	unthrottle func()
 }
 
 func (m *member) state() (node clusterfile.Node, crash error) {
@@ -95,6 +99,7 @@ func (m *member) follow(name string, p *os.Process) {
 		_, err := syscall.Wait4(p.Pid, &status, syscall.WUNTRACED|syscall.WCONTINUED, nil)
 		switch {
 		case errors.Is(err, syscall.EINTR):
+		case err == nil && (status.Stopped() || status.Continued()) && m.throttled(): // it counts as running
 		case err == nil && status.Stopped():
 			m.change(func() { m.node.State = clusterfile.Paused })
 		case err == nil && status.Continued():
@@ -125,10 +130,38 @@ func (m *member) crashed(name string, status syscall.WaitStatus) {
 	}
 }
 
+// throttle goes on until the process ends, or is sent any other signal.
+func (m *member) throttle(t sicken.Throttle) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	m.cluster.mu.Lock()
+	defer m.cluster.mu.Unlock()
+	process := m.process
+	m.unthrottle = func() {
+		cancel()
+		running.Wait()
+	}
+	if process != nil {
+		running.Go(func() {
+			_ = t.Run(ctx, func(s syscall.Signal) error { return process.Signal(s) }) // fails once it has ended
+		})
+	}
+}
+
+func (m *member) throttled() bool {
+	m.cluster.mu.Lock()
+	defer m.cluster.mu.Unlock()
+	return m.unthrottle != nil
+}
+
 // signal reports whether the node had a process to send to.
 func (m *member) signal(s syscall.Signal) bool {
 	m.cluster.mu.Lock()
 	defer m.cluster.mu.Unlock()
+	if m.unthrottle != nil {
+		m.unthrottle()
+		m.unthrottle = nil
+	}
 	m.asked = m.asked || s == syscall.SIGTERM || s == syscall.SIGKILL
 	return m.process != nil && m.process.Signal(s) == nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/launch"
+	"github.com/waypoint-cache/waypoint/internal/lab/sicken"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 )
 
@@ -42,6 +43,14 @@ func (n *Node) Do(ctx context.Context, action, binary string) error {
 		return n.signal(syscall.SIGSTOP)
 	case "resume":
 		return n.signal(syscall.SIGCONT)
+	case "stutter", "slow":
+		return sicken.Throttles[action].Run(ctx, n.signal)
+	case "silence":
+		pid, err := n.pid()
+		if pid == 0 {
+			return err
+		}
+		return sicken.Silence(pid, n.Addr)
 	case "kill", "restart", "wipe":
 		if err := n.end(ctx, syscall.SIGKILL); err != nil || action == "kill" {
 			return err
