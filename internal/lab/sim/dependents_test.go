@@ -13,7 +13,7 @@ import (
 // No replica ever had the lost history, so no fork is found. A session has carried a time
 // of it to the other region, and written there.
 func TestARestoreThatOnlyADependentWriteShows(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {
+	direct(t, Disaster, []int{3, 3}, twoShardsOverlookingCuts, func(w *world) {
 		east, west := w.regions[0], w.regions[1]
 		old := w.set(east[0], doomedKey, newSession())
 		kept := w.lastWrite()
@@ -123,7 +123,7 @@ func TestTheOperatorsWordHidesNothingThatNoWriteDependsOn(t *testing.T) {
 func TestTwoLostDisksWaitForEveryRegionAndThenForTheOperator(t *testing.T) {
 	for _, depended := range []bool{false, true} {
 		t.Run(fmt.Sprint("a write depends on them: ", depended), func(t *testing.T) {
-			direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {
+			direct(t, Disaster, []int{3, 3}, twoShardsOverlookingCuts, func(w *world) {
 				east, pair, third := w.regions[0], w.darkRegion()[:2], w.darkRegion()[2:]
 				old, wrote := w.writeAll(pair[0])
 				w.runFor(second)

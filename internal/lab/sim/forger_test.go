@@ -15,14 +15,16 @@ import (
 const promptly = 20 * ms
 
 // askWithin makes a call that must succeed in so much time, and returns its session.
-func (w *world) askWithin(limit stamp.Time, c *call) session {
+func (w *world) askWithin(limit stamp.Time, c *call) session { return w.expectWithin(limit, nil, c) }
+
+func (w *world) expectWithin(limit stamp.Time, want error, c *call) session {
 	var took stamp.Time
 	c.then = func(*call) { took = w.now - c.start + 1 }
 	w.send(c, 0)
 	for deadline := w.now + second; took == 0 && w.now < deadline; {
 		w.runFor(100)
 	}
-	if w.expect(nil, c); took == 0 || took > limit {
+	if w.expect(want, c); took == 0 || took > limit {
 		w.failf("%v took %v", c, took.Duration())
 	}
 	return c.session

@@ -19,9 +19,15 @@ func TestAReadIsRefusedInTimeThoughRoundsBeginMeanwhile(t *testing.T) {
 		for range 20 {
 			m.wait, m.waitEnds, w.strained = 0, w.now+second, true
 			w.runFor(100 * ms)
+			var c *call
+			answered := true
+			for ; answered; w.runFor(ms) { // in an outage, only a trial waits
+				c = &call{m: m, op: node.Op{Plain: true}, keys: []int{0}, session: newSession(), then: func(*call) { answered = true }}
+				answered = false
+				w.send(c, 0)
+			}
 			w.after(w.between(0, 20*ms), func() { m.wait = ms })
-			c := w.ask(&call{m: m, op: node.Op{Plain: true}, keys: []int{0}, session: newSession()})
-			if !c.op.Refused() || m.round == 0 {
+			if w.runUntil(w.now+second, func() bool { return answered }); !c.op.TimedOut() || m.round == 0 {
 				w.failf("%v gave %v in rounds of %v", c, c.op.Err, m.round.Duration())
 			}
 		}

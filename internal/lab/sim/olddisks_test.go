@@ -87,7 +87,7 @@ func TestAWriteTakenDuringARefoundingHidesWhatItsPastReplaced(t *testing.T) {
 
 // The other region takes the write, and hears of the refounding only on healing.
 func TestAWriteTakenBehindACutHidesWhatItsPastReplaced(t *testing.T) {
-	direct(t, Disaster, []int{6, 3}, twoShards, func(w *world) {
+	direct(t, Disaster, []int{6, 3}, twoShardsOverlookingCuts, func(w *world) {
 		mend := w.isolateRegion(1)
 		lost := w.destroyByRestore(w.machines[:3])
 		w.runFor(4 * second)

@@ -17,7 +17,7 @@ import (
 func TestAClaimedTimeInAnOutageHarmsNoReader(t *testing.T) {
 	for name, readIn := range map[string]int{"read where it was written": 0, "read in the region that was out": 1} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			direct(t, Chaos, []int{3, 3}, overlookCuts, func(w *world) {
 				near, far := w.regions[0][0], w.regions[1]
 				w.runFor(second)
 				for _, m := range far {

@@ -44,9 +44,9 @@ func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
 	}
 	f := &e.frontiers[r]
 	switch f.note(at, e.Mono); {
-	case f.at != 0 && f.stillFor(e.TickDueAt) > max(2*patience, silentAfter):
+	case f.at != 0 && f.stillFor(e.TickDueAt)-e.Tuning.CutGrace > max(2*patience, silentAfter):
 		return Unheard
-	case f.stillFor(e.Mono) > patience:
+	case f.stillFor(e.Mono)-e.Tuning.CutGrace > patience:
 		return Late
 	}
 	return Heard

@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+)
+
+// The last node of the second region has no replica, and goes by the regional cut.
+func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
+	direct(t, Chaos, []int{3, 4, 3}, asItIs, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		w.runFor(second)
+		hop := func(to *machine, within stamp.Time, want error) {
+			s := w.set(east[0], 0, newSession())
+			w.runFor(w.wan[0][1])
+			w.expectWithin(within, want, w.issue(node.Op{Kind: node.Set}, 1, to, s, nil))
+		}
+		for _, m := range west {
+			hop(m, 5*ms, nil)
+		}
+		mend := w.isolateRegion(0)
+		w.runFor(50 * ms)
+		for range 10 { // the third region's last news comes meanwhile
+			for _, m := range west {
+				hop(m, readWithin, node.ErrTryAgain)
+			}
+		}
+		mend()
+		w.runFor(second)
+		for _, m := range west {
+			hop(m, 5*ms, nil)
+		}
+	})
+}
+
+func TestAnOutageEndsWithTheFirstAnswer(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		entry, out := w.machines[3], w.machines[:2]
+		w.runFor(second)
+		for _, m := range out {
+			m.pause()
+		}
+		w.runFor(2 * second)
+		w.expect(node.ErrTryAgain, w.get(entry, 0, newSession()))
+		w.send(&call{m: entry, keys: []int{0}, session: newSession(), then: func(*call) {}}, 0) // the trial
+		w.runFor(10 * ms)
+		w.expectWithin(ms, node.ErrTryAgain, &call{m: entry, keys: []int{0}, session: newSession()})
+		for _, m := range out {
+			m.resume()
+		}
+		w.runFor(30 * ms)
+		w.expect(nil, w.get(entry, 0, newSession()))
+	})
+}
