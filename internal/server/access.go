@@ -13,7 +13,7 @@ import (
 
 // keyless has the commands that show nothing of any key, or of another connection.
 var keyless = map[string]bool{
-	"wp.unordered": true, "wp.waits": true, "wp.ready": true, "wp.merge": true,
+	"wp.unordered": true, "wp.waits": true, "wp.ready": true, "wp.region": true, "wp.merge": true,
 	"ping": true, "echo": true, "time": true, "hello": true, "auth": true, "quit": true, "reset": true, "select": true,
 	"multi": true, "exec": true, "discard": true,
 	"readonly": true, "readwrite": true, "command": true, "info": true, "config": true, "cluster": true,

@@ -111,15 +111,33 @@ class Region:
             await self._read_map(request.deadline)
         if request.write and self._clock.due():
             await self._read_time(request.deadline)
-        # A plain command carries no token, so another region could answer it with a stale value.
-        plain = not str(request.words[0]).startswith("WP.")
-        detour = None if plain else self._detours.of(request.words)
-        route = Route(self._servers, may_travel=not plain, start=detour.server if detour else None)
+        if not str(request.words[0]).startswith("WP."):
+            return await self._read_plainly(request, wait)
+        detour = self._detours.of(request.words)
+        route = Route(self._servers, may_travel=True, start=detour.server if detour else None)
         reply, server = await self._deliver(request, route, wait)
         if route.is_detour(server):
             self._detours.note(reply, server, detour)
         self._large.note(request.words, reply)
         return reply, server
+
+    async def _read_plainly(self, request: Request, wait: Wait | None) -> tuple[Any, Server]:
+        """A plain command carries no token, so another region's answer could be stale, and is thrown away."""
+        while True:
+            reply, server = await self._deliver(request, Route(self._servers, may_travel=True, own=True), wait)
+            if server is not self._servers.first:
+                await self._ask_region(server, request.deadline)
+            if server is self._servers.first or (server.region and self._servers.may_be_own(server)):
+                self._large.note(request.words, reply)
+                return reply, server
+
+    async def _ask_region(self, server: Server, deadline: float) -> None:
+        """If that server has just failed, another answers for itself."""
+        if not server.region:
+            first, route = self._servers.first, Route(self._servers, may_travel=True, start=server)
+            (own, told), answerer = await self._deliver(Request(["WP.REGION", first.addr], deadline), route)
+            first.region = first.region or told
+            answerer.region = own
 
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
         return await Delivery(request, route, self._io, self._clock, wait or Wait()).run()
@@ -159,4 +177,6 @@ class Region:
             replicas = [(host.decode(), port) for _, _, *replicas in ranges for host, port, *_ in replicas if host]
             addrs = {f"[{host}]:{port}" if ":" in host else f"{host}:{port}" for host, port in replicas}
             self._servers.learn(addrs, source)
+            if addrs:  # its fallbacks may have to stand in for it
+                await self._ask_region(source, request.deadline)
             self._map_due = time.monotonic() + _MAP_LIFE

@@ -42,6 +42,18 @@ class Servers:
             if server not in kept:
                 server.pool.close()
 
+    @property
+    def first(self) -> Server:
+        return self._listed[0]
+
+    def may_be_own(self, server: Server) -> bool:
+        """Whether it may be of the client's own region. Home is only a guess at that, by who answered first.
+
+        The first listed server decides. While no server knows that address, the second does.
+        """
+        own = next((listed.region for listed in self._listed[:2] if listed.region), None)
+        return server is self.first or server.region in (None, own)
+
     def close(self) -> None:
         self.closed = True
         for server in self._listed + self._learned:
@@ -51,9 +63,12 @@ class Servers:
 class Route:
     """One call's way through the servers. It starts at home, whatever became of other calls, unless told where."""
 
-    def __init__(self, servers: Servers, may_travel: bool, start: Server | None = None) -> None:
+    def __init__(self, servers: Servers, may_travel: bool, start: Server | None = None, own: bool = False) -> None:
+        """With `own`, it passes over the servers that are known to be of another region than the client's."""
         self._servers, self._start = servers, start
         self._home, self._abroad = servers.home, servers.abroad if may_travel else []
+        if own:
+            self._home, self._abroad = ([*filter(servers.may_be_own, side)] for side in (self._home, self._abroad))
         self._tried: list[Server] = []
         self._refusers: list[Server] = []
         self._busy = False

@@ -38,4 +38,6 @@ class Server:
         if tells_waits:
             greeting.append(["WP.WAITS"])
         self.addr, self.health = addr, Health(addr)
+        self.region: bytes | None = None
+        """Its region's name, once a server has told that."""
         self.pool = io.pool(Endpoint(parts[1], int(parts[2]), credentials.tls, greeting, self.health))

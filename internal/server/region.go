@@ -1,0 +1,31 @@
+package server
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/resp"
+)
+
+var errNoRegion = fmt.Errorf("%w the node has yet to join its region", node.ErrTryAgain)
+
+// wpRegion names this node's region, and that of the node at an address. A client whose
+// first server is down learns from it whether this one may answer plain commands instead.
+func (c *conn) wpRegion(args [][]byte) error {
+	m := c.host.Map()
+	own := m.Regions[c.host.ID().Region()]
+	if own == nil {
+		return errNoRegion
+	}
+	c.out = resp.AppendBulk(resp.AppendArray(c.out, 2), own.Name)
+	for _, r := range m.Regions {
+		if r != nil && !r.Retired && slices.ContainsFunc(r.Nodes, func(n topology.Node) bool { return n.Addr == string(args[1]) }) {
+			c.out = resp.AppendBulk(c.out, r.Name)
+			return nil
+		}
+	}
+	c.out = c.version.AppendNull(c.out)
+	return nil
+}
