@@ -21,6 +21,12 @@ func turnedAwayTwice(s *stage) {
 	s.want("ok", cache, s.set("k", "v"))
 	refusals.Store(1)
 	s.want("v", cache, s.get("k"))
-	refusals.Store(5) // more than two, in case a busy machine makes the client send copies
-	s.want("!BUSY", cache, s.get("k"))
+	const reads, plenty = 40, 1000
+	refusals.Store(plenty)
+	for range reads {
+		s.want("!BUSY", cache, s.get("k"))
+	}
+	if sent := plenty - refusals.Load(); sent > reads*5/2 { // a busy machine makes the client send some copies
+		s.Errorf("%d reads were sent %d times, want twice each", reads, sent)
+	}
 }

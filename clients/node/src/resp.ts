@@ -6,6 +6,9 @@ export type Argument = string | number | Buffer;
 export type Reply = Buffer | string | number | null | WaypointError | Reply[];
 
 const MAX_LINE = 64 << 10;
+/** No read returns more. */
+const MAX_LENGTH = 64 << 20;
+const MAX_DEPTH = 16;
 const CRLF = "\r\n";
 
 /** It copies Buffers, since their owner may change them while an abandoned copy of a write has yet to leave. */
@@ -40,10 +43,10 @@ export class Decoder {
     let at = 0;
     for (let end = data.indexOf(10); end >= 0; end = data.indexOf(10, at)) {
       const [kind, line] = [String.fromCharCode(data[at]!), data.toString("utf8", at + 1, end - 1)];
-      const number = "$*:".includes(kind) ? Number(line) : 0;
-      if (!"$*:+-".includes(kind) || !Number.isInteger(number)) throw new Error("its reply is not RESP");
+      const number = numberIn(kind, line);
       const next = end + 1 + (kind === "$" && number >= 0 ? number + CRLF.length : 0);
       if ((this.#missing = next - data.length) > 0) break;
+      if (data[end - 1] !== 13 || data[next - 2] !== 13 || data[next - 1] !== 10 || this.#arrays.length > MAX_DEPTH) throw notResp();
       at = next;
       if (kind === "*" && number > 0) this.#arrays.push({ items: [], length: number });
       else if (kind === "*") this.#add(number === 0 ? [] : null, replies);
@@ -51,7 +54,7 @@ export class Decoder {
       else this.#add(kind === ":" ? number : kind === "+" ? line : refusal(line), replies);
     }
     this.#chunks = at < data.length ? [data.subarray(at)] : [];
-    if (this.#missing <= 0 && data.length - at >= MAX_LINE) throw new Error("its reply is not RESP");
+    if (this.#missing <= 0 && data.length - at >= MAX_LINE) throw notResp();
     return replies;
   }
 
@@ -62,6 +65,16 @@ export class Decoder {
     }
     replies.push(value);
   }
+}
+
+const notResp = () => new Error("its reply is not RESP");
+
+/** An integer's value, or the length of a string or an array, where -1 stands for none. */
+function numberIn(kind: string, line: string): number {
+  if (kind === "+" || kind === "-") return 0;
+  const number = /^-?\d+$/.test(line) ? Number(line) : NaN;
+  if (kind === ":" ? Number.isInteger(number) : "$*".includes(kind) && number >= -1 && number <= MAX_LENGTH) return number;
+  throw notResp();
 }
 
 function refusal(line: string): WaypointError {

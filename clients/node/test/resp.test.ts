@@ -14,9 +14,20 @@ test("replies are the same however the stream is cut", () => {
 });
 
 test("what is not RESP is refused", () => {
-  for (const text of ["HTTP/1.1 400 Bad Request\r\n", "$many\r\n", "+".repeat(100_000)]) {
-    assert.throws(() => new Decoder().feed(Buffer.from(text)), /not RESP/);
+  for (const text of [
+    ...["HTTP/1.1 400 Bad Request\r\n", "\r\n", "+OK\n", "+".repeat(100_000), "*1\r\n".repeat(100_000)],
+    ...["$many\r\n", "$\r\n", "$0x1\r\na\r\n", "$0_1\r\na\r\n", "$-2\r\n", "*-2\r\n", ":1.5\r\n"],
+    ...["$1\r\n399", "$99999999999\r\n", "*99999999999\r\n"],
+  ]) {
+    assert.throws(() => new Decoder().feed(Buffer.from(text)), /not RESP/, JSON.stringify(text.slice(0, 20)));
   }
+});
+
+test("the largest reply comes whole from small chunks", () => {
+  const values = Array.from({ length: 16 }, (_, i) => Buffer.alloc(4 << 20, `${i}\r\n`));
+  const [stream, decoder, got] = [encode(values) as Buffer, new Decoder(), [] as unknown[]];
+  for (let at = 0; at < stream.length; at += 1399) got.push(...decoder.feed(stream.subarray(at, at + 1399)));
+  assert.deepEqual(got, [values]);
 });
 
 test("a command counts bytes, and keeps its own copy of them", () => {

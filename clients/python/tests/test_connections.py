@@ -2,12 +2,17 @@
 
 import asyncio
 import gc
+import os
+import socket
+import ssl
 import weakref
+from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import Cluster
 
-from waypoint import AsyncClient, WaypointError
+from waypoint import AsyncClient, Client, WaypointError
 from waypoint._resp import Decoder, Status
 
 pytestmark = pytest.mark.usefixtures("session")
@@ -24,10 +29,46 @@ def test_replies_are_the_same_however_the_stream_is_cut() -> None:
         assert isinstance(refusal, WaypointError) and (refusal.code, refusal.detail) == ("OOM", "is full")
 
 
-@pytest.mark.parametrize("text", [b"HTTP/1.1 400 Bad Request\r\n", b"$many\r\n", b"+" * 100_000], ids=len)
-def test_what_is_not_resp_is_refused(text: bytes) -> None:
+MALFORMED = [
+    *(b"HTTP/1.1 400 Bad Request\r\n", b"\r\n", b"+" * 100_000, b"*1\r\n" * 100_000),
+    *(b"$many\r\n", b"$\r\n", b"$0x1\r\na\r\n", b"$0_1\r\na\r\n", b"$-2\r\n", b"*-2\r\n", b":1.5\r\n"),
+    *(b"$1\r\n399\r\n", b"$99999999999\r\n", b"*99999999999\r\n"),
+]
+
+
+@pytest.mark.parametrize("text", MALFORMED, ids=lambda text: text[:20])
+def test_what_is_not_resp_is_refused_before_any_reply(text: bytes) -> None:
     with pytest.raises(ValueError):
-        list(Decoder().feed(text))
+        next(Decoder().feed(text), None)
+
+
+def test_largest_values_pass_through_tls(cluster: Cluster) -> None:
+    options: dict[str, Any] = {
+        "tls": ssl.create_default_context(cafile=Path(cluster.keys, "ca.pem")),
+        "password": Path(cluster.keys, "client-password").read_text().strip(),
+        "timeout": 30,
+    }
+    value, keys = os.urandom(4 << 20), ["largest"] * 8
+
+    async def read() -> list[bytes | None]:
+        async with AsyncClient([cluster.secured], **options) as cache:
+            return await cache.mget(keys)
+
+    with Client([cluster.secured], **options) as cache:
+        cache.set("largest", value)
+        assert cache.mget(keys) == asyncio.run(read()) == [value] * len(keys)
+
+
+def test_name_whose_first_address_is_silent(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        addresses = [silent.getsockname(), ("127.0.0.1", int(cluster.addrs[0].split(":")[1]))]
+        found = [(socket.AF_INET, socket.SOCK_STREAM, 0, "", address) for address in addresses]
+        resolve = socket.getaddrinfo
+        monkeypatch.setattr(
+            socket, "getaddrinfo", lambda host, *rest: [*found] if host == "cache" else resolve(host, *rest)
+        )
+        with Client(["cache:1"]) as cache:
+            assert cache.get("never set") is None
 
 
 @pytest.mark.filterwarnings("error")  # such as that of a socket left open

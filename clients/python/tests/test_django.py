@@ -53,6 +53,14 @@ def test_get_or_set_is_a_safe_fill(cache: Any) -> None:
     assert cache.get_or_set("alone", lambda: "row") == asyncio.run(cache.aget_or_set("alone", "again")) == "row"
 
 
+def test_constant_default_replaces_no_write(cache: Any) -> None:
+    def load() -> int:
+        cache.set("seats", 5)
+        return 0
+
+    assert (cache.get_or_set("seats", load), cache.get_or_set("seats", 0), cache.get("seats")) == (0, 5, 5)
+
+
 def test_what_cannot_be_right_raises_and_changes_nothing(cache: Any) -> None:
     cache.set("seats", 1000)
     for method in ("add", "incr", "decr", "incr_version", "decr_version", "touch", "clear"):
@@ -83,6 +91,15 @@ def test_session_is_seen_without_a_token_until_it_ends(cache: Any) -> None:
     store.set_expiry(-1)
     store.save()
     assert SessionStore(store.session_key).load() == {}
+
+
+def test_new_session_is_written_until_its_region_has_it(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    write = cache.client.set
+    writes = iter([lambda *_: None])  # as if another region had taken it
+    monkeypatch.setattr(cache.client, "set", lambda *args: next(writes, write)(*args))
+    store = SessionStore()
+    store.create()
+    assert store.exists(store.session_key)
 
 
 def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:

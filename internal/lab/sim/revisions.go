@@ -56,7 +56,7 @@ func (w *world) rightlyStale(c *call) bool {
 	if !errors.Is(c.op.Err, node.ErrStale) || c.op.Kind != node.Fill {
 		return false
 	}
-	if w.history.Outdating(c.write.number) != (oracle.Set{}) || c.op.Ticket.Miss == nil && w.history.Clashing(c.write.number) {
+	if w.history.Outdating(c.write.number) != (oracle.Set{}) || c.op.Ticket.Miss == nil && w.history.Clashing(c.write.number, len(w.writes)) {
 		return true
 	}
 	for _, wr := range w.writes {

@@ -25,12 +25,12 @@ _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 class _Connection(Connection):
     sock: socket.socket | None = None
 
-    def __init__(self, endpoint: Endpoint) -> None:
+    def __init__(self, endpoint: Endpoint, turn: int) -> None:
         self.pid = os.getpid()
         self.events = 0
         """What the socket must be ready for before the next `advance`."""
         self._unsent = bytearray()
-        self._dialling = self._dial(endpoint)
+        self._dialling = self._dial(endpoint, turn)
         super().__init__(endpoint.health, endpoint.greeting)
 
     def __del__(self) -> None:
@@ -47,11 +47,10 @@ class _Connection(Connection):
             self.broke(error)
         self._write(b"")
 
-    def _dial(self, endpoint: Endpoint) -> Iterator[int]:
-        code = 0
-        for family, kind, protocol, _, address in socket.getaddrinfo(
-            endpoint.host, endpoint.port, 0, socket.SOCK_STREAM
-        ):
+    def _dial(self, endpoint: Endpoint, turn: int) -> Iterator[int]:
+        code, addresses = 0, deque(socket.getaddrinfo(endpoint.host, endpoint.port, 0, socket.SOCK_STREAM))
+        addresses.rotate(-turn)
+        for family, kind, protocol, _, address in addresses:
             self._hang_up()
             try:
                 self.sock = sock = socket.socket(family, kind, protocol)
@@ -116,17 +115,19 @@ class _Pool:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
         self._idle: deque[_Connection] = deque()
+        self._turn = 0  # which of a name's addresses is dialled first, since a silent one never refuses
         self._closed = False
 
     def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
         if self._endpoint.health.failure:
             self._idle.clear()  # what became of one connection has likely become of all
+            self._turn += 1
         with suppress(IndexError):
             while (connection := self._idle.pop()).pid != os.getpid():
                 pass  # a forked worker must not share its parent's sockets
             return connection.send(commands, bulk)
         self._endpoint.health.dialled()
-        return _Connection(self._endpoint).send(commands, bulk)
+        return _Connection(self._endpoint, self._turn).send(commands, bulk)
 
     def release(self, attempts: Sequence[Attempt]) -> None:
         connection, reply = cast(_Connection, attempts[0].connection), attempts[0].reply

@@ -8,6 +8,9 @@ from .errors import WaypointError
 Word = str | bytes | int
 
 _MAX_LINE = 64 << 10
+_MAX_LENGTH = 64 << 20  # no read returns more
+_MAX_DEPTH = 16
+_NOT_RESP = "its reply is not RESP"
 
 
 class Status(bytes):
@@ -20,6 +23,13 @@ def encode(words: Sequence[Word]) -> bytes:
         data = word if isinstance(word, bytes) else str(word).encode()
         parts += (b"$%d\r\n" % len(data), data, b"\r\n")
     return b"".join(parts)
+
+
+def _length(line: bytearray) -> int:
+    """That of a string or an array, where -1 stands for none."""
+    if not (line.isdigit() or line == b"-1") or (length := int(line)) > _MAX_LENGTH:
+        raise ValueError(_NOT_RESP)
+    return length
 
 
 class Decoder:
@@ -37,13 +47,17 @@ class Decoder:
             kind, line, used = unread[:1], unread[1:end], end + 2
             value: Any = None
             if kind == b"$":
-                if (length := int(line)) >= 0:
+                if (length := _length(line)) >= 0:
                     if len(unread) < used + length + 2:
                         return
+                    if not unread.startswith(b"\r\n", used + length):
+                        raise ValueError(_NOT_RESP)
                     value = bytes(memoryview(unread)[used : used + length])
                     used += length + 2
             elif kind == b"*":
-                if (length := int(line)) > 0:
+                if (length := _length(line)) > 0:
+                    if len(self._arrays) >= _MAX_DEPTH:
+                        raise ValueError(_NOT_RESP)
                     self._arrays.append(([], length))
                     del unread[:used]
                     continue
@@ -56,7 +70,7 @@ class Decoder:
                 code, _, detail = line.decode(errors="replace").partition(" ")
                 value = WaypointError(code, detail)
             else:
-                raise ValueError("its reply is not RESP")
+                raise ValueError(_NOT_RESP)
             del unread[:used]
             while self._arrays:
                 items, length = self._arrays[-1]
@@ -67,4 +81,4 @@ class Decoder:
             else:
                 yield value
         if len(unread) >= _MAX_LINE:
-            raise ValueError("its reply is not RESP")
+            raise ValueError(_NOT_RESP)

@@ -5,9 +5,14 @@ import "fmt"
 // Every fill has a value of its own, so any two of a key may be rivals.
 
 // Clashing reports whether fill n may have another fill for a rival. Even one that its miss
-// saw may be sent again.
-func (h *History) Clashing(n int) bool {
-	return h.Writes[n].Fill != nil && h.fills[h.Writes[n].Key].Len() > 1
+// saw may be sent again. Only the writes that had been issued count.
+func (h *History) Clashing(n, issued int) bool {
+	for other := range h.fills[h.Writes[n].Key].All() {
+		if other != n && other < issued && h.Writes[n].Fill != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // checkRow judges fill n, which was shown to a session that had been given the rows of

@@ -93,12 +93,12 @@ class SessionStore(SessionBase):
         return values
 
     # With no token between them, writes are ordered by their senders' clocks, which differ by a little. So these
-    # write again for as long as they lose to the value that was there before.
+    # write again for as long as they lose to the value that was there before, or go to another region.
 
     def _replace(self, key: str, before: bytes | None, value: bytes, ttl: float) -> None:
         with Session():
             self._cache.client.set(key, value, ttl)
-            while before not in (None, value) and self._latest(key) == [before]:
+            while before != value and self._latest(key) == [before]:
                 self._cache.client.set(key, value, ttl)
 
     def _remove(self, key: str) -> None:

@@ -1,0 +1,27 @@
+# Which region is a client's own
+
+## The problem
+
+Django's session engine has no token, so it must read in the client's own region. The Python client took the region of the first listed server that answered. On a real cluster that was wrong both ways:
+
+- With the first servers down at its start, and a far region cut off, a session that had been logged out was read there as logged in.
+- A second server listed by a host name was not in the map, so it was taken for a far one, and could not stand in for the first.
+
+## Options
+
+Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Read sessions only from the first server's region, once that has answered | A process that starts while its first server is down has no sessions. |
+| Take a map that lacks the first address for another region's | It also lacks a node that was removed, or is listed under another name. |
+| A separate option for far servers | Exact, but a far server in the ordinary list would still be trusted. |
+| Ask the server | Chosen. |
+
+`WP.REGION addr` names the server's region, and that of the node at an address. The first listed server decides which is the client's own. While no server knows that address, the second decides, since the manual asks for two of the own region. A plain read's answer counts only once its server is known to be of that region, which costs one round trip for each server.
+
+Calls with a token are right anywhere, so they are routed as before, and the Node.js and Go clients, which send no plain reads, do not ask.
+
+## What is left
+
+A list of two names that no node advertises, the second of them far, cannot be told from two servers of one region. List the near name twice.
