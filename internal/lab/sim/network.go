@@ -93,6 +93,9 @@ func (m *machine) Send(to topology.NodeID, frames []byte) {
 	if w.opts.OnFrames != nil {
 		w.opts.OnFrames(frames)
 	}
+	if w.tap != nil {
+		w.tap(p, frames)
+	}
 	if !p.link.up || p.known != p.link.connection || len(frames) == 0 {
 		return
 	}
