@@ -37,4 +37,4 @@ issues:
 
 run:
   allow-parallel-runners: true
-  build-tags: [node]
+  build-tags: [node, invariants]

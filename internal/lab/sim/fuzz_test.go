@@ -7,10 +7,19 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/invariants"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
+
+// needReleaseBuild is for tests that feed nodes lies. Those break invariants, and must
+// not crash a node as it is released. scripts/test runs them without the tag.
+func needReleaseBuild(f *testing.F) {
+	if invariants.Enabled {
+		f.Skip("this build asserts invariants")
+	}
+}
 
 // addSamples seeds a fuzz test with real batches: a few that begin with each
 // kind of message.
@@ -60,6 +69,7 @@ func tolerate() {
 }
 
 func FuzzReceive(f *testing.F) {
+	needReleaseBuild(f)
 	addSamples(f, func(opts *Options, see func([]byte)) { opts.OnFrames = see })
 	f.Fuzz(func(_ *testing.T, ends uint8, frames []byte) {
 		w := smallWorld(Options{})
@@ -75,6 +85,7 @@ func FuzzReceive(f *testing.F) {
 }
 
 func FuzzReplay(f *testing.F) {
+	needReleaseBuild(f)
 	addSamples(f, func(opts *Options, see func([]byte)) { opts.OnJournal = see })
 	f.Fuzz(func(_ *testing.T, at uint8, batch []byte) {
 		w := smallWorld(Options{})
@@ -91,6 +102,7 @@ func FuzzReplay(f *testing.F) {
 // FuzzDamage changes single bytes of real batches in the middle of a schedule.
 // Those still fit the state that they meet, and so get further than invented ones.
 func FuzzDamage(f *testing.F) {
+	needReleaseBuild(f)
 	for seed := range uint64(40) {
 		f.Add(seed)
 	}

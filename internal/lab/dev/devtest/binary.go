@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/invariants"
 )
 
 var builds = map[bool]func() (string, error){
@@ -69,7 +71,11 @@ func build(race bool) (string, error) {
 		return "", fmt.Errorf("find the checkout: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(goMod)))
-	dir := filepath.Join(root, "bin", "test", "race-"+strconv.FormatBool(race))
+	var tags string
+	if invariants.Enabled {
+		tags = "invariants"
+	}
+	dir := filepath.Join(root, "bin", "test", "race-"+strconv.FormatBool(race), tags)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -82,7 +88,7 @@ func build(race bool) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, "waypoint")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(race), "-o", path, "./cmd/waypoint")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(race), "-tags", tags, "-o", path, "./cmd/waypoint")
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build waypoint: %w\n%s", err, out)

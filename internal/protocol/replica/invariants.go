@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/invariants"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// checkCommit asserts what must hold of a write as its coordinator commits it.
+func (s *Replica) checkCommit(e *mvcc.Entry) {
+	if !invariants.Enabled {
+		return
+	}
+	// A read at the watermark has been told that no such write will come.
+	if e.Safe <= s.watermark[s.home] {
+		invariants.Broken("shard %d commits a write at %d, under its watermark %d", s.shard, e.Safe, s.watermark[s.home])
+	}
+	// A write sorts after all that it depends on, so no watermark passes it before them.
+	if e.Safe <= e.Deps.Max() {
+		invariants.Broken("shard %d commits a write at %d, which depends on %v", s.shard, e.Safe, e.Deps)
+	}
+}
+
+// checkView asserts that a read can be answered rightly at a view.
+func (s *Replica) checkView(view *mvcc.View) {
+	// Versions under the horizon have replaced those that a lower view should show.
+	if invariants.Enabled && !view.At.Covers(&s.store.Horizon) {
+		invariants.Broken("shard %d reads at %v, under its horizon %v", s.shard, view.At, s.store.Horizon)
+	}
+}
+
+// checkUpkeep asserts what must hold between one step of upkeep and the next.
+func (s *Replica) checkUpkeep() {
+	if !invariants.Enabled {
+		return
+	}
+	// Only the end of a retired region's history takes the horizon back.
+	s.env.Clamp(&s.checkedHorizon)
+	if !s.store.Horizon.Covers(&s.checkedHorizon) {
+		invariants.Broken("the horizon of shard %d fell from %v to %v", s.shard, s.checkedHorizon, s.store.Horizon)
+	}
+	s.checkedHorizon = s.store.Horizon
+	for r := range stamp.Region(stamp.MaxRegions) {
+		for j := range s.origins[r].logs {
+			if log := &s.origins[r].logs[j]; log.firm > log.last {
+				invariants.Broken("log %d/%d of shard %d is committed to %d, and ends at %d", r, j, s.shard, log.firm, log.last)
+			}
+		}
+	}
+}
