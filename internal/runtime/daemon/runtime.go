@@ -20,6 +20,8 @@ const (
 	// That is what the bound on resident memory leaves beside a full store, which is
 	// outside the heap, and the program's own code.
 	heapPercent, heapBytes = 40, 56 << 20
+	// Under this limit, the memory that huge pages add matters more than their speed.
+	gatherFromBytes = 256 << 20
 )
 
 // ballast counts as live heap. It is never touched, so it takes no memory.
@@ -34,6 +36,9 @@ func TuneRuntime(cfg Config) {
 	threads.Govern(most)
 	limit := int64(cfg.MemoryLimit)
 	ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
+	if limit >= gatherFromBytes {
+		heap.GatherPages(ballast)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(len(ballast)) + heapBytes + limit/100*heapPercent)
 	}

@@ -26,3 +26,12 @@ func PopulateAt(address uintptr, bytes int) {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_MADVISE, address, uintptr(bytes), unix.MADV_POPULATE_WRITE, 0, 0, 0)
 	exitsyscall()
 }
+
+// CollapseAt moves mapped memory to huge pages now, if the kernel can.
+func CollapseAt(address uintptr, bytes int) {
+	for range 4 { // it gives up on a page that is in use at that moment
+		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, address, uintptr(bytes), unix.MADV_COLLAPSE); errno != unix.EAGAIN {
+			return
+		}
+	}
+}

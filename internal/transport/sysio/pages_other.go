@@ -10,3 +10,6 @@ func Populate([]byte) {}
 
 // PopulateAt does nothing.
 func PopulateAt(uintptr, int) {}
+
+// CollapseAt does nothing.
+func CollapseAt(uintptr, int) {}
