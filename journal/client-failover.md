@@ -1,5 +1,7 @@
 # Leaving a silent server
 
+This was the first design. [Silence and slowness in the Go client](go-client-silence.md) replaces its side connection, budget and debt.
+
 ## The problem
 
 A paused server keeps its connections open and says nothing. With detection switched off, a 2 s pause of one node in six took the booking's p99 over the surrounding 5 s from 18–33 ms to 2,023–2,048 ms (three runs). The target is twice the healthy figure.

@@ -30,7 +30,7 @@ A relay wrapped requests and replies in a frame with their path. Only a request'
 
 ## What was kept
 
-- **The Go client treats the nearest machine as one server.** A replica there takes its own keys, and the other replica sets are dealt out. No hop is added, and a machine has one flow for each far replica set. Snapshots are joined in the client, as with direct routing. Stock clients and the other two do not gain.
+- **The Go client treated the nearest machine as one server** ([no longer](go-client-silence.md)). A replica there takes its own keys, and the other replica sets are dealt out. No hop is added, and a machine has one flow for each far replica set. Snapshots are joined in the client, as with direct routing. Stock clients and the other two do not gain.
 - **A node hedges only what is unusually slow.** When every trip takes 30 ms, a limit of 20 or 40 takes sound replicas for silent. Each copy goes over a link that was idle, in a packet of its own, and so slows the rest.
 
 Together they held 300,000 a second in four runs of four with no abort, at 502 to 569 / 950 to 1,548 ms, two of those with a node paused. Each had 17 to 3,343 refusals, which retries cured. That is half as much load again, at a lower median. **It is far from 733,000**, and 400,000 held in only one run of two.

@@ -1,5 +1,7 @@
 # Turning sessions away
 
+This was the first design. [A gate for busy machines](gate-for-busy-machines.md) replaces its thresholds, its target and the budget for retries.
+
 ## The problem
 
 Offered twice its peak through the nearest server, a cluster slowed every session alike. Forwarded calls timed out, were hedged and retried, and thousands of bookings were aborted halfway. But a session that is turned away for no reason is a failure too, so a pause, a burst or a slow neighbour must not cause one.

@@ -113,13 +113,17 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 		return
 	}
 	if all, took := g.slice.add(now, slice, calls); took > 0 {
-		// A queue beyond shutWait keeps the gate shut for longer, since its answers come in bursts.
 		// Slow answers come in clumps, which most slices miss. So a fall counts by degrees.
 		g.recent = max(all.meanWait(), (all.meanWait()+g.recent)/2)
-		wait := g.recent
-		share := min(float64(wait-openWait)/float64(shutWait-openWait), 1)
-		g.shutUntil.Store(int64(now + time.Duration(share*float64(min(took, shutWait))) + min(max(wait-shutWait, 0)/4, window)))
+		g.shutUntil.Store(int64(now + shutFor(g.recent, took)))
 	}
+}
+
+// shutFor returns how long to shut the gate after a slice of some length. A wait beyond
+// shutWait shuts it for longer than a slice, since answers then come in bursts.
+func shutFor(wait, length time.Duration) time.Duration {
+	share := min(float64(wait-openWait)/float64(shutWait-openWait), 1)
+	return time.Duration(share*float64(min(length, shutWait))) + min(max(wait-shutWait, 0)/4, window)
 }
 
 // judge takes a window's calls, and decides whether there is overload.
