@@ -69,6 +69,9 @@ func (s *Replica) Start(whole bool) {
 		return
 	}
 	s.id.Complete = s.id.Complete && whole
+	if s.id.Complete && !s.doubts.Copied {
+		s.stopped = stamp.Interval{From: s.reached(), To: s.ceiling}
+	}
 	s.grant = 0
 	s.Reclaim()
 }
