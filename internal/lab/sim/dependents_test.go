@@ -8,12 +8,57 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
 )
 
 // No replica ever had the lost history, so no fork is found. A session has carried a time
 // of it to the other region, and written there.
 func TestARestoreThatOnlyADependentWriteShows(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, twoShardsOverlookingCuts, func(w *world) {
+	for name, story := range map[string]struct {
+		copied, startsCutOff bool
+		// inTouch is how long the other region hears the group go on after the backup.
+		inTouch stamp.Time
+	}{
+		"copied files":                {copied: true},
+		"whole volumes":               {inTouch: 2 * second},
+		"whole volumes, in a new cut": {inTouch: 2 * second, startsCutOff: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{3, 3}, twoShardsOverlookingCuts, func(w *world) {
+				east, west := w.regions[0], w.regions[1]
+				old := w.set(east[0], doomedKey, newSession())
+				kept := w.lastWrite()
+				w.runFor(second)
+				backUp(east)
+				w.runFor(story.inTouch)
+				mend := w.isolateRegion(0)
+				w.runFor(800 * ms)
+				w.set(west[0], sparedKey, w.set(east[0], doomedKey, old))
+				w.runFor(4 * second) // the links time out
+				w.restoreWhole(east)
+				if story.copied {
+					markCopied(east)
+				}
+				if startAll(east); story.startsCutOff {
+					w.runFor(3 * second)
+				}
+				mend()
+				w.control.away = true
+				for range 300 {
+					w.runFor(20 * ms)
+					w.follow(pick(w.dice, w.machines...)) // the oracle judges it
+				}
+				w.expectState(east[0], replica.AwaitsOperator)
+				w.shows(w.get(west[0], doomedKey, newSession()), kept)
+				w.acceptLossAndExpectMisses()
+			})
+		})
+	}
+}
+
+// The backup is made in the cut, so nothing could ever show that the group went on after it.
+func TestNoWriteDependsOnWhatOnlyACutOffRegionHas(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {
 		east, west := w.regions[0], w.regions[1]
 		old := w.set(east[0], doomedKey, newSession())
 		kept := w.lastWrite()
@@ -22,19 +67,17 @@ func TestARestoreThatOnlyADependentWriteShows(t *testing.T) {
 		w.runFor(4 * second) // the links time out
 		backUp(east)
 		w.runFor(2 * second)
-		w.set(west[0], sparedKey, w.set(east[0], doomedKey, old))
+		lost := w.set(east[0], doomedKey, old)
+		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, west[0], lost, nil)))
+		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Del}, sparedKey, west[0], lost, nil)))
 		w.restoreWhole(east)
-		markCopied(east)
 		startAll(east)
 		mend()
-		w.control.away = true
-		for range 200 {
-			w.runFor(20 * ms)
-			w.follow(pick(w.dice, w.machines...)) // the oracle judges it
+		w.awaitReady()
+		w.runFor(3 * second)
+		for _, m := range w.machines {
+			w.shows(w.follow(m), kept)
 		}
-		w.expectState(east[0], replica.AwaitsOperator)
-		w.shows(w.get(west[0], doomedKey, newSession()), kept)
-		w.acceptLossAndExpectMisses()
 	})
 }
 

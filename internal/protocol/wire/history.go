@@ -154,7 +154,7 @@ type Doubts struct {
 	// Copied says that one of the journals was a copy of the files. What that lacks
 	// was not taken by a loss of power, so the Margins are not dropped.
 	Copied bool
-	// Unasked says that the group resumed from such a copy, and that some node has yet to
+	// Unasked says that the group resumed from suspect disks, and that some node has yet to
 	// say what its writes depend on. It outlasts the audit.
 	Unasked bool
 }
