@@ -26,8 +26,8 @@ type durable struct {
 	// lastFrom is the stamp of the last entry of the replica's own log.
 	lastFrom stamp.Time
 	resumed  resumption
-	// stopped is that of the wire.Answer.
-	stopped stamp.Interval
+	// stoppedUnder, unless zero, is the ceiling for wire.Answer.Stopped.
+	stoppedUnder stamp.Time
 	// foundOutBy is the time by which CheckDisk last found a fork.
 	foundOutBy stamp.Time
 	// started is false during replay, when nothing is journalled.

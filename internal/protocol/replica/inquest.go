@@ -18,7 +18,7 @@ type inquest struct {
 	cleared bool
 	// announced are the times that nodes have been told to take no dependent of.
 	announced stamp.Interval
-	// openedAt is when the founder had gathered all that is left.
+	// openedAt is when the founder had gathered all that is left, or all nodes last answered.
 	openedAt stamp.Time
 	// calledAt is when the roll was last called, and answered how often all have spoken.
 	calledAt stamp.Time
@@ -35,8 +35,8 @@ const (
 	// rollCalls is one to see that all nodes are in reach, and one to hear what they have
 	// added to the restart's record since.
 	rollCalls = 2
-	// rollPatience is how long a group that may hide waits for all nodes to speak, which takes
-	// about half of that.
+	// rollPatience is how long a group that may hide waits for all nodes to answer one call,
+	// which takes about a quarter of that.
 	rollPatience = 6 * stamp.Second
 )
 
@@ -84,7 +84,7 @@ func (s *Replica) awaitsInquest(a, b *answer) bool {
 		s.announced, s.calledAt, s.answered = lacked, s.env.Now, 0
 	}
 	if s.env.AllHaveSpoken(s.calledAt) {
-		s.calledAt, s.answered = s.env.Now, s.answered+1
+		s.calledAt, s.answered, s.openedAt = s.env.Now, s.answered+1, s.env.Mono
 	}
 	s.cleared = s.answered >= rollCalls
 	return !s.cleared && (!s.mayHide() || s.env.Mono-s.openedAt < rollPatience)

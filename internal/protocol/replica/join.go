@@ -70,7 +70,7 @@ func (s *Replica) Start(whole bool) {
 	}
 	s.id.Complete = s.id.Complete && whole
 	if s.id.Complete && !s.doubts.Copied {
-		s.stopped = stamp.Interval{From: s.reached(), To: s.ceiling}
+		s.stoppedUnder = s.ceiling
 	}
 	s.grant = 0
 	s.Reclaim()
