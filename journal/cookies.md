@@ -12,10 +12,13 @@ A browser keeps the last cookie that it gets of a name.
 | --- | --- |
 | One name | A slow read that began before a write replaces the write's token. Pages do that all the time. |
 | Set it only after a write | A quote that was read must not go back either. |
-| A new name for each response | Loses nothing, but a hundred parallel requests overflow a proxy's limit on headers, and lock the user out. |
-| **One name for safe methods, and one of eight for the others** | Chosen. A response removes the numbered cookies that came with its request, so there are usually two, and never over nine. |
+| A new name for each response, for 60 s | Loses nothing, but a hundred parallel requests overflow a proxy's limit on headers, and lock the user out. |
+| One name for safe methods, and one of eight for the others | Built first. Two writing requests in flight together picked the same name one time in eight, and the next request missed a write. |
+| **One name for 60 s, and for a request that may write also a new name, for 5 s** | Chosen. A writing response removes those that came with its request, so there are usually two. |
 
-Two writing requests in flight together pick the same name one time in eight. The earlier response's token is then lost, and the next request may miss its write as it did without cookies.
+Servers that share no state cannot both bound the number of cookies and lose no token. We chose the failure that is loud and short. A cookie takes 100 to 200 bytes, so 40 to 80 writing requests in flight together fill the 8 KB that many proxies allow, and requests are then refused for up to 5 s. The conformance story sends 60, and reads them all in another region.
+
+Replication needs under a second. A token that an overlapping response has replaced is thus missed only if the browser is then idle for 5 s, and comes to a region that is that far behind.
 
 A response that a shared cache may keep gets no cookie.
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/cookiejar"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,8 +48,14 @@ func (b browser) send(method, results string, cache []string, steps ...step) (ar
 	}
 	cookies := response.Cookies()
 	for _, cookie := range cookies {
+		if cookie.Name != client.Header && cookie.MaxAge > 5 {
+			b.Errorf("a burst would leave many cookies like %s for too long", cookie)
+		}
 		if !cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode || cookie.MaxAge == 0 || cookie.MaxAge > 60 {
 			b.Errorf("got the cookie %s", cookie)
+		}
+		if cookie.MaxAge > 0 {
+			cookie.MaxAge = 0 // no story may depend on the machine's speed
 		}
 	}
 	return func() { b.jar.SetCookies(b.site, cookies) }
@@ -85,15 +92,22 @@ func overlappingRequests(s *stage) {
 	slow()
 	b.send(http.MethodGet, "v", s.west, s.get("k"))()
 
+	// All are sent before any is answered, and the earliest answer arrives last.
 	var burst []func()
-	for range 40 {
-		burst = append(burst, b.send(http.MethodPost, "ok", s.east, s.set("k", "v")))
+	var keys, values []string
+	for i := range 60 {
+		keys, values = append(keys, "k"+strconv.Itoa(i)), append(values, "v")
+		burst = append(burst, b.send(http.MethodPost, "ok", s.east, s.set(keys[i], "v")))
 	}
-	for _, arrive := range burst {
+	for _, arrive := range slices.Backward(burst) {
 		arrive()
 	}
-	if cookies := b.jar.Cookies(b.site); len(cookies) > 9 {
-		s.Errorf("the browser has %d cookies", len(cookies))
+	if cookies := b.jar.Cookies(b.site); len(cookies) != len(burst)+1 {
+		s.Errorf("the browser has %d cookies after %d writes", len(cookies), len(burst))
+	}
+	b.send(http.MethodPost, strings.Join(values, ","), s.west, s.mget(keys...))()
+	if cookies := b.jar.Cookies(b.site); len(cookies) != 2 {
+		s.Errorf("the next response leaves %d cookies", len(cookies))
 	}
 }
 
@@ -107,7 +121,7 @@ func forgedCookies(s *stage) {
 	for _, value := range []string{"garbage", "", "<b>", s.token[1:], foreign.String(), strings.Repeat(future.String()+".", 80) + "new"} {
 		b := s.browser()
 		b.forge(client.Header, value)
-		b.forge(client.Header+"-3", s.token)
+		b.forge(client.Header+"-0123456789ab", s.token)
 		b.send(http.MethodGet, "v", s.west, s.get("k"))
 	}
 	b := s.browser()

@@ -1,19 +1,21 @@
 """Carries a browser's token in cookies.
 
-A browser keeps the last cookie that it gets of a name, so a slow response could replace a later token. Requests that
-only read therefore share one name, and any other takes a numbered one that is free.
+A browser keeps the last cookie that it gets of a name, so a slow response could replace a later token. A request that
+may write therefore also sets a cookie with a name of its own.
 """
 
-import random
 import re
+import secrets
 from collections.abc import Iterable
 
 from ._token import is_whole
 from .session import HEADER, Session
 
-_NUMBERED = [f"{HEADER}-{slot}" for slot in range(8)]
+_NAME = re.compile(HEADER + "(-[0-9a-f]{12})?")
 _MAX_CHARS = 2048
 _SECONDS = 60  # far longer than replication takes, and the longest that a token which cannot be served holds a user up
+# Still outlasts replication. It is short since a burst of requests leaves a cookie each, and proxies limit headers.
+_OWN_SECONDS = 5
 _SHARED_CACHE = re.compile("public|s-maxage", re.IGNORECASE)
 
 
@@ -25,7 +27,7 @@ class Browser:
         self._names: list[str] = []
         for cookie in cookies.split(";"):
             name, _, token = cookie.strip().partition("=")
-            if (name == HEADER or name in _NUMBERED) and name not in self._names:
+            if _NAME.fullmatch(name) and name not in self._names:
                 self._names.append(name)
                 if len(token) <= _MAX_CHARS and is_whole(token):
                     session.merge(token)
@@ -38,16 +40,17 @@ class Browser:
     def cookies(self, response: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """The headers that give it the session's token, or take a broken one away."""
         if self._session._broken:
-            return [_set_cookie(name, "") for name in self._names]
+            return [_set_cookie(name, "", 0) for name in self._names]
         token = self._session.export()
         shared = any(name.lower() == "cache-control" and _SHARED_CACHE.search(value) for name, value in response)
         if token == self._arrived_with or len(token) > _MAX_CHARS or shared:
             return []
-        if self._reads:
-            return [_set_cookie(HEADER, token)]
-        own = random.choice([name for name in _NUMBERED if name not in self._names] or _NUMBERED)
-        return [_set_cookie(own, token), *(_set_cookie(name, "") for name in self._names if name not in (own, HEADER))]
+        cookies = [_set_cookie(HEADER, token, _SECONDS)]
+        if not self._reads:
+            cookies.append(_set_cookie(f"{HEADER}-{secrets.token_hex(6)}", token, _OWN_SECONDS))
+            cookies += (_set_cookie(name, "", 0) for name in self._names if name != HEADER)
+        return cookies
 
 
-def _set_cookie(name: str, token: str) -> tuple[str, str]:
-    return "set-cookie", f"{name}={token}; Path=/; Max-Age={_SECONDS if token else 0}; HttpOnly; SameSite=Lax"
+def _set_cookie(name: str, token: str, seconds: int) -> tuple[str, str]:
+    return "set-cookie", f"{name}={token}; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax"
