@@ -24,9 +24,11 @@ While the generator is suspended, the task or thread that entered the scope skip
 
 With no generator open, on one core, a `with` takes about 3 µs and `Session.current()` 0.2 µs. While one is open anywhere in the process, each look-up walks the stack.
 
-## What stays
+## Tasks
 
-A task that the *caller* starts between two yields inherits the generator's session. It gets the same copy of the context as one that the generator starts, and nothing tells them apart.
+A task that the *caller* starts between two yields gets the same copy of the context as one that the generator starts, and nothing tells them apart. It had the generator's session, and missed its caller's writes.
+
+Seeing who starts it would take a task factory on every loop, which misses threads, or a tracer for each `yield`. So such a task is in both sessions: its calls carry both tokens, and advance both. A larger past is never wrong. It is refused a late write only if the generator's session is.
 
 ## Django's saves
 

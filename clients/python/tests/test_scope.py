@@ -75,20 +75,35 @@ def test_caller_has_its_own_session_between_yields() -> None:
         assert [inside and Session.current() is own for inside in currents(Session())] == [True] * 3
 
 
-def test_task_of_a_suspended_generator_keeps_the_generators_session() -> None:
-    async def current() -> Session:
-        return Session.current()
+@pytest.mark.parametrize("by_caller", [False, True])
+@pytest.mark.parametrize("in_thread", [False, True])
+def test_task_beside_a_suspended_generator_shares_its_starters_past(
+    fake: Fake, by_caller: bool, in_thread: bool
+) -> None:
+    def copy() -> None:
+        fake.client.set("copy", fake.client.get("fare") or b"stale")
 
-    async def tasks(session: Session) -> AsyncIterator[asyncio.Task[Session]]:
-        with session:
-            yield asyncio.create_task(current())
+    async def run() -> None:
+        await asyncio.to_thread(copy) if in_thread else copy()
 
-    async def pull() -> list[bool]:
-        inner = Session()
-        with Session() as own:
-            return [await task is inner and Session.current() is own async for task in tasks(inner)]
+    def start() -> asyncio.Task[None]:
+        fake.client.set("fare", "455")
+        return asyncio.create_task(run())
 
-    assert asyncio.run(pull()) == [True]
+    async def steps() -> AsyncIterator[asyncio.Task[None] | None]:
+        with inner, inner.fork() if by_caller else inner:
+            yield None if by_caller else start()
+
+    async def pull() -> None:
+        with own:
+            async for task in steps():
+                await (task or start())
+                assert Session.current() is own
+
+    own, inner = Session(), Session()
+    asyncio.run(pull())
+    with own if by_caller else inner:
+        assert fake.client.get("copy") == b"455"
 
 
 def test_generator_that_ends_elsewhere_leaves_that_context_alone() -> None:

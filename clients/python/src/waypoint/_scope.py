@@ -3,6 +3,7 @@
 The stack is in a ContextVar, so asyncio tasks inherit it. But a generator has no context of its own, and whoever
 resumes it may do so in another, as servers do with a streamed body. So a `with` in a generator is also remembered
 under that generator, and holds whenever the generator runs. While it is suspended, its caller has its own session back.
+A task that inherits such a scope may have been started by either, so it is in both sessions.
 """
 
 import asyncio
@@ -34,6 +35,8 @@ class _Scope:
     """The scope of the generator that was running when this one was entered."""
     runner: int
     """The task or thread that entered a generator's scope."""
+    inherited: "Session | None" = None
+    """The session of the tasks that inherit a generator's scope."""
 
 
 _top: ContextVar[_Scope | None] = ContextVar("waypoint.session", default=None)
@@ -42,7 +45,16 @@ _in_generators: dict[_Generator, list[_Scope]] = {}
 
 def current() -> "Session | None":
     scope = _innermost()
+    if scope and scope.generator and scope.runner != _runner() and scope is not _running_generators_scope():
+        return _inherited(scope)
     return scope.session if scope else None
+
+
+def _inherited(scope: _Scope) -> "Session | None":
+    if scope.generator and scope.inherited is None:
+        own, callers = scope.session, _inherited(scope.outer) if scope.outer else None
+        scope.inherited = own._joined_to(callers) if own and callers and own is not callers else own
+    return scope.inherited or scope.session
 
 
 def enter(session: "Session | None") -> None:

@@ -78,6 +78,9 @@ class Session:
             self._tokens.update((part, None) for part in parts if part not in (NEW, BROKEN))
             self._broken |= BROKEN in parts
 
+    def _joined_to(self, other: "Session") -> "Session":
+        return _Joined(self, other)
+
     def _export_to_caller(self) -> str:
         return f"{self.export()}.{BROKEN}" if self._broken else self.export()
 
@@ -102,6 +105,29 @@ class Session:
             for token in sent:
                 self._tokens.pop(token, None)
             self._tokens.update((part, None) for part in reply.split(".") if part != NEW)
+
+
+class _Joined(Session):
+    """Stands for two sessions: its calls see the past of both, and add to both."""
+
+    def __init__(self, *sessions: Session) -> None:
+        super().__init__()
+        self._sessions, self._streaming = sessions, sessions[0]._streaming
+
+    def merge(self, token: str | None) -> None:
+        for session in self._sessions:
+            session.merge(token)
+
+    def _note_failure(self, error: WaypointError) -> None:
+        for session in self._sessions:
+            session._note_failure(error)
+
+    def _branches(self) -> list[str]:
+        return list(dict.fromkeys(token for session in self._sessions for token in session._branches()))
+
+    def _advance(self, sent: Sequence[str], reply: str) -> None:
+        for session in self._sessions:
+            session._advance(sent, reply)
 
 
 def join(tokens: Sequence[str]) -> str:
