@@ -14,7 +14,7 @@ Every refounding now holds the same inquest (`replica/inquest.go`), which replac
 | --- | --- | --- |
 | No write depends on those times. | It serves, and hides nothing. | The same. |
 | One may. | It waits, logs a warning, and `recover` counts the keys at stake in each region. | It hides. |
-| A node cannot be asked. | It waits. | It hides, after at most 6 s. |
+| A node cannot be asked. | It waits. | It hides, once a call of the roll has had no answer for 6 s. |
 
 A restored group still hides only once a dependent is known. The roll takes about 3 s in the simulator. It leaves out nodes that hold no replica, or the dead nodes that `recover` has just replaced would cost the shard its values.
 
@@ -30,13 +30,33 @@ A token has times and no shards. So "may depend" is all that the roll can say, a
 
 A group with whole disks resumes, and is not refounded. It now keeps other regions' writes out, and its watermark in, while one of them depends on a time at which no group of the region is known to have served. Once every node has spoken, that counts as a fork (`replica/dependents.go`).
 
+The difficulty is whom to ask. A [forged token](forged-tokens.md) can claim a time in any outage, and its write is the same as one from a lost history.
+
 | option | verdict |
 | --- | --- |
-| Ask after every start from disks | Built first. It cures the story, also with snapshots of whole volumes. But a [forged token](forged-tokens.md) can claim a time in any outage, and its write is the same as one from a lost history. One such write made a plain restart wait for the operator, and `TestAClaimedTimeInAnOutageHarmsNoReader` failed. |
-| Refuse a write whose token is ahead of a silent region | Sessions could no longer write after crossing a cut. Not built. |
-| Drop the dependent write, as for a retired region | It would cure both. Every replica must agree before any shows the write, which takes a second kind of seal. Not built. |
-| **Ask if the files are [known to be copies](copied-journals.md)** | Chosen. Only an operator makes those. Snapshots of whole volumes that look whole, as with `--sync=always`, still pass if no replica anywhere got a missing write. |
+| Ask after every start from disks | Built first. One forged write made a plain restart wait for the operator, and `TestAClaimedTimeInAnOutageHarmsNoReader` failed. |
+| Ask if the volume was mounted anew | The same after a loss of power with `--sync=always`, which promises to lose nothing. Not built. |
+| Drop the dependent write, as for a retired region | Every replica must agree before any shows the write, which takes a second kind of seal. Not built. |
+| Ask if the files are [known to be copies](copied-journals.md) | Kept. Only an operator makes those. By itself it passed snapshots of whole volumes. |
+| **Also ask if another region heard the group go on after its disks, and take no write that is over a second ahead of what was heard** | Chosen. A forger cannot make that proof, and no dependent of a longer history exists without it. |
+
+We had rejected the refusal, since a session can then not write after crossing a cut that is over a second old. But it could not read there either, and its write left no region with its whole past. It now gets `TRYAGAIN`, and can go on at home.
+
+We first refused by silence, and asked after every start. A replica whose peers are dead still sends heartbeats, so silence bounds nothing. And an allowance for what is accepted left the question nothing to find.
+
+**What stays:** whole volumes whose lost write came within about 1.4 s of the snapshot (the ceiling's lead and that second), and reached no other replica.
 
 **A wrong guess:** that it was enough to hold other regions' writes back once the group had resumed. Streams outlive a partition, and had delivered the write while the replica still waited.
 
 **Another:** that `recover` could give new grants as it always had. A restored council has an old term, so its decisions give way to the lost history's when the cut heals. The replicas had then seen grants that the map lacked, and never refounded, in about half of the runs on real processes. A group that has gathered now gets the word alone.
+
+## A fork that is found late
+
+A restore of one zone of twelve nodes emptied a shard in 2 of 9 runs on busy cores. The shard had taken no write since the backup, so its third replica rejoined. Only then did another node tell that the restored one had gone on. There were two causes, and `TestAReplicaThatRejoinedStillSparesItsTimes` fails with either.
+
+- The founder asked how far the third had come, and got a time of the new history. So nothing was spared. An answer now also says where the disk had ended.
+- The third brought along the open audit of an earlier restart, which then dated the loss. A replica now keeps the restart at which it resumed itself.
+
+We guessed that the first was all, and curing it alone changed no timing's outcome. With the second alone, 24 of 300 timings failed, and with both none. Finding no fork once the third has passed its audit would be simpler, but would pass two old disks.
+
+On the same cores the two calls of the roll took up to 4.1 s, of the 6 s that both had together. Each now has 6 s.
