@@ -129,9 +129,22 @@ func (s *session) try(n node, wait time.Duration, words []string) (reply resp.Va
 	} else if a.outcome != "" {
 		a.text = string(reply.Text)
 	}
+	if (a.outcome == "TIMEOUT" || a.outcome == "TRYAGAIN") && (a.outcome == "TIMEOUT") != writesWithoutID(words) {
+		r.t.Errorf("a write without an ID gets TIMEOUT, and anything else TRYAGAIN: %v", a)
+	}
 	s.last = a
 	r.noteAttempt(a)
 	return reply
+}
+
+func writesWithoutID(words []string) bool {
+	switch words[0] {
+	case "WP.SET", "WP.DEL", "WP.ATOMIC":
+		i := slices.Index(words, "ID")
+		return i < 0 || words[i+1] == "*"
+	default:
+		return slices.Contains([]string{"SET", "DEL", "MSET", "EXPIRE", "PEXPIRE", "PERSIST", "WP.EXPIRE"}, words[0])
+	}
 }
 
 // call sends the same command until it is answered for good, or out of tries.
