@@ -18,6 +18,9 @@ const maxStep = 999
 // timestamp, the same in every delivery. Step, from 0 to 999, orders the writes that one
 // message makes to a key: the highest wins.
 //
+// It never loses silently to a write that the session knows of: it fails with ErrStale and
+// writes nothing. Only a later step of the same message makes it a no-op that succeeds.
+//
 // The ID is good for 60 s after sent, and the write's TTL counts from then. Once either
 // has run out, the write fails with ErrBadID.
 func WithMessageID(ctx context.Context, message Carrier, sent time.Time, step int) (context.Context, error) {

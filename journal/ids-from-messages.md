@@ -19,13 +19,26 @@ Only the last was built.
 
 Storage needed no change, since it already orders by version and shows by dependencies, apart. The sender's token is in the ID because a message's timestamp comes from a wall clock: one that is slow must not make the write lose to what the sender had seen.
 
-The random part is a hash of the write, made by the server. Two handlers may write different values, say with the time in them, and replicas must never hold those under one version.
+The random part is mostly a hash of the write, made by the server. Two handlers may write different values, say with the time in them, and replicas must never hold those under one version.
 
 The caller numbers the steps. A counter would give "failed" in one delivery and "paid" in the next the same number, and leave it to the hash.
 
-## What it costs
+## A write that would lose to its own past
 
-The write loses to any later write of its key, also on a first delivery. That is the same rule that makes the second harmless.
+The write loses to any later write of its key. That makes a redelivery harmless. But a worker read "cancelled", wrote "paid" on a first delivery, was told OK, and read "cancelled", against promise 2. Once a key is overwritten, no replica knows whether an earlier delivery was made.
+
+| option | verdict |
+| --- | --- |
+| Acknowledge it, with an exception in the promise | Built first. The caller cannot tell that it lost. |
+| Raise its version above the session's past | A redelivery would undo later writes again. |
+| Refuse it whenever its key has a later version | Each redelivery of a handler with two steps would fail at the first. |
+| **Refuse it with `STALE`, unless that version is of the same message** | Chosen. A handler that made a later step had made this one. |
+
+So after an OK a session reads the write, a later step of its message, or a concurrent write that beats it. The entry server asks for the keys' versions first, as for a plain write, unless the token has met no time as late as the ID. An atomic write is refused whole.
+
+The message is named by 24 bits of the version's random part. Time alone cannot tell its steps from a write that the sender made in the same millisecond.
+
+## What it costs
 
 It holds for 60 s, as long as replicas keep the tombstone that must beat a late copy. Beyond that the write gets `BADID`, and clients make no new ID. A longer time would keep every tombstone for as long.
 

@@ -89,7 +89,16 @@ func redelivery(s *stage) {
 	// The next handler has seen all that, and stops half way.
 	s.want("ok paid", s.east, charging, s.get("status"))
 	s.want("ok ok ok", s.east, s.set("status", "refunded"), s.set("hold", "14C"), s.set("ticket", "void"))
-	s.want("ok ok ok ok refunded,14C,void", s.west, charging, paid, release, issue, state)
+	for _, write := range []step{charging, paid, release, issue} {
+		s.want("!STALE", s.west, write)
+	}
+	s.want("refunded,14C,void", s.west, state)
+	// A handler that knows of nothing later is concurrent with those writes.
+	current := s.token
+	s.token = m.headers[client.Header]
+	s.want("ok", s.west, charging)
+	s.token += "." + current
+	s.want("refunded", s.west, s.get("status"))
 
 	// Handlers that write different values under one ID leave the same one everywhere.
 	set := func(cache []string, value string) string {
@@ -99,6 +108,20 @@ func redelivery(s *stage) {
 	s.token = set(s.east, "east") + "." + set(s.west, "west")
 	_, note, _ := s.post("/run", []string{s.token}, encode(s.east, s.get("note")))
 	s.want(note, s.west, s.get("note"))
+}
+
+// The sender writes again at once, and the worker has read that.
+func supersededMessage(s *stage) {
+	s.want("ok", s.east, s.set("status", "booked"))
+	m := s.publish()
+	m.sent = m.sent.Add(-20 * time.Second) // so its token dates it, whatever the clocks say
+	s.want("ok ok ok", s.east, s.set("note", "v"), s.set("status", "cancelled"), s.del("hold"))
+	s.want("cancelled", s.west, s.get("status"))
+	both := step{Op: "atomic", Keys: []string{s.key("ticket")}, Value: "issued", Key: s.key("status")}
+	for _, write := range []step{s.set("status", "paid"), s.del("status"), s.set("hold", "12A"), both} {
+		s.want("!STALE", s.west, m.identify(0, write))
+	}
+	s.want("ok cancelled,nil,nil,v", s.west, m.identify(0, s.set("other", "v")), s.mget("status", "hold", "ticket", "other"))
 }
 
 func messageFollowsItsSender(s *stage) {

@@ -45,6 +45,7 @@ var stories = []struct {
 	{"a task uses two clusters through one header", twoClusters},
 	{"a redelivered message makes the same writes", redelivery},
 	{"a message's write beats what its sender knew", messageFollowsItsSender},
+	{"a message's write does not lose silently to one that its session has read", supersededMessage},
 	{"a message's ID is refused once it has run out", oldMessage},
 	{"a browser reads its own writes", browserReadsItsWrites},
 	{"a slow response does not replace a browser's later token", overlappingRequests},

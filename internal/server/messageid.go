@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp"
@@ -20,7 +21,7 @@ const maxStep = 999
 
 var errMessageID = errors.New("ERR a message's ID is <unix microseconds>+<step from 0 to 999>@<the message's token>")
 
-// parseMessageID gives r the version that a message's ID names, but for its random part.
+// parseMessageID gives r the version that a message's ID names, but for its contentHash.
 func (c *conn) parseMessageID(r *request, when, tokenText []byte) error {
 	sentText, stepText, _ := bytes.Cut(when, []byte{'+'})
 	sent, okSent := resp.ParseInt(sentText)
@@ -32,11 +33,13 @@ func (c *conn) parseMessageID(r *request, when, tokenText []byte) error {
 	if err != nil {
 		return badToken(err)
 	}
-	r.ID, r.FixedVersion = stamp.Version{Time: max(stamp.Time(sent), sender.Now+1) + stamp.Time(step)}, true
+	base := max(stamp.Time(sent), sender.Now+1)
+	message := keyspace.Hash(fmt.Appendf(nil, "%d@%d", sent, sender.Now))
+	r.ID, r.FixedVersion = stamp.Version{Time: base + stamp.Time(step), Rand: message}, true
 	return nil
 }
 
-// contentHash stands in for the random part of a message's ID. Two handlers may write
+// contentHash completes a message's ID. Two handlers may write
 // different values under one ID, and replicas must never hold those under one version.
 // An atomic write adds the hash of its own changes.
 func contentHash(r *request) uint64 {

@@ -37,6 +37,8 @@ interface Write {
   revision: bigint;
   /** When it was made, or 0 for a fill. */
   madeAt: number;
+  /** The time and token of the message whose ID it has. */
+  message?: string;
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -60,8 +62,24 @@ class Model implements Backend {
     if (tokenAt < 0 || args.at(-2) !== "ID" || !/^\d+\+\d+@/.test(String(args.at(-1)))) return this.#answer(name, args);
     // A redelivered message's write only adds the first one to its session.
     const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
-    if (!this.#delivered.has(write)) this.#delivered.set(write, String(this.#answer(name, args.slice(0, -2))));
+    const [words, message] = [args.slice(0, -2), String(args.at(-1)).replace(/\+\d+/, "")];
+    const keys = name === "WP.ATOMIC" ? [...changes(words.slice(1))].map(([, key]) => String(key)) : [String(words[0])];
+    this.#refuseIfSuperseded(keys, pastOf(args[tokenAt]), message);
+    if (!this.#delivered.has(write)) {
+      const first = this.writes.length;
+      this.#delivered.set(write, String(this.#answer(name, words)));
+      for (const made of this.writes.slice(first)) made.message = message;
+    }
     return tokenOf(pastOf(args[tokenAt]) | pastOf(this.#delivered.get(write)));
+  }
+
+  #refuseIfSuperseded(keys: string[], past: bigint, message: string): void {
+    const [sent, senders] = message.split("@");
+    const known = past & ~pastOf(senders);
+    const later = (w: Write) => keys.includes(w.key) && 1000 * w.madeAt > Number(sent) && w.message !== message;
+    if (this.writes.some((w, i) => ((known >> BigInt(i)) & 1n) === 1n && later(w))) {
+      throw new WaypointError("STALE", "a key has a write from after the message was sent");
+    }
   }
 
   #answer(name: string, args: Argument[]): unknown {
@@ -96,8 +114,7 @@ class Model implements Backend {
   }
 
   #writeAll(token: Argument | undefined, ops: Argument[]): string {
-    while (ops.length > 0) {
-      const [verb, key, value, ...options] = ops.splice(0, ops[0] === "DEL" ? 2 : ops[3] === "PX" ? 5 : 3);
+    for (const [verb, key, value, ...options] of changes(ops)) {
       token = this.#write(token, this.#newWrite(String(key), verb === "DEL" ? undefined : value, options));
     }
     return String(token);
@@ -139,6 +156,11 @@ class Model implements Backend {
     const write = this.writes[place];
     return write?.value && write.expires > this.elapsed ? Buffer.from(write.value) : null;
   }
+}
+
+/** Takes an atomic write's changes out of its arguments. */
+function* changes(ops: Argument[]): Generator<Argument[]> {
+  while (ops.length > 0) yield ops.splice(0, ops[0] === "DEL" ? 2 : ops[3] === "PX" ? 5 : 3);
 }
 
 const option = (options: Argument[], name: string) => options.find((_, i) => i % 2 === 1 && options[i - 1] === name);

@@ -9,6 +9,9 @@ const MAX_STEP = 999;
  * Such a write counts as made when the message was sent. It beats every write that the sender knew of, and loses to
  * every later write of its key. The ID is good for 60 s after `sent`, and the write's TTL counts from then. Once
  * either has run out, the write fails with BADID.
+ *
+ * It never loses silently to a write that the session knows of: it fails with STALE and writes nothing. Only a later
+ * step of the same message makes it a no-op that succeeds.
  */
 export class MessageId {
   readonly text: string;

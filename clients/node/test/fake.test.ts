@@ -47,11 +47,15 @@ inSession("the fake follows revisions, groups and writes made while warming", ()
 
 inSession("the fake makes a redelivered write once", async () => {
   const cache = new FakeClient();
-  const id = new MessageId({ [HEADER]: "new" }, Date.now(), 0);
-  await cache.atomic([{ key: "status", value: "charging" }], { id });
-  await cache.set("status", "paid");
-  await cache.atomic([{ key: "status", value: "charging" }], { id });
+  const sent = Date.now() - 1000;
+  const charge = () => cache.atomic([{ key: "status", value: "charging" }], { id: new MessageId({ [HEADER]: "new" }, sent, 0) });
+  await charge();
+  await cache.set("status", "paid", { id: new MessageId({ [HEADER]: "new" }, sent, 1) });
+  await charge();
   assert.equal(String(await cache.get("status")), "paid");
+  await cache.set("status", "refunded");
+  await assert.rejects(charge, { code: "STALE" });
+  assert.equal(String(await cache.get("status")), "refunded");
 });
 
 inSession("a browser's cookie goes beside the application's, unless there are to be none", async (t) => {

@@ -19,11 +19,16 @@ pytestmark = pytest.mark.usefixtures("session")
 
 
 def test_fake_makes_a_redelivered_write_once(fake: Fake, session: Session) -> None:
-    write_id = MessageId([(b"Waypoint-Token", b"new")], time.time(), 0)
+    headers, sent = [(b"Waypoint-Token", b"new")], time.time() - 1
+    write_id = MessageId(headers, sent, 0)
     fake.client.atomic([Change("status", "charging")], write_id=write_id)
-    fake.client.set("status", "paid")
+    fake.client.set("status", "paid", write_id=MessageId(headers, sent, 1))
     fake.client.atomic([Change("status", "charging")], write_id=write_id)
     assert fake.client.get("status") == b"paid"
+    fake.client.set("status", "refunded")
+    with fails("STALE"):
+        fake.client.atomic([Change("status", "charging")], write_id=write_id)
+    assert fake.client.get("status") == b"refunded"
 
 
 @pytest.mark.parametrize("ttl", [float("inf"), float("nan"), 1e18])

@@ -31,6 +31,10 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, n.badID("ID or ticket is too old"))
 		return
 	}
+	if op.FixedVersion && op.superseded() {
+		n.finish(op, errSuperseded)
+		return
+	}
 	op.forgetCommits()
 	op.request.Cut = op.Token.Past()
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.

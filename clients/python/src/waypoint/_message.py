@@ -18,6 +18,9 @@ class MessageId:
     every later write of its key. The ID is good for 60 s after `sent`, and the write's TTL counts from then. Once
     either has run out, the write fails with BADID.
 
+    It never loses silently to a write that the session knows of: it fails with STALE and writes nothing. Only a later
+    step of the same message makes it a no-op that succeeds.
+
     Args:
         sent: The message's own timestamp, the same in every delivery. A number is in Unix seconds.
         step: From 0 to 999. Of the writes that one message makes to a key, the highest wins.

@@ -3,7 +3,7 @@
 import math
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
 from ._commands import Commands
@@ -58,6 +58,7 @@ class _Model:
         self.elapsed = 0.0
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
+        self._messages: dict[int, tuple[int, str]] = {}  # those of such writes, by their places
         self._lock = threading.Lock()
 
     async def close(self) -> None:
@@ -91,9 +92,19 @@ class _Model:
         """A redelivered message's write only adds the first one to its session."""
         token_at = {"WP.SET": 3, "WP.DEL": 2}.get(str(words[0]), 1)
         write = (write_id, *words[:token_at], *words[token_at + 1 :])
+        self._refuse_if_superseded(_written_keys(words), _past(words[token_at]), write_id)
         if write not in self._delivered:
+            first = len(self.writes)
             self._delivered[write] = self._answer(words)
+            self._messages.update(dict.fromkeys(range(first, len(self.writes)), _message(write_id)))
         return _token(_past(words[token_at]) | _past(self._delivered[write].decode()))
+
+    def _refuse_if_superseded(self, keys: Sequence[Word], past: int, write_id: str) -> None:
+        sent, senders = message = _message(write_id)
+        for place, write in enumerate(self.writes):
+            known = (past & ~_past(senders)) >> place & 1
+            if known and write.key in keys and write.made_at * 1e6 > sent and self._messages.get(place) != message:
+                raise WaypointError("STALE", "a key has a write from after the message was sent")
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
@@ -111,10 +122,8 @@ class _Model:
                 return _token(_past(token) | self._store(key, None, options))
             case ["WP.ATOMIC", token, *ops]:
                 past = _past(token)
-                while ops:
-                    size = 2 if ops[0] == "DEL" else 5 if ops[3:4] == ["PX"] else 3
-                    past |= self._store(ops[1], ops[2] if size > 2 else None, ops[3:size])
-                    ops = ops[size:]
+                for _, key, *rest in _changes(ops):
+                    past |= self._store(key, rest[0] if rest else None, rest[1:])
                 return _token(past)
             case ["WP.FILL", key, value, token, ticket, *options]:
                 lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
@@ -152,6 +161,22 @@ class _Model:
 
     def _value(self, place: int) -> Word | None:
         return self.writes[place].value if place >= 0 and self.writes[place].expires > self.elapsed else None
+
+
+def _changes(ops: Sequence[Word]) -> Iterator[Sequence[Word]]:
+    while ops:
+        size = 2 if ops[0] == "DEL" else 5 if list(ops[3:4]) == ["PX"] else 3
+        yield ops[:size]
+        ops = ops[size:]
+
+
+def _written_keys(words: Sequence[Word]) -> list[Word]:
+    return [change[1] for change in _changes(words[2:])] if words[0] == "WP.ATOMIC" else [words[1]]
+
+
+def _message(write_id: str) -> tuple[int, str]:
+    """When it was sent, and its token."""
+    return int(write_id.partition("+")[0]), write_id.partition("@")[2]
 
 
 def _option(options: Sequence[Word], name: str, default: object) -> Any:
