@@ -57,6 +57,6 @@ A restore of one zone of twelve nodes emptied a shard in 2 of 9 runs on busy cor
 - The founder asked how far the third had come, and got a time of the new history. So nothing was spared. An answer now also says where the disk had ended.
 - The third brought along the open audit of an earlier restart, which then dated the loss. A replica now keeps the restart at which it resumed itself.
 
-We guessed that the first was all, and curing it alone changed no timing's outcome. With the second alone, 24 of 300 timings failed, and with both none. Finding no fork once the third has passed its audit would be simpler, but would pass two old disks.
+We guessed that the first was all, and curing it alone changed no timing's outcome. With the second alone, 48 of 300 timings failed, and with both none. Finding no fork once the third has passed its audit would be simpler, but would pass two old disks.
 
 On the same cores the two calls of the roll took up to 4.1 s, of the 6 s that both had together. Each now has 6 s.
