@@ -38,13 +38,13 @@ The difficulty is whom to ask. A [forged token](forged-tokens.md) can claim a ti
 | Ask if the volume was mounted anew | The same after a loss of power with `--sync=always`, which promises to lose nothing. Not built. |
 | Drop the dependent write, as for a retired region | Every replica must agree before any shows the write, which takes a second kind of seal. Not built. |
 | Ask if the files are [known to be copies](copied-journals.md) | Kept. Only an operator makes those. By itself it passed snapshots of whole volumes. |
-| **Also ask if another region heard the group go on after its disks, and take no write that is over a second ahead of what was heard** | Chosen. A forger cannot make that proof, and no dependent of a longer history exists without it. |
+| **Also ask if another region heard the group go on after its disks** | Chosen. A forger cannot make that proof. And nodes take no write whose past lies beyond a cut, so no dependent of a longer history exists without it. |
 
-We had rejected the refusal, since a session can then not write after crossing a cut that is over a second old. But it could not read there either, and its write left no region with its whole past. It now gets `TRYAGAIN`, and can go on at home.
+We had rejected that refusal, since a session can then not write after crossing a cut. But it could not read there either.
 
-We first refused by silence, and asked after every start. A replica whose peers are dead still sends heartbeats, so silence bounds nothing. And an allowance for what is accepted left the question nothing to find.
+We first kept the refusal and asked after every start, with an allowance for the writes that are taken as a cut begins. That left the question nothing to find, since no other writes are taken.
 
-**What stays:** whole volumes whose lost write came within about 1.4 s of the snapshot (the ceiling's lead and that second), and reached no other replica.
+**What stays:** whole volumes that no other region heard go on past their ceiling, which leads by up to 400 ms, and whose lost writes reached no other replica. That takes a cut or a long lag that begins about when the snapshot is made.
 
 **A wrong guess:** that it was enough to hold other regions' writes back once the group had resumed. Streams outlive a partition, and had delivered the write while the replica still waited.
 
