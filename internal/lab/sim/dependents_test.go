@@ -17,11 +17,12 @@ func TestARestoreThatOnlyADependentWriteShows(t *testing.T) {
 	for name, story := range map[string]struct {
 		copied, startsCutOff bool
 		// inTouch is how long the other region hears the group go on after the backup.
+		// After much longer, a purge of tombstones would give the disks away.
 		inTouch stamp.Time
 	}{
 		"copied files":                {copied: true},
-		"whole volumes":               {inTouch: 2 * second},
-		"whole volumes, in a new cut": {inTouch: 2 * second, startsCutOff: true},
+		"whole volumes":               {inTouch: 800 * ms},
+		"whole volumes, in a new cut": {inTouch: 800 * ms, startsCutOff: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Disaster, []int{3, 3}, twoShardsOverlookingCuts, func(w *world) {
