@@ -65,7 +65,7 @@ func TestOpenTransactionsShareTheBudgetOfUnfinishedCommands(t *testing.T) {
 	kept := 0
 	for _, c := range open {
 		c.Send("DISCARD\n")
-		if reply, err := c.Reader.Read(); err == nil && reply.Err() == nil {
+		if reply, err := c.Replies.Read(); err == nil && reply.Err() == nil {
 			kept++
 		}
 	}

@@ -52,7 +52,7 @@ func (r *rig) dial() *resptest.Conn { return resptest.Dial(r.t, r.backlog.Addr()
 
 func expectEnd(t *testing.T, c *resptest.Conn) {
 	t.Helper()
-	if v, err := c.Reader.Read(); !errors.Is(err, io.EOF) {
+	if v, err := c.Replies.Read(); !errors.Is(err, io.EOF) {
 		t.Errorf("got %s, %v; want the end of the stream", resptest.Text(v), err)
 	}
 }
@@ -157,7 +157,7 @@ func TestMixedPipelineIsAnsweredInOrder(t *testing.T) {
 	}
 	// The end of the stream comes together with the last commands.
 	c.Send(input.String())
-	if err := c.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+	if err := c.Conn.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 		t.Fatal(err)
 	}
 	expect := func(prefix string) (answered bool) {
@@ -384,11 +384,11 @@ func FuzzCommands(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input string) {
 		c := resptest.Dial(t, r.backlog.Addr().String())
 		c.Send(input)
-		if err := c.Conn.(*net.TCPConn).CloseWrite(); err != nil {
+		if err := c.Conn.Conn.(*net.TCPConn).CloseWrite(); err != nil {
 			t.Fatal(err)
 		}
 		for {
-			if _, err := c.Reader.Read(); errors.Is(err, io.EOF) {
+			if _, err := c.Replies.Read(); errors.Is(err, io.EOF) {
 				return
 			} else if err != nil {
 				t.Fatal(err)

@@ -74,7 +74,7 @@ func (r *rig) awaitCurrentAuthority() {
 	first, _ := pem.Decode(must(os.ReadFile(filepath.Join(r.keys, secure.CAFile))))
 	for _, node := range nodes {
 		hosttest.Eventually(r.t, "the first authority signs for "+node, func() bool {
-			leaf := r.dial(node).Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
+			leaf := r.dial(node).Conn.Conn.(*tls.Conn).ConnectionState().PeerCertificates[0]
 			return leaf.CheckSignatureFrom(must(x509.ParseCertificate(first.Bytes))) == nil
 		})
 	}

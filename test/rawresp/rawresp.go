@@ -20,6 +20,9 @@ type Conn struct {
 	Replies *resp.Reader
 }
 
+// Wrap takes over a connection.
+func Wrap(c net.Conn) *Conn { return &Conn{c, resp.NewReader(c)} }
+
 // Send writes the commands, and allows so long for that and for their replies.
 func (c *Conn) Send(wait time.Duration, commands ...[]string) error {
 	var out []byte
@@ -57,12 +60,11 @@ func (p *Pool) Dial(addr string, wait time.Duration) (*Conn, error) {
 		return nil, err
 	}
 	if p.TLS == nil {
-		return &Conn{raw, resp.NewReader(raw)}, nil
+		return Wrap(raw), nil
 	}
 	config := p.TLS.Clone()
 	config.ServerName, _, _ = net.SplitHostPort(addr)
-	raw = tls.Client(raw, config)
-	c := &Conn{raw, resp.NewReader(raw)}
+	c := Wrap(tls.Client(raw, config))
 	reply, err := c.Do(wait, "AUTH", p.Password)
 	if err = errors.Join(err, reply.Err()); err != nil {
 		return nil, errors.Join(err, c.Close())

@@ -9,30 +9,32 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // Conn is a connection that fails its test if it breaks.
 type Conn struct {
-	net.Conn
-	*resp.Reader
+	*rawresp.Conn
 	t testing.TB
+	// deadline bounds the connection's whole life, and so the repeats of Do.
+	deadline time.Time
 }
 
 // Dial connects over TCP until the end of the test.
 func Dial(t testing.TB, addr string) *Conn {
 	t.Helper()
 	c, err := net.Dial("tcp", addr)
-	if err != nil {
-		t.Fatal(err)
-	}
+	testutil.NoError(t, err)
 	return Wrap(t, c)
 }
 
 // Wrap takes over a connection.
 func Wrap(t testing.TB, c net.Conn) *Conn {
 	t.Cleanup(func() { c.Close() })
-	_ = c.SetDeadline(time.Now().Add(2 * time.Minute))
-	return &Conn{c, resp.NewReader(c), t}
+	deadline := time.Now().Add(2 * time.Minute)
+	_ = c.SetDeadline(deadline)
+	return &Conn{rawresp.Wrap(c), t, deadline}
 }
 
 // Send writes bytes as they are.
@@ -46,10 +48,8 @@ func (c *Conn) Send(text string) {
 // Reply reads one reply.
 func (c *Conn) Reply() resp.Value {
 	c.t.Helper()
-	v, err := c.Reader.Read()
-	if err != nil {
-		c.t.Fatal(err)
-	}
+	v, err := c.Replies.Read()
+	testutil.NoError(c.t, err)
 	return v
 }
 
@@ -58,8 +58,9 @@ func (c *Conn) Reply() resp.Value {
 func (c *Conn) Do(words ...string) resp.Value {
 	c.t.Helper()
 	for ; ; time.Sleep(10 * time.Millisecond) {
-		c.Send(string(resp.AppendCommand(nil, words...)))
-		if v := c.Reply(); !Retryable(v) {
+		v, err := c.Conn.Do(time.Until(c.deadline), words...)
+		testutil.NoError(c.t, err)
+		if !Retryable(v) {
 			return v
 		}
 	}

@@ -95,7 +95,7 @@ func (p *pipeline) expect(t *testing.T, c *resptest.Conn, replies int) {
 func (p *pipeline) expectRestAndEnd(t *testing.T, c *resptest.Conn) {
 	t.Helper()
 	p.expect(t, c, len(p.want))
-	if v, err := c.Reader.Read(); !errors.Is(err, io.EOF) {
+	if v, err := c.Replies.Read(); !errors.Is(err, io.EOF) {
 		t.Errorf("got %s, %v; want the end of the stream", resptest.Text(v), err)
 	}
 	c.Close()
