@@ -19,7 +19,7 @@ const (
 	MapPath    = "/topology.json"
 )
 
-// TokenParameter, in the query of ReportPath, asks for the Report's Verdict on a token.
+// TokenParameter in the query of ReportPath asks for the Report's Verdict on a token.
 const TokenParameter = "token"
 
 // Report is one node's account of itself.
