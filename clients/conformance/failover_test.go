@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // The server takes the first read, and says nothing more on that connection.
@@ -95,4 +96,23 @@ func callGoesAbroad(s *stage) {
 	time.Sleep(time.Second) // for so long its reads keep to the detour
 	s.token = crossed
 	staysHome("the session that crossed")
+}
+
+// The client starts while both servers of its own region are down, and a far one answers.
+func startAbroad(s *stage) {
+	var up, cameHome atomic.Bool
+	admit := func(words []string) bool {
+		if up.Load() && words[0] == "WP.GET" {
+			cameHome.Store(true)
+		}
+		return up.Load()
+	}
+	cache := slices.Concat(s.relayWith(s.east[0], admit), s.relayWith(s.east[0], admit), s.west)
+	s.want("ok", s.east, s.set("fare", "399"))
+	s.want("399", cache, s.get("fare"))
+	up.Store(true)
+	testutil.Eventually(s.T, "calls come home", func() bool {
+		s.want("399", cache, s.get("fare"))
+		return cameHome.Load()
+	})
 }

@@ -69,6 +69,7 @@ var stories = []struct {
 	{"a call on its way gets its answer", lateAnswer},
 	{"a server with no room for a connection is left", fullServer},
 	{"a call that its region cannot serve goes to one that can", callGoesAbroad},
+	{"a client that starts on a far server comes home", startAbroad},
 }
 
 func writesFollowTheToken(s *stage) {
