@@ -123,6 +123,7 @@ func (c *fleetNodesCmd) act(ctx context.Context, action string, nodes []*fleet.N
 		names = append(names, n.Name)
 		all.Go(func() error { return n.Do(ctx, action, binary) })
 	}
+	all.Go(func() error { return fleet.Relay(ctx, nodes, action, binary) })
 	if err := all.Wait(); err != nil || len(nodes) == 0 {
 		return err
 	}

@@ -26,6 +26,7 @@ type cli struct {
 	Status     statusCmd     `cmd:"" help:"Show a cluster's health, lag and memory."`
 	Token      tokenCmd      `cmd:"" help:"Explain a token, and what servers lack to cover it."`
 	Serve      serveCmd      `cmd:"" help:"Run one node of a real cluster."`
+	Relay      relayCmd      `cmd:"" help:"Let the nodes of this machine share one connection to each other machine."`
 	Keys       keysCmd       `cmd:"" help:"Make or rotate a cluster's keys and passwords."`
 	User       userCmd       `cmd:"" help:"Manage users, each limited to some keys and to reading or writing."`
 	Bench      benchCmd      `cmd:"" help:"Run the booking workload, with every answer checked."`

@@ -71,6 +71,8 @@ func (c *conn) info(args [][]byte) error {
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
 		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)
+	relay := c.host.RelayUse()
+	section("Relay", "relay_attached", bit(relay.Attached), "relayed_links", relay.Links, "relay_fallbacks", relay.Fallbacks)
 	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
 	section("Commandstats", commandStats(&traffic)...)
 	section("Latencystats", latencyStats(&traffic)...)

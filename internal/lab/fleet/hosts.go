@@ -66,7 +66,7 @@ func (p *Plan) check() error {
 	serving := map[string]int{}
 	for _, h := range p.Hosts {
 		serving[h.Region] += min(h.Nodes, 1)
-		if p.Port < 2 || h.Nodes > (1<<16-p.Port)/portsPerNode {
+		if p.Port < 2 || h.Nodes > (1<<16-1-p.Port)/portsPerNode {
 			return fmt.Errorf("the %d nodes of %s do not fit in the ports from %d", h.Nodes, h.Name, p.Port)
 		}
 	}

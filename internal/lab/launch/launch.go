@@ -38,16 +38,25 @@ func ShareOfMachine(nodes int) (Share, error) {
 // a node and append its output to logPath. Flags in more beat those that it
 // sets. The caller closes log once the command has started.
 func (s Share) Command(binary, logPath, subcommand string, n clusterfile.Node, more []string) (cmd *exec.Cmd, log *os.File, err error) {
-	if log, err = os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
-		return nil, nil, err
-	}
-	cmd = exec.Command(binary, append([]string{
+	cmd, log, err = Logged(binary, logPath, append([]string{
 		subcommand, "--name", n.Name, "--region", n.Region, "--zone", n.Zone, "--dir", n.Dir,
 		"--listen", n.Addr, "--peer-listen", n.Peer, "--http-listen", n.HTTP,
 		"--memory-limit", strconv.FormatUint(s.memoryBytes, 10),
 	}, more...)...)
-	// The caller's own GOMAXPROCS, if it has one, comes later and wins.
-	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(s.procs)}, os.Environ()...)
+	if err == nil {
+		// The caller's own GOMAXPROCS, if it has one, comes later and wins.
+		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(s.procs)}, os.Environ()...)
+	}
+	return cmd, log, err
+}
+
+// Logged prepares a command that appends its output to logPath. The caller closes
+// log once the command has started.
+func Logged(binary, logPath string, args ...string) (cmd *exec.Cmd, log *os.File, err error) {
+	if log, err = os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644); err != nil {
+		return nil, nil, err
+	}
+	cmd = exec.Command(binary, args...)
 	cmd.Stdout, cmd.Stderr = log, log
 	return cmd, log, nil
 }

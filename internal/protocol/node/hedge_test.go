@@ -53,7 +53,7 @@ func TestTheNextRequestsAvoidASlowReplicaForAWhile(t *testing.T) {
 	for _, step := range []struct {
 		trip, later stamp.Time
 		avoided     bool
-	}{{trip: 15 * ms}, {trip: 40 * ms, avoided: true}, {trip: 40 * ms, later: slowFor}} {
+	}{{trip: 13 * ms}, {trip: 15 * ms, avoided: true}, {trip: 40 * ms, later: slowFor}} {
 		for range 100 {
 			n.noteTrip(slow, step.trip, false)
 		}

@@ -18,8 +18,8 @@ const (
 	maxTrip      = 70 * ms
 	// calmTrip is the longest trip between zones that has no queue in it.
 	calmTrip = 2 * ms
-	// A replica is slow once its trips are slowTrips times the mean, and calmTrip more.
-	slowTrips = 2
+	// A replica is slow once its trips pass the mean by one part in slowShare, and calmTrip more.
+	slowShare = 8
 	// slowFor is how long new requests then go to others.
 	slowFor = stamp.Second
 )
@@ -47,7 +47,7 @@ func (n *Node) noteTrip(from *peer, trip stamp.Time, write bool) {
 	}
 	from.lastTrip = trip
 	from.trip += (min(trip, 2*n.patience(from)) - from.trip) / 16
-	if from.trip > slowTrips*n.trips.mean+calmTrip {
+	if from.trip > n.trips.mean+n.trips.mean/slowShare+calmTrip {
 		from.shunnedUntil = n.env.Mono + slowFor
 	}
 }

@@ -37,6 +37,7 @@ type Config struct {
 	PeerListen      string `group:"Addresses" help:"Where to take other nodes." default:"127.0.0.1:7380"`
 	HTTPListen      string `group:"Addresses" name:"http-listen" help:"Where to serve metrics, health, status and admin actions." default:"127.0.0.1:7381"`
 	Advertise       string `group:"Addresses" help:"The host name or IP address by which others reach this node, if not the one it listens on." placeholder:"HOST"`
+	Relay           string `group:"Addresses" help:"The socket of this machine's \"waypoint relay\", if it runs several nodes." placeholder:"PATH"`
 	AdvertiseClient string `group:"Addresses" help:"The whole address for clients, if the port differs too." placeholder:"HOST:PORT"`
 	AdvertisePeer   string `group:"Addresses" help:"Likewise for other nodes." placeholder:"HOST:PORT"`
 	AdvertiseHTTP   string `group:"Addresses" name:"advertise-http" help:"Likewise for HTTP." placeholder:"HOST:PORT"`

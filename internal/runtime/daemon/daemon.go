@@ -136,7 +136,7 @@ func (d *daemon) run(ctx context.Context) error {
 	h, err := host.Open(host.Config{
 		Node: node.Config{ID: id, Map: cluster, Seed: rand.Uint64(), MemoryLimit: int64(d.cfg.MemoryLimit), Evict: d.cfg.Evict, TrustClock: d.cfg.TrustClock},
 		Dir:  filepath.Join(d.cfg.Dir, "journal"), SyncAlways: d.cfg.Sync == "always",
-		Port: d.port, WallClock: d.hooks.WallClock, Log: d.log,
+		Port: d.port, Relay: d.cfg.Relay, WallClock: d.hooks.WallClock, Log: d.log,
 	})
 	if err != nil {
 		return err

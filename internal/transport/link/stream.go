@@ -17,6 +17,41 @@ import (
 // either node has joined a cluster. To save a round trip it does not wait for the
 // node's answer, so a refusal is the error of the first Read.
 func (p *Port) Dial(ctx context.Context, addr string, kind Kind) (net.Conn, error) {
+	c, err := p.sayHello(ctx, addr, kind)
+	if err != nil {
+		return nil, err
+	}
+	return answerPending{c.Conn, sync.OnceValue(func() error {
+		if _, err := readHello(c); err != nil {
+			return fmt.Errorf("peer %s: %w", addr, err)
+		}
+		return nil
+	})}, nil
+}
+
+// DialSocket is Dial for a stream that is to be served as a socket. It waits for the answer.
+func (p *Port) DialSocket(ctx context.Context, addr string, kind Kind) (*socket.Conn, error) {
+	c, err := p.sayHello(ctx, addr, kind)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, c.Abort)()
+	if _, err := readHello(c); err != nil {
+		c.Abort()
+		return nil, fmt.Errorf("peer %s: %w", addr, err)
+	}
+	return c, nil
+}
+
+// Socket returns the socket of a stream that a Port's listener has accepted.
+func Socket(stream net.Conn) *socket.Conn { return stream.(accepted).socket }
+
+type accepted struct {
+	net.Conn
+	socket *socket.Conn
+}
+
+func (p *Port) sayHello(ctx context.Context, addr string, kind Kind) (*socket.Conn, error) {
 	raw, err := p.cfg.Dial(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -29,12 +64,7 @@ func (p *Port) Dial(ctx context.Context, addr string, kind Kind) (net.Conn, erro
 		c.Abort()
 		return nil, fmt.Errorf("peer %s: %w", addr, err)
 	}
-	return answerPending{c.Conn, sync.OnceValue(func() error {
-		if _, err := readHello(c); err != nil {
-			return fmt.Errorf("peer %s: %w", addr, err)
-		}
-		return nil
-	})}, nil
+	return c, nil
 }
 
 // answerPending is a stream that begins with the other end's hello.
@@ -87,7 +117,7 @@ func (l *streamListener) offer(c *socket.Conn, ours hello) {
 		return
 	}
 	select {
-	case l.conns <- c.Conn:
+	case l.conns <- accepted{c.Conn, c}:
 	case <-l.closed:
 		c.Abort()
 	}

@@ -1,0 +1,18 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
+)
+
+type relayCmd struct{ daemon.RelayConfig }
+
+func (*relayCmd) Help() string {
+	return "Run one on each machine that has several nodes, and give those its socket as --relay. It keeps nothing, and nodes do without it while it is down."
+}
+
+func (c *relayCmd) Run(ctx context.Context) error {
+	return daemon.RunRelay(ctx, c.RelayConfig, slog.Default())
+}
