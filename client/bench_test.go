@@ -42,7 +42,7 @@ func BenchmarkCalls(b *testing.B) {
 	}
 }
 
-func cannedServer(b *testing.B) string {
+func cannedServer(b testing.TB) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(b, err)
 	b.Cleanup(func() { _ = listener.Close() })
@@ -71,7 +71,7 @@ func answerCanned(socket net.Conn) {
 				break
 			}
 			switch token := tokens[turn%len(tokens)]; string(args[0]) {
-			case "WP.GET":
+			case "WP.GET", "WP.ROWS":
 				out = resp.AppendCommand(out, token, value)
 			case "TIME":
 				out = resp.AppendCommand(out, "1", "0")

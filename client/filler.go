@@ -21,12 +21,15 @@ const cachePatience = 300 * time.Millisecond
 type filler struct {
 	client  *Client
 	opts    RowOptions
-	load    RowsLoader
+	loader  loader
 	revised bool
 	from    Source
 	// missing has the keys that have no value yet.
 	missing []*slot
 	lease   lease
+	// first and firstMissing spare a read of one key two allocations.
+	first        slot
+	firstMissing [1]*slot
 }
 
 // slot is a filler's work on one key.
@@ -43,7 +46,13 @@ type slot struct {
 }
 
 func (f *filler) want(key string) *slot {
-	s := &slot{key: key, group: f.opts.Group}
+	s := &f.first
+	if f.missing == nil {
+		f.missing = f.firstMissing[:0]
+	} else {
+		s = new(slot)
+	}
+	s.key, s.group = key, f.opts.Group
 	if f.opts.GroupOf != nil {
 		s.group = f.opts.GroupOf(key)
 	}
@@ -62,12 +71,8 @@ func (f *filler) dropFound() {
 	f.missing = slices.DeleteFunc(f.missing, func(s *slot) bool { return s.value != nil })
 }
 
-func (f *filler) getOne(ctx context.Context, key string, load Loader) ([]byte, error) {
+func (f *filler) getOne(ctx context.Context, key string) ([]byte, error) {
 	s := f.want(key)
-	f.load = func(ctx context.Context, from Source, _ []string) (map[string]Loaded, error) {
-		value, revision, err := load(ctx, from)
-		return map[string]Loaded{key: {value, revision}}, err
-	}
 	if err := f.get(ctx); err != nil {
 		return nil, err
 	}
@@ -98,7 +103,7 @@ func (f *filler) get(ctx context.Context) error {
 
 // read takes the groups' generations, and perhaps the values, from one snapshot.
 func (f *filler) read(ctx context.Context, withValues bool) error {
-	var keys, groups []string
+	keys, groups := make([]string, 0, 4), []string(nil)
 	for _, s := range f.missing {
 		if withValues {
 			keys = append(keys, s.key)
@@ -171,7 +176,7 @@ func (f *filler) query(ctx context.Context) (present, absent []*slot, err error)
 	for i, s := range f.missing {
 		keys[i] = s.key
 	}
-	rows, err := f.load(ctx, f.from, keys)
+	rows, err := f.loader.loadRows(ctx, f.from, keys)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -28,6 +28,28 @@ type Loaded struct {
 // RowsLoader reads the rows of some keys, and leaves out the keys that have none.
 type RowsLoader func(ctx context.Context, from Source, keys []string) (map[string]Loaded, error)
 
+// valueLoader is what GetOrLoad takes.
+type valueLoader func(context.Context) ([]byte, error)
+
+// loader is any of the three. Those of one row are given one key.
+type loader interface {
+	loadRows(ctx context.Context, from Source, keys []string) (map[string]Loaded, error)
+}
+
+func (load RowsLoader) loadRows(ctx context.Context, from Source, keys []string) (map[string]Loaded, error) {
+	return load(ctx, from, keys)
+}
+
+func (load Loader) loadRows(ctx context.Context, from Source, keys []string) (map[string]Loaded, error) {
+	value, revision, err := load(ctx, from)
+	return map[string]Loaded{keys[0]: {value, revision}}, err
+}
+
+func (load valueLoader) loadRows(ctx context.Context, _ Source, keys []string) (map[string]Loaded, error) {
+	value, err := load(ctx)
+	return map[string]Loaded{keys[0]: {Value: value}}, err
+}
+
 // RowOptions say how GetOrLoadRow and GetOrLoadRows cache a row.
 type RowOptions struct {
 	// TTL is zero for none.
@@ -49,11 +71,8 @@ type RowOptions struct {
 // returned without being cached. Stats counts that, and the default slog.Logger is warned.
 // Either way, no later read-through gives the session an older row.
 func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
-	f := filler{client: c, opts: RowOptions{TTL: ttl}, from: Primary}
-	return f.getOne(ctx, key, func(ctx context.Context, _ Source) ([]byte, int64, error) {
-		value, err := load(ctx)
-		return value, 0, err
-	})
+	f := filler{client: c, opts: RowOptions{TTL: ttl}, from: Primary, loader: valueLoader(load)}
+	return f.getOne(ctx, key)
 }
 
 // GetOrLoadRow is GetOrLoad for a row with a revision, which may come from a standby.
@@ -61,15 +80,15 @@ func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, l
 // DelRow, SetRow or an earlier load. It calls load again with Primary instead, and
 // fails with ErrStale if even that row is lower.
 func (c *Client) GetOrLoadRow(ctx context.Context, key string, opts RowOptions, load Loader) ([]byte, error) {
-	f := filler{client: c, opts: opts, revised: true}
-	return f.getOne(ctx, key, load)
+	f := filler{client: c, opts: opts, revised: true, loader: load}
+	return f.getOne(ctx, key)
 }
 
 // GetOrLoadRows is GetOrLoadRow for a page of keys. It reads them in one round trip, and
 // calls load once for all the misses. The rows that a standby lacks, or has too old, take
 // a second call with Primary. The value of a key with no row is nil, and is not cached.
 func (c *Client) GetOrLoadRows(ctx context.Context, keys []string, opts RowOptions, load RowsLoader) ([][]byte, error) {
-	f := filler{client: c, opts: opts, revised: true, load: load}
+	f := filler{client: c, opts: opts, revised: true, loader: load}
 	slots := make(map[string]*slot, len(keys))
 	for _, key := range keys {
 		if slots[key] == nil {

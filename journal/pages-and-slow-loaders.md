@@ -2,7 +2,7 @@
 
 ## A page of fares
 
-Fifty calls of `GetOrLoadRow` were fifty round trips and up to fifty queries. A page now takes one `WP.MGET`, and one query for its misses. A single key is a page of one, so the logic exists once in each client. That costs a Go hit 7 allocations where it took 4.
+Fifty calls of `GetOrLoadRow` were fifty round trips and up to fifty queries. A page now takes one `WP.MGET`, and one query for its misses. A single key is a page of one, so the logic exists once in each client. A Go hit still takes 4 allocations; see [the client's CPU](client-and-generator-cpu.md).
 
 The question was what to lease. The options were weighed by reasoning.
 
