@@ -91,6 +91,7 @@ func (c *benchLoad) target() (bench.Target, error) {
 		}
 		return &driver.Waypoint{Access: t.Access, Direct: c.Routing == "direct", Timeout: c.Timeout}, nil
 	}
+	t.FewThreads = len(c.Generators) > 1 && len(c.Near) > 0 && c.Store != "valkey" && !c.Unpipelined
 	switch c.Store {
 	case "echo":
 		t.StartEcho = func(n clusterfile.Node) (func(), error) { return c.startEcho(t.Path, n) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -49,5 +50,17 @@ func TestEchoAnswersTheWholeLoad(t *testing.T) {
 	cfg.Verify = true
 	if _, err := Run(t.Context(), cfg, echoTarget(t, nil, 1), io.Discard); err == nil || !strings.Contains(err.Error(), "--verify") {
 		t.Errorf("verifying an echo gave %v", err)
+	}
+}
+
+func TestLightLoadBesideNodesTakesOneThread(t *testing.T) {
+	cfg, target, before := testConfig(), echoTarget(t, &driver.Waypoint{Timeout: 5 * time.Second}, 100), runtime.GOMAXPROCS(0)
+	cfg.Rate, cfg.Duration, cfg.Warmup, cfg.Verify, target.FewThreads = 1000, time.Second, 0, false, true
+	record := testutil.Must(Run(t.Context(), cfg, target, io.Discard))
+	if after := runtime.GOMAXPROCS(0); record.Threads != 1 || after != before {
+		t.Errorf("had %d threads, used %d and left %d", before, record.Threads, after)
+	}
+	if got := threadsFor(73_000, 2); got != 2 {
+		t.Errorf("a heavy load gets %d of 2 threads", got)
 	}
 }

@@ -27,6 +27,9 @@ type Target struct {
 	Cluster *clusterfile.File
 	// Path is the cluster file. Faults go to the dev cluster in its directory.
 	Path string
+	// FewThreads runs the load on no more threads than its rate needs with the Go client.
+	// It is for a generator that shares its machine with nodes.
+	FewThreads bool
 	// StartEcho, unless nil, puts a server that only answers at a node's address. The run
 	// then measures the floor; see package echo.
 	StartEcho func(clusterfile.Node) (stop func(), err error)
@@ -171,6 +174,7 @@ func (g *generator) warn(kind, what string) {
 // load runs the warm-up and the measured seconds, and waits for the sessions
 // that began in them.
 func (g *generator) load(ctx context.Context, feeds []*feed) {
+	defer g.spareThreads()()
 	from := slices.MinFunc([]time.Time{g.joined, g.meter.start}, time.Time.Compare)
 	running, stop := context.WithDeadline(ctx, g.meter.start.Add(g.cfg.Duration))
 	defer stop()
