@@ -172,6 +172,9 @@ func (c *Client) lookUp(ctx context.Context, slots []*slot, options ...string) e
 
 // query loads the missing keys. It returns those that have rows, and the others.
 func (f *filler) query(ctx context.Context) (present, absent []*slot, err error) {
+	if len(f.missing) == 0 {
+		return nil, nil, nil
+	}
 	keys := make([]string, len(f.missing))
 	for i, s := range f.missing {
 		keys[i] = s.key
