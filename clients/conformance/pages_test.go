@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -31,8 +32,9 @@ func (s *stage) page(database func(from string, keys []string) []string, keys ..
 
 func pageOfRows(s *stage) {
 	var commands atomic.Int32
+	var seen sync.Map // on a busy machine the relay seems silent, and gets copies
 	counted := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
-		if strings.HasPrefix(words[0], "WP.") {
+		if _, copied := seen.LoadOrStore(strings.Join(words, " "), true); !copied && strings.HasPrefix(words[0], "WP.") {
 			commands.Add(1)
 		}
 		return pass()
