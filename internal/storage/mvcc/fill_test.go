@@ -67,7 +67,27 @@ func verdict(entries []*Entry) (version stamp.Version, live bool) {
 	})
 }
 
-// Entries come in any order, and some settle or come by a copy on the way.
+// inAnyOrder returns a store that got the entries shuffled. Some settle on the way, or come
+// by a copy from the other store.
+func inAnyOrder(r *rand.Rand, arena *slab.Arena, entries []*Entry) (s, other *Store) {
+	r.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
+	s, other = New(arena), New(arena)
+	s.Horizon, other.Horizon = Everything.At, Everything.At
+	for _, e := range entries {
+		[]*Store{s, s, other}[r.IntN(3)].Add(e)
+		if r.IntN(2) == 0 {
+			s.Settle(math.MaxInt)
+		}
+	}
+	other.Settle(math.MaxInt)
+	if copied, ok := other.settled.Get(keyspace.Hash(fare), fare); ok && r.IntN(2) == 0 {
+		s.Add(stamped(0, longAgo, copied))
+	} else if ok {
+		s.Put(fare, stamped(0, 0, copied).Record)
+	}
+	return s, other
+}
+
 func TestAFillIsShownExactlyIfItsMissSawEveryWriteAndOtherRowAndNoRevisionIsHigher(t *testing.T) {
 	arena, spoilt := slab.NewOnHeap(), 0
 	for seed := range uint64(20000) {
@@ -77,21 +97,7 @@ func TestAFillIsShownExactlyIfItsMissSawEveryWriteAndOtherRowAndNoRevisionIsHigh
 		if !wantLive {
 			spoilt++
 		}
-		r.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
-		s, other := New(arena), New(arena)
-		s.Horizon, other.Horizon = Everything.At, Everything.At
-		for _, e := range entries {
-			[]*Store{s, s, other}[r.IntN(3)].Add(e)
-			if r.IntN(2) == 0 {
-				s.Settle(math.MaxInt)
-			}
-		}
-		other.Settle(math.MaxInt)
-		if copied, ok := other.settled.Get(keyspace.Hash(fare), fare); ok && r.IntN(2) == 0 {
-			s.Add(stamped(0, longAgo, copied))
-		} else if ok {
-			s.Put(fare, stamped(0, 0, copied).Record)
-		}
+		s, other := inAnyOrder(r, arena, entries)
 		for _, when := range []string{"before", "after"} {
 			got, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
 			if got.Version != wantVersion || Live(&got, 0) != wantLive {
