@@ -29,8 +29,8 @@ It covered **17ac1ed**, on one machine and on 24.
 Each had 18 nodes, with `waypoint bench` beside the recorders. The benchmark had no wrong answer and no aborted booking in any run.
 
 ```sh
-test/witness/one-machine.sh /tmp/1                                             # SEED=15196, 22490, 21029
-REGIONS=6 NODES=3 RATE=500 test/witness/one-machine.sh /tmp/4 --sync=always    # SEED=27536
+test/witness/one-machine.sh run-1                                              # SEED=15196, 22490, 21029
+REGIONS=6 NODES=3 RATE=500 test/witness/one-machine.sh run-4 --sync=always     # SEED=27536
 witness check --faults FILE *.record                                           # runs 5 to 9, with no slack
 ```
 

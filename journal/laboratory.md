@@ -220,7 +220,7 @@ A wrong answer or a lost write always fails a test. For time limits, idle thread
 `test/witness` records a running cluster from any number of hosts, and checks the records afterwards. It speaks raw RESP and shares no protocol code. Its sessions hop between nodes, pass tokens to each other, contest keys, write atomically, send pipelines of plain commands, fill misses, scan for fresh keys, and at the end read every written key back in every region. On one machine, with `jq` and `curl`:
 
 ```sh
-test/witness/one-machine.sh /tmp/run    # 90 s of random faults on a dev cluster, beside waypoint bench
+test/witness/one-machine.sh run    # 90 s of random faults on a dev cluster, beside waypoint bench
 ```
 
 On [many hosts](laboratory.md#many-hosts), run a recorder or two in each region, on hosts that will not be killed. A record that was cut short is refused.
