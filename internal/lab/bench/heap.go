@@ -15,5 +15,7 @@ const (
 // never touched, but as much garbage piles up beside it.
 func ballast(rate float64, valueBytes int) []byte {
 	size := int(min(rate*float64(valueBytes+garbagePerOpBytes)*secondsOfGarbage, maxBallastBytes))
-	return heap.Ballast(size, size)
+	room := heap.Ballast(size, size)
+	heap.GatherPages(room)
+	return room
 }
