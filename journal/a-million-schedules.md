@@ -139,3 +139,17 @@ These failures of the last five sweeps are not fixed.
 | `TRYAGAIN` in place of `LOST` | 414108722 at 604ff84 | A second after a disaster that set the clocks back by 8 hours. Untraced. |
 | a write got `TRYAGAIN` | 209339454 at 714e952 | Its region's horizon lay in another's outage, 200 ms after that had resumed. The check demands success before the second is over. |
 | a delete got `BADID` | 209777736 at 714e952 | One of a burst, in a run whose IDs last 100 ms. Untraced. |
+
+## Reads of writes that were not secure
+
+Once the simulator checked that no client hears of a write that two machines could lose, 16 of a million schedules of the promised faults failed it. Each came through one of two exceptions in `expose`.
+
+| exception | how it was wrong | schedules | now |
+| --- | --- | --- | --- |
+| An entry past the log's committed end came with a copy. | A copy brought a replica's own entry back before its acknowledgement did. | 6 | It waits like any other. |
+| The entry whose stamp is the token's is the session's own. | A stamp that was given late is one above a closed time, and so is the next entry's. | 7 | Later entries are stamped above it. If one already has it, the acknowledgement names no log. |
+| The same. | A snapshot's cut is no longer that stamp, and may be another entry's. | 3 | Only a read of one key is excepted. |
+
+Dropping the second exception would make each read of one's own write wait for the third replica's report. Keeping late stamps odd and others even needs no search, but changes stamps that recovery compares exactly.
+
+One schedule gave a needless `LOST`: a write's stamp passed its replica's ceiling just as news of a restart came, and the restart's record went by ceilings alone. Another gave `STALE` to a late copy of a dated fill whose TTL had ended. That caches nothing and harms nobody, so the simulator allows it.

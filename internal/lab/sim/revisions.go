@@ -59,6 +59,10 @@ func (w *world) rightlyStale(c *call) bool {
 	if w.history.Outdating(c.write.number) != (oracle.Set{}) || c.op.Ticket.Miss == nil && w.history.Clashing(c.write.number, len(w.writes)) {
 		return true
 	}
+	// A late copy takes the end of its own first copy's TTL for a write.
+	if c.repeat && c.op.Ticket.Miss == nil && c.op.TTL != 0 && c.op.Ticket.At+c.op.TTL <= w.highest {
+		return true
+	}
 	for _, wr := range w.writes {
 		if c.op.Ticket.Miss == nil && wr.Key == c.write.Key && wr.Fill == nil {
 			return true

@@ -23,7 +23,8 @@ type durable struct {
 	// savedStable is what a whole journal would show. Others are told only that, or
 	// they could purge past it, and the replica would drop a complete copy as too old.
 	savedStable stamp.Time
-	// lastFrom is the stamp of the last entry of the replica's own log.
+	// lastFrom is the stamp of the last entry of the replica's own log, or a later one that
+	// a writer has been told.
 	lastFrom stamp.Time
 	resumed  resumption
 	// stoppedUnder, unless zero, is the ceiling for wire.Answer.Stopped.

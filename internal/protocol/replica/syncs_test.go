@@ -50,7 +50,7 @@ func TestAnySyncSecuresWhatWasHeldAsItBegan(t *testing.T) {
 func TestASlowThirdReplicaCostsNoSyncAndASilentOneDoes(t *testing.T) {
 	s, _ := activeReplica()
 	syncNow(s)
-	s.acknowledge(writer{seq: 1}, start)
+	s.acknowledge(writer{seq: 1}, start, 0)
 	s.env.Mono += s.env.Tuning.Heartbeat
 	s.releaseAcks()
 	if s.env.Syncs.Due() {

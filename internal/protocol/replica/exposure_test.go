@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+func coordinateAt(s *Replica, now stamp.Time) *mvcc.Entry {
+	s.env.Now = now
+	e := &mvcc.Entry{Record: mvcc.Record{Version: stamp.Version{Time: now}}}
+	e.Own([]byte("fare"), []byte("455"))
+	s.coordinate(e)
+	s.writers = append(s.writers, writer{seq: e.Seq})
+	return e
+}
+
+func showsAtOnce(s *Replica, e *mvcc.Entry, req *wire.Request) bool {
+	s.exposure.shown = wire.Positions{}
+	s.expose(e, req)
+	return s.showsSecure()
+}
+
+// The peer that acknowledged it has sent it back, and the acknowledgement is still on its way.
+func TestAnOwnEntryThatACopyBringsBackIsNotSecure(t *testing.T) {
+	s, _ := activeReplica()
+	if showsAtOnce(s, coordinateAt(s, start+ms), &wire.Request{Verb: wire.Read}) {
+		t.Error("it is shown, though only two replicas have it")
+	}
+}
+
+func TestNoOtherEntryPassesForASessionsOwn(t *testing.T) {
+	const late = start + 2*ms
+	for name, before := range map[string]bool{"made before the acknowledgement": true, "made after it": false} {
+		s, _ := activeReplica()
+		own := coordinateAt(s, start+ms)
+		var other *mvcc.Entry
+		if before {
+			other = coordinateAt(s, late)
+		}
+		if s.commit(own.Seq, late); !before {
+			other = coordinateAt(s, late)
+		}
+		s.commit(other.Seq, late)
+		ack := s.heldAcks.acks[0]
+		if showsAtOnce(s, other, &wire.Request{Verb: wire.Read, Cut: stamp.Vector{ack.safe}, Own: wire.Own{Log: ack.log + 1}}) {
+			t.Errorf("%s: it is shown, though only two replicas have it", name)
+		}
+	}
+}
+
+func TestOnlyAReadsCutNamesTheSessionsOwnEntry(t *testing.T) {
+	s, _ := activeReplica()
+	e := coordinateAt(s, start+ms)
+	s.commit(e.Seq, 0)
+	for verb, want := range map[wire.Verb]bool{wire.Read: true, wire.Snapshot: false} {
+		if showsAtOnce(s, e, &wire.Request{Verb: verb, Cut: stamp.Vector{e.From}, Own: wire.Own{Log: 1}}) != want {
+			t.Errorf("verb %d shows it at once: %t", verb, !want)
+		}
+	}
+}
+
+func TestARestartsRecordCoversAStampPastTheCeiling(t *testing.T) {
+	s, _ := activeReplica()
+	e := coordinateAt(s, s.Ceiling()+ms)
+	s.commit(e.Seq, 0)
+	s.env.HearRestarts(wire.Restarts{{Name: start}})
+	if !s.env.Restarts.Restarts.Gave(0, e.Safe) {
+		t.Error("the writer's token would be taken for one of a lost history")
+	}
+}
