@@ -8,8 +8,9 @@ type strain struct {
 	// wait is how long the node waits for a processor, until waitEnds.
 	wait, waitEnds stamp.Time
 	round          stamp.Time
-	// roundsEnded is when the node last stopped keeping rounds.
-	roundsEnded stamp.Time
+	// roundsEnded is when the node last stopped keeping rounds, and waitedAt when it last
+	// had to wait for a processor.
+	roundsEnded, waitedAt stamp.Time
 }
 
 // noteWaits gives the node many samples at once, so that its heartbeat
@@ -21,6 +22,9 @@ func (m *machine) noteWaits() {
 	}
 	if w.now >= m.waitEnds {
 		m.wait, m.waitEnds = pick(w.dice, 0, w.spread(100, 2*ms)), w.now+w.spread(20*ms, second)
+	}
+	if m.wait > 0 {
+		m.waitedAt = w.now
 	}
 	samples := pick(w.dice, 1, 16, 256)
 	for range samples {
@@ -46,8 +50,9 @@ func (m *machine) restOfRound() stamp.Time {
 
 // late reports whether a read that has just ended took too long. A node that is short
 // of processors may add time in queues, but no replica may have made the read wait longer.
+// Rounds are the node's own verdict, so they count only if it has lately had cause for them.
 func (c *call) late(now stamp.Time) bool {
-	if c.m.round == 0 && c.m.roundsEnded <= c.start {
+	if c.m.round == 0 && c.m.roundsEnded <= c.start || c.m.waitedAt < c.start-strainLasts {
 		return now-c.start > readWithin
 	}
 	return now-c.start > readWithin+queueWithin || c.op.TokenWait > readWithin
