@@ -142,7 +142,7 @@ func TestWhereWorkQueuesTheThirdReplicaGetsLongerButNotForEver(t *testing.T) {
 	s, _ := activeReplica()
 	syncNow(s)
 	s.env.Queueing = stamp.Second
-	s.acknowledge(writer{seq: 1}, start)
+	s.acknowledge(writer{seq: 1}, start, 0)
 	s.env.Mono += 40 * ms
 	if s.releaseAcks(); s.env.Syncs.Due() || len(s.heldAcks.acks) != 1 {
 		t.Errorf("after 40 ms, a sync is due: %v, and %d replies wait", s.env.Syncs.Due(), len(s.heldAcks.acks))
