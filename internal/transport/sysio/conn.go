@@ -9,7 +9,7 @@ import (
 	"syscall"
 )
 
-// Conn is a TCP connection for one reader and one writer, which waits as usual
+// Conn is a connection for one reader and one writer, which waits as usual
 // but makes its system calls with Read and Write.
 type Conn struct {
 	net.Conn
@@ -34,14 +34,14 @@ func (t *transfer) use(call func(uintptr, []byte) (int, error)) {
 	}
 }
 
-// Wrap returns a bare TCP connection as a Conn, and any other as it is.
+// Wrap returns a bare socket as a Conn, and any other as it is.
 func Wrap(plain net.Conn) net.Conn {
-	tcp, ok := plain.(*net.TCPConn)
+	bare, ok := plain.(syscall.Conn)
 	if !ok {
 		return plain
 	}
-	c := &Conn{Conn: tcp}
-	c.raw, _ = tcp.SyscallConn() // fails only for a nil connection
+	c := &Conn{Conn: plain}
+	c.raw, _ = bare.SyscallConn() // fails only for a nil connection
 	c.in.use(Read)
 	c.out.use(Write)
 	return c

@@ -131,7 +131,7 @@ func TestCloseEndsAWaitingRead(t *testing.T) {
 	}
 }
 
-func TestOnlyTCPIsWrapped(t *testing.T) {
+func TestOnlyASocketIsWrapped(t *testing.T) {
 	if pipe, _ := net.Pipe(); sysio.Wrap(pipe) != pipe {
 		t.Error("a pipe was wrapped")
 	}
