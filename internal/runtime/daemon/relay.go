@@ -52,11 +52,18 @@ func RunRelay(ctx context.Context, cfg RelayConfig, log *slog.Logger) error {
 
 // listenPrivately replaces a socket that a killed relay has left, but nothing else.
 func listenPrivately(path string) (net.Listener, error) {
-	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+	if path == "" || path[0] == '@' { // Linux would make a socket with no file, which every user may open
+		return nil, fmt.Errorf("%q is not the path of a file", path)
+	}
+	if info, err := os.Lstat(path); err == nil {
+		if info.Mode().Type() != fs.ModeSocket {
+			return nil, fmt.Errorf("%s exists, and is no socket", path)
+		}
 		if conn, err := net.Dial("unix", path); errors.Is(err, syscall.ECONNREFUSED) {
 			_ = os.Remove(path) // Listen says if it is still there
 		} else if err == nil {
 			_ = conn.Close()
+			return nil, fmt.Errorf("another process, perhaps a relay, listens at %s", path)
 		}
 	}
 	defer syscall.Umask(syscall.Umask(0o077))
