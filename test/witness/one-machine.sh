@@ -4,20 +4,11 @@
 #   test/witness/one-machine.sh DIR [FLAGS OF waypoint serve]
 #
 # DIR must be new, and keeps the records, the faults and the nodes' logs. These
-# variables change the run:
-: "${DURATION:=90}" "${REGIONS:=3}" "${NODES:=6}" "${SEED:=$RANDOM}"
-: "${PORT:=7001}"       # the first of 200 that it may use
-: "${RATE:=1000}"       # calls a second by each region's recorder
-: "${BENCH_RATE:=3000}" # operations a second by "waypoint bench"
-set -euo pipefail
-mkdir "${1:?give a new directory}"
-dir=$(cd "$1" && pwd)
-shift
-cd "$(dirname "$0")/../.."
-go build -o "$dir/" ./cmd/waypoint ./test/witness
-cd "$dir"
-echo "SEED=$SEED"
-RANDOM=$SEED
+# variables change the run, as do those of recording.sh:
+: "${REGIONS:=3}" "${NODES:=6}"
+# shellcheck source=test/witness/recording.sh
+. "$(dirname "$0")/recording.sh"
+cluster=cluster/cluster.json
 
 # shellcheck disable=SC2046 # one word for each job
 trap 'kill $(jobs -p) 2>/dev/null; wait' EXIT
@@ -26,7 +17,6 @@ until [[ -f cluster/cluster.json ]]; do
 	kill -0 $! || { cat dev.log; exit 1; }
 	sleep 0.2
 done
-mapfile -t regions < <(jq -r '[.nodes[].region] | unique[]' cluster/cluster.json)
 mapfile -t all < <(jq -r '.nodes[].name' cluster/cluster.json)
 
 fault() { ./waypoint fault --dir cluster "$@" >/dev/null; }
@@ -51,17 +41,6 @@ for node in "${all[@]}"; do
 done
 recover
 
-start=$(($(date +%s) + 3))
-recorders=() loads=()
-for i in "${!regions[@]}"; do recorders+=(--recorders "${regions[i]}=127.0.0.1:$((PORT + 190 + i))"); done
-for i in "${!regions[@]}"; do
-	./witness record --cluster cluster/cluster.json "${recorders[@]}" --index "$i" --delay \
-		--start "$start" --duration "${DURATION}s" --rate "$RATE" --out "$i.record" &
-	loads+=($!)
-done
-./waypoint bench --dir cluster --duration "${DURATION}s" --rate "$BENCH_RATE" --timeout 30s --verify >bench.txt 2>bench.log &
-bench=$!
-
 each() { for node in "${@:2}"; do fault "$1" "$node"; done; }
 
 # strike ACTION SECONDS NODE... causes a fault, undoes it and notes it.
@@ -83,10 +62,9 @@ strike() {
 	echo "$from $EPOCHREALTIME $action $*" | tee -a faults.txt
 }
 
-: >faults.txt
 actions=([2]=kill [3]=wipe [5]=pause [6]=cut [7]=restore) turn=$RANDOM
-sleep 6
-while (($(date +%s) < start + DURATION - 22)); do
+begin --delay
+while has_time; do
 	region=${regions[RANDOM % ${#regions[@]}]} seconds=$((RANDOM % 5)).$((RANDOM % 9 + 1))
 	node=$region-$((RANDOM % NODES + 1))
 	mapfile -t zone < <(jq -r --arg n "$node" '.nodes as $all | $all[] | select(.name == $n) as $v |
@@ -102,9 +80,4 @@ while (($(date +%s) < start + DURATION - 22)); do
 	recover
 done
 
-wait "${loads[@]}"
-status=0
-wait "$bench" || { status=1; echo "waypoint bench failed: see $dir/bench.txt"; }
-# The recorders and the faults all have this machine's clock.
-./witness check --skew 0s --faults faults.txt ./*.record | tee verdict.txt || status=1
-exit "$status"
+judge
