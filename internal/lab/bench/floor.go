@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -18,12 +19,12 @@ func (g *generator) ownNodes() []clusterfile.Node {
 
 // startEchoes puts an echo in place of each of this generator's nodes, if the run measures
 // the floor. Stop is never nil.
-func (g *generator) startEchoes() (stop func(), err error) {
+func (g *generator) startEchoes(ctx context.Context) (stop func(), err error) {
 	var stops []func()
 	stop = func() {
 		if len(stops) > 0 && len(g.cfg.Generators) > 1 && g.setup.Seconds > 0 {
 			// Other generators may still be finishing their sessions.
-			time.Sleep(time.Until(g.meter.start.Add(g.cfg.Duration + g.cfg.Timeout)))
+			sleep(ctx, time.Until(g.meter.start.Add(g.cfg.Duration + g.cfg.Timeout)))
 		}
 		for _, stop := range stops {
 			stop()

@@ -66,7 +66,7 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	g := newGenerator(cfg, target, progress, fail)
-	stopEchoes, err := g.startEchoes()
+	stopEchoes, err := g.startEchoes(ctx)
 	defer stopEchoes()
 	if err != nil {
 		return nil, err
@@ -96,6 +96,7 @@ func Run(ctx context.Context, cfg Config, target Target, progress io.Writer) (*r
 	}
 	x, err := g.openExchange()
 	if err != nil {
+		fail(err) // so that the echoes end at once
 		return nil, err
 	}
 	g.load(ctx, feeds)
