@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -62,7 +64,7 @@ func (m *Mesh) sweep() {
 				signalled = append(signalled, c)
 			}
 		}
-		if p.conn != nil && p.conn.overdue(now) < suspectAfter {
+		if p.conn != nil && !m.suspects(p, now) {
 			p.endDials()
 		} else if p.needed(now) && now >= p.nextDial && now >= p.connectedUntil {
 			m.dial(p)
@@ -72,6 +74,25 @@ func (m *Mesh) sweep() {
 	for _, c := range signalled {
 		c.Flush()
 	}
+}
+
+// suspects reports whether a link's connection should be raced by a new one. If the peer's
+// system has taken all that was sent, the peer is only paused or busy, and a handshake with
+// each of its callers would swamp it. A proxy looks the same, so replicas do not go by that.
+func (m *Mesh) suspects(p *peer, now sweeps) bool {
+	return p.conn.overdue(now) >= suspectAfter && (!p.conn.Acknowledged() || m.sharesGroup(p.id))
+}
+
+func (m *Mesh) sharesGroup(id topology.NodeID) bool {
+	for shard := range keyspace.Shard(m.cluster.Shards) {
+		group := m.cluster.Group(m.id.Region(), shard)
+		if _, _, ours := group.Find(m.id); ours {
+			if _, _, theirs := group.Find(id); theirs {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // up reports whether the link is connected and the peer answers.

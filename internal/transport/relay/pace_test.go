@@ -16,7 +16,7 @@ func TestRoundsFollowTheMachinesLoad(t *testing.T) {
 	}{
 		{"processors to spare", busy, 5 * us, 0, 0},
 		{"a light load on few", busy, 100 * us, 200 * us, minRound},
-		{"a heavy one", busy, 100 * us, 3 * ms, 6 * ms},
+		{"a heavy one", busy, 100 * us, 3 * ms, 5 * ms},
 		{"a swamped machine", busy, 100 * us, 30 * ms, maxRound},
 		{"nodes that bypass the relay", 0, 100 * us, 200 * us, idleRound},
 		{"a little contention, after more", busy, 20 * us, 200 * us, minRound},
