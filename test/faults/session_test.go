@@ -143,7 +143,7 @@ func writesWithoutID(words []string) bool {
 		i := slices.Index(words, "ID")
 		return i < 0 || words[i+1] == "*"
 	default:
-		return slices.Contains([]string{"SET", "DEL", "MSET", "EXPIRE", "PEXPIRE", "PERSIST", "WP.EXPIRE"}, words[0])
+		return slices.Contains([]string{"SET", "DEL", "MSET"}, words[0])
 	}
 }
 
