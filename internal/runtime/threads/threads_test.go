@@ -28,3 +28,16 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyOneLightlyLoadedThreadIsLookedAtSeldom(t *testing.T) {
+	for _, c := range []struct {
+		threads int
+		load    float64
+		seldom  bool
+	}{{1, 0.1, true}, {1, 0.5, false}, {4, 0.1, false}} {
+		g := governor{most: 4, threads: c.threads}
+		if g.note(c.load); (g.nextWindow() > window) != c.seldom {
+			t.Errorf("%d threads at a load of %v are next looked at after %v", c.threads, c.load, g.nextWindow())
+		}
+	}
+}
