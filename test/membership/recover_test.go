@@ -9,6 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // stricken returns whether a key's group has two or more replicas on the nodes.
@@ -28,10 +29,10 @@ func (r *rig) stricken(names ...string) func(key string) bool {
 	}
 }
 
-// afterRecovery checks the canaries in both regions. A lost write may have replaced
-// any value of a lost shard, so those are misses until they are filled or written
-// again. Other shards keep theirs.
-func (c canaries) afterRecovery(lost func(key string) bool) {
+// afterRecovery checks the canaries in both regions. If a write may depend on a lost one,
+// which may have replaced any value of a lost shard, those are misses until they are
+// filled or written again. Every other value is kept.
+func (c canaries) afterRecovery(lost func(key string) bool, dependent bool) {
 	c.Helper()
 	caches := []*client.Client{c.Client(c.asked), c.Client("us-west-1")}
 	old, err := client.Import(c.token)
@@ -46,8 +47,8 @@ func (c canaries) afterRecovery(lost func(key string) bool) {
 	}
 
 	for _, cache := range caches {
-		c.await("new sessions miss the lost shards' canaries", func(*control.State, control.Present) bool {
-			return c.missesExactly(cache, lost)
+		c.await("new sessions miss just the hidden canaries", func(*control.State, control.Present) bool {
+			return c.missesExactly(cache, func(key string) bool { return dependent && lost(key) })
 		})
 	}
 
@@ -86,14 +87,35 @@ func (c canaries) missesExactly(cache *client.Client, lost func(key string) bool
 	return true
 }
 
+// dependOnNow makes a write on a sound shard that depends on the present moment.
+func (r *rig) dependOnNow(lost func(key string) bool) {
+	r.Helper()
+	key := "dependent"
+	for lost(key) {
+		key += "!"
+	}
+	ctx, cache := client.WithSession(r.Context(), client.NewSession()), r.Client(r.asked)
+	for range 2 {
+		testutil.Eventually(r.T, "a sound shard takes a write", func() bool { return cache.Set(ctx, key, []byte(key), 0) == nil })
+	}
+}
+
 func TestRecoverTwoReplicasGone(t *testing.T) {
-	r := start(t, 6)
-	canaries, lost := r.plant(), r.stricken("us-east-1", "us-east-2")
-	r.run("recover", home)
-	r.destroy("us-east-1", "us-east-2")
-	r.refuses("--accept-loss", "recover", home)
-	r.run("recover", home, "--accept-loss")
-	canaries.afterRecovery(lost)
+	for name, dependent := range map[string]bool{"idle": false, "with a later write": true} {
+		t.Run(name, func(t *testing.T) {
+			r := start(t, 6)
+			canaries, lost := r.plant(), r.stricken("us-east-1", "us-east-2")
+			r.must(canaries.read(r.Node("us-west-1").Addr, canaries.token))
+			r.run("recover", home)
+			r.destroy("us-east-1", "us-east-2")
+			r.refuses("--accept-loss", "recover", home)
+			if dependent {
+				r.dependOnNow(lost)
+			}
+			r.run("recover", home, "--accept-loss")
+			canaries.afterRecovery(lost, dependent)
+		})
+	}
 }
 
 func TestRecoverAllReplicasWiped(t *testing.T) {
@@ -113,5 +135,5 @@ func TestRecoverAllReplicasWiped(t *testing.T) {
 		t.Fatalf("empty replicas started by themselves: cluster %x then %x, founding %v", before.Cluster, after.Cluster, after.Founding)
 	}
 	r.run("recover", home, "--accept-loss")
-	canaries.afterRecovery(lost)
+	canaries.afterRecovery(lost, false)
 }
