@@ -34,9 +34,10 @@ func TestSchedules(t *testing.T) {
 }
 
 func TestASeedFixesItsRun(t *testing.T) {
-	for seed := range uint64(20) {
+	for plain := range Many(0, 20, 4, Options{}) {
 		var trace strings.Builder
-		plain, traced := Run(seed, Options{}), Run(seed, Options{Trace: &trace})
+		seed := plain.Seed
+		traced := Run(seed, Options{Trace: &trace})
 		if plain.Digest != traced.Digest || plain.Digest == 0 || trace.Len() == 0 {
 			t.Errorf("seed %d sent %08x, and %08x with a trace of %d bytes", seed, plain.Digest, traced.Digest, trace.Len())
 		}
