@@ -82,25 +82,6 @@ func TestNoWriteDependsOnWhatOnlyACutOffRegionHas(t *testing.T) {
 	})
 }
 
-// As TestCopiesOfTwoDisksDoNotPassForALossOfPower, with snapshots of whole volumes.
-func TestSnapshotsOfTwoVolumesDoNotPassForALossOfPower(t *testing.T) {
-	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
-		other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
-		old := w.set(pair[0], doomedKey, newSession())
-		w.runFor(second)
-		w.pauseAndSync(third)
-		mend := w.cutBetween(pair, []*machine{third})
-		backUp(pair)
-		w.runFor(30 * ms)
-		w.set(other, sparedKey, w.set(pair[0], doomedKey, old))
-		restore(pair)
-		mend()
-		third.resume()
-		w.restartDamaged(pair)
-		w.shows(w.follow(other), oracle.Miss)
-	})
-}
-
 // dependOnNow makes a write on the spared shard that depends on the present moment.
 func (w *world) dependOnNow(m *machine) {
 	w.set(m, sparedKey, w.set(m, sparedKey, newSession()))

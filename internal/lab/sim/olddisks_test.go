@@ -50,22 +50,27 @@ func restoreRecentCopies(w *world, age stamp.Time, busy bool) {
 
 // The third replica heard nothing after the copies were made.
 func TestCopiesOfTwoDisksDoNotPassForALossOfPower(t *testing.T) {
-	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
-		other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
-		old := w.set(pair[0], doomedKey, newSession())
-		w.runFor(second)
-		w.pauseAndSync(third)
-		mend := w.cutBetween(pair, []*machine{third})
-		backUp(pair)
-		w.runFor(30 * ms)
-		w.set(other, sparedKey, w.set(pair[0], doomedKey, old))
-		restore(pair)
-		markCopied(pair)
-		mend()
-		third.resume()
-		w.restartDamaged(pair)
-		w.shows(w.follow(other), oracle.Miss)
-	})
+	for name, copied := range map[string]bool{"copied files": true, "whole volumes": false} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+				other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
+				old := w.set(pair[0], doomedKey, newSession())
+				w.runFor(second)
+				w.pauseAndSync(third)
+				mend := w.cutBetween(pair, []*machine{third})
+				backUp(pair)
+				w.runFor(30 * ms)
+				w.set(other, sparedKey, w.set(pair[0], doomedKey, old))
+				if restore(pair); copied {
+					markCopied(pair)
+				}
+				mend()
+				third.resume()
+				w.restartDamaged(pair)
+				w.shows(w.follow(other), oracle.Miss)
+			})
+		})
+	}
 }
 
 // A session of the destroyed history tries one write at another shard, at each moment
