@@ -24,7 +24,7 @@ func (g *generator) startEchoes(ctx context.Context) (stop func(), err error) {
 	stop = func() {
 		if len(stops) > 0 && len(g.cfg.Generators) > 1 && g.setup.Seconds > 0 {
 			// Other generators may still be finishing their sessions.
-			sleep(ctx, time.Until(g.meter.start.Add(g.cfg.Duration + g.cfg.Timeout)))
+			sleep(ctx, time.Until(g.meter.start.Add(g.cfg.Duration+g.cfg.Timeout)))
 		}
 		for _, stop := range stops {
 			stop()
