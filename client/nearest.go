@@ -78,17 +78,13 @@ func (m *comparison) judge(nearest, next time.Duration) {
 
 // nextNearest returns the best server to take the nearest one's calls, or nil. That is one on
 // another machine if there is any, since the nodes of a machine are slow together.
-func (r *routes) nextNearest() (next *server) {
+func (r *routes) nextNearest() *server {
 	for _, s := range r.servers[1:] {
-		switch {
-		case s.away.Load():
-		case !s.sharesHost(r.servers[0]):
+		if !s.away.Load() {
 			return s
-		case next == nil:
-			next = s
 		}
 	}
-	return next
+	return nil
 }
 
 // pingTrip returns how long the server's last PING took, or has taken so far.

@@ -77,10 +77,10 @@ func (m *Mesh) sweep() {
 }
 
 // suspects reports whether a link's connection should be raced by a new one. If the peer's
-// system has taken all that was sent, the peer is only paused or busy, and a handshake with
+// system still takes what is sent, the peer is only paused or busy, and a handshake with
 // each of its callers would swamp it. A proxy looks the same, so replicas do not go by that.
 func (m *Mesh) suspects(p *peer, now sweeps) bool {
-	return p.conn.overdue(now) >= suspectAfter && (!p.conn.Acknowledged() || m.sharesGroup(p.id))
+	return p.conn.overdue(now) >= suspectAfter && (!p.conn.Acknowledged(time.Duration(quietAfter)*sweepEvery) || m.sharesGroup(p.id))
 }
 
 func (m *Mesh) sharesGroup(id topology.NodeID) bool {
