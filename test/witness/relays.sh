@@ -98,6 +98,9 @@ done
 sleep 3
 links=$(relayed) status=0
 judge || status=1
-if [[ $links =~ ^([1-9][0-9]*( |$)){$((6 * NODES))}$ ]]; then word=held; else word=BROKEN status=1; fi
+# The load keeps every link within a region busy. One that is idle does not try the relay.
+back=0 word=held
+for count in $links; do back=$((back + (count >= 3 * NODES - 1))); done
+((back == 6 * NODES)) || word=BROKEN status=1
 echo "every node is back on its relay  $word  links: $links" | tee -a verdict.txt
 exit "$status"
