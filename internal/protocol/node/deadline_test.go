@@ -148,3 +148,22 @@ func TestAReadIsRefusedOnlyIfItIsNotOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+func TestARetakenSnapshotKeepsTheTimeThatItHasWaited(t *testing.T) {
+	l, op := linked(t)
+	l.noteHeld(op, &op.parts[0])
+	for op.Err == nil {
+		p := &op.parts[0]
+		l.hear(p.to)
+		p.to.lastTrip = l.env.Mono - op.since
+		l.flushGap, l.trips.mean, l.trips.sum, l.trips.count = ms, 10*ms, 10*ms, 1
+		if l.env.Mono-p.firstAt >= 60*ms {
+			l.onReply(p.to, &wire.Reply{ID: op.partID(0), Outcome: wire.Raise, Now: op.request.Now + 1})
+			l.proceed()
+		}
+		l.tick(0)
+	}
+	if took := l.env.Mono - op.since; l.env.Counters.SnapshotRetries == 0 || took > readLimit {
+		t.Errorf("refused after %v and %d retakes", took.Duration(), l.env.Counters.SnapshotRetries)
+	}
+}
