@@ -23,11 +23,11 @@ RESP answers in order, and many sessions share a connection. During a partition,
 | one spare, which takes over the reads behind a blocked one | 10 | 2.4–35 | 34–79 |
 | three spares, and one more for reads that already got `TRYAGAIN` | 4 | 1.2–1.6 | 4.1–4.4 |
 
-I had guessed that one spare would do. It does not, because the retries of a refused read occupy it for the whole partition. The last variant (commit 695d739) worked, but took up to seven connections a server and resent up to 6% of commands on a busy machine. It gave way to `WP.UNORDERED`, which lets replies overtake and so removes the cause; resends in most runs since are around 0.1%. The Node.js package cannot use that, since its Redis library matches replies by order.
+We had guessed that one spare would do. It does not, because the retries of a refused read occupy it for the whole partition. The last variant (commit 695d739) worked, but took up to seven connections a server and resent up to 6% of commands on a busy machine. It gave way to `WP.UNORDERED`, which lets replies overtake and so removes the cause; resends in most runs since are around 0.1%. The Node.js package cannot use that, since its Redis library matches replies by order.
 
 ## Reads and writes apart
 
-A write waits for a replica, so I expected it to delay the reads behind it. In the calm runs of one batch the read p99 was 1.3 to 1.5 ms on a shared connection and 1.2 to 2.1 ms on separate ones (variants that differed in something else): no difference that this machine could show. With replies out of order the two share a connection, for larger batches.
+A write waits for a replica, so we expected it to delay the reads behind it. In the calm runs of one batch the read p99 was 1.3 to 1.5 ms on a shared connection and 1.2 to 2.1 ms on separate ones (variants that differed in something else): no difference that this machine could show. With replies out of order the two share a connection, for larger batches.
 
 ## The cost of a call
 

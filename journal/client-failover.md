@@ -41,7 +41,7 @@ Four of the six misses came while other jobs took the load average above 280, an
 | 10 ms | 17.2, 19.7 and 19.5, 27.3 | 1 and 1 |
 | adaptive, in noisier runs | 28.2, 37.1 and 23.7, 38.9 | 32 and 24 |
 
-I expected the length to decide the ratio. It hardly does, since under 1% of the bookings in the window make a call to that server before it is noticed. What a short patience does change is false alarms. The floor went to 2 ms, and no higher because a healthy p99 of a few milliseconds would not hide a 20 ms stall.
+We expected the length to decide the ratio. It hardly does, since under 1% of the bookings in the window make a call to that server before it is noticed. What a short patience does change is false alarms. The floor went to 2 ms, and no higher because a healthy p99 of a few milliseconds would not hide a 20 ms stall.
 
 **The budget.** When every server is slow, every server looks silent, so hedges are limited to 5% of commands with a reserve of 2,000.
 

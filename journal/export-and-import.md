@@ -32,7 +32,7 @@ The tests on real processes set all wall clocks forward by 40 s at a time, which
 
 ## Deadlines
 
-**A wrong guess.** I took a fill's TTL to count from its ticket, and sent the deadline less that date. A dated fill counts from its probe instead, so the test found each deadline 45 s late, and 90 s after two hops. A TTL taken at the client would grow with each retry, so the fill now carries the deadline itself. The entry server at first turned it back into a TTL, which made it up to 9 ms late; it now reaches the replicas unchanged.
+**A wrong guess.** We took a fill's TTL to count from its ticket, and sent the deadline less that date. A dated fill counts from its probe instead, so the test found each deadline 45 s late, and 90 s after two hops. A TTL taken at the client would grow with each retry, so the fill now carries the deadline itself. The entry server at first turned it back into a TTL, which made it up to 9 ms late; it now reaches the replicas unchanged.
 
 ## Reading
 
