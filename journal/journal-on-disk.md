@@ -141,7 +141,7 @@ One thread appended every 100 µs on ext4, on a virtual machine that other work 
 | the segment mapped, after `fallocate` | under 0.1 / 0.9 / 13 | 0.1 / 4.1 / 63 | 3.8 / 5.1 / 22 | 5.0 / 11 / 92 |
 | a copy into shared memory, never drained | under 0.1 / 0.1 / 0.3 | under 0.1 / 0.1 / 0.4 | 0.2 / 0.3 / 0.9 | 0.3 / 0.4 / 1.0 |
 
-A mapped segment saves about a microsecond on small batches and nothing on those of a busy node, and needs a format that tells unused zeros from lost writes. A mapped witness is free. A store to it that faults, as on a full copy-on-write disk, is caught and stops the journal like any other error.
+[A mapped tail](a-tail-for-the-journal.md) later replaced the call for each batch. A mapped segment saves about a microsecond on small batches and nothing on those of a busy node, and needs a format that tells unused zeros from lost writes. A mapped witness is free. A store to it that faults, as on a full copy-on-write disk, is caught and stops the journal like any other error.
 
 The price is the one named above: a blocked disk counts as a pause at once, as it already did in containers. 29 reads on the frozen node timed out in `TestBlockedDisk`, which now excuses that node. A runtime that hands batches to a writer thread could win this back, since [the node can now wait for a position of its journal](waiting-for-the-disk.md).
 
@@ -216,6 +216,6 @@ Nothing but a refusal leaves a node before the journal records it, so killing pr
 | `background` | on all three replicas, or on two and the disk of one | takes nothing that was acknowledged, but older sessions may get `LOST` | may take the last second of writes, and [may need an operator](../docs/runbook.md#after-a-loss-of-power) |
 | `always` | on the disks of two replicas | takes nothing, and no session notices | the same |
 
-With `background`, a node syncs every second, and at once when a write has waited about a heartbeat for its third replica. With `always`, a write takes two syncs in turn, each shared with all others that wait. Reads wait only if their token is as recent as a write under way. A write gets up to 1 s for its disks, and then `TRYAGAIN`.
+With `background`, a node syncs every second, and at once when a write has waited about a heartbeat for its third replica, or [longer where work queues](cheaper-operations.md). With `always`, a write takes two syncs in turn, each shared with all others that wait. Reads wait only if their token is as recent as a write under way. A write gets up to 1 s for its disks, and then `TRYAGAIN`.
 
 The journal is compacted at about three times the size of the node's data, without its logs, plus 64 MiB. Each node draws its own point within a fifth of that, so that neighbours on one disk do not start together. Allow five times `memory-limit` on disk, and up to twelve times to ride out a long outage of a group, in which [writes are spilled](../docs/deploying.md#memory) and journalled too. A compaction that a crash cuts short starts again, and its first attempt takes room until it ends. What follows damage in a journal is kept in a `damaged-*` directory beside it, which you may delete. A node whose disk is full or failing stops with the cause in its last line, and its peers carry on.

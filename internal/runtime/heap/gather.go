@@ -13,8 +13,9 @@ import (
 // constants, and the heap below the ballast, whose half-used spans go on taking small
 // objects. A process that sleeps between short bursts looks up each of their pages anew.
 //
-// It makes about 10 MB more resident, most of it shared with other processes of the
-// program, and can take 100 ms. A system that cannot do it is left as it is.
+// It makes about 15 MB more resident, much of it shared with other processes of the
+// program, and can take 100 ms. A system that cannot do it is left as it is. See
+// journal/cheaper-operations.md.
 func GatherPages(ballast []byte) {
 	program, _ := os.Executable()
 	self, err := procfs.Self()
