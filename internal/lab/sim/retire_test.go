@@ -53,6 +53,19 @@ func TestWhatDependsOnAGoneRegionsLostWriteIsNeverShown(t *testing.T) {
 	})
 }
 
+// So it is if the writer never heard its acknowledgement.
+func TestAWriteMayFirstBeToldOfAfterItsRegionHasGone(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, retiring, func(w *world) {
+		w.set(w.regions[1][0], 0, newSession())
+		delete(w.custody.secure, w.lastWrite())
+		w.runFor(second)
+		w.retire()
+		w.awaitSeal()
+		w.retired = false // the ending is not to drop a second region
+		w.shows(w.get(w.regions[0][0], 0, newSession()), w.lastWrite())
+	})
+}
+
 // The paused node alone has the region's last write, and so moves the final time.
 func TestASealWaitsForEveryReplica(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, retiring, func(w *world) {
