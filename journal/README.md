@@ -31,6 +31,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
 | [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current |
+| [disputed-writes](disputed-writes.md) | a write that races a load | open |
 | [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
 | [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current |
 | [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
@@ -41,12 +42,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 | entry | about | state |
 | --- | --- | --- |
 | [client-connections](client-connections.md) | routing, and sharing connections | current |
-| [client-failover](client-failover.md) | leaving a silent server | current |
+| [client-failover](client-failover.md) | leaving a silent server | replaced by [go-client-silence](go-client-silence.md) |
 | [silence-by-connection](silence-by-connection.md) | how Node.js and Python tell a dead connection from a waiting call | current |
+| [go-client-silence](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
+| [own-region](own-region.md) | which servers may answer a read with no token | open |
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
 | [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current |
 | [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current |
-| [cookies](cookies.md) | a browser's token | current |
+| [cookies](cookies.md) | a browser's token | open |
 | [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | current |
 | [two-clusters](two-clusters.md) | several clusters in one token | current |
 | [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | current |
@@ -58,7 +61,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | entry | about | state |
 | --- | --- | --- |
 | [table-in-slabs](table-in-slabs.md) | values off the Go heap | current |
-| [journal-on-disk](journal-on-disk.md) | appending, and proving a journal whole | current |
+| [journal-on-disk](journal-on-disk.md) | appending, and proving a journal whole | current, but appends go to [a mapped tail](a-tail-for-the-journal.md) |
+| [a-tail-for-the-journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
 | [eviction](eviction.md) | what to evict | current |
@@ -78,6 +82,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [trunks](trunks.md) | moving a backlog within a second of healing | current |
 | [slack-after-healing](slack-after-healing.md) | where that second goes | current |
 | [pacing-a-trunk](pacing-a-trunk.md) | narrow links | current |
+| [forgotten-lanes](forgotten-lanes.md) | a firewall that has lost its table | open |
+| [first-flight](first-flight.md) | fitting a recovery into a router's short queue | open |
+| [acknowledging-with-data](acknowledging-with-data.md) | fewer packets between regions, and what idle lanes cost | current |
 | [compacted-backlogs](compacted-backlogs.md) | leaving replaced versions out of a backlog | current |
 | [gaps-below-the-cut](gaps-below-the-cut.md) | local sessions refused after a healing | current |
 | [healing-under-load](healing-under-load.md) | catching up beside clients | current |
@@ -114,6 +121,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [restart-storm](restart-storm.md) | handshakes when a machine returns | current |
 | [users-and-certificates](users-and-certificates.md) | users, and short-lived certificates | current |
 | [status-at-600-nodes](status-at-600-nodes.md) | naming the slow node among 600 | current |
+| [naming-a-sick-node](naming-a-sick-node.md) | a node that stalls, and looked healthy | current |
+| [explaining-a-loss](explaining-a-loss.md) | how `LOST`, status and `waypoint token` give the cause | current |
 | [counting-commands](counting-commands.md) | cheap counters and a slow log | current |
 
 ## Speed and overload
@@ -123,14 +132,19 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [host-and-connections](host-and-connections.md) | the shell around the state machine | current |
 | [fewer-wake-ups](fewer-wake-ups.md) | why wake-ups were the main cost | current |
 | [how-links-batch](how-links-batch.md) | batching messages between nodes | current |
-| [rounds](rounds.md) | batching when CPU is short | current |
+| [rounds](rounds.md) | batching when CPU is short | current without a relay, which [sets its own](one-link-for-a-machine.md#rounds-of-the-machine) |
 | [shorter-rounds](shorter-rounds.md) | rounds that end when they are full | open |
 | [one-thread-until-busy](one-thread-until-busy.md) | how many threads a node uses | open |
 | [cold-caches](cold-caches.md) | nodes that wake seldom | current |
+| [cheaper-operations](cheaper-operations.md) | a fifth less CPU an operation, and why not half | open |
 | [tail-at-high-load](tail-at-high-load.md) | the search for the tail | open |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | what durability cost | open |
-| [nearest-on-shared-hosts](nearest-on-shared-hosts.md) | forwarding with many nodes on a machine | open |
-| [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | open |
+| [nearest-on-shared-hosts](nearest-on-shared-hosts.md) | forwarding with many nodes on a machine | replaced by [one-link-for-a-machine](one-link-for-a-machine.md) |
+| [one-link-for-a-machine](one-link-for-a-machine.md) | the relay, and rounds of the machine | open |
+| [hedging-only-round-silence](hedging-only-round-silence.md) | when a node hedges, and when it waits | current |
+| [refusing-at-once](refusing-at-once.md) | calls across a cut, or to a dead group | open |
+| [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
+| [gate-for-busy-machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
 | [crowds-and-crafted-input](crowds-and-crafted-input.md) | clients that could harm a node | current |
 
 ## Measurements
@@ -152,12 +166,15 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [network-on-one-machine](network-on-one-machine.md) | distant regions without privileges | current |
 | [benchmark-checker](benchmark-checker.md) | checking every answer under load | current |
 | [generator-beside-servers](generator-beside-servers.md) | a cheap load generator | current |
+| [client-and-generator-cpu](client-and-generator-cpu.md) | where the client's CPU goes, and the echo as a floor | open |
 | [simulator](simulator.md) | the oracle, and the bugs that it found | current |
+| [invariants-and-scripts](invariants-and-scripts.md) | what test builds assert, and transcripts free of timing | current |
 | [a-million-schedules](a-million-schedules.md) | what long sweeps found | open |
 | [four-rare-schedules](four-rare-schedules.md) | four failing seeds, traced | current |
 | [late-in-small-steps](late-in-small-steps.md) | schedules that are late only in the simulator | current |
 | [checking-the-third-copy](checking-the-third-copy.md) | checking that no client hears of a write too soon | current |
 | [fault-suite](fault-suite.md) | checking the promises on real processes | current |
+| [partial-faults](partial-faults.md) | stutter, slowness and silent connections, and what they still cost | open |
 | [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |
 | [checking-pipelines](checking-pipelines.md) | checking pipelines and atomic writes | open |
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
