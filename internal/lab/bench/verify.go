@@ -107,7 +107,8 @@ func (g *generator) compareAll(ctx context.Context, regions [][]driver.Cache, re
 	)
 	group.SetLimit(callsAtOnce)
 	turn := time.Now().Nanosecond()
-	for batch := range slices.Chunk(reads, keysPerCall) {
+	// An unpipelined driver spends a round trip on each key, so a few keys are spread over all calls.
+	for batch := range slices.Chunk(reads, min(keysPerCall, len(reads)/callsAtOnce+1)) {
 		turn++
 		entry := turn
 		group.Go(func() error {
@@ -128,8 +129,6 @@ func (g *generator) compareAll(ctx context.Context, regions [][]driver.Cache, re
 
 // compare returns what is wrong with each key of batch, if anything.
 func (g *generator) compare(ctx context.Context, regions [][]driver.Cache, entry int, batch []finalRead) []string {
-	ctx, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
-	defer cancel()
 	keys, faults := make([]string, len(batch)), make([]string, len(batch))
 	for i, r := range batch {
 		keys[i] = r.Key
@@ -137,7 +136,9 @@ func (g *generator) compare(ctx context.Context, regions [][]driver.Cache, entry
 	var first [][]byte
 	for _, entries := range regions {
 		cache := entries[entry%len(entries)]
-		values, err := cache.Get(ctx, driver.NewSession(), keys, false)
+		call, cancel := context.WithTimeout(ctx, g.cfg.Timeout)
+		values, err := cache.Get(call, driver.NewSession(), keys, false)
+		cancel()
 		if err != nil {
 			return slices.Repeat([]string{fmt.Sprintf("through %s: %v", cache.Name(), err)}, len(batch))
 		}
