@@ -116,3 +116,45 @@ func startAbroad(s *stage) {
 		return cameHome.Load()
 	})
 }
+
+// otherMachine is a second loopback address, which clients take for another machine.
+const otherMachine = "127.0.0.2"
+
+// counted returns a relay on a host, and its count of reads.
+func (s *stage) counted(host, server string) ([]string, *atomic.Int32) {
+	var reads atomic.Int32
+	return s.listen(&relay{server: server, host: host, meddle: passOn, admit: func(words []string) bool {
+		if words[0] == "WP.GET" {
+			reads.Add(1)
+		}
+		return true
+	}}), &reads
+}
+
+// wantReadsAt requires most of a client's reads to go to one relay. On a busy machine, silence sends some elsewhere.
+func (s *stage) wantReadsAt(reads *atomic.Int32, cache []string) {
+	testutil.Eventually(s.T, "reads go to the expected server", func() bool {
+		reads.Store(0)
+		s.want(strings.TrimSpace(strings.Repeat("nil ", 20)), cache, slices.Repeat([]step{s.get("k")}, 20)...)
+		return reads.Load() >= 20
+	})
+}
+
+// The first server, listed by name, drops every read. Its map names many neighbours by address, and one other machine.
+func otherMachineFirst(s *stage) {
+	region, reads := s.counted(otherMachine, s.east[0])
+	for range 20 {
+		neighbour, _ := s.counted("", s.east[0])
+		region = append(neighbour, region...)
+	}
+	first := s.listen(&relay{server: s.east[0], region: region, meddle: passOn, admit: func(words []string) bool { return words[0] != "WP.GET" }})
+	s.wantReadsAt(reads, []string{strings.Replace(first[0], "127.0.0.1", "localhost", 1)})
+}
+
+// The first server is down from the start, so only the order of the list tells what is near.
+func neighbourBeforeFarMachine(s *stage) {
+	down := s.relayWith(s.east[0], func([]string) bool { return false })
+	neighbour, reads := s.counted("", s.east[0])
+	far, _ := s.counted(otherMachine, s.west[0])
+	s.wantReadsAt(reads, slices.Concat(down, neighbour, far))
+}

@@ -3,15 +3,18 @@
 package conformance
 
 import (
+	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"sync"
 
+	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/resp"
 )
 
 // relay stands between a client and a real server, and lets a story meddle. It hides
-// the map, so that the client uses no other server.
+// the real map, so that the client uses no other server.
 type relay struct {
 	server string
 	// meddle returns the reply to a command, or nil to drop the connection. Calling
@@ -20,6 +23,9 @@ type relay struct {
 	mu     sync.Mutex
 	// admit, if set, comes first. It may hold up its own connection alone, and false drops that.
 	admit func(words []string) bool
+	// host is where it listens, if not on 127.0.0.1, and region is the servers that its map names.
+	host   string
+	region []string
 }
 
 // relayTo returns the addresses of a client that reaches server only through meddle.
@@ -29,11 +35,13 @@ func (s *stage) relayTo(server string, meddle func(words []string, pass func() [
 
 // relayWith is relayTo for a story that only holds commands up.
 func (s *stage) relayWith(server string, admit func(words []string) bool) []string {
-	return s.listen(&relay{server: server, admit: admit, meddle: func(_ []string, pass func() []byte) []byte { return pass() }})
+	return s.listen(&relay{server: server, admit: admit, meddle: passOn})
 }
 
+func passOn(_ []string, pass func() []byte) []byte { return pass() }
+
 func (s *stage) listen(r *relay) []string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", cmp.Or(r.host, "127.0.0.1")+":0")
 	must(s.T, err)
 	s.Cleanup(func() { _ = listener.Close() })
 	go func() {
@@ -76,13 +84,27 @@ func (r *relay) serve(conn net.Conn) {
 func (r *relay) answer(words []string, pass func() []byte) []byte {
 	switch words[0] {
 	case "CLUSTER":
-		return resp.AppendArray(nil, 0)
+		return r.slots()
 	case "PING", "WP.UNORDERED", "WP.READY":
 		return pass()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.meddle(words, pass)
+}
+
+func (r *relay) slots() []byte {
+	if len(r.region) == 0 {
+		return resp.AppendArray(nil, 0)
+	}
+	reply := resp.AppendArray(resp.AppendArray(nil, 1), 2+len(r.region))
+	reply = resp.AppendInt(resp.AppendInt(reply, 0), keyspace.Slots-1)
+	for _, addr := range r.region {
+		at := netip.MustParseAddrPort(addr)
+		reply = resp.AppendBulk(resp.AppendArray(reply, 2), []byte(at.Addr().String()))
+		reply = resp.AppendInt(reply, int64(at.Port()))
+	}
+	return reply
 }
 
 func appendValue(dst []byte, v resp.Value) []byte {

@@ -70,6 +70,8 @@ var stories = []struct {
 	{"a server with no room for a connection is left", fullServer},
 	{"a call that its region cannot serve goes to one that can", callGoesAbroad},
 	{"a client that starts on a far server comes home", startAbroad},
+	{"a server on another machine is the first fallback", otherMachineFirst},
+	{"a far machine does not pass a neighbour that is listed before it", neighbourBeforeFarMachine},
 }
 
 func writesFollowTheToken(s *stage) {

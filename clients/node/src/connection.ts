@@ -120,6 +120,7 @@ export class Connection {
 
   #opened(): void {
     this.#open = true;
+    this.endpoint.health.ip = this.#socket.remoteAddress;
     this.#quietSince = performance.now();
     if (this.#ping) this.#ping.sent = this.#quietSince;
     this.#socket.uncork();

@@ -15,6 +15,8 @@ export function backoff(firstMs: number, times: number): number {
 
 /** What is known of one server, which decides where the next calls go. Times are by `performance.now()`. */
 export class Health {
+  /** Where its last connection led. */
+  ip: string | undefined;
   /** The running mean of a PING's round trip, which includes the server's queue and no wait for a token. */
   tripMs = UNKNOWN_TRIP_MS;
   /** Why the server is down. It is up once it has answered anything. */

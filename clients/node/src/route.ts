@@ -12,6 +12,8 @@ const FIRST_PAUSE_MS = 25;
 /** A server is slow if its round trip is twice another's, and this. */
 const SLOW_MARGIN_MS = 10;
 
+const hostOf = (addr: string) => addr.slice(0, addr.lastIndexOf(":")).replace(/^\[|\]$/g, "");
+
 /** Home is the region of the first listed server that has given its map. The other listed servers are abroad. */
 export class Servers {
   home: readonly Server[];
@@ -33,11 +35,24 @@ export class Servers {
     const unused = [...addrs].filter((addr) => ![...this.#listed, ...before].some((server) => server.addr === addr));
     this.#learned = before.filter((server) => addrs.has(server.addr) && !(server.health.failure && unused.length > 0));
     while (unused.length > 0 && this.#learned.length < FALLBACKS) {
-      this.#learned.push(this.newServer(unused.splice(Math.floor(Math.random() * unused.length), 1)[0]!));
+      const elsewhere = unused.filter((addr) => !this.#isBesideFirst(addr));
+      const choices = elsewhere.length > 0 ? elsewhere : unused;
+      const addr = choices[Math.floor(Math.random() * choices.length)]!;
+      unused.splice(unused.indexOf(addr), 1);
+      this.#learned.push(this.newServer(addr));
     }
-    this.abroad = this.#listed.slice(this.#source + 1).filter((server) => !addrs.has(server.addr));
-    this.home = [...this.#listed.filter((server) => !this.abroad.includes(server)), ...this.#learned];
+    // Those listed before the source may be of a nearer region, and so keep their places.
+    const [leading, rest] = [this.#listed.slice(0, this.#source + 1), this.#listed.slice(this.#source + 1)];
+    this.abroad = rest.filter((server) => !addrs.has(server.addr));
+    const fallbacks = [...rest.filter((server) => addrs.has(server.addr)), ...this.#learned];
+    this.home = [...leading, ...fallbacks.sort((a, b) => Number(this.#isBesideFirst(a.addr)) - Number(this.#isBesideFirst(b.addr)))];
     for (const server of before) if (!this.#learned.includes(server)) server.close();
+  }
+
+  /** Such a server is tried last, since what silences the first has often taken its whole machine. */
+  #isBesideFirst(addr: string): boolean {
+    const first = this.#listed[0]!;
+    return [hostOf(first.addr), first.health.ip].includes(hostOf(addr));
   }
 
   close(): void {

@@ -41,6 +41,7 @@ class _Connection(Connection, asyncio.Protocol):
         if self.closed:
             self._transport.abort()
             return
+        self.health.ip = (transport.get_extra_info("peername") or [None])[0]
         self.opened()
         self._write(b"".join(self._unsent))
         self._unsent.clear()

@@ -65,6 +65,7 @@ class _Connection(Connection):
                 break
         else:
             raise OSError(code, os.strerror(code))
+        self.health.ip = sock.getpeername()[0]
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         if endpoint.tls:
             self.sock = endpoint.tls.wrap_socket(sock, server_hostname=endpoint.host, do_handshake_on_connect=False)

@@ -23,6 +23,8 @@ class Health:
 
     def __init__(self, addr: str) -> None:
         self.addr = addr
+        self.ip: str | None = None
+        """Where its last connection led."""
         self.trip = _UNKNOWN_TRIP
         """The running mean of a PING's round trip, which includes the server's queue and no wait for a token."""
         self.failure: WaypointError | None = None

@@ -13,6 +13,10 @@ _FIRST_PAUSE = 0.025
 _SLOW_MARGIN = 0.01  # a server is slow if its round trip is twice another's, and this
 
 
+def _host_of(addr: str) -> str:
+    return addr.rpartition(":")[0].strip("[]")
+
+
 class Servers:
     """Home is the region of the first listed server that has given its map. The other listed servers are abroad."""
 
@@ -34,13 +38,21 @@ class Servers:
         before = self._learned
         unused = list(addrs - {server.addr for server in self._listed + before})
         kept = [server for server in before if server.addr in addrs and not (server.health.failure and unused)]
-        added = random.sample(unused, min(len(unused), _FALLBACKS - len(kept)))
+        random.shuffle(unused)
+        added = sorted(unused, key=self._is_beside_first)[: _FALLBACKS - len(kept)]
         self._learned = kept + [self._new_server(addr) for addr in added]
-        self.abroad = [server for server in self._listed[self._source + 1 :] if server.addr not in addrs]
-        self.home = [server for server in self._listed if server not in self.abroad] + self._learned
+        # Those listed before the source may be of a nearer region, and so keep their places.
+        leading, rest = self._listed[: self._source + 1], self._listed[self._source + 1 :]
+        self.abroad = [server for server in rest if server.addr not in addrs]
+        fallbacks = [server for server in rest if server.addr in addrs] + self._learned
+        self.home = leading + sorted(fallbacks, key=lambda server: self._is_beside_first(server.addr))
         for server in before:
             if server not in kept:
                 server.pool.close()
+
+    def _is_beside_first(self, addr: str) -> bool:
+        """Such a server is tried last, since what silences the first has often taken its whole machine."""
+        return _host_of(addr) in (_host_of(self.first.addr), self.first.health.ip)
 
     @property
     def first(self) -> Server:
