@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/token"
 )
 
 // The last node of the second region has no replica, and goes by the regional cut.
@@ -52,5 +53,30 @@ func TestAnOutageEndsWithTheFirstAnswer(t *testing.T) {
 		}
 		w.runFor(30 * ms)
 		w.expect(nil, w.get(entry, 0, newSession()))
+	})
+}
+
+// The entry node has no replica, and all three hold its read without a word. The wait ends at
+// many moments between two of its regular pings.
+func TestAReadThatWaitsInVainIsNoOutage(t *testing.T) {
+	direct(t, Chaos, []int{4}, func(p *plan) { p.lan = 1500 }, func(w *world) {
+		entry := w.machines[3]
+		for i := range stamp.Time(20) {
+			w.runFor(300*ms + i*3*ms)
+			now := entry.node.Status().Now
+			unknown := token.Token{Cluster: entry.view.Cluster, Now: now, Cut: stamp.Vector{5: now}}
+			w.expect(node.ErrTryAgain, w.ask(w.forgedCall(entry, &unknown, node.Get, 0)))
+			var reads []*call
+			for range 5 {
+				w.runFor(ms)
+				read := &call{m: entry, keys: []int{0}, session: newSession(), then: func(*call) {}}
+				reads = append(reads, read)
+				w.send(read, 0)
+			}
+			w.runFor(50 * ms)
+			for _, read := range reads {
+				w.expect(nil, read)
+			}
+		}
 	})
 }

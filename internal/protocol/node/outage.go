@@ -10,8 +10,8 @@ import (
 
 // outage is a circuit breaker for a group with no replica in touch. Calls that wait for
 // one cost the node more than those that it serves, and hold up their connections. So
-// once a call has waited in vain, a few trials go on asking and the rest are refused at
-// once. Any answer ends the outage.
+// once a call has waited in vain, and a ping too, a few trials go on asking and the rest
+// are refused at once. Any answer ends the outage.
 type outage struct {
 	// until is when it lapses, unless another trial fails.
 	until stamp.Time
@@ -36,6 +36,13 @@ func (n *Node) noteOutage(op *Op, p *part) {
 		n.outages[p.shard] = o
 	}
 	o.until = n.env.Mono + outageLasts
+	// A sound replica says nothing either, while it holds a read for its token.
+	for _, to := range n.routes[p.shard] {
+		if to.silent && to.pongDue == 0 {
+			to.pongDue = n.env.Mono + n.patience(to) + n.env.Tuning.Heartbeat
+			n.ping(to)
+		}
+	}
 }
 
 func (n *Node) endOutage(shard keyspace.Shard) {
@@ -67,6 +74,8 @@ func (n *Node) isOut(p part) bool {
 	case n.env.Mono >= o.until || !n.lacksQuorum(p):
 		n.endOutage(p.shard)
 		return false
+	case n.mayHaveQuorum(p):
+		return false
 	case n.env.Mono-o.trialAt >= replica.ReadWait:
 		o.trialAt = n.env.Mono
 	}
@@ -76,11 +85,20 @@ func (n *Node) isOut(p part) bool {
 
 // lacksQuorum reports whether the node is in touch with under two replicas of a part's shard.
 func (n *Node) lacksQuorum(p part) bool {
-	inTouch := 0
+	return !n.hasQuorum(p, func(to *peer) bool { return !to.silent })
+}
+
+// mayHaveQuorum also counts the silent ones that have yet to leave a ping unanswered.
+func (n *Node) mayHaveQuorum(p part) bool {
+	return n.hasQuorum(p, func(to *peer) bool { return to.pongDue == 0 || n.env.Mono < to.pongDue })
+}
+
+func (n *Node) hasQuorum(p part, counts func(*peer) bool) bool {
+	counted := 0
 	for _, to := range n.routes[p.shard] {
-		if to == n.self || to.up && !to.silent {
-			inTouch++
+		if to == n.self || to.up && counts(to) {
+			counted++
 		}
 	}
-	return inTouch < 2
+	return counted >= 2
 }
