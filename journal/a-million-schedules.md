@@ -114,7 +114,7 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 
 ## Open
 
-No million schedules have passed yet. Two of the last three had only needless refusals. Each of the others found a wrong answer, so more may remain at about one in a million.
+No million schedules have passed yet. The last had no wrong answer: [two needless refusals, and two copies that were late in small steps](#the-million-at-6308654). The one before it, and most earlier ones, found some, so more may remain at about one in a million.
 
 | commit | failed, of a million new seeds |
 | --- | --- |
@@ -128,8 +128,10 @@ No million schedules have passed yet. Two of the last three had only needless re
 | 604ff84 | 3; another 7 were [late in small steps](late-in-small-steps.md), and passed their repeats |
 | 405f844 | 2 |
 | 51f4400 | 3 |
+| 4b8f04d | 52 of 1,015,514 |
+| 6308654 | 4 of 1,015,940 |
 
-These failures of the last five sweeps are not fixed.
+These failures of the sweeps from 714e952 to 51f4400 are not fixed.
 
 | seen as | seed | what is known |
 | --- | --- | --- |
@@ -153,3 +155,18 @@ Once the simulator checked that no client hears of a write that two machines cou
 Dropping the second exception would make each read of one's own write wait for the third replica's report. Keeping late stamps odd and others even needs no search, but changes stamps that recovery compares exactly.
 
 One schedule gave a needless `LOST`: a write's stamp passed its replica's ceiling just as news of a restart came, and the restart's record went by ceilings alone. Another gave `STALE` to a late copy of a dated fill whose TTL had ended. That caches nothing and harms nobody, so the simulator allows it.
+
+Of that million's 52 failures, 33 more were [waits that were queues](refusing-at-once.md#a-wait-that-was-a-queue). In the last, a replica that had just resumed declared a cut.
+
+The check itself was wrong once (19561 at 6308654). It looked for a write's copies only in the regions that were left, so a write of a retired region that nobody had been told of before had none. All three of its journals had it, synced. The check now looks there too, by the same rule.
+
+## The million at 6308654
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| "no replica of shard 1 is serving", with all three sound | 4000135245, 4001114910 | A read with a token that nobody could cover was hedged to each replica. They held it without a word, and a quiet entry node had nothing else from two of them. So they counted as silent, and its timeout [opened the group's circuit breaker](refusing-at-once.md#a-group-that-is-down) for other sessions. | The silent ones are pinged, and nothing is refused until that has gone unanswered too. |
+| an old value, and a miss, for a new session 3 s after healing | 4000775862, 4000773213 | Both were [late in small steps](late-in-small-steps.md), and agreed in time with a server's steps. With their own, a copy passed one entry in each round trip of over 200 ms. It never stalled, and ended 3.6 and 3.3 s after the healing. | None. Both pass with a later deadline, but the 3 s stand, so these seeds still fail. |
+
+For the breaker we also weighed two other fixes, by reasoning. Pinging a node whenever it falls silent would add a message to many hedges, just when nodes are busy. Ignoring reads that wait for their tokens would keep the breaker shut when a lone survivor holds the calls, which is one of the cases that it is for.
+
+In 4000773213 one replica had the writes 2.8 s before its peers, whose far copies went on. Turning to that peer would have met the deadline. But it starts the copy again, and replicas of a real store that begin together end close together. That too is reasoning, and was not tried.

@@ -28,7 +28,7 @@ Beside 87,000 refusals in 4 s, the p99 of a local session of eleven calls was 4.
 
 ## A group that is down
 
-Leaving the waiting calls out of the window is not enough, since they still cost a look at every tick. The node now has a circuit breaker for each group. It opens when a call has timed out with under two replicas in touch. A few trials go on asking, and any answer closes it.
+Leaving the waiting calls out of the window is not enough, since they still cost a look at every tick. The node now has a circuit breaker for each group. It opens when a call has timed out with under two replicas in touch, and a ping has not reached them either. A few trials go on asking, and any answer closes it.
 
 The figures are for a sound `GET`, beside 16,000 calls in vain each 100 ms, on a node with one thread.
 
