@@ -13,6 +13,57 @@ Nine server processes share three cores: three replica sets against three Valkey
 
 Each table names its commit. Like runs differ by up to half, so read a ratio within 20% of 1 as a tie. "Stolen" is the time that A's 32 processors, added up, waited for the host's.
 
+## At commit 7b35bfb
+
+Had the work for many machines slowed the booking on one? The suspects were steering requests away from a slow replica, the longer wait for the third replica, the Go client's watcher, and headroom that counts other regions. It had not: no median p99 of 7b35bfb is above the range of the release, cd69611, so none of them was tried alone.
+
+The two commits and Valkey took turns three times on a quiet machine like A. Every run is shown, in order. Each commit was driven by its own generator and Go client, so a difference includes theirs; Valkey was driven by 7b35bfb's. Under 2 s were stolen from any turn. Cells are the booking's p50/p99 in ms, and with a fault they cover the 5 s around it.
+
+| booking | 7b35bfb | cd69611 | Valkey |
+| --- | --- | --- | --- |
+| direct routing at 400,000 a second | 14/27, 16/30, 15/26 | 22/41, 18/40, 19/35 | 19/40, 19/40, 14/26 |
+| a node paused for 2 s | 20/45, 20/52, 17/62 | 22/53, 22/54, 22/86 | 444/2,310, 204/2,440, 799/3,060 |
+| a node killed | 23/50, 21/47, 22/49 | 27/64, 27/63, 35/78 | 17/1,240, 20/1,560, 152/2,420 |
+| healthy, with `--sync=always` | 98/198, 109/228, 81/170 | | |
+| nearest routing at 150,000 | 24/43, 27/51, 29/54 | 28/50, 27/47, 31/57 | |
+| a node paused for 2 s | 53/112, 72/148, 49/110 | 59/128, 72/152, 55/112 | |
+| a node killed | 60/136, 74/157, 95/192 | 84/170, 84/160, 58/116 | |
+| six regions at 20,000 | 6.3/13, 6.3/17, 6.1/18 | 7.3/15, 7.6/19, 6.4/15 | 2,690/4,720, 2,720/4,750, 2,690/4,690 |
+| stock clients, three nodes | 10/17, 9.1/16, 9.0/16 | 10/18, 9.9/18, 9.2/17 | |
+| stock clients, nine nodes | 16/29, 16/27, 15/26 | 17/28, 17/28, 15/28 | 11/20, 12/22, 12/19 |
+
+| operations per server CPU-second, thousands | 7b35bfb | cd69611 | Valkey |
+| --- | --- | --- | --- |
+| direct routing, healthy | 148, 145, 145 | 140, 141, 139 | 138, 138, 138 |
+| nearest routing, healthy | 50.5, 50.6, 50.7 | 50.3, 50.8, 51.0 | |
+| six regions | 8.5, 8.8, 9.3 | 7.8, 7.7, 8.5 | 19.8, 20.2, 21.6 |
+| stock clients, three nodes | 20.1, 21.7, 21.5 | 19.2, 19.6, 21.1 | |
+| stock clients, nine nodes | 8.3, 8.6, 8.7 | 8.3, 8.1, 8.7 | 21.5, 21.1, 20.8 |
+
+A little earlier, 0ff6cdd and the release took turns in the same way on another such machine:
+
+| booking | 0ff6cdd | cd69611 |
+| --- | --- | --- |
+| direct routing at 400,000 a second | 15/28, 18/33, 17/32 | 28/66, 22/42, 19/34 |
+| a node paused for 2 s | 17/42, 18/45, 18/40 | 22/65, 21/49, 22/71 |
+| a node killed | 20/46, 27/58, 23/53 | 27/61, 20/44, 22/44 |
+| nearest routing at 150,000 | 25/45, 27/51, 24/49 | 30/56, 27/56, 22/42 |
+| a node paused for 2 s | 60/136, 47/106, 49/105 | 68/149, 76/164, 48/94 |
+| a node killed | 49/118, 73/159, 49/94 | 64/121, 80/159, 52/97 |
+
+- **The healthy tail with direct routing is a quarter to a third shorter** than the release's on both machines, and the ranges do not overlap. The tail around a pause is shorter on one machine and level on the other. The order of the two commits around a kill differs between the machines, so that is a tie, as are nearest routing and stock clients.
+- **Twice the healthy p99 around a fault** is met with direct routing in five runs of 7b35bfb's six: 1.7, 1.7 and 2.4 times around a pause, and 1.8, 1.6 and 1.9 around a kill. Nearest routing **misses** it at both commits, by medians of 2.2 and 3.1 times at 7b35bfb. At that rate the nodes use 2.96 of their three cores before the fault, and in the runs of 0ff6cdd and the release the p99 stayed high after the paused node resumed. That suggests a queue with no processor to drain it; a lower rate was not tried.
+- No run of Waypoint had a refusal, an error, a wrong answer, or an aborted or shed booking. Around each fault Valkey had 45,000 to 330,000 errors, and in its third turn the generator shed 516 and 400 bookings.
+
+The commands are in [the manual](../docs/performance.md#one-machine), each run with `--rounds 1`. For `--sync=always`, run this as a bash script from the repository's root:
+
+```sh
+source bench/clusters.sh
+read_options --keys 300000 --client-cores 20-31
+fresh waypoint 1 9 --sync=always
+load waypoint run --preload 0 --quiet --rate 400000 --duration 8s
+```
+
 ## At commit 405f844
 
 Commits 405f844 and 4eca8de and Valkey took turns three times on a quiet machine like A, with 300,000 keys, for 3 s a run. Cells are the median and the range.
