@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Change is one key's part of an atomic write.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // BenchmarkCalls measures the client alone: its server, on loopback in the same

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // judgeID refuses a write as a server would whose clock is ahead by skew.

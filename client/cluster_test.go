@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 func TestAgainstRealServers(t *testing.T) {

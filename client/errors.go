@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 )
 
 // Errors that a server answers with. Test for them with errors.Is.

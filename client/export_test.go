@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/overload/overloadtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload/overloadtest"
 )
 
 // Suspend leaves the client's clock as a suspension of its machine would: the wall

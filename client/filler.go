@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // cachePatience is how long a call that can turn to the database waits for the cache.

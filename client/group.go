@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Invalidate drops every row of a group, in one write whatever their number. It is

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // The race detector is left out, since it makes a sync.Pool forget at random.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 const maxStep = 999

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/overload"
-	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // What the Client does about sessions that are turned away. It also turns them away

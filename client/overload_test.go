@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 )
 
 // turnAway has servers refuse those first calls that match.

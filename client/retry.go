@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 const (

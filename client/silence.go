@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // How a connection is found silent, which is the only reason for a second copy of a call.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // joinTries is how often views are asked for. Each try raises the session past

@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Call describes a call that has ended, for Options.Trace. It names no key, since

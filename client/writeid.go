@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 const (

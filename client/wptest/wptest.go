@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Fake is a real Client, connected to a model of the cache in memory.

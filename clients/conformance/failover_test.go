@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // The server takes the first read, and says nothing more on that connection.

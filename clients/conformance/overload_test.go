@@ -5,8 +5,8 @@ package conformance
 import (
 	"sync/atomic"
 
-	"github.com/waypoint-cache/waypoint/internal/overload"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // One busy server fails no session, and a busy region is not asked again and again.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // row reads a key whose copies in the database are these, each as "value revision".

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 func TestPythonPackage(t *testing.T) {

@@ -12,12 +12,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/wide"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 type benchCmd struct {

@@ -12,10 +12,10 @@ import (
 	"os/exec"
 	"strconv"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/echo"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 // benchEchoCmd is one of the processes of "--store echo". It writes a line once it

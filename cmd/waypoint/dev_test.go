@@ -17,7 +17,7 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // waypoint runs the command outside the checkout, and returns all that it printed.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/waypoint-cache/waypoint/internal/daemon"
+	"github.com/waypoint-cache/waypoint/internal/daemon/settings"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
-	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
-	"github.com/waypoint-cache/waypoint/internal/runtime/settings"
 )
 
 // devNodeCmd is "serve" with a dev cluster's delays, cuts and clock. It is a

@@ -12,8 +12,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/jsonrows"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
+	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 // sourceFlags name a server to take keys from, and which keys.

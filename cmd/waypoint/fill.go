@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/jsonrows"
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
+	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 type fillCmd struct {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/fleet"
-	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
 type fleetCmd struct {

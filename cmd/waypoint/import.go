@@ -6,8 +6,8 @@ import (
 	"os"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/jsonrows"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
+	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 type importCmd struct {

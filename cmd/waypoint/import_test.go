@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // slowImport is an import into us-east, which waits for its rows while time leaps.

@@ -3,8 +3,8 @@ package main
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/access"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+	"github.com/waypoint-cache/waypoint/internal/auth/access"
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 )
 
 type keysCmd struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/waypoint-cache/waypoint/internal/runtime/version"
+	"github.com/waypoint-cache/waypoint/internal/shared/version"
 )
 
 // cli lists the subcommands. A Run method may take a context.Context, which

@@ -4,7 +4,7 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
+	"github.com/waypoint-cache/waypoint/internal/daemon"
 )
 
 type relayCmd struct{ daemon.RelayConfig }

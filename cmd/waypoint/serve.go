@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
-	"github.com/waypoint-cache/waypoint/internal/runtime/settings"
+	"github.com/waypoint-cache/waypoint/internal/daemon"
+	"github.com/waypoint-cache/waypoint/internal/daemon/settings"
 )
 
 type serveCmd struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 type tokenCmd struct {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/waypoint-cache/waypoint/internal/access"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+	"github.com/waypoint-cache/waypoint/internal/auth/access"
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 )
 
 type userCmd struct {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A region's first State, its charter, already places every shard. It has no

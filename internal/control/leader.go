@@ -10,7 +10,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 const (

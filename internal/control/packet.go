@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // packet is a State as it travels: encoded once, and compressed.

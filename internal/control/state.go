@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // State is all that a region's council decides. It is immutable once shared.

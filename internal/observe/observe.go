@@ -20,8 +20,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/runtime/version"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/version"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 

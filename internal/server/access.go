@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/access"
+	"github.com/waypoint-cache/waypoint/internal/auth/access"
 )
 
 // What a user other than the default one may do. A command is refused unless it is

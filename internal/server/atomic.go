@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // The commands that write several keys at once. MULTI is in multi.go.

@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // The CLUSTER commands describe the node's own region in Redis Cluster's

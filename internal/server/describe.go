@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // command answers COMMAND, from which cluster clients learn where keys are.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 // miss returns the token and the ticket of a WP.LOAD, joined as WP.FILL takes them.

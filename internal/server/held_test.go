@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 // expectPipeline sends commands at once until none is refused, and checks the replies.

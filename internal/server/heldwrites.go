@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // A session's writes become visible in order. They cannot overlap, since each depends on

@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // The limits that keep one client from harming others. docs/commands.md

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/overload"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // How connections tell the Server's gate what WP.* commands have waited, and obey it.

@@ -3,7 +3,7 @@ package server
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/overload/overloadtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload/overloadtest"
 )
 
 func TestOverloadTurnsAwayOnlyFirstCalls(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 func TestReadyIsRefusedBeforeThereIsANode(t *testing.T) {

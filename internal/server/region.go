@@ -6,7 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 var errNoRegion = fmt.Errorf("%w the node has yet to join its region", node.ErrTryAgain)

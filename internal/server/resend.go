@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Stock clients send a command again by themselves after TRYAGAIN. A write without a

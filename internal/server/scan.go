@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Commands over all the keys of the region that the user may read.

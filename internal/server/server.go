@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/access"
+	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
-	"github.com/waypoint-cache/waypoint/internal/overload"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/observe"
-	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 func TestInfoCountsHitsMissesAndExpiriesOnce(t *testing.T) {

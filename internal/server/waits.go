@@ -3,7 +3,7 @@ package server
 import (
 	"strconv"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // wpWaits asks for "+WAITED microseconds" before the reply of each later WP.* command

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/access"
+	"github.com/waypoint-cache/waypoint/internal/auth/access"
 )
 
 // generationTag begins the value of a group's row, and is the whole value of the group's key.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // LeftOutError ends a transfer that is whole but for keys that Waypoint cannot hold.

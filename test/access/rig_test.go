@@ -11,10 +11,10 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 func must[T any](v T, err error) T {

@@ -4,8 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 func TestExportAndImportOverTLS(t *testing.T) {

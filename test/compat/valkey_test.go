@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 // script is run on both servers, which must give the same replies. After "~"

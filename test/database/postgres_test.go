@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // standbyDelay is longer than the second within which everyone must see a change,

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 func TestClientsCannotTakeTheLastFileDescriptors(t *testing.T) {

@@ -17,11 +17,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 

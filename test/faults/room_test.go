@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )

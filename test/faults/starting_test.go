@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )

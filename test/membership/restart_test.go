@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 func TestRestartChecksTheBinaryAndSettings(t *testing.T) {

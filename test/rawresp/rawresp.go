@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Conn is one connection. After an error it must be closed.

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // After the upgrade, servers give tokens of a format that the released client does not know.

@@ -12,9 +12,9 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
 )
 
 // The parts of the story that only the second release can be told.

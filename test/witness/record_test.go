@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 // recordCluster records a secure cluster of two regions, and judges the records. The

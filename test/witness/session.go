@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 // requestTimeout allows a node to survey a region and then call its leader.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestCommandsStayWithTheNodeThatAnswers(t *testing.T) {

@@ -10,8 +10,8 @@ package plan
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Health is what is known of whether a node runs.

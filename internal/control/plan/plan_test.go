@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 const replicaBytes = 1 << 20

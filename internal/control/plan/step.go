@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // CopiesPerNode is the most replicas that one node is asked to copy at a time.

@@ -13,7 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/echo"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // echoTarget is a region of four echoes, in this process.

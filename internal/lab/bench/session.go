@@ -12,7 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/truth"
-	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/waypoint-cache/waypoint/internal/textfile"
+	"github.com/waypoint-cache/waypoint/internal/storage/textfile"
 )
 
 // Name is the file's name in the directory of a dev cluster.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/shirou/gopsutil/v4/mem"
 
+	"github.com/waypoint-cache/waypoint/internal/daemon"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/runtime/daemon"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sicken"
-	"github.com/waypoint-cache/waypoint/internal/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestSilenceSparesNewConnections(t *testing.T) {

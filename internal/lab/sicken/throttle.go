@@ -7,7 +7,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/runtime/ctxtime"
+	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
 // Throttle lets a process run only part of the time, as a CPU quota does.

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // ambush makes two takeovers of one group cross, which chance almost never does.

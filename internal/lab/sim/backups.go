@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // restoreWhole kills machines, and gives them backups that look like whole journals.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // fault does something to or around a machine.

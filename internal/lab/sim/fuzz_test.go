@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/invariants"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // needReleaseBuild is for tests that feed nodes lies. Those break invariants, and must

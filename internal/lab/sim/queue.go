@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 type event struct {
 	at  stamp.Time

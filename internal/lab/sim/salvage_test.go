@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // One replica of region 0 alone has writes that region 1 lost. Another, which is in

@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The stream that would carry the shard's backlog stays cut, so the other two

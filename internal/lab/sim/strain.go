@@ -1,6 +1,6 @@
 package sim
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // strain is a machine's want of processors. Its node is told of it, and its
 // flushes then wait for the end of a round.

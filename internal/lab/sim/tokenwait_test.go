@@ -3,7 +3,7 @@ package sim
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The write is 70 ms away, so its read is hedged, and either replica may answer first.

@@ -2,7 +2,7 @@ package sim
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // heard is, for each region, how many writes had been issued when the newest

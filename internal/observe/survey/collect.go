@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 const (

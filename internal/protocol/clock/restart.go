@@ -1,6 +1,6 @@
 package clock
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // How a node that starts again works out the time, should no running node tell it.
 

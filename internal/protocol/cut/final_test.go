@@ -3,7 +3,7 @@ package cut
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func TestTheFinalTimeIsWhatEveryShardHolds(t *testing.T) {

@@ -3,8 +3,8 @@ package cut
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func TestAPollNeedsTwoReplicasOfEveryShard(t *testing.T) {

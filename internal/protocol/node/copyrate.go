@@ -2,7 +2,7 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // State copies go at Tuning.CopyRate between idle nodes. As either end gets

@@ -6,7 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // regionalCut is the node's part in computing the cut. The three replicas of shard

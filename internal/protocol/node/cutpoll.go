@@ -4,7 +4,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The node's part in polling its region for the cut; see replica.CutPoll.

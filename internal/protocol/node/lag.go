@@ -2,7 +2,7 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // VisibilityLag is the age from which a region's writes are visible here to any

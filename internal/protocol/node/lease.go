@@ -1,6 +1,6 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/keyspace"
+import "github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 
 // chooseLessor is choose for a request about a key's lease. Every node of the region
 // ranks the key's replicas alike, by rendezvous hashing, so one of them grants it.

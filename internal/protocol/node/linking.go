@@ -3,7 +3,7 @@ package node
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // linking connects a starting node to the rest of its region, a little at a time.

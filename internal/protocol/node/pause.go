@@ -3,7 +3,7 @@ package node
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // pauses counts the times that the node stood still.

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // peakWindow is how long a peak is remembered at least. It is forgotten within twice that.
 const peakWindow = stamp.Second

@@ -2,7 +2,7 @@ package node
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // PingTimes adds up the round trips of this node's pings to one of its region. Pings

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // trips follows how long the region's replicas take to answer this node, less the time
 // that they keep a request on purpose. So it measures the network and the queues.

@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func TestOnlyLastingSlownessPutsHedgesOff(t *testing.T) {

@@ -1,8 +1,8 @@
 package node
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Watermarks for other regions are journalled before the regional cut is computed

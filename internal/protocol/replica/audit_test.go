@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Others remember the node serving a little past the last watermarks on its peers' disks.

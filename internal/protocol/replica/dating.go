@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // dating checks the date of a loss against the other regions. A group that was

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // frontier is the furthest that a node knows anybody to hold another region's writes.
 // It rises with every message of a stream, whichever way that comes. So it stands

@@ -5,7 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Flow control by memory. An entry stays on the heap of each replica until it has

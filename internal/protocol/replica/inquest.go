@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // A group that is refounded may have lost its last writes. Hiding what those may have
 // replaced empties the shard in every region, and is needed only if a surviving write

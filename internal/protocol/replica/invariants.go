@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/invariants"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // leases lets one of the clients that miss a key load it, while the others ask
 // again. They only spare the database: no promise depends on them, so they are

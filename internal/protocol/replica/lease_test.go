@@ -3,7 +3,7 @@ package replica
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func TestOnlyItsHolderRenewsALease(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Loss tells people what one region's group of a shard has lost. The zero Loss stands for

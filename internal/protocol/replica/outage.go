@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // How a replica tells that a group of its shard, here or in another region, has lost
 // two replicas. Such a group closes no time, so its watermark stands still.

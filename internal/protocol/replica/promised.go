@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // With Syncs.Always, a watermark counts towards the regional cut only once it is on
 // the disk. Local writes depend on the cut, and would be dropped if a loss of power

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A backlog that one replica passes on to a local peer shares the link with the

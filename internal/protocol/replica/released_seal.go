@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // migrate takes the fields of a Meta that only the first release set.

@@ -3,9 +3,9 @@ package replica
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // narrowLink is a lastStep whose link has the room that a test gives it.

@@ -7,8 +7,8 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // NodeID names a node for as long as it is a member. Zero is no node.

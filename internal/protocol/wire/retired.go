@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // The messages by which the surviving regions end a retired region's history.
 

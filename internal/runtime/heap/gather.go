@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
 
 // GatherPages moves to huge pages what Ballast came too late for: the program's code and

@@ -2,7 +2,7 @@ package host
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/token"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // Judge says where on this node a token can get LOST.

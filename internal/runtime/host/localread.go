@@ -1,8 +1,8 @@
 package host
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Spot returns where key lives, and whether a LocalRead at it is worth trying.

@@ -13,11 +13,11 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/observe"
-	"github.com/waypoint-cache/waypoint/internal/resp"
-	"github.com/waypoint-cache/waypoint/internal/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/server"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 const calm, strained = 0, 10 * stamp.Millisecond

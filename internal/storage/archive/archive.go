@@ -13,7 +13,7 @@ package archive
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )

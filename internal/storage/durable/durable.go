@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
 
 // syncFile is a variable so that a test can see what is synced, and when.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
 
 func TestEveryNewNameIsSynced(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func TestAWalkVisitsAnEntryThatWasDivertedBeforeItsTurn(t *testing.T) {

@@ -1,6 +1,6 @@
 package mvcc
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // SetDots gives a set or a delete that has no history the dots that it stands for.
 func SetDots(write *Record, dots stamp.Dots) {

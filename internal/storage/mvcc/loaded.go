@@ -1,6 +1,6 @@
 package mvcc
 
-import "github.com/waypoint-cache/waypoint/internal/stamp"
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // A shard that loses writes hides every value from before the loss, and goes by versions
 // for that. A fill's version is its miss's, which lies above the loss only if its replica

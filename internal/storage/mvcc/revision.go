@@ -3,7 +3,7 @@ package mvcc
 import (
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A write or a fill may give the revision of its row in the user's database. A fill

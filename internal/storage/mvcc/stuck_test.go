@@ -3,7 +3,7 @@ package mvcc
 import (
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/slab"
 )
 

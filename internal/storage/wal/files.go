@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
 
 // listSegments returns the numbers of the segments in dir, in order.

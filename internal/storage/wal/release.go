@@ -9,7 +9,7 @@ import (
 	"runtime"
 	"strings"
 
-	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
 
 // The first release kept a journal's witness in shared memory, and with it a ring of

@@ -15,7 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/waypoint-cache/waypoint/internal/boot"
+	"github.com/waypoint-cache/waypoint/internal/shared/boot"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 

@@ -9,8 +9,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 	"github.com/waypoint-cache/waypoint/internal/transport/trunk"
 )

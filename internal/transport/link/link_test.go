@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/wan"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/runtime/secure"
 )
 
 var quiet = slog.New(slog.DiscardHandler)

@@ -3,7 +3,7 @@ package socket
 import (
 	"os"
 
-	"github.com/waypoint-cache/waypoint/internal/transport/sysio"
+	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
 
 // Poller lets one goroutine at a time wait for the runtime's poller. Go looks at

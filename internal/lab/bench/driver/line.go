@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/internal/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Line is a connection that carries no load, for asking one server, Waypoint or

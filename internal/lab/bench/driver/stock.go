@@ -9,7 +9,7 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"github.com/waypoint-cache/waypoint/internal/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 )
 
 const (

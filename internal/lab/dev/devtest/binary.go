@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/invariants"
+	"github.com/waypoint-cache/waypoint/internal/shared/invariants"
 )
 
 var builds = map[bool]func() (string, error){

@@ -10,7 +10,7 @@ package oracle
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Past is all that a session, or a write, causally follows.

@@ -3,7 +3,7 @@ package oracle
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Retiming is one change of a TTL. They are numbered apart from writes.

@@ -1,0 +1,132 @@
+package daemon
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/shared/version"
+	"github.com/waypoint-cache/waypoint/internal/transport/link"
+)
+
+// Before a restart, a node runs its binary with --check, which prints a Summary.
+// The node goes on only if a process of that description could take its place.
+
+// Summary describes a node that would start. One release reads it from the next,
+// so fields may be added but not changed.
+type Summary struct {
+	Version      string `json:"version"`
+	PeerProtocol int    `json:"peer_protocol"`
+	// OldestPeerProtocol is the first that it can still talk to.
+	OldestPeerProtocol int    `json:"oldest_peer_protocol"`
+	Name               string `json:"name"`
+	Region             string `json:"region"`
+	Zone               string `json:"zone"`
+	Dir                string `json:"dir"`
+	Keys               string `json:"keys"`
+	// Listen has the addresses for clients, peers and HTTP.
+	Listen [3]string `json:"listen"`
+}
+
+// Check finds what would stop a node as it starts, short of opening its ports and
+// its directory, which a running node may hold.
+func Check(cfg Config) (Summary, error) {
+	hostname, _ := os.Hostname() // if there is none, --name is asked for
+	if err := cfg.complete(hostname); err != nil {
+		return Summary{}, err
+	}
+	for _, p := range cfg.ports() {
+		if _, _, err := cfg.resolve(p); err != nil {
+			return Summary{}, err
+		}
+	}
+	if cfg.Keys != "" {
+		if _, err := secure.Open(cfg.Keys, cfg.TLSName, slog.New(slog.DiscardHandler)); err != nil {
+			return Summary{}, fmt.Errorf("--keys: %w", err)
+		}
+	}
+	return Summary{
+		Version: version.String(), PeerProtocol: link.Version, OldestPeerProtocol: link.OldestVersion,
+		Name: cfg.Name, Region: cfg.Region, Zone: cfg.Zone, Dir: cfg.Dir, Keys: cfg.Keys,
+		Listen: [3]string{cfg.Listen, cfg.PeerListen, cfg.HTTPListen},
+	}, nil
+}
+
+// Binary returns what is now at the name by which this process was started. The
+// system's own record of the executable would follow a file that was renamed.
+func Binary() (string, error) { return exec.LookPath(os.Args[0]) }
+
+// checkSuccessor says why this node would not come back from a restart.
+func (d *daemon) checkSuccessor(ctx context.Context) error {
+	binary, err := Binary()
+	if err != nil {
+		return err
+	}
+	check := exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], []string{"--check"})...)
+	check.WaitDelay = time.Second
+	out, err := check.Output()
+	if failed, ok := errors.AsType[*exec.ExitError](err); ok {
+		return fmt.Errorf("%s --check: %w: %s", binary, err, bytes.TrimSpace(failed.Stderr))
+	} else if err != nil {
+		return err
+	}
+	var next Summary
+	if json.Unmarshal(out, &next) != nil || next.PeerProtocol == 0 {
+		return fmt.Errorf("%s does not answer --check as Waypoint does", binary)
+	}
+	return cmp.Or(d.checkIdentity(&next), d.checkPorts(&next))
+}
+
+func (d *daemon) checkIdentity(next *Summary) error {
+	for _, s := range [][3]string{{"name", d.cfg.Name, next.Name}, {"region", d.cfg.Region, next.Region}, {"zone", d.cfg.Zone, next.Zone}} {
+		if s[1] != s[2] {
+			return fmt.Errorf("--%s would change from %q to %q; add a new node and drain this one instead", s[0], s[1], s[2])
+		}
+	}
+	// SameFile is false for a directory that is not there.
+	ownDir, _ := os.Stat(d.cfg.Dir)
+	nextDir, _ := os.Stat(next.Dir)
+	switch {
+	case !os.SameFile(ownDir, nextDir):
+		return fmt.Errorf("--dir would be %q, which does not hold this node's data; to move that, stop the node", next.Dir)
+	case next.PeerProtocol < link.OldestVersion || next.OldestPeerProtocol > link.Version:
+		return fmt.Errorf("release %s cannot talk to this one; to change to it, stop every node", next.Version)
+	case (d.keys == nil) != (next.Keys == ""):
+		return errors.New("--keys would be turned on or off, and so part this node from the others; to do that, stop every node")
+	case d.keys != nil && !d.keys.Accepts(next.Keys):
+		return fmt.Errorf("--keys: %s holds another cluster's keys", next.Keys)
+	}
+	return nil
+}
+
+// checkPorts tries to listen on each address. Where this node holds the port
+// itself, it can try only the host.
+func (d *daemon) checkPorts(next *Summary) error {
+	own := []string{d.clients.port, d.peers.port, d.web.port}
+	for i, p := range d.cfg.ports() {
+		addr := next.Listen[i]
+		host, port, _ := net.SplitHostPort(addr)
+		if port != "0" && slices.Contains(next.Listen[:i], addr) {
+			return fmt.Errorf("--%s: %s is given twice", p.flag, addr)
+		}
+		if slices.Contains(own, port) {
+			addr = net.JoinHostPort(host, "0")
+		}
+		l, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("--%s: %w", p.flag, err)
+		}
+		l.Close()
+	}
+	return nil
+}

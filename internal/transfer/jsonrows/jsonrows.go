@@ -1,0 +1,136 @@
+// Package jsonrows keeps the rows of a bulk fill or an export as JSON lines.
+package jsonrows
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/textfile"
+)
+
+// maxLineBytes has room for the largest value, with each byte escaped.
+const maxLineBytes = 7 * keyspace.MaxValueBytes
+
+// line is a row as it is written. A value that is not a string is stored as its JSON.
+// A key or value that is not UTF-8 is written in base64 instead.
+type line struct {
+	Key         *string         `json:"key,omitempty"`
+	KeyBase64   []byte          `json:"key_base64,omitempty"`
+	Value       json.RawMessage `json:"value,omitempty"`
+	ValueBase64 []byte          `json:"value_base64,omitempty"`
+	Rev         int64           `json:"rev,omitempty"`
+	Group       string          `json:"group,omitempty"`
+	ExpiresMs   *int64          `json:"expires_unix_ms,omitempty"`
+	// CRC32, if present, is the row's checksum.
+	CRC32 *uint32 `json:"crc32,omitempty"`
+	// Exported stands alone on the last line of an export, and counts its rows.
+	Exported *int `json:"exported,omitempty"`
+}
+
+var errUnfinished = errors.New(`the input lacks the last line of an export, {"exported": ROWS}, so it has been cut short`)
+
+// Read yields the row of each line that is not blank, and ends at the first error.
+func Read(input io.Reader) iter.Seq2[client.Row, error] { return read(input, false) }
+
+// ReadExport is Read for what a Writer wrote. It ends with an error unless that is whole.
+func ReadExport(input io.Reader) iter.Seq2[client.Row, error] { return read(input, true) }
+
+func read(input io.Reader, export bool) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		lines := bufio.NewScanner(textfile.Decode(input))
+		lines.Buffer(make([]byte, 64<<10), maxLineBytes)
+		number, parser := 1, newParser()
+		rows, whole := 0, false
+		for ; lines.Scan(); number++ {
+			text := bytes.TrimSpace(lines.Bytes())
+			if len(text) == 0 {
+				continue
+			}
+			l, err := parser.parse(text)
+			var row client.Row
+			switch {
+			case err != nil:
+			case !export || l.Exported == nil:
+				row, err = l.row()
+			case *l.Exported != rows:
+				err = fmt.Errorf("the export had %d rows, but %d are here", *l.Exported, rows)
+			default:
+				rows, whole = 0, true
+				continue
+			}
+			if err != nil {
+				yield(row, fmt.Errorf("line %d: %w", number, err))
+				return
+			}
+			rows, whole = rows+1, false
+			if !yield(row, nil) {
+				return
+			}
+		}
+		if lines.Err() != nil {
+			yield(client.Row{}, fmt.Errorf("line %d: %w", number, lines.Err()))
+		} else if export && !whole {
+			yield(client.Row{}, errUnfinished)
+		}
+	}
+}
+
+// parser shows one decoder a line at a time, since making one costs more than a row does.
+type parser struct {
+	text    bytes.Reader
+	decoder *json.Decoder
+}
+
+func newParser() *parser {
+	p := new(parser)
+	p.decoder = json.NewDecoder(&p.text)
+	// A misspelt "group" or "rev" would cache a row that nothing invalidates.
+	p.decoder.DisallowUnknownFields()
+	return p
+}
+
+func (p *parser) parse(text []byte) (l line, err error) {
+	p.text.Reset(text)
+	end := p.decoder.InputOffset() + int64(len(text))
+	err = p.decoder.Decode(&l)
+	if err == nil && p.decoder.InputOffset() != end {
+		err = errors.New("more follows the row")
+	}
+	return l, err
+}
+
+func (l *line) row() (row client.Row, err error) {
+	if (l.Key == nil) == (l.KeyBase64 == nil) || (l.Value == nil) == (l.ValueBase64 == nil) || string(l.Value) == "null" {
+		return row, errors.New(`a row needs a "key" and a "value"`)
+	}
+	row = client.Row{Key: string(l.KeyBase64), Value: l.Value, Revision: l.Rev, Group: l.Group}
+	if l.Key != nil {
+		row.Key = *l.Key
+	}
+	if l.ExpiresMs != nil {
+		row.Expires = time.UnixMilli(max(*l.ExpiresMs, 0))
+	}
+	switch {
+	case l.Value == nil:
+		row.Value = l.ValueBase64
+	case l.Value[0] != '"':
+	case bytes.IndexByte(l.Value, '\\') < 0:
+		row.Value = l.Value[1 : len(l.Value)-1]
+	default:
+		var value string
+		err = json.Unmarshal(l.Value, &value)
+		row.Value = []byte(value)
+	}
+	if err == nil && l.CRC32 != nil && *l.CRC32 != checksum(&row) {
+		err = errDamaged
+	}
+	return row, err
+}
