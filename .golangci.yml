@@ -5,6 +5,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -20,6 +21,54 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    # Imports run only towards the top of CONTRIBUTING.md's table of folders. Each rule
+    # is named for a folder, and lists those that may not import it. Tests are free.
+    depguard:
+      rules:
+        storage:
+          files: ["${base-path}/internal/shared/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/storage]
+        auth:
+          files: ["${base-path}/internal/{shared,storage}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/auth]
+        protocol:
+          files: ["${base-path}/internal/{shared,storage,auth}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/protocol]
+        transport:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/transport]
+        runtime:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/runtime]
+        control:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/control]
+        observe:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime,control}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/observe]
+        server:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime,control,observe}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/server]
+        daemon:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime,control,observe,server}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/daemon]
+        transfer:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime,control,observe,server,daemon}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/transfer]
+        lab:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime,control,observe,server,daemon,transfer}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal/lab]
+        client:
+          files: ["${base-path}/internal/{shared,storage,auth,protocol,transport,runtime,control,observe,server,daemon}/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/client]
+        test:
+          files: ["${base-path}/internal/**", "!$test"]
+          deny: [pkg: github.com/waypoint-cache/waypoint/test]
+        only-shared-for-the-client:
+          files: ["${base-path}/client/**", "!$test"]
+          list-mode: lax
+          deny: [pkg: github.com/waypoint-cache/waypoint/internal]
+          allow: [github.com/waypoint-cache/waypoint/internal/shared]
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 
 	"github.com/waypoint-cache/waypoint/internal/runtime/heap"
-	"github.com/waypoint-cache/waypoint/internal/runtime/threads"
+	"github.com/waypoint-cache/waypoint/internal/shared/threads"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 // clusterTime returns what TIME says at n.

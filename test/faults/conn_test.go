@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 // pipeline sends the commands at once, and returns their replies.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // inParallel calls do for each key, with a new session that keeps to the nodes.

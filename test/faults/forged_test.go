@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // once sends a command over a connection of its own, outside the record, and returns

@@ -12,8 +12,8 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 func TestBadInput(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 func TestRestartedNodeCallsItsRegionAndFewCallIt(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/shirou/gopsutil/v4/process"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 const (

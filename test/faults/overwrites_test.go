@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // Each side writes 7 MB of distinct values 25 times, which is far more than the logs

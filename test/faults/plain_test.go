@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // connect returns a connection for the rest of the test, as soon as the node takes one.

@@ -13,7 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 // flooder sends commands in batches on one connection.

@@ -22,7 +22,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 type node = clusterfile.Node

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // record is all that the suite's own clients sent and got.

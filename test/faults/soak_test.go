@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 var soakFor = flag.Duration("soak", 30*time.Minute, "how long the soak lasts, with -long")

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 func TestRestartedNodeServesItsFirstConnection(t *testing.T) {

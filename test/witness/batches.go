@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 // Each recorder rewrites two rows of keys, one by pipelines of plain SETs and one by

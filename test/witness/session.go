@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 const (

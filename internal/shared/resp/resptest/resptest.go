@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
-	"github.com/waypoint-cache/waypoint/test/rawresp"
 )
 
 // Conn is a connection that fails its test if it breaks.
