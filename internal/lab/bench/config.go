@@ -24,6 +24,7 @@ type Config struct {
 	PreloadRate float64       `help:"The most fares a second to preload, over all generators. 0 is as fast as every region takes them."`
 	FeedRate    int           `default:"25" help:"The most writes a second of one fare feed. Lower it where a write takes over 30 ms."`
 	ValueSize   int           `default:"300" help:"Mean size of a value, in bytes."`
+	Values      string        `enum:"random,json" default:"random" help:"What values hold: random bytes, which do not compress, or JSON about fares (${enum})."`
 	Seed        uint64        `help:"Seed for key names, values and arrivals. Random by default."`
 	DropToken   bool          `help:"Start every call with a new token, to show the stale reads that follow."`
 	Hot         string        `enum:"none,reads,writes" default:"none" help:"Give one key half of all reads, or of all writes (${enum})."`

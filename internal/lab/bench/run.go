@@ -155,7 +155,7 @@ func (g *generator) schedule() error {
 	}
 	g.setup = report.Setup{
 		Store: store, Client: client, Start: g.meter.start.Round(time.Millisecond).UTC(), Seconds: int(c.Duration.Seconds()),
-		Rate: c.Rate, Keys: c.Keys, Preload: c.Preload, ValueBytes: c.ValueSize, Seed: c.Seed, DropToken: c.DropToken, Hot: c.Hot,
+		Rate: c.Rate, Keys: c.Keys, Preload: c.Preload, ValueBytes: c.ValueSize, JSON: c.Values == "json", Seed: c.Seed, DropToken: c.DropToken, Hot: c.Hot,
 		Regions: len(g.regions), Generators: max(1, len(c.Generators)),
 	}
 	g.meter.record.Setup, g.meter.record.Generators = g.setup, []int{c.Index}

@@ -137,7 +137,11 @@ func (s *session) write(key string, v *truth.Value, ttl time.Duration, timing re
 	var value []byte
 	if v != nil {
 		v.Run = s.g.checker.Run
-		s.value = v.Encode(s.value, key, truth.DrawSize(s.rng, s.g.cfg.ValueSize), s.rng.Uint64())
+		encode := v.Encode
+		if s.g.cfg.Values == "json" {
+			encode = v.EncodeJSON
+		}
+		s.value = encode(s.value, key, truth.DrawSize(s.rng, s.g.cfg.ValueSize), s.rng.Uint64())
 		value = s.value
 	}
 	end, took, err := s.call(func(ctx context.Context, c driver.Cache, call *driver.Session) error {

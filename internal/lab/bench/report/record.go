@@ -105,6 +105,7 @@ type Setup struct {
 	Keys       int       `json:"keys"`
 	Preload    int       `json:"preload"`
 	ValueBytes int       `json:"mean_value_bytes"`
+	JSON       bool      `json:"json_values,omitempty"`
 	Seed       uint64    `json:"seed"`
 	DropToken  bool      `json:"drop_token"`
 	Hot        string    `json:"hot"`

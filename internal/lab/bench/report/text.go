@@ -53,6 +53,9 @@ func (s *Summary) Text(timeline bool) string {
 	}
 	set := s.Setup
 	fmt.Fprintf(&b, "%s (%s client), regions: %d, %d s, %d fares of about %d B, seed %d", set.Store, set.Client, set.Regions, set.Seconds, set.Keys, set.ValueBytes, set.Seed)
+	if set.JSON {
+		b.WriteString(", JSON values")
+	}
 	if set.DropToken {
 		b.WriteString(", token dropped")
 	}

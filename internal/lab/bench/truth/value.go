@@ -1,6 +1,7 @@
 package truth
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
@@ -43,12 +44,7 @@ func DrawSize(rng *rand.Rand, mean int) int {
 // drawn from seed. It overwrites room, if that is large enough.
 func (v Value) Encode(room []byte, key string, size int, seed uint64) []byte {
 	size = max(size, headerBytes+markBytes*len(v.Past))
-	b := slices.Grow(room[:0], size+8)[:sumBytes]
-	b = le.AppendUint32(le.AppendUint32(b, v.Run), v.Step)
-	b = le.AppendUint16(b, uint16(len(v.Past)))
-	for _, m := range v.Past {
-		b = le.AppendUint32(le.AppendUint32(b, m.Feed), m.Step)
-	}
+	b := v.appendHeader(slices.Grow(room[:0], size+8)[:sumBytes])
 	for len(b) < size { // Weyl steps, scrambled by a wide multiplication
 		seed += 0x9e3779b97f4a7c15
 		high, low := bits.Mul64(seed, seed^0xd1342543de82ef95)
@@ -59,12 +55,28 @@ func (v Value) Encode(room []byte, key string, size int, seed uint64) []byte {
 	return b
 }
 
+func (v Value) appendHeader(b []byte) []byte {
+	b = le.AppendUint32(le.AppendUint32(b, v.Run), v.Step)
+	b = le.AppendUint16(b, uint16(len(v.Past)))
+	for _, m := range v.Past {
+		b = le.AppendUint32(le.AppendUint32(b, m.Feed), m.Step)
+	}
+	return b
+}
+
 // Decode reports whether b is a whole value that was written to key, and returns
 // it with its Past appended to room.
 func Decode(room Past, key string, b []byte) (v Value, ok bool) {
+	if bytes.HasPrefix(b, []byte(jsonStart)) {
+		return decodeJSON(room, key, b)
+	}
 	if len(b) < headerBytes || le.Uint64(b) != checksum(key, b) {
 		return v, false
 	}
+	return readHeader(room, b)
+}
+
+func readHeader(room Past, b []byte) (v Value, ok bool) {
 	v.Run, v.Step, v.Past = le.Uint32(b[sumBytes:]), le.Uint32(b[sumBytes+4:]), room
 	marks, rest := int(le.Uint16(b[sumBytes+8:])), b[headerBytes:]
 	for ; marks > 0 && len(rest) >= markBytes; marks, rest = marks-1, rest[markBytes:] {
