@@ -22,7 +22,7 @@ linters:
     - wastedassign
   settings:
     # Imports run only towards the top of CONTRIBUTING.md's table of folders. Each rule
-    # is named for a folder, and lists those that may not import it. Tests are free.
+    # is named for a folder, and lists those that may not import it. Tests are exempt.
     depguard:
       rules:
         storage:
@@ -64,11 +64,17 @@ linters:
         test:
           files: ["${base-path}/internal/**", "!$test"]
           deny: [pkg: github.com/waypoint-cache/waypoint/test]
-        only-shared-for-the-client:
-          files: ["${base-path}/client/**", "!$test"]
-          list-mode: lax
-          deny: [pkg: github.com/waypoint-cache/waypoint/internal]
-          allow: [github.com/waypoint-cache/waypoint/internal/shared]
+        # A user's "go mod tidy" downloads whatever the client or its tests import.
+        what-the-client-may-use:
+          files: ["${base-path}/client/**", "${base-path}/internal/shared/**", "!**/{wpgrpc,wpotel}/**"]
+          allow:
+            - $gostd
+            - github.com/cespare/xxhash/v2
+            - github.com/felixge/httpsnoop
+            - github.com/waypoint-cache/waypoint/client
+            - github.com/waypoint-cache/waypoint/internal/shared
+            - golang.org/x/sync
+            - golang.org/x/sys
     nolintlint:
       require-explanation: true
       require-specific: true

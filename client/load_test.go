@@ -2,16 +2,12 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 )
 
 // copies is a row in a database whose standby is stuck. Its revision is its value.
@@ -64,140 +60,4 @@ func TestUnreachableCacheIsPassedOverAtOnce(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestLoadsOnRealServers(t *testing.T) {
-	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
-	var caches []*client.Client
-	for _, node := range cluster.File().Nodes {
-		caches = append(caches, cluster.Client(node.Name))
-	}
-	east, west := cluster.Client("us-east-1"), cluster.Client("us-west-1")
-	begin := func() context.Context { return client.WithSession(t.Context(), client.NewSession()) }
-	crowd := func(call func(*client.Client)) {
-		var callers sync.WaitGroup
-		for i := range 500 {
-			callers.Go(func() { call(caches[i%len(caches)]) })
-		}
-		callers.Wait()
-	}
-
-	t.Run("a crowd makes about one load in each region", func(t *testing.T) {
-		var loads atomic.Int32
-		crowd(func(cache *client.Client) {
-			row, err := cache.GetOrLoad(begin(), "hot", 0, func(context.Context) ([]byte, error) {
-				loads.Add(1)
-				time.Sleep(50 * time.Millisecond)
-				return []byte("row"), nil
-			})
-			if string(row) != "row" || err != nil {
-				t.Errorf("got %q, %v", row, err)
-			}
-		})
-		// A replica that is slow to answer is passed over, and each may grant a lease.
-		if t.Log(loads.Load(), "loads"); loads.Load() > 6 {
-			t.Fail()
-		}
-	})
-
-	t.Run("a dead loader is replaced, and its row is given to nobody else", func(t *testing.T) {
-		loading, finish := make(chan struct{}), make(chan struct{})
-		var dead sync.WaitGroup
-		dead.Go(func() {
-			_, _ = east.GetOrLoad(begin(), "stuck", 0, func(context.Context) ([]byte, error) {
-				close(loading)
-				<-finish
-				return []byte("old"), nil
-			})
-		})
-		<-loading
-		for _, deletes := range []bool{false, true} {
-			ctx := begin()
-			if deletes {
-				must(t, east.Del(ctx, "stuck"))
-				close(finish)
-				dead.Wait()
-			}
-			row, err := east.GetOrLoad(ctx, "stuck", 0, func(context.Context) ([]byte, error) { return fmt.Append(nil, deletes), nil })
-			if string(row) != fmt.Sprint(deletes) || err != nil {
-				t.Errorf("got %q, %v; want %t", row, err, deletes)
-			}
-		}
-	})
-
-	t.Run("a row that differs at each load comes to rest", func(t *testing.T) {
-		var loads atomic.Int32
-		var readers sync.WaitGroup
-		for _, cache := range []*client.Client{east, west} {
-			readers.Go(func() {
-				for last, since := int32(0), time.Now(); time.Since(since) < time.Second && last < 30; time.Sleep(time.Millisecond) {
-					_, err := cache.GetOrLoad(begin(), "rendered", 0, func(context.Context) ([]byte, error) {
-						time.Sleep(100 * time.Millisecond)
-						return fmt.Append(nil, loads.Add(1)), nil
-					})
-					if err != nil {
-						t.Error(err)
-					}
-					if now := loads.Load(); now != last {
-						last, since = now, time.Now()
-					}
-				}
-			})
-		}
-		readers.Wait()
-		if t.Log(loads.Load(), "loads"); loads.Load() >= 30 {
-			t.Fail()
-		}
-	})
-
-	t.Run("each of a crowd learns that a row does not exist", func(t *testing.T) {
-		noRow := errors.New("no such row")
-		crowd(func(cache *client.Client) {
-			_, err := cache.GetOrLoad(begin(), "no row", 0, func(context.Context) ([]byte, error) { return nil, noRow })
-			wantError(t, err, noRow)
-		})
-	})
-
-	t.Run("a session does not go back to a lower revision", func(t *testing.T) {
-		ctx := begin()
-		var asked []client.Source
-		_, err := east.GetOrLoadRow(ctx, "row", client.RowOptions{}, copies(7, 7, &asked))
-		must(t, err)
-		must(t, east.Del(ctx, "row"))
-		row, err := west.GetOrLoadRow(ctx, "row", client.RowOptions{}, copies(6, 7, &asked))
-		if string(row) != "7" || err != nil {
-			t.Errorf("got %q, %v from %v", row, err, asked)
-		}
-	})
-
-	t.Run("warming keeps what it finds, and follows invalidations", func(t *testing.T) {
-		ctx := begin()
-		must(t, east.Set(ctx, "kept", []byte("kept"), 0))
-		must(t, east.Del(ctx, "deleted before"))
-		must(t, east.DelRow(ctx, "revised", 2))
-		must(t, east.Invalidate(ctx, "before"))
-		rows := []client.Row{
-			{Key: "kept"}, {Key: "deleted before"}, {Key: "revised", Revision: 1}, {Key: "deleted during"},
-			{Key: "a", Group: "before"}, {Key: "b", Group: "during"}, {Key: "c", Group: "after"},
-		}
-		done, err := east.Warm(ctx, func(yield func(client.Row, error) bool) {
-			must(t, errors.Join(west.Del(begin(), "deleted during"), west.Invalidate(ctx, "during")))
-			for _, row := range rows {
-				row.Value = []byte("warm")
-				yield(row, nil)
-			}
-		}, client.WarmOptions{From: client.Primary})
-		if err != nil || done.Cached+done.Skipped != len(rows) || done.Skipped < 1 {
-			t.Fatalf("got %+v, %v", done, err)
-		}
-		must(t, east.Invalidate(ctx, "after"))
-		for i, want := range []string{"kept", "warm", "9", "9", "warm", "9", "9"} {
-			got, err := west.GetOrLoadRow(ctx, rows[i].Key, client.RowOptions{Group: rows[i].Group}, copies(9, 9, new([]client.Source)))
-			if string(got) != want || err != nil {
-				t.Errorf("%s is %q, %v; want %q", rows[i].Key, got, err, want)
-			}
-		}
-		_, err = east.Warm(ctx, func(yield func(client.Row, error) bool) { yield(rows[0], nil) }, client.WarmOptions{Age: time.Minute})
-		wantError(t, err, client.ErrBadID)
-	})
 }

@@ -53,6 +53,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | current |
 | [two-clusters](two-clusters.md) | several clusters in one token | current |
 | [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | current |
+| [one-module](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |
 | [python-client](python-client.md) | one core for blocking and asyncio calls | current |
 | [fakes-and-spans](fakes-and-spans.md) | fakes that show a dropped token | current |
 

@@ -1,4 +1,4 @@
-package wpotel_test
+package goclient
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package client_test
+package goclient
 
 import (
 	"bytes"
@@ -11,14 +11,15 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestAgainstRealServers(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
 	dial := func(name string, routing client.Routing) *client.Client {
 		c, err := client.Dial(t.Context(), client.Options{Addrs: []string{cluster.Node(name).Addr}, Routing: routing})
-		must(t, err)
-		t.Cleanup(func() { must(t, c.Close()) })
+		testutil.NoError(t, err)
+		t.Cleanup(func() { testutil.NoError(t, c.Close()) })
 		return c
 	}
 	east, west := dial("us-east-1", client.Nearest), dial("us-west-1", client.Direct)
@@ -26,13 +27,13 @@ func TestAgainstRealServers(t *testing.T) {
 
 	t.Run("writes are read in another region", func(t *testing.T) {
 		ctx, large := begin(), bytes.Repeat([]byte("x"), keyspace.MaxValueBytes)
-		must(t, east.Set(ctx, "large", large, 0))
-		must(t, east.Set(ctx, "empty", nil, time.Hour))
-		must(t, east.Set(ctx, "deleted", []byte("v"), 0))
-		must(t, east.Del(ctx, "deleted"))
+		testutil.NoError(t, east.Set(ctx, "large", large, 0))
+		testutil.NoError(t, east.Set(ctx, "empty", nil, time.Hour))
+		testutil.NoError(t, east.Set(ctx, "deleted", []byte("v"), 0))
+		testutil.NoError(t, east.Del(ctx, "deleted"))
 		for _, read := range []func(context.Context, ...string) ([][]byte, error){west.MGet, west.GetEach} {
 			got, err := read(ctx, "large", "empty", "deleted")
-			must(t, err)
+			testutil.NoError(t, err)
 			if !bytes.Equal(got[0], large) || got[1] == nil || len(got[1]) > 0 || got[2] != nil {
 				t.Errorf("read %.20q", got)
 			}
@@ -45,7 +46,7 @@ func TestAgainstRealServers(t *testing.T) {
 			_, err := east.GetOrLoad(ctx, key, 0, func(ctx context.Context) ([]byte, error) {
 				return []byte("row"), west.Del(ctx, "raced")
 			})
-			must(t, err)
+			testutil.NoError(t, err)
 			if got, _, err := west.Get(ctx, key); string(got) != want || err != nil {
 				t.Errorf("%s holds %q, %v", key, got, err)
 			}
@@ -57,8 +58,8 @@ func TestAgainstRealServers(t *testing.T) {
 		cluster.Fault("cut us-east-2")
 		defer cluster.Fault("heal")
 		for began := time.Now(); time.Since(began) < 3*time.Second; { // long enough for the server to notice
-			must(t, c.Set(ctx, "brief", nil, time.Millisecond))
-			must(t, c.Set(ctx, "hold", []byte("12A"), time.Minute))
+			testutil.NoError(t, c.Set(ctx, "brief", nil, time.Millisecond))
+			testutil.NoError(t, c.Set(ctx, "hold", []byte("12A"), time.Minute))
 			if got, _, err := c.Get(ctx, "hold"); string(got) != "12A" || err != nil {
 				t.Fatalf("read %q, %v", got, err)
 			}

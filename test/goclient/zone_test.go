@@ -1,4 +1,4 @@
-package client_test
+package goclient
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // countedConn adds what is written to a total.
@@ -42,13 +43,13 @@ func TestDirectClientPrefersItsZone(t *testing.T) {
 				}}, err
 			},
 		})
-		must(t, err)
+		testutil.NoError(t, err)
 		for i := range 500 {
 			_, _, err := c.Get(client.WithSession(t.Context(), client.NewSession()), fmt.Sprint("fare:", i))
-			must(t, err)
+			testutil.NoError(t, err)
 		}
 		// On a busy machine, silence sends some reads elsewhere.
-		if must(t, c.Close()); sent[true] < sent[false] {
+		if testutil.NoError(t, c.Close()); sent[true] < sent[false] {
 			t.Errorf("a client in zone %s sent %d bytes there, and %d elsewhere", own.Zone, sent[true], sent[false])
 		}
 	}

@@ -1,4 +1,4 @@
-package client_test
+package goclient
 
 import (
 	"bytes"
@@ -10,14 +10,15 @@ import (
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestAgainstSecuredServers(t *testing.T) {
 	keys := t.TempDir()
-	must(t, secure.Create(keys))
+	testutil.NoError(t, secure.Create(keys))
 	cluster := devtest.Start(t, devtest.Options{Keys: keys, NoRace: true})
 	config, password, err := secure.Credentials(keys, secure.ClientPasswordFile)
-	must(t, err)
+	testutil.NoError(t, err)
 	trusting, addrs := &tls.Config{RootCAs: config.RootCAs}, []string{cluster.Node("us-east-1").Addr}
 
 	for name, bad := range map[string]struct {
@@ -40,10 +41,10 @@ func TestAgainstSecuredServers(t *testing.T) {
 
 	// The other servers are learned from the first, and logged in to as well.
 	c, err := client.Dial(t.Context(), client.Options{Addrs: addrs, TLS: trusting, Password: password})
-	must(t, err)
+	testutil.NoError(t, err)
 	defer c.Close()
 	ctx, large := client.WithSession(t.Context(), client.NewSession()), bytes.Repeat([]byte("fare"), 100_000)
-	must(t, c.Set(ctx, "k", large, 0))
+	testutil.NoError(t, c.Set(ctx, "k", large, 0))
 	cluster.Fault("kill us-east-1")
 	if got, _, err := c.Get(ctx, "k"); !bytes.Equal(got, large) {
 		t.Errorf("read %d bytes, %v", len(got), err)
