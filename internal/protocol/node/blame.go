@@ -12,7 +12,7 @@ import (
 
 // laggard returns the region whose writes this one is furthest from showing, if it lacks
 // any that a read needs.
-func (n *Node) laggard(need *stamp.Vector) (worst stamp.Region, behind bool) {
+func (n *core) laggard(need *stamp.Vector) (worst stamp.Region, behind bool) {
 	var most stamp.Time
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if short := need[r] - n.env.Cut[r]; r != n.home && short > most {
@@ -31,16 +31,16 @@ func (e cutOffError) Error() string {
 
 func (cutOffError) Unwrap() error { return ErrTryAgain }
 
-func (n *Node) cutOffFrom(r stamp.Region) error { return cutOffError(n.regionName(r)) }
+func (n *core) cutOffFrom(r stamp.Region) error { return cutOffError(n.regionName(r)) }
 
-func (n *Node) regionName(r stamp.Region) string {
+func (n *core) regionName(r stamp.Region) string {
 	if int(r) < len(n.env.Map.Regions) && n.env.Map.Regions[r] != nil {
 		return n.env.Map.Regions[r].Name
 	}
 	return fmt.Sprint(r)
 }
 
-func (n *Node) holderNames(shard keyspace.Shard) string {
+func (n *core) holderNames(shard keyspace.Shard) string {
 	var names []string
 	for _, replica := range n.env.Map.Group(n.home, shard) {
 		if node, known := n.env.Map.Node(replica.Holder.Node); known {

@@ -21,7 +21,7 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 		{"busy, and sending much", 8000, 40 * mib, 30 * stamp.Second, 18, 22},
 		{"busy, after minutes of copying", 8000, 8 * mib, 730 * stamp.Second, 120, 130},
 	} {
-		n := &Node{}
+		n := assemble()
 		env := &n.env
 		env.Tuning, env.Mono = DefaultTuning(), monoOrigin
 		beats := uint64(stamp.Second / env.Tuning.Heartbeat)

@@ -14,6 +14,10 @@ import (
 // i+1, so each aggregator hears of each group while any one replica is out. Nodes
 // take the highest cut that they hear, and pass it to their partners.
 type regionalCut struct {
+	*core
+	*outbox
+	*routing
+
 	aggregator *cut.Aggregator
 	listeners  []*peer
 	// poll is set while one is under way.
@@ -24,13 +28,15 @@ type regionalCut struct {
 	publishedAt, reportedAt stamp.Time
 	reach                   wire.Reach
 	cutMessage              wire.Cut
+	cutQuery                cutQuery
+	endings                 endings
 }
 
 // reportSpacing limits an aggregator to one report in this time from each node
 // of its region, taken together.
 const reportSpacing = 200
 
-func (n *Node) reportReach() {
+func (n *regionalCut) reportReach() {
 	m := n.env.Map
 	regions := 0
 	for _, region := range &m.Regions {
@@ -73,7 +79,7 @@ func (n *Node) reportReach() {
 
 // gatherReach sums up the groups in which this node has replica i, and which are
 // starved of these regions' writes.
-func (n *Node) gatherReach(i int, starved uint8) {
+func (n *regionalCut) gatherReach(i int, starved uint8) {
 	m := &n.reach
 	*m = wire.Reach{Shards: m.Shards[:0], Starved: starved, Overflowing: n.env.Overflowing}
 	for _, s := range n.replicas {
@@ -90,7 +96,7 @@ func (n *Node) gatherReach(i int, starved uint8) {
 	}
 }
 
-func (n *Node) tell(aggregator topology.Replica, listen bool) {
+func (n *regionalCut) tell(aggregator topology.Replica, listen bool) {
 	n.reach.Listen = listen
 	for _, id := range [...]topology.NodeID{aggregator.Holder.Node, aggregator.Next.Node} {
 		if id == n.env.Self {
@@ -101,7 +107,7 @@ func (n *Node) tell(aggregator topology.Replica, listen bool) {
 	}
 }
 
-func (n *Node) onReach(from *peer, m *wire.Reach) {
+func (n *regionalCut) onReach(from *peer, m *wire.Reach) {
 	if from.id.Region() != n.home {
 		return
 	}
@@ -124,7 +130,7 @@ func (n *Node) onReach(from *peer, m *wire.Reach) {
 }
 
 // publishCut sends the cut to the listeners once a round of reports has raised it.
-func (n *Node) publishCut() {
+func (n *regionalCut) publishCut() {
 	if !n.cutDue {
 		return
 	}

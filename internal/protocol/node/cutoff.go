@@ -10,7 +10,7 @@ const cutOffAfter = 2*clock.Interval + 250*ms
 
 // CutOff reports whether the node has lately heard from no other zone of its
 // region. Two replicas in different zones stand behind every answer, so it has none.
-func (n *Node) CutOff() bool {
+func (n *routing) CutOff() bool {
 	region := n.env.Map.Regions[n.home]
 	if region == nil || n.env.Mono-n.pauses.endedAt < cutOffAfter {
 		return false

@@ -10,7 +10,7 @@ import (
 // The node's part in polling its region for the cut; see replica.CutPoll.
 
 // sendPoll asks every node of the region, if a read wants that.
-func (n *Node) sendPoll() {
+func (n *regionalCut) sendPoll() {
 	region := n.env.Map.Regions[n.home]
 	if !n.env.CutPoll.Due || region == nil {
 		return
@@ -25,7 +25,7 @@ func (n *Node) sendPoll() {
 }
 
 // answerPoll sums up the node's replicas of each index, but for those that serve nobody.
-func (n *Node) answerPoll(answer func(*wire.Reach)) {
+func (n *regionalCut) answerPoll(answer func(*wire.Reach)) {
 	n.journalWatermarks()
 	for i := range topology.Replicas {
 		m := &n.reach
@@ -47,7 +47,7 @@ func (n *Node) answerPoll(answer func(*wire.Reach)) {
 	}
 }
 
-func (n *Node) onPollAnswer(m *wire.Reach) {
+func (n *regionalCut) onPollAnswer(m *wire.Reach) {
 	region := n.env.Map.Regions[n.home]
 	if n.poll == nil || region == nil {
 		return

@@ -24,7 +24,7 @@ const (
 )
 
 // queryCut asks the aggregators, or the whole region once they have failed op.
-func (n *Node) queryCut(op *Op) {
+func (n *regionalCut) queryCut(op *Op) {
 	q, region := &n.cutQuery, n.env.Map.Regions[n.home]
 	if !q.open {
 		q.open, q.short = true, n.env.Cut
@@ -46,15 +46,16 @@ func (n *Node) queryCut(op *Op) {
 	}
 }
 
-func (n *Node) sendCut(to topology.NodeID, query bool) {
+func (n *regionalCut) sendCut(to topology.NodeID, query bool) {
 	if to != 0 && to != n.env.Self {
 		n.send(n.peer(to), 0, &wire.Cut{Cut: n.env.Cut, Query: query})
 	}
 }
 
-func (n *Node) onCut(from topology.NodeID, m *wire.Cut) {
+// onCut reports whether writes that are held for the cut should try again.
+func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) (risen bool) {
 	if from.Region() != n.home {
-		return
+		return false
 	}
 	if m.Query && !m.Cut.Covers(&n.env.Cut) {
 		n.sendCut(from, false)
@@ -63,14 +64,15 @@ func (n *Node) onCut(from topology.NodeID, m *wire.Cut) {
 		n.answerPoll(func(answer *wire.Reach) { n.send(n.peer(from), 0, answer) })
 	}
 	n.env.Cut.Merge(&m.Cut)
-	if n.cutQuery.open && n.env.Cut != n.cutQuery.short {
+	risen = n.cutQuery.open && n.env.Cut != n.cutQuery.short
+	if risen {
 		n.cutQuery.open = false
-		n.beginHeld()
 	}
+	return risen
 }
 
 // beginHeld tries again to begin the Ops that have not.
-func (n *Node) beginHeld() {
+func (n *entry) beginHeld() {
 	for _, op := range n.ops {
 		if op != nil && !op.started {
 			n.begin(op)

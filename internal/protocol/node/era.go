@@ -13,12 +13,12 @@ import (
 // An era is the time since the cluster last lost data. Pings spread it, together
 // with the regions that are sealed and whether a clock can be trusted.
 
-func (n *Node) serving() bool { return slices.ContainsFunc(n.replicas, (*replica.Replica).Current) }
+func (n *core) serving() bool { return slices.ContainsFunc(n.replicas, (*replica.Replica).Current) }
 
 // sureOfTime reports whether no part of the cluster can be far ahead of this
 // clock unless a loss is on record: a group serves by it, which waits for all
 // times in its journals or else refounds, and every other region is in touch.
-func (n *Node) sureOfTime() bool {
+func (n *pings) sureOfTime() bool {
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if age := n.env.Now - n.env.Cut[r]; r != n.home && n.env.Map.Live(r) && (age > inTouch || age < -replica.MaxLead) {
 			return false
@@ -28,7 +28,7 @@ func (n *Node) sureOfTime() bool {
 }
 
 // hearEra takes on a later era. It runs before the ping moves the clock.
-func (n *Node) hearEra(m *wire.Ping) {
+func (n *pings) hearEra(m *wire.Ping) {
 	future := n.env.Now + replica.MaxLead
 	switch {
 	case m.Era <= n.env.Era, n.clock.Agreed() && !m.Agreed:
@@ -44,19 +44,19 @@ func (n *Node) hearEra(m *wire.Ping) {
 // precedesUnheardEra reports whether a version is older than the loss that began its
 // session's era, of which this node has yet to hear. The loss may hide the write from its
 // own session, and replicas are told only of eras that the node knows.
-func (n *Node) precedesUnheardEra(t *token.Token, version stamp.Time) bool {
+func (n *pings) precedesUnheardEra(t *token.Token, version stamp.Time) bool {
 	return t.Era > n.env.Era && version < t.Era && t.Era <= n.env.Now
 }
 
 // announceNews spreads a new era at once, since sessions that begin in the old
 // one get LOST, and a new seal or restart too.
-func (n *Node) announceNews() {
+func (n *pings) announceNews() {
 	if (n.toldEra != n.env.Era || n.toldRestarts != n.env.Restarts.Changes || n.toldSealed != n.env.Sealed) && n.clock.Agreed() {
 		n.announce()
 	}
 }
 
-func (n *Node) announce() {
+func (n *pings) announce() {
 	n.toldEra, n.toldRestarts, n.toldSealed = n.env.Era, n.env.Restarts.Changes, n.env.Sealed
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
 		if p := n.peers[id]; p.up {

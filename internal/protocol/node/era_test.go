@@ -11,7 +11,7 @@ import (
 const hour = 3600 * stamp.Second
 
 func nodeInEra(now, era stamp.Time) *Node {
-	n := &Node{}
+	n := assemble()
 	n.clock.Start(0, now, 0)
 	n.clock.Adopt(now)
 	n.env.Now, n.env.Era = now, era

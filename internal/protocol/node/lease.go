@@ -6,7 +6,7 @@ import "github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 // ranks the key's replicas alike, by rendezvous hashing, so one of them grants it.
 // It passes over a node only after a long silence, since each that is asked may let
 // another client load.
-func (n *Node) chooseLessor(key []byte, p *part) (best *peer, place int) {
+func (n *routing) chooseLessor(key []byte, p *part) (best *peer, place int) {
 	hash, highest := keyspace.Hash(key), uint64(0)
 	for i, to := range n.routes[p.shard] {
 		usable := to.up && (!to.silent || n.env.Mono-to.heardAt < leaseAfter)

@@ -10,6 +10,10 @@ import (
 // Left until requests need them, all those handshakes would come together, and at
 // many nodes, just when a failure has moved the clients.
 type linking struct {
+	*core
+	*outbox
+	*routing
+
 	unlinked []*peer
 	// The next link is due at linkAt, and each linkGap after that.
 	linkAt, linkGap stamp.Time
@@ -22,7 +26,7 @@ const (
 	backedWithin = stamp.Second
 )
 
-func (n *Node) beginLinking() {
+func (n *linking) beginLinking() {
 	if region := n.env.Map.Regions[n.home]; region != nil {
 		for _, node := range region.Nodes {
 			if p := n.peer(node.ID); p != n.self && !slices.Contains(n.neighbours, p) {
@@ -35,7 +39,7 @@ func (n *Node) beginLinking() {
 	n.linkAt, n.linkGap = n.env.Mono, min(maxLinkGap, linkWithin/stamp.Time(len(n.unlinked)+1))
 }
 
-func (n *Node) tickLinking() {
+func (n *linking) tickLinking() {
 	for ; len(n.unlinked) > 0 && n.env.Mono >= n.linkAt; n.unlinked = n.unlinked[1:] {
 		if p := n.unlinked[0]; !p.up {
 			n.open(p)
@@ -45,7 +49,7 @@ func (n *Node) tickLinking() {
 }
 
 // Linked reports whether the node has called every other of its region.
-func (n *Node) Linked() bool { return len(n.unlinked) == 0 }
+func (n *linking) Linked() bool { return len(n.unlinked) == 0 }
 
 // CanServe reports whether a starting node should take clients. It is linked, knows
 // the time, and has a replica to answer them or a peer that has; or it has waited so

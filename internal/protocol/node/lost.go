@@ -17,13 +17,13 @@ func lostBecause(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", errLost, fmt.Sprintf(format, args...))
 }
 
-func (n *Node) lostInShard(shard keyspace.Shard, reply *wire.Reply) error {
+func (n *admission) lostInShard(shard keyspace.Shard, reply *wire.Reply) error {
 	loss := replica.LossIn(reply)
 	return lostBecause("shard %d %s", shard, loss.Describe(n.regionName(loss.Origin)))
 }
 
 // lostInRetirement names the first sealed region whose end the past exceeds.
-func (n *Node) lostInRetirement(past *stamp.Vector) error {
+func (n *admission) lostInRetirement(past *stamp.Vector) error {
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if n.env.Sealed&(1<<r) != 0 && past[r] > n.env.Final[r] {
 			return lostBecause("region %s was retired, and all shards lost its writes after %s", n.regionName(r), replica.Date(n.env.Final[r]))
@@ -41,7 +41,7 @@ func lostInOldRestart(t *token.Token) error {
 	return lostBecause("the token was last used at %s, before more restarts than the cluster remembers", replica.Date(t.Now))
 }
 
-func (n *Node) lostBeforeEra() error {
+func (n *admission) lostBeforeEra() error {
 	return lostBecause("the token is ahead of the clock, which began again with the data loss of %s", replica.Date(n.env.Era))
 }
 
@@ -53,7 +53,7 @@ type Verdict struct {
 }
 
 // Judge puts a token through the checks for LOST that a call would meet. It changes nothing.
-func (n *Node) Judge(t token.Token) (v Verdict) {
+func (n *admission) Judge(t token.Token) (v Verdict) {
 	if err := n.Admit(&t); err != nil {
 		if errors.Is(err, ErrLost) {
 			v.Everywhere = err.Error()

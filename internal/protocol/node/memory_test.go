@@ -8,7 +8,8 @@ import (
 
 func TestLogsBorrowOnlyFreeMemory(t *testing.T) {
 	const limit, replicas = 800 << 20, 4
-	n := &Node{replicas: make([]*replica.Replica, replicas)}
+	n := assemble()
+	n.replicas = make([]*replica.Replica, replicas)
 	n.env.Tuning = DefaultTuning()
 	n.setLimit(limit, false)
 	least := n.env.LogBytes

@@ -25,7 +25,7 @@ const outageLasts = 3 * replica.ReadWait
 
 // noteOutage takes a part that every replica has had its turn with. Unless a crowd
 // waits, it must have run out of time, with no replica in touch still holding it.
-func (n *Node) noteOutage(op *Op, p *part) {
+func (n *forwarding) noteOutage(op *Op, p *part) {
 	hopeful := n.env.Mono < op.deadline || p.to != nil && !p.to.silent
 	if hopeful && n.waiting < crowdInVain || p.done || !p.exhausted || !n.lacksQuorum(*p) {
 		return
@@ -45,7 +45,7 @@ func (n *Node) noteOutage(op *Op, p *part) {
 	}
 }
 
-func (n *Node) endOutage(shard keyspace.Shard) {
+func (n *forwarding) endOutage(shard keyspace.Shard) {
 	if len(n.outages) > 0 {
 		delete(n.outages, shard)
 	}
@@ -53,7 +53,7 @@ func (n *Node) endOutage(shard keyspace.Shard) {
 
 // refuseForOutage returns an error if the Op needs a group that is out, and is no trial.
 // It leaves only the parts of those groups unanswered.
-func (n *Node) refuseForOutage(op *Op) (err error) {
+func (n *forwarding) refuseForOutage(op *Op) (err error) {
 	if len(n.outages) == 0 {
 		return nil
 	}
@@ -66,7 +66,7 @@ func (n *Node) refuseForOutage(op *Op) (err error) {
 	return err
 }
 
-func (n *Node) isOut(p part) bool {
+func (n *forwarding) isOut(p part) bool {
 	o := n.outages[p.shard]
 	switch {
 	case o == nil:
@@ -84,16 +84,16 @@ func (n *Node) isOut(p part) bool {
 }
 
 // lacksQuorum reports whether the node is in touch with under two replicas of a part's shard.
-func (n *Node) lacksQuorum(p part) bool {
+func (n *forwarding) lacksQuorum(p part) bool {
 	return !n.hasQuorum(p, func(to *peer) bool { return !to.silent })
 }
 
 // mayHaveQuorum also counts the silent ones that have yet to leave a ping unanswered.
-func (n *Node) mayHaveQuorum(p part) bool {
+func (n *forwarding) mayHaveQuorum(p part) bool {
 	return n.hasQuorum(p, func(to *peer) bool { return to.pongDue == 0 || n.env.Mono < to.pongDue })
 }
 
-func (n *Node) hasQuorum(p part, counts func(*peer) bool) bool {
+func (n *forwarding) hasQuorum(p part, counts func(*peer) bool) bool {
 	counted := 0
 	for _, to := range n.routes[p.shard] {
 		if to == n.self || to.up && counts(to) {

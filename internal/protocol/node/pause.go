@@ -50,4 +50,4 @@ func (p *pauses) overtook(op *Op) bool {
 func (op *Op) lacksID() bool { return op.writes() && op.Kind != Fill && op.ID == stamp.Version{} }
 
 // Pauses returns a number, never zero, that rises whenever the node has stood still.
-func (n *Node) Pauses() uint32 { return n.pauses.count + 1 }
+func (n *core) Pauses() uint32 { return n.pauses.count + 1 }

@@ -14,14 +14,14 @@ type PingTimes struct {
 }
 
 // timePing takes an answer's echo of when its ping was sent, which is zero if none was.
-func (n *Node) timePing(from topology.NodeID, sent stamp.Time) {
+func (n *pings) timePing(from topology.NodeID, sent stamp.Time) {
 	if sent != 0 && sent <= n.env.Mono {
 		times := &n.peer(from).pingTimes
 		times.Peer, times.Count, times.Sum = from, times.Count+1, times.Sum+n.env.Mono-sent
 	}
 }
 
-func (n *Node) pingTimes() (all []PingTimes) {
+func (n *pings) pingTimes() (all []PingTimes) {
 	for _, p := range n.neighbours[:n.near] {
 		if p.pingTimes.Count > 0 {
 			all = append(all, p.pingTimes)

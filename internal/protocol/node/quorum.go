@@ -29,21 +29,21 @@ const (
 	firstElectors = 2*topology.Replicas + 1
 )
 
-func (n *Node) mapVersion() uint64 {
+func (n *core) mapVersion() uint64 {
 	if region := n.env.Map.Regions[n.home]; region != nil {
 		return region.Version
 	}
 	return 0
 }
 
-func (n *Node) hearMap(from topology.NodeID, version uint64) {
+func (n *pings) hearMap(from topology.NodeID, version uint64) {
 	if n.maps == nil {
 		n.maps = map[topology.NodeID]heardMap{}
 	}
 	n.maps[from] = heardMap{version, n.env.Mono}
 }
 
-func (n *Node) tickQuorumCheck() {
+func (n *pings) tickQuorumCheck() {
 	region := n.env.Map.Regions[n.home]
 	if n.env.MapCurrent = false; region == nil || n.env.Mono-n.env.StuckAt > quorumCheckLife {
 		return
@@ -70,7 +70,7 @@ func regranted(g topology.Group) bool {
 
 // enoughAnswer reports whether most of the nodes have answered. Where two replicas
 // could have moved elsewhere, the group's own three are not enough.
-func (n *Node) enoughAnswer(nodes []topology.Node) bool {
+func (n *pings) enoughAnswer(nodes []topology.Node) bool {
 	heard := 0
 	for i := range nodes {
 		if n.answers(nodes[i].ID) {
@@ -82,7 +82,7 @@ func (n *Node) enoughAnswer(nodes []topology.Node) bool {
 
 // mostReplicasAnswer is the test for an operator's recovery. Most of the region's
 // nodes may be gone, but it leaves two replicas of every group with living ones.
-func (n *Node) mostReplicasAnswer(groups []topology.Group) bool {
+func (n *pings) mostReplicasAnswer(groups []topology.Group) bool {
 	heard := 0
 	for _, g := range groups {
 		for _, replica := range g {
@@ -95,7 +95,7 @@ func (n *Node) mostReplicasAnswer(groups []topology.Group) bool {
 }
 
 // answers asks a node for its map's version, and reports whether it has told it lately.
-func (n *Node) answers(id topology.NodeID) bool {
+func (n *pings) answers(id topology.NodeID) bool {
 	p := n.peer(id)
 	if p != n.self && n.env.Mono-p.pingedAt > 4*replica.IdleBeat {
 		n.ping(p)

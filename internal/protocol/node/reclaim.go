@@ -20,7 +20,7 @@ const minAbsentBytes = 256 << 20
 
 // reclaim runs after the replicas' ticks, and between the batches of a replay. It
 // reports whether work is left.
-func (n *Node) reclaim() (more bool) {
+func (n *memory) reclaim() (more bool) {
 	stores := n.stores[:0]
 	for _, s := range n.replicas {
 		stores = append(stores, s.Store())
@@ -43,7 +43,7 @@ func (n *Node) reclaim() (more bool) {
 
 // evictToLimit goes on reclaiming while a node that evicts is over its limit. A tick's
 // one step may be too little for what a node finds waiting after it was held up.
-func (n *Node) evictToLimit() {
+func (n *memory) evictToLimit() {
 	for n.evicts && n.used > n.limit {
 		before := n.env.Arena.LiveBytes()
 		n.reclaim()
@@ -56,7 +56,7 @@ func (n *Node) evictToLimit() {
 
 // allowDeletes renews the allowance for deletes of keys that have no value. Each
 // leaves a tombstone for Grace and frees nothing, so those could fill the disk.
-func (n *Node) allowDeletes(elapsed stamp.Time) {
+func (n *memory) allowDeletes(elapsed stamp.Time) {
 	allowance, grace := min(max(n.limit, minAbsentBytes), 1<<40), n.env.Tuning.Grace
 	renewed := allowance / int64(grace/ms) * int64(min(elapsed, grace)) / int64(ms)
 	n.env.AbsentBytes = min(n.env.AbsentBytes+renewed, allowance)
@@ -64,7 +64,7 @@ func (n *Node) allowDeletes(elapsed stamp.Time) {
 
 // reclaimInReplay keeps a replay within the limit. The journal holds every value
 // that has since expired or been evicted, and every tombstone.
-func (n *Node) reclaimInReplay(batchBytes int) {
+func (n *memory) reclaimInReplay(batchBytes int) {
 	n.replayed += int64(batchBytes)
 	for n.replayed > n.limit/100 {
 		if !n.reclaim() {
@@ -76,7 +76,7 @@ func (n *Node) reclaimInReplay(batchBytes int) {
 
 // measureInReplay does what ticks will later, so that entries spill once they take too
 // much memory and no sooner, and logs take no more than they may borrow.
-func (n *Node) measureInReplay() {
+func (n *memory) measureInReplay() {
 	n.measureMemory()
 	for _, s := range n.replicas {
 		s.CapLogs()

@@ -10,7 +10,7 @@ import (
 
 // startRetain renews the retention lease of every shard. The writes depend on nothing,
 // and the session takes nothing from them.
-func (n *Node) startRetain(op *Op) {
+func (n *entry) startRetain(op *Op) {
 	op.keys = append(op.keys, replica.LeaseKey)
 	for shard := range len(n.replicaOf) {
 		op.parts = append(op.parts, part{shard: keyspace.Shard(shard), end: 1})

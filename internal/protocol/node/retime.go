@@ -13,7 +13,7 @@ import (
 const longAgo stamp.Time = 1
 
 // readForRetiming starts an Expire.
-func (n *Node) readForRetiming(op *Op) {
+func (n *entry) readForRetiming(op *Op) {
 	op.request.Versions = true
 	if op.Plain {
 		n.startRound(op, wire.Fresh)
@@ -23,7 +23,7 @@ func (n *Node) readForRetiming(op *Op) {
 }
 
 // retimeIfRoom follows the read. The change repeats the value, and so is as large a write.
-func (n *Node) retimeIfRoom(op *Op) {
+func (n *entry) retimeIfRoom(op *Op) {
 	found := &op.Results[0]
 	if bytes := len(found.Value) + found.Withheld; bytes > largeBytes {
 		op.Transfer = bytes
@@ -38,7 +38,7 @@ func (n *Node) retimeIfRoom(op *Op) {
 
 // retimeAgain holds an Expire, to begin again at the next tick. It lacks room, or else a
 // replica lacks the value which was read, as that may still be in a commit record.
-func (n *Node) retimeAgain(op *Op, why error) {
+func (n *entry) retimeAgain(op *Op, why error) {
 	op.Token.Saw(&op.past, op.now)
 	op.started, op.heldFor = false, why
 	op.parts, op.keys, op.order = op.parts[:0], op.keys[:0], op.order[:0]
@@ -50,7 +50,7 @@ func (op *Op) changesNothing() bool {
 	return !found.Found || found.Expires == 0 && op.TTL == 0 && op.Deadline == 0
 }
 
-func (n *Node) startRetime(op *Op, id stamp.Version) {
+func (n *entry) startRetime(op *Op, id stamp.Version) {
 	expires := op.Deadline
 	if op.TTL != 0 {
 		expires = id.Time + op.TTL

@@ -19,7 +19,7 @@ var errClosed = fmt.Errorf("%w this region is being retired; use another", ErrTr
 type endings [stamp.MaxRegions]cut.Ending
 
 // noteRetired takes on the regions that the map says are gone.
-func (n *Node) noteRetired(m *topology.Map) {
+func (n *core) noteRetired(m *topology.Map) {
 	for r, region := range m.Regions {
 		if region != nil && region.Retired && stamp.Region(r) != n.home {
 			n.env.Retired |= 1 << r
@@ -29,17 +29,17 @@ func (n *Node) noteRetired(m *topology.Map) {
 
 // fenced reports whether a node is in a retired region. One that still runs could
 // otherwise add to a history that the others have ended.
-func (n *Node) fenced(id topology.NodeID) bool { return n.env.Retired&(1<<id.Region()) != 0 }
+func (n *core) fenced(id topology.NodeID) bool { return n.env.Retired&(1<<id.Region()) != 0 }
 
 // closed reports whether the node's own region is about to be retired. Its tokens
 // must then stand still, so that the other regions can come to cover them all.
-func (n *Node) closed() bool {
+func (n *core) closed() bool {
 	region := n.env.Map.Regions[n.home]
 	return region != nil && region.Closed
 }
 
 // checkRetirement refuses a token in a closed region, or past a sealed one's end.
-func (n *Node) checkRetirement(t *token.Token) error {
+func (n *admission) checkRetirement(t *token.Token) error {
 	if n.closed() {
 		return errClosed
 	}
@@ -54,7 +54,7 @@ func (n *Node) checkRetirement(t *token.Token) error {
 }
 
 // onDrained seals a retired region once every shard has drained it.
-func (n *Node) onDrained(shard keyspace.Shard, m *wire.Drained) {
+func (n *regionalCut) onDrained(shard keyspace.Shard, m *wire.Drained) {
 	r := m.Origin
 	if n.env.Sealed&(1<<r) != 0 {
 		return
@@ -73,7 +73,7 @@ func (n *Node) onDrained(shard keyspace.Shard, m *wire.Drained) {
 }
 
 // reportDrained tells the aggregators of the shards that have just been drained.
-func (n *Node) reportDrained() {
+func (n *regionalCut) reportDrained() {
 	if n.env.Retired == n.env.Sealed {
 		return
 	}

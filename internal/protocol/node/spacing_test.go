@@ -12,7 +12,7 @@ import (
 
 // working returns a node that has served so many reads a second for a while.
 func working(tuning Tuning, reads uint64) *Node {
-	n := &Node{}
+	n := assemble()
 	n.tuned, n.env.Tuning, n.env.Mono = tuning, tuning, monoOrigin
 	for range 500 {
 		n.tickedAt, n.env.Mono = n.env.Mono, n.env.Mono+10*ms

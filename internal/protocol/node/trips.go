@@ -40,7 +40,7 @@ func (t *trips) usual() stamp.Time { return unusualTrips * t.mean }
 
 // noteTrip takes how long a node took over a request. A write also waits for that
 // node's peers, so only reads count against it.
-func (n *Node) noteTrip(from *peer, trip stamp.Time, write bool) {
+func (n *forwarding) noteTrip(from *peer, trip stamp.Time, write bool) {
 	trip = max(trip, 0)
 	if n.trips.note(trip); write {
 		return
@@ -54,7 +54,7 @@ func (n *Node) noteTrip(from *peer, trip stamp.Time, write bool) {
 
 // queueing returns about how long work waits at each stage, here and at the replicas.
 // It is zero on a node with processors to spare.
-func (n *Node) queueing() stamp.Time {
+func (n *forwarding) queueing() stamp.Time {
 	if n.flushGap == 0 && !n.strained() {
 		return 0
 	}

@@ -12,7 +12,7 @@ import (
 
 // requestFor folds what the token need no longer list, and its writes of keys
 // that are about to be read, and starts req from it.
-func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
+func (n *admission) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 	t.Visited |= 1 << n.home
 	req.Before = n.crossRestart(t)
 	if len(t.Recent()) > 0 {
@@ -34,7 +34,7 @@ func (n *Node) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 }
 
 // floor is a view that every shard has probably reached.
-func (n *Node) floor() stamp.Vector {
+func (n *admission) floor() stamp.Vector {
 	floor := n.env.Cut
 	n.env.Clamp(&floor)
 	if len(n.replicas) > 0 && n.replicas[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
@@ -47,7 +47,7 @@ func (n *Node) floor() stamp.Vector {
 
 // pickView sets req to one view and one time for every shard of a snapshot, and
 // returns the furthest that such a snapshot can hold.
-func (n *Node) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) {
+func (n *admission) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) {
 	floor := n.floor()
 	req.TokenCut = t.Cut
 	req.Cut.Merge(&floor)
@@ -60,7 +60,7 @@ func (n *Node) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) 
 	return until
 }
 
-func (n *Node) startSnapshot(op *Op) {
+func (n *entry) startSnapshot(op *Op) {
 	op.until = n.pickView(&op.Token, &op.request)
 	n.startRound(op, wire.Snapshot)
 }

@@ -11,7 +11,7 @@ import (
 
 // journalWatermarks writes a frame for each run of shards whose watermarks are the
 // same, if one of them has risen. On an idle node that is a single frame.
-func (n *Node) journalWatermarks() {
+func (n *core) journalWatermarks() {
 	var run wire.Watermarks
 	var first keyspace.Shard
 	risen := false
@@ -36,7 +36,7 @@ func (n *Node) journalWatermarks() {
 	end()
 }
 
-func (n *Node) replayWatermarks(first keyspace.Shard, run *wire.Watermarks) {
+func (n *core) replayWatermarks(first keyspace.Shard, run *wire.Watermarks) {
 	for _, s := range n.replicas {
 		if first <= s.Shard() && s.Shard() <= run.Last {
 			s.ReplayWatermark(&run.Watermark)

@@ -42,7 +42,7 @@ func (w *witness) hear(n wire.NodeReach) {
 	}
 }
 
-func (n *Node) journalWitnessed() {
+func (n *pings) journalWitnessed() {
 	if w := &n.witness; w.unsaved && n.env.Mono-w.savedAt >= witnessEvery {
 		w.unsaved, w.savedAt = false, n.env.Mono
 		n.env.Journal.Put(0, &w.Witnessed)

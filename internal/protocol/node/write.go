@@ -11,7 +11,7 @@ import (
 // How the entry server fixes the version of a write.
 
 // startWrite fixes the version, above floor, before any copy of the write is sent.
-func (n *Node) startWrite(op *Op, floor stamp.Time) {
+func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	if n.pauses.overtook(op) {
 		n.env.Counters.Refusals++
 		n.finish(op, errPaused)
@@ -49,7 +49,7 @@ func (n *Node) startWrite(op *Op, floor stamp.Time) {
 	}
 }
 
-func (n *Node) startSingle(op *Op, version stamp.Version) {
+func (n *entry) startSingle(op *Op, version stamp.Version) {
 	change := Change{Value: op.Value, TTL: op.TTL, Delete: op.Kind == Del}
 	record := change.Record(version)
 	if record.Expires != 0 && record.Expires <= n.env.Now {
@@ -61,9 +61,11 @@ func (n *Node) startSingle(op *Op, version stamp.Version) {
 	n.startRound(op, wire.Write)
 }
 
-func (n *Node) expiredID() error { return n.badID("ID is so old that the write has already expired") }
+func (n *admission) expiredID() error {
+	return n.badID("ID is so old that the write has already expired")
+}
 
-func (n *Node) checkAge(what string, at stamp.Time) error {
+func (n *admission) checkAge(what string, at stamp.Time) error {
 	switch {
 	case at > n.env.Now+idLead:
 		return n.badID(what + " is from the future")
@@ -73,6 +75,6 @@ func (n *Node) checkAge(what string, at stamp.Time) error {
 	return nil
 }
 
-func (n *Node) badID(reason string) error {
+func (n *admission) badID(reason string) error {
 	return fmt.Errorf("%w the %s; server time %d", ErrBadID, reason, n.env.Now)
 }
