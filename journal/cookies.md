@@ -14,11 +14,15 @@ A browser keeps the last cookie that it gets of a name.
 | Set it only after a write | A quote that was read must not go back either. |
 | A new name for each response, for 60 s | Loses nothing, but a hundred parallel requests overflow a proxy's limit on headers, and lock the user out. |
 | One name for safe methods, and one of eight for the others | Built first. Two writing requests in flight together picked the same name one time in eight, and the next request missed a write. |
-| **One name for 60 s, and for a request that may write also a new name, for 5 s** | Chosen. A writing response removes those that came with its request, so there are usually two. |
+| One name for 60 s, and for a request that may write also a new name, for 5 s | Built second. A slow response replaced the shared cookie, the write's own ended 5 s later, and a region that was that far behind missed the write. |
+| **A new name for 60 s for a request that may write or asks for a page, and one name for other reads** | Chosen. Such a response removes the new names that came with its request, so there are usually two cookies. |
+| Cookies named by a token that is rounded up, so that equal names mean equal tokens | Bounded and lossless, but a rounded token asks for times that a region behind a cut never sent. Every browser would be refused in a partition. |
 
-Servers that share no state cannot both bound the number of cookies and lose no token. We chose the failure that is loud and short. A cookie takes 100 to 200 bytes, so 40 to 80 writing requests in flight together fill the 8 KB that many proxies allow, and requests are then refused for up to 5 s. The conformance story sends 60, and reads them all in another region.
+Servers that share no state cannot both bound the number of cookies and lose no token. For writes we chose the failure that is loud. A cookie takes 100 to 200 bytes, so 40 to 80 writing requests in flight together fill the 8 KB that many proxies allow, and requests are then refused for up to 60 s. The conformance story sends 60, and reads them all in another region.
 
-Replication needs under a second. A token that an overlapping response has replaced is thus missed only if the browser is then idle for 5 s, and comes to a region that is that far behind.
+A page is told by `Accept: text/html`, since `Sec-Fetch-Mode` is not sent over plain HTTP. Pages come a few at a time, and some write on a `GET`, as a login's callback does.
+
+The reads of scripts and images are different: an ordinary page sends enough of them to lock its user out. They keep the shared name, so of those that overlap, only the last one's token is kept. They can replace no write's token.
 
 A response that a shared cache may keep gets no cookie.
 

@@ -22,6 +22,11 @@ type browser struct {
 	*stage
 	site *url.URL
 	jar  http.CookieJar
+	// lives has the seconds that each cookie was given. The jar is not told, since no story
+	// may depend on the machine's speed.
+	lives map[string]int
+	// accepts is the Accept header of its requests.
+	accepts string
 }
 
 func (s *stage) browser() browser {
@@ -29,7 +34,7 @@ func (s *stage) browser() browser {
 	must(s.T, err)
 	jar, err := cookiejar.New(nil)
 	must(s.T, err)
-	return browser{s, site, jar}
+	return browser{s, site, jar, map[string]int{}, "*/*"}
 }
 
 // send requires these results. The browser gets the response's cookies when arrive is called.
@@ -37,6 +42,7 @@ func (b browser) send(method, results string, cache []string, steps ...step) (ar
 	b.Helper()
 	request, err := http.NewRequestWithContext(b.Context(), method, b.site.String(), strings.NewReader(encode(cache, steps...)))
 	must(b.T, err)
+	request.Header.Set("Accept", b.accepts)
 	for _, cookie := range b.jar.Cookies(b.site) {
 		request.AddCookie(cookie)
 	}
@@ -48,17 +54,23 @@ func (b browser) send(method, results string, cache []string, steps ...step) (ar
 	}
 	cookies := response.Cookies()
 	for _, cookie := range cookies {
-		if cookie.Name != client.Header && cookie.MaxAge > 5 {
-			b.Errorf("a burst would leave many cookies like %s for too long", cookie)
-		}
 		if !cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode || cookie.MaxAge == 0 || cookie.MaxAge > 60 {
 			b.Errorf("got the cookie %s", cookie)
 		}
 		if cookie.MaxAge > 0 {
-			cookie.MaxAge = 0 // no story may depend on the machine's speed
+			b.lives[cookie.Name], cookie.MaxAge = cookie.MaxAge, 0
 		}
 	}
 	return func() { b.jar.SetCookies(b.site, cookies) }
+}
+
+// idle drops the cookies that would end within so many seconds.
+func (b browser) idle(seconds int) {
+	for name, life := range b.lives {
+		if life <= seconds {
+			b.jar.SetCookies(b.site, []*http.Cookie{{Name: name, Path: "/", MaxAge: -1}})
+		}
+	}
 }
 
 func (b browser) forge(name, value string) {
@@ -108,6 +120,27 @@ func overlappingRequests(s *stage) {
 	b.send(http.MethodPost, strings.Join(values, ","), s.west, s.mget(keys...))()
 	if cookies := b.jar.Cookies(b.site); len(cookies) != 2 {
 		s.Errorf("the next response leaves %d cookies", len(cookies))
+	}
+}
+
+// The west has the write long before it is read, so the story looks at the token that the browser brings.
+func idleBrowser(s *stage) {
+	for method, accepts := range map[string]string{http.MethodPost: "*/*", http.MethodGet: "text/html,*/*;q=0.8"} {
+		b := s.browser()
+		slowRead := b.send(http.MethodGet, "nil", s.east, s.get("never"))
+		slowWrite := b.send(http.MethodPost, "ok", s.east, s.set("other", "v"))
+		writer := b
+		writer.accepts = accepts
+		writer.send(method, "ok", s.east, s.set("k", method))()
+		given := b.jar.Cookies(b.site)
+		slowWrite()
+		slowRead()
+		b.idle(59)
+		kept := b.jar.Cookies(b.site)
+		if len(given) == 0 || !slices.ContainsFunc(kept, func(c *http.Cookie) bool { return c.Value == given[0].Value }) {
+			s.Errorf("a %s gave the browser %v, and it has kept %v", method, given, kept)
+		}
+		b.send(http.MethodGet, method+",v", s.west, s.mget("k", "other"))
 	}
 }
 

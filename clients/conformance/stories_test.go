@@ -49,6 +49,7 @@ var stories = []struct {
 	{"a message's ID is refused once it has run out", oldMessage},
 	{"a browser reads its own writes", browserReadsItsWrites},
 	{"a slow response does not replace a browser's later token", overlappingRequests},
+	{"a browser keeps its writes through overlapping responses and a pause", idleBrowser},
 	{"a forged cookie does no harm", forgedCookies},
 	{"a browser is not stuck after LOST", browserAfterLost},
 	{"a token's checksum is checked on arrival", damagedTokens},

@@ -204,6 +204,14 @@ def api(fake: Fake) -> fastapi.FastAPI:
         fake.client.set("k", "v")
         tasks.add_task(fake.client.set, "afterwards", "v")
 
+    def unit_of_work() -> Iterator[None]:
+        yield
+        fake.client.set("k", "v")
+
+    @app.get("/dependency", dependencies=[fastapi.Depends(unit_of_work, scope="function")])
+    def dependency() -> None:
+        pass
+
     @app.get("/stream")
     def stream() -> StreamingResponse:
         async def chunks() -> AsyncIterator[str]:
@@ -220,7 +228,7 @@ def api(fake: Fake) -> fastapi.FastAPI:
 
 
 @pytest.mark.parametrize("nested", [False, True])
-@pytest.mark.parametrize("path", ["async", "thread", "conflict", "crash", "background", "stream"])
+@pytest.mark.parametrize("path", ["async", "thread", "conflict", "crash", "background", "dependency", "stream"])
 def test_asgi_write_comes_back(fake: Fake, api: fastapi.FastAPI, path: str, nested: bool) -> None:
     async def call() -> httpx.Response:
         base = httpx.ASGITransport(asgi.Middleware(api) if nested else api, raise_app_exceptions=path != "crash")

@@ -1,7 +1,8 @@
 """Carries a browser's token in cookies.
 
 A browser keeps the last cookie that it gets of a name, so a slow response could replace a later token. A request that
-may write therefore also sets a cookie with a name of its own.
+may write, or that asks for a page, therefore gets a cookie with a name of its own, in place of those that it brought.
+Other reads share one name: a page may send hundreds at once, and proxies limit the size of headers.
 """
 
 import re
@@ -14,16 +15,15 @@ from .session import HEADER, Session
 _NAME = re.compile(HEADER + "(-[0-9a-f]{12})?")
 _MAX_CHARS = 2048
 _SECONDS = 60  # far longer than replication takes, and the longest that a token which cannot be served holds a user up
-# Still outlasts replication. It is short since a burst of requests leaves a cookie each, and proxies limit headers.
-_OWN_SECONDS = 5
 _SHARED_CACHE = re.compile("public|s-maxage", re.IGNORECASE)
 
 
 class Browser:
     """The caller of a request that came without a token. A damaged cookie counts for nothing."""
 
-    def __init__(self, session: Session, method: str, cookies: str) -> None:
-        self._session, self._reads = session, method in ("GET", "HEAD", "OPTIONS")
+    def __init__(self, session: Session, method: str, accept: str, cookies: str) -> None:
+        self._session = session
+        self._shares_name = method in ("GET", "HEAD", "OPTIONS") and "text/html" not in accept
         self._names: list[str] = []
         for cookie in cookies.split(";"):
             name, _, token = cookie.strip().partition("=")
@@ -45,11 +45,10 @@ class Browser:
         shared = any(name.lower() == "cache-control" and _SHARED_CACHE.search(value) for name, value in response)
         if token == self._arrived_with or len(token) > _MAX_CHARS or shared:
             return []
-        cookies = [_set_cookie(HEADER, token, _SECONDS)]
-        if not self._reads:
-            cookies.append(_set_cookie(f"{HEADER}-{secrets.token_hex(6)}", token, _OWN_SECONDS))
-            cookies += (_set_cookie(name, "", 0) for name in self._names if name != HEADER)
-        return cookies
+        if self._shares_name:
+            return [_set_cookie(HEADER, token, _SECONDS)]
+        own = _set_cookie(f"{HEADER}-{secrets.token_hex(6)}", token, _SECONDS)
+        return [own, *(_set_cookie(name, "", 0) for name in self._names if name != HEADER)]
 
 
 def _set_cookie(name: str, token: str, seconds: int) -> tuple[str, str]:

@@ -55,10 +55,10 @@ class Exchange:
         self._outermost = self.session is not outer
         self._browser: Browser | None = None
 
-    def accept_cookies(self, method: str, cookies: str) -> None:
+    def accept_cookies(self, method: str, accept: str, cookies: str) -> None:
         """Takes a caller that sent no token for a browser."""
         if self._token is None and self._outermost:
-            self._browser = Browser(self.session, method, cookies)
+            self._browser = Browser(self.session, method, accept, cookies)
 
     def response_headers(self, headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """Adds the token, joined with any that the application relays from another service."""

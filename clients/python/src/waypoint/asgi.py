@@ -41,7 +41,9 @@ class Middleware:
                 await _answer(send, 400, f"{error}\n".encode())
             return
         if self._cookies:
-            exchange.accept_cookies(method, ";".join(value for name, value in headers if name.lower() == "cookie"))
+            accept = ",".join(value for name, value in headers if name.lower() == "accept")
+            cookies = ";".join(value for name, value in headers if name.lower() == "cookie")
+            exchange.accept_cookies(method, accept, cookies)
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
         response = _Response(exchange, send)

@@ -31,7 +31,8 @@ class Middleware:
             start_response("400 Bad Request", plain_headers(body))
             return [body]
         if self._cookies:
-            exchange.accept_cookies(environ["REQUEST_METHOD"], environ.get("HTTP_COOKIE", ""))
+            accept, cookies = environ.get("HTTP_ACCEPT", ""), environ.get("HTTP_COOKIE", "")
+            exchange.accept_cookies(environ["REQUEST_METHOD"], accept, cookies)
         response = _Response(exchange, start_response)
         try:
             with exchange.session:
