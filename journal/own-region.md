@@ -18,10 +18,18 @@ Only the last was built.
 | A separate option for far servers | Exact, but a far server in the ordinary list would still be trusted. |
 | Ask the server | Chosen. |
 
-`WP.REGION addr` names the server's region, and that of the node at an address. The first listed server decides which is the client's own. While no server knows that address, the second decides, since the manual asks for two of the own region. A plain read's answer counts only once its server is known to be of that region, which costs one round trip for each server.
+`WP.REGION addr` names the server's region, and that of the node at an address. The first listed server decides which is the client's own. A plain read's answer counts only once its server is known to be of that region, which costs one round trip for each server.
 
 Calls with a token are right anywhere, so they are routed as before, and the Node.js and Go clients, which send no plain reads, do not ask.
 
-## What is left
+## When nobody knows the first address
 
-A list of two names that no node advertises, the second of them far, cannot be told from two servers of one region. List the near name twice.
+At first the second server then decided, since the manual asks for two of the own region. But `[near, far]` under names that no node advertises cannot be told from two servers of one region, and the far one gave a stale session. We documented that, which fixed nothing.
+
+Now nothing is guessed: until the first server's region is known, only that server answers plain reads. Three things keep that refusal rare:
+
+- The region is remembered once the first server has answered, so only a process that starts during its outage is affected.
+- The client also asks about the addresses that the name resolves to. That covers a node's host name, though not a balancer, which fails over by itself.
+- In a cluster of one region, `WP.REGION` gives that region for any address.
+
+Letting two listed servers of one region outvote the first was rejected: `[near, far, far]` would be as wrong as before.

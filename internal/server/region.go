@@ -13,6 +13,7 @@ var errNoRegion = fmt.Errorf("%w the node has yet to join its region", node.ErrT
 
 // wpRegion names this node's region, and that of the node at an address. A client whose
 // first server is down learns from it whether this one may answer plain commands instead.
+// In a cluster of one region, every address is of that region, under whatever name.
 func (c *conn) wpRegion(args [][]byte) error {
 	m := c.host.Map()
 	own := m.Regions[c.host.ID().Region()]
@@ -20,8 +21,14 @@ func (c *conn) wpRegion(args [][]byte) error {
 		return errNoRegion
 	}
 	c.out = resp.AppendBulk(resp.AppendArray(c.out, 2), own.Name)
+	var serving []*topology.Region
 	for _, r := range m.Regions {
-		if r != nil && !r.Retired && slices.ContainsFunc(r.Nodes, func(n topology.Node) bool { return n.Addr == string(args[1]) }) {
+		if r != nil && !r.Retired {
+			serving = append(serving, r)
+		}
+	}
+	for _, r := range serving {
+		if len(serving) == 1 || slices.ContainsFunc(r.Nodes, func(n topology.Node) bool { return n.Addr == string(args[1]) }) {
 			c.out = resp.AppendBulk(c.out, r.Name)
 			return nil
 		}

@@ -3,7 +3,9 @@
 import os
 import signal
 import socket
+import ssl
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 from conftest import Cluster, fails
@@ -33,17 +35,28 @@ def test_far_region_answers_only_calls_with_a_token(cluster: Cluster, dead: list
             read_plainly(cache)
 
 
-def test_second_server_stands_for_an_unknown_first(cluster: Cluster, dead: list[str]) -> None:
-    with Client([dead[0], cluster.addrs[1], cluster.west]) as cache:
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_no_server_stands_for_a_first_of_unknown_region(cluster: Cluster, dead: list[str], host: str) -> None:
+    """The first is a balancer, say, whose address no node advertises."""
+    with Client([dead[0], cluster.west.replace("127.0.0.1", host)], timeout=1) as cache, fails("UNAVAILABLE"):
+        read_plainly(cache)
+
+
+def test_any_server_stands_for_the_first_in_a_cluster_of_one_region(cluster: Cluster, dead: list[str]) -> None:
+    keys = Path(cluster.keys)
+    password, tls = (keys / "client-password").read_text().strip(), ssl.create_default_context(cafile=keys / "ca.pem")
+    with Client([dead[0], cluster.secured], password=password, tls=tls) as cache:
         assert read_plainly(cache) == [None]
 
 
-def test_far_server_stands_for_no_first_that_the_cluster_knows(cluster: Cluster) -> None:
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+def test_far_server_stands_for_no_first_that_the_cluster_knows(cluster: Cluster, host: str) -> None:
+    first, second, west = (addr.replace("127.0.0.1", host) for addr in [*cluster.addrs[:2], cluster.west])
     os.kill(cluster.pid, signal.SIGSTOP)
     try:
-        with Client([cluster.addrs[0], cluster.west], timeout=1) as cache, fails("UNAVAILABLE"):
+        with Client([first, west], timeout=1) as cache, fails("UNAVAILABLE"):
             read_plainly(cache)
-        with Client([cluster.addrs[0], cluster.west, cluster.addrs[1]]) as cache:
+        with Client([first, west, second]) as cache:
             assert read_plainly(cache) == [None]
     finally:
         os.kill(cluster.pid, signal.SIGCONT)

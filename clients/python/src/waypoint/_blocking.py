@@ -12,7 +12,7 @@ from selectors import EVENT_READ, EVENT_WRITE
 from typing import cast
 
 from ._connection import Attempt, Connection
-from ._io import Endpoint, Pool
+from ._io import Endpoint, Pool, join_addr
 from .errors import WaypointError
 
 _MAX_IDLE = 64
@@ -49,6 +49,7 @@ class _Connection(Connection):
 
     def _dial(self, endpoint: Endpoint, turn: int) -> Iterator[int]:
         code, addresses = 0, deque(socket.getaddrinfo(endpoint.host, endpoint.port, 0, socket.SOCK_STREAM))
+        self.health.resolved = [join_addr(str(address[0]), endpoint.port) for *_, address in addresses]
         addresses.rotate(-turn)
         for family, kind, protocol, _, address in addresses:
             self._hang_up()

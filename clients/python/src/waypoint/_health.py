@@ -25,6 +25,8 @@ class Health:
         self.addr = addr
         self.ip: str | None = None
         """Where its last connection led."""
+        self.resolved: list[str] = []
+        """The addresses that its name stood for at the last blocking dial, whether or not one answered."""
         self.trip = _UNKNOWN_TRIP
         """The running mean of a PING's round trip, which includes the server's queue and no wait for a token."""
         self.failure: WaypointError | None = None

@@ -27,6 +27,10 @@ class Endpoint:
     health: Health
 
 
+def join_addr(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 class Pool(Protocol):
     """The connections to one server."""
 

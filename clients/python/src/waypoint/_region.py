@@ -11,7 +11,7 @@ from ._clock import MAX_DOUBT, Clock
 from ._delivery import Delivery, Request
 from ._delivery import Write as Write
 from ._detours import Detours
-from ._io import IO, Word
+from ._io import IO, Word, join_addr
 from ._resp import encode
 from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
@@ -132,12 +132,17 @@ class Region:
                 return reply, server
 
     async def _ask_region(self, server: Server, deadline: float) -> None:
-        """If that server has just failed, another answers for itself."""
-        if not server.region:
-            first, route = self._servers.first, Route(self._servers, may_travel=True, start=server)
-            (own, told), answerer = await self._deliver(Request(["WP.REGION", first.addr], deadline), route)
-            first.region = first.region or told
+        """Asks for its region, and for the first server's. If it has just failed, another answers for itself."""
+        if server.region:
+            return
+        first = self._servers.first
+        for addr in dict.fromkeys([first.addr, *first.health.resolved]):
+            route = Route(self._servers, may_travel=True, start=server)
+            (own, told), answerer = await self._deliver(Request(["WP.REGION", addr], deadline), route)
             answerer.region = own
+            first.region = first.region or told
+            if first.region:
+                return
 
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
         return await Delivery(request, route, self._io, self._clock, wait or Wait()).run()
@@ -175,7 +180,7 @@ class Region:
             request = Request(["CLUSTER", "SLOTS"], now + min((deadline - now) / 2, _QUICK), quick=True)
             ranges, source = await self._deliver(request, Route(self._servers, may_travel=False))
             replicas = [(host.decode(), port) for _, _, *replicas in ranges for host, port, *_ in replicas if host]
-            addrs = {f"[{host}]:{port}" if ":" in host else f"{host}:{port}" for host, port in replicas}
+            addrs = {join_addr(host, port) for host, port in replicas}
             self._servers.learn(addrs, source)
             if addrs:  # its fallbacks may have to stand in for it
                 await self._ask_region(source, request.deadline)

@@ -61,10 +61,9 @@ class Servers:
     def may_be_own(self, server: Server) -> bool:
         """Whether it may be of the client's own region. Home is only a guess at that, by who answered first.
 
-        The first listed server decides. While no server knows that address, the second does.
+        The first listed server alone decides. While its region is unknown, no other can stand in for it.
         """
-        own = next((listed.region for listed in self._listed[:2] if listed.region), None)
-        return server is self.first or server.region in (None, own)
+        return server is self.first or server.region in (None, self.first.region)
 
     def close(self) -> None:
         self.closed = True
