@@ -31,7 +31,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
 | [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current |
-| [disputed-writes](disputed-writes.md) | a write that races a load | open |
+| [disputed-writes](disputed-writes.md) | a write that races a load | current |
 | [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
 | [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current |
 | [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
@@ -45,7 +45,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [client-failover](client-failover.md) | leaving a silent server | replaced by [go-client-silence](go-client-silence.md) |
 | [silence-by-connection](silence-by-connection.md) | how Node.js and Python tell a dead connection from a waiting call | current |
 | [go-client-silence](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
-| [own-region](own-region.md) | which servers may answer a read with no token | open |
+| [own-region](own-region.md) | which servers may answer a read with no token | current |
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
 | [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current |
 | [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current |

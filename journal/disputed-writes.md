@@ -22,6 +22,6 @@ A hit used to be a `WP.GET`, which cannot tell a read-through from a plain read.
 
 The usual race, a slow load of an older row, cannot be told from this one. It now costs one more load. Django's `get_or_set` with a constant default reads plainly first, so that the constant replaces no write.
 
-## What is left
+## A `Set` that comes last
 
-A `Set` without a revision that *begins* after a newer row was cached looks exactly like the next change, and wins. That is a race between writers, which only `SetRow` or a delete settles. Between regions, "begins" is judged by their clocks.
+A `Set` without a revision that *begins* after a newer row was cached looks exactly like the next change, and wins. The cache gets the same commands, with the same times, whether the fare went back to 480 or the application sent an old 480 late. So no rule can refuse one and keep the other, short of never giving a `Set`'s value to a read-through call, which released programs rely on. It is the application that writes an old value last, and only `SetRow` or a delete settles that race. `writeComesLate` shows both sides. Between regions, "begins" is judged by their clocks.

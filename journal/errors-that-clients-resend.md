@@ -21,9 +21,15 @@ The price is that a stock client no longer hides a passing refusal of a write.
 
 ## A node that is cut off
 
-Clients [leave such a node](leaving-a-node.md) on `CLUSTERDOWN` or `READONLY`, and resend on those too. A write gets them only if nothing was written. go-redis and redis-py resend while their caller waits, which is then harmless. ioredis gets `TIMEOUT`, and a hang-up once all its input has been answered. It moved after 1.45 s, against 1.5 s before.
+Clients [leave such a node](leaving-a-node.md) on `CLUSTERDOWN` or `READONLY`, and resend on those too. A write gets them only if nothing was written. go-redis and redis-py resend while their caller waits, which is then harmless. ioredis first got `TIMEOUT`, and a hang-up once all its input has been answered. It moved after 1.45 s, against 1.5 s before.
 
-The node knows ioredis by `CLIENT SETINFO`. A release that gives no name cannot be told from redis-py 4.3, which needs `CLUSTERDOWN` to move, and so it still gets that.
+The node knew ioredis by `CLIENT SETINFO`. One that gives no name cannot be told from redis-py 4.3, which stays where it is after `TIMEOUT`, so it still got `CLUSTERDOWN`, and undid later writes.
+
+The two libraries' sources showed a way out: redis-py reloads its map on `MASTERDOWN`, and ioredis leaves that to the caller. So the list was turned round. Only libraries that are known to resend while their caller waits get an error that they resend. Every other write gets `MASTERDOWN` and the hang-up, and named ioredis needs no case of its own.
+
+## A connection that closes
+
+ioredis also resends what a closed connection left unanswered, even after its `commandTimeout`. With a node paused and then killed, 21 of 60 keys went back. No server can help, since the copy is an ordinary `SET` on another connection. ioredis has no such timeout by default: our manual had advised it. It now advises `socketTimeout`, which closes the connection and resends while the caller still waits: 0 of 60.
 
 ## A transaction that is refused
 

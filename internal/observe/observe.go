@@ -76,7 +76,7 @@ func New(source Source) *Observer {
 	}
 	o.recent.Store(&survey.Recent{})
 	// A series that begins at its first error would hide that error from rate().
-	for _, prefix := range []string{"TRYAGAIN", "TIMEOUT", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "READONLY", "NOPERM", "ERR"} {
+	for _, prefix := range []string{"TRYAGAIN", "TIMEOUT", "BUSY", "BADID", "BADTOKEN", "LOST", "OOM", "STALE", "CLUSTERDOWN", "MASTERDOWN", "READONLY", "NOPERM", "ERR"} {
 		o.refusals.WithLabelValues(prefix)
 	}
 	o.registry.MustRegister(collector{o}, o.refusals, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

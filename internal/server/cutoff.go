@@ -15,21 +15,24 @@ import (
 type library uint8
 
 const (
-	// heedsClusterDown is most, redis-py among them.
-	heedsClusterDown library = iota
+	// mayResendAbandoned is any that is not named below, or gives no name. It may be
+	// ioredis, which heeds CLUSTERDOWN, but then resends even a command whose caller has
+	// given up. So a write gets MASTERDOWN, which redis-py heeds and ioredis leaves to
+	// the caller, and then a hang-up, which ioredis heeds.
+	mayResendAbandoned library = iota
+	// heedsClusterDown is redis-py, which resends only while its caller waits.
+	heedsClusterDown
 	// heedsReadOnly is go-redis.
 	heedsReadOnly
 	// heedsHangUp is node-redis, once it has failed to connect again for 5 s.
 	heedsHangUp
-	// resendsAbandoned is ioredis. It heeds CLUSTERDOWN, but then resends even a command
-	// whose caller has given up. So after a write it gets a hang-up, which it heeds too.
-	resendsAbandoned
 )
 
 const cutOffText = " this node is cut off from its region, so use another; a write may have taken effect"
 
 var (
 	errClusterDown = errors.New("CLUSTERDOWN" + cutOffText)
+	errMasterDown  = errors.New("MASTERDOWN" + cutOffText)
 	errReadOnly    = errors.New("READONLY" + cutOffText)
 )
 
@@ -38,8 +41,8 @@ func (c *conn) introduce(name string) {
 	switch {
 	case strings.HasPrefix(name, "go-redis"):
 		c.library = heedsReadOnly
-	case strings.HasPrefix(name, "ioredis"), strings.HasPrefix(name, "iovalkey"):
-		c.library = resendsAbandoned
+	case strings.HasPrefix(name, "redis-py"), strings.HasPrefix(name, "valkey-py"):
+		c.library = heedsClusterDown
 	case strings.HasPrefix(name, "node-redis"):
 		c.library = heedsHangUp
 		if c.host != nil && c.host.CutOff() {
@@ -63,7 +66,7 @@ func (c *conn) plainFailure(err error) error {
 		return errReadOnly
 	case heedsHangUp:
 		c.ending = errClusterDown
-	case heedsClusterDown, resendsAbandoned:
+	case heedsClusterDown, mayResendAbandoned:
 	}
 	return errClusterDown
 }

@@ -16,10 +16,7 @@ import (
 
 const timeoutPrefix = "TIMEOUT"
 
-var (
-	errUnconfirmed = errors.New(timeoutPrefix + " two replicas did not confirm the write in time; it may have taken effect")
-	errCutOffWrite = errors.New(timeoutPrefix + cutOffText)
-)
+var errUnconfirmed = errors.New(timeoutPrefix + " two replicas did not confirm the write in time; it may have taken effect")
 
 // noResend returns the reply to a write without a client's ID that failed with err.
 func noResend(err error) error {
@@ -33,9 +30,9 @@ func noResend(err error) error {
 // node that is cut off are resent too. That is harmless while the caller still waits,
 // since step gives them only if nothing was written.
 func (c *conn) plainWriteFailure(err error) error {
-	if errors.Is(err, errClusterDown) && c.library == resendsAbandoned {
+	if errors.Is(err, errClusterDown) && c.library == mayResendAbandoned {
 		c.leaving = true
-		return errCutOffWrite
+		return errMasterDown
 	}
 	return noResend(err)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/rueidis"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
@@ -22,6 +23,7 @@ type survivor func(t *testing.T, addr string) (round func() bool)
 
 var survivors = map[string]survivor{
 	"go-redis": goRedisRounds,
+	"rueidis":  rueidisRounds,
 	"redis-py": func(t *testing.T, addr string) func() bool {
 		return scriptRounds(t, debianPython(t), "clients/cut_off.py", addr)
 	},
@@ -74,6 +76,26 @@ func goRedisRounds(t *testing.T, addr string) func() bool {
 		for i := range 60 {
 			key := fmt.Sprint("go-redis:", i)
 			if c.Set(t.Context(), key, key, 0).Err() != nil || c.Get(t.Context(), key).Val() != key {
+				return false
+			}
+		}
+		return true
+	}
+}
+
+func rueidisRounds(t *testing.T, addr string) func() bool {
+	c, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{addr}, DisableCache: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return func() bool {
+		for i := range 60 {
+			key := fmt.Sprint("rueidis:", i)
+			if c.Do(t.Context(), c.B().Set().Key(key).Value(key).Build()).Error() != nil {
+				return false
+			}
+			if got, _ := c.Do(t.Context(), c.B().Get().Key(key).Build()).ToString(); got != key {
 				return false
 			}
 		}

@@ -2,7 +2,12 @@
 
 package compat
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
 
 func init() {
 	for _, name := range []string{"connect-redis", "keyv"} {
@@ -14,8 +19,40 @@ func init() {
 		checks[name] = func(t *testing.T, addr string) {
 			expecter(t)("ok")(run(t, "node", "clients/dist/stock.js", name, addr), nil)
 		}
+	}
+	for _, name := range []string{"ioredis", "ioredis-unnamed", "node-redis"} {
 		survivors[name] = func(t *testing.T, addr string) func() bool {
 			return scriptRounds(t, "node", "clients/dist/cut-off.js", name, addr)
 		}
+	}
+}
+
+// A node is struck while it holds first writes. The caller of one that fails moves on to a second.
+func TestIORedisUndoesNoLaterWrite(t *testing.T) {
+	for _, story := range []struct{ name, options, before, after string }{
+		{"cut off", `{"commandTimeout": 50, "disableClientInfo": true}`, "cut", ""},
+		{"pause and kill", `{"socketTimeout": 250}`, "pause", "kill"},
+		{"pause and resume", `{"socketTimeout": 250}`, "pause", "resume"},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			cluster := devtest.Start(t, devtest.Options{NoRace: true})
+			step := scriptRounds(t, "node", "clients/dist/resend.js", cluster.Node("us-east-2").Addr, story.options)
+			if !step() {
+				t.Fatal("the keys were not written")
+			}
+			cluster.Fault(story.before + " us-east-1")
+			if story.before == "cut" {
+				time.Sleep(1500 * time.Millisecond) // until the node knows it
+			}
+			if !step() {
+				t.Fatal("the second writes failed")
+			}
+			if story.after != "" {
+				cluster.Fault(story.after + " us-east-1")
+			}
+			if !step() {
+				t.Error("an acknowledged write was undone")
+			}
+		})
 	}
 }

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -48,5 +49,5 @@ func outcome(reply resp.Value, err error) string {
 }
 
 func retryable(outcome string) bool {
-	return outcome == silent || outcome == "TRYAGAIN" || outcome == "TIMEOUT" || outcome == "CLUSTERDOWN" || outcome == "BUSY"
+	return slices.Contains([]string{silent, "TRYAGAIN", "TIMEOUT", "CLUSTERDOWN", "MASTERDOWN", "BUSY"}, outcome)
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -146,13 +147,16 @@ func TestWriteWithoutAnIDGetsNoErrorThatClientsResend(t *testing.T) {
 		"SET a 1", "SETEX a 100 1", "DEL a b", "MSET a 1 b 1", "EXPIRE a 100", "EXPIRE a 0", "GETEX a PXAT 1",
 		strings.Repeat("SET a 1\n", 7) + "SET a 1", "MULTI\nSET a 1\nEXEC", "WP.SET a 1 new ID *", "WP.ATOMIC new ID * DEL a",
 	}
+	introductions := []string{"CLIENT SETINFO LIB-NAME ioredis", "PING", "CLIENT SETINFO LIB-NAME unheard-of"}
+	each := len(writes)
+	writes = slices.Repeat(writes, len(introductions))
 	r.say(r.connect(victim), "SET a 0")
 	// refused sends each write on a connection of its own, between two faults.
 	refused := func(before, after func()) {
 		var conns []*rawresp.Conn
-		for range writes {
+		for i := range writes {
 			c := r.connect(victim)
-			r.say(c, "CLIENT SETINFO LIB-NAME ioredis")
+			r.say(c, introductions[i/each])
 			conns = append(conns, c)
 		}
 		before()
@@ -167,8 +171,8 @@ func TestWriteWithoutAnIDGetsNoErrorThatClientsResend(t *testing.T) {
 			replies, err := io.ReadAll(c)
 			r.must(err)
 			text := "\n" + string(replies)
-			if refusals := strings.Count(text, "\n-"); refusals == 0 || refusals != strings.Count(text, "\n-TIMEOUT") {
-				t.Errorf("%q got %q", writes[i], text)
+			if refusals := strings.Count(text, "\n-"); refusals == 0 || refusals != strings.Count(text, "\n-TIMEOUT")+strings.Count(text, "\n-MASTERDOWN") {
+				t.Errorf("%q got %q after %q", writes[i], text, introductions[i/each])
 			}
 		}
 	}

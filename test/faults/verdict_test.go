@@ -110,8 +110,8 @@ func (r *rig) checkAnswers() {
 	r.t.Helper()
 	complain(r, "wrong answer", history.Check(r.ops))
 	complain(r, "unexpected error", slices.DeleteFunc(slices.Clone(r.attempts), func(a attempt) bool {
-		if a.outcome == "CLUSTERDOWN" && strings.HasPrefix(a.command, "WP.") {
-			return false // only a plain command may get it
+		if (a.outcome == "CLUSTERDOWN" || a.outcome == "MASTERDOWN") && strings.HasPrefix(a.command, "WP.") {
+			return false // only a plain command may get these
 		}
 		return a.outcome == "" || retryable(a.outcome) || slices.Contains(r.expected, a.outcome)
 	}))

@@ -124,7 +124,7 @@ func (t try) span() span { return span{t.At, t.At + t.Took} }
 // retryable reports whether the call's last try may be cured by another.
 func (c *Call) retryable() bool {
 	word, _, _ := strings.Cut(c.last().Outcome, " ")
-	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY" || c.Plain && (word == "CLUSTERDOWN" || word == "TIMEOUT" && c.Kind.writes())
+	return word == silent || word == broken || word == "TRYAGAIN" || word == "BUSY" || c.Plain && (word == "CLUSTERDOWN" || (word == "TIMEOUT" || word == "MASTERDOWN") && c.Kind.writes())
 }
 
 func (c *Call) last() try      { return c.Tries[len(c.Tries)-1] }

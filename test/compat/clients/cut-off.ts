@@ -1,5 +1,5 @@
 // For each line of input, uses every slot range of HOST:PORT's cluster through
-// ioredis or node-redis, and prints ok or the error.
+// ioredis, ioredis-unnamed or node-redis, and prints ok or the error.
 import assert from "node:assert/strict";
 import { createInterface } from "node:readline";
 import { Cluster } from "ioredis";
@@ -9,8 +9,8 @@ const [library, addr = ""] = process.argv.slice(2);
 const url = `redis://${addr}`;
 const ignore = () => {};
 const client =
-  library === "ioredis"
-    ? new Cluster([url]).on("error", ignore)
+  library !== "node-redis"
+    ? new Cluster([url], { redisOptions: { disableClientInfo: library === "ioredis-unnamed" } }).on("error", ignore)
     : await createCluster({ rootNodes: [{ url }] }).on("error", ignore).connect();
 
 for await (const _ of createInterface({ input: process.stdin })) {

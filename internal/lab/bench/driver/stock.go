@@ -59,7 +59,7 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", ErrFinal, ErrTurnedAway)
 	}
 	switch prefix, _, _ := strings.Cut(reply.Error(), " "); prefix {
-	case "TRYAGAIN", "TIMEOUT", "BUSY", "CLUSTERDOWN", "LOADING", "MOVED", "READONLY", "UNBLOCKED":
+	case "TRYAGAIN", "TIMEOUT", "BUSY", "CLUSTERDOWN", "MASTERDOWN", "LOADING", "MOVED", "READONLY", "UNBLOCKED":
 		return fmt.Errorf("%w: %w", ErrRefused, err)
 	}
 	return fmt.Errorf("%w: %w", ErrFinal, err)
