@@ -26,6 +26,20 @@ A token has times and no shards. So "may depend" is all that the roll can say, a
 
 **Two machines lose power after the third has been out for 250 ms.** Their disks are the same as two snapshots, and so are the other shards' writes. We had to choose between a replaced value after such a restore and an operator after such a loss of power, and chose the operator. In a cluster of one region the shard is emptied.
 
+## Journals that end in a burst of writes
+
+A fault test cut a group's power 2 ms after its last write, with every byte in its journals, and the group waited for the operator. We took that for a regression, but the test failed at the commit that added it too. It passes only where a watermark leaves in those milliseconds. Each of the last writes depended on the one before, at a time that no journalled watermark covered, so each counted as a dependent of a lost write.
+
+| option | verdict |
+| --- | --- |
+| Journal watermarks more often | A watermark needs a peer's report, so it trails the last write however often it is written. |
+| Leave out dependents that the group's own journals hold | Other regions hold them too, and report one time for all shards. |
+| Close time on every shard of a node with each entry | Two journals would be enough, but entries in flight would be stamped late under any load. |
+| Note the clock in each batch | It changes the stored format, and fails when clocks differ by a round trip. |
+| **Stamp each write above all that the node's journal depends on** | Chosen. It costs one comparison, and a stamp is nearly always there anyway. |
+
+A journal that is cut off anywhere then holds every write that its node coordinated, up to the latest dependency in it. Three such journals hold all of the group's writes up to the earliest of those times (`replica/journalend.go`). The test went from 0 of 10 runs to 4 of 4. A real loss of power under load still ends the journals at different points, and still waits.
+
 ## A restore that no replica can show
 
 A group with whole disks resumes, and is not refounded. It now keeps other regions' writes out, and its watermark in, while one of them depends on a time at which no group of the region is known to have served. Once every node has spoken, that counts as a fork (`replica/dependents.go`).

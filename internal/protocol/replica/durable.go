@@ -29,6 +29,8 @@ type durable struct {
 	resumed  resumption
 	// stoppedUnder, unless zero, is the ceiling for wire.Answer.Stopped.
 	stoppedUnder stamp.Time
+	// coordinated is for wire.Answer.Coordinated; see journalend.go.
+	coordinated stamp.Time
 	// foundOutBy is the time by which CheckDisk last found a fork.
 	foundOutBy stamp.Time
 	// started is false during replay, when nothing is journalled.

@@ -109,7 +109,7 @@ func (s *Replica) lackedTimes(a, b *answer) stamp.Interval {
 	if s.hasTwoHistories(a, b) {
 		return s.unspared(s.betweenHistories())
 	}
-	from := s.watermark[s.home]
+	from := max(s.watermark[s.home], s.gatheredThrough(a, b))
 	if s.keptAllShown(a, b) {
 		from = max(from, s.reached(), a.Reached, b.Reached)
 	}

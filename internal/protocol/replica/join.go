@@ -60,6 +60,7 @@ func (s *Replica) Start(whole bool) {
 		s.distrust()
 		whole = false
 	}
+	s.replayJournalEnd()
 	s.recoverStaged(whole && s.id.Complete)
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
 	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {

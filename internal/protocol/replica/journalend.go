@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// A watermark trails the writes, so the last ones in a journal depend on times that no
+// watermark in it covers. An inquest would take them for dependents of lost writes, even
+// if no journal had lost a byte.
+//
+// So a node is a Lamport clock: it stamps its writes above all that the entries in its
+// journal depend on. Wherever that journal is cut off, it then has every write that the
+// node coordinated up to there. Every write has one coordinator, so three journals have
+// all of the group's writes up to the earliest of their ends.
+
+// noteLogged takes an entry that goes into the journal, or comes out of it.
+func (s *Replica) noteLogged(e *mvcc.Entry) {
+	if e.Origin == s.home {
+		s.env.loggedPast = max(s.env.loggedPast, e.Deps[s.home])
+	}
+}
+
+// journalEnd returns a time that the replica's next write must be stamped above. The
+// ceiling keeps a peer's wrong clock from moving stamps far.
+func (s *Replica) journalEnd() stamp.Time { return min(s.env.loggedPast, s.ceiling) }
+
+// replayJournalEnd works out wire.Answer.Coordinated. Only a replica that was in office
+// has what its predecessors coordinated, and a refounding drops what is uncommitted.
+func (s *Replica) replayJournalEnd() {
+	if !s.id.Complete {
+		return
+	}
+	s.coordinated = s.journalEnd()
+	if own := s.own(); own.last > own.firm {
+		s.coordinated = min(s.coordinated, own.after(own.firm)[0].From-1)
+	}
+}
+
+// gatheredThrough returns a time up to which the three disks gave the founder every write.
+func (s *Replica) gatheredThrough(a, b *answer) stamp.Time {
+	if !s.keptDisks(a, b) || !slices.Contains(s.gathered, a.node) || !slices.Contains(s.gathered, b.node) {
+		return 0
+	}
+	return min(s.coordinated, a.Coordinated, b.Coordinated)
+}
