@@ -165,8 +165,8 @@ The check itself was wrong once (19561 at 6308654). It looked for a write's copi
 | seen as | seed | cause | fix |
 | --- | --- | --- | --- |
 | "no replica of shard 1 is serving", with all three sound | 4000135245, 4001114910 | A read with a token that nobody could cover was hedged to each replica. They held it without a word, and a quiet entry node had nothing else from two of them. So they counted as silent, and its timeout [opened the group's circuit breaker](refusing-at-once.md#a-group-that-is-down) for other sessions. | The silent ones are pinged, and nothing is refused until that has gone unanswered too. |
-| an old value, and a miss, for a new session 3 s after healing | 4000775862, 4000773213 | Both were [late in small steps](late-in-small-steps.md), and agreed in time with a server's steps. With their own, a copy passed one entry in each round trip of over 200 ms. It never stalled, and ended 3.6 and 3.3 s after the healing. | None. Both pass with a later deadline, but the 3 s stand, so these seeds still fail. |
+| an old value, and a miss, for a new session 3 s after healing | 4000775862, 4000773213 | Both were [late in small steps](late-in-small-steps.md), and agreed in time with a server's steps. With their own, a copy passed one entry in each round trip of over 200 ms. It never stalled, and ended 3.6 and 3.3 s after the healing. | In the first, twelve steps brought nothing, since each had passed over another region's entry. A request's window now counts bytes, and an empty step takes a sixteenth of a full one's. In the second, one replica had the writes 2.8 s before its peers, whose far copies went on. They now turn to it. |
 
 For the breaker we also weighed two other fixes, by reasoning. Pinging a node whenever it falls silent would add a message to many hedges, just when nodes are busy. Ignoring reads that wait for their tokens would keep the breaker shut when a lone survivor holds the calls, which is one of the cases that it is for.
 
-In 4000773213 one replica had the writes 2.8 s before its peers, whose far copies went on. Turning to that peer would have met the deadline. But it starts the copy again, and replicas of a real store that begin together end close together. That too is reasoning, and was not tried.
+We had first put those two down to the simulator's small steps. But a server pays in the same way: it spent a round trip between regions on each 32,768 entries or records that it passed over, and now on 16 times as many. At 6308654 the window alone cures the first seed, and the turn to a peer alone cures the second. The window also passes the second, but only by changing its schedule. Giving the smallest steps a server's eightfold window would have passed both, and changed nothing for a server.

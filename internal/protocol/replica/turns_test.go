@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // narrowLink is a lastStep whose link has the room that a test gives it.
@@ -22,7 +23,7 @@ func TestARequestIsAnsweredOneStepAtATime(t *testing.T) {
 	takeBulk(s, 500)
 	out := &narrowLink{}
 	s.env.Out, s.env.SourceCredit = out, 1<<30
-	s.Receive(topology.MakeID(1, 1), &wire.Copy{Step: firstStep, Origins: allOrigins, Bytes: stepBytes, More: steps - 1})
+	s.Receive(topology.MakeID(1, 1), &wire.Copy{Step: firstStep, Origins: allOrigins, Bytes: stepBytes, Window: steps * stepBytes})
 	if out.state != nil || s.env.StepDue() {
 		t.Fatal("a step is sent or due, though the link has no room")
 	}
@@ -65,5 +66,37 @@ func TestACopyEndsWhenItsSourceMovesAwayWithTheRequestInHand(t *testing.T) {
 	}
 	if source.Close(); copier.source != 0 {
 		t.Error("the copier still waits for it")
+	}
+}
+
+// The source has a hundred steps' worth of another region's entries to pass over.
+func TestStepsThatBringNothingCostFewRoundTrips(t *testing.T) {
+	const stepBytes, steps = 32 << 10, 100
+	s, _ := activeReplica()
+	for seq := range uint64(steps * stepBytes / skipBytes) {
+		s.take(1, 0, &loggedAt(seq+1).Run)
+	}
+	out := &narrowLink{room: 1}
+	s.env.Out, s.env.SourceCredit = out, 1<<30
+	s.Receive(topology.MakeID(1, 1), &wire.Copy{Origins: 1 << s.home, Bytes: stepBytes, Window: farFactor * stepShare * stepBytes})
+	for s.env.StepDue() {
+		s.env.SendStep()
+	}
+	if out.state.Cursor != 0 {
+		t.Errorf("the copy needs another request, after %d steps", out.state.Step+1)
+	}
+}
+
+func TestAFarCopyGivesWayToAPeerThatHasFinished(t *testing.T) {
+	for _, lead := range []stamp.Time{stamp.Second / 2, 2 * stamp.Second} {
+		s, _ := activeReplica()
+		far := topology.MakeID(1, 1)
+		s.env.CopyCredit, s.env.Tuning.CopyBytes = 1<<30, 1
+		s.beginCopy(far, 1)
+		s.peers[1].progress.Watermark[1], s.peers[1].heard = s.watermark[1]+lead, s.env.Mono
+		s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Cursor: unscanned, Records: []wire.KeyRecord{{Key: make([]byte, skipBytes)}}})
+		if goesOn := s.source == far; goesOn != (lead < stamp.Second) {
+			t.Errorf("with a peer %v ahead, the copy goes on: %t", lead.Duration(), goesOn)
+		}
 	}
 }
