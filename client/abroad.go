@@ -46,7 +46,8 @@ func (b *batch) nextVia(attempts int, cause error) *route {
 	}
 	for b.tried < len(b.routes.abroad) {
 		via := b.routes.abroad[b.tried]
-		if b.tried++; !via.servers[0].down.Load() {
+		b.tried++
+		if !via.servers[0].down.Load() {
 			return via
 		}
 	}

@@ -229,7 +229,8 @@ func (f *filler) loadAndFill(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if f.missing = nil; f.from != Primary {
+		f.missing = nil
+		if f.from != Primary {
 			f.missing = absent
 		}
 		f.fill(ctx, present)
@@ -270,7 +271,8 @@ func (f *filler) fillTogether(ctx context.Context, slots []*slot) {
 		err = fmt.Errorf("%w: %w", ErrTryAgain, err)
 	}
 	for i, s := range slots {
-		if s.verdict = err; err == nil {
+		s.verdict = err
+		if err == nil {
 			s.verdict = verdicts[i]
 		}
 	}

@@ -64,11 +64,13 @@ func (m *comparison) step(r *routes, inUse bool, now instant) {
 func (m *comparison) judge(nearest, next time.Duration) {
 	switch {
 	case farSlower(nearest, next):
-		if m.streak = max(m.streak, 0) + 1; m.streak >= agreeing {
+		m.streak = max(m.streak, 0) + 1
+		if m.streak >= agreeing {
 			m.moved = min(m.moved+1, shares)
 		}
 	case nearest < next+next/2+slowMargin/2:
-		if m.streak = min(m.streak, 0) - 1; -m.streak >= agreeing {
+		m.streak = min(m.streak, 0) - 1
+		if -m.streak >= agreeing {
 			m.moved = max(m.moved-1, 0)
 		}
 	default:

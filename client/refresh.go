@@ -133,7 +133,8 @@ func parseSlots(entries []resp.Value, addr, zone string) ([]slotRange, error) {
 			}
 			host := cmp.Or(string(replica.Elems[0].Text), ownHost)
 			addr := net.JoinHostPort(host, strconv.FormatInt(replica.Elems[1].Int, 10))
-			if r.replicas = append(r.replicas, addr); zone != "" && zoneOf(replica) == zone {
+			r.replicas = append(r.replicas, addr)
+			if zone != "" && zoneOf(replica) == zone {
 				r.inZone = append(r.inZone, addr)
 			}
 		}

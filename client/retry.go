@@ -41,7 +41,8 @@ func (b *batch) run(ctx context.Context) error {
 	c.counters.commands.Add(uint64(len(b.calls)))
 	b.follow(now)
 	err := b.attempt(ctx, now)
-	if b.count(b, err); err != nil {
+	b.count(b, err)
+	if err != nil {
 		return err
 	}
 	defer b.endRetries()
@@ -108,7 +109,8 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 	}
 	c.counters.retries.Add(uint64(len(failed)))
 	err := again.attempt(ctx, c.clock.now())
-	if b.count(again, err); err != nil {
+	b.count(again, err)
+	if err != nil {
 		return fmt.Errorf("%w, after: %w", err, cause)
 	}
 	b.sentAt = again.sentAt

@@ -54,11 +54,13 @@ func (c *conn) listen(since, now instant, slept time.Duration) (silent bool) {
 		}
 		return false
 	}
-	if q.unheard += min(slept, now-max(since, pingAt)); q.unheard < c.patience() {
+	q.unheard += min(slept, now-max(since, pingAt))
+	if q.unheard < c.patience() {
 		return false
 	}
 	q.silentAt, q.rescueAt = now, now
-	if c.silent.Store(true); !c.replaced() {
+	c.silent.Store(true)
+	if !c.replaced() {
 		c.server.fellSilent(now)
 	}
 	return true

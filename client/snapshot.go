@@ -26,7 +26,8 @@ func (c *Client) joinViews(ctx context.Context, keys []string) (values [][]byte,
 	routeOf, groups := make([]*route, 0, 16), make([]*route, 0, 16)
 	for _, key := range keys {
 		route := b.routes.of(key)
-		if routeOf = append(routeOf, route); !slices.Contains(groups, route) {
+		routeOf = append(routeOf, route)
+		if !slices.Contains(groups, route) {
 			groups = append(groups, route)
 		}
 	}

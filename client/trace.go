@@ -34,7 +34,8 @@ func (b *batch) count(attempt *batch, err error) {
 	var copies int32
 	var tokenWait time.Duration
 	for i := range attempt.calls {
-		if copies = max(copies, attempt.calls[i].copies.Load()); err == nil {
+		copies = max(copies, attempt.calls[i].copies.Load())
+		if err == nil {
 			tokenWait = max(tokenWait, attempt.calls[i].tokenWait)
 		}
 	}

@@ -80,7 +80,8 @@ func (g *forwardGuard) gotConn(info httptrace.GotConnInfo) {
 func (g *forwardGuard) wroteHeaders() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.writing--; g.writing == 0 {
+	g.writing--
+	if g.writing == 0 {
 		g.conns = nil
 	}
 }

@@ -50,7 +50,8 @@ func (c *Config) resolve(p portSettings) (local *net.TCPAddr, host string, err e
 		return nil, "", fmt.Errorf("--%s: %w", flag, err)
 	}
 	host, _, _ = net.SplitHostPort(addr)
-	switch host = cmp.Or(c.Advertise, host); {
+	host = cmp.Or(c.Advertise, host)
+	switch {
 	case !local.IP.IsLoopback() && c.Keys == "":
 		err = fmt.Errorf(`--%s: %q is beyond loopback, which needs passwords and encrypted links: make them with "waypoint keys DIR", and pass --keys DIR`, flag, addr)
 	case p.advertised != "":

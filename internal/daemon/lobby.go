@@ -31,7 +31,8 @@ type connKey struct{}
 func (l *lobby) enter(ctx context.Context, c net.Conn) context.Context {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting = append(l.waiting, c); len(l.waiting)+l.working > maxHTTPConnections {
+	l.waiting = append(l.waiting, c)
+	if len(l.waiting)+l.working > maxHTTPConnections {
 		oldest := l.waiting[0]
 		l.remove(oldest)
 		if secured, ok := oldest.(*tls.Conn); ok {

@@ -35,7 +35,8 @@ func (h *hotKeys) add(key []byte, now time.Time) {
 		return
 	}
 	for key := range h.counts {
-		if h.counts[key]--; h.counts[key] == 0 {
+		h.counts[key]--
+		if h.counts[key] == 0 {
 			delete(h.counts, key)
 		}
 	}

@@ -69,7 +69,8 @@ func (m *Meter) Token(characters int) {
 
 // Key notes a key that a command names. It does not keep the slice.
 func (m *Meter) Key(key []byte) {
-	if m.skip--; m.skip < 0 {
+	m.skip--
+	if m.skip < 0 {
 		m.sample(key)
 	}
 }

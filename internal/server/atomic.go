@@ -21,7 +21,8 @@ func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byt
 			changes, args = append(changes, node.Change{Key: args[1], Delete: true}), args[2:]
 		case len(args) > 2 && is(args[0], "SET"):
 			change := node.Change{Key: args[1], Value: args[2]}
-			if args = args[3:]; len(args) > 1 && ttlUnit(args[0]) != 0 {
+			args = args[3:]
+			if len(args) > 1 && ttlUnit(args[0]) != 0 {
 				change.TTL, err = parseTTL(args[1], ttlUnit(args[0]), command)
 				args = args[2:]
 			}

@@ -31,7 +31,8 @@ func slotRanges(m *topology.Map, self topology.NodeID, down map[topology.NodeID]
 		var r slotRange
 		r.first, r.last = s.SlotRange(m.Shards)
 		for i, replica := range m.Group(self.Region(), s) {
-			if r.replicas[i] = replica.Holder.Node; r.replicas[i] == 0 {
+			r.replicas[i] = replica.Holder.Node
+			if r.replicas[i] == 0 {
 				return nil
 			}
 		}

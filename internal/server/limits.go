@@ -47,7 +47,8 @@ type stall struct {
 }
 
 func (s *stall) tooLong(pending bool, count uint64) bool {
-	if s.since += watchEvery; !pending || count != s.count {
+	s.since += watchEvery
+	if !pending || count != s.count {
 		s.count, s.since = count, 0
 	}
 	return s.since >= stallAfter
@@ -73,7 +74,8 @@ func (s *Server) watch() {
 			return
 		}
 		s.each(func(c *conn) {
-			if c.anonymous += watchEvery; c.authenticated() {
+			c.anonymous += watchEvery
+			if c.authenticated() {
 				c.anonymous = 0
 			}
 			notReading := c.readStall.tooLong(c.sock.Queued() > 0, c.sock.Written())

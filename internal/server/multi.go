@@ -261,7 +261,8 @@ func (p *writePlan) add(i int, q *queued, now stamp.Time) {
 		case q.verb == delVerb && !p.changes[last].Delete:
 			p.counts[i]++
 		}
-		if change.TTL = q.life.left(now); change.Delete || change.TTL < 0 || q.verb == delVerb {
+		change.TTL = q.life.left(now)
+		if change.Delete || change.TTL < 0 || q.verb == delVerb {
 			change = node.Change{Key: change.Key, Delete: true}
 		}
 		p.index[string(change.Key)], p.changes = len(p.changes), append(p.changes, change)

@@ -132,7 +132,8 @@ func compileGlob(glob []byte) (func(key []byte) bool, error) {
 	var expr strings.Builder
 	for len(glob) > 0 {
 		b := glob[0]
-		switch glob = glob[1:]; {
+		glob = glob[1:]
+		switch {
 		case b == '*':
 			expr.WriteString(".*")
 		case b == '?':

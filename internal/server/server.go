@@ -114,7 +114,8 @@ func (s *Server) admit(raw net.Conn, pauses uint32) {
 	defer s.mu.Unlock()
 	most := s.MaxClients()
 	full := len(s.conns) >= most
-	if s.accepted++; full {
+	s.accepted++
+	if full {
 		s.rejected++
 	}
 	if s.closed || len(s.conns) >= most+maxTurningAway {

@@ -20,7 +20,8 @@ func (e *LeftOutError) Error() string {
 }
 
 func (e *LeftOutError) add(key string) {
-	if e.Keys++; e.Keys == 1 {
+	e.Keys++
+	if e.Keys == 1 {
 		e.First = key
 	}
 }

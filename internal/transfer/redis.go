@@ -84,7 +84,8 @@ func (w *walk) cluster(ctx context.Context, servers map[string]valkey.Client) er
 				silent = errors.Join(silent, fmt.Errorf("%s: %w", addr, err))
 				continue
 			}
-			if assigned.add(&before.assigned); before.own.outside(&read) == 0 {
+			assigned.add(&before.assigned)
+			if before.own.outside(&read) == 0 {
 				continue
 			}
 			if err := w.primary(ctx, before); err != nil {
@@ -179,7 +180,8 @@ func (w *walk) scan(ctx context.Context) error {
 		if err == nil {
 			err = w.pages(ctx, step.Elements)
 		}
-		if cursor = step.Cursor; cursor == 0 || err != nil {
+		cursor = step.Cursor
+		if cursor == 0 || err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,8 @@ func (r *region) scan(ctx context.Context, shards shardRange, match string, sink
 				return err
 			}
 		}
-		if cursor = step.Cursor; cursor == 0 || cursor >= node.ScanCursor(shards.end, 0) {
+		cursor = step.Cursor
+		if cursor == 0 || cursor >= node.ScanCursor(shards.end, 0) {
 			return nil
 		}
 	}

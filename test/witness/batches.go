@@ -62,7 +62,8 @@ func (s *session) pipeline(calls []*Call, commands [][]string) (answered bool) {
 		t := try{Node: s.nodes[0], At: began, Took: s.now() - began}
 		t.Outcome = s.outcome(t.Node, reply, err)
 		c.After, c.Tries = s.after, []try{t}
-		if s.conclude(c, len(c.Keys), reply); c.Kind.writes() {
+		s.conclude(c, len(c.Keys), reply)
+		if c.Kind.writes() {
 			s.noteWritten(c)
 		}
 		answered = answered && c.answered()
@@ -132,7 +133,8 @@ func (s *session) writeTogether(sets, dels []string) {
 	}
 	last := parts[len(parts)-1]
 	for i, c := range parts {
-		if c.Last = last.ID; i > 0 {
+		c.Last = last.ID
+		if i > 0 {
 			c.After = []ref{parts[i-1].ID}
 		}
 	}

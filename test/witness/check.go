@@ -19,7 +19,8 @@ func (c *checkCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if r.printClocks(os.Stdout); !r.print(os.Stdout) {
+	r.printClocks(os.Stdout)
+	if !r.print(os.Stdout) {
 		return errors.New("not every promise was seen to hold")
 	}
 	return nil

@@ -16,13 +16,16 @@ func (r *run) checkCalls(f faults, slack micros) {
 	var slowest micros
 	var longest, retried, excused, refusals, timed, inStall, stallsUsed int
 	for _, e := range r.events {
-		if r.count(noAbort); e.Stuck || !e.answered() && !e.retryable() {
+		r.count(noAbort)
+		if e.Stuck || !e.answered() && !e.retryable() {
 			r.fail(noAbort, "a call that no retry cured", e)
 		} else if e.answered() && e.Tries[0].Outcome != "" {
 			retried++
 		}
-		if longest = max(longest, e.Token); e.Token > 0 {
-			if r.count(tokenSize); e.Token > tokenLimit {
+		longest = max(longest, e.Token)
+		if e.Token > 0 {
+			r.count(tokenSize)
+			if e.Token > tokenLimit {
 				r.fail(tokenSize, fmt.Sprint("a token of ", e.Token, " characters"), e)
 			}
 		}
@@ -36,7 +39,8 @@ func (r *run) checkCalls(f faults, slack micros) {
 			slow := e.Kind.reads() && t.Took > readLimit+slack
 			mayRefuse := f.harmed(n, s) || f.crossed(e, s)
 			if mayRefuse {
-				if excused++; refused {
+				excused++
+				if refused {
 					refusals++
 				}
 			}
@@ -52,13 +56,15 @@ func (r *run) checkCalls(f faults, slack micros) {
 				}
 			}
 			if !mayRefuse {
-				if r.count(served); refused {
+				r.count(served)
+				if refused {
 					r.fail(served, fmt.Sprintf("%s refused at %v after %v: %s", n.Name, t.At, t.Took, t.Outcome), e)
 				}
 			}
 			if e.Kind.reads() {
 				slowest = max(slowest, t.Took)
-				if r.count(inTime); slow {
+				r.count(inTime)
+				if slow {
 					r.fail(inTime, fmt.Sprintf("%s took %v at %v %s", n.Name, t.Took, t.At, t.Outcome), e)
 				}
 			}
@@ -138,7 +144,8 @@ func (r *run) checkRounds(f faults, final map[string]ref) {
 				afterWrite = max(afterWrite, age)
 			}
 			if age > convergeLimit {
-				if r.count(converged); differs {
+				r.count(converged)
+				if differs {
 					r.fail(converged, fmt.Sprintf("%s was %d and not %d, %v after its last write or the healing", key, got, final[key], age), e)
 				}
 			}

@@ -56,7 +56,8 @@ func (s *session) scan(c *Call, pattern string) (names []string) {
 		for _, name := range reply.Elems[1].Elems {
 			names = append(names, string(name.Text))
 		}
-		if cursor = string(reply.Elems[0].Text); cursor == "0" {
+		cursor = string(reply.Elems[0].Text)
+		if cursor == "0" {
 			return names
 		}
 	}

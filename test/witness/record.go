@@ -76,7 +76,8 @@ func (c *recordCommand) record(wall func() time.Time) (err error) {
 	}
 	r.region, _, _ = strings.Cut(c.Recorders[c.Index], "=")
 	r.shunned = make([]atomic.Int64, len(r.cluster.Nodes))
-	if r.near = r.nodesWhere(func(n clusterfile.Node) bool { return n.Region == r.region }); r.near == nil {
+	r.near = r.nodesWhere(func(n clusterfile.Node) bool { return n.Region == r.region })
+	if r.near == nil {
 		return fmt.Errorf("%s has no region %q", c.Cluster, r.region)
 	}
 	if r.pool.TLS, r.pool.Password, err = secure.Credentials(c.Keys, secure.ClientPasswordFile); err != nil {
@@ -104,7 +105,8 @@ func (r *recorder) reachAny() error {
 	var t try
 	for _, n := range r.near {
 		s.nodes = []int{n}
-		if t, _ = s.try([]string{"TIME"}); t.Outcome == "" {
+		t, _ = s.try([]string{"TIME"})
+		if t.Outcome == "" {
 			return nil
 		}
 	}
@@ -187,7 +189,8 @@ func (r *recorder) watchStalls() (stalls []span) {
 	defer runtime.UnlockOSThread()
 	for r.running() {
 		due := r.now() + nap
-		if r.sleepUntil(due); r.now()-due > stall {
+		r.sleepUntil(due)
+		if r.now()-due > stall {
 			stalls = append(stalls, span{due, r.now()})
 		}
 	}

@@ -162,7 +162,8 @@ func (s *session) conclude(c *Call, elements int, reply resp.Value) []resp.Value
 		s.heard = nil
 		for i, key := range c.Keys {
 			id, hint := parse(key, rest[i])
-			if c.Got = append(c.Got, id); hint != "" && hint != "-" {
+			c.Got = append(c.Got, id)
+			if hint != "" && hint != "-" {
 				s.heard = append(s.heard, hint)
 			}
 		}

@@ -56,7 +56,8 @@ func (v *verdict) note(p promise, format string, args ...any) {
 }
 
 func (v *verdict) fail(p promise, what string, evidence ...*event) {
-	if v[p].broken++; v[p].broken > mostExamples {
+	v[p].broken++
+	if v[p].broken > mostExamples {
 		return
 	}
 	for _, e := range evidence[:min(mostEvidence, len(evidence))] {

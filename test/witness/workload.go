@@ -125,7 +125,8 @@ func (t *task) pass(keys ...string) {
 // that a partition does not stop them all.
 func (t *task) take(b baton) {
 	branch := *t.session
-	if branch.join(b.Token, b.After); t.travels && !t.waits {
+	branch.join(b.Token, b.After)
+	if t.travels && !t.waits {
 		branch.tries = 2
 	}
 	if branch.read(get, b.Keys...).answered() {

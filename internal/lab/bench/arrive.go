@@ -102,7 +102,8 @@ func (g *generator) assign(a arrival) bool {
 
 func (w *worker) work() {
 	for a := range w.next {
-		switch w.restart(a.region, a.id); a.kind {
+		w.restart(a.region, a.id)
+		switch a.kind {
 		case hotSession:
 			w.callHotKey(a.due)
 		case probeSession:
@@ -117,7 +118,8 @@ func (w *worker) work() {
 func (c *crew) release(w *worker) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.busy--; c.dismissed || len(c.idle) >= maxIdle {
+	c.busy--
+	if c.dismissed || len(c.idle) >= maxIdle {
 		close(w.next)
 	} else {
 		c.idle = append(c.idle, w)

@@ -45,10 +45,12 @@ func (c *Crowd) UnmarshalText(text []byte) (err error) {
 	if len(words) < 3 || !strings.HasPrefix(words[0], "at=") {
 		return bad
 	}
-	if c.At, err = time.ParseDuration(words[0][len("at="):]); err != nil || c.At < 0 {
+	c.At, err = time.ParseDuration(words[0][len("at="):])
+	if err != nil || c.At < 0 {
 		return bad
 	}
-	if c.Sessions, err = strconv.Atoi(words[1]); err != nil || c.Sessions < 1 || c.Sessions > maxCrowd {
+	c.Sessions, err = strconv.Atoi(words[1])
+	if err != nil || c.Sessions < 1 || c.Sessions > maxCrowd {
 		return bad
 	}
 	c.Onto = words[2:]

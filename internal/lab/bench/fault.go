@@ -29,17 +29,20 @@ func (f *Fault) UnmarshalText(text []byte) (err error) {
 	if len(words) < 2 || !strings.HasPrefix(words[0], "at=") {
 		return bad("needs a time and an action")
 	}
-	if f.At, err = time.ParseDuration(words[0][len("at="):]); err != nil || f.At < 0 {
+	f.At, err = time.ParseDuration(words[0][len("at="):])
+	if err != nil || f.At < 0 {
 		return bad("has a bad time")
 	}
 	words = words[1:]
 	if n := len(words); n >= 3 && words[n-2] == "for" {
-		if f.For, err = time.ParseDuration(words[n-1]); err != nil || f.For <= 0 {
+		f.For, err = time.ParseDuration(words[n-1])
+		if err != nil || f.For <= 0 {
 			return bad("has a bad duration")
 		}
 		words = words[:n-2]
 	}
-	if f.Do, err = dev.ParseFault(words); err != nil || f.For == 0 {
+	f.Do, err = dev.ParseFault(words)
+	if err != nil || f.For == 0 {
 		return err
 	}
 	switch f.Do.Action {

@@ -83,7 +83,8 @@ func planBooking(rng *rand.Rand, room *route) []hop {
 		if h.Then == readOnly && percent(rng, 15) {
 			h.Then = writeCart
 		}
-		switch justWritten = 0; h.Then {
+		justWritten = 0
+		switch h.Then {
 		case writeCart:
 			justWritten = 1 << cartSlot
 		case placeHold, releaseHold:

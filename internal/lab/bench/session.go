@@ -56,7 +56,8 @@ func (g *generator) newSession(r *region, seed uint64) *session {
 
 // restart makes s a new session, which keeps only its buffers.
 func (s *session) restart(r *region, seed uint64) {
-	if s.source.Seed(s.g.cfg.Seed, seed); s.rng == nil {
+	s.source.Seed(s.g.cfg.Seed, seed)
+	if s.rng == nil {
 		s.rng = rand.New(&s.source)
 	}
 	s.meter = s.g.meter
@@ -119,7 +120,8 @@ func (s *session) read(snapshot bool, timings ...report.Timing) error {
 	if err == nil {
 		counts.Reads = int64(len(values))
 		for i, v := range values {
-			if s.reads[i].Got = v; v == nil {
+			s.reads[i].Got = v
+			if v == nil {
 				counts.Misses++
 			}
 		}

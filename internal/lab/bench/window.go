@@ -53,7 +53,8 @@ func (w *window) do(write func() error) error {
 // hold stops writes until wait returns, and halves the window.
 func (w *window) hold(wait func()) {
 	w.change(func() {
-		if w.holds++; w.holds == 1 {
+		w.holds++
+		if w.holds == 1 {
 			w.size = max(w.size/2, minWriters)
 		}
 	})

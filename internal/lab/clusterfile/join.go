@@ -35,7 +35,8 @@ func (f *File) JoinArgs(n Node, shards int) []string {
 		if other.Region != n.Region {
 			continue
 		}
-		if count++; len(zones) < topology.Replicas && !slices.Contains(zones, other.Zone) {
+		count++
+		if len(zones) < topology.Replicas && !slices.Contains(zones, other.Zone) {
 			zones, near = append(zones, other.Zone), append(near, other.Peer)
 		}
 	}

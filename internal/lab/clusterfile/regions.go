@@ -24,7 +24,8 @@ func TestRTTs(regions []string) map[string]map[string]float64 {
 		rtts[from] = map[string]float64{}
 		for _, to := range regions {
 			i, j := slices.Index(TestRegions, from), slices.Index(TestRegions, to)
-			if i, j = min(i, j), max(i, j); i >= 0 && i != j {
+			i, j = min(i, j), max(i, j)
+			if i >= 0 && i != j {
 				rtts[from][to] = testRTTms[i][j-i-1]
 			}
 		}

@@ -69,7 +69,8 @@ func (l Latency) Calls() (calls uint64) {
 func (l Latency) Quantile(share float64) time.Duration {
 	left := share * float64(l.Calls())
 	for i, n := range l.Counts {
-		if left -= float64(n); left <= 0 {
+		left -= float64(n)
+		if left <= 0 {
 			return LatencyBound(i)
 		}
 	}

@@ -95,7 +95,8 @@ func (l Lineage) Graft(from Lineage, after, last uint64) (grafted Lineage, chang
 
 func (c *codec) name(name *uint32) {
 	wide := uint64(*name)
-	if c.uint(&wide); c.reading {
+	c.uint(&wide)
+	if c.reading {
 		c.require(wide <= math.MaxUint32)
 		*name = uint32(wide)
 	}

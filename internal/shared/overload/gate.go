@@ -105,7 +105,8 @@ func (g *Gate) Note(now time.Duration, calls Calls) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if all, took := g.window.add(now, window, calls); took > 0 {
-		if g.judge(all, took); g.overloaded || g.windows > 0 {
+		g.judge(all, took)
+		if g.overloaded || g.windows > 0 {
 			g.congestedUntil.Store(int64(now + 2*window))
 		}
 	}
@@ -134,7 +135,8 @@ func (g *Gate) judge(calls Calls, span time.Duration) {
 	case g.overloaded:
 		g.windows += int(span / window)
 	case wait < standingWait: // a queue that moves between servers may be out of sight for a moment
-		if g.windows = max(g.windows-int(span/window), 0); g.windows == 0 {
+		g.windows = max(g.windows-int(span/window), 0)
+		if g.windows == 0 {
 			g.longest = 0
 		}
 	case calls.crowd(span) && wait > min(g.longest+g.longest/8, hopelessWait):

@@ -70,7 +70,8 @@ func ParseCommand(buf []byte, args [][]byte) (_ [][]byte, n int, err error) {
 				size, keyspace.MaxKeyBytes, keyspace.MaxValueBytes)
 		}
 		end := start + int(size)
-		switch at = end + 2; {
+		at = end + 2
+		switch {
 		case at > MaxCommandBytes:
 			return args[:0], 0, protocolErrorf("the command is over the limit of %d bytes", MaxCommandBytes)
 		case at > len(buf):

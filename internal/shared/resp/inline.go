@@ -24,7 +24,8 @@ func parseInline(buf []byte, args [][]byte) ([][]byte, int, error) {
 		return args, 0, ProtocolError("this port speaks RESP, not HTTP")
 	}
 	for {
-		if line = bytes.TrimLeft(line, blanks); len(line) == 0 {
+		line = bytes.TrimLeft(line, blanks)
+		if len(line) == 0 {
 			return args, n, nil
 		}
 		if len(args) == MaxArgs {

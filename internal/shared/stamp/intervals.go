@@ -79,7 +79,8 @@ func (set Intervals) union(more []Interval, shrink func(Intervals) Intervals) In
 		if at < 0 {
 			at = len(joined)
 		}
-		if set = slices.Insert(joined, at, in); len(set) > MaxIntervals {
+		set = slices.Insert(joined, at, in)
+		if len(set) > MaxIntervals {
 			set = shrink(set)
 		}
 	}

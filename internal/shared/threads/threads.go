@@ -68,7 +68,8 @@ func (g *governor) nextWindow() time.Duration {
 // note takes a window's load, in cores, and reports whether threads has changed.
 func (g *governor) note(load float64) bool {
 	before := g.threads
-	if g.light = load < lightLoad; g.threads == 1 {
+	g.light = load < lightLoad
+	if g.threads == 1 {
 		if load >= fullLoad {
 			g.threads = g.most
 		}

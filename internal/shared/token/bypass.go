@@ -80,7 +80,8 @@ func isBypassText(text []byte) bool {
 func (b *Bypass) parseText(text []byte) error {
 	var keys [8]byte
 	_, err := hex.Decode(keys[:], text[len(bypassPrefix):])
-	if b.Keys = binary.BigEndian.Uint64(keys[:]); err != nil || b.Keys == 0 {
+	b.Keys = binary.BigEndian.Uint64(keys[:])
+	if err != nil || b.Keys == 0 {
 		return ErrDamaged
 	}
 	return nil
@@ -104,7 +105,8 @@ func (t *Token) parseBypass(b []byte) (rest []byte, ok bool) {
 	if m <= 0 || age > uint64(t.Now) {
 		return nil, false
 	}
-	if t.Bypass.Keys = ^others; age != 0 {
+	t.Bypass.Keys = ^others
+	if age != 0 {
 		t.Bypass.At = t.Now - stamp.Time(age) + 1
 	}
 	return b[n+m:], true

@@ -15,7 +15,8 @@ func (p *Parser) Parse(cluster uint32, text []byte, t *Token) (others []byte, er
 		*t = p.last
 		return nil, nil
 	}
-	if *t, others, err = ParseFor(cluster, text); err == nil && others == nil && len(text) <= encoding.EncodedLen(maxBytes) {
+	*t, others, err = ParseFor(cluster, text)
+	if err == nil && others == nil && len(text) <= encoding.EncodedLen(maxBytes) {
 		p.text, p.last = append(p.text[:0], text...), *t
 	}
 	return others, err

@@ -23,7 +23,8 @@ func (t *Token) Cross(restart stamp.Time) {
 }
 
 func (t *Token) mergeBefore(o *Token) {
-	if t.Cross(o.Restart); t.Restart == 0 {
+	t.Cross(o.Restart)
+	if t.Restart == 0 {
 		return
 	}
 	crossed := *o

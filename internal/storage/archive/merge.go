@@ -59,7 +59,8 @@ func (a *Archive) Merge(budget int) (read int, err error) {
 			a.abandonMerge()
 			return read, err
 		}
-		if m.at = end; end == End {
+		m.at = end
+		if end == End {
 			a.merging, a.runs = nil, append(a.runs, &m.output)
 			a.drop(func(r *run) bool { return slices.Contains(m.inputs, r) || len(r.pages) == 0 })
 		}

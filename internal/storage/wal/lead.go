@@ -19,7 +19,8 @@ func (s *survey) replayBehind(foresee func([]byte), replay func([]byte) error) e
 		// An error only ends the foresight. Reporting one is left to the other reader.
 		_ = scout.replay(func(batch []byte) error {
 			foresee(batch)
-			if lead += frameBytes + len(batch); lead >= leadBytes && !yield(struct{}{}) {
+			lead += frameBytes + len(batch)
+			if lead >= leadBytes && !yield(struct{}{}) {
 				return ErrClosed
 			}
 			return nil

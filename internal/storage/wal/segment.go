@@ -76,7 +76,8 @@ func (r *segmentReader) frames(at position, replay func(batch []byte, after posi
 			return damaged, err
 		}
 		batch, chain := r.batch[:length:length], order.Uint64(r.batch[length:])
-		switch at = at.after(batch); chain {
+		at = at.after(batch)
+		switch chain {
 		case at.Chain:
 		case 0:
 			return r.tornIfZeros()

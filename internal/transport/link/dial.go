@@ -36,7 +36,8 @@ func (p *peer) endDials() {
 // dial starts one attempt.
 func (m *Mesh) dial(p *peer) {
 	n, ok := m.cluster.Node(p.id)
-	if p.nextDial = m.sweeps() + dialEvery; !ok || m.closed {
+	p.nextDial = m.sweeps() + dialEvery
+	if !ok || m.closed {
 		return
 	}
 	if p.dials == nil {
@@ -156,7 +157,8 @@ func (m *Mesh) accept(sock *socket.Conn, ours, theirs hello) {
 	}
 	m.owner.Lock()
 	p := m.peer(theirs.ID)
-	if ours.Declined = !m.judge(p, theirs); ours.Declined {
+	ours.Declined = !m.judge(p, theirs)
+	if ours.Declined {
 		m.owner.Unlock()
 		turnAway(sock, ours)
 		return

@@ -114,7 +114,8 @@ func (p *Port) greet(c *socket.Conn) {
 		return
 	}
 	ours := p.hello(theirs.Kind)
-	if ours.Refusal = ours.objection(theirs); ours.Refusal != "" {
+	ours.Refusal = ours.objection(theirs)
+	if ours.Refusal != "" {
 		p.warn("refused a peer", c.RemoteAddr().String(), RefusedError(ours.Refusal))
 	} else if l, ok := p.streams.Load(theirs.Kind); ok {
 		l.(*streamListener).offer(c, ours)

@@ -22,7 +22,8 @@ func Accept(l net.Listener, log *slog.Logger, handle func(net.Conn)) {
 	for n := 1; ; n++ {
 		switch conn, err := l.Accept(); {
 		case err == nil:
-			if handle(conn); n%acceptsAtOnce == 0 {
+			handle(conn)
+			if n%acceptsAtOnce == 0 {
 				runtime.Gosched()
 			}
 		case errors.Is(err, net.ErrClosed):

@@ -32,7 +32,8 @@ func NewBufferFor(bytes int) *Buffer {
 
 // Free gives the Buffer back.
 func (b *Buffer) Free() {
-	if b.B = b.B[:0]; cap(b.B) < bufferBytes {
+	b.B = b.B[:0]
+	if cap(b.B) < bufferBytes {
 		smallBuffers.Put(b)
 	} else if cap(b.B) <= maxPooledBytes {
 		buffers.Put(b)

@@ -36,7 +36,8 @@ func (in *incoming) add(seq uint64, data []byte) error {
 	if seq <= in.seq || in.early[seq] != nil {
 		return nil
 	}
-	if in.held += len(data); in.held > maxCredit+maxChunkBytes {
+	in.held += len(data)
+	if in.held > maxCredit+maxChunkBytes {
 		return errOverrun
 	}
 	if seq > in.seq+1 {

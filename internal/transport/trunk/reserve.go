@@ -86,7 +86,8 @@ func (g *Group) tick() {
 	for _, t := range g.all() {
 		wish, reserved := t.tick(now)
 		t.duplicate()
-		if wishes = append(wishes, wish); reserved {
+		wishes = append(wishes, wish)
+		if reserved {
 			reserves++
 		}
 	}
@@ -184,7 +185,8 @@ func (t *Trunk) enough() int { return (t.wish() + 1) / 2 }
 func (t *Trunk) allot() {
 	used := 0
 	for _, l := range t.lanes {
-		if l.held = l.fresh() && used == t.wish(); l.fresh() && !l.held {
+		l.held = l.fresh() && used == t.wish()
+		if l.fresh() && !l.held {
 			used++
 		}
 	}

@@ -40,7 +40,8 @@ func (o *outgoing) next(s *Session, room int, credit uint64) (c *chunk, full boo
 		o.again = o.again[1:]
 	}
 	if len(o.again) > 0 {
-		if c = o.again[0]; len(c.data) > room {
+		c = o.again[0]
+		if len(c.data) > room {
 			return nil, true
 		}
 		o.again = o.again[1:]
@@ -93,7 +94,8 @@ func (t *Trunk) fillLanes(now time.Duration) bool {
 		if !t.mayOpen(l, now) || !t.fill(l, now) {
 			return false
 		}
-		if full++; full != workingLanes {
+		full++
+		if full != workingLanes {
 			continue
 		}
 		// The reserve serves the backlog of a stall, until the working lanes keep up.

@@ -113,7 +113,8 @@ func (c *checker) read(op *Op, before past) past {
 	found := make([]*write, len(op.Keys))
 	for i, key := range op.Keys {
 		if w := c.byValue[[2]string{key, op.Values[i]}]; w != nil {
-			if found[i] = w; !p.has(w) {
+			found[i] = w
+			if !p.has(w) {
 				p = p.union(w.closure)
 			}
 		} else if op.Values[i] != Miss {

@@ -87,7 +87,8 @@ func (l *Line) connect(ctx context.Context) (err error) {
 	if l.conn, err = dial(ctx, "tcp", l.Addr); err != nil {
 		return err
 	}
-	if l.in = resp.NewReader(l.conn); l.Password != "" {
+	l.in = resp.NewReader(l.conn)
+	if l.Password != "" {
 		if _, _, err = l.ask(ctx, "AUTH", l.Password); err != nil {
 			l.Close()
 		}

@@ -158,7 +158,8 @@ func (r *Record) nodes(timeline []Moment) *Nodes {
 		s := r.Servers[name]
 		add := func(to *PerNode, series Series) {
 			rate := series.known(0, len(series)).mean()
-			if to.Mean += rate / float64(len(r.Servers)); rate > to.Highest {
+			to.Mean += rate / float64(len(r.Servers))
+			if rate > to.Highest {
 				to.Highest, to.Node = rate, name
 			}
 		}

@@ -97,7 +97,8 @@ func (r *Record) Summary() *Summary {
 	failures := r.Outside.Counts
 	failures.Reads, failures.Writes, failures.Misses = 0, 0, 0
 	s.Add(failures)
-	if s.Crowd = r.Crowd.summary(); s.Crowd != nil {
+	s.Crowd = r.Crowd.summary()
+	if s.Crowd != nil {
 		s.Wrong += s.Crowd.Wrong
 	}
 
@@ -113,7 +114,8 @@ func (r *Record) Summary() *Summary {
 		s.OpsPerCPUSecond = float64(s.Reads+s.Writes) / s.ServerCPU
 	}
 
-	if s.Windows = r.faultWindows(); s.Windows != nil {
+	s.Windows = r.faultWindows()
+	if s.Windows != nil {
 		faulty := func(second int) bool {
 			return slices.ContainsFunc(s.Windows, func(w FaultWindow) bool { return w.covers(second) })
 		}

@@ -77,7 +77,8 @@ func (c *Checker) Check(past *Past, reads []Read, snapshot bool) []Wrong {
 				wrong = append(wrong, Wrong{Corrupt, fmt.Sprintf("%s: %d bytes that nobody wrote to it", r.Key, len(r.Got))})
 				continue
 			}
-			if r.foreign = v.Run != c.Run; !r.foreign {
+			r.foreign = v.Run != c.Run
+			if !r.foreign {
 				r.step, learned = v.Step, v.Past
 			}
 		}

@@ -103,7 +103,8 @@ func (s *story) hop(service, server string, work func(context.Context, *client.C
 	node, _ := s.file.Node(server)
 	time.Sleep(s.file.RTT(s.region, node.Region) / 2)
 	session, err := client.Import(s.token)
-	if s.err = err; err != nil {
+	s.err = err
+	if err != nil {
 		return
 	}
 	began := time.Now()

@@ -124,7 +124,8 @@ func (c *conn) receive(p []byte) (int, error) {
 // schedule works out when the next chunk arrives.
 func (c *conn) schedule(sent time.Time, size int) {
 	c.unread, c.due = size, sent.Add(c.delay)
-	if c.window.bytes += size; c.window.opened.IsZero() || c.window.bytes > windowBytes {
+	c.window.bytes += size
+	if c.window.opened.IsZero() || c.window.bytes > windowBytes {
 		if reopens := c.window.opened.Add(2 * c.delay); reopens.After(c.due) {
 			c.due = reopens
 		}

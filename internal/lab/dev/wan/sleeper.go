@@ -32,7 +32,8 @@ func (s *sleeper) sleepUntil(t time.Time) error {
 			return net.ErrClosed
 		}
 		if !deadline.IsZero() {
-			if wait = min(wait, time.Until(deadline)); wait <= 0 {
+			wait = min(wait, time.Until(deadline))
+			if wait <= 0 {
 				return os.ErrDeadlineExceeded
 			}
 		}
