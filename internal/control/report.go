@@ -90,7 +90,7 @@ func (a *Agent) report(vitals bool) Report {
 			switch {
 			case held.Serving:
 				r.Serving[held.Shard] = held.Grant
-			case held.State == "superseded":
+			case held.State == replica.Superseded:
 				r.Superseded[held.Shard] = held.Grant
 			default:
 				r.Waiting = append(r.Waiting, held.Shard)

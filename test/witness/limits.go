@@ -94,7 +94,10 @@ func (r *run) checkReadBack() map[string]ref {
 			covered[[2]string{key, e.region}] = true
 			if first[key] == nil {
 				final[key], first[key] = got, e
-			} else if r.count(agreed); got != final[key] {
+				continue
+			}
+			r.count(agreed)
+			if got != final[key] {
 				r.fail(agreed, fmt.Sprintf("%s ended as both %d and %d", key, final[key], got), first[key], e)
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
@@ -19,7 +20,7 @@ func (w *world) ambush(m *machine) {
 // springAmbush runs before the node's frames leave.
 func (m *machine) springAmbush() {
 	for _, s := range m.node.Status().Replicas {
-		if s.State == "taking" {
+		if s.State == replica.Taking {
 			m.ambushed = false
 			m.crossTakeover(s.Shard, s.Replica)
 			return

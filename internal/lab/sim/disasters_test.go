@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -192,7 +193,7 @@ func TestFormerHoldersWithOldDisksStartNoSecondGroup(t *testing.T) {
 				for range 15 {
 					w.runFor(200 * ms)
 					w.get(pick(w.dice, former...), 0, wrote)
-					if slices.ContainsFunc(former, func(m *machine) bool { return m.node.Status().Replicas[0].State == "active" }) {
+					if slices.ContainsFunc(former, func(m *machine) bool { return m.node.Status().Replicas[0].State == replica.Active }) {
 						w.failf("the former holders have started a second group")
 					}
 				}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -182,17 +183,17 @@ func (s *Survey) region(r stamp.Region, region *topology.Region) Region {
 
 func (s *Survey) group(shard int, replicas topology.Group) (group Group, keys int) {
 	group.FirstShard, group.LastShard = shard, shard
-	for i, replica := range replicas {
-		out := Replica{Node: s.name(replica.Holder.Node), State: "silent", MovingTo: s.name(replica.Next.Node)}
-		for _, id := range []topology.NodeID{replica.Holder.Node, replica.Next.Node} {
+	for i, place := range replicas {
+		out := Replica{Node: s.name(place.Holder.Node), State: "silent", MovingTo: s.name(place.Next.Node)}
+		for _, id := range []topology.NodeID{place.Holder.Node, place.Next.Node} {
 			status, ok := s.replica(id, shard)
 			switch {
 			case ok && status.Serving:
 				out.State = Serving
-			case ok && id == replica.Holder.Node && status.State == "active":
+			case ok && id == place.Holder.Node && status.State == replica.Active:
 				out.State = "catching up"
-			case ok && id == replica.Holder.Node:
-				out.State = Printable(status.State)
+			case ok && id == place.Holder.Node:
+				out.State = Printable(string(status.State))
 			}
 			keys = max(keys, status.Keys)
 		}

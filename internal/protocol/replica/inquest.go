@@ -13,7 +13,7 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // Until then it waits, and the other regions go on as if this one were cut off.
 type inquest struct {
 	// verdict is AwaitsNodes or AwaitsOperator while the founder waits, and otherwise empty.
-	verdict string
+	verdict State
 	// cleared says that no write depends on a lost one.
 	cleared bool
 	// announced are the times that nodes have been told to take no dependent of.
@@ -24,12 +24,6 @@ type inquest struct {
 	calledAt stamp.Time
 	answered int
 }
-
-// The States of a founder that waits for the end of its inquest.
-const (
-	AwaitsNodes    = "awaits nodes"
-	AwaitsOperator = "awaits operator"
-)
 
 const (
 	// rollCalls is one to see that all nodes are in reach, and one to hear what they have
