@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each request from a browser began a new session, so 40 of 40 that came at once missed the write of the one before, even on the same server. With cookies, 0 of 40 do. The other options below were judged, not built.
+Each request from a browser began a new session, so 40 of 40 that came at once missed the write of the one before, even on the same server. With cookies, 0 of 40 do. Options below were judged and not built, unless they say so.
 
 ## Which cookie
 

@@ -174,3 +174,13 @@ inSession("each call has a span, with its wait and its failure", async (t) => {
   const [waited, took] = [Number(read!.attributes["waypoint.token_wait_ms"]), read!.duration[0] * 1e3 + read!.duration[1] / 1e6];
   assert.ok(waited > 0 && waited < took, `it waited ${waited} ms of ${took}`);
 });
+
+inSession("fallbacks are counted, and logged once with their cause", async (t) => {
+  const addr = await relayTo(t, setup.west, (name) => (["WP.ROWS", "WP.LOAD"].includes(name) ? "-TRYAGAIN as the test has it\r\n" : undefined));
+  const client = await Client.connect({ addrs: [addr] });
+  t.after(() => client.close());
+  const warn = t.mock.method(process, "emitWarning", () => {});
+  for (const key of ["a", "b", "c"]) assert.equal(String(await client.getOrLoad(`fallback:${key}`, async () => "399")), "399");
+  assert.equal(client.fallbacks, 3);
+  assert.deepEqual(warn.mock.calls.map((call) => /as the test has it/.test(String(call.arguments[0]))), [true]);
+});

@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"context"
+	"log"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+)
+
+func TestFallbacksAreCountedAndSeldomLogged(t *testing.T) {
+	var logged strings.Builder
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&logged)
+	scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		f.answerWith(func(r request) string {
+			if r.words[0] == "WP.ROWS" || r.words[0] == "WP.LOAD" {
+				return "-TRYAGAIN as the test has it\r\n"
+			}
+			return ""
+		})
+		for range 2 {
+			for range 3 {
+				_, err := c.GetOrLoad(ctx, "fare", 0, func(context.Context) ([]byte, error) { return []byte("399"), nil })
+				must(t, err)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		if got := c.Stats().Fallbacks; got != 6 || strings.Count(logged.String(), "as the test has it") != 2 {
+			t.Errorf("counted %d of 6 fallbacks, and want two warnings with their cause in:\n%s", got, &logged)
+		}
+	})
+}
