@@ -123,7 +123,7 @@ func overlappingRequests(s *stage) {
 	}
 }
 
-// The west has the write long before it is read, so the story looks at the token that the browser brings.
+// The west may have the write by the time that it is read, so the story also looks at the cookies.
 func idleBrowser(s *stage) {
 	for method, accepts := range map[string]string{http.MethodPost: "*/*", http.MethodGet: "text/html,*/*;q=0.8"} {
 		b := s.browser()
