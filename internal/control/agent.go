@@ -73,15 +73,6 @@ type Host interface {
 // ErrRestart is returned by Run when an operator has asked for a restart.
 var ErrRestart = errors.New("an operator asked this node to restart")
 
-const (
-	// tick is the pace of a loop that is waiting for something, and idleTick
-	// that of one with nothing to wait for. Waking is most of an idle node's cost.
-	tick     = 200 * time.Millisecond
-	idleTick = time.Second
-	// callTimeout allows for a TLS handshake with the farthest region.
-	callTimeout = 2 * time.Second
-)
-
 // Agent is one node's part in the control plane.
 type Agent struct {
 	cfg     Config

@@ -22,8 +22,6 @@ type contact struct {
 	direct bool
 }
 
-const contactLife = 5 * time.Second
-
 func (c contact) address() address { return addressOf(c.Region, c.Node) }
 
 func (x address) compare(y address) int {

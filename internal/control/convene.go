@@ -24,13 +24,6 @@ import (
 // The old council's last decisions may have reached only nodes that are absent.
 // So the new one skips some IDs and Grants, and the planner gives a replica back to
 // a holder that a forgotten claim has fenced.
-const (
-	skippedIDs    = 1024
-	skippedGrants = 4
-	// stragglerWait gives all members a chance to bring their State.
-	stragglerWait = time.Second
-	surveyTimeout = time.Second
-)
 
 // leaderlessLimit outlasts an election, and the old leader's last reports.
 func (s *State) leaderlessLimit() time.Duration { return s.silentAfter() + 3*electionTimeout }

@@ -11,10 +11,6 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// electionTimeout is slow, because nothing waits for a leader but repairs, and
-// because Raft's heartbeats, ten to a timeout, are most of what an idle voter does.
-const electionTimeout = 2 * time.Second
-
 // council is this node's part in its region's Raft group.
 //
 // Raft is unsafe if a voter forgets a vote or an entry, and a disk that was

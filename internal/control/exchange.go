@@ -17,9 +17,6 @@ import (
 const (
 	kindControl link.Kind = "control"
 	kindRaft    link.Kind = "raft"
-
-	maxMessageBytes = 64 << 20
-	idleTimeout     = 20 * time.Second
 )
 
 // message is both halves of the one call that agents make to each other. Every

@@ -23,14 +23,6 @@ import (
 // --init, empty nodes in three zones, every seed answering that it knows no
 // cluster, and no call from a cluster to the founder or a seed during
 // foundingGrace.
-const (
-	// foundingGrace is several times the pace at which nodes redial a link.
-	foundingGrace = time.Second
-	// Founding waits until no new node has come for so long: briefly if the
-	// number of nodes is unknown, and at length if some are known to be missing.
-	quietPeriod   = 3 * time.Second
-	expectTimeout = 30 * time.Second
-)
 
 var errSought = errors.New("an existing cluster is calling that address")
 

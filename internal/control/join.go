@@ -10,9 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// probeTimeout is ample for a node in the same region that is running.
-const probeTimeout = 500 * time.Millisecond
-
 // seek returns once this node has its region's State: from the cache, from any
 // node that it calls or that calls it, or by founding the region.
 func (a *Agent) seek() error {

@@ -13,19 +13,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-const (
-	// arrivalWait lets nodes that are started together be planned for together.
-	arrivalWait = 2 * time.Second
-	// When over two nodes and over a fifth of a region are silent, the cause is
-	// more likely a zone or a network that will be back. Rebuilding then waits
-	// stampedePatience times longer.
-	stampedeNodes    = 2
-	stampedeShare    = 5
-	stampedePatience = 10
-	// Every node hears of every decision, so larger regions make fewer, larger ones.
-	planGapPerNode = 3 * time.Millisecond
-)
-
 // tenure is one spell as a region's leader.
 type tenure struct {
 	*council

@@ -22,10 +22,6 @@ type raftLog struct {
 	saidAt map[string]time.Time
 }
 
-// repeatAfter is how long a message stays at debug level once it has been logged. Raft
-// reports every heartbeat that a voter misses.
-const repeatAfter = time.Minute
-
 func newRaftLog(log *slog.Logger) hclog.Logger {
 	logger := hclog.NewInterceptLogger(&hclog.LoggerOptions{Output: io.Discard, Level: hclog.Off})
 	logger.RegisterSink(&raftLog{log: log, saidAt: map[string]time.Time{}})

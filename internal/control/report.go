@@ -56,13 +56,6 @@ type Vitals struct {
 
 func (r *Report) address() address { return addressOf(r.Region, r.Node) }
 
-const (
-	// fullPercent of the memory limit is a little short of where writes are refused.
-	fullPercent = 75
-	// Memory is reported in coarse steps, so that not every write is news.
-	memorySteps = 128
-)
-
 func (a *Agent) report(vitals bool) Report {
 	a.mu.Lock()
 	r := Report{

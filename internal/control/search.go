@@ -6,10 +6,6 @@ import (
 	"time"
 )
 
-// rankWait staggers surveys by rank. In an overloaded region every call is
-// late, and if each member then called all the others it would stay so.
-const rankWait = 250 * time.Millisecond
-
 // search is the state of a member that knows no leader.
 type search struct {
 	*Agent

@@ -6,13 +6,6 @@ import (
 	"time"
 )
 
-const (
-	// gossipEvery is how often a leader compares versions with each other region.
-	gossipEvery = 2 * time.Second
-	// retryEvery is how often it calls a member or region that does not answer.
-	retryEvery = tick
-)
-
 // errand is the calling of one member or one other region.
 type errand struct {
 	busy sync.Mutex

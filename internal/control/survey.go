@@ -7,9 +7,6 @@ import (
 	"time"
 )
 
-// surveyPoll is how often a survey looks for contacts that have turned up meanwhile.
-const surveyPoll = 50 * time.Millisecond
-
 // Present holds the reports of the nodes that answered a survey, by name.
 type Present map[string]*Report
 

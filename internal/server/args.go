@@ -10,9 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// maxTTL is a thousand years.
-const maxTTL = 1000 * 366 * 24 * 3600 * stamp.Second
-
 // These read as Redis's do, because clients and their users look for the words.
 var (
 	errSyntax     = errors.New("ERR syntax error")

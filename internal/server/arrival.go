@@ -35,9 +35,6 @@ type arrival struct {
 // tooLate is a count of pauses that no node has.
 const tooLate = math.MaxUint32
 
-// maxStall lets a pipeline outlast one timeout, so that a dead shard fails no others.
-const maxStall = 100 * time.Millisecond
-
 // stall notes that the connection's input has waited for a command that timed out.
 func (c *conn) stall(waited time.Duration) {
 	a := &c.arrival

@@ -43,14 +43,6 @@ type claim struct {
 	granted chan struct{}
 }
 
-const (
-	// Replies of several values leave headroom, so that a client that does not read
-	// a huge one keeps nobody from reading one value.
-	headroom = 2 * keyspace.MaxValueBytes
-	// claimWait is how long a reply waits for other clients to read theirs.
-	claimWait = 5 * time.Second
-)
-
 var errNoRoom = errors.New("BUSY replies that other clients have not read leave no room for this one")
 
 // fits reports whether a claim may be granted. The largest read must be possible

@@ -16,8 +16,6 @@ import (
 // their features by it.
 const redisVersion = "7.2.4"
 
-const maxNameBytes = 1024
-
 var errWrongPassword = errors.New("WRONGPASS invalid username-password pair or user is disabled.") //nolint:staticcheck,revive // clients match Redis's words
 
 func (c *conn) ok([][]byte) error {

@@ -7,14 +7,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
-const (
-	// A run has at most maxHeld reads, and maxHeldKeys keys unless it is one MGET.
-	maxHeld     = 128
-	maxHeldKeys = 512
-	// stretchBytes is the most that several GETs are answered with at once.
-	stretchBytes = 2 << 20
-)
-
 // held is a run of pipelined plain GETs, of MGETs or of SETs, that has not started yet.
 // All of it has arrived, so one round between replicas tells each command what
 // was acknowledged before it began.

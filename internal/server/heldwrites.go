@@ -11,12 +11,6 @@ import (
 // A session's writes become visible in order. They cannot overlap, since each depends on
 // the stamp that the one before is acknowledged with. But writes that become visible
 // together are in order too, so a long run of SETs is one atomic write.
-const (
-	// minTogether is the fewest writes that take more rounds in turn than together.
-	minTogether = 6
-	// maxTogetherBytes is where logging each value twice costs more than the rounds saved.
-	maxTogetherBytes = 256 << 10
-)
 
 func (c *conn) runWrites(keys [][]byte, writes []*request) {
 	if len(writes) == 1 {

@@ -29,15 +29,6 @@ type unfinished struct {
 	evicted atomic.Bool
 }
 
-const (
-	// trivialBytes is too little to count beside a connection's own cost.
-	trivialBytes = 1 << 10
-	// smallReserve is room beyond the budget that large commands cannot take.
-	smallReserve = 4 << 20
-	// silentAfter is how long a sender may wait for its network.
-	silentAfter = time.Second
-)
-
 func (h *halfSent) refusal() error {
 	return fmt.Errorf("BUSY unfinished commands hold over %d bytes on this node; connect and send this one again", h.limit)
 }

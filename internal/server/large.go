@@ -17,27 +17,6 @@ import (
 // claims its memory, and the values are fetched by version, a piece at a time, so
 // that they hold up neither the node nor a link.
 
-const (
-	// A read may bring smallBytes for each key, up to maxAllowance. While the reads
-	// in hand have been allowed allowanceBudget together, it gets minAllowance.
-	minAllowance    = 16 << 10
-	maxAllowance    = 1 << 20
-	allowanceBudget = 16 << 20
-
-	// A piece is pieceBytes of values, or one larger value. The Server fetches
-	// piecesAtOnce at a time.
-	pieceBytes   = 512 << 10
-	piecesAtOnce = 4
-	// attemptsInPieces is how often a read starts over because a value was replaced
-	// before its piece's turn. The next attempt takes all its values at once.
-	attemptsInPieces = 2
-
-	// chunkBytes is the size of the buffers that a large reply is built in.
-	chunkBytes = 256 << 10
-	// framingBytes is at least what RESP adds to a value.
-	framingBytes = 16
-)
-
 var (
 	errReplaced = errors.New("a value was replaced before it was fetched")
 	errHungUp   = errors.New("ERR the connection is closed")

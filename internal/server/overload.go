@@ -18,10 +18,6 @@ var (
 	errCongested  = fmt.Errorf("%w overloaded replicas did not answer in time; a write may have taken effect, so send it again with the same token and ID", node.ErrBusy)
 )
 
-// unseenShare turns the time since a socket was last empty into a guess at the wait
-// of its input. That queue cannot be measured, since its tail is in the client.
-const unseenShare = 3
-
 // intake is what the gate needs of the input in hand. The connection's goroutine owns it.
 type intake struct {
 	// arrived is about when it came, as the Server's uptime.
@@ -43,10 +39,6 @@ func (in *intake) begin(now time.Duration, leftInput bool) {
 		in.backloggedAt = since
 	}
 }
-
-// maxInputWait bounds waited, since a client that never lets its socket empty would
-// seem to wait for ever.
-const maxInputWait = 12 * time.Millisecond
 
 // waited returns how much of a read's time the input in hand may have used up.
 func (in *intake) waited(now time.Duration) time.Duration { return min(now-in.earliest, maxInputWait) }

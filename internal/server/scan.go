@@ -13,17 +13,6 @@ import (
 
 // Commands over all the keys of the region that the user may read.
 
-const (
-	maxPatternBytes = 1024
-	// maxListed is the most keys that KEYS returns, and that one SCAN looks at.
-	maxListed = 100_000
-	// maxListedBytes bounds the keys of KEYS likewise, and a SCAN ends at maxPageBytes.
-	maxListedBytes = 16 << 20
-	maxPageBytes   = 1 << 20
-	// maxScanSteps bounds one SCAN over shards that have few keys.
-	maxScanSteps = 64
-)
-
 func (c *conn) dbSize([][]byte) error {
 	return c.run(func(r *request) { c.out = resp.AppendInt(c.out, int64(r.Cursor)) }, plain(node.Count))
 }

@@ -11,15 +11,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
-// These two are Redis's defaults.
-const (
-	slowAfter   = 10 * time.Millisecond
-	slowEntries = 128
-)
-
-// An entry keeps the start of its command's first few keys.
-const slowKeys, slowKeyBytes = 4, 128
-
 // slowLog has the latest slow commands. It keeps their names and keys, and never a
 // value, a token or a password. Adding allocates nothing once it has filled, since in
 // an overload every command is slow.

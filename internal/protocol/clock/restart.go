@@ -19,12 +19,6 @@ type Offsets struct {
 	BootID     uint64
 }
 
-// The least changes of the Offsets that are worth journalling.
-const (
-	wallOffsetStep = 250 * stamp.Millisecond
-	bootOffsetStep = 50 * stamp.Millisecond
-)
-
 // Near reports whether o may stand for other.
 func (o *Offsets) Near(other Offsets) bool {
 	wall, boot := o.Wall-other.Wall, o.Boot-other.Boot

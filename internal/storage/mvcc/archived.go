@@ -27,9 +27,6 @@ func (tombstoneRules) Join(a, b Record) Record {
 	return joined
 }
 
-// maxRunBytes bounds the time that archiving takes in one go.
-const maxRunBytes = 128 << 10
-
 // pinned is the memory of the tombstones that must stay in the table for their keys'
 // entries or marks. Without it, every step of reclaiming would look at them all in vain.
 type pinned struct {

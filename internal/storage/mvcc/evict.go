@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
@@ -32,14 +31,9 @@ type candidate struct {
 }
 
 const (
-	// One in victimShare of a sample is evicted, and a sample is about as large as
-	// that calls for.
-	victimShare          = 6
-	minSample, maxSample = 128, 4096
 
 	// A rank's index has room for a sample of keys whose hashes are crowded.
 	rankIndexBits, rankTimeBits = 20, 40
-	rankTimeUnit                = 8 * stamp.Millisecond
 )
 
 // evict frees about so many bytes, once the tombstones have been archived. It looks

@@ -18,11 +18,6 @@ type frequency struct {
 const (
 	lineWords = 8
 	maxCount  = 15
-	// A line serves keysPerLine keys, or bytesPerLine of smaller ones: the memory
-	// is then worth more as values.
-	keysPerLine, bytesPerLine = 8, 3 << 10
-	// readsPerLine makes counts halve after about fifty reads for each key.
-	readsPerLine = 50 * keysPerLine
 )
 
 // fit grows the sketch for so many keys and bytes. Both halves of a line inherit

@@ -58,10 +58,6 @@ type Outcome struct {
 	Err error
 }
 
-// reclaimBudget is how many records each part of Reclaim looks at: about a
-// millisecond of work.
-const reclaimBudget = 8192
-
 // Reclaim takes one step towards the goal.
 func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 	out.More = !r.inTurn(stores, func(s *Store, budget int) int { return s.purge(s.expire(budget, &r.buffer, &r.Expirations), &r.buffer) })

@@ -32,9 +32,6 @@ func (g given) covers(o given) bool { return g.revision >= o.revision && g.at >=
 // It has one element while a key's revisions arrive in order.
 type revisions []given
 
-// maxRevisions keeps a history within table.MaxHistoryBytes.
-const maxRevisions = 16
-
 // with returns the front that also covers g. It may change the elements of rs.
 func (rs revisions) with(g given) revisions {
 	if slices.ContainsFunc(rs, func(o given) bool { return o.covers(g) }) {

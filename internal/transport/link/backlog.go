@@ -20,16 +20,6 @@ type backlogTurns struct {
 	poller socket.Poller
 }
 
-const (
-	// A reader has a backlog from backlogBytes of input with no pause of burstGap in it.
-	// That is less than the time between two messages of a stream.
-	backlogBytes, burstGap = 32 << 10, 2 * time.Millisecond
-	// A slice is as long as the other work took, so that neither starves.
-	minSlice, maxSlice = 500 * time.Microsecond, 8 * time.Millisecond
-	// ordinaryOverrun is about what a step takes, and maxRest bounds what one stall costs.
-	ordinaryOverrun, maxRest = 2 * time.Millisecond, 50 * time.Millisecond
-)
-
 // burst measures the input that a reader has had without a pause. A backlog may come
 // in batches of any size.
 type burst struct {

@@ -5,20 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
-)
-
-// Attempts overlap, and each ends before the system would resend its SYN, so
-// the first one after a partition heals gets straight through.
-const (
-	dialEvery   = sweeps(100 * time.Millisecond / sweepEvery)
-	dialTimeout = time.Second
-	// A paused peer's system still accepts connections. Holding back once one
-	// is accepted spares the peer a flood of them when it wakes.
-	holdConnected = sweeps(700 * time.Millisecond / sweepEvery)
-	pauseRefused  = sweeps(time.Second / sweepEvery)
 )
 
 var (

@@ -24,12 +24,6 @@ type Kind string
 
 const kindLink Kind = "link"
 
-const (
-	handshakeTimeout = 5 * time.Second
-	// maxHandshakes bounds connections that have not said who they are.
-	maxHandshakes = 4096
-)
-
 // Config is what a Port is made from.
 type Config struct {
 	// Self needs no Cluster or ID yet; see Port.Identify.

@@ -15,9 +15,6 @@ type prepared struct {
 	rtt  time.Duration
 }
 
-// preparedFor ends well before the peer stops waiting for the hello.
-const preparedFor = handshakeTimeout / 2
-
 // Prepare connects to the counterparts of node id, for a Mesh that cannot be made
 // yet. That then saves two of the three round trips that a link takes.
 func (p *Port) Prepare(id topology.NodeID, cluster *topology.Map) {

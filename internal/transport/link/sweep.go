@@ -13,22 +13,6 @@ import (
 // sweeps is time, counted in sweeps.
 type sweeps int64
 
-const sweepEvery = 50 * time.Millisecond
-
-// Whoever gets bytes sends some back within answerWithin, so silence after a
-// send means trouble, and an idle link needs only a rare ping.
-//
-// A suspect connection in use is kept while another is dialled. If the peer was only
-// paused it speaks on the old one again, and nothing is lost or sent twice. If
-// packets were dropped, the new one spares us TCP's back-off.
-const (
-	answerWithin = sweeps(100 * time.Millisecond / sweepEvery)
-	quietAfter   = sweeps(250 * time.Millisecond / sweepEvery)
-	suspectAfter = sweeps(450 * time.Millisecond / sweepEvery)
-	dropAfter    = sweeps(3 * time.Second / sweepEvery)
-	pingEvery    = sweeps(10 * time.Second / sweepEvery)
-)
-
 var errSilent = errors.New("the peer is silent")
 
 func (m *Mesh) sweeps() sweeps { return sweeps(m.now.Load()) }

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Safety margins. A promise rests on each of these, so none is a matter of speed alone.
+const (
+	// maxStall is how long input may wait behind commands that timed out, before its writes
+	// that have no ID are refused as too late; see arrival.go. It lets a pipeline outlast one
+	// timeout, so that a dead shard fails no others.
+	maxStall = 100 * time.Millisecond
+)
+
+// The limits that keep one client from harming others. docs/commands.md states them.
+const (
+	// maxTTL is a thousand years.
+	maxTTL = 1000 * 366 * 24 * 3600 * stamp.Second
+	// Replies of several values leave headroom, so that a client that does not read
+	// a huge one keeps nobody from reading one value.
+	headroom = 2 * keyspace.MaxValueBytes
+	// claimWait is how long a reply waits for other clients to read theirs.
+	claimWait = 5 * time.Second
+	// minSpareFiles is the least of the file descriptors that clients may not have. It
+	// is for the journal, links, HTTP connections and clients being turned away.
+	minSpareFiles = 512
+	// maxReservedFiles bounds the table of descriptors that is made at the start, to 512 KiB.
+	maxReservedFiles = 1 << 16
+	// maxNameBytes bounds a connection's name, and that of its library.
+	maxNameBytes = 1024
+	// trivialBytes is too little to count beside a connection's own cost.
+	trivialBytes = 1 << 10
+	// smallReserve is room beyond the budget that large commands cannot take.
+	smallReserve = 4 << 20
+	// silentAfter is how long a sender may wait for its network.
+	silentAfter = time.Second
+	// maxTurningAway is how many connections beyond MaxClients are told why.
+	maxTurningAway = 64
+	// A connection's window is the commands that it may have unfinished. It
+	// doubles each time it is filled, and shrinks so that a window of the
+	// largest recent reply fits in windowBytes.
+	firstWindow = 32
+	maxWindow   = 1024
+	windowBytes = 32 << 20
+	// A connection is not read while it has maxUnreadBytes of replies waiting.
+	// That is generous, since some clients read only once a whole pipeline is
+	// sent. When all together have used up their budget, it is smallBytes.
+	maxUnreadBytes = 64 << 20
+	smallBytes     = 64 << 10
+	// Unread replies and half-received commands each have a budget of a sixteenth
+	// of the memory limit, within these bounds. The largest command must fit.
+	minBudgetBytes = resp.MaxCommandBytes
+	maxBudgetBytes = 256 << 20
+	// maxUnauthenticatedBytes bounds a command that comes before AUTH.
+	maxUnauthenticatedBytes = 16 << 10
+	// A connection is closed if it takes longer than these to authenticate, or
+	// to get on with sending a command or reading its replies.
+	authWithin = 10 * time.Second
+	stallAfter = 30 * time.Second
+	watchEvery = time.Second
+	// maxPatternBytes bounds the work of matching each key.
+	maxPatternBytes = 1024
+	// maxListed is the most keys that KEYS returns, and that one SCAN looks at.
+	maxListed = 100_000
+	// maxListedBytes bounds the keys of KEYS likewise, and a SCAN ends at maxPageBytes.
+	maxListedBytes = 16 << 20
+	maxPageBytes   = 1 << 20
+	// maxScanSteps bounds one SCAN over shards that have few keys.
+	maxScanSteps = 64
+)
+
+// Running commands together.
+const (
+	// A run of plain reads has at most maxHeld, and maxHeldKeys keys unless it is one MGET.
+	maxHeld     = 128
+	maxHeldKeys = 512
+	// stretchBytes is the most that several GETs are answered with at once.
+	stretchBytes = 2 << 20
+	// minTogether is the fewest plain SETs that take more rounds in turn than as one atomic write.
+	minTogether = 6
+	// maxTogetherBytes is where logging each value twice costs more than the rounds saved.
+	maxTogetherBytes = 256 << 10
+	// maxLocalReadKeys is how many keys a run of reads from the node's own replicas takes.
+	maxLocalReadKeys = 32
+	// maxLocalReadBytes is the largest value for which back-pressure can wait.
+	maxLocalReadBytes = 16 << 10
+	// maxKeptBytes is the most that a pooled request keeps in buffers. It leaves
+	// room for a text, which may grow a little past smallBytes before it is sealed.
+	maxKeptBytes = 2 * smallBytes
+	// chunkCalls is how many calls of a long pipeline run at a time. Few enough stay
+	// in the processor's cache from parsing to reply, and are then used again.
+	chunkCalls = 16
+)
+
+// Large replies.
+const (
+	// A read may bring smallBytes for each key, up to maxAllowance. While the reads
+	// in hand have been allowed allowanceBudget together, it gets minAllowance.
+	minAllowance    = 16 << 10
+	maxAllowance    = 1 << 20
+	allowanceBudget = 16 << 20
+	// A piece is pieceBytes of values, or one larger value. The Server fetches
+	// piecesAtOnce at a time.
+	pieceBytes   = 512 << 10
+	piecesAtOnce = 4
+	// attemptsInPieces is how often a read starts over because a value was replaced
+	// before its piece's turn. The next attempt takes all its values at once.
+	attemptsInPieces = 2
+	// chunkBytes is the size of the buffers that a large reply is built in.
+	chunkBytes = 256 << 10
+	// framingBytes is at least what RESP adds to a value.
+	framingBytes = 16
+)
+
+// Judging load.
+const (
+	// unseenShare turns the time since a socket was last empty into a guess at the wait
+	// of its input. That queue cannot be measured, since its tail is in the client.
+	unseenShare = 3
+	// maxInputWait bounds that guess, since a client that never lets its socket empty would
+	// seem to wait for ever.
+	maxInputWait = 12 * time.Millisecond
+)
+
+// The slow log.
+const (
+	// A command is logged if it takes slowAfter, and slowEntries are kept. Both are Redis's defaults.
+	slowAfter   = 10 * time.Millisecond
+	slowEntries = 128
+	// An entry keeps the start of its command's first few keys.
+	slowKeys, slowKeyBytes = 4, 128
+)
+
+// The relations that the code relies on. One that does not hold fails to compile.
+const (
+	// A run of held reads is one read.
+	_ = uint64(keyspace.MaxKeysPerGet - maxHeldKeys)
+)
