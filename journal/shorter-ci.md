@@ -1,0 +1,36 @@
+# Shortening CI
+
+## The problem
+
+`.ci/run` took about 23 minutes on 32 cores: 857 s in the fault suite, and 480 s in the rest. The aim was 15, with no change to any fault test, and with no timed test sharing cores with heavy work.
+
+## Where the time went
+
+Each test was timed alone, on three busy cores. So these times are longer than CI's, but they show the shape.
+
+| part | wall time | processor time |
+| --- | --- | --- |
+| the fault suite's 79 serial tests | 1,060 s; the longest 58 s | 886 s, nodes included |
+| `test/membership`, which is serial too | over 410 s | |
+| `test/witness`, with the race detector | 104 s | 67 s |
+| the simulator's stories | 161 s | 157 s |
+
+A timed fault test uses under one core on average, and ran alone on 32. `go test` starts packages in the order given, so the slowest, in `test/`, began last. Linters, the Kubernetes test, `npm` and the simulator's three runs each waited for the one before.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| `t.Parallel` in the timed tests | No. They would share cores, and the machine's stalls already decide whether a check is conclusive. |
+| two lanes of 16 cores, each in its own network namespace (chosen) | Dealt in turn, the tests came to 564 s and 496 s of the 1,060. |
+| three lanes of 10 | 392 s at most, but a cluster of six nodes would get one thread a node, so the tests would cover less. |
+| the fault suite beside the other packages | No. Their clusters run under the race detector, and would take the lanes' cores. |
+| slow packages first; checks with no time limit together (chosen) | The same packages run together as before, only sooner. |
+
+The fault suite's parallel tests are its heavy ones. They run after the lanes, on the whole machine, as before. That run skips the lanes' tests by name, so a test that is misjudged as parallel still runs.
+
+Two wrong guesses: the simulator's stories were parallel already, and the command is linked only once for all packages.
+
+## Open
+
+The lanes still share a disk and memory bandwidth. `scripts/test` prints the time at each stage. If CI grows again, lower `lane_cores`, or give `test/membership` lanes too.
