@@ -1,6 +1,6 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their numbers, and the wrong guesses. Entries are history, so their figures and names are those of their day. A "seat" is a replica, a "trio" a replica set, a "plane" a stream between regions, and the "council" a region's Raft quorum. The [manual](../README.md#documentation) states the present.
+Each entry records one decision: the problem, the options with their numbers, and the wrong guesses. Entries are history, so their figures and names are those of their day. A "seat" is a replica, a "trio" a replica set, a "plane" a stream between regions, and the "council" a region's Raft group. The [manual](../README.md#documentation) states the present.
 
 **Current** means that the code works this way. **Replaced** means that a later entry took over. **Open** means that it is current, and a problem that it names is unsolved. Start with [why this protocol](why-this-protocol.md).
 

@@ -2,10 +2,10 @@
 // each replica. Its only output to the data path is an immutable topology.Map, so
 // reads and writes carry on while it is down.
 //
-// Each region has a State, which only that region's council changes. A council
+// Each region has a State, which only that region's Raft group changes. A Raft group
 // is a Raft group of three members, and its leader plans the moves. Every node
 // keeps the newest State of every region on disk, and passes them on to anyone
-// who has older ones. Councils keep nothing on disk; see council.go for why.
+// who has older ones. Raft groups keep nothing on disk; see raftgroup.go for why.
 //
 // The caller's duties, in order: Start, Join, Run, Close.
 package control
@@ -106,12 +106,12 @@ type Agent struct {
 	// ledAt is when this node last heard from a leader of its own, and ledBy who that was.
 	ledAt time.Time
 	ledBy string
-	// voter is the Raft identity of council, or else of the next one.
-	voter    string
-	council  *council
-	promised uint32
-	tenure   *tenure
-	notice   string
+	// voter is the identity of raftGroup, or else of the next one.
+	voter     string
+	raftGroup *raftGroup
+	promised  uint32
+	tenure    *tenure
+	notice    string
 	// awaitsOperator says that a replica of this node did so at the last report.
 	awaitsOperator bool
 }
@@ -227,7 +227,7 @@ func (a *Agent) Close() {
 	}
 	a.stop(net.ErrClosed)
 	a.mu.Lock()
-	a.leaveCouncil()
+	a.leaveRaftGroup()
 	a.mu.Unlock()
 	a.server.Close()
 	a.votes.Close()
@@ -260,7 +260,7 @@ func (a *Agent) adopt(list ...*State) {
 	if a.states != before {
 		close(a.changed)
 		a.changed = make(chan struct{})
-		a.attend()
+		a.joinOrLeaveRaft()
 	}
 }
 

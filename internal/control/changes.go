@@ -39,7 +39,7 @@ func logChanges(log *slog.Logger, old, next *State) {
 		}
 	}
 	if !slices.Equal(old.Voters, next.Voters) {
-		log.Info("the council changed", "voters", next.VoterNames())
+		log.Info("the Raft group changed", "voters", next.VoterNames())
 	}
 	if left := next.Target.Remaining(next.Groups); !slices.Equal(old.Target, next.Target) {
 		log.Info("planned a new placement", "seats_to_move", left)
@@ -51,7 +51,7 @@ func logChanges(log *slog.Logger, old, next *State) {
 	}
 }
 
-// VoterNames lists the council.
+// VoterNames lists the Raft group.
 func (s *State) VoterNames() (names []string) {
 	for _, v := range s.Voters {
 		names = append(names, v.Name)

@@ -27,8 +27,8 @@ const (
 	DoRestart Verb = "restart"
 	// DoCheck changes nothing, and is refused if DoRestart would be.
 	DoCheck Verb = "check"
-	// DoConvene starts a council among the nodes that answer, however few.
-	DoConvene Verb = "convene"
+	// DoBootstrap starts a Raft group among the nodes that answer, however few.
+	DoBootstrap Verb = "convene"
 	// DoRecover gives up the absent holders of the groups that are down. Nodes count
 	// as absent, though the leader may have heard from them a moment ago.
 	DoRecover Verb = "recover"
@@ -100,7 +100,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return nil, a.toLeader(ctx, s, c)
 	case DoRetire:
 		return nil, a.retire(ctx, s)
-	case DoCheck, DoRestart, DoConvene:
+	case DoCheck, DoRestart, DoBootstrap:
 		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
 			if slices.Contains(c.Nodes, r.Name) {
 				_, err := a.exchange(ctx, r.address(), message{Command: &c})
@@ -112,7 +112,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	return nil, RefusedError(fmt.Sprintf("this release has no command %q", c.Do))
 }
 
-// retire needs no council: the region may have none, and since nothing follows
+// retire needs no Raft group: the region may have none, and since nothing follows
 // a retirement there is nothing to disagree about.
 func (a *Agent) retire(ctx context.Context, s *State) error {
 	if s.Name == a.cfg.Region {
@@ -141,8 +141,8 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 			notify(a.restart)
 		}
 		return err
-	case DoConvene:
-		return a.convene(a.ctx, true)
+	case DoBootstrap:
+		return a.bootstrap(a.ctx, true)
 	}
 	a.mu.Lock()
 	t := a.tenure
@@ -169,7 +169,7 @@ func (a *Agent) checkSuccessor(ctx context.Context) error {
 	return nil
 }
 
-// execute carries out a Command that is the council's to decide.
+// execute carries out a Command that is the Raft group's to decide.
 func (t *tenure) execute(c Command) (err error) {
 	all, _ := t.agent.watch()
 	home := all[t.index]

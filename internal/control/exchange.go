@@ -34,7 +34,7 @@ type message struct {
 	Contacts     []contact `json:"contacts,omitempty"`
 	// WantVitals asks for Report.Vitals.
 	WantVitals bool `json:"want_vitals,omitempty"`
-	// Seal is the term of a council that the caller is about to convene.
+	// Seal is the term of a Raft group that the caller is about to bootstrap.
 	Seal    uint32   `json:"seal,omitempty"`
 	Command *Command `json:"command,omitempty"`
 }

@@ -15,11 +15,11 @@ import (
 )
 
 // A region's first State, its charter, already places every shard. It has no
-// council: the members convene one as they would after a power cut.
+// Raft group: the members bootstrap one as they would after a power cut.
 //
 // Founding twice is what must not happen. A second region of one name, or two
 // with one index, are ruled out because every charter but the first is a
-// decision of one council, the registrar's. A second cluster takes all of:
+// decision of one Raft group, the registrar's. A second cluster takes all of:
 // --init, empty nodes in three zones, every seed answering that it knows no
 // cluster, and no call from a cluster to the founder or a seed during
 // foundingGrace.

@@ -115,6 +115,6 @@ func (a *Agent) checkName() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.vetted, a.predecessor = true, predecessor
-	a.attend()
+	a.joinOrLeaveRaft()
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 
 // tenure is one spell as a region's leader.
 type tenure struct {
-	*council
+	*raftGroup
 	agent    *Agent
 	index    stamp.Region
 	term     uint32
@@ -45,18 +45,18 @@ type order struct {
 	done chan error
 }
 
-func (a *Agent) lead(c *council, term uint32) {
+func (a *Agent) lead(c *raftGroup, term uint32) {
 	if c.raft.State() != raft.Leader {
 		return
 	}
 	t := &tenure{
-		council: c, agent: a, index: a.home().Index, term: term, started: time.Now(),
+		raftGroup: c, agent: a, index: a.home().Index, term: term, started: time.Now(),
 		wake: make(chan struct{}, 1), commands: make(chan order),
 		over: make(chan struct{}), since: time.Now(), heard: map[string]heard{},
 	}
 	defer close(t.over)
 	a.mu.Lock()
-	if a.council == c {
+	if a.raftGroup == c {
 		a.tenure, a.leaders[a.cfg.Region] = t, a.cfg.Self.Name
 		t.fallen, t.fellAt = a.ledBy, a.ledAt
 	}

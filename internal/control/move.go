@@ -73,8 +73,8 @@ func (a *Agent) announce(ctx context.Context, seed string) {
 	}
 }
 
-// greetSeniors calls the first member among the contacts, which is the one to convene
-// a council, until ctx ends. The seed may be far away, and would tell it of this
+// greetSeniors calls the first member among the contacts, which is the one to bootstrap
+// a Raft group, until ctx ends. The seed may be far away, and would tell it of this
 // node only later.
 func (a *Agent) greetSeniors(ctx context.Context) {
 	var greeted address

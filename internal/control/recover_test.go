@@ -11,8 +11,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// replicasBesideTheCouncil returns two members of one group that have no vote.
-func (m *member) replicasBesideTheCouncil() []*member {
+// replicasBesideTheRaftGroup returns two members of one group that have no vote.
+func (m *member) replicasBesideTheRaftGroup() []*member {
 	s := m.state()
 	for _, g := range s.Groups {
 		var found []*member
@@ -36,7 +36,7 @@ func TestRecoverJustAfterTheLoss(t *testing.T) {
 			simulate(t, func(c *cluster) {
 				leader := c.launch(9, "a")[0].leader()
 				time.Sleep(deadAfter) // until the leader is no longer new
-				for _, m := range leader.replicasBesideTheCouncil() {
+				for _, m := range leader.replicasBesideTheRaftGroup() {
 					m.kill()
 				}
 				time.Sleep(pause)

@@ -95,7 +95,7 @@ func TestLostMachineIsRebuilt(t *testing.T) {
 func TestTwoVotersDestroyed(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(6, "a")
-		// Draining one voter puts the council across two replica sets.
+		// Draining one voter puts the Raft group across two replica sets.
 		c.must(list[0].admin().Drain(c.Context(), []string{"a02"}))
 		c.must(list[0].admin().Add(c.Context(), []string{"a02"}))
 		c.settle(time.Second)
@@ -126,7 +126,7 @@ func TestVotersComeBackWithOldAndEmptyDisks(t *testing.T) {
 	})
 }
 
-func TestCouncilCutOffFromItsRegion(t *testing.T) {
+func TestRaftGroupCutOffFromItsRegion(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		voters := c.launch(9, "a")[0].voters()
 		before := voters[0].state()

@@ -32,7 +32,7 @@ type Report struct {
 	Ready bool `json:"ready,omitempty"`
 
 	// Voter is the node's Raft identity. Sitting says that it is in use, and
-	// CaughtUp that it has applied the council's log.
+	// CaughtUp that it has applied the Raft group's log.
 	Voter    string `json:"voter"`
 	Sitting  bool   `json:"sitting,omitempty"`
 	CaughtUp bool   `json:"caught_up,omitempty"`
@@ -60,9 +60,9 @@ func (a *Agent) report(vitals bool) Report {
 	a.mu.Lock()
 	r := Report{
 		Node: a.cfg.Self, Region: a.cfg.Region, Process: a.process, Init: a.cfg.Init, Versions: a.states.versions(),
-		Vetted: a.vetted, Predecessor: a.predecessor, Voter: a.voter, Sitting: a.council != nil, Leading: a.tenure != nil,
+		Vetted: a.vetted, Predecessor: a.predecessor, Voter: a.voter, Sitting: a.raftGroup != nil, Leading: a.tenure != nil,
 	}
-	r.ID, r.CaughtUp = a.id, r.Sitting && a.council.log.last.Load() != nil
+	r.ID, r.CaughtUp = a.id, r.Sitting && a.raftGroup.log.last.Load() != nil
 	v := Vitals{Uptime: time.Since(a.started), Leaderless: time.Since(a.ledAt)}
 	if home := a.states.named(a.cfg.Region); home != nil && v.Leaderless < 2*home.reportEvery() {
 		r.Leader = a.ledBy

@@ -18,7 +18,7 @@ type search struct {
 }
 
 // round asks a few nodes for the leader. If there is none, the first member
-// that runs convenes a council, and the others leave that to it.
+// that runs bootstraps a Raft group, and the others leave that to it.
 func (s *search) round(home *State) {
 	if time.Now().Before(s.next) {
 		return
@@ -57,7 +57,7 @@ func (s *search) round(home *State) {
 		if present := s.survey(s.ctx, home, surveyTimeout, message{WantVitals: true}); s.defers(home, rank, present.list()) {
 			s.aloneSince = time.Now()
 		} else {
-			s.conveneIfSafe(present)
+			s.bootstrapIfSafe(present)
 		}
 	}
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// State is all that a region's council decides. It is immutable once shared.
+// State is all that a region's Raft group decides. It is immutable once shared.
 //
-// The high half of Version is the council's term, and the low half counts its
-// decisions, so whatever a later council says beats all earlier ones.
+// The high half of Version is the Raft group's term, and the low half counts its
+// decisions, so whatever a later Raft group says beats all earlier ones.
 type State struct {
 	topology.Region
 	Cluster uint32       `json:"cluster"`
@@ -27,7 +27,7 @@ type State struct {
 	Target   plan.Target       `json:"target"`
 	// GrantFloor is below every Grant yet to be given.
 	GrantFloor uint16 `json:"grant_floor,omitempty"`
-	// Voters includes everyone in the council's Raft configuration.
+	// Voters includes everyone in the Raft configuration.
 	Voters []Voter `json:"voters,omitempty"`
 
 	// Invited and Charters are kept by the registrar; see found.go.
@@ -35,7 +35,7 @@ type State struct {
 	Charters []packet `json:"charters,omitempty"`
 }
 
-// Voter is a node's place in a council.
+// Voter is a node's place in a Raft group.
 type Voter struct {
 	ID   string `json:"id"`
 	Name string `json:"name"`
@@ -43,7 +43,7 @@ type Voter struct {
 
 const (
 	termShift = 32
-	// retiredVersion beats whatever the region's own council may still decide.
+	// retiredVersion beats whatever the region's own Raft group may still decide.
 	retiredVersion = math.MaxInt64
 	idBytes        = 16
 )
@@ -66,7 +66,7 @@ func (s *State) find(name string) int {
 	return slices.IndexFunc(s.Nodes, func(n topology.Node) bool { return n.Name == name })
 }
 
-// Votes reports whether the named node is in the council.
+// Votes reports whether the named node is in the Raft group.
 func (s *State) Votes(name string) bool {
 	return slices.ContainsFunc(s.Voters, func(v Voter) bool { return v.Name == name })
 }
@@ -161,7 +161,7 @@ func (all states) named(region string) *State {
 	return all.first(func(s *State) bool { return s.Name == region })
 }
 
-// registrar is the region whose council gives new regions their index.
+// registrar is the region whose Raft group gives new regions their index.
 func (all states) registrar() *State {
 	return all.first(func(s *State) bool { return !s.Retired })
 }

@@ -4,8 +4,8 @@ import "time"
 
 // Safety margins. A promise rests on each of these, so none is a matter of speed alone.
 const (
-	// A new Raft quorum skips so many node IDs, and so many grants of each replica, since
-	// the old one may have given them out to nodes that are absent; see convene.go.
+	// A new Raft group skips so many node IDs, and so many grants of each replica, since
+	// the old one may have given them out to nodes that are absent; see bootstrap.go.
 	skippedIDs    = 1024
 	skippedGrants = 4
 	// foundingGrace is how long a founder listens for a cluster that exists already. It is
@@ -50,7 +50,7 @@ const (
 	probeTimeout = 500 * time.Millisecond
 )
 
-// Electing a leader, and replacing a Raft quorum that is lost.
+// Electing a leader, and replacing a Raft group that is lost.
 const (
 	// stragglerWait gives all members a chance to bring their State.
 	stragglerWait = time.Second

@@ -51,7 +51,7 @@ func (a *Agent) handToVoter(conn net.Conn) bool {
 		return false
 	}
 	a.mu.Lock()
-	c := a.council
+	c := a.raftGroup
 	a.mu.Unlock()
 	if c == nil || c.id != string(id[:]) {
 		return false

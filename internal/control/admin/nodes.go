@@ -49,7 +49,7 @@ func (a *Admin) balanced(r region, names []string) bool {
 		if m, _ := r.Member(name); r.Replicas(m.ID) > 0 {
 			a.say("%s: %q holds %d replicas", r.Name, name, r.Replicas(m.ID))
 		} else {
-			a.say("%s: %q is a spare, until a node dies or spares in three zones make a trio", r.Name, name)
+			a.say("%s: %q is a spare, until a node dies or spares in three zones make a replica set", r.Name, name)
 		}
 	}
 	return true
@@ -87,7 +87,7 @@ func (a *Admin) drained(r region, names []string) bool {
 	case replicas > 0:
 		a.say("%s: %d replicas to move%s", r.Name, replicas, r.obstacle())
 	case votes > 0:
-		a.say("%s: waiting for other nodes to join the council", r.Name)
+		a.say("%s: waiting for other nodes to join the Raft group", r.Name)
 	default:
 		a.say("%s: %q drained, and may be stopped", r.Name, names)
 	}

@@ -62,7 +62,7 @@ func (r region) safeToStop(names []string) error {
 		}
 	}
 	if voters > 0 && staying < topology.Replicas-1 {
-		return fmt.Errorf("the council of %s would have only %d of its 3 voters", r.Name, staying)
+		return fmt.Errorf("the Raft group of %s would have only %d of its 3 voters", r.Name, staying)
 	}
 	return nil
 }

@@ -152,7 +152,7 @@ func TestSpareTakesAllReplicas(t *testing.T) {
 	w.nodes[0].Health = Dead
 	w.expect("moves", w.settle(), 32)
 	w.expect("the spare's replicas", w.load(6), 32)
-	w.expect("trios", w.replicaSets(), 2)
+	w.expect("replica sets", w.replicaSets(), 2)
 	w.nodes[0].Health = Alive
 	w.expect("moves once the dead node is back", w.settle(), 0)
 }
@@ -192,15 +192,15 @@ func TestLostMachine(t *testing.T) {
 		lost += w.load(i)
 	}
 	w.expect("moves", w.settle(), lost)
-	t.Logf("%d replicas rebuilt; %d trios; busiest node has %d replicas", lost, w.replicaSets(), w.busiest())
+	t.Logf("%d replicas rebuilt; %d replica sets; busiest node has %d replicas", lost, w.replicaSets(), w.busiest())
 	if w.busiest() > 10 {
 		t.Errorf("a node has %d replicas where the mean is 8.5", w.busiest())
 	}
 	for i := range w.nodes {
 		w.nodes[i].Health = Alive
 	}
-	t.Logf("%d moves on return; %d trios; busiest node has %d replicas", w.settle(), w.replicaSets(), w.busiest())
-	w.expect("trios", w.replicaSets(), 33)
+	t.Logf("%d moves on return; %d replica sets; busiest node has %d replicas", w.settle(), w.replicaSets(), w.busiest())
+	w.expect("replica sets", w.replicaSets(), 33)
 	w.expect("busiest", w.busiest(), 8)
 }
 
@@ -209,7 +209,7 @@ func TestGrowAndShrink(t *testing.T) {
 		w := newWorld(t, 6, 3, 64)
 		w.add(6, 3)
 		w.expect("moves to grow", w.settle(), 96)
-		w.expect("trios", w.replicaSets(), 4)
+		w.expect("replica sets", w.replicaSets(), 4)
 		w.expect("busiest", w.busiest(), 16)
 		moves := 0
 		for i := 6; i < 12; i++ {
@@ -218,12 +218,12 @@ func TestGrowAndShrink(t *testing.T) {
 				moves += w.settle()
 			}
 		}
-		t.Logf("together %v: %d moves to shrink, %d trios", together, moves, w.replicaSets())
+		t.Logf("together %v: %d moves to shrink, %d replica sets", together, moves, w.replicaSets())
 		if together {
 			w.expect("moves to shrink", moves, 96)
 		}
 		if w.busiest() > 33 || w.replicaSets() > 4 {
-			t.Errorf("together %v: %d trios, and a node with %d replicas", together, w.replicaSets(), w.busiest())
+			t.Errorf("together %v: %d replica sets, and a node with %d replicas", together, w.replicaSets(), w.busiest())
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (m *mover) repair(shard int) {
 		switch {
 		case !m.othersServe(shard, i):
 		case claimant.Health == Alive && fenced && grant == claim.Grant:
-			// The claim that fenced it was lost with an earlier council.
+			// The claim that fenced it was lost with an earlier Raft group.
 			m.start(shard, i, claim.Node)
 		case claimant.Health != Dead:
 		case m.byID[replica.Holder.Node].Health == Alive:

@@ -10,7 +10,7 @@ import (
 
 // quorumCheck checks the map with the region's other nodes before a group is
 // founded. Three former holders that have an old map and old disks would
-// otherwise start a second group. It does not ask the council, which the same
+// otherwise start a second group. It does not ask the Raft group, which the same
 // disaster may have taken.
 type quorumCheck struct {
 	maps map[topology.NodeID]heardMap

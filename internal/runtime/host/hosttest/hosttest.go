@@ -71,7 +71,7 @@ func (replicaSet *ReplicaSet) StartAgain() {
 		replicaSet.Hosts[i], replicaSet.Stop[i] = h, stop
 	}
 	for _, h := range replicaSet.Hosts {
-		Eventually(t, "the trio serves", func() bool { return h.Status().Ready })
+		Eventually(t, "the replica set serves", func() bool { return h.Status().Ready })
 	}
 }
 

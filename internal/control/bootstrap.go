@@ -13,15 +13,15 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-// A council that has lost its quorum is never repaired. The members convene a
+// A Raft group that has lost its quorum is never repaired. The members bootstrap a
 // new one, of a higher term, from the newest State that any of them holds.
 //
-// That takes over half of the nodes with replicas, and the old council must be
+// That takes over half of the nodes with replicas, and the old Raft group must be
 // unable to move a replica again. Either too few of its voters still run, which
 // their successors prove, or that majority has heard no leader for a while. A
 // leader moves replicas only while it hears from such a majority itself.
 //
-// The old council's last decisions may have reached only nodes that are absent.
+// The old Raft group's last decisions may have reached only nodes that are absent.
 // So the new one skips some IDs and Grants, and the planner gives a replica back to
 // a holder that a forgotten claim has fenced.
 
@@ -34,10 +34,10 @@ type course string
 const (
 	keepWaiting    course = "keep waiting"
 	askForOperator course = "ask for an operator"
-	conveneNow     course = "convene now"
+	bootstrapNow   course = "bootstrap now"
 )
 
-// consider says whether the node named self may convene a council, given who has just answered.
+// consider says whether the node named self may bootstrap a Raft group, given who has just answered.
 func consider(home *State, self string, present Present) course {
 	if !home.hasMajority(present.has) {
 		if own := present[self]; own != nil && own.Vitals.Leaderless >= home.leaderlessLimit() {
@@ -50,14 +50,14 @@ func consider(home *State, self string, present Present) course {
 		leaderless = min(leaderless, r.Vitals.Leaderless)
 	}
 	complete := len(present) >= len(home.Nodes) || leaderless >= stragglerWait
-	if home.councilEnded(present) && complete || leaderless >= home.leaderlessLimit() {
-		return conveneNow
+	if home.raftGroupEnded(present) && complete || leaderless >= home.leaderlessLimit() {
+		return bootstrapNow
 	}
 	return keepWaiting
 }
 
-// councilEnded reports whether successors prove that too few voters still run for a quorum.
-func (s *State) councilEnded(present Present) bool {
+// raftGroupEnded reports whether successors prove that too few voters still run for a quorum.
+func (s *State) raftGroupEnded(present Present) bool {
 	standing := 0
 	for _, v := range s.Voters {
 		m, _ := s.Member(v.Name)
@@ -68,22 +68,22 @@ func (s *State) councilEnded(present Present) bool {
 	return standing == 0 || standing == 1 && len(s.Voters) > 1
 }
 
-// conveneIfSafe takes the course that consider finds.
-func (a *Agent) conveneIfSafe(present Present) {
+// bootstrapIfSafe takes the course that consider finds.
+func (a *Agent) bootstrapIfSafe(present Present) {
 	home := a.home()
 	switch consider(home, a.cfg.Self.Name, present) {
 	case keepWaiting:
 	case askForOperator:
-		a.explain("over half of the nodes with replicas in region %q, to convene a council; if they are gone for good, run \"waypoint recover\"", home.Name)
-	case conveneNow:
-		if err := a.convene(a.ctx, false); err != nil {
-			a.cfg.Log.Info("could not convene a council yet", "error", err)
+		a.explain("over half of the nodes with replicas in region %q, to bootstrap a Raft group; if they are gone for good, run \"waypoint recover\"", home.Name)
+	case bootstrapNow:
+		if err := a.bootstrap(a.ctx, false); err != nil {
+			a.cfg.Log.Info("could not bootstrap a Raft group yet", "error", err)
 		}
 	}
 }
 
-// convene starts a council. An operator may force it without a majority.
-func (a *Agent) convene(ctx context.Context, force bool) error {
+// bootstrap starts a Raft group. An operator may force it without a majority.
+func (a *Agent) bootstrap(ctx context.Context, force bool) error {
 	before := a.home()
 	a.mu.Lock()
 	// The random part keeps rivals apart even if a restart has erased a promise.
@@ -113,12 +113,12 @@ func (a *Agent) convene(ctx context.Context, force bool) error {
 	}
 	a.mu.Lock()
 	a.adopt(next)
-	c := a.council
+	c := a.raftGroup
 	a.mu.Unlock()
 	if c == nil || c.id != self.Voter {
-		return errors.New("another node is convening one")
+		return errors.New("another node is bootstrapping one")
 	}
-	a.cfg.Log.Info("convening a council", "term", term, "voters", next.VoterNames(), "present", len(present), "forced", force)
+	a.cfg.Log.Info("bootstrapping a Raft group", "term", term, "voters", next.VoterNames(), "present", len(present), "forced", force)
 	var voters []address
 	for _, v := range next.Voters[1:] {
 		voters = append(voters, present[v.Name].address())
@@ -127,18 +127,18 @@ func (a *Agent) convene(ctx context.Context, force bool) error {
 	return c.bootstrap(next.Voters)
 }
 
-// seal ends this node's part in any council, and in any convening of a lower
+// seal ends this node's part in any Raft group, and in any bootstrapping of a lower
 // term. The caller holds mu.
 func (a *Agent) seal(term uint32) error {
 	if term <= a.promised {
 		return fmt.Errorf("term %d is promised already", a.promised)
 	}
 	a.promised = term
-	a.leaveCouncil()
+	a.leaveRaftGroup()
 	return nil
 }
 
-// nominee picks one more voter, in a zone that has none, if the council has room.
+// nominee picks one more voter, in a zone that has none, if the Raft group has room.
 func (s *State) nominee(present Present) (Voter, bool) {
 	if len(s.Voters) >= topology.Replicas {
 		return Voter{}, false

@@ -6,14 +6,14 @@ import (
 	"time"
 )
 
-func TestRequestsEndWithTheirCouncil(t *testing.T) {
+func TestRequestsEndWithTheirRaftGroup(t *testing.T) {
 	a := &Agent{cfg: Config{Log: slog.New(slog.DiscardHandler)}, ctx: t.Context(), process: randomID(), voter: randomID()}
-	c, err := a.newCouncil()
+	c, err := a.newRaftGroup()
 	if err != nil {
 		t.Fatal(err)
 	}
-	a.council = c
-	a.leaveCouncil()
+	a.raftGroup = c
+	a.leaveRaftGroup()
 	a.tasks.Wait()
 	// By the toss of a coin, Raft refuses each of these or queues it for nobody.
 	for range 64 {
@@ -22,7 +22,7 @@ func TestRequestsEndWithTheirCouncil(t *testing.T) {
 		select {
 		case err := <-done:
 			if err == nil {
-				t.Fatal("an ended council passed on the lead")
+				t.Fatal("an ended Raft group passed on the lead")
 			}
 		case <-time.After(10 * time.Second):
 			t.Fatal("the request was never answered")

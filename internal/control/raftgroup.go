@@ -11,14 +11,14 @@ import (
 	"github.com/hashicorp/raft"
 )
 
-// council is this node's part in its region's Raft group.
+// raftGroup is this node's part in its region's Raft group.
 //
 // Raft is unsafe if a voter forgets a vote or an entry, and a disk that was
 // emptied or restored from a snapshot makes it forget without knowing. So a
 // voter lives in memory, and its identity ends with it. A node that restarts is
 // a stranger to the group: it joins without a vote, catches up, and is promoted.
 // What must outlast all voters is the State, and every node caches that.
-type council struct {
+type raftGroup struct {
 	id     string
 	raft   *raft.Raft
 	stream *voteStream
@@ -26,38 +26,38 @@ type council struct {
 	ended  chan struct{}
 }
 
-// attend starts or ends this node's council to match its region's State. The
+// joinOrLeaveRaft starts or ends this node's Raft group to match its region's State. The
 // caller holds mu.
-func (a *Agent) attend() {
+func (a *Agent) joinOrLeaveRaft() {
 	home := a.states.named(a.cfg.Region)
 	listed := home != nil && slices.Contains(home.Voters, Voter{a.voter, a.cfg.Self.Name})
 	switch {
-	case a.council != nil && !listed:
-		a.leaveCouncil()
-	case a.council == nil && listed && a.vetted && a.ctx.Err() == nil:
-		c, err := a.newCouncil()
+	case a.raftGroup != nil && !listed:
+		a.leaveRaftGroup()
+	case a.raftGroup == nil && listed && a.vetted && a.ctx.Err() == nil:
+		c, err := a.newRaftGroup()
 		if err != nil {
 			a.stop(err)
 			return
 		}
-		a.council = c
-		a.tasks.Go(func() { a.sit(c, home.term()) })
+		a.raftGroup = c
+		a.tasks.Go(func() { a.runRaft(c, home.term()) })
 	}
 }
 
-// leaveCouncil needs mu held. No later council uses the same identity.
-func (a *Agent) leaveCouncil() {
-	if c := a.council; c != nil {
+// leaveRaftGroup needs mu held. No later Raft group uses the same identity.
+func (a *Agent) leaveRaftGroup() {
+	if c := a.raftGroup; c != nil {
 		shutdown := c.raft.Shutdown()
 		close(c.ended)
 		// Waiting is what closes the transport. The error is always nil.
 		a.tasks.Go(func() { _ = shutdown.Error() })
 	}
-	a.council, a.tenure, a.voter = nil, nil, newVoterID(a.process)
+	a.raftGroup, a.tenure, a.voter = nil, nil, newVoterID(a.process)
 }
 
-func (a *Agent) newCouncil() (*council, error) {
-	c := &council{id: a.voter, stream: a.newVoteStream(), log: &decisions{publish: a.publish}, ended: make(chan struct{})}
+func (a *Agent) newRaftGroup() (*raftGroup, error) {
+	c := &raftGroup{id: a.voter, stream: a.newVoteStream(), log: &decisions{publish: a.publish}, ended: make(chan struct{})}
 	cfg := raft.DefaultConfig()
 	cfg.LocalID, cfg.Logger = raft.ServerID(c.id), newRaftLog(a.cfg.Log)
 	cfg.HeartbeatTimeout, cfg.ElectionTimeout, cfg.LeaderLeaseTimeout = electionTimeout, electionTimeout, electionTimeout
@@ -77,7 +77,7 @@ func (a *Agent) newCouncil() (*council, error) {
 
 // await returns the outcome of a request to Raft, which leaves some unanswered
 // for ever when it shuts down.
-func (c *council) await(f raft.Future) error {
+func (c *raftGroup) await(f raft.Future) error {
 	done := make(chan error, 1)
 	go func() { done <- f.Error() }()
 	select {
@@ -89,7 +89,7 @@ func (c *council) await(f raft.Future) error {
 }
 
 // bootstrap gives a new group its voters, and stands for election at once.
-func (c *council) bootstrap(voters []Voter) error {
+func (c *raftGroup) bootstrap(voters []Voter) error {
 	var group raft.Configuration
 	for _, v := range voters {
 		group.Servers = append(group.Servers, raft.Server{ID: raft.ServerID(v.ID), Address: raft.ServerAddress(v.ID)})
@@ -104,8 +104,8 @@ func (c *council) bootstrap(voters []Voter) error {
 	return errors.Join(c.raft.ReloadConfig(longer), c.raft.ReloadConfig(usual))
 }
 
-// sit leads whenever Raft says so, until the council ends.
-func (a *Agent) sit(c *council, term uint32) {
+// runRaft leads whenever Raft says so, until the Raft group ends.
+func (a *Agent) runRaft(c *raftGroup, term uint32) {
 	for {
 		select {
 		case <-c.raft.LeaderCh():

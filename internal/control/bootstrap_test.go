@@ -26,7 +26,7 @@ func fiveNodes(voters string) *State {
 	return s
 }
 
-func TestWhenACouncilIsConvened(t *testing.T) {
+func TestWhenARaftGroupIsBootstrapped(t *testing.T) {
 	limit := fiveNodes("").leaderlessLimit()
 	for name, c := range map[string]struct {
 		// Each has a letter for a node. The one that considers is a.
@@ -39,17 +39,17 @@ func TestWhenACouncilIsConvened(t *testing.T) {
 		want       course
 	}{
 		"an election may yet succeed":             {voters: "abc", present: "abcde", leaderless: limit - 1, want: keepWaiting},
-		"no leader for too long":                  {voters: "abc", present: "abd", leaderless: limit, want: conveneNow},
+		"no leader for too long":                  {voters: "abc", present: "abd", leaderless: limit, want: bootstrapNow},
 		"one node still hears a leader":           {voters: "abc", present: "abcde", leaderless: limit, hearLeader: "d", want: keepWaiting},
 		"one voter of three restarted":            {voters: "abc", present: "abcde", restarted: "a", leaderless: stragglerWait, want: keepWaiting},
-		"two voters of three restarted":           {voters: "abc", present: "abcde", restarted: "ab", want: conveneNow},
+		"two voters of three restarted":           {voters: "abc", present: "abcde", restarted: "ab", want: bootstrapNow},
 		"all restarted, with a straggler to come": {voters: "abc", present: "abcd", restarted: "abc", leaderless: stragglerWait - 1, want: keepWaiting},
-		"all restarted, and it has had its time":  {voters: "abc", present: "abcd", restarted: "abc", leaderless: stragglerWait, want: conveneNow},
+		"all restarted, and it has had its time":  {voters: "abc", present: "abcd", restarted: "abc", leaderless: stragglerWait, want: bootstrapNow},
 		"an absent voter may still run":           {voters: "abc", present: "abd", restarted: "a", leaderless: stragglerWait, want: keepWaiting},
 		"a namesake elsewhere proves nothing":     {voters: "abc", present: "abcde", restarted: "ab", moved: "b", leaderless: stragglerWait, want: keepWaiting},
-		"one voter of two is no quorum":           {voters: "ab", present: "abcde", restarted: "a", want: conveneNow},
+		"one voter of two is no quorum":           {voters: "ab", present: "abcde", restarted: "a", want: bootstrapNow},
 		"a sole voter is its own quorum":          {voters: "b", present: "abcde", leaderless: stragglerWait, want: keepWaiting},
-		"a sole voter restarted":                  {voters: "b", present: "abcde", restarted: "b", want: conveneNow},
+		"a sole voter restarted":                  {voters: "b", present: "abcde", restarted: "b", want: bootstrapNow},
 		"half is no majority":                     {voters: "abc", present: "ab", restarted: "ab", leaderless: limit, want: askForOperator},
 		"a node without replicas does not count":  {voters: "abc", present: "abe", restarted: "ab", leaderless: limit, want: askForOperator},
 		"a minority is patient at first":          {voters: "abc", present: "ab", restarted: "ab", leaderless: limit - 1, want: keepWaiting},
