@@ -2,10 +2,10 @@
 // each replica. Its only output to the data path is an immutable topology.Map, so
 // reads and writes carry on while it is down.
 //
-// Each region has a State, which only that region's Raft group changes. A Raft group
-// is a Raft group of three members, and its leader plans the moves. Every node
-// keeps the newest State of every region on disk, and passes them on to anyone
-// who has older ones. Raft groups keep nothing on disk; see raftgroup.go for why.
+// Each region has a State, which only that region's Raft group changes. That group has
+// three members, and its leader plans the moves. Every node keeps the newest State of
+// every region on disk, and passes them on to anyone who has older ones. Raft itself keeps
+// nothing on disk; see raftgroup.go for why.
 //
 // The caller's duties, in order: Start, Join, Run, Close.
 package control

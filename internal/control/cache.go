@@ -52,7 +52,8 @@ func (c *cache) load(log *slog.Logger) (all states, err error) {
 		}
 		var file cacheFile
 		var s *State
-		if err = json.Unmarshal(data, &file); err == nil && file.Format > cacheFormat {
+		err = json.Unmarshal(data, &file)
+		if err == nil && file.Format > cacheFormat {
 			return all, fmt.Errorf("%s is in format %d, and this release reads only up to %d", c.path(i), file.Format, cacheFormat)
 		}
 		if err == nil && file.Owner != "" && file.Owner != c.owner {

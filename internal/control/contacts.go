@@ -31,7 +31,8 @@ func (x address) compare(y address) int {
 // remember needs mu held. Each hop adds to the age, so that a contact that is
 // passed back and forth still expires.
 func (a *Agent) remember(c contact) {
-	if c.heard = time.Now().Add(-c.Age); c.heard.After(a.contacts[c.address()].heard) {
+	c.heard = time.Now().Add(-c.Age)
+	if c.heard.After(a.contacts[c.address()].heard) {
 		a.contacts[c.address()] = c
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// tenure is one spell as a region's leader.
+// tenure is the state of one term as a region's leader.
 type tenure struct {
 	*raftGroup
 	agent    *Agent

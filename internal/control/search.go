@@ -17,8 +17,8 @@ type search struct {
 	next time.Time
 }
 
-// round asks a few nodes for the leader. If there is none, the first member
-// that runs bootstraps a Raft group, and the others leave that to it.
+// round asks a few nodes for the leader. If there is none, the running member that comes
+// first in the State's list bootstraps a Raft group, and the others leave that to it.
 func (s *search) round(home *State) {
 	if time.Now().Before(s.next) {
 		return
@@ -62,7 +62,8 @@ func (s *search) round(home *State) {
 	}
 }
 
-// defers reports whether one of the answers comes from a leader or a senior.
+// defers reports whether one of the answers comes from a leader, or from a member that is
+// listed before this one.
 func (s *search) defers(home *State, rank int, answers []*Report) bool {
 	for _, r := range answers {
 		if r == nil || !r.Vetted {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// errand is the calling of one member or one other region.
+// errand tracks the leader's calls to one member, or to one other region.
 type errand struct {
 	busy sync.Mutex
 	// The rest is guarded by busy. A futile call left as much to do as before.
@@ -44,7 +44,8 @@ func (t *tenure) spread() {
 			_, err := a.exchange(a.ctx, to, message{})
 			after, _ := a.watch()
 			e.futile = before == after && due(&errand{doneAt: time.Now()})
-			if e.failed, e.doneAt = err != nil, time.Now(); e.failed {
+			e.failed, e.doneAt = err != nil, time.Now()
+			if e.failed {
 				a.doubt(to)
 			}
 			// Seeds lead back to a region whose every address has changed.

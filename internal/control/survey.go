@@ -66,7 +66,7 @@ func (a *Agent) survey(ctx context.Context, s *State, timeout time.Duration, ask
 	return present
 }
 
-// settles reports whether no call is worth waiting for.
+// settles reports whether the survey can end, as no unanswered call is worth waiting for.
 func (p Present) settles(awaited map[address]bool) bool {
 	for to, waiting := range awaited {
 		if r := p[to.Name]; waiting && (r == nil || r.Predecessor == "") {

@@ -18,7 +18,8 @@ func (t *tenure) tendVoters(next *State, v view) error {
 	suffrage := map[string]raft.ServerSuffrage{}
 	voting, resign := 0, false
 	for _, server := range group.Configuration().Servers {
-		if suffrage[string(server.ID)] = server.Suffrage; server.Suffrage == raft.Voter {
+		suffrage[string(server.ID)] = server.Suffrage
+		if server.Suffrage == raft.Voter {
 			voting++
 		}
 	}

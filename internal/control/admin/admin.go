@@ -131,7 +131,8 @@ func (a *Admin) locate(ctx context.Context, names []string) (batches []batch, un
 				b.names = append(b.names, n.Name)
 			}
 		}
-		if unknown = slices.DeleteFunc(unknown, func(name string) bool { return slices.Contains(b.names, name) }); b.names != nil {
+		unknown = slices.DeleteFunc(unknown, func(name string) bool { return slices.Contains(b.names, name) })
+		if b.names != nil {
 			batches = append(batches, b)
 		}
 	}

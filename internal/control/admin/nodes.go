@@ -14,7 +14,8 @@ func (a *Admin) Add(ctx context.Context, names []string) error {
 	var batches []batch
 	err := poll(ctx, func() (done bool, err error) {
 		var unknown []string
-		if batches, unknown, err = a.locate(ctx, names); err == nil && len(unknown) > 0 {
+		batches, unknown, err = a.locate(ctx, names)
+		if err == nil && len(unknown) > 0 {
 			a.say("waiting for %q to join; start each with \"waypoint serve --join\"", unknown)
 		}
 		return len(unknown) == 0, err

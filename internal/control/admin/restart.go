@@ -84,7 +84,8 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 			batches = append(batches, batch{region: s.Name})
 		}
 	}
-	if batches = slices.DeleteFunc(batches, func(b batch) bool { return only != "" && b.region != only }); len(batches) == 0 {
+	batches = slices.DeleteFunc(batches, func(b batch) bool { return only != "" && b.region != only })
+	if len(batches) == 0 {
 		return fmt.Errorf("there is nothing to restart in a region %q", only)
 	}
 	var due []*control.Report

@@ -38,7 +38,8 @@ func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]
 		for i, replica := range g {
 			heir := replica.Holder.Node
 			if nodes.byID[heir].Health != Alive {
-				if heir = p.heir(holders(*g).without(i)); heir == 0 {
+				heir = p.heir(holders(*g).without(i))
+				if heir == 0 {
 					return nil, nil, fmt.Errorf("no living node is in a zone that can take the place of %s: start one first", nodes.byID[replica.Holder.Node].Name)
 				}
 			} else if _, fenced := nodes.byID[heir].Superseded[keyspace.Shard(shard)]; !fenced && replica.Next.Node == 0 && !allBack {

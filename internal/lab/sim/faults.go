@@ -34,11 +34,13 @@ func (w *world) startFaults() {
 			m.disk.unfounded = len(m.disk.batches)
 		}
 		w.mild = w.some(harmless, 20)
-		if w.faults = w.mild; w.reckless {
+		w.faults = w.mild
+		switch {
+		case w.reckless:
 			w.faults = slices.Concat(w.mild, budgeted)
-		} else if w.rollsBack {
+		case w.rollsBack:
 			w.after(w.between(0, w.length/8), w.rollBack)
-		} else {
+		default:
 			w.after(w.between(0, w.length/2), w.disaster)
 		}
 	case Chaos:

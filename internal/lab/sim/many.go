@@ -27,7 +27,8 @@ func Many(first, n uint64, workers int, opts Options) iter.Seq[Result] {
 		}()
 		wanted := true
 		for result := range results {
-			if wanted = wanted && yield(result); !wanted {
+			wanted = wanted && yield(result)
+			if !wanted {
 				taken.Store(n)
 			}
 		}

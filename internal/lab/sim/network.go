@@ -195,7 +195,8 @@ func (p *pipe) dial() {
 	}
 	l.dialing = true
 	w.after(p.delay+w.spread(100, 30*ms), func() {
-		if l.dialing = false; possible() {
+		l.dialing = false
+		if possible() {
 			l.up = true
 			l.connection++
 			p.put(item{at: w.now + w.between(0, p.delay), connection: l.connection})

@@ -19,7 +19,8 @@ func (w *world) joinViews(whole *call) {
 	for _, keys := range [][]int{whole.keys[:half], whole.keys[half:]} {
 		part := &call{m: pick(w.dice, w.regions[whole.m.region]...), keys: keys, session: whole.session, op: node.Op{Kind: node.View}}
 		part.then = func(*call) {
-			if answered++; answered < len(parts) {
+			answered++
+			if answered < len(parts) {
 				return
 			}
 			if fit(parts) {

@@ -22,7 +22,8 @@ const idStride = 4*mvcc.MaxFillStep + 1
 
 // next returns a version for the time at.
 func (c *chosenIDs) next(at stamp.Time) stamp.Version {
-	if c.count += idStride; c.count < idStride {
+	c.count += idStride
+	if c.count < idStride {
 		c.wrapped = c.highest
 	}
 	if at <= c.wrapped {

@@ -90,7 +90,8 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 	case *wire.ClockOffsets, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed:
 		return nil, m, rest, nil
 	}
-	if s = n.replicaOf[shard]; s == nil {
+	s = n.replicaOf[shard]
+	if s == nil {
 		s = n.addReplica(shard)
 	}
 	return s, m, rest, nil
@@ -153,7 +154,8 @@ func (n *Node) BeginCheckpoint() {
 // returns true and the journal is synced, the older segments may go.
 func (n *Node) ContinueCheckpoint(bytes int) (done bool) {
 	for _, s := range n.replicas {
-		if bytes, done = s.ContinueCheckpoint(bytes); !done {
+		bytes, done = s.ContinueCheckpoint(bytes)
+		if !done {
 			return false
 		}
 	}

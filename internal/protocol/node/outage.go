@@ -59,7 +59,8 @@ func (n *forwarding) refuseForOutage(op *Op) (err error) {
 	}
 	for i := range op.parts {
 		p := &op.parts[i]
-		if p.done = !n.isOut(*p); !p.done {
+		p.done = !n.isOut(*p)
+		if !p.done {
 			err = n.outages[p.shard].refusal
 		}
 	}

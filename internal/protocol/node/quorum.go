@@ -45,7 +45,8 @@ func (n *pings) hearMap(from topology.NodeID, version uint64) {
 
 func (n *pings) tickQuorumCheck() {
 	region := n.env.Map.Regions[n.home]
-	if n.env.MapCurrent = false; region == nil || n.env.Mono-n.env.StuckAt > quorumCheckLife {
+	n.env.MapCurrent = false
+	if region == nil || n.env.Mono-n.env.StuckAt > quorumCheckLife {
 		return
 	}
 	for _, heard := range n.maps {

@@ -42,7 +42,8 @@ func (t *trips) usual() stamp.Time { return unusualTrips * t.mean }
 // node's peers, so only reads count against it.
 func (n *forwarding) noteTrip(from *peer, trip stamp.Time, write bool) {
 	trip = max(trip, 0)
-	if n.trips.note(trip); write {
+	n.trips.note(trip)
+	if write {
 		return
 	}
 	from.lastTrip = trip

@@ -11,7 +11,7 @@ import (
 // group that finds that out is refounded once more, at the right time.
 type dating struct {
 	// unchecked says that some region has not been heard from since the loss. It stays
-	// as it is while the replica is out of office.
+	// as it is while the replica is inactive.
 	unchecked bool
 	// offset is how far cluster time was ahead of monotonic time when that began.
 	offset stamp.Time

@@ -36,14 +36,15 @@ const (
 )
 
 // Listen brings region r's frontier up to date, and judges it. A node that has no
-// replica in office passes nil, and goes by the regional cut alone.
+// active replica passes nil, and goes by the regional cut alone.
 func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
 	at, patience := e.Cut[r], silentAfter
 	if s != nil {
 		at, patience = max(at, s.watermark[r], s.knownReach(r)), s.origins[r].patience
 	}
 	f := &e.frontiers[r]
-	switch f.note(at, e.Mono); {
+	f.note(at, e.Mono)
+	switch {
 	case f.at != 0 && f.stillFor(e.TickDueAt)-e.Tuning.CutGrace > max(2*patience, silentAfter):
 		return Unheard
 	case f.stillFor(e.Mono)-e.Tuning.CutGrace > patience:

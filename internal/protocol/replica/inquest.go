@@ -55,7 +55,8 @@ func (s *Replica) mayHide() bool {
 // awaitsInquest reports whether the founder has yet to learn if it must hide older values,
 // or that it may.
 func (s *Replica) awaitsInquest(a, b *answer) bool {
-	if s.cleared = false; !s.needsInquest(a, b) {
+	s.cleared = false
+	if !s.needsInquest(a, b) {
 		return false
 	}
 	s.openedAt, s.verdict = earliest(s.openedAt, s.env.Mono), AwaitsNodes
@@ -108,7 +109,8 @@ func (s *Replica) lackedTimes(a, b *answer) stamp.Interval {
 		from = max(from, s.reached(), a.Reached, b.Reached)
 	}
 	// During an audit, the watermark vouches only for the later of two histories.
-	if s.inheritDoubts(); s.doubts.auditing() {
+	s.inheritDoubts()
+	if s.doubts.auditing() {
 		from = min(from, s.doubts.Known)
 	}
 	return stamp.Interval{From: from, To: s.env.restartSince(s.stoppedAt()).Name}

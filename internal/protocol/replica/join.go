@@ -6,7 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// joining is how a replica comes into office, after a restart or on a new node.
+// joining is how a replica becomes active, after a restart or on a new node.
 // It keeps asking the other two how they stand, and then does one of these:
 //
 //   - Both are active: it catches up, has both fence its last incarnation,
@@ -27,7 +27,7 @@ type joining struct {
 	wantedAt   stamp.Time
 	// Other regions were first asked at askedFarSince, and last at askedFarAt.
 	askedFarSince, askedFarAt stamp.Time
-	// left is how much of its own region's logs the replica held when it left office.
+	// left is how much of its own region's logs the replica held when it stopped being active.
 	left wire.Mark
 
 	// fencers are the peers that were active when taking began.
@@ -83,7 +83,8 @@ func (s *Replica) Reclaim() {
 	if index == s.id.Replica {
 		// The map may be old, or may have dropped a later claim that this node
 		// had made as the holder. The replica is its own until it is fenced.
-		if claim.Grant = max(claim.Grant, uint16(s.inc()>>grantShift)); claim.Grant == s.grant {
+		claim.Grant = max(claim.Grant, uint16(s.inc()>>grantShift))
+		if claim.Grant == s.grant {
 			return
 		}
 	}
@@ -128,7 +129,8 @@ func (s *Replica) decide() {
 	replaced := func(x *answer) bool {
 		return x != nil && x.Complete && x.Members[s.id.Replica].Inc>>grantShift > uint64(s.grant)
 	}
-	if s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil); s.superseded {
+	s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil)
+	if s.superseded {
 		s.phase, s.fenced = wire.Waiting, false
 		return
 	}
@@ -162,7 +164,7 @@ func namedBy(me *wire.Answer, founder *answer) bool {
 }
 
 // named reports whether x is an incarnation that by's epoch began with, and
-// that has yet to take office.
+// that has yet to become active.
 func named(x, by *wire.Answer) bool {
 	member := by.Members[x.Replica]
 	return !x.Complete && member.Founder && member.Inc == x.Members[x.Replica].Inc

@@ -27,7 +27,7 @@ func (s *Replica) noteLogged(e *mvcc.Entry) {
 // ceiling keeps a peer's wrong clock from moving stamps far.
 func (s *Replica) journalEnd() stamp.Time { return min(s.env.loggedPast, s.ceiling) }
 
-// replayJournalEnd works out wire.Answer.Coordinated. Only a replica that was in office
+// replayJournalEnd works out wire.Answer.Coordinated. Only a replica that was active
 // has what its predecessors coordinated, and a refounding drops what is uncommitted.
 func (s *Replica) replayJournalEnd() {
 	if !s.id.Complete {

@@ -5,7 +5,7 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // How a replica tells that a group of its shard, here or in another region, has lost
 // two replicas. Such a group closes no time, so its watermark stands still.
 
-// Stranded reports whether the replica is out of office, or has no peer to close
+// Stranded reports whether the replica is inactive, or has no peer to close
 // time with. It then speaks for no group.
 func (s *Replica) Stranded() bool {
 	return !s.current || s.watermark[s.home] < s.env.Now-staleAfter

@@ -8,10 +8,10 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// repairing is how a replica gets a region's writes when its plane fails it: from
+// repairing is how a replica gets a region's writes when its direct stream fails it: from
 // a local peer, or from a counterpart in a third region.
 //
-// Whatever it asks for while the plane is only slow arrives twice, and planes
+// Whatever it asks for while the direct stream is only slow arrives twice, and direct streams
 // are slow when there is no room for that. So it asks only once somebody is
 // held up, and only as far as they need.
 type repairing struct {
@@ -27,7 +27,7 @@ type repairing struct {
 	peerFedAt stamp.Time
 	// relayed is the highest watermark that a third region was asked at.
 	relayed stamp.Time
-	// standbyAt is when the plane last said that it stands by, if it still does.
+	// standbyAt is when the direct stream last said that it stands by, if it still does.
 	standbyAt stamp.Time
 	// outdoneAt is since when a neighbour is ahead of this replica, which is far behind.
 	outdoneAt stamp.Time
@@ -39,15 +39,15 @@ type help struct {
 }
 
 const (
-	// A plane is late after its patience, and silent after twice that.
+	// A direct stream is late after its patience, and silent after twice that.
 	minPatience, maxPatience = 30 * ms, 400 * ms
 	silentAfter              = 120 * ms
 	spacingMemory            = stamp.Second
-	// backlogGrace is a little over the longest round trip: a plane takes that
+	// backlogGrace is a little over the longest round trip: a direct stream takes that
 	// to come back, and may deliver a backlog in bursts so far apart.
 	backlogGrace = 400 * ms
 	// overtakeEvery spaces out the requests of a replica that is far behind though
-	// its plane delivers. They help if the link is slow, and not if the replica is.
+	// its direct stream delivers. They help if the link is slow, and not if the replica is.
 	overtakeEvery = 2 * stamp.Second
 )
 
@@ -60,17 +60,17 @@ func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 		f.spacing -= (f.spacing - wait) * wait / spacingMemory
 	}
 	f.direct, f.directAt, f.standbyAt = max(f.direct, watermark), env.Mono, 0
-	// A plane that had a queue when it last spoke has probably not died.
+	// A direct stream that had a queue when it last spoke has probably not died.
 	f.patience = min(max(2*f.spacing, env.Now-f.direct-maxTrip/2, minPatience), maxPatience)
 }
 
-// silent reports whether region r's plane has stopped delivering.
+// silent reports whether region r's direct stream has stopped delivering.
 func (s *Replica) silent(r stamp.Region) bool {
 	f := &s.origins[r].repairing
 	return s.env.TickDueAt-f.directAt > max(2*f.patience, silentAfter)
 }
 
-// failing reports whether region r's plane has stopped, or soon will: a counterpart
+// failing reports whether region r's direct stream has stopped, or soon will: a counterpart
 // that hears nothing from here is on a link that is about to time out. One that
 // is delivering an old backlog has only just come back.
 func (s *Replica) failing(r stamp.Region) bool {
@@ -78,7 +78,7 @@ func (s *Replica) failing(r stamp.Region) bool {
 	return s.silent(r) || f.far.Silent&(1<<s.home) != 0 && s.env.Now-f.direct < staleAfter
 }
 
-// repair asks neighbours for region r's writes, if its plane holds anybody up.
+// repair asks neighbours for region r's writes, if its direct stream holds anybody up.
 func (s *Replica) repair(r stamp.Region) {
 	if s.takeFromCarrier(r) {
 		return
@@ -100,7 +100,7 @@ func (s *Replica) repair(r stamp.Region) {
 	helper, best := s.bestPeer(r)
 	relay, relayed := s.bestRelay(r, failing)
 	if old && s.awaitsBacklog(r, max(best, relayed)) {
-		// Its plane delivers, and yet the other two leave it behind.
+		// Its direct stream delivers, and yet the other two leave it behind.
 		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2 && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
 			s.askHelp(&f.near, helper, r, best, 0)
 		}
@@ -122,8 +122,8 @@ func (s *Replica) repair(r stamp.Region) {
 }
 
 // awaitsBacklog reports whether a replica that is far behind should leave it to its
-// plane. After a partition or a pause, a neighbour is often seen to be ahead just
-// before the plane is back, and both would send the whole backlog.
+// direct stream. After a partition or a pause, a neighbour is often seen to be ahead just
+// before the direct stream is back, and both would send the whole backlog.
 func (s *Replica) awaitsBacklog(r stamp.Region, best stamp.Time) bool {
 	f := &s.origins[r].repairing
 	if best <= s.watermark[r] {
@@ -153,7 +153,7 @@ func (s *Replica) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.T
 }
 
 // bestRelay returns the counterpart in a third region that holds most of region
-// r's writes, and how far, if no replica of the group has a working plane.
+// r's writes, and how far, if no replica of the group has a working direct stream.
 func (s *Replica) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
 	if !failing {
 		return 0, 0
@@ -166,7 +166,7 @@ func (s *Replica) bestRelay(r stamp.Region, failing bool) (helper topology.NodeI
 		}
 	}
 	// A region that is cut off from everyone leaves no subscription standing,
-	// which would bring its whole backlog a second time. While the plane still
+	// which would bring its whole backlog a second time. While the direct stream still
 	// delivers, the way round is slower, and is only kept ready.
 	if s.silent(r) {
 		best = max(f.direct, min(f.relayed, s.watermark[r]))
@@ -200,7 +200,7 @@ func (s *Replica) askHelp(h *help, node topology.NodeID, r stamp.Region, need, m
 	return true
 }
 
-// dismiss ends a subscription that the plane has made needless.
+// dismiss ends a subscription that the direct stream has made needless.
 func (s *Replica) dismiss(h *help, r stamp.Region) {
 	if h.until > s.watermark[r] && s.env.Mono-h.askedAt < lease {
 		h.until = 0

@@ -128,7 +128,8 @@ func (s *Replica) endGap(r stamp.Region) {
 // gapFilled notes the end of a copy that fillGap began for a region.
 func (s *Replica) gapFilled(origin stamp.Region) {
 	for r := range regionsIn(s.env.Sealed) {
-		if s.origins[r].refilled |= 1 << origin; !s.endsInGap(r) {
+		s.origins[r].refilled |= 1 << origin
+		if !s.endsInGap(r) {
 			s.endGap(r)
 		}
 	}

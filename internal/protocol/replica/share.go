@@ -7,18 +7,18 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// How three planes share a large backlog. A connection carries only so much in
-// a round trip, so each shard's backlog crosses on one plane, and the shards are
+// How three direct streams share a large backlog. A connection carries only so much in
+// a round trip, so each shard's backlog crosses on one direct stream, and the shards are
 // spread over the three. The other two stand by, and their replicas take it from
 // the peer that gets it. They send it after all if those replicas make no headway.
 
-// standbyFor is how long a plane waits for news of headway: the longest round
+// standbyFor is how long a direct stream waits for news of headway: the longest round
 // trip, another for which the news queues behind the other side's backlog, and the
 // time between two reports.
 const standbyFor = 2*maxTrip + 2*renewEvery
 
-// carrier returns the plane that takes the shard's backlog to sub's region: the
-// first in the shard's order that has both its ends. The shards of a broken plane
+// carrier returns the direct stream that takes the shard's backlog to sub's region: the
+// first in the shard's order that has both its ends. The shards of a broken direct stream
 // are spread over the other two.
 func (s *Replica) carrier(sub *subscription) int {
 	const n = topology.Replicas
@@ -42,7 +42,7 @@ func (s *Replica) absent() (peers uint8) {
 	return peers
 }
 
-// standsBy reports whether a plane should leave what it lacks to another.
+// standsBy reports whether a direct stream should leave what it lacks to another.
 func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
 	if s.env.Mono >= sub.standbyTill || !s.direct(sub) || s.carrier(sub) == s.id.Replica {
 		return false
@@ -75,7 +75,7 @@ func (s *Replica) tellUnfed(sub *subscription) {
 }
 
 // takeFromCarrier subscribes to the peer that gets region r's backlog, and
-// reports whether this replica's plane stands by.
+// reports whether this replica's direct stream stands by.
 func (s *Replica) takeFromCarrier(r stamp.Region) bool {
 	f := &s.origins[r].repairing
 	if s.env.Mono-f.standbyAt > silence {

@@ -15,7 +15,7 @@ func (h *Host) Spot(key []byte) (node.Spot, bool) {
 	return node.Spot{Hash: keyspace.Hash(key), Shard: shard}, true
 }
 
-// noteReplicas follows the map.
+// noteReplicas records which shards the map gives this node, for Spot.
 func (h *Host) noteReplicas() {
 	m := h.Map()
 	held := make([]bool, m.Shards)

@@ -2,9 +2,11 @@ package host
 
 import "slices"
 
-// A refusal vouches for nothing, so it waits for no round.
+// A TRYAGAIN promises nothing about the data. So it is sent at once, and waits neither for
+// the journal nor for the end of a round.
 
-// takeRefusals, with the lock held, takes them out of the calls that wait to be sent.
+// takeRefusals removes the refused calls from those that wait to be sent. It needs the
+// lock.
 func (h *Host) takeRefusals() *output {
 	out := outputs.Get().(*output)
 	if h.stopped {
