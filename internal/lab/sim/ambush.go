@@ -19,7 +19,7 @@ func (w *world) ambush(m *machine) {
 
 // springAmbush runs before the node's frames leave.
 func (m *machine) springAmbush() {
-	for _, s := range m.node.Status().Replicas {
+	for _, s := range m.node.Status().BySlots(m.w.shards) {
 		if s.State == replica.Taking {
 			m.ambushed = false
 			m.crossTakeover(s.Shard, s.Replica)

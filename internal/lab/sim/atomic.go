@@ -19,7 +19,11 @@ func (c *client) writeAtomically() bool {
 	}
 	op := node.Op{Kind: node.Atomic, Plain: w.percent(w.plain)}
 	w.chooseID(&op)
-	c.deliver(w.issueAtomic(op, w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)], c.at, c.session))
+	keys := w.ofOneScope(w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)])
+	if len(keys) == 0 {
+		return false
+	}
+	c.deliver(w.issueAtomic(op, keys, c.at, c.session))
 	return true
 }
 
@@ -60,7 +64,7 @@ func (wr *write) parts() []*write {
 // fillIn gives a call's Op its values.
 func (c *call) fillIn() {
 	for i, wr := range c.write.parts() {
-		wr.visited |= 1 << c.m.region
+		wr.visited |= c.regions()
 		wr.open++
 		if c.op.Kind == node.Atomic {
 			c.op.Changes = append(c.op.Changes, node.Change{Key: c.op.Keys[i], Value: wr.value(), TTL: wr.TTL, Delete: wr.Delete})

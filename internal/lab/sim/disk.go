@@ -29,6 +29,7 @@ type disk struct {
 func (m *machine) writeJournal() {
 	for batch := range m.node.TakeJournal() {
 		m.w.custody.note(m, batch)
+		m.w.checkConfined(m, batch)
 		if m.w.opts.OnJournal != nil {
 			m.w.opts.OnJournal(batch)
 		}

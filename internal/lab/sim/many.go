@@ -37,5 +37,9 @@ func Many(first, n uint64, workers int, opts Options) iter.Seq[Result] {
 
 // Replay returns the command that runs the schedule again and prints its trace.
 func (r Result) Replay() string {
-	return fmt.Sprintf("go run ./internal/lab/sim/cmd/simulate -seed %d -trace", r.Seed)
+	command := fmt.Sprintf("go run ./internal/lab/sim/cmd/simulate -seed %d -trace", r.Seed)
+	if r.Scopes {
+		command += " -scopes"
+	}
+	return command
 }

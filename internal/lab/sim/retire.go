@@ -43,7 +43,7 @@ func (w *world) loseRegion() {
 func (w *world) retire() {
 	w.strike("region retired")
 	w.stopLastRegion()
-	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired = true })
+	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired, region.WoundDown = true, region.Closed })
 	w.retired = true
 }
 
@@ -77,8 +77,9 @@ func (w *world) awaitSeal() bool {
 	w.expectSealed(survivors, func(m *machine) bool { return m.awaitsSeal() && !m.awaitsRoom() })
 	w.sealAwaitsRoom = slices.ContainsFunc(survivors, (*machine).awaitsSeal)
 	w.runFor(second) // clients' retries may yet choose a node of the retired region
+	w.sealedAt = max(len(w.writes), 1)
 	for _, wr := range w.writes {
-		if w.mayBeCutShort(wr.visited) {
+		if w.mayBeCutShort(wr.visited) || w.mayLoseScope(wr.Key) {
 			w.atRisk.Add(wr.number)
 		}
 	}

@@ -1,6 +1,9 @@
 package sim
 
-import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // strain is a machine's want of processors. Its node is told of it, and its
 // flushes then wait for the end of a round.
@@ -52,6 +55,9 @@ func (m *machine) restOfRound() stamp.Time {
 // of processors may add time in queues, but no replica may have made the read wait longer.
 // Rounds are the node's own verdict, so they count only if it has lately had cause for them.
 func (c *call) late(now stamp.Time) bool {
+	if c.op.Far {
+		return now-c.start > node.FarLimit+readWithin+queueWithin
+	}
 	if c.m.round == 0 && c.m.roundsEnded <= c.start || c.m.waitedAt < c.start-strainLasts {
 		return now-c.start > readWithin
 	}

@@ -15,10 +15,13 @@ func (w *world) noteHeard(from, to *machine, writes int) {
 	}
 }
 
-// missAt returns the moment of a miss at m, with the writes that no word of can
+// missAt returns the moment of a read's miss, with the writes that no word of can
 // have reached its region yet.
-func (w *world) missAt(m *machine) oracle.Moment {
-	moment := w.moment()
+func (w *world) missAt(read *call) oracle.Moment {
+	moment, m := w.moment(), read.m
+	if read.op.Far {
+		return moment
+	}
 	for _, wr := range w.writes[w.heard[m.region]:] {
 		if wr.visited&(1<<m.region) == 0 {
 			moment.Unheard.Add(wr.number)

@@ -41,6 +41,9 @@ func (n *core) regionName(r stamp.Region) string {
 }
 
 func (n *core) holderNames(shard keyspace.Shard) string {
+	if set := n.env.Map.SetOf(shard); !set.Has(n.home) {
+		return "nodes of " + n.env.Map.Names(set)
+	}
 	var names []string
 	for _, replica := range n.env.Map.Group(n.home, shard) {
 		if node, known := n.env.Map.Node(replica.Holder.Node); known {

@@ -20,6 +20,7 @@ type regionalCut struct {
 
 	aggregator *cut.Aggregator
 	listeners  []*peer
+	cutShards
 	// poll is set while one is under way.
 	poll *cut.Poll
 	// cutDue says that a report has come since the cut was last computed.
@@ -60,7 +61,7 @@ func (n *regionalCut) reportReach() {
 		// A report gives the lowest of its groups, so starved ones go apart.
 		var sent [1 << stamp.MaxRegions]bool
 		for _, s := range n.replicas {
-			if s.Index() != i || s.Stranded() || sent[s.Starved()] {
+			if s.Index() != i || !n.inCut(s) || s.Stranded() || sent[s.Starved()] {
 				continue
 			}
 			sent[s.Starved()], reported = true, true
@@ -83,7 +84,7 @@ func (n *regionalCut) gatherReach(i int, starved uint8) {
 	m := &n.reach
 	*m = wire.Reach{Shards: m.Shards[:0], Starved: starved, Overflowing: n.env.Overflowing}
 	for _, s := range n.replicas {
-		if s.Index() != i || s.Stranded() || s.Starved() != starved {
+		if s.Index() != i || !n.inCut(s) || s.Stranded() || s.Starved() != starved {
 			continue
 		}
 		reach, gap := s.Reach()
@@ -116,9 +117,11 @@ func (n *regionalCut) onReach(from *peer, m *wire.Reach) {
 		return
 	}
 	if n.aggregator == nil {
-		n.aggregator = cut.NewAggregator(len(n.replicaOf))
+		n.aggregator = cut.NewAggregator(n.cutSize())
 	}
-	n.aggregator.Add(m, n.env.Mono)
+	report := *m
+	report.Shards = n.placesInCut(m.Shards)
+	n.aggregator.Add(&report, n.env.Mono)
 	n.cutDue = true
 	if m.Listen && from != n.self {
 		if from.listenedAt == 0 {

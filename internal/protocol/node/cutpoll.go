@@ -15,13 +15,13 @@ func (n *regionalCut) sendPoll() {
 	if !n.env.CutPoll.Due || region == nil {
 		return
 	}
-	n.env.CutPoll.Due, n.poll = false, cut.NewPoll(len(n.replicaOf))
+	n.env.CutPoll.Due, n.poll = false, cut.NewPoll(n.cutSize())
 	for i := range region.Nodes {
 		if id := region.Nodes[i].ID; id != n.env.Self {
 			n.send(n.peer(id), 0, &wire.Cut{Cut: n.env.Cut, Poll: true})
 		}
 	}
-	n.answerPoll(func(m *wire.Reach) { n.poll.Add(m.Polled-1, m.Shards, &m.Watermark) })
+	n.answerPoll(func(m *wire.Reach) { n.poll.Add(m.Polled-1, n.placesInCut(m.Shards), &m.Watermark) })
 }
 
 // answerPoll sums up the node's replicas of each index, but for those that serve nobody.
@@ -31,7 +31,7 @@ func (n *regionalCut) answerPoll(answer func(*wire.Reach)) {
 		m := &n.reach
 		*m = wire.Reach{Shards: m.Shards[:0], Polled: i + 1}
 		for _, s := range n.replicas {
-			if s.Index() != i || !s.Serving() {
+			if s.Index() != i || !n.inCut(s) || !s.Serving() {
 				continue
 			}
 			arrived := s.PollAnswer()
@@ -52,7 +52,7 @@ func (n *regionalCut) onPollAnswer(m *wire.Reach) {
 	if n.poll == nil || region == nil {
 		return
 	}
-	n.poll.Add(m.Polled-1, m.Shards, &m.Watermark)
+	n.poll.Add(m.Polled-1, n.placesInCut(m.Shards), &m.Watermark)
 	polled, done := n.poll.Cut(n.home)
 	if !done {
 		return

@@ -17,7 +17,11 @@ func (n *Node) Foresee(batch []byte) {
 		if err != nil {
 			return // Replay will say so
 		}
-		s.Foresee(m)
+		if scopes, ok := m.(*wire.Scopes); ok {
+			n.numberShards(scopes.Table)
+		} else {
+			s.Foresee(m)
+		}
 		batch = rest
 	}
 }
@@ -62,6 +66,9 @@ func (n *Node) replayOwn(m wire.Message) {
 	case *wire.ClockOffsets:
 		n.clock.Recall(m.Offsets)
 		n.upgrade.over = true
+	case *wire.Scopes:
+		n.env.Scopes = m.Table
+		n.numberShards(m.Table)
 	case *wire.Restarted:
 		n.env.ReplayRestarts(m)
 	case *wire.Proposed:
@@ -87,7 +94,7 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
 	switch m.(type) {
-	case *wire.ClockOffsets, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed:
+	case *wire.ClockOffsets, *wire.Scopes, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed:
 		return nil, m, rest, nil
 	}
 	s = n.replicaOf[shard]
@@ -139,6 +146,9 @@ func (n *Node) CheckpointBytes() int64 {
 // Take the journal, start a new segment, and call this, with nothing between.
 func (n *Node) BeginCheckpoint() {
 	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
+	if n.env.Scopes != nil {
+		n.env.Journal.Put(0, &wire.Scopes{Table: n.env.Scopes})
+	}
 	n.env.Journal.Put(0, &n.env.Restarts.Restarted)
 	n.env.Journal.Put(0, n.env.Proposed())
 	n.env.Journal.Put(0, n.env.Destroyed())

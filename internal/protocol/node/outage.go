@@ -86,7 +86,7 @@ func (n *forwarding) isOut(p part) bool {
 
 // lacksQuorum reports whether the node is in touch with under two replicas of a part's shard.
 func (n *forwarding) lacksQuorum(p part) bool {
-	return !n.hasQuorum(p, func(to *peer) bool { return !to.silent })
+	return !p.isFar() && !n.hasQuorum(p, func(to *peer) bool { return !to.silent })
 }
 
 // mayHaveQuorum also counts the silent ones that have yet to leave a ping unanswered.

@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -63,7 +65,10 @@ func (n *regionalCut) onDrained(shard keyspace.Shard, m *wire.Drained) {
 		n.endings[r] = cut.Ending{}
 	}
 	n.endings[r][shard] = m.Extent
-	final, known := n.endings[r].Final(len(n.replicaOf))
+	// A scope's shards count wherever they are, so that all regions find the same time.
+	sets := slices.DeleteFunc(n.env.Scopes.Founded(), func(set topology.RegionSet) bool { return !set.Has(r) || n.env.Map.Abandoned(set) })
+	maps.DeleteFunc(n.endings[r], func(s keyspace.Shard, _ wire.Extent) bool { return !slices.Contains(sets, n.env.Map.SetOf(s)) })
+	final, known := n.endings[r].Final(len(sets) * n.env.Map.Shards)
 	if !known {
 		return
 	}
@@ -72,20 +77,29 @@ func (n *regionalCut) onDrained(shard keyspace.Shard, m *wire.Drained) {
 	n.env.Seal(&seals)
 }
 
-// reportDrained tells the aggregators of the shards that have just been drained.
+// reportDrained tells the aggregators of the shards that have just been drained, and
+// those of the regions that have no replica to tell them.
 func (n *regionalCut) reportDrained() {
 	if n.env.Retired == n.env.Sealed {
 		return
 	}
 	for _, s := range n.replicas {
 		for _, m := range s.TakeDrained() {
-			for _, aggregator := range n.env.Map.Group(n.home, 0) {
-				if id := aggregator.Holder.Node; id == n.env.Self {
-					n.onDrained(s.Shard(), &m)
-				} else {
-					n.send(n.peer(id), s.Shard(), &m)
+			for r := range n.env.Map.LiveIn(topology.Everywhere) {
+				if r == n.home || !s.Regions().Has(r) {
+					n.tellDrained(r, s.Shard(), &m)
 				}
 			}
+		}
+	}
+}
+
+func (n *regionalCut) tellDrained(r stamp.Region, shard keyspace.Shard, m *wire.Drained) {
+	for _, aggregator := range n.env.Map.Group(r, 0) {
+		if id := aggregator.Holder.Node; id == n.env.Self {
+			n.onDrained(shard, m)
+		} else {
+			n.send(n.peer(id), shard, m)
 		}
 	}
 }

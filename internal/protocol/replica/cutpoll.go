@@ -31,7 +31,7 @@ func (p *CutPoll) End(next stamp.Time) { p.until, p.next = 0, next }
 // awaitsPoll reports whether a fresh read is to wait for a poll, which it may begin.
 func (s *Replica) awaitsPoll(keys [][]byte, view *mvcc.View, waited stamp.Time) bool {
 	p, patience := &s.env.CutPoll, s.env.Tuning.Stream
-	arrived := s.watermark
+	arrived := s.arrivals()
 	arrived[s.home] = 0
 	open := s.env.Mono < p.until
 	mayBegin := waited < patience && s.env.Mono >= p.next && !p.asked.Covers(&arrived)
@@ -59,10 +59,10 @@ func (s *Replica) cutHides(keys [][]byte, view *mvcc.View) bool {
 // arrived returns how far the view will reach once the cut has caught up. A cut that
 // the horizon has caught up with stands still, and will not.
 func (s *Replica) arrived(view *mvcc.View) stamp.Vector {
-	arrived := view.At
+	arrived, arrivals := view.At, s.arrivals()
 	for r, cut := range s.env.Cut {
 		if cut == 0 || cut != s.store.Horizon[r] {
-			arrived[r] = max(arrived[r], s.watermark[r])
+			arrived[r] = max(arrived[r], arrivals[r])
 		}
 	}
 	return arrived

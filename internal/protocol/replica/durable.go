@@ -154,4 +154,4 @@ func (s *Replica) nextMeta() *wire.Meta {
 }
 
 // Ceiling returns a time that covers all that the replica has closed or copied.
-func (s *Replica) Ceiling() stamp.Time { return max(s.ceiling, s.watermark.Max()) }
+func (s *Replica) Ceiling() stamp.Time { return max(s.ceiling, s.latest(&s.watermark)) }

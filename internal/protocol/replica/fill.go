@@ -88,7 +88,7 @@ func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
 	}
 	miss.Version = s.aboveLosses(miss.Version)
 	miss.Through = min(view.At[s.home], s.watermark[s.home])
-	for r := range s.remotes {
+	for r := range s.otherRegions {
 		if s.env.Sealed&(1<<r) == 0 {
 			miss.Through = min(miss.Through, view.At[r], s.watermark[r])
 		}

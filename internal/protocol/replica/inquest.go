@@ -46,7 +46,7 @@ func (s *Replica) needsInquest(a, b *answer) bool {
 func (s *Replica) mayHide() bool {
 	for r := range s.remotes {
 		if s.env.Map.Live(r) {
-			return s.env.Map.Regions[s.home].Founding
+			return s.founding()
 		}
 	}
 	return true

@@ -147,7 +147,7 @@ func (s *Replica) holdsAll(r stamp.Region) bool { return s.ended(r, s.watermark[
 func (s *Replica) pollRetired() {
 	for r := range regionsIn(s.env.Retired) {
 		p := &s.origins[r].poll
-		if s.holdsAll(r) || s.env.Mono-p.at < pollEvery {
+		if s.holdsAll(r) || !s.regions.Has(r) || s.env.Mono-p.at < pollEvery {
 			continue
 		}
 		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: slices.Collect(s.witnesses), sealed: s.env.Sealed&(1<<r) != 0}
@@ -192,7 +192,12 @@ func (s *Replica) onHolding(from topology.NodeID, m *wire.Holding) {
 		p.shard.Add(&m.Extent)
 		p.drained = len(p.awaited) == 0
 	}
-	if p.drained && p.sealed && !s.holdsAll(r) {
+	switch {
+	case !p.drained || !p.sealed || s.holdsAll(r):
+	case s.lacksOnlySilence(r):
+		s.watermark.Raise(r, final)
+		s.saveMeta()
+	default:
 		s.giveUpRest(r)
 	}
 }

@@ -78,6 +78,8 @@ type Region struct {
 	Closed bool `json:"closed,omitempty"`
 	// Retired marks a region that is gone for good. Its index is never reused.
 	Retired bool `json:"retired,omitempty"`
+	// WoundDown says that it was retired only once the others had all of its writes.
+	WoundDown bool `json:"wound_down,omitempty"`
 }
 
 // Map is the whole cluster as one node knows it.
@@ -87,14 +89,22 @@ type Map struct {
 	Shards  int    `json:"shards"`
 	// Regions is indexed by stamp.Region; unused elements are nil.
 	Regions [stamp.MaxRegions]*Region `json:"regions"`
+	// Scopes may be older than the table that a node goes by.
+	Scopes *Scopes `json:"scopes,omitempty"`
 }
 
 // Live reports whether region r exists and is not retired.
 func (m *Map) Live(r stamp.Region) bool { return m.Regions[r] != nil && !m.Regions[r].Retired }
 
-// Group returns a shard's replicas in region r. They are zero if r is not live or
-// has no placement yet.
+// Group returns a shard's replicas in region r. They are zero if r is not live, has no
+// placement yet, or does not hold the shard.
 func (m *Map) Group(r stamp.Region, s keyspace.Shard) Group {
+	if int(s) >= m.Shards {
+		if !m.SetOf(s).Has(r) {
+			return Group{}
+		}
+		s = m.ShardIn(Everywhere, s)
+	}
 	if !m.Live(r) || int(s) >= len(m.Regions[r].Groups) {
 		return Group{}
 	}

@@ -86,7 +86,7 @@ type Watermarks struct {
 }
 
 func (m *Watermarks) walk(c *codec) {
-	small(c, &m.Last, keyspace.Slots)
+	small(c, &m.Last, shardNumbers)
 	c.vector(&m.Watermark)
 }
 

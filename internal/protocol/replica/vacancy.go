@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Vacancy is what has been found of the prefix whose scope is changing. Of several
+// findings, the highest holds.
+type Vacancy uint8
+
+// The findings.
+const (
+	// Vacant means that the shard may forget all that it has of the prefix.
+	Vacant Vacancy = iota + 1
+	// Looking means that the search has not ended, or that a replica does not serve.
+	Looking
+	// Vacated means that no key has a value, but some have tombstones that may not be purged yet.
+	// A retry or a slow fill may still come, and the other shard would have nothing to beat it.
+	Vacated
+	// Occupied means that some key has a value, or may be about to.
+	Occupied
+)
+
+// vacancy is a pass over all that a replica holds, in search of the prefix.
+//
+// Behind the fence, one pass of each replica finds every write. Its coordinator logged it
+// before it had the fence, and so holds it by the time that its own pass begins.
+type vacancy struct {
+	// of is the table that the pass is for, and life that of the replica as it began.
+	of   topology.ScopesVersion
+	life uint64
+
+	cursor          uint64
+	ended, occupied bool
+	// lapsed is the latest time at which a key of the prefix was written or expired.
+	lapsed stamp.Time
+}
+
+// Vacancy returns the replica's finding for the change that is under way.
+func (s *Replica) Vacancy() Vacancy {
+	v, table := &s.vacancy, s.env.Scopes
+	switch {
+	case !s.Serving():
+		return Looking
+	case table.Of([]byte(table.Change.Prefix)) != s.regions:
+		return Vacant
+	case v.of != table.Version || v.life != s.life || !v.ended:
+		return Looking
+	case v.occupied:
+		return Occupied
+	case v.lapsed != 0 && v.lapsed >= s.purgeLine():
+		return Vacated
+	}
+	return Vacant
+}
+
+// SeekKeys goes on with the pass for about so many keys, and returns how many it did not use.
+func (s *Replica) SeekKeys(budget int) (left int) {
+	v, table := &s.vacancy, s.env.Scopes
+	if !s.Serving() {
+		*v = vacancy{}
+		return budget
+	}
+	if s.Vacancy() != Looking {
+		return budget
+	}
+	if v.of != table.Version || v.life != s.life {
+		if !s.spilled.Empty() {
+			return budget
+		}
+		*v = vacancy{of: table.Version, life: s.life}
+		for _, e := range s.own().after(s.own().firm) {
+			s.meetKey(e.Key, &e.Record, false)
+		}
+		for e := range s.store.Unsettled() {
+			s.meetKey(e.Key, &e.Record, true)
+			budget--
+		}
+	}
+	for budget > 0 && !v.ended {
+		budget--
+		v.cursor = s.store.ScanAll(v.cursor, func(key []byte, r mvcc.Record) {
+			s.meetKey(key, &r, true)
+			budget--
+		})
+		v.ended = v.cursor == 0 || v.occupied
+	}
+	return budget
+}
+
+// meetKey takes one record of the pass. One that is stored may have been replaced.
+func (s *Replica) meetKey(key []byte, r *mvcc.Record, stored bool) {
+	if !s.env.Scopes.Change.Covers(key) {
+		return
+	}
+	v := &s.vacancy
+	_, marked := mvcc.FirstMark(r)
+	if !marked && !mvcc.Live(r, s.env.Now) {
+		v.lapsed = max(v.lapsed, mvcc.Lapse(r), 1)
+		return
+	}
+	if stored {
+		hash := keyspace.Hash(key)
+		top, _ := s.store.Find(hash, key, &mvcc.Everything)
+		if !mvcc.Live(&top, s.env.Now) && s.store.CountMarks(hash, key, top.Version) == 0 {
+			v.lapsed = max(v.lapsed, mvcc.Lapse(&top), 1)
+			return
+		}
+	}
+	v.occupied = true
+}

@@ -1,0 +1,86 @@
+package topology
+
+import (
+	"math"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// RegionSet has a bit for each of some regions.
+//
+// Each set that a scope names has shards of its own, one for each of the Map's. They have
+// groups only in its regions, on the nodes that hold the same slots there. A shard's number
+// tells its set, so a journal or a message needs no table to be understood.
+type RegionSet uint8
+
+// Everywhere stands for all regions, those yet to be added too. It is the set of the keys
+// that are in no scope, and its shards have the lowest numbers.
+const Everywhere RegionSet = 0
+
+// Has reports whether region r is in the set.
+func (set RegionSet) Has(r stamp.Region) bool { return set == Everywhere || set&(1<<r) != 0 }
+
+// ShardIn returns the shard of a set that has the slots of s.
+func (m *Map) ShardIn(set RegionSet, s keyspace.Shard) keyspace.Shard {
+	return keyspace.Shard(int(set)*m.Shards + int(s)%m.Shards)
+}
+
+// SetOf returns the regions that hold a shard.
+func (m *Map) SetOf(s keyspace.Shard) RegionSet {
+	if int(s) < m.Shards {
+		return Everywhere
+	}
+	return RegionSet(int(s) / m.Shards)
+}
+
+// ShardsOf yields the shards of a set, in order.
+func (m *Map) ShardsOf(set RegionSet) func(yield func(keyspace.Shard) bool) {
+	return func(yield func(keyspace.Shard) bool) {
+		for s := range keyspace.Shard(m.Shards) {
+			if !yield(m.ShardIn(set, s)) {
+				return
+			}
+		}
+	}
+}
+
+// Numbers reports whether the shards of a set have numbers that a Shard can hold.
+func (m *Map) Numbers(set RegionSet) bool { return (int(set)+1)*m.Shards-1 <= math.MaxUint16 }
+
+// LiveIn yields the regions of a set that are live, in order.
+func (m *Map) LiveIn(set RegionSet) func(yield func(stamp.Region) bool) {
+	return func(yield func(stamp.Region) bool) {
+		for r := range stamp.Region(stamp.MaxRegions) {
+			if set.Has(r) && m.Live(r) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// Whole reports whether no region of a set has been retired.
+func (m *Map) Whole(set RegionSet) bool {
+	for r := range m.LiveIn(set) {
+		set &^= 1 << r
+	}
+	return set == 0
+}
+
+// Abandoned reports whether every region of a set has been retired.
+func (m *Map) Abandoned(set RegionSet) bool {
+	for range m.LiveIn(set) {
+		return false
+	}
+	return true
+}
+
+// Names lists the live regions of a set, for people.
+func (m *Map) Names(set RegionSet) string {
+	var names []string
+	for r := range m.LiveIn(set) {
+		names = append(names, m.Regions[r].Name)
+	}
+	return strings.Join(names, ",")
+}

@@ -1,0 +1,181 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// Scope is a prefix of keys, and the regions that hold them.
+type Scope struct {
+	Prefix  string    `json:"prefix"`
+	Regions RegionSet `json:"regions"`
+}
+
+// Covers reports whether key has the prefix.
+func (s *Scope) Covers(key []byte) bool {
+	return len(key) >= len(s.Prefix) && string(key[:len(s.Prefix)]) == s.Prefix
+}
+
+// Scopes says which regions hold which keys. It is immutable once shared, and nil in a
+// cluster that has never had a scope.
+//
+// Keys do not move. A prefix changes its regions only while it has none, one prefix at a
+// time, and each step follows once every replica of the cluster has found none:
+//
+//  1. Propose. Calls go on as before, so a prefix that is in use comes to no harm.
+//  2. Fence. Calls on the prefix are refused, by entry servers and by replicas, and the
+//     new regions' groups are founded. Replicas look for keys again.
+//  3. Commit.
+//
+// Invariant: no replica takes a key for its old regions once another takes it for the new.
+// Each has the fence on its disk by then, and a link carries the table before all else. So
+// a replica that starts from nothing hears of the fence before it hears from its group.
+type Scopes struct {
+	Version ScopesVersion `json:"version"`
+	// List has prefixes of which none begins another.
+	List []Scope `json:"list,omitempty"`
+	// Sets are those that have shards. A set keeps them for good, for any later scope.
+	// Founding are those of them that have yet to be given a key.
+	Sets     []RegionSet `json:"sets,omitempty"`
+	Founding []RegionSet `json:"founding,omitempty"`
+	// Change, unless zero, is under way. Its Regions are Everywhere to remove a scope.
+	Change Scope `json:"change,omitzero"`
+	Fenced bool  `json:"fenced,omitempty"`
+}
+
+// ScopesVersion orders tables. Step counts the changes, and Term tells those of a council
+// from one that an earlier council made and lost.
+type ScopesVersion struct {
+	Step uint64 `json:"step"`
+	Term uint64 `json:"term"`
+}
+
+// The limits of a table. Every key is compared with every prefix, and every set gives the
+// nodes of its regions as many replicas again.
+const (
+	MaxScopes      = 64
+	MaxSets        = 16
+	MaxPrefixBytes = 128
+)
+
+// Current returns the table, or an empty one for nil.
+func (s *Scopes) Current() Scopes {
+	if s == nil {
+		return Scopes{}
+	}
+	return *s
+}
+
+// Newer reports whether s replaces old.
+func (s *Scopes) Newer(old *Scopes) bool {
+	a, b := s.Current().Version, old.Current().Version
+	return cmp.Or(cmp.Compare(a.Step, b.Step), cmp.Compare(a.Term, b.Term)) > 0
+}
+
+// Of returns the regions that hold a key.
+func (s *Scopes) Of(key []byte) RegionSet {
+	for i := 0; s != nil && i < len(s.List); i++ {
+		if s.List[i].Covers(key) {
+			return s.List[i].Regions
+		}
+	}
+	return Everywhere
+}
+
+// Fences reports whether calls on a key are refused for now.
+func (s *Scopes) Fences(key []byte) bool { return s != nil && s.Fenced && s.Change.Covers(key) }
+
+// Changing reports whether a change is under way.
+func (s *Scopes) Changing() bool { return s != nil && s.Change != Scope{} }
+
+// Founds reports whether the groups of a set may start from nothing.
+func (s *Scopes) Founds(set RegionSet) bool { return s != nil && slices.Contains(s.Founding, set) }
+
+// InUse returns the sets that may have keys, in order, beginning with Everywhere.
+func (s *Scopes) InUse() []RegionSet {
+	sets := []RegionSet{Everywhere}
+	for _, scope := range s.Current().List {
+		sets = append(sets, scope.Regions)
+	}
+	slices.Sort(sets)
+	return slices.Compact(sets)
+}
+
+// Founded returns the sets whose groups have begun, beginning with Everywhere.
+func (s *Scopes) Founded() []RegionSet {
+	return slices.DeleteFunc(append([]RegionSet{Everywhere}, s.Current().Sets...), s.Founds)
+}
+
+// CheckPrefix says why a scope cannot have a prefix.
+func CheckPrefix(prefix string) error {
+	if prefix == "" || len(prefix) > MaxPrefixBytes || !utf8.ValidString(prefix) || strings.ContainsFunc(prefix, unicode.IsControl) {
+		return fmt.Errorf("a prefix is 1 to %d bytes of text, with no control characters", MaxPrefixBytes)
+	}
+	return nil
+}
+
+// Propose begins a change in the cluster m.
+func (s *Scopes) Propose(change Scope, m *Map) (*Scopes, error) {
+	if err := CheckPrefix(change.Prefix); err != nil {
+		return nil, err
+	}
+	next := s.next()
+	overlap := slices.IndexFunc(next.List, func(o Scope) bool {
+		return strings.HasPrefix(o.Prefix, change.Prefix) || strings.HasPrefix(change.Prefix, o.Prefix)
+	})
+	newSet := change.Regions != Everywhere && !slices.Contains(next.Sets, change.Regions)
+	switch {
+	case s.Changing():
+		return nil, fmt.Errorf("the scope of %q is being changed; finish or undo that first", s.Change.Prefix)
+	case overlap >= 0 && next.List[overlap].Prefix != change.Prefix:
+		return nil, fmt.Errorf("%q overlaps the scope %q", change.Prefix, next.List[overlap].Prefix)
+	case overlap < 0 && len(next.List) == MaxScopes:
+		return nil, fmt.Errorf("a cluster can have %d scopes", MaxScopes)
+	case newSet && (len(next.Sets) == MaxSets || (len(next.Sets)+2)*m.Shards > maxShardsAtOnce):
+		return nil, fmt.Errorf("the scopes of this cluster can name %d different lists of regions in its life, and have", len(next.Sets))
+	case !m.Numbers(change.Regions):
+		return nil, fmt.Errorf("a cluster of %d shards cannot give these regions shards of their own", m.Shards)
+	}
+	next.Change = change
+	return next, nil
+}
+
+// maxShardsAtOnce is how many shards one call can ask.
+const maxShardsAtOnce = 1 << 15
+
+// Advance takes the next step of the change.
+func (s *Scopes) Advance() *Scopes {
+	next, set := s.next(), s.Change.Regions
+	if !s.Fenced {
+		if next.Fenced = true; set != Everywhere && !slices.Contains(s.Sets, set) {
+			next.Sets, next.Founding = append(next.Sets, set), append(next.Founding, set)
+		}
+		return next
+	}
+	next.List = slices.DeleteFunc(next.List, func(o Scope) bool { return o.Prefix == s.Change.Prefix })
+	if set != Everywhere {
+		next.List = append(next.List, s.Change)
+	}
+	next.Founding = slices.DeleteFunc(next.Founding, func(o RegionSet) bool { return o == set })
+	next.Change, next.Fenced = Scope{}, false
+	return next
+}
+
+// Withdraw gives the change up.
+func (s *Scopes) Withdraw() *Scopes {
+	next := s.next()
+	next.Change, next.Fenced = Scope{}, false
+	return next
+}
+
+// next returns a copy that may be changed.
+func (s *Scopes) next() *Scopes {
+	next := s.Current()
+	next.Version.Step++
+	next.List, next.Sets, next.Founding = slices.Clone(next.List), slices.Clone(next.Sets), slices.Clone(next.Founding)
+	return &next
+}

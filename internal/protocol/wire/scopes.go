@@ -1,0 +1,44 @@
+package wire
+
+import (
+	"math"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// shardNumbers bounds the number of a shard, which may be a scope's.
+const shardNumbers = math.MaxUint16 + 1
+
+// Scopes carries the table of scopes, on links and in journals. A Table that has been
+// read is the caller's to keep.
+type Scopes struct{ Table *topology.Scopes }
+
+func (m *Scopes) walk(c *codec) {
+	if c.reading {
+		m.Table = new(topology.Scopes)
+	}
+	t := m.Table
+	c.uint(&t.Version.Step)
+	c.uint(&t.Version.Term)
+	sized(c, &t.List)
+	for i := range t.List {
+		c.scope(&t.List[i])
+	}
+	for _, sets := range []*[]topology.RegionSet{&t.Sets, &t.Founding} {
+		sized(c, sets)
+		for i := range *sets {
+			small(c, &(*sets)[i], 1<<stamp.MaxRegions)
+		}
+	}
+	c.scope(&t.Change)
+	c.flags(&t.Fenced)
+}
+
+func (c *codec) scope(s *topology.Scope) {
+	prefix := []byte(s.Prefix)
+	if c.bytes(&prefix, topology.MaxPrefixBytes); c.reading {
+		s.Prefix = string(prefix)
+	}
+	small(c, &s.Regions, 1<<stamp.MaxRegions)
+}
