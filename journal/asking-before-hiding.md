@@ -26,6 +26,8 @@ A token has times and no shards. So "may depend" is all that the roll can say, a
 
 **Two machines lose power after the third has been out for 250 ms.** Their disks are the same as two snapshots, and so are the other shards' writes. We had to choose between a replaced value after such a restore and an operator after such a loss of power, and chose the operator. In a cluster of one region the shard is emptied.
 
+We first judged "in touch" by the third replica's watermark. But one that wakes from a pause reads old reports, and its watermark rises to the disks' end. In 8 of 60 timings of a story, it then passed for a witness, and a replaced value was shown. Only a watermark from after the pause now counts.
+
 ## Journals that end in a burst of writes
 
 A fault test cut a group's power 2 ms after its last write, with every byte in its journals, and the group waited for the operator. We took that for a regression, but the test failed at the commit that added it too. It passes only where a watermark leaves in those milliseconds. Each of the last writes depended on the one before, at a time that no journalled watermark covered, so each counted as a dependent of a lost write.

@@ -179,3 +179,27 @@ func (w *world) neverBesideTheOldFare(machines []*machine, wrote *call) {
 		w.failf("%v gave %v, and was shown: %t", wrote, wrote.op.Err, shown)
 	}
 }
+
+// It reads, as it wakes, all that the other two had sent until the snapshots.
+func TestAReplicaThatWasPausedIsNoWitnessOfTheEnd(t *testing.T) {
+	direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+		other, pair, third := w.machines[0], w.machines[3:5], w.machines[5]
+		old := w.set(pair[0], doomedKey, newSession())
+		w.runFor(second)
+		w.pauseAndSync(third)
+		backUp(pair)
+		pipes := pipesBetween(pair, []*machine{third})
+		for _, p := range pipes {
+			p.lag = 100 * ms // so nothing later arrives
+		}
+		w.set(other, sparedKey, w.set(pair[0], doomedKey, old))
+		third.resume()
+		w.runFor(5 * ms)
+		for _, p := range pipes {
+			p.items, p.bytes, p.lag = nil, 0, 0
+		}
+		restore(pair)
+		w.restartDamaged(pair)
+		w.shows(w.follow(other), oracle.Miss)
+	})
+}
