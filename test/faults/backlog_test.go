@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
@@ -23,7 +23,7 @@ import (
 // all, and the keys.
 func (r *rig) pile(region string, writes, keys int, skewed bool) (token string, written map[string]bool) {
 	const connections, batch = 12, 250
-	value, nodes := strings.Repeat("x", 300), r.nodesIn(region)
+	value, nodes := testutil.Noise("x", 300), r.nodesIn(region)
 	var mu sync.Mutex
 	token, written = "new", map[string]bool{}
 	var group errgroup.Group

@@ -15,6 +15,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // The time limits of the Go, Node.js and Python clients.
@@ -128,7 +129,7 @@ func (r *rig) runGoClient(plan []clientLoad) *clientRun {
 		}
 		begun, err := client.Import(cmp.Or(load.Token, "new"))
 		r.must(err)
-		ctx, value := context.WithValue(r.t.Context(), loadName{}, load.Name), make([]byte, load.SetBytes)
+		ctx, value := context.WithValue(r.t.Context(), loadName{}, load.Name), []byte(testutil.Noise("", load.SetBytes))
 		for range load.Callers {
 			callers.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(time.Duration(load.PauseMs) * time.Millisecond) {

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func (s *session) mustCall(words ...string) resp.Value {
@@ -97,7 +97,7 @@ func TestFillLosesToAWriteThatADeleteBeat(t *testing.T) {
 			east.fillAfter(string(east.mustCall("WP.DEL", key, "new", "ID", rawresp.NewID(0)).Text), key, "399", 0)
 		}
 		for i := range flood {
-			west.mustCall("WP.SET", fmt.Sprint("other ", i%100), strings.Repeat("x", valueBytes), "new", "ID", rawresp.NewID(0))
+			west.mustCall("WP.SET", fmt.Sprint("other ", i%100), testutil.Noise("x", valueBytes), "new", "ID", rawresp.NewID(0))
 		}
 		r.fault("heal")
 		r.eventually("every node shows a miss", func() bool {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 const (
@@ -180,7 +181,7 @@ func TestLargeRepliesAreCountedBeforeTheyAreBuilt(t *testing.T) {
 func TestHalfSentCommandsStayWithinTheLimit(t *testing.T) {
 	r := start(t, 1, 3, fmt.Sprint("--memory-limit=", largeLimit))
 	n := r.file.Nodes[0]
-	command := resp.AppendCommand(nil, "SET", "fare", strings.Repeat("v", 200<<10))
+	command := resp.AppendCommand(nil, "SET", "fare", testutil.Noise("v", 200<<10))
 	r.beside(n, func() {
 		for i := range 10_000 {
 			c := r.connect(n)

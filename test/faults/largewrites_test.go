@@ -2,12 +2,13 @@ package faults
 
 import (
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestLargeWritesStayWithinTheLimit(t *testing.T) {
@@ -21,7 +22,7 @@ func TestLargeWritesStayWithinTheLimit(t *testing.T) {
 			n := r.file.Nodes[0]
 			filler := r.connect(n)
 			for some := range slices.Chunk(names("filler", 11_000), 100) { // to two thirds of the limit
-				r.insist(filler, forEach(some, "WP.SET", "KEY", strings.Repeat("v", 10_000), "new", "ID", "*")...)
+				r.insist(filler, forEach(some, "WP.SET", "KEY", testutil.Noise("v", 10_000), "new", "ID", "*")...)
 			}
 			r.watchMemory(largeLimit)
 			var clients errgroup.Group

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 	"github.com/waypoint-cache/waypoint/test/faults/netem"
@@ -231,7 +231,7 @@ func TestLongLinkAcknowledgesWithData(t *testing.T) {
 			defer c.Close()
 			var commands [][]string
 			for _, key := range names(n.Name, load.writes) {
-				commands = append(commands, []string{"SET", key, strings.Repeat("x", 300)})
+				commands = append(commands, []string{"SET", key, testutil.Noise("x", 300)})
 			}
 			beat := time.Tick(10 * time.Millisecond)
 			l.repeat(func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
@@ -188,7 +189,7 @@ func TestExpiredKeysAreFreedUnread(t *testing.T) {
 	t.Parallel()
 	r := start(t, 2, 3, limitFlag)
 	const count, ttl = keysAtLimit / 3, 5 * time.Second
-	s, value := r.session(r.nodesIn("us-east")...), strings.Repeat("x", valueBytes)
+	s, value := r.session(r.nodesIn("us-east")...), testutil.Noise("x", valueBytes)
 	var peak int64
 	for i, key := range names("brief", count) {
 		if s.mustCall("WP.SET", key, value, "new", "ID", rawresp.NewID(0), "EX", fmt.Sprint(ttl.Seconds())); i%10 == 0 {

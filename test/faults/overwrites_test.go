@@ -2,13 +2,13 @@ package faults
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
@@ -17,7 +17,7 @@ import (
 func TestABacklogOfOverwritesHeals(t *testing.T) {
 	r := start(t, 2, 3, "--memory-limit=256MiB")
 	r.fault("cut", "us-west")
-	rivals, value := r.diverge(), strings.Repeat("x", 10_000)
+	rivals, value := r.diverge(), testutil.Noise("x", 10_000)
 	var sides errgroup.Group
 	for _, region := range r.file.Regions() {
 		sides.Go(func() error { return r.setRepeatedly(r.nodesIn(region)[0], names(region, 700), value, 25) })

@@ -14,6 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // flooder sends commands in batches on one connection.
@@ -89,11 +90,11 @@ func TestValuesThatExpireNeverFillMemory(t *testing.T) {
 			t.Parallel()
 			r := start(t, 1, 3, flags...)
 			f, lasting := r.flooder(r.file.Nodes[0].Addr), names("lasting", 10000)
-			f.set(lasting, strings.Repeat("x", 1000))
+			f.set(lasting, testutil.Noise("x", 1000))
 			// Twice the limit is written, at 8 MB a second.
 			for range 120 {
 				pace := time.After(100 * time.Millisecond)
-				f.set(longNames(r.unique("brief"), 100), strings.Repeat("x", 6000), "PX", "500")
+				f.set(longNames(r.unique("brief"), 100), testutil.Noise("x", 6000), "PX", "500")
 				<-pace
 			}
 			r.withinMemory()
@@ -110,7 +111,7 @@ func TestAFloodOfNewKeysEvictsOnlyColdOnes(t *testing.T) {
 		t.Run(prefix, func(t *testing.T) {
 			t.Parallel()
 			r := start(t, 1, 3, limitFlag, "--evict")
-			f, hot, value := r.flooder(r.file.Nodes[0].Addr), names("hot", 200), strings.Repeat("x", 2000)
+			f, hot, value := r.flooder(r.file.Nodes[0].Addr), names("hot", 200), testutil.Noise("x", 2000)
 			f.set(hot, value)
 			r.eventually("the hot keys are visible", func() bool { return len(f.missing(hot)) == 0 })
 			// The keys alone are twice the limit.
@@ -208,7 +209,7 @@ func BenchmarkHitRate(b *testing.B) {
 					keys[i] = fmt.Sprint("key:", sort.SearchFloat64s(weights, random.Float64()*weights[c.keys]))
 				}
 				missed := missing(keys)
-				if set(missed, strings.Repeat("x", c.bytes)); done >= reads/2 {
+				if set(missed, testutil.Noise("x", c.bytes)); done >= reads/2 {
 					misses += len(missed)
 				}
 			}

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
@@ -83,7 +83,7 @@ func (r *rig) newLoad() *load {
 	return l
 }
 
-func large(letter string) string { return strings.Repeat(letter, valueBytes) }
+func large(letter string) string { return testutil.Noise(letter, valueBytes) }
 
 // percentOfLimit returns keys whose large values make up so much of the limit.
 func percentOfLimit(prefix string, percent int) []string {
@@ -120,7 +120,7 @@ func TestHealingAfterEveryKeyWasOverwritten(t *testing.T) {
 			r.watchMemory(memoryLimit)
 			east, west := r.nodesIn("us-east"), r.nodesIn("us-west")
 			keys := names("k", memoryLimit*55/100/(size+recordOverhead))
-			before, after := strings.Repeat("a", size), strings.Repeat("b", size)
+			before, after := testutil.Noise("a", size), testutil.Noise("b", size)
 			r.bulkSet(east[0], keys, before)
 			r.shows(west[:1], keys, before)
 			r.fault("cut", "us-west")

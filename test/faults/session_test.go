@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
 
@@ -209,7 +209,7 @@ func (s *session) noteRead(began time.Duration, keys []string, reply resp.Value)
 		token, elems = elems[0].Text, elems[1:]
 	}
 	for _, e := range elems {
-		values = append(values, string(bytes.TrimRight(e.Text, ".")))
+		values = append(values, unpadded(string(e.Text)))
 	}
 	s.note(history.Op{Kind: history.Read, Keys: keys, Values: values, Began: began}, token)
 	return values
@@ -225,7 +225,7 @@ func (s *session) prepare(kind history.Kind, key string) change {
 	c := change{op: history.Op{Kind: kind, Keys: []string{key}, Began: s.r.now()}, words: []string{"DEL", key}}
 	if kind == history.Set {
 		c.op.Values = []string{s.r.unique("v")}
-		c.words = []string{"SET", key, c.op.Values[0] + strings.Repeat(".", s.padding)}
+		c.words = []string{"SET", key, c.op.Values[0] + testutil.Noise(paddingMark, s.padding)}
 	}
 	if s.plain == nil {
 		c.words = append(c.words, s.token, "ID", rawresp.NewID(0))
@@ -273,4 +273,14 @@ func names(prefix string, n int) (keys []string) {
 		keys = append(keys, fmt.Sprint(prefix, ":", i))
 	}
 	return keys
+}
+
+const paddingMark = "\x01"
+
+// unpadded leaves a value whole if its padding is damaged, so that the checker finds it invented.
+func unpadded(value string) string {
+	if at := strings.Index(value, paddingMark); at >= 0 && value[at:] == testutil.Noise(paddingMark, len(value)-at) {
+		return value[:at]
+	}
+	return value
 }

@@ -1,9 +1,10 @@
 package faults
 
 import (
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // The other side's keys have all expired, but a copy still brings a tombstone for each.
@@ -16,7 +17,7 @@ func TestHealingAfterMoreKeysExpiredThanMemoryCouldList(t *testing.T) {
 		east.set([]string{key}, "v")
 		return r.eventually(key+" is visible", func() bool { return len(west.missing([]string{key})) == 0 })
 	}
-	east.set(names("fare", keysAtLimit*55/100), strings.Repeat("f", valueBytes))
+	east.set(names("fare", keysAtLimit*55/100), testutil.Noise("f", valueBytes))
 	// A region that is cut off while it lags holds writers, so it must be heard to keep up.
 	for _, key := range names("first", 10) {
 		spread(key)

@@ -4,11 +4,11 @@ import (
 	"flag"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 var soakFor = flag.Duration("soak", 30*time.Minute, "how long the soak lasts, with -long")
@@ -33,7 +33,7 @@ func (l *load) book(region string) {
 	}
 	defer c.Close()
 	for range hops {
-		key, value := l.unique("hold:"), strings.Repeat("h", 100+rand.IntN(2000))
+		key, value := l.unique("hold:"), testutil.Noise("h", 100+rand.IntN(2000))
 		ttl := pick([]string{"500", "1000", "3000"})
 		for _, words := range [][]string{{"WP.SET", key, value, token, "PX", ttl, "ID", rawresp.NewID(0)}, {"WP.GET", key, token}} {
 			reply, err := c.Do(dialWait, words...)
@@ -92,7 +92,7 @@ func TestSoak(t *testing.T) {
 	w := r.watchMemory(soakLimit)
 	// The bookings' keys make up the rest of the 60%, and more.
 	const fareBytes = 2000
-	fares, fare := names("fare", soakLimit*55/100/(fareBytes+50)), strings.Repeat("f", fareBytes)
+	fares, fare := names("fare", soakLimit*55/100/(fareBytes+50)), testutil.Noise("f", fareBytes)
 	r.bulkSet(r.file.Nodes[0], fares, fare)
 	l := r.newLoad()
 	for _, region := range r.file.Regions() {

@@ -118,7 +118,7 @@ func (s *story) raceFill(key string) {
 
 // forceCheckpoint rewrites one key until every node has compacted its journal.
 func (s *story) forceCheckpoint() {
-	ballast, token := strings.Repeat("b", 256<<10), "new"
+	ballast, token := testutil.Noise("b", 256<<10), "new"
 	testutil.Eventually(s.t, "every journal is compacted", func() bool {
 		token = set(s.east, "ballast", ballast, token)
 		return !slices.ContainsFunc(s.file.Nodes, func(n clusterfile.Node) bool {

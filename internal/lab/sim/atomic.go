@@ -67,9 +67,9 @@ func (c *call) fillIn() {
 		wr.visited |= c.regions()
 		wr.open++
 		if c.op.Kind == node.Atomic {
-			c.op.Changes = append(c.op.Changes, node.Change{Key: c.op.Keys[i], Value: wr.value(), TTL: wr.TTL, Delete: wr.Delete})
+			c.op.Changes = append(c.op.Changes, node.Change{Key: c.op.Keys[i], Value: c.m.w.valueOf(wr), TTL: wr.TTL, Delete: wr.Delete})
 		} else {
-			c.op.Value = wr.value()
+			c.op.Value = c.m.w.valueOf(wr)
 		}
 	}
 }

@@ -94,7 +94,7 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
 	switch m.(type) {
-	case *wire.ClockOffsets, *wire.Scopes, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed:
+	case *wire.ClockOffsets, *wire.Scopes, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed, *wire.Dictionary:
 		return nil, m, rest, nil
 	}
 	s = n.replicaOf[shard]
@@ -145,6 +145,7 @@ func (n *Node) CheckpointBytes() int64 {
 // BeginCheckpoint starts to write the node's whole state to the journal again.
 // Take the journal, start a new segment, and call this, with nothing between.
 func (n *Node) BeginCheckpoint() {
+	n.env.Journal.Begin(n.env.Packer)
 	n.env.Journal.Put(0, cmp.Or(n.offsets, &wire.ClockOffsets{}))
 	if n.env.Scopes != nil {
 		n.env.Journal.Put(0, &wire.Scopes{Table: n.env.Scopes})

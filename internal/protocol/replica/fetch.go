@@ -13,9 +13,9 @@ func (s *Replica) fetch(req *wire.Request) *wire.Reply {
 	reply, view := s.newReply(req.ID, wire.OK), mvcc.View{At: req.Cut}
 	for _, key := range req.Keys {
 		record, _ := s.findHeld(keyspace.Hash(key), key, &view)
-		value := wire.Value{Version: record.Version}
-		if record.Flags&mvcc.Dead == 0 && len(record.Value) <= req.MaxValue {
-			value.Found, value.Bytes = true, record.Value
+		value := wire.Value{Found: true, Bytes: record.Value, Packed: record.Packed, Version: record.Version}
+		if record.Flags&mvcc.Dead != 0 || value.Size() > req.MaxValue {
+			value = wire.Value{Version: record.Version}
 		}
 		reply.Values = append(reply.Values, value)
 	}

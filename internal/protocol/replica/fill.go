@@ -28,7 +28,7 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 		return true
 	}
 	if value.Found && (len(load.Prefix) > 0 || load.Since != 0) {
-		if record, _ := s.store.Find(hash, key, view); !load.Accepts(&record) {
+		if record, _ := s.store.Find(hash, key, view); !load.Accepts(&record, s.env.Expanded(record)) {
 			*value = wire.Value{Disputed: value.Disputed}
 		}
 	}
@@ -67,7 +67,7 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply
 
 // dispute leaves a disputed value out of the reply that it is about to join.
 func (s *Replica) dispute(hash uint64, key []byte, shown *mvcc.Record, e *mvcc.Entry, view *mvcc.View, reply *wire.Reply, value *wire.Value) {
-	if value.Found && s.store.Disputed(hash, key, shown, e, view) {
+	if value.Found && s.store.Disputed(hash, key, shown, e, view, s.env.Expanded) {
 		*value = wire.Value{Disputed: true}
 	}
 	for i := len(reply.Marks) - 1; i >= 0 && reply.Marks[i].Key == len(reply.Values); i-- {

@@ -28,9 +28,9 @@ type LoadOptions struct {
 // Tends reports whether the read is only about a lease that its loader holds.
 func (o *LoadOptions) Tends() bool { return o.Release || o.Renew }
 
-// Accepts reports whether a live record is a hit.
-func (o *LoadOptions) Accepts(r *mvcc.Record) bool {
-	return bytes.HasPrefix(r.Value, o.Prefix) && (o.Since == 0 || mvcc.CurrentAt(r) >= o.Since)
+// Accepts reports whether a live record is a hit, given its value as it was written.
+func (o *LoadOptions) Accepts(r *mvcc.Record, value []byte) bool {
+	return bytes.HasPrefix(value, o.Prefix) && (o.Since == 0 || mvcc.CurrentAt(r) >= o.Since)
 }
 
 // Leases reports whether the request is about a lease.

@@ -10,6 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 type caller func()
@@ -112,7 +113,7 @@ func TestFloodWaitsItsTurnAndAllFinishes(t *testing.T) {
 	h := replicaSet.Hosts[0]
 	// Without peers every write takes its whole deadline, so they pile up. Those
 	// with values this large keep their places in the window meanwhile.
-	value := strings.Repeat("v", 2<<10)
+	value := testutil.Noise("v", 2<<10)
 	if err := errors.Join(replicaSet.Stop[1](), replicaSet.Stop[2]()); err != nil {
 		t.Fatal(err)
 	}

@@ -2,6 +2,8 @@
 package testutil
 
 import (
+	"crypto/sha256"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -37,4 +39,18 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 		}
 		time.Sleep(min(time.Millisecond+waited/10, 100*time.Millisecond))
 	}
+}
+
+// Noise returns size bytes that begin with name, and depend only on that. A node cannot
+// compress them, so they take that much room. The rest has no spaces, quotes or line ends.
+func Noise(name string, size int) string {
+	b := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(name))).Read(b) // never fails
+	for i, c := range b {
+		if c <= '\'' {
+			b[i] = c + 0xc0
+		}
+	}
+	copy(b, name)
+	return string(b)
 }

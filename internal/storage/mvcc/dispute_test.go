@@ -43,7 +43,7 @@ func TestAWriteIsDisputedOnlyIfARowMayBeNewer(t *testing.T) {
 				}
 				for _, when := range []string{"at once", "long after"} {
 					shown, e := s.Find(hash, fare, &Everything)
-					if got := s.Disputed(hash, fare, &shown, e, &Everything); got != c.disputed {
+					if got := s.Disputed(hash, fare, &shown, e, &Everything, func(r Record) []byte { return r.Value }); got != c.disputed {
 						t.Errorf("%s, with %d settled, %s: disputed is %v", name, settling, when, got)
 					}
 					s.Settle(math.MaxInt)

@@ -14,13 +14,14 @@ type Record struct {
 	Version stamp.Version
 	Expires stamp.Time // zero for never, which takes no room
 	Flags   uint8      // the caller's own, up to MaxFlags
+	Packed  bool       // says that Value is in the form of package pack
 	Value   []byte
 	History []byte // the caller's own, up to MaxHistoryBytes
 }
 
 // The limits of a Record's fields.
 const (
-	MaxFlags        = 1<<3 - 1
+	MaxFlags        = 1<<2 - 1
 	MaxHistoryBytes = 1<<16 - 1
 )
 
@@ -39,6 +40,7 @@ const (
 	valueShift   = 29
 	valueMask    = 1<<23 - 1
 	flagsShift   = 52
+	isPacked     = 1 << 54
 	hasExpiry    = 1 << 55
 	historyShift = 56
 	// longHistory in place of a history's size says that two bytes before it have that.
@@ -119,7 +121,7 @@ func (b block) read(r *Record) {
 	first, end := b.word(0), b.valueEnd()
 	r.Version = stamp.Version{Time: stamp.Time(b.word(8)), Rand: b.word(16)}
 	r.Flags = uint8(first>>flagsShift) & MaxFlags
-	r.Value = b[b.keyEnd():end:end]
+	r.Value, r.Packed = b[b.keyEnd():end:end], first&isPacked != 0
 	if first&hasExpiry != 0 {
 		r.Expires = stamp.Time(b.word(end))
 	}
@@ -133,6 +135,9 @@ func (b block) write(owner slab.OwnerID, key []byte, r *Record) {
 		uint64(r.Flags&MaxFlags)<<flagsShift | uint64(min(len(r.History), longHistory))<<historyShift
 	end := headerBytes + copy(b[headerBytes:], key)
 	end += copy(b[end:], r.Value)
+	if r.Packed {
+		first |= isPacked
+	}
 	if r.Expires != 0 {
 		first |= hasExpiry
 		binary.LittleEndian.PutUint64(b[end:], uint64(r.Expires))

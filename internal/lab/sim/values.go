@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"strconv"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/pack"
+)
+
+// A value is its write's number, and then padding of a size that varies. In runs that pack,
+// most go on with fields whose names change every few writes, so dictionaries come and go.
+
+const (
+	padding       = "                                        "
+	writesPerForm = 40
+	// samples is few, so that training is quick.
+	samples = 8
+)
+
+func (w *world) valueOf(wr *write) []byte {
+	if wr.Delete {
+		return nil
+	}
+	value := append(strconv.AppendInt(nil, int64(wr.number), 10), padding[:wr.number*7%len(padding)]...)
+	if w.packs && wr.number%5 != 0 {
+		value = appendFields(value, wr.number/writesPerForm, wr.number)
+	}
+	return value
+}
+
+func appendFields(value []byte, form, number int) []byte {
+	for field := range 8 {
+		value = fmt.Appendf(value, ` "field_%x":%d,`, uint32(form*8+field+1)*0x9e3779b1, number*(field+3)%997)
+	}
+	return value
+}
+
+func numberIn(value []byte) (int, error) {
+	digits, _, _ := bytes.Cut(value, []byte(" "))
+	return strconv.Atoi(string(digits))
+}
+
+// pack does for a call what a host does. A run has too few writes to train on, so now and
+// then the node is shown many more of the same form.
+func (m *machine) pack(c *call) {
+	w := m.w
+	if !w.packs || c.write == nil {
+		return
+	}
+	if w.percent(10) {
+		for i := range 300 {
+			m.packer.Sample(uint64(i), appendFields(nil, c.write.number/writesPerForm, w.IntN(1000)), 1)
+		}
+	}
+	c.op.Pack(m.packer, m.view)
+}
+
+// expanded returns the value of a record that m has journalled.
+func (m *machine) expanded(r *mvcc.Record) []byte {
+	if !r.Packed {
+		return r.Value
+	}
+	if m.w.count("packed values journalled"); pack.DictionaryOf(r.Value) != 0 {
+		m.w.count("packed values journalled with a dictionary")
+	}
+	value, err := m.packer.Expand(new([]byte), r.Value, false)
+	if err != nil {
+		m.w.failf("bad journal: %v: %v", m, err)
+	}
+	return value
+}

@@ -1,0 +1,127 @@
+// Package pack compresses values. The node that takes a write packs its value once. Links,
+// journals and every replica's memory then hold that form, and the node that answers a read
+// expands it.
+//
+// A value of a kilobyte repeats little of itself, and much of its neighbours. So nodes train
+// dictionaries on what they are given (train.go). They need not agree on them: a packed value
+// names its dictionary, and package wire sends that ahead of the value on each link and in
+// each journal. See journal/compression.md.
+package pack
+
+import (
+	"bytes"
+	"errors"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/s2"
+)
+
+// Only values of these sizes are packed. Smaller ones gain too little, and larger ones
+// would hold a node's lock for over a millisecond while they are expanded.
+const (
+	MinBytes = 128
+	MaxBytes = 256 << 10
+)
+
+// A packed value is idBytes that name its dictionary, and then a block of S2.
+const idBytes = 6
+
+// ErrDamaged means that some bytes are not a value that Pack made, or a dictionary that it used.
+var ErrDamaged = errors.New("damaged compressed value")
+
+// Config is what a Packer is made from.
+type Config struct {
+	// Seed must differ between nodes.
+	Seed uint64
+	// Samples is how many values a dictionary is trained and tried on. Zero is the default.
+	Samples int
+	// Spawn starts work of some milliseconds. If it is nil, Pack does that work itself.
+	Spawn func(work func())
+}
+
+// Packer packs and expands one node's values. It is safe for concurrent use.
+type Packer struct {
+	// known is replaced whole, under trainer.mu. Nothing leaves it while the process lives.
+	known   atomic.Pointer[dictionaries]
+	current atomic.Pointer[dictionary]
+	cache   cache
+	trainer trainer
+}
+
+// New returns a Packer that has no dictionary yet.
+func New(cfg Config) *Packer {
+	p := &Packer{}
+	p.known.Store(&dictionaries{byID: map[ID]*dictionary{0: noDictionary}})
+	p.current.Store(noDictionary)
+	p.cache.room.Store(cacheBytes)
+	p.trainer.init(cfg, rand.New(rand.NewPCG(cfg.Seed, 0))) //nolint:gosec // the simulator needs a seeded source
+	return p
+}
+
+// Pack returns the packed form of a value, or nil if that would not save an eighth.
+func (p *Packer) Pack(value []byte) (packed []byte) {
+	if len(value) == 0 || len(value) > MaxBytes {
+		return nil
+	}
+	p.current.Load().pack(value, func(b []byte) {
+		if len(b) <= len(value)-len(value)/8 {
+			packed = bytes.Clone(b)
+		}
+	})
+	return packed
+}
+
+// Promising reports whether a value is worth offering to Sample and Pack. Of 64 bytes from a
+// random, encrypted or compressed value about 57 differ, and of 64 from JSON about 30.
+func Promising(value []byte) bool {
+	const looks, mostDistinct = 64, 46
+	if len(value) < MinBytes || len(value) > MaxBytes {
+		return false
+	}
+	var seen [4]uint64
+	for i := range looks {
+		b := value[i*len(value)/looks]
+		seen[b>>6] |= 1 << (b & 63)
+	}
+	return bits.OnesCount64(seen[0])+bits.OnesCount64(seen[1])+bits.OnesCount64(seen[2])+bits.OnesCount64(seen[3]) <= mostDistinct
+}
+
+// Size returns the size that a packed value expands to, or zero if its header is damaged.
+func Size(packed []byte) int {
+	if len(packed) < idBytes {
+		return 0
+	}
+	size, err := s2.DecodedLen(packed[idBytes:])
+	if err != nil || size > MaxBytes {
+		return 0
+	}
+	return size
+}
+
+// Expand returns the value that was packed, which the caller must not change. Unless it
+// was at hand, it is appended to room. With keep, a copy may stay for further reads.
+func (p *Packer) Expand(room *[]byte, packed []byte, keep bool) ([]byte, error) {
+	hash := xxhash.Sum64(packed)
+	value := p.cache.find(hash, packed)
+	if value != nil {
+		return value, nil
+	}
+	d, size := p.known.Load().byID[DictionaryOf(packed)], Size(packed)
+	if d == nil || size == 0 {
+		return nil, ErrDamaged
+	}
+	start, end := len(*room), len(*room)+size
+	*room = slices.Grow(*room, size)[:end]
+	value = (*room)[start:end:end]
+	if err := d.expand(value, packed); err != nil {
+		return nil, err
+	}
+	if keep {
+		p.cache.offer(hash, packed, value)
+	}
+	return value, nil
+}
