@@ -29,6 +29,7 @@ type dictionary struct {
 	id      ID
 	content []byte
 	s2      *s2.Dict
+	trial
 }
 
 var noDictionary = &dictionary{}
@@ -39,7 +40,9 @@ func newDictionary(content []byte) *dictionary {
 		return nil
 	}
 	sum, own := sha256.Sum256(content), bytes.Clone(content)
-	return &dictionary{id: max(DictionaryOf(sum[:]), 1), content: own, s2: s2.MakeDict(own, nil)}
+	d := &dictionary{id: max(DictionaryOf(sum[:]), 1), content: own, s2: s2.MakeDict(own, nil)}
+	d.prepareTrial()
+	return d
 }
 
 type dictionaries struct {
@@ -87,6 +90,9 @@ func (p *Packer) add(d *dictionary) *dictionary {
 
 // expand fills value, which has the size that packed gives.
 func (d *dictionary) expand(value, packed []byte) error {
+	if d.inTrial() {
+		return d.trialExpand(value, packed)
+	}
 	decode := s2.Decode
 	if d.id != 0 {
 		decode = d.s2.Decode

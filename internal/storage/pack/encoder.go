@@ -45,6 +45,9 @@ func (d *dictionary) pack(value []byte, use func(packed []byte)) {
 
 func (j *job) run(buf []byte) []byte {
 	buf = binary.LittleEndian.AppendUint64(buf[:0], uint64(j.with.id))[:idBytes]
+	if j.with.inTrial() {
+		return j.with.trialPack(buf, j.value)
+	}
 	buf = slices.Grow(buf, s2.MaxEncodedLen(len(j.value)))
 	encode := s2.Encode
 	if j.with.id != 0 {

@@ -79,7 +79,7 @@ func (p *Packer) Pack(value []byte) (packed []byte) {
 // random, encrypted or compressed value about 57 differ, and of 64 from JSON about 30.
 func Promising(value []byte) bool {
 	const looks, mostDistinct = 64, 46
-	if len(value) < MinBytes || len(value) > MaxBytes {
+	if codec == "none" || len(value) < MinBytes || len(value) > MaxBytes {
 		return false
 	}
 	var seen [4]uint64
@@ -120,7 +120,7 @@ func (p *Packer) Expand(room *[]byte, packed []byte, keep bool) ([]byte, error) 
 	if err := d.expand(value, packed); err != nil {
 		return nil, err
 	}
-	if keep {
+	if keep && codec != "uncached" {
 		p.cache.offer(hash, packed, value)
 	}
 	return value, nil

@@ -114,7 +114,7 @@ func (p *Packer) review(samples [][]byte, train bool) {
 		}
 	}
 	if train && len(known) < maxDictionaries {
-		if d := newDictionary(commonRuns(rest)); d != nil && d.packedBytes(trial) < least-least/10 {
+		if d := newDictionary(trialContent(commonRuns(rest), rest)); d != nil && d.packedBytes(trial) < least-least/10 {
 			best = d
 		}
 	}
