@@ -3,11 +3,11 @@ package pack
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/klauspost/compress/huff0"
 	"github.com/klauspost/compress/s2"
 )
 
@@ -17,32 +17,29 @@ type ID uint64
 // MaxDictionaryBytes bounds a dictionary's content.
 const MaxDictionaryBytes = 32 << 10
 
-// DictionaryOf returns the ID that a packed value begins with.
-func DictionaryOf(packed []byte) ID {
-	var id [8]byte
-	copy(id[:idBytes], packed)
-	return ID(binary.LittleEndian.Uint64(id[:]))
-}
-
-// dictionary is text that packed values may refer to, as if it came just before them.
+// dictionary has text that packed values may refer to, as if it came just before them, and a
+// Huffman code that they need not carry. Its content is the code's table, and then the text.
 type dictionary struct {
 	id      ID
 	content []byte
-	s2      *s2.Dict
-	trial
+	text    *s2.Dict
+	code    *huff0.Scratch
+	decoder *huff0.Decoder
 }
 
 var noDictionary = &dictionary{}
 
-// newDictionary returns nil if content has too few bytes for one, or too many.
+// newDictionary returns nil if content is not that of one.
 func newDictionary(content []byte) *dictionary {
-	if len(content) < s2.MinDictSize || len(content) > MaxDictionaryBytes {
+	if len(content) > MaxDictionaryBytes {
 		return nil
 	}
-	sum, own := sha256.Sum256(content), bytes.Clone(content)
-	d := &dictionary{id: max(DictionaryOf(sum[:]), 1), content: own, s2: s2.MakeDict(own, nil)}
-	d.prepareTrial()
-	return d
+	sum, content := sha256.Sum256(content), bytes.Clone(content)
+	code, text, err := huff0.ReadTable(content, nil)
+	if err != nil || len(text) < s2.MinDictSize {
+		return nil
+	}
+	return &dictionary{id: max(DictionaryOf(sum[:]), 1), content: content, text: s2.MakeDict(text, nil), code: code, decoder: code.Decoder()}
 }
 
 type dictionaries struct {
@@ -61,6 +58,9 @@ func (p *Packer) Dictionary(id ID) []byte {
 
 // Learn adds a dictionary that came from a journal or another node.
 func (p *Packer) Learn(content []byte) error {
+	if sum := sha256.Sum256(content); len(content) > 0 && bytes.Equal(p.Dictionary(DictionaryOf(sum[:])), content) {
+		return nil // as on every new connection
+	}
 	d := newDictionary(content)
 	if d == nil {
 		return fmt.Errorf("%w: a dictionary of %d bytes", ErrDamaged, len(content))
@@ -88,17 +88,3 @@ func (p *Packer) add(d *dictionary) *dictionary {
 	return d
 }
 
-// expand fills value, which has the size that packed gives.
-func (d *dictionary) expand(value, packed []byte) error {
-	if d.inTrial() {
-		return d.trialExpand(value, packed)
-	}
-	decode := s2.Decode
-	if d.id != 0 {
-		decode = d.s2.Decode
-	}
-	if _, err := decode(value, packed[idBytes:]); err != nil {
-		return ErrDamaged
-	}
-	return nil
-}

@@ -17,7 +17,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/klauspost/compress/s2"
 )
 
 // Only values of these sizes are packed. Smaller ones gain too little, and larger ones
@@ -26,9 +25,6 @@ const (
 	MinBytes = 128
 	MaxBytes = 256 << 10
 )
-
-// A packed value is idBytes that name its dictionary, and then a block of S2.
-const idBytes = 6
 
 // ErrDamaged means that some bytes are not a value that Pack made, or a dictionary that it used.
 var ErrDamaged = errors.New("damaged compressed value")
@@ -79,7 +75,7 @@ func (p *Packer) Pack(value []byte) (packed []byte) {
 // random, encrypted or compressed value about 57 differ, and of 64 from JSON about 30.
 func Promising(value []byte) bool {
 	const looks, mostDistinct = 64, 46
-	if codec == "none" || len(value) < MinBytes || len(value) > MaxBytes {
+	if len(value) < MinBytes || len(value) > MaxBytes {
 		return false
 	}
 	var seen [4]uint64
@@ -88,18 +84,6 @@ func Promising(value []byte) bool {
 		seen[b>>6] |= 1 << (b & 63)
 	}
 	return bits.OnesCount64(seen[0])+bits.OnesCount64(seen[1])+bits.OnesCount64(seen[2])+bits.OnesCount64(seen[3]) <= mostDistinct
-}
-
-// Size returns the size that a packed value expands to, or zero if its header is damaged.
-func Size(packed []byte) int {
-	if len(packed) < idBytes {
-		return 0
-	}
-	size, err := s2.DecodedLen(packed[idBytes:])
-	if err != nil || size > MaxBytes {
-		return 0
-	}
-	return size
 }
 
 // Expand returns the value that was packed, which the caller must not change. Unless it
@@ -120,7 +104,7 @@ func (p *Packer) Expand(room *[]byte, packed []byte, keep bool) ([]byte, error) 
 	if err := d.expand(value, packed); err != nil {
 		return nil, err
 	}
-	if keep && codec != "uncached" {
+	if keep {
 		p.cache.offer(hash, packed, value)
 	}
 	return value, nil

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/klauspost/compress/huff0"
+	"github.com/klauspost/compress/s2"
 )
 
 // trainer decides which dictionary a node packs with. It samples the node's writes, and
@@ -35,16 +38,19 @@ const (
 	// sampleBytes is how much of a value is sampled.
 	sampleBytes = 4 << 10
 	// A node's first turn comes within valuesPerNode values for each node of the cluster.
-	// The range then grows fourfold each time, up to maxTurnValues.
-	valuesPerNode, maxTurnValues = 64, 4 << 20
+	// That range then doubles each time, so many times at most.
+	valuesPerNode, maxDoublings = 64, 9
 	// maxTried is how many of the latest dictionaries a review tries.
 	maxTried = 8
-	// maxDictionaries ends training, so that data which never settles cannot fill memory with them.
-	maxDictionaries = 256
+	// A new dictionary must save firstGain thousandths, and gainStep more for each that is
+	// known. So data that never settles cannot fill memory with them.
+	firstGain, gainStep = 100, 2
 
 	// A dictionary has only runs of gramBytes that occur under minKeys different keys. So it
 	// holds field names and common words, and nothing that is particular to a value.
 	gramBytes, minKeys = 8, 5
+	// maxTextBytes leaves room for the code.
+	maxTextBytes = MaxDictionaryBytes - 512
 )
 
 func (t *trainer) init(cfg Config, rng *rand.Rand) {
@@ -89,14 +95,14 @@ func (t *trainer) add(key uint64, value []byte, nodes int) (samples [][]byte, tr
 }
 
 func (t *trainer) drawTurn(nodes int) {
-	span := min(int64(max(nodes, 1))*valuesPerNode<<min(2*t.turns, 20), maxTurnValues)
+	span := int64(max(nodes, 1)) * valuesPerNode << min(t.turns, maxDoublings)
 	t.turns++
 	t.offered.Store(0)
 	t.turnAt.Store(1 + t.rng.Int64N(span))
 }
 
 // review picks the dictionary that packs a sixth of the samples best. One that is trained on
-// the rest must save a tenth more than any known one, since every node will have to keep it.
+// the rest must do clearly better than any known one, since every node will have to keep it.
 func (p *Packer) review(samples [][]byte, train bool) {
 	var trial, rest [][]byte
 	for i, s := range samples {
@@ -113,8 +119,8 @@ func (p *Packer) review(samples [][]byte, train bool) {
 			best, least = d, size
 		}
 	}
-	if train && len(known) < maxDictionaries {
-		if d := newDictionary(trialContent(commonRuns(rest), rest)); d != nil && d.packedBytes(trial) < least-least/10 {
+	if goal := least - least*(firstGain+gainStep*len(known))/1000; train && goal > 0 {
+		if d := trainOn(rest); d != nil && d.packedBytes(trial) < goal {
 			best = d
 		}
 	}
@@ -130,6 +136,26 @@ func (d *dictionary) packedBytes(values [][]byte) (total int) {
 		runtime.Gosched() // a node may have one thread, and calls are waiting
 	}
 	return total
+}
+
+// trainOn returns nil if no code would shorten the samples.
+func trainOn(samples [][]byte) *dictionary {
+	// Values with no run in common may still gain by the code.
+	text := append(make([]byte, s2.MinDictSize), commonRuns(samples)...)
+	blocks := make([]byte, 256)
+	for b := range blocks {
+		blocks[b] = byte(b) // so that every byte has a code
+	}
+	// This has a goroutine of its own, or is in a simulation, so the stack may grow.
+	for dict := s2.MakeDict(text, nil); len(samples) > 0; samples = samples[1:] {
+		blocks = append(blocks, dict.Encode(nil, samples[0])...)
+		runtime.Gosched()
+	}
+	var code huff0.Scratch
+	if _, _, err := huff0.Compress1X(blocks[:min(len(blocks), huff0.BlockSizeMax)], &code); err != nil {
+		return nil
+	}
+	return newDictionary(slices.Concat(code.OutTable, text))
 }
 
 // commonRuns returns the stretches of samples that are common to several, each about once.
@@ -160,7 +186,7 @@ func commonRuns(samples [][]byte) (content []byte) {
 				}
 			}
 			run := s[start : end+gramBytes-1]
-			if fresh == 0 || fresh < len(run)/4 || len(content)+len(run) > MaxDictionaryBytes {
+			if fresh == 0 || fresh < len(run)/4 || len(content)+len(run) > maxTextBytes {
 				continue
 			}
 			content = append(content, run...)
