@@ -90,6 +90,7 @@ func (m *machine) Open(to topology.NodeID) {
 func (m *machine) Send(to topology.NodeID, frames []byte) {
 	w, p := m.w, m.pipeTo(to)
 	w.result.Digest = crc32.Update(w.result.Digest, crc32.IEEETable, frames)
+	w.checkDictionaries(frames, p.to)
 	if w.opts.OnFrames != nil {
 		w.opts.OnFrames(frames)
 	}

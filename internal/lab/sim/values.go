@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
 )
@@ -49,12 +51,12 @@ func (m *machine) pack(c *call) {
 	if !w.packs || c.write == nil {
 		return
 	}
-	if w.percent(10) {
+	if set := m.view.Scopes.Of(c.op.Keys[0]); set.Has(m.id.Region()) && w.percent(10) {
 		for i := range 300 {
-			m.packer.Sample(uint64(i), appendFields(nil, c.write.number/writesPerForm, w.IntN(1000)), 1)
+			m.packer.Sample(uint64(i), appendFields(nil, c.write.number/writesPerForm, w.IntN(1000)), pack.Audience(set), 1)
 		}
 	}
-	c.op.Pack(m.packer, m.view)
+	c.op.Pack(m.packer, m.view.Scopes)
 }
 
 // expanded returns the value of a record that m has journalled.
@@ -65,9 +67,22 @@ func (m *machine) expanded(r *mvcc.Record) []byte {
 	if m.w.count("packed values journalled"); pack.DictionaryOf(r.Value) != 0 {
 		m.w.count("packed values journalled with a dictionary")
 	}
-	value, err := m.packer.Expand(new([]byte), r.Value, false)
+	value, err := m.packer.Expand(new([]byte), r.Value)
 	if err != nil {
 		m.w.failf("bad journal: %v: %v", m, err)
 	}
 	return value
+}
+
+// checkDictionaries fails the run if a batch takes a scope's dictionary out of its regions.
+func (w *world) checkDictionaries(batch []byte, to *machine) {
+	for reader := new(wire.Reader); w.packs && len(batch) > 0; {
+		_, message, rest, _ := reader.Next(batch) // its receiver reports a bad one
+		if d, ok := message.(*wire.Dictionary); ok && d.Content[0] != 0 {
+			if w.count("dictionaries of scopes sent"); !topology.RegionSet(d.Content[0]).Has(to.id.Region()) {
+				w.failf("out of scope: %v was sent a dictionary of regions %b", to, d.Content[0])
+			}
+		}
+		batch = rest
+	}
 }

@@ -11,13 +11,13 @@ import (
 
 // Pack compresses the values that the Op writes, with the Node's Packer. Call it before each
 // Submit, or never. It takes longer than the write itself, and so needs no lock on the Node.
-func (op *Op) Pack(packer *pack.Packer, m *topology.Map) {
+func (op *Op) Pack(packer *pack.Packer, scopes *topology.Scopes) {
 	one := func(key, value []byte) []byte {
 		if !pack.Promising(value) {
 			return nil
 		}
-		packer.Sample(keyspace.Hash(key), value, nodeCount(m))
-		return packer.Pack(value)
+		op.compressible = true
+		return packer.Pack(value, pack.Audience(scopes.Of(key)))
 	}
 	switch {
 	case (op.Kind == Set || op.Kind == Fill) && len(op.Keys) == 1:
@@ -29,6 +29,26 @@ func (op *Op) Pack(packer *pack.Packer, m *topology.Map) {
 	}
 }
 
+// vetPacked returns the packed form in which a value is to be written, or nil, and trains on it.
+// A dictionary has fragments of values, so it stays in their regions: only they train it, and
+// it packs nothing for others, though Pack went by an older table of scopes.
+func (n *core) vetPacked(op *Op, key, value, packed []byte) []byte {
+	if !op.compressible || !pack.Promising(value) {
+		return nil
+	}
+	set, nodes := n.env.Scopes.Of(key), 0
+	if set.Has(n.home) {
+		for r := range n.env.Map.LiveIn(set) {
+			nodes += len(n.env.Map.Regions[r].Nodes)
+		}
+		n.env.Packer.Sample(keyspace.Hash(key), value, pack.Audience(set), nodes)
+	}
+	if !n.env.Packer.Suits(packed, pack.Audience(set)) {
+		return nil
+	}
+	return packed
+}
+
 // expansions holds expanded values until the next reset.
 type expansions []byte
 
@@ -38,13 +58,12 @@ func (e *expansions) reset(keptBytes int) {
 	}
 }
 
-// expand reports false if a replica's values are damaged, or larger than it may send. Those
-// of another region are not kept, since they may have to stay there.
-func (n *core) expand(room *expansions, values []wire.Value, from topology.NodeID) bool {
+// expand reports false if a replica's values are damaged, or larger than it may send.
+func (n *core) expand(room *expansions, values []wire.Value) bool {
 	total := 0
 	for i := range values {
 		if v := &values[i]; v.Packed {
-			value, err := n.env.Packer.Expand((*[]byte)(room), v.Bytes, from.Region() == n.home)
+			value, err := n.env.Packer.Expand((*[]byte)(room), v.Bytes)
 			if total += len(value); err != nil || total > keyspace.MaxReadBytes {
 				return false
 			}
@@ -54,11 +73,8 @@ func (n *core) expand(room *expansions, values []wire.Value, from topology.NodeI
 	return true
 }
 
-func nodeCount(m *topology.Map) (nodes int) {
-	for _, region := range &m.Regions {
-		if region != nil {
-			nodes += len(region.Nodes)
-		}
-	}
-	return nodes
+// expandReply leaves m with values that are good until the next call.
+func (n *forwarding) expandReply(m *wire.Reply) bool {
+	n.expanded.reset(pack.MaxBytes)
+	return n.expand(&n.expanded, m.Values)
 }

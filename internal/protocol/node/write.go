@@ -50,7 +50,7 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 }
 
 func (n *entry) startSingle(op *Op, version stamp.Version) {
-	change := Change{Value: op.Value, Packed: op.packed, TTL: op.TTL, Delete: op.Kind == Del}
+	change := Change{Value: op.Value, Packed: n.vetPacked(op, op.Keys[0], op.Value, op.packed), TTL: op.TTL, Delete: op.Kind == Del}
 	record := change.Record(version)
 	if record.Expires != 0 && record.Expires <= n.env.Now {
 		n.finish(op, n.expiredID())

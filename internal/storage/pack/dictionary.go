@@ -18,7 +18,8 @@ type ID uint64
 const MaxDictionaryBytes = 32 << 10
 
 // dictionary has text that packed values may refer to, as if it came just before them, and a
-// Huffman code that they need not carry. Its content is the code's table, and then the text.
+// Huffman code that they need not carry. Its content is a byte for its audience, the code's
+// table, and then the text.
 type dictionary struct {
 	id      ID
 	content []byte
@@ -31,15 +32,19 @@ var noDictionary = &dictionary{}
 
 // newDictionary returns nil if content is not that of one.
 func newDictionary(content []byte) *dictionary {
-	if len(content) > MaxDictionaryBytes {
+	if len(content) == 0 || len(content) > MaxDictionaryBytes {
 		return nil
 	}
 	sum, content := sha256.Sum256(content), bytes.Clone(content)
-	code, text, err := huff0.ReadTable(content, nil)
+	code, text, err := huff0.ReadTable(content[1:], nil)
 	if err != nil || len(text) < s2.MinDictSize {
 		return nil
 	}
 	return &dictionary{id: max(DictionaryOf(sum[:]), 1), content: content, text: s2.MakeDict(text, nil), code: code, decoder: code.Decoder()}
+}
+
+func (d *dictionary) suits(audience Audience) bool {
+	return d.id == 0 || d.content[0] == 0 || Audience(d.content[0]) == audience
 }
 
 type dictionaries struct {
@@ -65,19 +70,16 @@ func (p *Packer) Learn(content []byte) error {
 	if d == nil {
 		return fmt.Errorf("%w: a dictionary of %d bytes", ErrDamaged, len(content))
 	}
-	p.trainer.mu.Lock()
-	defer p.trainer.mu.Unlock()
-	switch known := p.add(d); {
-	case known == d:
-		p.trainer.untried.Store(true)
-	case !bytes.Equal(known.content, content):
+	if !bytes.Equal(p.add(d).content, content) {
 		return fmt.Errorf("%w: two dictionaries have the ID %x", ErrDamaged, d.id)
 	}
 	return nil
 }
 
-// add returns the dictionary that has d's ID from now on. It needs trainer.mu.
+// add returns the dictionary that has d's ID from now on.
 func (p *Packer) add(d *dictionary) *dictionary {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	known := p.known.Load()
 	if old := known.byID[d.id]; old != nil {
 		return old
@@ -87,4 +89,3 @@ func (p *Packer) add(d *dictionary) *dictionary {
 	p.known.Store(next)
 	return d
 }
-

@@ -10,10 +10,12 @@ package pack
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,35 +37,56 @@ type Config struct {
 	Seed uint64
 	// Samples is how many values a dictionary is trained and tried on. Zero is the default.
 	Samples int
-	// Spawn starts work of some milliseconds. If it is nil, Pack does that work itself.
+	// Spawn starts work of some milliseconds. If it is nil, Sample does that work itself.
 	Spawn func(work func())
 }
 
+// Audience is the caller's number for those who may hold a value. Zero is everyone. A dictionary
+// is trained on one audience's values, and packs no other's, unless it is everyone's.
+type Audience uint8
+
 // Packer packs and expands one node's values. It is safe for concurrent use.
 type Packer struct {
-	// known is replaced whole, under trainer.mu. Nothing leaves it while the process lives.
-	known   atomic.Pointer[dictionaries]
-	current atomic.Pointer[dictionary]
-	cache   cache
-	trainer trainer
+	cfg   Config
+	cache cache
+	// Nothing leaves known while the process lives.
+	known    atomic.Pointer[dictionaries]
+	trainers [256]atomic.Pointer[trainer]
+
+	mu  sync.Mutex // guards changes of those two, and rng
+	rng *rand.Rand
 }
 
 // New returns a Packer that has no dictionary yet.
 func New(cfg Config) *Packer {
-	p := &Packer{}
+	if cfg.Samples = cmp.Or(cfg.Samples, defaultSamples); cfg.Spawn == nil {
+		cfg.Spawn = func(work func()) { work() }
+	}
+	p := &Packer{cfg: cfg, rng: rand.New(rand.NewPCG(cfg.Seed, 0))} //nolint:gosec // the simulator needs a seeded source
 	p.known.Store(&dictionaries{byID: map[ID]*dictionary{0: noDictionary}})
-	p.current.Store(noDictionary)
 	p.cache.room.Store(cacheBytes)
-	p.trainer.init(cfg, rand.New(rand.NewPCG(cfg.Seed, 0))) //nolint:gosec // the simulator needs a seeded source
 	return p
 }
 
+// current returns the dictionary to pack with.
+func (p *Packer) current(audience Audience) *dictionary {
+	if t := cmp.Or(p.trainers[audience].Load(), p.trainers[0].Load()); t != nil {
+		return t.current.Load()
+	}
+	return noDictionary
+}
+
+// Suits reports whether a value that Pack returned may go to an audience.
+func (p *Packer) Suits(packed []byte, audience Audience) bool {
+	return p.known.Load().byID[DictionaryOf(packed)].suits(audience)
+}
+
 // Pack returns the packed form of a value, or nil if that would not save an eighth.
-func (p *Packer) Pack(value []byte) (packed []byte) {
+func (p *Packer) Pack(value []byte, audience Audience) (packed []byte) {
 	if len(value) == 0 || len(value) > MaxBytes {
 		return nil
 	}
-	p.current.Load().pack(value, func(b []byte) {
+	p.current(audience).pack(value, func(b []byte) {
 		if len(b) <= len(value)-len(value)/8 {
 			packed = bytes.Clone(b)
 		}
@@ -87,8 +110,8 @@ func Promising(value []byte) bool {
 }
 
 // Expand returns the value that was packed, which the caller must not change. Unless it
-// was at hand, it is appended to room. With keep, a copy may stay for further reads.
-func (p *Packer) Expand(room *[]byte, packed []byte, keep bool) ([]byte, error) {
+// was at hand, it is appended to room.
+func (p *Packer) Expand(room *[]byte, packed []byte) ([]byte, error) {
 	hash := xxhash.Sum64(packed)
 	value := p.cache.find(hash, packed)
 	if value != nil {
@@ -104,8 +127,6 @@ func (p *Packer) Expand(room *[]byte, packed []byte, keep bool) ([]byte, error) 
 	if err := d.expand(value, packed); err != nil {
 		return nil, err
 	}
-	if keep {
-		p.cache.offer(hash, packed, value)
-	}
+	p.cache.offer(hash, packed, value)
 	return value, nil
 }

@@ -30,14 +30,14 @@ func reading(n int) []byte {
 
 func feed(p *Packer, value func(int) []byte, count int) *Packer {
 	for n := range count {
-		p.Sample(uint64(n), value(n), 1)
+		p.Sample(uint64(n), value(n), 0, 1)
 	}
 	return p
 }
 
 func trained(value func(int) []byte) *Packer { return feed(New(Config{}), value, 300) }
 
-func expand(p *Packer, packed []byte) ([]byte, error) { return p.Expand(new([]byte), packed, true) }
+func expand(p *Packer, packed []byte) ([]byte, error) { return p.Expand(new([]byte), packed) }
 
 func TestValuesOfAllShapesComeBack(t *testing.T) {
 	values := [][]byte{order(1000), reading(1), make([]byte, MinBytes), make([]byte, MaxBytes), bytes.Repeat(order(1), MaxBytes)[:MaxBytes]}
@@ -53,7 +53,7 @@ func TestValuesOfAllShapesComeBack(t *testing.T) {
 		for range 4 {
 			callers.Go(func() {
 				for _, value := range values {
-					packed := p.Pack(value)
+					packed := p.Pack(value, 0)
 					if packed == nil && len(value) < 1000 {
 						continue
 					}
@@ -74,11 +74,11 @@ func TestWhatWouldNotGainIsLeftAlone(t *testing.T) {
 		if Promising(noise) {
 			tried++
 		}
-		if p.Pack(noise) != nil {
+		if p.Pack(noise, 0) != nil {
 			t.Fatalf("packed %d bytes of noise", len(noise))
 		}
 	}
-	if tried > 20 || Promising(make([]byte, MaxBytes+1)) || p.Pack(make([]byte, MaxBytes+1)) != nil {
+	if tried > 20 || Promising(make([]byte, MaxBytes+1)) || p.Pack(make([]byte, MaxBytes+1), 0) != nil {
 		t.Errorf("%d of 1000 values of noise were promising, or one that is too large was", tried)
 	}
 }
@@ -86,7 +86,7 @@ func TestWhatWouldNotGainIsLeftAlone(t *testing.T) {
 func TestDictionariesFollowTheData(t *testing.T) {
 	p := New(Config{})
 	for i, value := range []func(int) []byte{order, reading} {
-		packed := feed(p, value, 40_000).Pack(value(1e6))
+		packed := feed(p, value, 40_000).Pack(value(1e6), 0)
 		if count := len(p.known.Load().inOrder); packed == nil || len(packed) > len(value(1e6))/2 || count > 2*(i+1) {
 			t.Errorf("form %d: %d bytes became %d, with %d dictionaries", i, len(value(1e6)), len(packed), count)
 		}
@@ -95,15 +95,15 @@ func TestDictionariesFollowTheData(t *testing.T) {
 
 func TestANodeTakesUpAnothersDictionary(t *testing.T) {
 	first, second := trained(order), New(Config{})
-	packed := first.Pack(order(1))
+	packed := first.Pack(order(1), 0)
 	if _, err := expand(second, packed); !errors.Is(err, ErrDamaged) {
 		t.Errorf("without the dictionary: %v", err)
 	}
 	testutil.NoError(t, second.Learn(first.Dictionary(DictionaryOf(packed))))
 	for n := range defaultSamples {
-		second.Sample(uint64(n), order(5000+n), 600)
+		second.Sample(uint64(n), order(5000+n), 0, 600)
 	}
-	if got := second.Pack(order(1)); !bytes.Equal(got, packed) {
+	if got := second.Pack(order(1), 0); !bytes.Equal(got, packed) {
 		t.Errorf("it packs with %x, and was given %x", DictionaryOf(got), DictionaryOf(packed))
 	}
 }
@@ -112,9 +112,9 @@ func TestADictionaryHasNothingParticularToAKey(t *testing.T) {
 	p := New(Config{})
 	for n := range 3000 { // one key has every other write
 		key := n * (n % 2)
-		p.Sample(uint64(key), order(key), 1)
+		p.Sample(uint64(key), order(key), 0, 1)
 	}
-	content := string(p.current.Load().content)
+	content := string(p.current(0).content)
 	for n := range 3000 {
 		if strings.Contains(content, passport(n)[4:12]) || !strings.Contains(content, "passportNumber") {
 			t.Fatalf("the dictionary lacks a field's name, or has some of %s: %q", passport(n), content)
@@ -122,22 +122,39 @@ func TestADictionaryHasNothingParticularToAKey(t *testing.T) {
 	}
 }
 
-func TestHotValuesAreExpandedOnce(t *testing.T) {
+func TestADictionaryKeepsToItsAudience(t *testing.T) {
+	p := New(Config{})
+	for n := range 1000 {
+		p.Sample(uint64(n), order(n), 2, 1)
+	}
+	own := p.Pack(order(1), 2)
+	if own == nil || !p.Suits(own, 2) || p.Suits(own, 0) || p.Suits(own, 3) {
+		t.Fatalf("its own audience's value became %x", own)
+	}
+	for _, other := range []Audience{0, 3} {
+		for n := range 1000 {
+			p.Sample(uint64(n), order(n), other, 600)
+		}
+		if DictionaryOf(p.Pack(order(1), other)) == DictionaryOf(own) {
+			t.Errorf("audience %d took up the dictionary of 2", other)
+		}
+	}
+}
+
+func TestHotValuesStayExpandedWithinABound(t *testing.T) {
 	p := trained(order)
-	for i, keep := range []bool{true, false} {
-		var room []byte
-		for range 100 {
-			if got, err := p.Expand(&room, p.Pack(order(i)), keep); err != nil || !bytes.Equal(got, order(i)) {
-				t.Fatalf("got %q, %v", got, err)
-			}
+	var room []byte
+	for range 100 {
+		if got, err := p.Expand(&room, p.Pack(order(1), 0)); err != nil || !bytes.Equal(got, order(1)) {
+			t.Fatalf("got %q, %v", got, err)
 		}
-		if times, want := len(room)/len(order(i)), []int{2, 100}[i]; times != want {
-			t.Errorf("with keep %t, it was expanded %d times, want %d", keep, times, want)
-		}
+	}
+	if times := len(room) / len(order(1)); times != 2 {
+		t.Errorf("it was expanded %d times", times)
 	}
 	held := 0
 	for n := range 200 {
-		packed := p.Pack(append(order(n), make([]byte, MaxBytes/2)...))
+		packed := p.Pack(append(order(n), make([]byte, MaxBytes/2)...), 0)
 		testutil.Must(expand(p, packed))
 		testutil.Must(expand(p, packed))
 	}
@@ -153,8 +170,8 @@ func TestHotValuesAreExpandedOnce(t *testing.T) {
 
 func TestAClaimedSizeTakesNoMemory(t *testing.T) {
 	p := trained(order)
-	packed := p.Pack(order(1))
-	d, bomb := p.current.Load(), binary.AppendUvarint(nil, 1<<30)
+	packed := p.Pack(order(1), 0)
+	d, bomb := p.current(0), binary.AppendUvarint(nil, 1<<30)
 	e := encoder{with: d, value: make([]byte, 8<<20)}
 	e.code.Reuse = coroutines.Get().(*coroutine).code.Reuse
 	inner := e.encode()
@@ -187,10 +204,10 @@ func TestStoredForms(t *testing.T) {
 
 func FuzzDamage(f *testing.F) {
 	sound := trained(order)
-	content := sound.current.Load().content
-	f.Add(content, sound.Pack(order(1))[idBytes:])
-	f.Add(content[:len(content)/2], sound.Pack(order(2))[idBytes:])
-	f.Add([]byte{}, New(Config{}).Pack(make([]byte, 999))[idBytes:])
+	content := sound.current(0).content
+	f.Add(content, sound.Pack(order(1), 0)[idBytes:])
+	f.Add(content[:len(content)/2], sound.Pack(order(2), 0)[idBytes:])
+	f.Add([]byte{}, New(Config{}).Pack(make([]byte, 999), 0)[idBytes:])
 	f.Fuzz(func(t *testing.T, content, body []byte) {
 		p, d := New(Config{}), noDictionary
 		if p.Learn(content) == nil {
@@ -201,9 +218,10 @@ func FuzzDamage(f *testing.F) {
 			t.Errorf("got %d bytes for %d", len(value), Size(packed))
 		}
 		// A node may come to pack with any dictionary that it has taken.
-		p.current.Store(d)
+		p.Sample(0, body, 0, 1)
+		p.trainers[0].Load().current.Store(d)
 		value := append(order(1), body...)
-		if packed := p.Pack(value); packed != nil && !bytes.Equal(testutil.Must(expand(p, packed)), value) {
+		if packed := p.Pack(value, 0); packed != nil && !bytes.Equal(testutil.Must(expand(p, packed)), value) {
 			t.Error("a value came back changed")
 		}
 	})
@@ -217,10 +235,14 @@ func BenchmarkExpand(b *testing.B) {
 		return value
 	}
 	p := trained(orders)
-	for i, name := range []string{"cold", "hot"} {
-		b.Run(name, func(b *testing.B) {
-			for packed, room := p.Pack(orders(i)), []byte{}; b.Loop(); room = room[:0] {
-				testutil.Must(p.Expand(&room, packed, name == "hot"))
+	for _, count := range []int{1, 10_000} {
+		var packed [][]byte
+		for n := range count {
+			packed = append(packed, p.Pack(orders(n), 0))
+		}
+		b.Run(fmt.Sprint("values=", count), func(b *testing.B) {
+			for i, room := 0, []byte{}; b.Loop(); i, room = i+1, room[:0] {
+				testutil.Must(p.Expand(&room, packed[i%count]))
 			}
 		})
 	}

@@ -2,9 +2,7 @@ package pack
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -14,23 +12,21 @@ import (
 	"github.com/klauspost/compress/s2"
 )
 
-// trainer decides which dictionary a node packs with. It samples the node's writes, and
+// trainer decides which dictionary packs an audience's values. It samples them, and
 // reviews the choice when another node's dictionary has come, or when its own turn to train
 // has. Turns are drawn further apart the more nodes there are, so that the first to train
 // usually spares the rest, and further each time, so that steady data costs next to nothing.
 type trainer struct {
-	want  int
-	spawn func(func())
-	// offered counts values since the last turn. Untried says that a dictionary has come.
-	offered, turnAt atomic.Int64
-	untried         atomic.Bool
+	*Packer
+	audience Audience
+	current  atomic.Pointer[dictionary]
 
-	mu        sync.Mutex // guards the rest
-	rng       *rand.Rand
-	turns     int
-	keys      []uint64
-	samples   [][]byte
-	reviewing bool
+	mu sync.Mutex // guards the rest
+	// untilTurn counts values down, and tried is how many dictionaries were known at the last review.
+	untilTurn, turns, tried int
+	keys                    []uint64
+	samples                 [][]byte
+	reviewing               bool
 }
 
 const (
@@ -53,57 +49,50 @@ const (
 	maxTextBytes = MaxDictionaryBytes - 512
 )
 
-func (t *trainer) init(cfg Config, rng *rand.Rand) {
-	t.want, t.spawn, t.rng = cmp.Or(cfg.Samples, defaultSamples), cfg.Spawn, rng
-	if t.spawn == nil {
-		t.spawn = func(work func()) { work() }
+// Sample offers a value to train on, with its key's hash and the number of nodes that may do
+// the same. What it shares with other keys' values may end up with any of its audience.
+func (p *Packer) Sample(key uint64, value []byte, audience Audience, nodes int) {
+	t := p.trainers[audience].Load()
+	if t == nil {
+		t = &trainer{Packer: p, audience: audience}
+		t.current.Store(p.current(0))
+		t.drawTurn(nodes)
+		p.trainers[audience].CompareAndSwap(nil, t)
+	}
+	if samples, train := t.offer(key, value, nodes); samples != nil {
+		p.cfg.Spawn(func() { t.review(samples, train) })
 	}
 }
 
-// Sample offers a value to train on, with its key's hash and the size of the cluster.
-// What it shares with other keys' values may end up on any node.
-func (p *Packer) Sample(key uint64, value []byte, nodes int) {
-	t := &p.trainer
-	if t.offered.Add(1) < t.turnAt.Load() && !t.untried.Load() {
-		return
-	}
-	if samples, train := t.add(key, value, nodes); samples != nil {
-		t.spawn(func() { p.review(samples, train) })
-	}
-}
-
-// add returns the samples once there are enough, and whether it is the node's turn to train.
-func (t *trainer) add(key uint64, value []byte, nodes int) (samples [][]byte, train bool) {
+// offer returns the samples once there are enough, and whether it is the node's turn to train.
+func (t *trainer) offer(key uint64, value []byte, nodes int) (samples [][]byte, train bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.turnAt.Load() == 0 {
-		t.drawTurn(nodes)
-	}
-	if t.reviewing || slices.Contains(t.keys, key) {
+	t.untilTurn--
+	if t.untilTurn > 0 && t.tried == len(t.known.Load().inOrder) || t.reviewing || slices.Contains(t.keys, key) {
 		return nil, false
 	}
 	t.keys, t.samples = append(t.keys, key), append(t.samples, bytes.Clone(value[:min(len(value), sampleBytes)]))
-	if len(t.samples) < t.want {
+	if len(t.samples) < t.cfg.Samples {
 		return nil, false
 	}
-	if train = t.offered.Load() >= t.turnAt.Load(); train {
+	if train = t.untilTurn <= 0; train {
 		t.drawTurn(nodes)
 	}
-	t.untried.Store(false)
 	samples, t.keys, t.samples, t.reviewing = t.samples, nil, nil, true
 	return samples, train
 }
 
 func (t *trainer) drawTurn(nodes int) {
-	span := int64(max(nodes, 1)) * valuesPerNode << min(t.turns, maxDoublings)
+	t.Packer.mu.Lock()
+	defer t.Packer.mu.Unlock()
+	t.untilTurn = t.rng.IntN(max(nodes, 1) * valuesPerNode << min(t.turns, maxDoublings))
 	t.turns++
-	t.offered.Store(0)
-	t.turnAt.Store(1 + t.rng.Int64N(span))
 }
 
 // review picks the dictionary that packs a sixth of the samples best. One that is trained on
-// the rest must do clearly better than any known one, since every node will have to keep it.
-func (p *Packer) review(samples [][]byte, train bool) {
+// the rest must do clearly better than any known one, since other nodes will have to keep it.
+func (t *trainer) review(samples [][]byte, train bool) {
 	var trial, rest [][]byte
 	for i, s := range samples {
 		if i%6 == 0 {
@@ -112,22 +101,23 @@ func (p *Packer) review(samples [][]byte, train bool) {
 			rest = append(rest, s)
 		}
 	}
-	known, best := p.known.Load().inOrder, p.current.Load()
-	least := best.packedBytes(trial)
+	known, best := t.known.Load().inOrder, t.current.Load()
+	least, tried := best.packedBytes(trial), len(known)
+	known = slices.DeleteFunc(slices.Clone(known), func(d *dictionary) bool { return !d.suits(t.audience) })
 	for _, d := range known[max(len(known)-maxTried, 0):] {
 		if size := d.packedBytes(trial); size < least {
 			best, least = d, size
 		}
 	}
 	if goal := least - least*(firstGain+gainStep*len(known))/1000; train && goal > 0 {
-		if d := trainOn(rest); d != nil && d.packedBytes(trial) < goal {
-			best = d
+		if d := trainOn(rest, t.audience); d != nil && d.packedBytes(trial) < goal {
+			best = t.add(d)
 		}
 	}
-	p.trainer.mu.Lock()
-	defer p.trainer.mu.Unlock()
-	p.current.Store(p.add(best))
-	p.trainer.reviewing = false
+	t.current.Store(best)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.tried, t.reviewing = tried, false
 }
 
 func (d *dictionary) packedBytes(values [][]byte) (total int) {
@@ -139,7 +129,7 @@ func (d *dictionary) packedBytes(values [][]byte) (total int) {
 }
 
 // trainOn returns nil if no code would shorten the samples.
-func trainOn(samples [][]byte) *dictionary {
+func trainOn(samples [][]byte, audience Audience) *dictionary {
 	// Values with no run in common may still gain by the code.
 	text := append(make([]byte, s2.MinDictSize), commonRuns(samples)...)
 	blocks := make([]byte, 256)
@@ -155,7 +145,7 @@ func trainOn(samples [][]byte) *dictionary {
 	if _, _, err := huff0.Compress1X(blocks[:min(len(blocks), huff0.BlockSizeMax)], &code); err != nil {
 		return nil
 	}
-	return newDictionary(slices.Concat(code.OutTable, text))
+	return newDictionary(slices.Concat([]byte{byte(audience)}, code.OutTable, text))
 }
 
 // commonRuns returns the stretches of samples that are common to several, each about once.
