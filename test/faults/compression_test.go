@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/fares"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -104,6 +105,7 @@ func TestCompressedValuesComeBackWhole(t *testing.T) {
 	s.on(r.nodesIn("us-east")...)
 	r.fault("cut", "us-west")
 	own := r.session(r.nodesIn("us-east")...).mustCall("WP.SET", "raced", row, "new", "ID", rawresp.NewID(0)).Text
+	time.Sleep(100 * time.Millisecond) // so that the fill is later by any clock
 	filled := loader.mustCall("WP.FILL", "raced", row, string(miss[0].Text), string(miss[2].Text)).Text
 	r.fault("heal")
 	s.token += "." + string(own) + "." + string(filled)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/bench/fares"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
@@ -55,6 +56,11 @@ func TestWritesSurviveACheckpointAndARestart(t *testing.T) {
 			}
 			for i := range 100 {
 				write(i)
+			}
+			for i := range 600 { // enough to train a dictionary, which the checkpoint must repeat
+				key := fmt.Sprint("offer", i)
+				want[key] = string(fares.AppendFields(nil, 500, uint64(i)))
+				do(t, replicaSet.Hosts[0], node.Set, key, want[key])
 			}
 			checkpointed := make(chan error)
 			for _, h := range replicaSet.Hosts {

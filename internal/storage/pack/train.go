@@ -168,9 +168,9 @@ func commonRuns(samples [][]byte) (content []byte) {
 		runtime.Gosched()
 	}
 	for _, s := range samples {
-		for start, end := 0, 0; start+gramBytes <= len(s); start = end + 1 {
-			fresh := 0
-			for end = start; end+gramBytes <= len(s) && grams[gram(s, end)].keys >= minKeys; end++ {
+		for end := 0; end+gramBytes <= len(s); end++ {
+			start, fresh := end, 0
+			for ; end+gramBytes <= len(s) && grams[gram(s, end)].keys >= minKeys; end++ {
 				if !grams[gram(s, end)].taken {
 					fresh++
 				}
