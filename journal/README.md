@@ -62,6 +62,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | entry | about | state |
 | --- | --- | --- |
 | [table-in-slabs](table-in-slabs.md) | values off the Go heap | current |
+| [compression](compression.md) | compressing once, with dictionaries that travel ahead of their values | open |
 | [journal-on-disk](journal-on-disk.md) | appending, and proving a journal whole | current, but appends go to [a mapped tail](a-tail-for-the-journal.md) |
 | [a-tail-for-the-journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
