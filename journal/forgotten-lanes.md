@@ -32,3 +32,15 @@ Pinging the old lanes, in place of closing them, was dropped on paper: a lane th
 The new lanes' first flight carries about 250 KB on each link. After a firewall's restart, 8 MB a side took 1.63 s, in one run. That the reserve is dead can be known two round trips after the healing, and new lanes then need two and a half, which is already 1.01 s. Dialling a whole reserve at every healing would still need a second flight, and would put 300 handshakes into each ordinary recovery.
 
 The wrong guess was that an idle lane is a sound one.
+
+## Handshakes in turns
+
+Replacing a reserve takes each node some 300 handshakes in 0.9 s, 32 at a time. Go reads no socket while a goroutine can run, so local reads waited behind them, once for 132 ms. Handshakes between nodes now compute one at a time, and let the poller run after every third or so. Two clusters ran side by side, on three cores each:
+
+| | slowest read: a forgetting | a restart, with 8 MB | converged |
+| --- | --- | --- | --- |
+| all at once | 45 ms | 67 ms | 0.86 and 1.58 s |
+| **in turns** | 25 ms | 34 ms | 0.85 and 1.58 s |
+| in turns, and 76 dialled in doubt for 19, on six cores | | 92 ms | 1.37 s |
+
+So more lanes still miss the second for 8 MB, and put promise 3 at risk. What could meet it, on paper, is to move the TLS sessions of the lanes that are held idle onto new TCP connections. Nothing is in flight on those, so both ends agree on their state. That saves a round trip and all the computing, and two flights would land by 0.93 s. It needs a way to name a session before it is authenticated, and was not built.

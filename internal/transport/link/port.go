@@ -44,6 +44,7 @@ type Port struct {
 	streams    sync.Map // Kind to *streamListener
 	prepared   sync.Map // address to prepared
 	handshakes atomic.Int32
+	turns      socket.Turns
 	lastWarned atomic.Int64
 	soughtAt   atomic.Pointer[time.Time]
 }
@@ -93,7 +94,7 @@ func (p *Port) secure(ctx context.Context, c *socket.Conn, side func(net.Conn, *
 	if p.cfg.TLS == nil || c.Secured() {
 		return nil
 	}
-	return c.Secure(ctx, side, p.cfg.TLS())
+	return p.turns.Secure(ctx, c, side, p.cfg.TLS())
 }
 
 // greet learns what a new connection is for, and hands it on.
