@@ -20,7 +20,7 @@ Each signal missed it for a reason of its own:
 | Time commands from the kernel's receive timestamp. | the true wait of each command, for the slow log | a control message with every read | no |
 | Read the cgroup's throttling counters. | a quota, but no swapping, stolen time or long hold of the lock | none | no |
 
-Only the first two were built and measured. The slow log therefore stays empty for such a node.
+Only the first two were built and measured. The slow log at first stayed empty for such a node. It now has an entry for each stall. Adding the stall to every command read after it would blame those that had just arrived, and `TCP_INFO` dates only a connection's latest bytes.
 
 A stall counts from 10 ms. An idle node is due only every 24 ms, so it misses the start of each stall: it reported 85% for a true 91%.
 

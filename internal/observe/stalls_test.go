@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -55,6 +58,14 @@ func TestStutteringNodeIsNamed(t *testing.T) {
 	})
 	testutil.Eventually(t, "its log says so", logs(sick.Name, `level=WARN msg="this node stands still`))
 	testutil.Eventually(t, "a peer's log names it", logs(peer.Name, `level=WARN msg="a peer answers slowly.* peer=us-east-1`))
+	conn := testutil.Must(new(rawresp.Pool).Dial(sick.Addr, time.Minute))
+	defer conn.Close()
+	slow := testutil.Must(conn.Do(time.Minute, "SLOWLOG", "GET", "-1"))
+	if !slices.ContainsFunc(slow.Elems, func(entry resp.Value) bool {
+		return string(entry.Elems[3].Elems[0].Text) == "(NODE STOOD STILL)" && entry.Elems[2].Int >= 40_000
+	}) {
+		t.Errorf("none of its slow log's %d entries is a stall", len(slow.Elems))
+	}
 	if stalled := metric(t, sick.HTTP, "waypoint_stalled_seconds_total"); stalled < 1 {
 		t.Errorf("its metrics count %v s of stalls", stalled)
 	}

@@ -29,13 +29,18 @@ type slowEntry struct {
 	keyCount              int
 }
 
-func (l *slowLog) add(c *conn, command string, keys [][]byte, took time.Duration) {
-	at := time.Now()
+// stoodStill stands for a command in the entry of a stall. Commands are timed from when
+// they are read, so those that waited in their sockets meanwhile get no entry of their own.
+const stoodStill = "(node stood still)"
+
+func (l *slowLog) add(entry slowEntry, keys [][]byte) {
+	entry.at, entry.keyCount = time.Now(), len(keys)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	e := &l.entries[l.next%slowEntries]
 	l.next++
-	*e = slowEntry{at: at, took: took, command: command, addr: c.addr, client: c.listed.identity.Load().name, keys: e.keys, keyCount: len(keys)}
+	entry.keys = e.keys
+	*e = entry
 	for i, key := range keys[:min(len(keys), slowKeys)] {
 		e.keys[i] = append(e.keys[i][:0], key[:min(len(key), slowKeyBytes)]...)
 	}

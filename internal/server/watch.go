@@ -22,10 +22,14 @@ func (s *Server) watch() {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
 	var resumed <-chan struct{}
+	var stalls <-chan time.Duration
 	for attached := s.attached; ; {
 		select {
 		case <-attached:
-			attached, resumed = nil, s.host.Load().Resumed()
+			attached, resumed, stalls = nil, s.host.Load().Resumed(), s.host.Load().Stalls()
+			continue
+		case took := <-stalls:
+			s.slow.add(slowEntry{command: stoodStill, took: took}, nil)
 			continue
 		case <-resumed:
 			s.renewArrivals()

@@ -51,3 +51,6 @@ func (op *Op) lacksID() bool { return op.writes() && op.Kind != Fill && op.ID ==
 
 // Pauses returns a number, never zero, that rises whenever the node has stood still.
 func (n *core) Pauses() uint32 { return n.pauses.count + 1 }
+
+// Stalled returns for how long the node has stood still, in all.
+func (n *core) Stalled() stamp.Time { return n.pauses.stalled }
