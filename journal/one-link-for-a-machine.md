@@ -74,4 +74,10 @@ We kept three spans up to a span of 1 ms, and 1.5 for each beyond. The client's 
 
 ## What is left
 
-A call still waits out rounds at three places, and the slowest machines set the p99: at 2.5 million the best machine's was 582 and the worst's 1,860. Direct clients bypass the relay, and gain only what it frees. While a relay is paused, its machine is silent for 400 ms.
+A call still waits out rounds at three places, and the slowest machines set the p99: at 2.5 million the best machine's was 582 and the worst's 1,860. Direct clients bypass the relay, and gain only what it frees.
+
+## A relay that hangs
+
+A paused relay silenced its machine for 400 ms, so one process stalled ten nodes. A shorter wait for acknowledgements would also fire for every slow path and every busy peer. But a node can see its *own* relay hang, at no cost: the ring's read position stands still while records wait. It then does what it does when the relay dies, and tells its peers that it has none, so they need no timer either. It takes the relay back as soon as that reads.
+
+The wait is 24 ms and eight rounds, which is 56 ms at rounds of 4 ms and 152 at 16. So it grows with the load that makes a sound relay late, and falling back costly. Only time in which the node itself ran counts. In `TestAPausedRelayStallsNobody` three relays were each paused for 600 ms: no call was refused, and the slowest read took 26 ms. It has not been run on the sixty machines. A relay that reads but cannot send is still left after 400 ms.

@@ -109,3 +109,16 @@ func TestRelaysFail(t *testing.T) {
 	r.relayed()
 	l.finishUnharmed(o)
 }
+
+func TestAPausedRelayStallsNobody(t *testing.T) {
+	r, machines := startMachines(t)
+	l := r.startBookings(3*time.Second, noAborts)
+	for _, m := range machines {
+		r.relayed()
+		m.signalRelay(syscall.SIGSTOP)
+		time.Sleep(600 * time.Millisecond)
+		m.signalRelay(syscall.SIGCONT)
+	}
+	r.relayed()
+	l.finishUnharmed(outages{})
+}
