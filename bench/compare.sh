@@ -10,6 +10,7 @@ every result in the output directory. Scenarios:
   unpipelined   the same with one request in flight on each connection
   stock         such clients at 30,000 a second, entering any of three nodes and of nine
   tail          at 70% of Valkey's peak: healthy, a node paused, a node killed
+  partial       Waypoint at 70% of its peak: healthy, a stutter, a slow machine, silent connections
   regions       six regions of three nodes, at 20,000 operations a second
   causality     Waypoint with and without tokens, at its peak and at 70% of Valkey's
   commands      three nodes: atomic writes, changes of TTL, fills and a bulk load
@@ -102,6 +103,19 @@ scenario_tail() {
 	with_fault killed "$1" "$at"
 }
 
+# Each fault begins with the measuring, so its figure includes the time to notice it.
+scenario_partial() {
+	[[ $1 == waypoint ]] || return 0
+	local at fault victim
+	at=$(of_peak waypoint 0.7)
+	fresh waypoint 1 9
+	victim=$(jq -r '.nodes[0].name' "$data/cluster.json")
+	measure sound waypoint run --quiet --rate "$at" --warmup 1s --duration 8s
+	for fault in "stutter $victim for 8s" "slow $victim for 8s" "silence $victim"; do
+		measure "${fault%% *}" waypoint run --quiet --rate "$at" --warmup 1s --duration 8s --fault "at=0s $fault"
+	done
+}
+
 scenario_regions() {
 	local keys=$((keys / 10)) # Waypoint keeps six times as many copies
 	fresh "$1" 6 3
@@ -144,7 +158,7 @@ scenario_commands() {
 }
 
 read_options "$@"
-[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail regions causality commands)
+[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail partial regions causality commands)
 ((${#scenarios[@]})) || die "name a scenario; see --help"
 for scenario in "${scenarios[@]}"; do
 	[[ $scenario == table ]] || declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"

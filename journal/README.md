@@ -144,6 +144,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [nearest-on-shared-hosts](nearest-on-shared-hosts.md) | forwarding with many nodes on a machine | replaced by [one-link-for-a-machine](one-link-for-a-machine.md) |
 | [one-link-for-a-machine](one-link-for-a-machine.md) | the relay, and rounds of the machine | open |
 | [hedging-only-round-silence](hedging-only-round-silence.md) | when a node hedges, and when it waits | current |
+| [a-sick-node](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
 | [refusing-at-once](refusing-at-once.md) | calls across a cut, or to a dead group | open |
 | [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [gate-for-busy-machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
