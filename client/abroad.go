@@ -4,19 +4,9 @@ import (
 	"errors"
 	"maps"
 	"sync"
-	"time"
 )
 
 // How a call that its own region cannot serve goes to a listed server of another.
-
-const (
-	// A call goes abroad after so many refusals, or so many attempts, at home.
-	homeRefusals = 2
-	homeAttempts = 3
-	// A token from abroad leads writes there for trailLife, and reads for readTrailLife.
-	trailLife     = 10 * time.Second
-	readTrailLife = time.Second
-)
 
 // journey is what a batch has met over its attempts.
 type journey struct {

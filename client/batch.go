@@ -126,12 +126,6 @@ type batch struct {
 	shared atomic.Bool
 }
 
-// A batch that has grown past these is not worth keeping in the pool.
-const (
-	maxPooledCalls = 256
-	maxPooledBytes = 64 << 10
-)
-
 func (c *Client) newBatch() *batch {
 	b, _ := c.batches.Get().(*batch)
 	if b == nil {

@@ -37,10 +37,6 @@ type clock struct {
 	wallLead atomicDuration
 }
 
-// maxDoubt is the longest round trip that tells the time well enough, and the
-// largest jump of the wall clock that is ignored.
-const maxDoubt = 50 * time.Millisecond
-
 func (c *clock) now() instant { return time.Since(c.start) }
 
 func (c *clock) clusterTime(now time.Time) stamp.Time {

@@ -4,14 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
-
-// warnEvery spaces the warnings of fallbacks, since an outage makes one of every read.
-const warnEvery = 10 * time.Second
 
 // fallbackLog counts the rows that callers were given and that the cache did not take.
 type fallbackLog struct {

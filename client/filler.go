@@ -8,14 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
-
-// cachePatience is how long a call that can turn to the database waits for the cache.
-const cachePatience = 300 * time.Millisecond
 
 // filler is one read-through call.
 type filler struct {

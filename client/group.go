@@ -29,9 +29,6 @@ func (c *Client) Invalidate(ctx context.Context, group string) error {
 // time is one by which those had been made.
 type generation []byte
 
-// standbyLag is how long servers remember a revision, and so how far a standby may lag.
-const standbyLag = 60 * stamp.Second
-
 func groupKey(group string) string { return keyspace.GroupPrefix + group }
 
 func newGeneration(at stamp.Time) generation { return fmt.Appendf(nil, "%d-%016x:", at, rand.Uint64()) }

@@ -16,23 +16,6 @@ const (
 	lanes
 )
 
-// bulkBytes is the size from which a value travels on bulkLane.
-const bulkBytes = 32 << 10
-
-const (
-	// tripSamples is how many round trips the mean is over.
-	tripSamples = 8
-	// A round trip counts as maxRise times what is usual at most. So one stall counts for
-	// little, and a server that often stalls soon raises no more false alarms.
-	maxRise = 3
-	// stallFade takes one part in so many off at each sweep, which halves it in 3 s.
-	stallFade = 87
-	// Past stalls excuse a wait of maxStall and stallTrips round trips at most, so that
-	// silence on a quick connection is always noticed within 100 ms.
-	maxStall   = 20 * time.Millisecond
-	stallTrips = 3
-)
-
 // laneState is a lane's connection, and what it and those before it have shown to be usual.
 type laneState struct {
 	conn  atomic.Pointer[conn]

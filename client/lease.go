@@ -10,15 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
-const (
-	// loaderPatience is how long a caller waits for others' loads, and makes them wait for its own.
-	loaderPatience = 5 * time.Second
-	// A caller that waits asks again after pauses that grow from minPoll to maxPoll.
-	minPoll, maxPoll = 2 * time.Millisecond, 32 * time.Millisecond
-	// renewEvery is under a third of a lease's term.
-	renewEvery = 150 * time.Millisecond
-)
-
 // lease is a filler's turn to load. It is on one key, even for a page: callers that held
 // some of each other's keys would each wait, or each query the database.
 type lease struct {

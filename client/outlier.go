@@ -11,22 +11,6 @@ import (
 //
 // The witness must have no queue of its own. Where every server has one, calls move only a
 // share at a time; see nearest.go and steer.go.
-const (
-	// Far longer is twice as long, and outlierMargin more. Half of that keeps a trial going.
-	outlierMargin = time.Millisecond
-	// calmLag is the most that a witness may keep a PING waiting.
-	calmLag = 3 * time.Millisecond
-	// lagSamples is how many PINGs the mean is over. They are as far apart as one part in
-	// probeShare of the trial so far, within these bounds.
-	lagSamples               = 4
-	probeShare               = 16
-	minProbeGap, maxProbeGap = time.Millisecond, 20 * time.Millisecond
-	// A trial outlasts its last doubt by twice as long as it had lasted, within these bounds.
-	// So one stall is soon forgotten, and a server that stalls again and again stays out.
-	minProbation, maxProbation = 8 * time.Millisecond, time.Second
-	// acquittalFade takes one part in so many off at each sweep, which halves it in 1 s.
-	acquittalFade = 29
-)
 
 // trial is the watcher's notes on a server that may be an outlier.
 type trial struct {

@@ -34,14 +34,6 @@ func (b *batch) admit(now instant) error {
 	return errOwnOverload
 }
 
-// A session that never ends, such as a feed's, is never turned away, and would crowd out
-// all new ones. So after more writes than a task makes, it pauses while they are refused.
-const (
-	taskWrites = 32
-	feedPause  = 64 * time.Millisecond
-	feedPauses = 4
-)
-
 // giveWay is called before each write.
 func (c *Client) giveWay(ctx context.Context) {
 	session, err := SessionFrom(ctx)

@@ -18,15 +18,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// The region's map and time are read about every refreshEvery, and after a
-// failure, but never twice within refreshPause.
-const (
-	refreshEvery = 10 * time.Second
-	refreshPause = time.Second
-)
-
-const timeTries = 3
-
 func (c *Client) keepFresh() {
 	for ctxtime.Sleep(c.life, refreshPause) {
 		select {

@@ -12,20 +12,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-const (
-	firstPause = 25 * time.Millisecond
-	maxBackoff = time.Second
-	// A call that a partition keeps refusing is stranded. It pauses crowdPause for each that is,
-	// up to maxCrowdPause, so that thousands retry little more often than hundreds. But it
-	// tries once more, lastTry before its deadline.
-	crowdPause    = time.Millisecond
-	maxCrowdPause = 2 * time.Second
-	lastTry       = 200 * time.Millisecond
-	// refuserRest is how long a server is avoided after it refused what another
-	// then answered. It may be cut off from its peers, and take 100 ms to refuse.
-	refuserRest = time.Second
-)
-
 // run sends the batch, and retries until every call has a good reply or one
 // has failed for good.
 func (b *batch) run(ctx context.Context) error {

@@ -12,19 +12,6 @@ import (
 // A call may rightly wait, for its token or for other servers, but a PING passes it. So a
 // connection that owes an answer and has been quiet for its usual trip gets a PING. It is
 // silent if nothing at all then comes for twice as long.
-const (
-	// minQuiet is the least of each of those two waits.
-	minQuiet = 2 * time.Millisecond
-	// queueingTrips is how many times the mean queueing of all calls any server is allowed.
-	queueingTrips = 4
-	// The second wait is longer for a new connection, which has handshakes to make, and for a
-	// server whose distance is unknown.
-	dialQuiet     = 8 * time.Millisecond
-	strangerQuiet = 100 * time.Millisecond
-	// Large values, which a PING cannot pass, add byteQuiet a byte, up to maxBulkQuiet.
-	byteQuiet    = 50 * time.Nanosecond
-	maxBulkQuiet = 50 * time.Millisecond
-)
 
 var errSilent = errors.New("the server stopped answering")
 

@@ -8,10 +8,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-// joinTries is how often views are asked for. Each try raises the session past
-// what the last one saw, so the next nearly always agrees.
-const joinTries = 3
-
 // joinViews reads a snapshot across groups in one round trip, with no server
 // forwarding. Each group shows its keys at a view of its own, and says how far
 // they would have stayed the same. If that covers the past of every value, the

@@ -5,18 +5,6 @@ import (
 	"time"
 )
 
-// A direct client leaves a replica that queues much longer than the region's servers
-// do on average, which takes load off slow and crowded machines. It does so by
-// chance, so that the replica's clients do not all leave together.
-const (
-	steerEvery = 250 * time.Millisecond
-	steerOdds  = 4
-	// Much longer is half as long again, and steerMargin more.
-	steerMargin = time.Millisecond
-	// returnAfter is when the first replica, which may be the nearest, gets another chance.
-	returnAfter = 20 * time.Second
-)
-
 // steer reconsiders each group's favourite replica. Only the watcher calls it.
 func (r *routes) steer(usual time.Duration, now instant) {
 	limit := usual + usual/2 + steerMargin

@@ -11,13 +11,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-const (
-	// idLife is how long after its time servers take an ID.
-	idLife = time.Minute
-	// maxIDLead is the most that an ID is dated ahead. Servers allow 250 ms.
-	maxIDLead = 100 * time.Millisecond
-)
-
 // writeID makes all the copies of a write one write. It belongs to the caller.
 type writeID struct {
 	time   stamp.Time

@@ -177,6 +177,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [late-in-small-steps](late-in-small-steps.md) | schedules that are late only in the simulator | current |
 | [checking-the-third-copy](checking-the-third-copy.md) | checking that no client hears of a write too soon | current |
 | [fault-suite](fault-suite.md) | checking the promises on real processes | current |
+| [parts-and-tunables](parts-and-tunables.md) | splitting large types, and where the constants are | open |
 | [shorter-ci](shorter-ci.md) | what made CI long, and lanes for the fault suite | open |
 | [partial-faults](partial-faults.md) | stutter, slowness and silent connections, and what they still cost | open |
 | [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |

@@ -33,10 +33,6 @@ type regionalCut struct {
 	endings                 endings
 }
 
-// reportSpacing limits an aggregator to one report in this time from each node
-// of its region, taken together.
-const reportSpacing = 200
-
 func (n *regionalCut) reportReach() {
 	m := n.env.Map
 	regions := 0

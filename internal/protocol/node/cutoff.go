@@ -1,12 +1,6 @@
 package node
 
-import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/clock"
-	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-)
-
-// cutOffAfter spans two pings and their answers.
-const cutOffAfter = 2*clock.Interval + 250*ms
+import "github.com/waypoint-cache/waypoint/internal/protocol/wire"
 
 // CutOff reports whether the node has lately heard from no other zone of its
 // region. Two replicas in different zones stand behind every answer, so it has none.

@@ -17,12 +17,6 @@ type cutQuery struct {
 	short stamp.Vector
 }
 
-// The least times between queries, however many writes are held.
-const (
-	queryAggregatorsEvery = ms
-	queryEveryoneEvery    = 50 * ms
-)
-
 // queryCut asks the aggregators, or the whole region once they have failed op.
 func (n *regionalCut) queryCut(op *Op) {
 	q, region := &n.cutQuery, n.env.Map.Regions[n.home]

@@ -104,10 +104,6 @@ func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message,
 	return s, m, rest, nil
 }
 
-// maxBatchBytes is where the journal's frames are cut into another batch. The Metas
-// of Start stay together, as the record of a loss must.
-const maxBatchBytes = 16 << 20
-
 // TakeJournal yields the batches that are to be appended to the journal. Each is
 // good until the next call on the Node.
 func (n *Node) TakeJournal() iter.Seq[[]byte] {
@@ -122,9 +118,6 @@ func (n *Node) TakeJournal() iter.Seq[[]byte] {
 		}
 	}
 }
-
-// idleJournalBytes is the most that is held back for a later write.
-const idleJournalBytes = 64 << 10
 
 // JournalDue reports whether TakeJournal must be called before output leaves.
 func (n *Node) JournalDue() bool {

@@ -20,9 +20,6 @@ type outage struct {
 	refusal error
 }
 
-// outageLasts lets the next trials fail before an outage lapses.
-const outageLasts = 3 * replica.ReadWait
-
 // noteOutage takes a part that every replica has had its turn with. Unless a crowd
 // waits, it must have run out of time, with no replica in touch still holding it.
 func (n *forwarding) noteOutage(op *Op, p *part) {

@@ -2,9 +2,6 @@ package node
 
 import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
-// peakWindow is how long a peak is remembered at least. It is forgotten within twice that.
-const peakWindow = stamp.Second
-
 // recentPeak is the largest of the sizes that were lately noted.
 type recentPeak struct {
 	previous, current int64

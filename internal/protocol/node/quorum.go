@@ -21,14 +21,6 @@ type heardMap struct {
 	at      stamp.Time
 }
 
-const (
-	// quorumCheckLife is how long a node's word on its map counts.
-	quorumCheckLife = 500 * ms
-	// firstElectors is how many nodes are asked at a region's first start. A replica set is
-	// no majority of them, and a large region need not wait for most of its nodes.
-	firstElectors = 2*topology.Replicas + 1
-)
-
 func (n *core) mapVersion() uint64 {
 	if region := n.env.Map.Regions[n.home]; region != nil {
 		return region.Version

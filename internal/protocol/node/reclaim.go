@@ -7,17 +7,6 @@ import (
 
 // How the node gives memory back: expiry, eviction, and tombstones on disk.
 
-// Shares of the memory limit, in percent.
-const (
-	// tombstoneShare is what tombstones take before they move to disk.
-	tombstoneShare = 1
-	// evictShare is the use from which values are evicted.
-	evictShare = 97
-)
-
-// minAbsentBytes is the least allowance for deletes of absent keys; see allowDeletes.
-const minAbsentBytes = 256 << 20
-
 // reclaim runs after the replicas' ticks, and between the batches of a replay. It
 // reports whether work is left.
 func (n *memory) reclaim() (more bool) {

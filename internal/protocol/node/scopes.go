@@ -146,9 +146,6 @@ func (n *core) numberShards(table *topology.Scopes) {
 	}
 }
 
-// keysPerTick bounds the search for a prefix to about 0.1 ms of each tick.
-const keysPerTick = 2048
-
 // tickScopes looks for keys of the prefix whose scope is changing.
 func (n *core) tickScopes() {
 	if !n.env.Scopes.Changing() {

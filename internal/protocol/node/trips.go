@@ -11,19 +11,6 @@ type trips struct {
 	mean stamp.Time
 }
 
-const (
-	tripTicks = 16
-	// A trip is unusual from unusualTrips times the mean. One counts as maxTrip at most.
-	unusualTrips = 3
-	maxTrip      = 70 * ms
-	// calmTrip is the longest trip between zones that has no queue in it.
-	calmTrip = 2 * ms
-	// A replica is slow once its trips pass the mean by one part in slowShare, and calmTrip more.
-	slowShare = 8
-	// slowFor is how long new requests then go to others.
-	slowFor = stamp.Second
-)
-
 func (t *trips) note(trip stamp.Time) {
 	t.sum += min(trip, maxTrip)
 	t.count++

@@ -18,9 +18,6 @@ type witness struct {
 	savedAt stamp.Time
 }
 
-// witnessEvery is how often that is journalled.
-const witnessEvery = 200 * ms
-
 func (w *witness) find(node topology.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(w.Nodes, node, func(n wire.NodeReach, id topology.NodeID) int { return cmp.Compare(n.Node, id) })
 }

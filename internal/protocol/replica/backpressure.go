@@ -41,27 +41,6 @@ type follower struct {
 	excusedTill stamp.Time
 }
 
-const (
-	// maxTrip is about the longest round trip. A region that lags by strainedAt
-	// shows what it can take, and writers are held so that it lags by windowSpan.
-	maxTrip, strainedAt, windowSpan = 300 * ms, 500 * ms, 800 * ms
-	// A region stands still if its reach does not move for stillAfter. One that
-	// is strained moves in fits, and gets longer.
-	stillAfter, strainedStillAfter = 300 * ms, 2 * stamp.Second
-	// restartSpan is how long a link takes to get going again.
-	restartSpan = 2 * maxTrip
-	// One in drainShare of the entries that a region applies goes to its backlog.
-	drainShare = 4
-	// firstRate is assumed until more is known, and rateMemory smooths the rate.
-	firstRate  = 1000
-	rateMemory = stamp.Second
-	// leastWindow lets a replica with few writes go on beside one with a flood.
-	leastWindow = 16
-
-	// MaxHold is how long a write waits for room before it is refused.
-	MaxHold = 500 * ms
-)
-
 func (f *follower) still(mono stamp.Time) bool {
 	if f.strained {
 		return mono-f.movedAt > strainedStillAfter

@@ -42,10 +42,6 @@ type durable struct {
 	heldAcks heldAcks
 }
 
-// CeilingLead is how far ahead of closed the ceiling is set. A replica that
-// resumes waits for the clock to pass it.
-const CeilingLead = 400 * ms
-
 // journal records something that the replica is about to vouch for.
 func (s *Replica) journal(m wire.Message) {
 	s.note(m)

@@ -11,10 +11,6 @@ type frontier struct {
 	movedAt stamp.Time
 }
 
-// catchUp is how much standing still each microsecond of progress makes up for. The
-// last writes before a cut may come late, by a third region, and must not end the silence.
-const catchUp = 4
-
 // note takes a time up to which somebody holds the region's writes.
 func (f *frontier) note(at, mono stamp.Time) {
 	if at > f.at {

@@ -14,9 +14,6 @@ type hiddenSweep struct {
 	last bool
 }
 
-// hiddenSweepEvery spaces the passes while hidden values may still arrive.
-const hiddenSweepEvery = stamp.Second
-
 // hearLosses takes on what the source of a copy hides, before any of its records. It may
 // have freed such values, and older sessions must get LOST for them, not a miss.
 func (s *Replica) hearLosses(marks *wire.Marks) {

@@ -25,15 +25,6 @@ type inquest struct {
 	answered int
 }
 
-const (
-	// rollCalls is one to see that all nodes are in reach, and one to hear what they have
-	// added to the restart's record since.
-	rollCalls = 2
-	// rollPatience is how long a group that may hide waits for all nodes to answer one call,
-	// which takes about a quarter of that.
-	rollPatience = 6 * stamp.Second
-)
-
 // needsInquest reports whether the group may have lost a write that anyone was told of.
 func (s *Replica) needsInquest(a, b *answer) bool {
 	if s.dating.wrong { // it only dates anew a loss that already hides

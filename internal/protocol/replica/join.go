@@ -40,16 +40,6 @@ type joining struct {
 	refounding
 }
 
-const (
-	probeEvery = 20 * ms
-	keptRounds = 64
-	// answerLife is how long an answer is acted on.
-	answerLife = 300 * ms
-	// preferTaking is how long a replica that could resume waits to hear from both
-	// peers. With both active it does not rely on its disk.
-	preferTaking = 150 * ms
-)
-
 // Start lets the replica act under the claim that the map gives this node. Whole
 // says that the journal provably lacks nothing.
 func (s *Replica) Start(whole bool) {

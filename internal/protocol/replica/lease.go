@@ -24,12 +24,6 @@ type loadLease struct {
 }
 
 const (
-	// leaseTerm is how long a dead loader holds up the others.
-	leaseTerm = 500 * ms
-	// After maxFailures the row probably cannot be loaded, and nobody waits for it.
-	maxFailures = 2
-	// maxLeases bounds those of one term. Further keys are loaded by all who miss.
-	maxLeases = 4096
 	// otherRegion holds a lease while this one waits for its fill. Clients' loaders are odd.
 	otherRegion = 2
 )

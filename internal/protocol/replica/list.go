@@ -10,9 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
 
-// listBatch is about how many keys one step of a listing returns.
-const listBatch = 128
-
 // list returns the live keys from cursor on, as far as one step goes.
 //
 // A cursor is a position in hash order, so the steps of a listing may go to

@@ -38,19 +38,6 @@ type help struct {
 	askedAt, until stamp.Time
 }
 
-const (
-	// A direct stream is late after its patience, and silent after twice that.
-	minPatience, maxPatience = 30 * ms, 400 * ms
-	silentAfter              = 120 * ms
-	spacingMemory            = stamp.Second
-	// backlogGrace is a little over the longest round trip: a direct stream takes that
-	// to come back, and may deliver a backlog in bursts so far apart.
-	backlogGrace = 400 * ms
-	// overtakeEvery spaces out the requests of a replica that is far behind though
-	// its direct stream delivers. They help if the link is slow, and not if the replica is.
-	overtakeEvery = 2 * stamp.Second
-)
-
 // delivered notes a message from the counterpart.
 func (f *repairing) delivered(watermark stamp.Time, env *Env) {
 	// One pause must not be taken for the usual wait.

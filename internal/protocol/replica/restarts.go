@@ -33,9 +33,6 @@ type Restarts struct {
 	Cleared stamp.Time
 }
 
-// restartSpread is how long nodes in reach get to add their part to a new restart.
-const restartSpread = 300 * ms
-
 // HearRestarts merges another node's list.
 func (e *Env) HearRestarts(theirs wire.Restarts) {
 	own, changed := &e.Restarts, false

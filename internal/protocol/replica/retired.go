@@ -35,13 +35,6 @@ func (e *Env) Seal(seals *wire.Seals) {
 	e.Clamp(&e.Cut)
 }
 
-const (
-	// pollEvery is over the longest round trip, and under a subscription's lease.
-	pollEvery = 3 * lease / 4
-	// dropTogether bounds the writes that one step of upkeep drops.
-	dropTogether = 1024
-)
-
 // poll is one round of asking the shard's replicas about a retired region.
 type poll struct {
 	at stamp.Time

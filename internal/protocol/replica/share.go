@@ -12,11 +12,6 @@ import (
 // spread over the three. The other two stand by, and their replicas take it from
 // the peer that gets it. They send it after all if those replicas make no headway.
 
-// standbyFor is how long a direct stream waits for news of headway: the longest round
-// trip, another for which the news queues behind the other side's backlog, and the
-// time between two reports.
-const standbyFor = 2*maxTrip + 2*renewEvery
-
 // carrier returns the direct stream that takes the shard's backlog to sub's region: the
 // first in the shard's order that has both its ends. The shards of a broken direct stream
 // are spread over the other two.

@@ -1,15 +1,5 @@
 package trunk
 
-// Flow control. A sender may be ahead of the peer's Handler by a credit, so that
-// is the most that either end holds of the stream. Each end has its own, from its
-// Group's memory, and the smaller one counts.
-const (
-	// creditRate is the speed that a credit should allow, in bytes a second.
-	creditRate = 256 << 20
-	// minCredit lets a node's third of an 8 MB backlog leave at once.
-	minCredit, maxCredit = 4 << 20, 64 << 20
-)
-
 // shareMemory divides the Group's memory among so many trunks, and their two directions.
 func (g *Group) shareMemory(trunks int) {
 	g.creditShare.Store(g.maxBytes / int64(2*max(trunks, 1)))

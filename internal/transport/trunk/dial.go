@@ -7,17 +7,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
-const (
-	// Probes overlap, and each ends before the system would send its SYN again,
-	// so the first one after a partition heals gets straight through.
-	probeEvery, quickProbeEvery = 100 * time.Millisecond, 20 * time.Millisecond
-	connectTimeout              = time.Second
-	handshakeTimeout            = 5 * time.Second
-	// holdBack is the pause after a connection that has not become a lane. The
-	// peer is then paused, starting or unwilling, and more would not help.
-	holdBack = time.Second
-)
-
 // dials are a trunk's attempts to make lanes.
 type dials struct {
 	// endProbes is set while the path is being probed.

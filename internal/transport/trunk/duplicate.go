@@ -5,17 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// duplicateAfter lets the caller hand over all of a backlog before lanes are
-	// spent on second copies.
-	duplicateAfter = 30 * time.Millisecond
-	// duplicateUpTo is how far second copies fill a lane. The rest of its second flight
-	// is kept for a backlog that comes late, such as the share of a node that is down.
-	duplicateUpTo = 2 * firstWindow
-	// duplicateStep is how many lanes are written at a time. Each takes a buffer until then.
-	duplicateStep = 16
-)
-
 // duplicate sends a recovery's chunks once more, on lanes that have room. One lost
 // packet would otherwise hold up the whole backlog for a round trip or two, and of a
 // backlog's thousands of packets one usually is lost. The latest chunks go first,

@@ -10,17 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
-const (
-	// TCP counts its window in packets, so flights are counted in whole ones too.
-	// At an MTU of 1,500 each takes packetBytes of a chunk, with room for all headers.
-	packetBytes = 1350
-	// firstWindow is TCP's initial window.
-	firstWindow = 10 * packetBytes
-	twoFlights  = 3 * firstWindow
-	// maxWindow is what Linux lets a connection have in flight by default.
-	maxWindow = 4 << 20
-)
-
 // The dialler's system keeps idle lanes known to firewalls. Its probes cause no back-off,
 // and a lane outlives an hour in which they go unanswered. They are answered, so the
 // acceptor need only find the lanes whose closing it has missed.

@@ -8,24 +8,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
-const (
-	// A path is narrow once a tick's resent bytes are over narrowBytes, and over one
-	// in narrowShare of those delivered. Packets lost at random are far fewer.
-	narrowBytes, narrowShare = 64 << 10, 16
-	// A rate is measured over rateTicks, and the best of the last ratesKept counts.
-	rateTicks, ratesKept = 9, 40
-	// queueTarget is how long bytes should wait, in the sockets and on the path.
-	queueTarget = 30 * time.Millisecond
-	// mostGain is how far the pace may exceed the rate, which lets that grow.
-	mostGain = 1.1
-	// paceBurst is the most sending that a pause makes up for.
-	paceBurst = 10 * time.Millisecond
-	// The reserve's lanes start openEvery apart, which is a quarter of 1 Gbit/s, since the
-	// trunks of three replicas may share a link. A pause makes up for openBurst at most.
-	openEvery = time.Second * firstWindow / (125e6 / 4)
-	openBurst = 4 * time.Millisecond
-)
-
 // pacer keeps a recovery within a narrow path. Each lane's TCP finds room for itself
 // alone, so together they would keep losing packets, and a lane that loses its last
 // ones holds the stream up for a timeout.

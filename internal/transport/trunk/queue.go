@@ -9,12 +9,7 @@ import (
 
 const (
 	// A session's stream is a run of batches, each behind a length of four bytes.
-	lengthBytes   = 4
-	maxBatchBytes = 1 << 30
-	// maxQueuedBytes is the backlog at which a session is ended.
-	maxQueuedBytes = 256 << 20
-	// streamBlockBytes is the least that is allocated for the stream.
-	streamBlockBytes = 16 << 10
+	lengthBytes = 4
 )
 
 // queue holds the part of a session's stream that is in no chunk yet. It has a lock

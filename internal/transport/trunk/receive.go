@@ -10,13 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
-const (
-	// deliveryBytes is about the most that one call of the Handler is given.
-	deliveryBytes = 56 << 10
-	// keptBytes is the most memory that is kept for putting batches together.
-	keptBytes = 512 << 10
-)
-
 // incoming is a session's receiving half.
 type incoming struct {
 	// seq is the last chunk that has joined the stream, and early holds later ones.

@@ -6,12 +6,6 @@ import (
 	"time"
 )
 
-const (
-	maxChunkBytes = firstWindow / 2
-	// largeBytes is the queue from which progress is reported as Drained.
-	largeBytes = 64 << 10
-)
-
 // outgoing is a session's sending half.
 type outgoing struct {
 	// seq is the last chunk's number. Sent counts the bytes of all chunks, and

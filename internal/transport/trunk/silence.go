@@ -11,10 +11,6 @@ import "time"
 // the path works and the old lanes do not. A peer that wakes from a pause could look the
 // same, so either it must be in doubt too, or its system must have been silent.
 
-// volleyShare says how many lanes are dialled in doubt: one for so many of the reserve.
-// More would carry more in their first flight, but their handshakes would delay it.
-const volleyShare = 8
-
 // unproven reports whether no round trip has succeeded since the doubt began.
 func (p *path) unproven() bool { return p.doubtedAt > p.answeredAt }
 

@@ -1,0 +1,108 @@
+package trunk
+
+import "time"
+
+// What TCP does.
+const (
+	// TCP counts its window in packets, so flights are counted in whole ones too.
+	// At an MTU of 1,500 each takes packetBytes of a chunk, with room for all headers.
+	packetBytes = 1350
+	// firstWindow is TCP's initial window.
+	firstWindow = 10 * packetBytes
+	twoFlights  = 3 * firstWindow
+	// maxWindow is what Linux lets a connection have in flight by default.
+	maxWindow = 4 << 20
+)
+
+// Flow control and buffers.
+const (
+	// Flow control. A sender may be ahead of the peer's Handler by a credit, so that
+	// is the most that either end holds of the stream. Each end has its own, from its
+	// Group's memory, and the smaller one counts.
+	//
+	// creditRate is the speed that a credit should allow, in bytes a second.
+	creditRate = 256 << 20
+	// minCredit lets a node's third of an 8 MB backlog leave at once.
+	minCredit, maxCredit = 4 << 20, 64 << 20
+
+	// maxBatchBytes bounds what a damaged length can make a reader allocate.
+	maxBatchBytes = 1 << 30
+	// maxQueuedBytes is the backlog at which a session is ended.
+	maxQueuedBytes = 256 << 20
+	// streamBlockBytes is the least that is allocated for the stream.
+	streamBlockBytes = 16 << 10
+
+	// deliveryBytes is about the most that one call of the Handler is given.
+	deliveryBytes = 56 << 10
+	// keptBytes is the most memory that is kept for putting batches together.
+	keptBytes = 512 << 10
+
+	// maxChunkBytes is the most of the stream that one frame on a lane carries.
+	maxChunkBytes = firstWindow / 2
+	// largeBytes is the queue from which progress is reported as Drained.
+	largeBytes = 64 << 10
+)
+
+// Dialling, and noticing silence.
+const (
+	// Probes overlap, and each ends before the system would send its SYN again,
+	// so the first one after a partition heals gets straight through.
+	probeEvery, quickProbeEvery = 100 * time.Millisecond, 20 * time.Millisecond
+	connectTimeout              = time.Second
+	handshakeTimeout            = 5 * time.Second
+	// holdBack is the pause after a connection that has not become a lane. The
+	// peer is then paused, starting or unwilling, and more would not help.
+	holdBack = time.Second
+
+	// minTimeout is the least that TCP waits, beyond a round trip, before it sends again.
+	minTimeout = 200 * time.Millisecond
+	// giveUpAfter is the silence that ends a session, or a lane that others outlive.
+	giveUpAfter = 3 * time.Second
+	// neededFor is how long a wish for a session lasts.
+	neededFor = 3 * time.Second
+	// pingEvery is how often a trunk that carries nothing is checked.
+	pingEvery = 10 * time.Second
+
+	// volleyShare says how many lanes are dialled in doubt: one for so many of the reserve.
+	// More would carry more in their first flight, but their handshakes would delay it.
+	volleyShare = 8
+)
+
+// The reserve of idle connections, and second copies.
+const (
+	// duplicateAfter lets the caller hand over all of a backlog before lanes are
+	// spent on second copies.
+	duplicateAfter = 30 * time.Millisecond
+	// duplicateUpTo is how far second copies fill a lane. The rest of its second flight
+	// is kept for a backlog that comes late, such as the share of a node that is down.
+	duplicateUpTo = 2 * firstWindow
+	// duplicateStep is how many lanes are written at a time. Each takes a buffer until then.
+	duplicateStep = 16
+)
+
+// Pacing a narrow path.
+const (
+	// A path is narrow once a tick's resent bytes are over narrowBytes, and over one
+	// in narrowShare of those delivered. Packets lost at random are far fewer.
+	narrowBytes, narrowShare = 64 << 10, 16
+	// A rate is measured over rateTicks, and the best of the last ratesKept counts.
+	rateTicks, ratesKept = 9, 40
+	// queueTarget is how long bytes should wait, in the sockets and on the path.
+	queueTarget = 30 * time.Millisecond
+	// mostGain is how far the pace may exceed the rate, which lets that grow.
+	mostGain = 1.1
+	// paceBurst is the most sending that a pause makes up for.
+	paceBurst = 10 * time.Millisecond
+	// The reserve's lanes start openEvery apart, which is a quarter of 1 Gbit/s, since the
+	// trunks of three replicas may share a link. A pause makes up for openBurst at most.
+	openEvery = time.Second * firstWindow / (125e6 / 4)
+	openBurst = 4 * time.Millisecond
+)
+
+// The relations that the code relies on. One that does not hold fails to compile.
+const (
+	// A session outlasts the retransmissions of a short cut.
+	_ = uint64(giveUpAfter - 2*minTimeout)
+	// A chunk fits in a new connection's first flight.
+	_ = uint64(firstWindow - maxChunkBytes)
+)
