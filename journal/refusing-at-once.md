@@ -20,7 +20,7 @@ So each node follows a **frontier** for each region: the furthest that it, its p
 
 A third region's news of the last writes comes late, and would restart a plain timer. So progress only makes up for four times as much standing still.
 
-With a hop every 4 ms, the last session whose write was taken had left 23 ms into the cut. That window remains: closing it means making healthy writes wait. The simulator widens it in half of its rough schedules, with `Tuning.CutGrace`, to go on checking what follows such a write.
+With a hop every 4 ms, the last session whose write was taken had left 23 ms into the cut. Closing that window means making healthy writes wait, which [we later did](waiting-for-arrival.md). The simulator widens it in half of its rough schedules, with `Tuning.CutGrace`, to go on checking what follows such a write.
 
 The simulator also found a replica that resumed, read its peers' old reports, and declared a cut. One replica's word is now final only if the entry server's own frontier agrees, or no other is left to ask.
 

@@ -37,7 +37,7 @@ func (r *rig) retire(region string, flags ...string) {
 
 func TestWhatDependsOnAGoneRegionIsNeverShown(t *testing.T) {
 	t.Parallel()
-	r := start(t, 3, 3)
+	r := start(t, 3, 6)
 	r.expected = []string{"LOST"}
 	east, gone := r.nodesIn("us-east"), r.nodesIn("us-west")
 	survivors := slices.Concat(east, r.nodesIn("eu-west"))
@@ -47,9 +47,15 @@ func TestWhatDependsOnAGoneRegionIsNeverShown(t *testing.T) {
 	bystander := r.session(east...)
 	bystander.mustRead("fare")
 
-	r.fault("cut", "us-west")
+	// Only the fare's group is cut off. The other one's stream brings the booking's time.
+	holders := r.holders()("fare")
+	for _, name := range holders {
+		for _, region := range []string{"us-east", "eu-west"} {
+			r.fault("cut", strings.Replace(name, "us-east", "us-west", 1), region)
+		}
+	}
 	booking.mustSet("fare")
-	booking.move("us-east")
+	booking = booking.on(east[slices.IndexFunc(east, func(n node) bool { return !slices.Contains(holders, n.Name) })])
 	booking.mustSet("hold")
 	for _, n := range gone {
 		r.fault("kill", n.Name)

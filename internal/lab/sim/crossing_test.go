@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -13,16 +14,21 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 	direct(t, Chaos, []int{3, 4, 3}, asItIs, func(w *world) {
 		east, west := w.regions[0], w.regions[1]
 		w.runFor(second)
+		arrivesWithin := func(m *machine) stamp.Time {
+			if m == west[3] {
+				return 3 * replica.IdleBeat
+			}
+			return replica.IdleBeat + 5*ms
+		}
 		hop := func(to *machine, within stamp.Time, want error) {
 			s := w.set(east[0], 0, newSession())
 			w.runFor(w.wan[0][1])
 			w.expectWithin(within, want, w.issue(node.Op{Kind: node.Set}, 1, to, s, nil))
 		}
 		for _, m := range west {
-			hop(m, 5*ms, nil)
+			hop(m, arrivesWithin(m), nil)
 		}
 		mend := w.isolateRegion(0)
-		w.runFor(50 * ms)
 		for range 10 { // the third region's last news comes meanwhile
 			for _, m := range west {
 				hop(m, readWithin, node.ErrTryAgain)
@@ -31,9 +37,51 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 		mend()
 		w.runFor(second)
 		for _, m := range west {
-			hop(m, 5*ms, nil)
+			hop(m, arrivesWithin(m), nil)
 		}
 	})
+}
+
+// A session that leaves at any moment of a cut can go on in one region or the other.
+func TestNoSessionIsStrandedByCrossingACut(t *testing.T) {
+	for name, kind := range map[string]node.Kind{"it reads first": node.Get, "it writes first": node.Set} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				east, west := w.regions[0][0], w.regions[1][0]
+				w.set(west, 1, newSession())
+				w.runFor(second)
+				var sessions []session
+				cross := func(left *call) {
+					first := &call{m: west, keys: []int{1}, session: left.session}
+					if kind == node.Set {
+						first = w.issue(node.Op{Kind: kind}, 2, west, left.session, nil)
+					}
+					first.then = func(c *call) { sessions = append(sessions, c.session) }
+					w.send(first, w.wan[0][1])
+				}
+				var mend func()
+				for i := range 60 {
+					if i == 20 {
+						mend = w.isolateRegion(0)
+					}
+					leave := w.issue(node.Op{Kind: node.Set}, 0, east, newSession(), nil)
+					leave.then = cross
+					w.send(leave, 0)
+					w.runFor(2 * ms)
+				}
+				w.runFor(300 * ms)
+				for _, s := range sessions {
+					if w.ask(&call{m: west, keys: []int{0, 2}, session: s}).op.Err != nil {
+						w.expect(nil, w.ask(&call{m: east, keys: []int{0, 2}, session: s}))
+					}
+				}
+				if len(sessions) != 60 {
+					w.failf("%d of 60 sessions were answered", len(sessions))
+				}
+				mend()
+			})
+		})
+	}
 }
 
 func TestAnOutageEndsWithTheFirstAnswer(t *testing.T) {

@@ -57,6 +57,53 @@ func TestARestoreThatOnlyADependentWriteShows(t *testing.T) {
 	}
 }
 
+// The other region hears nothing of the doomed shard after the snapshots, or hears it late.
+// Such a write is either refused, or gives the restore away.
+func TestADependentWriteShowsARestoreThoughItsShardWasNotHeard(t *testing.T) {
+	for name, fault := range map[string]func(*world) (mend func()){
+		"one group is cut off": func(w *world) func() { return w.cutBetween(w.regions[0][3:], w.regions[1]) },
+		"the links lag":        func(w *world) func() { return w.lagGradually(pipesBetween(w.regions[0], w.regions[1])) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{6, 6}, func(p *plan) { twoShards(p); syncingAlways(p) }, func(w *world) {
+				east, west := w.regions[0], w.regions[1]
+				old := w.set(east[3], doomedKey, newSession())
+				w.runFor(second)
+				mend := fault(w)
+				backUp(east)
+				w.runFor(800 * ms)
+				w.ask(w.issue(node.Op{Kind: node.Set}, sparedKey, west[0], w.set(east[3], doomedKey, old), nil))
+				mendAll := w.isolateRegion(0)
+				w.runFor(2 * second) // the links time out
+				w.restoreWhole(east)
+				mend()
+				mendAll()
+				startAll(east)
+				w.control.away = true
+				for range 100 {
+					w.runFor(50 * ms)
+					w.follow(pick(w.dice, w.machines...)) // the oracle judges it
+				}
+				w.control.away = false
+			})
+		})
+	}
+}
+
+// lagGradually delays links by 2 s, with no moment of silence.
+func (w *world) lagGradually(pipes []*pipe) (mend func()) {
+	setLag := func(lag stamp.Time) {
+		for _, p := range pipes {
+			p.lag = lag
+		}
+	}
+	for lag := stamp.Time(0); lag < 2*second; lag += 2 * ms {
+		setLag(lag)
+		w.runFor(4 * ms)
+	}
+	return func() { setLag(0) }
+}
+
 // The backup is made in the cut, so nothing could ever show that the group went on after it.
 func TestNoWriteDependsOnWhatOnlyACutOffRegionHas(t *testing.T) {
 	direct(t, Disaster, []int{3, 3}, twoShards, func(w *world) {

@@ -153,16 +153,19 @@ func TestUncoverableReadsLeaveSlotsForOthers(t *testing.T) {
 	})
 }
 
-// An honest write needs one round trip in its region, whatever its token has met.
+// An honest write needs one round trip in its region, once its past has arrived there.
 func TestHonestWritesAreNotHeld(t *testing.T) {
 	direct(t, Chaos, []int{6, 6}, func(p *plan) { p.shards = 2 }, func(w *world) {
 		w.awaitSpread(w.now + second)
+		var entry *machine
 		write := func(key int, s session) session {
-			return w.askWithin(5*ms, w.issue(node.Op{Kind: node.Set}, key, pick(w.dice, w.regions[0]...), s, nil))
+			return w.askWithin(5*ms, w.issue(node.Op{Kind: node.Set}, key, entry, s, nil))
 		}
 		for i := range 20 {
+			entry = pick(w.dice, w.regions[0]...)
 			moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
-			write(2, write(1, moved))
+			write(2, write(1, w.askWithin(readWithin, &call{m: entry, keys: []int{3}, session: moved})))
+			entry = pick(w.dice, w.regions[0]...)
 			// This one stays in its region, and reads the other's write as soon as it shows.
 			read := &call{m: pick(w.dice, w.regions[0]...), keys: []int{0}, session: newSession()}
 			for last := len(w.writes) - 3; read.got == nil || read.got[0] != last; {
@@ -212,7 +215,7 @@ func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
 				for i := range 40 {
 					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
 					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
-					past := w.askWithin(promptly, wrote)
+					past := w.askWithin(readWithin, wrote)
 					// Once these are answered, every replica has its past.
 					for _, m := range w.regions[0] {
 						w.askWithin(readWithin, &call{m: m, keys: []int{0, 1}, session: past})

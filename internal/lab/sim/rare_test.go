@@ -201,7 +201,7 @@ func TestAWriteFromBeforeItsSessionsEraIsRefusedWhereThatIsUnheard(t *testing.T)
 
 // The group comes back on empty disks sooner than its last versions lead the clock.
 func TestAQuickRecoveryHidesAValueWhoseVersionLeads(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+	direct(t, Disaster, []int{3, 3}, overlookCuts, func(w *world) {
 		m := w.regions[0][0]
 		w.runFor(second)
 		leading := node.Op{Kind: node.Set, ID: stamp.Version{Time: m.clock() + 245*ms}}

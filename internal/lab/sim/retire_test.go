@@ -27,7 +27,7 @@ func (w *world) refill(m *machine, key int, s session) {
 }
 
 func TestWhatDependsOnAGoneRegionsLostWriteIsNeverShown(t *testing.T) {
-	direct(t, Chaos, []int{3, 3, 3}, retiring, func(w *world) {
+	direct(t, Chaos, []int{3, 3, 3}, func(p *plan) { retiring(p); overlookCuts(p) }, func(w *world) {
 		const fare, hold, seat = 0, 1, 2
 		home, survivors, dying := w.regions[0][0], w.machines[:6], w.regions[2][0]
 		booking := w.set(dying, fare, newSession())

@@ -18,6 +18,7 @@ func (n *admission) requestFor(t *token.Token, keys [][]byte, req *wire.Request)
 	if len(t.Recent()) > 0 {
 		floor := n.floor()
 		t.FoldPassed(&floor)
+		t.FoldForeign(n.home) // see arrival.go
 	}
 	req.Own = wire.Own{}
 	for i := 0; i < len(keys) && len(t.Recent()) > 0; i++ {

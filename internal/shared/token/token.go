@@ -127,6 +127,18 @@ func (t *Token) FoldPassed(floor *stamp.Vector) {
 	t.fold(n)
 }
 
+// FoldForeign moves the recent writes of other regions than home into Cut, so that any
+// read waits for them.
+func (t *Token) FoldForeign(home stamp.Region) {
+	end := 0
+	for i, w := range t.Recent() {
+		if w.Region != home {
+			end = i + 1
+		}
+	}
+	t.fold(end)
+}
+
 // fold moves the n oldest recent writes into Cut. Folding goes oldest first
 // across regions because a write depends on the ones listed before it.
 func (t *Token) fold(n int) {
