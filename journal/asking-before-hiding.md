@@ -60,11 +60,38 @@ We had rejected that refusal, since a session can then not write after crossing 
 
 We first kept the refusal and asked after every start, with an allowance for the writes that are taken as a cut begins. That left the question nothing to find, since no other writes are taken.
 
-**What stays:** whole volumes that no other region heard go on past their ceiling, which leads by up to 400 ms, and whose lost writes reached no other replica. That takes a cut or a long lag that begins about when the snapshot is made.
-
 **A wrong guess:** that it was enough to hold other regions' writes back once the group had resumed. Streams outlive a partition, and had delivered the write while the replica still waited.
 
 **Another:** that `recover` could give new grants as it always had. A restored council has an old term, so its decisions give way to the lost history's when the cut heals. The replicas had then seen grants that the map lacked, and never refounded, in about half of the runs on real processes. A group that has gathered now gets the word alone.
+
+## Which restores can be seen
+
+We had written that whole volumes go unnoticed if no other region heard them go on. To learn whether anybody knew better in those cases, we played 1,260 restores in the simulator. They varied the layout, the disks, the link to another region, who held the evidence, and the time from the snapshot to a write that no other replica got. The table gives the longest such time after which the replaced value was shown, of 0, 50, 150, 300, 500, 800 and 1,500 ms.
+
+| disks | evidence | before | now |
+| --- | --- | --- | --- |
+| snapshots, with the default `sync` | any | never | never |
+| rolled back in place, so that they prove whole | the writer's token | 300 ms | never; 0 ms if other groups ran on |
+| the same | a dependent write in the region | 150 ms | 0 ms |
+| those, or snapshots with `--sync=always` | a dependent write in another region, across a cut | 50 ms | never |
+| the same | that, over a link that lags | **any** | never |
+| snapshots with `--sync=always` | the token, or a dependent write in the region | 300 ms | 300 ms |
+
+There were three faults.
+
+- **A link that lags is never silent**, so writes were taken whose past nobody there had heard of. They now [wait for it](waiting-for-arrival.md).
+- **The proof stayed with one group.** If only another shard's stream had got through, that group knew that its disks were old, and the one that had lost the write did not. Pings now spread the suspicion through the region. A group that then lacks a dependent's time answers nothing until the roll has settled it. Asking after every start would have been simpler, but a forged token could then make a restart wait for the operator.
+- **A journal that has lost nothing got the same 650 ms of doubt** as one that a loss of power may have cut short. It now gets none if all three are such, and a node that remembers it any later is believed.
+
+**What stays** is what a crash at the moment of the snapshots leaves too, in every node and token.
+
+| restore | the crash that looks the same |
+| --- | --- |
+| Disks with `--sync=always`, and a write under their ceiling, which leads by up to 400 ms | A loss of power. Sessions hold [times that no disk has](copied-journals.md#what-stays). The token also has 11 bits of the key's hash, as it would after a write of a colliding key on another shard. |
+| One group's disks, and a write that came before any ping or stream had left | A kill. The time is one that other groups served at. |
+| Two disks, and a write just after the third replica lost touch | A loss of power to those two. |
+
+A node that knows better may also answer late. Another region that has meanwhile been given the group's watermark shows the dependent write beside the old value, until the operator accepts the loss.
 
 ## A fork that is found late
 

@@ -28,6 +28,27 @@ func TestAHistoryThatBeganJustAfterACopyIsRefused(t *testing.T) {
 	}
 }
 
+// Without Syncs.Always, a whole journal has every time that its node gave out. So a later
+// one shows a disk that was put back in place, though it is under the ceiling.
+func TestAHistoryThatBeganJustAfterAnExactJournalIsRefused(t *testing.T) {
+	for _, after := range []stamp.Time{0, 100 * ms, 300 * ms} {
+		t.Run(fmt.Sprint(after.Duration()), func(t *testing.T) {
+			direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+				older := w.setSoon(w.machines[0], fare)
+				w.runFor(second + w.between(0, second))
+				backUp(w.machines)
+				w.runFor(after)
+				lost := w.setSoon(w.machines[0], fare)
+				w.restoreWhole(w.machines)
+				startAll(w.machines)
+				w.awaitReady()
+				w.expectRefusals(w.machines, lost)
+				w.shows(w.get(w.machines[1], fare, older.session), older.write.number)
+			})
+		})
+	}
+}
+
 // The copies of busy nodes hold entries that were on their way to the disk.
 func restoreRecentCopies(w *world, age stamp.Time, busy bool) {
 	older := w.setSoon(w.machines[0], fare)

@@ -14,10 +14,10 @@ import (
 // asks the question of an inquest too. While some node may yet explain such a time, the
 // group exchanges nothing with the replicas that hold the write, which keeps it invisible.
 //
-// Disks are suspect if they are copies, or another region heard the group go on after them.
-// Others are not asked, since a forged token can claim a time in any outage, and would cost
-// a plain restart all its values. But nodes take no write whose past lies beyond a cut, so
-// a dependent of a history that went on for long after the disks comes with that proof.
+// Disks are suspect if those of some group of the region are copies, or were outlived by what
+// another region heard of that group. Others are not asked, since a forged token can claim a
+// time in any outage, and would cost a plain restart all its values. But nodes take no write
+// before its past has arrived, so a dependent of a lost history comes with that proof.
 
 // unserved reports whether no group of the region is known to have served at local time t.
 func (s *Replica) unserved(t stamp.Time) bool {
@@ -25,7 +25,32 @@ func (s *Replica) unserved(t stamp.Time) bool {
 }
 
 // lacks reports whether t may be of a history that suspect disks lack.
-func (s *Replica) lacks(t stamp.Time) bool { return s.doubts.Unasked && s.unserved(t) }
+func (s *Replica) lacks(t stamp.Time) bool {
+	return (s.doubts.Unasked || t <= s.env.Restarts.Suspect) && s.unserved(t)
+}
+
+// Suspect says that the region's disks may lack a history up to t.
+func (e *Env) Suspect(t stamp.Time) {
+	if t > e.Restarts.Suspect {
+		e.Restarts.Suspect, e.Restarts.suspectAt = t, e.Mono
+		e.Restarts.Changes++
+	}
+}
+
+// withholdsWatermark reports whether other regions would be shown a write that depends on
+// a time that the group lacks. The subscriber's node may hold one, or any that has spoken.
+// Groups that resume together get a moment to tell each other of suspect disks.
+func (s *Replica) withholdsWatermark(depended stamp.Time) bool {
+	d := &s.doubts
+	if len(d.Outages) == 0 {
+		return false
+	}
+	early := s.env.Now < d.Outages[len(d.Outages)-1].To+restartSpread
+	return s.lacks(depended) || slices.ContainsFunc(s.env.Restarts.Restarts, func(r wire.Restart) bool {
+		t := r.Depended[s.home]
+		return s.lacks(t) || early && s.unserved(t) && !d.Margins.Has(t)
+	})
+}
 
 // lacksDependency reports whether one of these writes depends on such a time. A replica
 // that may yet resume does not know its outage, and counts all times after its disk.
@@ -35,14 +60,30 @@ func (s *Replica) lacksDependency(from topology.NodeID, entries []*mvcc.Entry) b
 	}
 	d := &s.doubts
 	open := d.Unasked || d.auditing() && !slices.Contains(d.passed, from) // it may yet bring that proof
-	return open && slices.ContainsFunc(entries, func(e *mvcc.Entry) bool { return s.unserved(e.Deps[s.home]) })
+	// Other groups may lack a time that this one has been vouched, and have yet to hear.
+	early := d.Unasked && (s.env.Restarts.Suspect == 0 || s.env.Mono < s.env.Restarts.suspectAt+restartSpread)
+	return open && slices.ContainsFunc(entries, func(e *mvcc.Entry) bool {
+		return s.unserved(e.Deps[s.home]) || early && s.env.MayLieInOutage(e.Deps[s.home])
+	})
 }
 
 // checkDependents finds a fork, or ends the question, once every node has spoken.
 func (s *Replica) checkDependents() {
 	d := &s.doubts
-	if s.phase != wire.Active || !d.Unasked || len(d.Outages) > 0 && !s.env.AllHaveSpoken(d.Outages[len(d.Outages)-1].To) {
+	if d.impugned = false; s.phase != wire.Active || !d.Unasked && s.env.Restarts.Suspect == 0 {
 		return
+	}
+	if len(d.Outages) > 0 {
+		resumed := d.Outages[len(d.Outages)-1].To
+		if d.Unasked {
+			s.env.Suspect(resumed)
+		}
+		d.impugned = slices.ContainsFunc(s.env.Restarts.Restarts, func(r wire.Restart) bool {
+			return s.lacks(r.Depended[s.home]) && !d.Margins.Has(r.Depended[s.home])
+		})
+		if !s.env.AllHaveSpoken(resumed) {
+			return
+		}
 	}
 	for _, restart := range s.env.Restarts.Restarts {
 		if t := restart.Depended[s.home]; s.lacks(t) {
@@ -52,5 +93,5 @@ func (s *Replica) checkDependents() {
 			return
 		}
 	}
-	d.Unasked, s.history.unsaved = false, true
+	d.Unasked, s.history.unsaved = false, s.history.unsaved || d.Unasked
 }

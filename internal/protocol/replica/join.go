@@ -51,6 +51,9 @@ func (s *Replica) Start(whole bool) {
 		whole = false
 	}
 	s.replayJournalEnd()
+	if s.exact = whole && s.id.Complete && !s.env.Syncs.Always; !s.exact {
+		s.env.replayedSlack = max(s.env.replayedSlack, s.ceiling)
+	}
 	s.recoverStaged(whole && s.id.Complete)
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
 	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {

@@ -17,6 +17,9 @@ type Restarts struct {
 	proposals proposals
 	// Changes counts the changes to these.
 	Changes uint64
+	// Suspect is the time up to which some disks of this region may lack a history; see dependents.go.
+	// suspectAt is when that last rose.
+	Suspect, suspectAt stamp.Time
 	// newsAt is when the node last heard of a further restart.
 	newsAt stamp.Time
 	// Heard has a bit for each region whose list has been merged since the node started.
@@ -114,7 +117,7 @@ func (e *Env) Reached() stamp.Time {
 // past the journal's end than was known.
 func (e *Env) HearReached(t stamp.Time) (outran bool) {
 	own := &e.Restarts
-	outran = t > max(e.replayedCeiling, e.replayedUp, own.Cleared, own.outran) && (own.firstUp == 0 || t < own.firstUp)
+	outran = t > max(e.replayedSlack, e.replayedUp, own.Cleared, own.outran) && (own.firstUp == 0 || t < own.firstUp)
 	if outran {
 		own.outran = t
 	}
