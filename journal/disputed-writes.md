@@ -22,6 +22,8 @@ A hit used to be a `WP.GET`, which cannot tell a read-through from a plain read.
 
 The usual race, a slow load of an older row, cannot be told from this one. It now costs one more load. Django's `get_or_set` with a constant default reads plainly first, so that the constant replaces no write.
 
+**A wrong guess:** that a later fill of the same value cleared a write whose own revision it had replaced in the history. A newer row may have come between the two. It showed on starved processors, where clients' IDs led by 50 ms and more, so that only revisions could tell: 3 of 16 runs gave a session an older row. That fill's revision now stands for the write's.
+
 ## A `Set` that comes last
 
 A `Set` without a revision that *begins* after a newer row was cached looks exactly like the next change, and wins. The cache gets the same commands, with the same times, whether the fare went back to 480 or the application sent an old 480 late. So no rule can refuse one and keep the other, short of never giving a `Set`'s value to a read-through call, which released programs rely on. It is the application that writes an old value last, and only `SetRow` or a delete settles that race. `writeComesLate` shows both sides. Between regions, "begins" is judged by their clocks.

@@ -54,3 +54,33 @@ func TestAWriteIsDisputedOnlyIfARowMayBeNewer(t *testing.T) {
 		}
 	}
 }
+
+// The write's ID leads, so that only revisions tell. A slow load of its own row comes last,
+// and takes the place of its revision.
+func TestALateFillOfTheSameRowEndsNoDispute(t *testing.T) {
+	const ms = stamp.Millisecond
+	fill := func(log stamp.Log, at stamp.Time, value string, revision Revision) *Entry {
+		return stamped(log, longAgo+at, NewFill(Miss{Version: stamp.Version{Time: 1}}, longAgo-ms, []byte(value), 0, revision))
+	}
+	write := Record{Version: stamp.Version{Time: longAgo + 9*ms}, Value: []byte("480")}
+	SetRevision(&write, 1)
+	entries := []*Entry{stamped(0, longAgo, write), fill(3, ms, "399", 2), fill(6, 2*ms, "480", 1)}
+	for settled := range 1 << len(entries) {
+		s, hash := New(slab.NewOnHeap()), keyspace.Hash(fare)
+		s.Horizon = Everything.At
+		for _, early := range []bool{true, false} {
+			for i, e := range entries {
+				if settled>>i&1 != 0 == early {
+					s.Add(stamped(e.log(), e.From, e.Record))
+				}
+			}
+			if early {
+				s.Settle(math.MaxInt)
+			}
+		}
+		shown, e := s.Find(hash, fare, &Everything)
+		if !s.Disputed(hash, fare, &shown, e, &Everything, func(r Record) []byte { return r.Value }) {
+			t.Errorf("with entries %03b settled, %s is not disputed", settled, shown.Value)
+		}
+	}
+}
