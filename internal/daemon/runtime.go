@@ -11,8 +11,8 @@ import (
 
 const (
 	// MaxProcs is the most cores that a node uses unless GOMAXPROCS says more.
-	// One lock serialises the protocol, so further cores mostly wake each other.
-	MaxProcs = 4
+	// Local reads run at once, but one lock serialises the rest, so further cores mostly wait.
+	MaxProcs = 8
 	// minHeapBytes spaces out collections, which the small heap would otherwise
 	// bring after every few megabytes of garbage.
 	minHeapBytes = 32 << 20

@@ -80,12 +80,15 @@ func countWait(calls *overload.Calls, r *request, now time.Duration) {
 func (c *conn) noteLocalReads(reads []localRead) {
 	var calls overload.Calls
 	for i := range reads {
-		if string(reads[i].token) == token.New {
+		switch {
+		case !reads[i].answered:
+		case string(reads[i].tokenText) == token.New:
 			calls.First++
+		default:
+			calls.Later++
 		}
 	}
 	now := c.stopwatch.lap
-	calls.Later = len(reads) - calls.First
 	calls.Waited = time.Duration(calls.Later) * (now - c.intake.arrived)
 	c.server.gate.Note(now, calls)
 }

@@ -82,11 +82,10 @@ func BenchmarkCounting(b *testing.B) {
 	s := &Server{born: time.Now()}
 	c := &conn{server: s, meter: observe.New(observe.Source{}).Meter()}
 	c.relist()
-	c.localReads.keys = [][]byte{[]byte("fare")}
-	reads := []localRead{{command: commonest, end: 1}}
+	run := &localReads{keys: [][]byte{[]byte("fare")}, reads: []localRead{{command: commonest, end: 1, answered: true}}}
 	for b.Loop() {
 		c.lap()
 		c.listed.heard.Store(int64(c.stopwatch.lap))
-		c.endLocalReads(reads, 0)
+		c.endLocalReads(run)
 	}
 }

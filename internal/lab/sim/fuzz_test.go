@@ -149,6 +149,8 @@ func wellFormed(batch []byte) bool {
 func TestASealBehindTheHorizonHangsNoSnapshot(t *testing.T) {
 	w := smallWorld(Options{})
 	w.runFor(second)
+	w.healed = true // other clients stop, since they would get LOST
+	w.runFor(readWithin)
 	m := w.machines[0]
 	var frames wire.Writer
 	ping := &wire.Ping{Seals: wire.Seals{Sealed: 1 << 1}}
@@ -161,11 +163,7 @@ func TestASealBehindTheHorizonHangsNoSnapshot(t *testing.T) {
 	m.leave()
 	var answer *node.Op
 	m.submit(&node.Op{Kind: node.Get, Keys: [][]byte{[]byte("fare"), []byte("hold")}, Done: func(op *node.Op) { answer = op }})
-	func() {
-		defer tolerate()
-		w.healed = true // other clients would get LOST
-		w.runFor(readWithin)
-	}()
+	w.runFor(readWithin)
 	if answer == nil || answer.Err != nil {
 		t.Errorf("the read got %+v", answer)
 	}

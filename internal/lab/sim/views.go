@@ -42,8 +42,8 @@ func fit(parts []*call) bool {
 			return false
 		}
 		until := part.op.Until()
-		if part.localReadd != nil {
-			until = part.localReadd.Until
+		if part.localRead != nil {
+			until = part.localRead.Until
 		}
 		views.Add(&part.op.Token, &until)
 	}

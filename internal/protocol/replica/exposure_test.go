@@ -18,9 +18,9 @@ func coordinateAt(s *Replica, now stamp.Time) *mvcc.Entry {
 }
 
 func showsAtOnce(s *Replica, e *mvcc.Entry, req *wire.Request) bool {
-	s.exposure.shown = wire.Positions{}
-	s.expose(e, req)
-	return s.showsSecure()
+	var rd Reading
+	s.expose(e, req, &rd)
+	return s.showsSecure(&rd)
 }
 
 // The peer that acknowledged it has sent it back, and the acknowledgement is still on its way.

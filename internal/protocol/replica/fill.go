@@ -12,11 +12,12 @@ import (
 // show is showKeys, and for a Load also describes a miss. That waits for all that
 // its tombstone depends on, or a fill would take the values that the tombstone
 // replaced for rivals.
-func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, reply *wire.Reply) (ready bool) {
+func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, rd *Reading) (ready bool) {
+	reply := &rd.reply
 	if req.Load != nil && len(req.Keys) == 1 {
 		s.recall(keyspace.Hash(req.Keys[0]))
 	}
-	ready = s.showKeys(req, view, now, reply)
+	ready = s.showKeys(req, view, now, rd)
 	if !ready || req.Load == nil || len(reply.Values) != 1 {
 		return ready
 	}

@@ -1,8 +1,12 @@
 package host
 
 import (
+	"time"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/threads"
 )
 
 // Spot returns where key lives, and whether a LocalRead at it is worth trying.
@@ -26,16 +30,37 @@ func (h *Host) noteReplicas() {
 	h.held.Store(&held)
 }
 
-// LocalRead lends the node to read, for calls of its LocalRead and Warm alone, unless
-// it has stopped. What read finds may be shown to a client at once.
-func (h *Host) LocalRead(read func(*node.Node)) {
-	h.lock()
-	defer h.mu.Unlock()
-	if !h.stopped && h.node.JournalDue() {
+// LocalRead lends the node to a Reader, unless it has stopped. Other goroutines' Readers
+// run at the same time, and what they find may be shown to clients at once.
+//
+// Read does one step, and reports whether there are more. The node may change between steps.
+func (h *Host) LocalRead(reader *node.Reader, read func(*node.Node) (more bool)) {
+	for more := true; more && h.share(); {
+		for more = read(h.node); more && !h.mu.Wanted(); {
+			more = read(h.node)
+		}
+		reader.Finish(h.node)
+		h.mu.Leave()
+	}
+}
+
+// share takes a share of the lock with the node Readable, unless that has stopped.
+func (h *Host) share() bool {
+	if threads.Several() {
+		if h.mu.Share(); !h.stopped && h.node.Readable(stamp.Span(time.Since(h.born))) {
+			return true
+		}
+		h.mu.Leave()
+	}
+	if h.lock(); !h.stopped && h.node.JournalDue() {
 		h.writeJournal()
 	}
-	if !h.stopped {
-		read(h.node)
-		h.setTimer()
+	if h.stopped {
+		h.mu.Unlock()
+		return false
 	}
+	h.node.ExpectReads()
+	h.setTimer()
+	h.mu.Downgrade()
+	return true
 }

@@ -19,34 +19,44 @@ const (
 	// One thread is full at fullLoad cores. Several take about 1.8 times as long over the
 	// same work, so what they do in spareLoad cores leaves one thread room to spare.
 	fullLoad, spareLoad = 0.95, 1.4
-	// A full window brings the other threads in. They go after spanWindows, if the mean
-	// load of those was under spareLoad.
-	spanWindows = 40
+	// A full window brings in a few more threads, and then all once those are busyShare full.
+	// They go after spanWindows, if the mean load of those has no need of them.
+	few, busyShare = 4, 0.8
+	spanWindows    = 40
 )
 
 // Govern moves GOMAXPROCS between one and most, for as long as the process lives.
 func Govern(most int) {
 	g := governor{most: most, threads: most}
-	runtime.GOMAXPROCS(most)
+	use(most)
 	if most == 1 {
 		return
 	}
 	go func() {
-		for at, used := time.Now(), cpuTime(); ; {
+		var s scarcity
+		for at, used := time.Now(), workTime(); ; {
 			time.Sleep(g.nextWindow())
-			now, nowUsed := time.Now(), cpuTime()
+			now, nowUsed := time.Now(), workTime()
 			if g.note(float64(nowUsed-used) / float64(now.Sub(at))) {
-				runtime.GOMAXPROCS(g.threads)
+				use(g.threads)
 			}
-			at, used = now, nowUsed
+			if at, used = now, nowUsed; g.threads > 1 {
+				scarce.Store(s.note(s.meter.since(readWaits())))
+			}
 		}
 	}()
 }
 
-func cpuTime() time.Duration {
+func use(threads int) {
+	runtime.GOMAXPROCS(threads)
+	single.Store(threads == 1)
+}
+
+// workTime returns the CPU time that the process has used, but for spinning.
+func workTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano() - spun.Load())
 }
 
 type governor struct {
@@ -71,15 +81,20 @@ func (g *governor) note(load float64) bool {
 	g.light = load < lightLoad
 	if g.threads == 1 {
 		if load >= fullLoad {
-			g.threads = g.most
+			g.threads = min(few, g.most)
 		}
 		return g.threads != before
+	}
+	if load >= busyShare*few {
+		g.threads = g.most
 	}
 	g.windows++
 	g.sum += load
 	if g.windows == spanWindows {
 		if g.sum < spareLoad*spanWindows {
 			g.threads = 1
+		} else if g.sum < busyShare*few*spanWindows {
+			g.threads = min(few, g.most)
 		}
 		g.windows, g.sum = 0, 0
 	}

@@ -29,6 +29,21 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 	}
 }
 
+func TestMoreThanAFewThreadsComeOnlyOnceThoseAreBusy(t *testing.T) {
+	g := governor{most: 8, threads: 1}
+	for _, step := range []struct {
+		load          float64
+		windows, want int
+	}{{1, 1, few}, {2.5, spanWindows, few}, {3.9, 1, 8}, {7, 2*spanWindows - 1, 8}, {2.5, spanWindows, few}, {1, spanWindows, 1}} {
+		for range step.windows {
+			g.note(step.load)
+		}
+		if g.threads != step.want {
+			t.Fatalf("%d threads after a load of %v; want %d", g.threads, step.load, step.want)
+		}
+	}
+}
+
 func TestOnlyOneLightlyLoadedThreadIsLookedAtSeldom(t *testing.T) {
 	for _, c := range []struct {
 		threads int

@@ -10,19 +10,27 @@ import "time"
 type WaitMeter struct{ seen map[int]waits }
 
 // waits is what one thread has spent in the kernel's run queue, over so many turns.
+// Ran is its time on a processor.
 type waits struct {
 	time  time.Duration
 	count int64
+	ran   time.Duration
 }
 
 // Mean returns the calling thread's mean wait since it last called, or since it began.
 func (m *WaitMeter) Mean() time.Duration { return m.note(readWaits()) }
 
 func (m *WaitMeter) note(thread int, now waits) time.Duration {
+	w := m.since(thread, now)
+	return w.time / time.Duration(max(w.count, 1))
+}
+
+// since returns what a thread has added to its counts since its last look.
+func (m *WaitMeter) since(thread int, now waits) waits {
 	if m.seen == nil {
 		m.seen = map[int]waits{}
 	}
 	before := m.seen[thread]
 	m.seen[thread] = now
-	return max(now.time-before.time, 0) / time.Duration(max(now.count-before.count, 1))
+	return waits{max(now.time-before.time, 0), now.count - before.count, max(now.ran-before.ran, 0)}
 }

@@ -28,7 +28,8 @@ func readWaits() (thread int, sum waits) {
 	}
 	if fields := bytes.Fields(text[:n]); len(fields) == 3 {
 		waited, _ := strconv.ParseInt(string(fields[1]), 10, 64)
-		sum.time = time.Duration(waited)
+		ran, _ := strconv.ParseInt(string(fields[0]), 10, 64)
+		sum.time, sum.ran = time.Duration(waited), time.Duration(ran)
 		sum.count, _ = strconv.ParseInt(string(fields[2]), 10, 64)
 	}
 	return thread, sum
