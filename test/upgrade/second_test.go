@@ -174,7 +174,7 @@ func TestTheSecondReleasesJournalsHoldWhatItAdded(t *testing.T) {
 		journals, err := filepath.Glob(filepath.Join(dir, "*", "journal"))
 		testutil.NoError(t, err)
 		for _, path := range journals {
-			journal, _, err := wal.Open(path, func([]byte) {}, found.add)
+			journal, _, err := wal.Open(path, wal.Replayer{Foresee: func([]byte) {}, Replay: found.add})
 			testutil.NoError(t, err)
 			testutil.NoError(t, journal.Close())
 		}

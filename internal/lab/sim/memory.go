@@ -86,9 +86,9 @@ func (m *machine) submit(op *node.Op) {
 // tendMemory packs the arena, as a host does between ticks. It fails the run if settled
 // values have gone past the limit by more than the last one, and what tombstones take.
 func (m *machine) tendMemory() {
-	m.arena.Groom(fillerBytes * 16)
-	if w := m.w; w.squeezes && m.arena.LiveBytes() > w.memory*9/8 {
-		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arena.LiveBytes(), w.memory)
+	m.arenas.Groom(fillerBytes * 16)
+	if w := m.w; w.squeezes && m.arenas.LiveBytes() > w.memory*9/8 {
+		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arenas.LiveBytes(), w.memory)
 	}
 }
 
@@ -98,7 +98,7 @@ func (w *world) removeFillers() {
 	roomy := func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
 			status := m.node.Status()
-			return status.Full || status.SpilledBytes > 0 || m.arena.Bytes() > w.memory/4
+			return status.Full || status.SpilledBytes > 0 || m.arenas.Bytes() > w.memory/4
 		})
 	}
 	// Their versions may lead the clocks.

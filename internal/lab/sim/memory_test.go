@@ -20,8 +20,8 @@ func TestAWriteThatMayHaveLandedGetsNoOOM(t *testing.T) {
 		w.squeezed = true
 		for _, m := range peers {
 			m.pipes[leaver.index].lag = 150 * ms
-			m.arena.Charge(memoryLimit)
-			defer m.arena.Charge(-memoryLimit)
+			m.arenas[0].Charge(memoryLimit)
+			defer m.arenas[0].Charge(-memoryLimit)
 		}
 		w.runFor(50 * ms)
 		w.after(ms, func() {

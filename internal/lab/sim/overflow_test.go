@@ -42,7 +42,7 @@ func (w *world) onFiller(m *machine, op *node.Op, key []byte) *node.Op {
 }
 
 func (w *world) expectSpilling(m *machine) {
-	if live, spilled := m.arena.LiveBytes(), m.node.Status().SpilledBytes; live > tightMemory*95/100 || spilled == 0 {
+	if live, spilled := m.arenas.LiveBytes(), m.node.Status().SpilledBytes; live > tightMemory*95/100 || spilled == 0 {
 		w.failf("%v stores %d bytes, and has spilled %d", m, live, spilled)
 	}
 }
@@ -62,7 +62,7 @@ func TestOwnWritesThatFindNoRoomKeepTheLimit(t *testing.T) {
 		w.runFor(second)
 		const ballast = tightMemory * 7 / 8
 		for _, m := range w.machines {
-			arena := m.arena
+			arena := m.arenas[0]
 			w.after(10*ms, func() { arena.Charge(ballast) })
 			defer arena.Charge(-ballast)
 		}
@@ -148,8 +148,8 @@ func TestAnAtomicDeleteNeedsNoHeadroom(t *testing.T) {
 	direct(t, Chaos, []int{3}, tight, func(w *world) {
 		m := w.machines[0]
 		w.offerFillers(m, 2, ms)
-		m.arena.Charge(tightMemory)
-		defer m.arena.Charge(-tightMemory)
+		m.arenas[0].Charge(tightMemory)
+		defer m.arenas[0].Charge(-tightMemory)
 		w.runFor(100 * ms)
 		var outcome *node.Op
 		op := &node.Op{Kind: node.Atomic, Keys: w.fillerKeys, Done: func(op *node.Op) { outcome = op }}

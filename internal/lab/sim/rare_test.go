@@ -122,10 +122,10 @@ func TestAnEvictingNodeKeepsItsLimitWhileItCopies(t *testing.T) {
 		copier.stop(ms)
 		copier.disk.batches, copier.disk.whole, copier.damaged = nil, false, true
 		copier.start()
-		copier.arena.Charge(tightMemory / 2)
-		defer copier.arena.Charge(-tightMemory / 2)
+		copier.arenas[0].Charge(tightMemory / 2)
+		defer copier.arenas[0].Charge(-tightMemory / 2)
 		for end := w.now + second; w.now < end; w.runFor(50) {
-			if live := copier.arena.LiveBytes(); live > tightMemory+fillerBytes {
+			if live := copier.arenas.LiveBytes(); live > tightMemory+fillerBytes {
 				w.failf("%v stores %d bytes", copier, live)
 			}
 		}

@@ -35,7 +35,7 @@ func newLonely(t *testing.T) *lonely {
 	}
 	m := &topology.Map{Cluster: 1, Shards: 1}
 	m.Regions[0] = region
-	l := &lonely{Node: New(Config{ID: region.Nodes[0].ID, Map: m, Arena: slab.NewOnHeap(), MemoryLimit: 1 << 20}, noLinks{})}
+	l := &lonely{Node: New(Config{ID: region.Nodes[0].ID, Map: m, Arenas: slab.Arenas{slab.NewOnHeap()}, MemoryLimit: 1 << 20}, noLinks{})}
 	l.Start(0, stamp.Second, false)
 	l.tick(0)
 	return l

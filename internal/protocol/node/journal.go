@@ -4,18 +4,24 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
 
 // Foresee must be shown each batch, in order, before Replay is. The further ahead
 // it is, the quicker Replay goes.
 func (n *Node) Foresee(batch []byte) {
 	for batch = wire.SkipData(batch); len(batch) > 0; batch = wire.SkipData(batch) {
-		s, m, rest, err := n.nextJournalled(batch)
+		shard, m, rest, err := n.reader.Next(batch)
 		if err != nil {
 			return // Replay will say so
+		}
+		s, err := n.journalledReplica(shard, m)
+		if err != nil {
+			return // likewise
 		}
 		if scopes, ok := m.(*wire.Scopes); ok {
 			n.numberShards(scopes.Table)
@@ -28,28 +34,77 @@ func (n *Node) Foresee(batch []byte) {
 
 // Replay applies one batch of the journal.
 func (n *Node) Replay(batch []byte) error {
-	size := len(batch)
-	for len(batch) > 0 {
-		s, m, rest, err := n.nextJournalled(batch)
+	if err := n.replayEncoded(batch); err != nil {
+		return err
+	}
+	n.reclaimInReplay(len(batch))
+	return nil
+}
+
+// ReplayFrames is Replay for some whole batches, after wire.DecodeData. While memory is
+// ample, it fills each arena on a goroutine of its own. It keeps nothing but entries.
+func (n *Node) ReplayFrames(frames []wire.Frame) (err error) {
+	size := 0
+	for i := range frames {
+		size += len(frames[i].Encoded)
+	}
+	n.env.PutsOff = n.hasAmpleRoom(size)
+	for i := 0; i < len(frames) && err == nil; i++ {
+		if f := &frames[i]; f.Message == nil {
+			err = n.replayEncoded(f.Encoded)
+		} else if err = n.reader.Vet(f); err == nil {
+			err = n.replayMessage(f.Shard, f.Message)
+		}
+	}
+	n.catchUp()
+	n.env.PutsOff = false
+	n.reclaimInReplay(size)
+	return err
+}
+
+func (n *Node) catchUp() {
+	var all sync.WaitGroup
+	for arena := range n.env.Arenas {
+		all.Go(func() {
+			for _, s := range n.replicas {
+				if s.Arena() == arena {
+					s.CatchUp()
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+func (n *Node) replayEncoded(frames []byte) error {
+	for len(frames) > 0 {
+		shard, m, rest, err := n.reader.Next(frames)
 		if err != nil {
 			return err
 		}
-		batch = rest
-		if s == nil {
-			n.replayOwn(m)
-			continue
-		}
-		if run, ok := m.(*wire.Watermarks); ok {
-			n.replayWatermarks(s.Shard(), run)
-			continue
-		}
-		n.upgradeJournalled(m)
-		if err := s.Replay(m); err != nil {
+		if err := n.replayMessage(shard, m); err != nil {
 			return err
 		}
+		frames = rest
 	}
-	n.reclaimInReplay(size)
 	return nil
+}
+
+func (n *Node) replayMessage(shard keyspace.Shard, m wire.Message) error {
+	s, err := n.journalledReplica(shard, m)
+	if err != nil {
+		return err
+	}
+	if s == nil {
+		n.replayOwn(m)
+		return nil
+	}
+	if run, ok := m.(*wire.Watermarks); ok {
+		n.replayWatermarks(s.Shard(), run)
+		return nil
+	}
+	n.upgradeJournalled(m)
+	return s.Replay(m)
 }
 
 // ReplayedCopy says that the journal is a copy of files that may have gone on since.
@@ -83,25 +138,20 @@ func (n *Node) replayOwn(m wire.Message) {
 	}
 }
 
-// nextJournalled decodes the first frame of batch, and adds its replica if it
-// belongs to one that is new.
-func (n *Node) nextJournalled(batch []byte) (s *replica.Replica, m wire.Message, rest []byte, err error) {
-	shard, m, rest, err := n.reader.Next(batch)
-	if err != nil {
-		return nil, nil, nil, err
-	}
+// journalledReplica returns the replica that a frame belongs to, if any, and adds it if it is new.
+func (n *Node) journalledReplica(shard keyspace.Shard, m wire.Message) (*replica.Replica, error) {
 	if int(shard) >= len(n.replicaOf) {
-		return nil, nil, nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
+		return nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
 	switch m.(type) {
 	case *wire.ClockOffsets, *wire.Scopes, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed, *wire.Dictionary:
-		return nil, m, rest, nil
+		return nil, nil
 	}
-	s = n.replicaOf[shard]
+	s := n.replicaOf[shard]
 	if s == nil {
 		s = n.addReplica(shard)
 	}
-	return s, m, rest, nil
+	return s, nil
 }
 
 // TakeJournal yields the batches that are to be appended to the journal. Each is
@@ -126,7 +176,7 @@ func (n *Node) JournalDue() bool {
 
 // CheckpointBytes returns about the size of a checkpoint. It has none of the logs.
 func (n *Node) CheckpointBytes() int64 {
-	bytes := n.env.Arena.Bytes()
+	bytes := n.env.Arenas.Bytes()
 	for _, s := range n.replicas {
 		_, unsettled := s.HeapBytes()
 		_, spilled := s.SpilledBytes()

@@ -12,7 +12,7 @@ import (
 
 func TestLogsDoNotPutOffACheckpoint(t *testing.T) {
 	const writes, valueBytes = 1000, 64 << 10
-	n := New(Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arena: slab.NewOnHeap()}, nil)
+	n := New(Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arenas: slab.Arenas{slab.NewOnHeap()}}, nil)
 	var journal wire.Writer
 	for seq := range uint64(writes) {
 		e := &mvcc.Entry{From: 1, Safe: 1, Seq: seq + 1, Key: []byte("fare")}

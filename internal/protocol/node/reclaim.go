@@ -19,7 +19,7 @@ func (n *memory) reclaim() (more bool) {
 	if n.evicts {
 		// A burst takes its memory before eviction can answer, so room is kept for the next.
 		others := max(n.besideArena.last, min(n.besideArena.bytes(), n.share(burstShare)))
-		goal.Excess = n.env.Arena.LiveBytes() + others - n.limit*evictShare/100
+		goal.Excess = n.env.Arenas.LiveBytes() + others - n.limit*evictShare/100
 	}
 	// A disk that takes no more tombstones soon stops the journal, and so the node.
 	out := n.env.Reclaimer.Reclaim(stores, goal)
@@ -34,10 +34,10 @@ func (n *memory) reclaim() (more bool) {
 // one step may be too little for what a node finds waiting after it was held up.
 func (n *memory) evictToLimit() {
 	for n.evicts && n.used > n.limit {
-		before := n.env.Arena.LiveBytes()
+		before := n.env.Arenas.LiveBytes()
 		n.reclaim()
 		n.measureMemory()
-		if n.env.Arena.LiveBytes() >= before {
+		if n.env.Arenas.LiveBytes() >= before {
 			return
 		}
 	}
@@ -61,6 +61,13 @@ func (n *memory) reclaimInReplay(batchBytes int) {
 			n.measureInReplay()
 		}
 	}
+}
+
+// hasAmpleRoom reports whether the arenas can surely take all unsettled entries, and so many
+// more bytes of the journal. Those take more room in a store, but not several times as much.
+func (n *memory) hasAmpleRoom(journalBytes int) bool {
+	const growth = 4
+	return n.env.Arenas.Bytes()+growth*(n.env.Incoming+int64(journalBytes)) < n.env.ArenaBytes
 }
 
 // measureInReplay does what ticks will later, so that entries spill once they take too

@@ -21,7 +21,7 @@ type replayer struct {
 }
 
 func newReplayer(t *testing.T) *replayer {
-	cfg := Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arena: slab.NewOnHeap(), MemoryLimit: replayLimit}
+	cfg := Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arenas: slab.Arenas{slab.NewOnHeap()}, MemoryLimit: replayLimit}
 	return &replayer{Node: New(cfg, nil), t: t}
 }
 
@@ -48,7 +48,7 @@ func TestReplaySpillsNothingThatFits(t *testing.T) {
 		r.write(fmt.Sprint("hold:", i), mvcc.Record{Version: stamp.Version{Time: r.now()}, Expires: r.now() + 100*ms, Value: make([]byte, valueBytes)})
 	}
 	if _, disk := r.replicas[0].SpilledBytes(); disk > 0 {
-		t.Errorf("%d bytes were spilled, with %d in memory", disk, r.env.Arena.Bytes())
+		t.Errorf("%d bytes were spilled, with %d in memory", disk, r.env.Arenas.Bytes())
 	}
 }
 

@@ -102,7 +102,7 @@ func TestHeartbeatStretchesAndReturns(t *testing.T) {
 // gapUnder returns the gap of a starved node that has served so many reads a second,
 // and whose group has committed so many writes.
 func gapUnder(t *testing.T, reads, writes uint64) (gap stamp.Time) {
-	n := New(Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arena: slab.NewOnHeap(), Tuning: DefaultTuning()}, nil)
+	n := New(Config{ID: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arenas: slab.Arenas{slab.NewOnHeap()}, Tuning: DefaultTuning()}, nil)
 	var journal wire.Writer
 	for step := range uint64(300) {
 		run := wire.Run{Prev: step * writes / 100, Last: (step + 1) * writes / 100}

@@ -21,7 +21,7 @@ func TestNoFrameLeavesBeforeANewIncarnationIsDurable(t *testing.T) {
 	cluster := &topology.Map{Shards: 1}
 	cluster.Regions[0] = &topology.Region{Groups: []topology.Group{group}}
 	var sent sentBytes
-	n := New(Config{ID: self, Map: cluster, Arena: slab.NewOnHeap()}, &sent)
+	n := New(Config{ID: self, Map: cluster, Arenas: slab.Arenas{slab.NewOnHeap()}}, &sent)
 	n.SyncAlways()
 	n.Start(0, 1, false)
 	n.LinkUp(other)

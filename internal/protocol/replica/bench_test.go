@@ -31,7 +31,7 @@ func BenchmarkReplicatedWrite(b *testing.B) {
 	out, arena := &sink{}, slab.New()
 	defer arena.Close()
 	env := &Env{
-		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arena: arena, Out: out, Rand: rand.New(rand.NewPCG(1, 2)),
+		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Arenas: slab.Arenas{arena}, Out: out, Rand: rand.New(rand.NewPCG(1, 2)),
 		Tuning: Tuning{Stream: interval, Grace: 60 * stamp.Second, CompactAfter: stamp.Second, BacklogStep: 128},
 		Now:    1e15, LogBytes: 1 << 20,
 	}

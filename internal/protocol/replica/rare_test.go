@@ -93,7 +93,7 @@ func nearlyFull() *Replica {
 	s.env.Scratch = scratch.InMemory()
 	s = New(s.env, 0)
 	s.started, s.store.Horizon[1] = true, start
-	s.env.ArenaBytes, s.env.UnsettledBytes = s.env.Arena.Bytes()+bulkValueBytes, 1<<30
+	s.env.ArenaBytes, s.env.UnsettledBytes = s.env.Arenas.Bytes()+bulkValueBytes, 1<<30
 	return s
 }
 

@@ -40,7 +40,7 @@ func activeReplica() (*Replica, *shipments) {
 	out := &shipments{}
 	env := &Env{
 		Self: topology.MakeID(0, 1), Map: &topology.Map{Shards: 1}, Tuning: Tuning{Heartbeat: 4 * ms, Grace: stamp.Second},
-		Arena: slab.NewOnHeap(), Rand: rand.New(rand.NewPCG(1, 2)), Out: out, Now: start, Mono: start,
+		Arenas: slab.Arenas{slab.NewOnHeap()}, Rand: rand.New(rand.NewPCG(1, 2)), Out: out, Now: start, Mono: start,
 		Window: Window{Headroom: 1 << 30},
 	}
 	s := New(env, 0)

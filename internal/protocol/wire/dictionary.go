@@ -50,7 +50,11 @@ func (r *Reader) takeDictionaries(m Message) error {
 	if d, ok := m.(*Dictionary); ok {
 		return r.Packer.Learn(d.Content)
 	}
-	for _, id := range r.c.uses {
+	return r.checkDictionaries(r.c.uses)
+}
+
+func (r *Reader) checkDictionaries(uses []pack.ID) error {
+	for _, id := range uses {
 		if r.Packer.Dictionary(id) == nil {
 			return fmt.Errorf("a value came without its dictionary %x", id)
 		}

@@ -5,7 +5,9 @@
 package threads
 
 import (
+	"cmp"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -28,6 +30,7 @@ const (
 // Govern moves GOMAXPROCS between one and most, for as long as the process lives.
 func Govern(most int) {
 	g := governor{most: most, threads: most}
+	limit.Store(int64(most))
 	use(most)
 	if most == 1 {
 		return
@@ -46,6 +49,12 @@ func Govern(most int) {
 		}
 	}()
 }
+
+// limit is what Govern was given, if it has been called.
+var limit atomic.Int64
+
+// Most returns how many threads the process may use.
+func Most() int { return cmp.Or(int(limit.Load()), runtime.GOMAXPROCS(0)) }
 
 func use(threads int) {
 	runtime.GOMAXPROCS(threads)

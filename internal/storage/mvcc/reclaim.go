@@ -1,6 +1,11 @@
 package mvcc
 
-import "github.com/waypoint-cache/waypoint/internal/storage/scratch"
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+)
 
 // Reclaimer gives memory back from all the stores of a node. It frees what has
 // expired or lapsed, then evicts if asked to, and moves tombstones to disk.
@@ -58,12 +63,23 @@ type Outcome struct {
 	Err error
 }
 
+// arenaBytes returns the size of the stores' arenas, which are few.
+func arenaBytes(stores []*Store) int64 {
+	arenas := make(slab.Arenas, 0, 8)
+	for _, s := range stores {
+		if a := s.settled.Arena(); !slices.Contains(arenas, a) {
+			arenas = append(arenas, a)
+		}
+	}
+	return arenas.Bytes()
+}
+
 // Reclaim takes one step towards the goal.
 func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 	out.More = !r.inTurn(stores, func(s *Store, budget int) int { return s.purge(s.expire(budget, &r.buffer, &r.Expirations), &r.buffer) })
 	keys, dead := sizesOf(stores)
 	if r.evictor != nil && keys > 0 {
-		r.evictor.frequency.fit(keys, stores[0].settled.Arena().Bytes())
+		r.evictor.frequency.fit(keys, arenaBytes(stores))
 		// Values are evicted only once all that has expired is gone.
 		if excess := goal.Excess - max(dead-goal.TombstoneBytes, 0); excess > 0 && !out.More {
 			out.Evicted = r.evictor.evict(stores, keys, excess, reclaimBudget)

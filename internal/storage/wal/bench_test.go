@@ -77,7 +77,7 @@ func BenchmarkReplay(b *testing.B) {
 	r.must(r.Close())
 	b.SetBytes(r.Bytes())
 	for b.Loop() {
-		j, _, err := r.open(r.journal, ignore, func([]byte) error { return nil })
+		j, _, err := r.open(r.journal, Replayer{Foresee: ignore, Replay: func([]byte) error { return nil }})
 		r.must(err)
 		r.must(j.Close())
 	}

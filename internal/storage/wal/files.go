@@ -88,3 +88,14 @@ func copyFile(from, to string, offset int64) (err error) {
 	}
 	return nil
 }
+
+// Size returns about how many bytes Open would replay, or zero if it cannot tell.
+func Size(dir string) (bytes int64) {
+	numbers, _ := listSegments(dir) // Open reports any error
+	for _, n := range numbers {
+		if info, err := os.Stat(filepath.Join(dir, segmentName(n))); err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}

@@ -279,7 +279,7 @@ func TestDiskErrors(t *testing.T) {
 func (r *rig) refuses(want error, replay func([]byte) error) {
 	r.Helper()
 	before := r.read(r.journal)
-	if _, _, err := r.open(r.journal, ignore, replay); !errors.Is(err, want) {
+	if _, _, err := r.open(r.journal, Replayer{Foresee: ignore, Replay: replay}); !errors.Is(err, want) {
 		r.Fatalf("got %v, want %v", err, want)
 	}
 	if !maps.EqualFunc(before, r.read(r.journal), bytes.Equal) {

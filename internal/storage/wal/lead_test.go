@@ -14,7 +14,7 @@ func TestForesightKeepsItsLead(t *testing.T) {
 	}
 	r.must(r.Close())
 	var foreseen, replayed int
-	_, _, err := r.open(r.journal, func([]byte) { foreseen++ }, func([]byte) error {
+	_, _, err := r.open(r.journal, Replayer{Foresee: func([]byte) { foreseen++ }, Replay: func([]byte) error {
 		if want := min(replayed+lead, batches); foreseen != want {
 			t.Errorf("after %d batches, %d were foreseen; want %d", replayed, foreseen, want)
 		}
@@ -22,7 +22,7 @@ func TestForesightKeepsItsLead(t *testing.T) {
 			return os.ErrInvalid
 		}
 		return nil
-	})
+	}})
 	if !errors.Is(err, os.ErrInvalid) {
 		t.Fatal(err)
 	}

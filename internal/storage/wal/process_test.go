@@ -23,7 +23,7 @@ func TestMain(m *testing.M) {
 // number of each once its Append has returned.
 func writeForever(dir string) error {
 	var n uint64
-	j, _, err := Open(dir, ignore, func(b []byte) error { n = order.Uint64(b); return nil })
+	j, _, err := Open(dir, Replayer{Foresee: ignore, Replay: func(b []byte) error { n = order.Uint64(b); return nil }})
 	for mark := uint64(0); err == nil; {
 		n++
 		number := order.AppendUint64(nil, n)
@@ -53,7 +53,7 @@ func TestKilledProcess(t *testing.T) {
 		if _, err := io.ReadFull(out, numbers); err != nil {
 			t.Fatal(err)
 		}
-		if _, _, err := Open(dir, ignore, nil); !errors.Is(err, ErrLocked) {
+		if _, _, err := Open(dir, Replayer{Foresee: ignore, Replay: nil}); !errors.Is(err, ErrLocked) {
 			t.Fatalf("a second process got %v", err)
 		}
 		killErr := writer.Process.Kill()
@@ -65,13 +65,13 @@ func TestKilledProcess(t *testing.T) {
 		acknowledged := order.Uint64(numbers[len(numbers)-8:])
 
 		var last uint64
-		j, got, err := Open(dir, ignore, func(b []byte) error {
+		j, got, err := Open(dir, Replayer{Foresee: ignore, Replay: func(b []byte) error {
 			if n := order.Uint64(b); last != 0 && n != last+1 {
 				t.Errorf("batch %d follows %d", n, last)
 			}
 			last = order.Uint64(b)
 			return nil
-		})
+		}})
 		if err != nil || !got.Whole || last < acknowledged {
 			t.Fatalf("round %d: %+v, %v, ending at %d of %d", round, got, err, last, acknowledged)
 		}

@@ -74,8 +74,7 @@ func (r *rig) reopen() Recovery {
 	r.kill()
 	var foreseen, got []string
 	j, recovery, err := r.open(r.journal,
-		func(b []byte) { foreseen = append(foreseen, string(b)) },
-		func(b []byte) error { got = append(got, string(b)); return nil })
+		Replayer{Foresee: func(b []byte) { foreseen = append(foreseen, string(b)) }, Replay: func(b []byte) error { got = append(got, string(b)); return nil }})
 	r.must(err)
 	if !slices.Equal(foreseen, got) {
 		r.Fatalf("foresaw %.20q, and replayed %.20q", foreseen, got)

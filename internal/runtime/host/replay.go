@@ -1,0 +1,124 @@
+package host
+
+import (
+	"sync"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/threads"
+	"github.com/waypoint-cache/waypoint/internal/storage/slab"
+	"github.com/waypoint-cache/waypoint/internal/storage/wal"
+)
+
+// A long journal is replayed on several cores; see journal/replay-on-every-core.md. One
+// goroutine reads it in stretches, and each stretch is decoded by another. The node takes
+// them in order, and fills its arenas at once.
+const (
+	// Each arena wastes a few megabytes, and a small one gets no huge pages. So there is
+	// one for every so many bytes of the journal and of the memory limit.
+	arenaJournalBytes, arenaLimitBytes = 192 << 20, 512 << 20
+	// A stretch is some milliseconds of work, and stretchesAhead of them may wait for the node.
+	stretchBytes, stretchesAhead = 2 << 20, 4
+)
+
+// newArenas returns as many as are worth filling at once.
+func newArenas(journalBytes, memoryLimit int64) slab.Arenas {
+	arenas := make(slab.Arenas, max(min(journalBytes/arenaJournalBytes, memoryLimit/arenaLimitBytes, int64(threads.Most())), 1))
+	for i := range arenas {
+		arenas[i] = slab.New()
+	}
+	return arenas
+}
+
+// openJournal replays the journal in dir into n, which has so many arenas.
+func openJournal(dir string, n *node.Node, arenas int) (*wal.Journal, wal.Recovery, error) {
+	if arenas == 1 {
+		return wal.Open(dir, wal.Replayer{Foresee: n.Foresee, Replay: n.Replay})
+	}
+	p := &pipeline{
+		next: new(stretch), full: make(chan *stretch, stretchesAhead), spare: make(chan *stretch, stretchesAhead+2),
+		ended: make(chan struct{}),
+	}
+	go p.feed(n)
+	finish := sync.OnceValue(p.finish)
+	defer finish() //nolint:errcheck // Open has returned that error, or an earlier one
+	return wal.Open(dir, wal.Replayer{Foresee: p.foresee, Replay: p.replay, Finish: finish})
+}
+
+// stretch is some consecutive batches of the journal.
+type stretch struct {
+	// bytes has the batches, and ends says where each ends. Foreseen has the frames of
+	// later ones that the node is shown first.
+	bytes, foreseen []byte
+	ends            []int
+	frames          []wire.Frame
+	decoded         sync.WaitGroup
+}
+
+func (s *stretch) decode() {
+	from := 0
+	for _, end := range s.ends {
+		s.frames, from = wire.DecodeData(s.frames, s.bytes[from:end:end]), end
+	}
+}
+
+// pipeline takes batches from the goroutine that reads the journal, to one that feeds the node.
+type pipeline struct {
+	next        *stretch
+	full, spare chan *stretch
+	// ended is closed once the feeder has stopped, for err or at the journal's end.
+	ended chan struct{}
+	err   error
+}
+
+func (p *pipeline) foresee(batch []byte) {
+	p.next.foreseen = wire.AppendForeseen(p.next.foreseen, batch)
+}
+
+func (p *pipeline) replay(batch []byte) error {
+	s := p.next
+	s.bytes = append(s.bytes, batch...)
+	if s.ends = append(s.ends, len(s.bytes)); len(s.bytes) < stretchBytes {
+		return nil
+	}
+	return p.pass()
+}
+
+func (p *pipeline) pass() error {
+	s := p.next
+	select {
+	case p.next = <-p.spare:
+	default:
+		p.next = new(stretch)
+	}
+	s.decoded.Go(s.decode)
+	select {
+	case p.full <- s:
+		return nil
+	case <-p.ended:
+		return p.err
+	}
+}
+
+func (p *pipeline) finish() error {
+	_ = p.pass() // its error is p.err
+	close(p.full)
+	<-p.ended
+	return p.err
+}
+
+func (p *pipeline) feed(n *node.Node) {
+	defer close(p.ended)
+	for s := range p.full {
+		n.Foresee(s.foreseen)
+		s.decoded.Wait()
+		if p.err = n.ReplayFrames(s.frames); p.err != nil {
+			return
+		}
+		s.bytes, s.foreseen, s.ends, s.frames = s.bytes[:0], s.foreseen[:0], s.ends[:0], emptied(s.frames)
+		select {
+		case p.spare <- s:
+		default:
+		}
+	}
+}
