@@ -167,9 +167,10 @@ func (b *batch) attempt(ctx context.Context, now instant) error {
 	defer b.client.pace.callers.Add(-1)
 	b.sentAt = now
 	b.pending.Store(int32(len(b.calls)))
+	var draw uint32
 	for i := range b.calls {
 		c := &b.calls[i]
-		c.conn = c.way().pickInTurn(b.turn, c.avoid).conn(c.lane)
+		c.conn = c.way().pickInTurn(b.turn, c.avoid).connFor(c.lane, &draw)
 	}
 	for i := range b.calls {
 		if conn := b.calls[i].conn; conn != nil {

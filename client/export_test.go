@@ -12,3 +12,13 @@ func (c *Client) Suspend(d time.Duration) { c.clock.wallLead.Store(c.clock.wallL
 
 // Overload makes the client believe that its calls queue without end.
 func (c *Client) Overload() { overloadtest.Shut(&c.gate) }
+
+// UsesSpare reports whether a spare connection to some server has just answered.
+func (c *Client) UsesSpare() bool {
+	for _, s := range c.routes.Load().any.servers {
+		if spare := s.lanes[spareLane].conn.Load(); spare != nil && spare.greeted.Load() && c.clock.now()-spare.heard.Load() < 5*time.Millisecond {
+			return true
+		}
+	}
+	return false
+}

@@ -11,9 +11,10 @@ type lane uint8
 const (
 	// mainLane takes reads and writes together, for the largest batches. A
 	// command that waits is overtaken, and holds nobody up.
-	mainLane lane = iota
-	bulkLane      // large values, which would hold others up; dialled when needed
-	lanes
+	mainLane  lane = iota
+	bulkLane       // large values, which would hold others up; dialled when needed
+	spareLane      // and those after it share the main lane's calls; see spread.go
+	lanes     = spareLane + 3
 )
 
 // laneState is a lane's connection, and what it and those before it have shown to be usual.

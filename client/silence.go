@@ -47,7 +47,7 @@ func (c *conn) listen(since, now instant, slept time.Duration) (silent bool) {
 	}
 	q.silentAt, q.rescueAt = now, now
 	c.silent.Store(true)
-	if !c.replaced() {
+	if c.speaksForServer() {
 		c.server.fellSilent(now)
 	}
 	return true

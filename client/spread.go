@@ -1,0 +1,79 @@
+package client
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// A server reads a connection on one core, and so does this client. So the calls to a
+// server that gets very many are spread over spare connections too. The measure is the
+// rate, since a long queue may only mean a machine with no core to spare, where smaller
+// batches would do harm. See journal/reads-on-every-core.md.
+const (
+	// laneRate is the commands a second that earn a server each further connection.
+	laneRate = 150_000
+	// spareRedial is the time between the dials of a spare connection that fails.
+	spareRedial = time.Second
+)
+
+// spread is how a server's calls are divided.
+type spread struct {
+	// spares is how many of the spare lanes are wanted.
+	spares atomic.Uint32
+
+	// The watcher owns the rest: the commands since the last sweep, and their smoothed rate.
+	commands int
+	rate     float64
+	dialAt   instant
+}
+
+// connFor returns the connection for a call on lane l. Calls with one draw get the same.
+func (s *server) connFor(l lane, draw *uint32) *conn {
+	if spares := s.spread.spares.Load(); spares > 0 && l == mainLane {
+		if *draw == 0 {
+			*draw = rand.Uint32()
+		}
+		if i := lane(*draw % (spares + 1)); i > 0 {
+			if c := s.lanes[spareLane+i-1].conn.Load(); c != nil && c.greeted.Load() && c.works() {
+				return c
+			}
+		}
+	}
+	return s.conn(l)
+}
+
+// respread follows the server's rate over the time since the last sweep, and dials the
+// spare connections that it lacks. Only the watcher calls it.
+func (s *server) respread(took time.Duration, now instant) {
+	p := &s.spread
+	p.rate += (float64(p.commands)/took.Seconds() - p.rate) / 4
+	p.commands = 0
+	spares := min(uint32(p.rate/laneRate), uint32(lanes-spareLane))
+	if p.spares.Store(spares); now < p.dialAt || s.down.Load() {
+		return
+	}
+	for l := spareLane; l < spareLane+lane(spares); l++ {
+		state := &s.lanes[l]
+		if c := state.conn.Load(); c == nil || !c.works() {
+			p.dialAt = now + spareRedial
+			state.trip.Store(s.lanes[mainLane].trip.Load())
+			c = newConn(s, state)
+			c.spare = true
+			state.conn.Store(c)
+			c.start(now)
+		}
+	}
+}
+
+// takeCommands returns how many commands have been queued since it was last called.
+func (c *conn) takeCommands() (n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n, c.commands = c.commands, 0
+	return n
+}
+
+// speaksForServer reports whether the connection's failure counts against its server. One
+// that has all the clients it can take may refuse a spare connection, and serve the others.
+func (c *conn) speaksForServer() bool { return !c.replaced() && (!c.spare || c.greeted.Load()) }
