@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
@@ -36,4 +37,11 @@ func (h *Host) HoldSyncs(thawed <-chan struct{}) {
 			return h.journal.Sync()
 		}
 	})
+}
+
+// TakeJournalsForLong has any journal replayed on several cores, in many stretches. The test must not be parallel.
+func TakeJournalsForLong(t *testing.T) {
+	journal, limit, stretch := arenaJournalBytes, arenaLimitBytes, stretchBytes
+	t.Cleanup(func() { arenaJournalBytes, arenaLimitBytes, stretchBytes = journal, limit, stretch })
+	arenaJournalBytes, arenaLimitBytes, stretchBytes = 1<<10, 1<<10, 32<<10
 }

@@ -43,6 +43,11 @@ func do(t *testing.T, h *host.Host, kind node.Kind, key, value string) (call *ho
 	return call
 }
 
+func TestWritesSurviveAReplayOnSeveralCores(t *testing.T) {
+	host.TakeJournalsForLong(t)
+	TestWritesSurviveACheckpointAndARestart(t)
+}
+
 func TestWritesSurviveACheckpointAndARestart(t *testing.T) {
 	for _, syncAlways := range []bool{false, true} {
 		t.Run(fmt.Sprint("syncAlways=", syncAlways), func(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 
 // A long journal is replayed on several cores; see journal/replay-on-every-core.md. One
 // goroutine reads it in stretches, and each stretch is decoded by another. The node takes
-// them in order, and fills its arenas at once.
-const (
+// them in order, and fills its arenas at once. Tests lower these sizes.
+var (
 	// Each arena wastes a few megabytes, and a small one gets no huge pages. So there is
 	// one for every so many bytes of the journal and of the memory limit.
-	arenaJournalBytes, arenaLimitBytes = 192 << 20, 512 << 20
+	arenaJournalBytes, arenaLimitBytes int64 = 192 << 20, 512 << 20
 	// A stretch is some milliseconds of work, and stretchesAhead of them may wait for the node.
 	stretchBytes, stretchesAhead = 2 << 20, 4
 )
