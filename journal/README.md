@@ -136,7 +136,9 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [how-links-batch](how-links-batch.md) | batching messages between nodes | current |
 | [rounds](rounds.md) | batching when CPU is short | current without a relay, which [sets its own](one-link-for-a-machine.md#rounds-of-the-machine) |
 | [shorter-rounds](shorter-rounds.md) | rounds that end when they are full | open |
-| [one-thread-until-busy](one-thread-until-busy.md) | how many threads a node uses | open |
+| [one-thread-until-busy](one-thread-until-busy.md) | how many threads a node uses | current |
+| [reads-on-every-core](reads-on-every-core.md) | a shared lock, combined writes and spare connections, and why not partitions | open |
+| [replay-on-every-core](replay-on-every-core.md) | restarting from a long journal | open |
 | [cold-caches](cold-caches.md) | nodes that wake seldom | current |
 | [cheaper-operations](cheaper-operations.md) | a fifth less CPU an operation, and why not half | open |
 | [tail-at-high-load](tail-at-high-load.md) | the search for the tail | open |
