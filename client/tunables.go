@@ -170,6 +170,9 @@ const (
 	// A round is a multiple of roundStep, up to maxRound; see rounds.go.
 	roundStep = time.Millisecond
 	maxRound  = 24 * time.Millisecond
+	// Rounds are longer than the queueing for a client that writes to over fewFlows servers.
+	// See journal/what-sets-the-tail.md.
+	fewFlows = 9
 	// minCallers is the fewest calls under way that have anything to share.
 	minCallers = 16
 	// fullWrite is so many commands that waiting for more would save next to nothing.

@@ -43,7 +43,7 @@ Nodes wake together, at multiples of one length, and the last to finish wakes th
 | | relay, 4 ms | 428 / 1,020 | 1.34 | 1.05 | 3,700 |
 | | 6 ms, and the client too | 516 / 958 | 1.22 | 1.43 | 2,900 |
 
-The relay itself takes 0.14 to 0.2 cores. At 2 ms the best machine's p99 was 309 and the worst's 758, so no one length suits all. The signal is the *span*: the mean time from the start of a round until a node has finished it. It includes waits for a processor and stolen time. The rows below also have the [cheaper operations](README.md) of that hour, and a heartbeat of 8 to 12 ms.
+The relay itself takes 0.14 to 0.2 cores. At 2 ms the best machine's p99 was 309 and the worst's 758, so no one length suits all. The signal is the *span*: the mean time from the start of a round until a node has finished it. It includes waits for a processor and stolen time. The rows below also have the [cheaper operations](cheaper-operations.md) of that hour, and a heartbeat of 8 to 12 ms.
 
 | offered | round | the relay sends | booking |
 | --- | --- | --- | --- |
@@ -59,7 +59,16 @@ The relay itself takes 0.14 to 0.2 cores. At 2 ms the best machine's p99 was 309
 | | the same, and the client writes every 2 ms | when all have | 502 / 1,204 |
 | | the same, and the client keeps its own rounds | | 578 / 1,270 |
 
-We kept three spans up to a span of 1 ms, and 1.5 for each beyond. The client's rounds stay: without them direct routing at 2 million went from 516 / 1,229 to 586 / 2,703. Streams every 12 ms in place of 36 gained nothing at 2.5 million (582 / 1,671).
+We first kept three spans up to a span of 1 ms, and 1.5 for each beyond. The rule is now one span and a rest, which grows with the span's square to 2 ms; [other lengths](what-sets-the-tail.md) gained nothing. The client's rounds stay: without them direct routing at 2 million went from 516 / 1,229 to 586 / 2,703. Streams every 12 ms in place of 36 gained nothing at 2.5 million (582 / 1,671).
+
+## Fewer nodes on a machine
+
+| nodes a machine | 1.5 million | 3 million | offered 4.4 million |
+| --- | --- | --- | --- |
+| 1, which has no relay | p99 412 to 426 | 2.15 million done | |
+| 3, without a relay | p99 803 | | |
+| 3 | 207 to 228 / 444 to 469 | p99 1,760 to 1,960 | 3.8 million done |
+| 4 | 202 / 455 | 381 / 1,581 | |
 
 ## What failed
 
