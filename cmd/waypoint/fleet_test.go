@@ -66,7 +66,17 @@ func TestFleet(t *testing.T) {
 	everywhere("stop " + subnet + "2")
 	status("no answer from east-3, east-4: down")
 	wantFailure(t, "is down", "fleet", "wait", "--dir", dirs[1])
+	squatter, err := net.Listen("tcp", subnet+"2:"+plus(port, 6))
+	if err != nil {
+		t.Fatal(err)
+	}
 	everywhere("restart east-3 east-4")
+	testutil.Eventually(t, "a relay whose port is taken is reported", func() bool {
+		out, _ := waypoint(t, "fleet", "wait", "--dir", dirs[1])
+		return strings.Contains(out, "the relay is down")
+	})
+	squatter.Close()
+	everywhere("restart east-3")
 	everywhere("wait")
 	marker := filepath.Join(dirs[2], "east-5", "marker")
 	if err := os.WriteFile(marker, nil, 0o600); err != nil {

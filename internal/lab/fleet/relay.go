@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"os/exec"
@@ -36,6 +37,12 @@ func Relay(ctx context.Context, nodes []*Node, action, binary string) error {
 		return relay.start(func() (*exec.Cmd, *os.File, error) {
 			return launch.Logged(binary, relay.logPath(), "relay", "--socket", p.relaySocket(), "--listen", listen, "--advertise", host.Name, "--keys="+p.Keys)
 		})
+	case action == "wait":
+		// Nodes serve without it, so its absence would show only in the figures.
+		if pid, err := relay.pid(); err != nil || pid != 0 {
+			return err
+		}
+		return fmt.Errorf("the relay is down; %s", launch.LastWords(relay.logPath()))
 	case all && action == "stop":
 		return relay.end(ctx, syscall.SIGTERM)
 	case all && action == "kill":
