@@ -4,7 +4,7 @@ A fare and its hold must change together, on any shards, with no abort, no lock,
 
 ## The design
 
-Mark each key, commit one record that holds all the values, apply them, retire the record. Each step is a round of ordinary writes that depend on the step before. A read that meets a mark reads the record at the same view. The client is answered after two rounds if the keys share a shard, and otherwise after three.
+Mark each key, commit one record that holds all the values, apply them, retire the record. Each step is a round of ordinary writes that depend on the step before. A read that meets a mark reads the record at the same view. The client is answered after two rounds if the keys share a replica set, and otherwise after three.
 
 ## The record's shard is marked first
 
@@ -26,6 +26,21 @@ The aim was 2.5 times one write's latency, and we had assumed that three rounds 
 The Go client with direct routing sent the write to its first key's replica. By the same count that is up to 7 trips against 2. It now picks the lowest key, whose shard has two of the rounds, which makes at most 5. The first way was not timed.
 
 For other traffic, the commit that added marks (58907f6) and its parent were built without the compiler's profile, and took 15 turns each. Three nodes on three cores of a virtual machine ran bookings at 100,000 operations a second. They did a mean of 79,700 and 80,600 for each CPU-second, with a standard deviation of about 2,300. So the cost is 1.2%, and its 95% interval is about −1 to 3%. The machine had no instruction counter. Reads of a key with an open write were not timed.
+
+## Two rounds on one replica set
+
+On three nodes of one machine, ten keys took 2.3 to 2.8 times one write. The first round of marks exists so that a group which is out draws in no other. But shards of one replica set are out together, and then none of their marks can commit. So they share the first round, and only other nodes' keys wait. The price is small: marks that a lone survivor logged in its first 250 ms may return with `recover`, and their keys are then misses, as those of the record's own shard already were.
+
+One caller's p50 in ms, as the median of three turns on shared cores, where one write took 0.20:
+
+| | 2 keys | 10 keys |
+| --- | --- | --- |
+| before | 0.48 | 0.78 |
+| one round of marks | 0.38 | 0.54 |
+| and the record is retired at the next tick (kept) | 0.34 | 0.49 |
+| and the values are applied at a tick too | 0.36 | 0.48 |
+
+We had assumed that work after the reply is free. It is not: the caller's next write meets the last one's packets and wake-ups. Putting off the values as well gave 1.8 times one write on an idle machine. We took it out, since `DBSIZE` and `KEYS` look at no commit record, and would nearly always have missed an atomic write made just before.
 
 ## Where a mark lives
 
