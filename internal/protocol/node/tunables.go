@@ -98,8 +98,9 @@ const (
 
 // Ticks and rounds.
 const (
-	// settleStep is how many entries SettleAhead takes: some 30 µs of work.
-	settleStep = 16
+	// settleStep is how many entries SettleAhead takes: some 30 µs of work. After a larger
+	// batch of writes it takes as many as that had, up to maxSettleStep.
+	settleStep, maxSettleStep = 16, 128
 
 	// keysPerTick bounds the search for a prefix to about 0.1 ms of each tick.
 	keysPerTick = 2048
