@@ -161,6 +161,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [figures-on-one-machine](figures-on-one-machine.md) | every run beside Valkey, with its commit | current |
 | [figures-on-sixty-machines](figures-on-sixty-machines.md) | 600 nodes under load and faults | open |
 | [six-hundred-nodes](six-hundred-nodes.md) | what ran out first | current |
+| [resting](resting.md) | slower ticks for an idle cluster, and why they were left out | open |
 | [idle-cost-by-size](idle-cost-by-size.md) | what an idle node costs | current |
 | [valkey-tuning](valkey-tuning.md) | setting Valkey up fairly | current |
 | [first-version](first-version.md) | the first figures | replaced by [later figures](figures-on-one-machine.md) |
