@@ -14,6 +14,7 @@ every result in the output directory. Scenarios:
   regions       six regions of three nodes, at 20,000 operations a second
   causality     Waypoint with and without tokens, at its peak and at 70% of Valkey's
   commands      three nodes: atomic writes, changes of TTL, fills and a bulk load
+  pipelines     three nodes: plain SETs and DELs on one connection, 16 and 128 at a time
   all           all of these
   table         only print the table"
 
@@ -157,8 +158,24 @@ scenario_commands() {
 	jq -s "{cases: ., bulk_rows_per_s: $(bulk_load "$1")}" <<<"$cases" >"$out/commands.$1.$round.json"
 }
 
+# pipelined SIDE DEPTH WORD... prints how many such commands a second one connection makes.
+pipelined() {
+	local after=() sent=$2
+	[[ $1 == waypoint ]] || after=(';' WAIT 1 0) sent=$(($2 + 1))
+	taskset -c "$client_cores" valkey-benchmark -p "$port" -c 1 -r "$keys" -d 100 -n $((2000 * sent)) --csv -- "$2" "${@:3}" "${after[@]}" |
+		awk -F '"' -v depth="$2" -v sent="$sent" 'END { print $4 * depth / sent }'
+}
+
+scenario_pipelines() {
+	stop_cluster
+	"start_$1" 1 3
+	local key=key:__rand_int__
+	jq -n "{set_16: $(pipelined "$1" 16 SET $key __data__), set_128: $(pipelined "$1" 128 SET $key __data__),
+		del_128: $(pipelined "$1" 128 DEL $key)}" >"$out/pipelines.$1.$round.json"
+}
+
 read_options "$@"
-[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail partial regions causality commands)
+[[ ${scenarios[*]} != all ]] || scenarios=(peak unpipelined stock tail partial regions causality commands pipelines)
 ((${#scenarios[@]})) || die "name a scenario; see --help"
 for scenario in "${scenarios[@]}"; do
 	[[ $scenario == table ]] || declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"

@@ -38,6 +38,9 @@ def p99: .latency.booking.p99_ms;
   (values("commands.waypoint"; .cases | map(.case))[0] // [] | .[] as $case | ($case | ltrimstr("compared ")) as $title
     | sides("\($title): p50, ms"; "commands"; .cases[] | select(.case == $case) | .latency.p50_ms),
       sides("\($title): calls a second"; "commands"; .cases[] | select(.case == $case) | .calls_per_s)),
+  sides("plain SETs a second on one connection, 16 at a time"; "pipelines"; .set_16),
+  sides("the same, 128 at a time"; "pipelines"; .set_128),
+  sides("plain DELs likewise"; "pipelines"; .del_128),
   sides("bulk load, rows a second"; "commands"; .bulk_rows_per_s),
   "", "| cost of causality | token kept | token dropped | ratio |", "| --- | --- | --- | --- |",
   tokens("peak, operations a second"; "-peak"; .ops_per_s),

@@ -32,3 +32,27 @@ Each key is logged twice, as a mark and as a value, and once more in the commit 
 ## A wrong guess
 
 We expected the first version's 18,000 a second to be the cost of marks. A profile showed system calls: runs ended at 32 commands, the connection's first window, which plain commands never fill and so never widen. That window bounds the memory of replies, and a `SET`'s is five bytes.
+
+## Every plain command, and one round fewer
+
+A survey of all commands (`bench/wide.sh commands`) had one outlier: 64 callers on one connection made 30,000 to 42,000 plain `SET`s a second, and 5,300 `DEL`s. Only `GET`, `MGET` and `SET` joined runs, so a pipeline of invalidations, of `SET` with `EXPIRE`, or of `GET` with `TTL` paid one or two rounds for each command.
+
+Now there are two kinds of run. Reads of any sort share one snapshot. Sets, deletes, `MSET`s and the expiry of a key just written are planned as a transaction is, which already knew what each `DEL` must count.
+
+On an idle 32-core machine, with three nodes on three cores, one connection 128 deep went from 2,700, 3,200 and 3,300 `DEL`s a second to 45,000, 47,000 and 60,000.
+
+What else changed for `SET`:
+
+| change | gain alone |
+| --- | --- |
+| The round that learns the keys' versions also shows that the record's shard is up, so all marks go in one round. | The median run of 16 fell from 0.77 to 0.68 ms, in three turns on shared cores whose ranges overlap. |
+| That, a quicker sort, fewer allocations, prefetching in the first round, and [a later retirement](atomic-writes.md#two-rounds-on-one-replica-set) | 34,000 to 39,000 a second at 128 deep, as medians of seven turns on shared cores. Each of the three small ones was 1 to 4% of a profile, and too small to time. |
+| After a batch of writes, the lull settles as many entries as the batch had, where it settled 16. A node with one call in hand takes that lull too. | 39,000 to 40,000 there, which is within the noise. |
+
+A trace of system calls shows where a run of 128 goes when nothing disturbs it: 0.2 ms to parse and plan, 0.45 to look the keys up and mark them, 0.25 to apply the values, 0.5 in the peers and in committing, and 0.5 in five round trips. The rest is ticks. So the rounds, which we had blamed, are a quarter of it, and the second entry for each key is the cost.
+
+| not built | why |
+| --- | --- |
+| Answer at the commit, as `WP.ATOMIC` does | It would save about a fifth. But `DBSIZE` would miss keys that a plain client has been told are written. |
+| Send the marks with the first round, and start again if a key had a higher version | It saves one round trip of five, and needs rounds with two verbs. |
+| Put the values in the marks, and release them with one entry for each shard | This removes the second entry, and is what would pass Valkey's half by a clear margin. It changes the stored history of a key. |

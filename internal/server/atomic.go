@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // The commands that write several keys at once. MULTI is in multi.go.
@@ -69,13 +68,10 @@ func (c *conn) wpAtomic(args [][]byte) error {
 
 func (c *conn) mset(args [][]byte) error {
 	changes, err := parsePairs(args)
-	if err == nil {
-		_, err = c.writeAll(changes)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		c.out = resp.AppendOK(c.out)
-	}
-	return err
+	return c.holdWrite(queued{changes: changes})
 }
 
 // parsePairs reads an MSET.
@@ -89,18 +85,10 @@ func parsePairs(args [][]byte) (changes []node.Change, err error) {
 	return changes, nil
 }
 
-// writeAll makes changes atomically, as the session's next step. If any is a delete, it
-// reports for each whether its key had a value before them all.
-func (c *conn) writeAll(changes []node.Change) (existed []bool, err error) {
+// plainAtomic returns the request that makes changes together. If any is a delete, its
+// Results say for each whether the key had a value before them all.
+func plainAtomic(changes []node.Change) *request {
 	r := plain(node.Atomic, keysOf(changes)...)
 	r.Changes, r.MaxValue = changes, 1
-	if err := checkKeys(r.Keys); err != nil {
-		return nil, err
-	}
-	err = c.run(func(r *request) {
-		for i := range r.Results {
-			existed = append(existed, r.Results[i].Found)
-		}
-	}, r)
-	return existed, err
+	return r
 }

@@ -118,7 +118,7 @@ func (c *conn) expire(args [][]byte) error {
 	if err != nil {
 		return err
 	}
-	return c.retime(args[1], life, 1, func(r *node.Result) { c.out = resp.AppendInt(c.out, life.changes(r.Found, r.Expires != 0)) })
+	return c.holdWrite(queued{verb: expireVerb, changes: changesNaming(args[1:2]), life: life})
 }
 
 func (c *conn) getEx(args [][]byte) error {

@@ -7,87 +7,87 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
-// held is a run of pipelined plain GETs, of MGETs or of SETs, that has not started yet.
+// held is a run of pipelined plain reads, or of such writes, that has not started yet.
 // All of it has arrived, so one round between replicas tells each command what
 // was acknowledged before it began.
 type held struct {
-	kind heldKind
 	keys [][]byte
-	// writes has a request for each key of a run of SETs, and ends says where the
-	// keys of each MGET end.
-	writes []*request
-	ends   []int
-	// read is the command of a run of GETs or MGETs.
-	read *command
+	// commands has what each is counted as, and ends where its keys end.
+	commands []*command
+	ends     []int
+	// One of these has an element for each command, and the other is empty.
+	reads  []heldRead
+	writes []queued
 }
 
-type heldKind uint8
-
-const (
-	heldGets heldKind = iota
-	heldSnapshots
-	heldWrites
-)
-
-// continueRun returns the run that a command of some kind joins.
-func (c *conn) continueRun(kind heldKind) *held {
-	if c.held.kind != kind {
-		c.runHeld()
-		c.held.kind = kind
-	}
-	return &c.held
+// heldRead says how a read is answered. The zero heldRead is a GET.
+type heldRead struct {
+	array bool
+	// describe, if set, answers from all that the keys hold but their values.
+	describe func([]node.Result)
 }
 
-func (c *conn) holdGet(key []byte) {
-	h := c.continueRun(heldGets)
-	h.keys, h.read = append(h.keys, key), c.outlast()
-	c.runIfLong(len(h.keys))
-}
+func (r heldRead) needsValues() bool { return r.describe == nil }
 
-func (c *conn) holdSnapshot(keys [][]byte) {
-	if len(c.held.keys)+len(keys) > maxHeldKeys {
-		c.runHeld()
-	}
-	h := c.continueRun(heldSnapshots)
-	h.keys, h.read = append(h.keys, keys...), c.outlast()
+// hold adds the command that is being dispatched to the run.
+func (c *conn) hold(keys [][]byte) {
+	h := &c.held
+	h.keys, h.commands = append(h.keys, keys...), append(h.commands, c.outlast())
 	h.ends = append(h.ends, len(h.keys))
-	c.runIfLong(len(h.ends))
 }
 
-func (c *conn) holdWrite(write *request) {
-	h := c.continueRun(heldWrites)
-	write.command = c.outlast()
-	h.keys, h.writes = append(h.keys, write.Keys[0]), append(h.writes, write)
-	if len(h.keys) >= maxHeldKeys {
-		c.runHeld()
+// span returns the bounds, among the run's keys, of its ith command's.
+func (h *held) span(i int) (first, end int) {
+	if i > 0 {
+		first = h.ends[i-1]
 	}
+	return first, h.ends[i]
 }
 
-// runIfLong keeps a run of reads within the window, which bounds the memory of replies.
-func (c *conn) runIfLong(commands int) {
-	if commands >= min(maxHeld, c.room) {
+func (c *conn) holdRead(keys [][]byte, read heldRead) error {
+	if err := checkKeys(keys); err != nil {
+		return err
+	}
+	h := &c.held
+	if len(h.writes) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
+	c.hold(keys)
+	h.reads = append(h.reads, read)
+	// The window bounds the memory of replies.
+	if len(h.reads) >= min(maxHeld, c.room) {
+		c.runHeld()
+	}
+	return nil
 }
 
 func (c *conn) runHeld() {
 	h := &c.held
-	if len(h.keys) == 0 {
+	switch {
+	case len(h.keys) == 0:
 		return
-	}
-	switch h.kind {
-	case heldGets:
+	case len(h.writes) > 0:
+		c.runWrites()
+	case slices.ContainsFunc(h.reads, func(r heldRead) bool { return r.array || !r.needsValues() }):
+		c.runMixedReads()
+		c.countReads()
+	default:
 		c.runReads(h.keys)
-		c.ended(h.read, len(h.keys), h.keys, c.lap())
-	case heldSnapshots:
-		c.runSnapshots(h.keys, h.ends)
-		c.ended(h.read, len(h.ends), h.keys, c.lap())
-	case heldWrites:
-		c.runWrites(h.keys, h.writes)
+		c.countReads()
 	}
-	clear(h.keys)
-	clear(h.writes)
-	h.keys, h.writes, h.ends = h.keys[:0], h.writes[:0], h.ends[:0]
+	*h = held{keys: emptied(h.keys), commands: h.commands[:0], ends: h.ends[:0], reads: emptied(h.reads), writes: emptied(h.writes)}
+}
+
+// countReads counts a run that has ended. Like commands in a row share an entry in the slow log.
+func (c *conn) countReads() {
+	h, took := &c.held, c.lap()
+	for i, next := 0, 0; i < len(h.commands); i = next {
+		for next < len(h.commands) && h.commands[next] == h.commands[i] {
+			next++
+		}
+		first, _ := h.span(i)
+		c.ended(h.commands[i], next-i, h.keys[first:h.ends[next-1]], took)
+	}
 }
 
 // runReads answers a run of GETs from one snapshot if it can, which is among the

@@ -36,6 +36,15 @@ func TestALongRunOfSetsEndsAsIfMadeInTurn(t *testing.T) {
 		"MGET a b c d", "TTL b", "PERSIST d", "DBSIZE")
 }
 
+func TestARunOfMixedWritesCountsAsIfMadeInTurn(t *testing.T) {
+	c := start(t).dial()
+	// The first two commands make every attempt begin alike.
+	expectPipeline(t, c, "+OK *[_] :2 :0 +OK :1 :1 +OK :1 :0 +OK :1 :0 :0 *[_ _ _ $2 $1] :-1 :1 :1",
+		"MSET a 1 b 1 e 1", "MGET none",
+		"DEL a b a none", "UNLINK a", "SET a 2", "EXPIRE a 100", "DEL a", "MSET c 1 d 2", "DEL c", "PERSIST c", "SETEX d 100 2", "PERSIST d", "PERSIST d",
+		"EXPIRE none 100", "MGET a b c d e", "TTL d", "EXPIRE e 100", "PERSIST e")
+}
+
 func TestABadSetFailsNoOtherOfItsRun(t *testing.T) {
 	c := start(t).dial()
 	c.Expect("SET "+strings.Repeat("k", 4096)+" fits", "+OK")
@@ -57,6 +66,17 @@ func TestPipelinedSnapshotsKeepTheirPlaces(t *testing.T) {
 	expectPipeline(t, c, "*[$1 $2] *[_] $2 *[$2 $2 $1] +OK *[$3] *[_ $3]",
 		"MGET a b", "MGET none", "GET b", "MGET b b a", "SET a 3", "MGET a", "MGET none a")
 	expectPipeline(t, c, "*[$3] *[$2 $"+large+"] *[_]", "MGET a", "MGET b large", "MGET none")
+}
+
+func TestARunOfMixedReadsAnswersEachInItsOwnWay(t *testing.T) {
+	c := start(t).dial()
+	large := strings.Repeat("x", 200_000) // more than a run of so many keys brings with it
+	c.Expect("MSET a 1 b 22", "+OK")
+	for resptest.Retryable(c.Do("SET", "large", large)) {
+	}
+	expectPipeline(t, c, ":2 :200000 +string +none :-2", "EXISTS a none large", "STRLEN large", "TYPE a", "TYPE none", "TTL none")
+	expectPipeline(t, c, "$1 :-1 *[$22 _] :2 _", "GET a", "TTL a", "MGET b none", "STRLEN b", "GET none")
+	expectPipeline(t, c, ":5 $"+large+" :200000 *[$1]", "EXISTS a a a b b", "GET large", "STRLEN large", "MGET a")
 }
 
 func ranOutOfTime(replies string) bool {

@@ -5,75 +5,127 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A session's writes become visible in order. They cannot overlap, since each depends on
 // the stamp that the one before is acknowledged with. But writes that become visible
-// together are in order too, so a long run of SETs is one atomic write.
+// together are in order too, so a long run of them is one atomic write.
 
-func (c *conn) runWrites(keys [][]byte, writes []*request) {
-	if len(writes) == 1 {
-		c.writeInTurn(keys, writes, nil, nil)
-		return
+// holdWrite adds a command to the run. An expiry joins only a write of its own key, since
+// any other must find the value that it applies to.
+func (c *conn) holdWrite(q queued) error {
+	keys := keysOf(q.changes)
+	if err := checkKeys(keys); err != nil {
+		return err
 	}
-	first := plain(node.Outbid, keys...)
-	if changes := changesOf(writes); changes != nil {
-		first.Kind, first.Changes, first.MaxValue = node.Atomic, changes, 1
+	h := &c.held
+	if len(h.reads) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+		c.runHeld()
 	}
-	if err := c.step(first); err != nil {
-		c.writeInTurn(keys, writes, unansweredAmong(keys, first, err), err)
-		return
+	alone := q.verb == expireVerb && (len(h.keys) == 0 || !bytes.Equal(h.keys[len(h.keys)-1], keys[0]))
+	if alone {
+		c.runHeld()
 	}
-	if first.Kind == node.Atomic {
-		c.confirmWrites(keys, writes)
-	} else {
-		for _, r := range writes {
-			r.Plain = false // the session is now above all that they must beat
+	c.hold(keys)
+	h.writes = append(h.writes, q)
+	if alone {
+		c.runHeld()
+	}
+	return nil
+}
+
+func (c *conn) runWrites() {
+	h := &c.held
+	switch {
+	case len(h.writes) >= minTogether && sizeOf(h.writes) <= maxTogetherBytes:
+		c.writeTogether()
+	case len(h.writes) == 1 || slices.ContainsFunc(h.writes, func(q queued) bool { return q.verb != setVerb || len(q.changes) > 1 }):
+		c.writeInTurn(false, nil, nil)
+	default: // SETs can share their first round
+		r := plain(node.Outbid, h.keys...)
+		err := c.run(func(*request) {}, r)
+		c.writeInTurn(err == nil, unansweredAmong(h.keys, r, err), err)
+	}
+}
+
+func sizeOf(writes []queued) (size int) {
+	for i := range writes {
+		for _, change := range writes[i].changes {
+			size += len(change.Key) + len(change.Value)
 		}
-		c.writeInTurn(keys, writes, nil, nil)
 	}
-	first.free()
+	return size
 }
 
-// changesOf returns the writes as one atomic write, or nil if they are better made in turn.
-func changesOf(writes []*request) []node.Change {
-	if len(writes) < minTogether {
-		return nil
+func (c *conn) writeTogether() {
+	h := &c.held
+	plan := planWrites(h.writes, c.host.Now())
+	r := plainAtomic(plan.changes)
+	if err := c.run(plan.countDeleted, r); err != nil {
+		c.writeInTurn(false, unansweredAmong(h.keys, r, err), err)
+		return
 	}
-	changes, size := make([]node.Change, len(writes)), 0
-	for i, r := range writes {
-		changes[i] = node.Change{Key: r.Keys[0], Value: r.Value, TTL: r.TTL, Delete: r.Kind == node.Del}
-		size += len(r.Keys[0]) + len(r.Value)
-	}
-	if size > maxTogetherBytes {
-		return nil
-	}
-	return changes
-}
-
-func (c *conn) confirmWrites(keys [][]byte, writes []*request) {
 	took := c.lap()
-	for i, r := range writes {
-		c.out = resp.AppendOK(c.out)
-		c.ended(r.command, 1, keys[i:i+1], took)
-		r.free()
+	for i := range h.writes {
+		first, end := h.span(i)
+		c.answerWrite(&h.writes[i], plan.counts[i], nil)
+		c.ended(h.commands[i], 1, h.keys[first:end], took)
 	}
 }
 
-// writeInTurn makes each write once the one before has ended. Those that are marked
-// as unanswered get the refusal instead.
-func (c *conn) writeInTurn(keys [][]byte, writes []*request, unanswered []bool, refusal error) {
-	for i, r := range writes {
-		cmd, err := r.command, refusal
-		if unanswered == nil || !unanswered[i] {
-			err = c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
+// writeInTurn makes each write of the run once the one before has ended. One with a key
+// that is marked as unanswered gets the refusal instead. Outbid says that the session
+// is already above all that the writes must beat.
+func (c *conn) writeInTurn(outbid bool, unanswered []bool, refusal error) {
+	h := &c.held
+	for i := range h.writes {
+		first, end := h.span(i)
+		count, err := int64(0), refusal
+		if unanswered == nil || !slices.Contains(unanswered[first:end], true) {
+			count, err = c.write(&h.writes[i], outbid)
 		}
-		if err != nil {
-			c.fail(c.plainWriteFailure(err).Error())
-		}
-		c.ended(cmd, 1, keys[i:i+1], c.lap())
+		c.answerWrite(&h.writes[i], count, err)
+		c.ended(h.commands[i], 1, h.keys[first:end], c.lap())
 	}
+}
+
+// write makes one command by itself, and returns the number that its reply may need.
+func (c *conn) write(q *queued, outbid bool) (count int64, err error) {
+	key := q.changes[0].Key
+	switch {
+	case q.verb == expireVerb:
+		err = c.retime(key, q.life, 1, func(r *node.Result) { count = q.life.changes(r.Found, r.Expires != 0) })
+	case q.verb == delVerb:
+		err = c.run(func(r *request) { count += countFound(r.Results) }, deletesOf(keysOf(q.changes))...)
+	case len(q.changes) > 1:
+		err = c.run(func(*request) {}, plainAtomic(q.changes))
+	default:
+		r := plain(node.Del, key)
+		if ttl := c.left(q.life); ttl >= 0 {
+			r.Kind, r.Value, r.TTL = node.Set, q.changes[0].Value, ttl
+		}
+		r.Plain = !outbid
+		err = c.run(func(*request) {}, r)
+	}
+	return count, err
+}
+
+// left is the lifetime's left, which asks the node for the time only if it must.
+func (c *conn) left(life lifetime) stamp.Time {
+	if life.deadline == 0 {
+		return life.ttl
+	}
+	return life.left(c.host.Now())
+}
+
+// deletesOf returns a request for each different key. It reorders keys.
+func deletesOf(keys [][]byte) (all []*request) {
+	slices.SortFunc(keys, bytes.Compare)
+	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
+		all = append(all, plain(node.Del, key))
+	}
+	return all
 }
 
 // unansweredBy returns which keys of a run share in the refusal of a request for them

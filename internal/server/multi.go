@@ -32,7 +32,7 @@ func (m *multi) held() int {
 	return m.bytes + m.keys*bytesPerKey
 }
 
-// queued is a command of a transaction. It owns its bytes.
+// queued is a command of a run of writes, or of a transaction. There it owns its bytes.
 type queued struct {
 	verb verb
 	// changes has its keys, and for a set their values.
@@ -97,13 +97,15 @@ func (c *conn) enqueue(args [][]byte) error {
 	return nil
 }
 
-func parseQueued(args [][]byte) (q queued, err error) {
-	keys := func(keys [][]byte) (changes []node.Change) {
-		for _, key := range keys {
-			changes = append(changes, node.Change{Key: key})
-		}
-		return changes
+func changesNaming(keys [][]byte) []node.Change {
+	changes := make([]node.Change, len(keys))
+	for i, key := range keys {
+		changes[i].Key = key
 	}
+	return changes
+}
+
+func parseQueued(args [][]byte) (q queued, err error) {
 	switch name := strings.ToUpper(string(args[0])); name {
 	case "SET":
 		q.changes = []node.Change{{Key: args[1], Value: args[2]}}
@@ -117,11 +119,11 @@ func parseQueued(args [][]byte) (q queued, err error) {
 	case "MSET":
 		q.changes, err = parsePairs(args)
 	case "DEL", "UNLINK":
-		q.verb, q.changes = delVerb, keys(args[1:])
+		q.verb, q.changes = delVerb, changesNaming(args[1:])
 	case "EXISTS":
-		q.verb, q.changes = existsVerb, keys(args[1:])
+		q.verb, q.changes = existsVerb, changesNaming(args[1:])
 	case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
-		q.verb, q.changes = expireVerb, keys(args[1:2])
+		q.verb, q.changes = expireVerb, changesNaming(args[1:2])
 		q.life, err = parseExpire(args)
 	default:
 		err = refusal(name+" inside MULTI", onlyBlindWrites)
@@ -177,17 +179,21 @@ func (c *conn) execWrites(queue []queued) error {
 		failures[i] = err
 	}
 	c.out = resp.AppendArray(c.out, len(queue))
-	for i, q := range queue {
-		switch {
-		case failures[i] != nil:
-			c.fail(c.plainWriteFailure(failures[i]).Error())
-		case q.verb == setVerb:
-			c.out = resp.AppendOK(c.out)
-		default:
-			c.out = resp.AppendInt(c.out, plan.counts[i])
-		}
+	for i := range queue {
+		c.answerWrite(&queue[i], plan.counts[i], failures[i])
 	}
 	return nil
+}
+
+func (c *conn) answerWrite(q *queued, count int64, err error) {
+	switch {
+	case err != nil:
+		c.fail(c.plainWriteFailure(err).Error())
+	case q.verb == setVerb:
+		c.out = resp.AppendOK(c.out)
+	default:
+		c.out = resp.AppendInt(c.out, count)
+	}
 }
 
 func (c *conn) execExists(queue []queued) error {
@@ -205,7 +211,8 @@ func (c *conn) execExists(queue []queued) error {
 
 // writePlan turns a transaction's commands into one change for each key.
 type writePlan struct {
-	// changes has every change in order, and index the place of each key's last.
+	// changes has every change in order, and index the place of each key's last. It is nil
+	// if there are only sets, which never ask.
 	changes []node.Change
 	index   map[string]int
 	// counts has the reply of each command that gives a number.
@@ -219,7 +226,10 @@ type writePlan struct {
 }
 
 func planWrites(queue []queued, now stamp.Time) *writePlan {
-	p := &writePlan{index: map[string]int{}, expiring: map[string]bool{}, counts: make([]int64, len(queue))}
+	p := &writePlan{changes: make([]node.Change, 0, len(queue)), counts: make([]int64, len(queue))}
+	if slices.ContainsFunc(queue, func(q queued) bool { return q.verb != setVerb }) {
+		p.index, p.expiring = make(map[string]int, len(queue)), map[string]bool{}
+	}
 	for i, q := range queue {
 		if q.verb == expireVerb && q.life.left(now) < 0 {
 			q.verb = delVerb
@@ -265,7 +275,10 @@ func (p *writePlan) add(i int, q *queued, now stamp.Time) {
 		if change.Delete || change.TTL < 0 || q.verb == delVerb {
 			change = node.Change{Key: change.Key, Delete: true}
 		}
-		p.index[string(change.Key)], p.changes = len(p.changes), append(p.changes, change)
+		if p.index != nil {
+			p.index[string(change.Key)] = len(p.changes)
+		}
+		p.changes = append(p.changes, change)
 	}
 }
 
@@ -273,11 +286,14 @@ func (p *writePlan) write(c *conn) error {
 	if len(p.changes) == 0 {
 		return nil
 	}
-	existed, err := c.writeAll(p.changes)
+	return c.run(p.countDeleted, plainAtomic(p.changes))
+}
+
+// countDeleted takes the atomic write that made the changes.
+func (p *writePlan) countDeleted(r *request) {
 	for _, del := range p.firstDeletes {
-		if err == nil && existed[del.change] {
+		if r.Results[del.change].Found {
 			p.counts[del.command]++
 		}
 	}
-	return err
 }

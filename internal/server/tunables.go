@@ -75,13 +75,13 @@ const (
 
 // Running commands together.
 const (
-	// A run of plain reads has at most maxHeld, and maxHeldKeys keys unless it is one MGET.
+	// A run of plain reads has at most maxHeld. Any run has at most maxHeldKeys keys, unless it is one command.
 	maxHeld     = 128
 	maxHeldKeys = 512
 	// stretchBytes is the most that several GETs are answered with at once.
 	stretchBytes = 2 << 20
-	// minTogether is the fewest plain SETs that take more rounds in turn than as one atomic write.
-	minTogether = 6
+	// minTogether is the fewest plain writes that take more rounds in turn than as one atomic write.
+	minTogether = 4
 	// maxTogetherBytes is where logging each value twice costs more than the rounds saved.
 	maxTogetherBytes = 256 << 10
 	// maxLocalReadKeys is how many keys a run of reads from the node's own replicas takes.
