@@ -4,9 +4,9 @@ The simulator judged only what clients were told. A broken rule inside a replica
 
 ## Invariants
 
-The build tag `invariants` turns on five assertions in `replica/invariants.go`. Without it they compile to nothing. The fault suite runs without, since it times what is released.
+The build tag `invariants` turns on six assertions in `replica/invariants.go`. Without it they compile to nothing. The fault suite runs without, since it times what is released.
 
-A sixth looked the most natural: when a write is acknowledged, some peer's reported position covers it. It was wrong in both places where it was tried.
+One more looked the most natural: when a write is acknowledged, some peer's reported position covers it. It was wrong in both places where it was tried.
 
 - At the commit, it failed 24 of 1,500 schedules. A replica that stands aside for a refounding commits its own log, and then drops the replies.
 - At the reply, it failed 13 of about 4,200. In the three that were traced, a replica was changing hands. Fencing the old holder resets its position, while the reply still waits for a sync.

@@ -19,6 +19,13 @@ These are from the simulator: two regions of 12 nodes, 35 ms apart, with the def
 
 No option is free. When a call is served, either the bytes of its past have arrived, or a cut may yet stop them. We had feared a wait of a one-way delay, but the token has to cross too. What is left is a stream's interval and a heartbeat. A session that reads its own latest write after a move paid that already, and one that takes 17 ms longer than the network pays nothing.
 
+Bookings on real processes are such sessions. With six regions of six nodes at 60,000 operations a second, in alternate runs on a quiet machine:
+
+| p99, ms | before | after |
+| --- | --- | --- |
+| all bookings | 22.7, 22.7, 22.0 | 23.4, 21.9, 23.3 |
+| the 200 of each run that changed region | 30.3, 32.1, 29.6 | 33.0, 33.5, 30.5 |
+
 The last 2 ms are between the streams of different shards. Only the regional cut closes them, at nearly three times the p99 for every session that moves.
 
 Two more were weighed by reasoning.

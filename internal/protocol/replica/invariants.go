@@ -21,6 +21,19 @@ func (s *Replica) checkCommit(e *mvcc.Entry) {
 	}
 }
 
+// checkAcknowledged asserts what must hold of the own entries that a peer is the first to
+// acknowledge, with stamps no later than late. The peer had promised to store nothing more
+// at or below the time that it had last reported closed.
+func (s *Replica) checkAcknowledged(p *peer, late stamp.Time) {
+	own := s.own()
+	if !invariants.Enabled || p.acked <= own.firm || p.last.held[s.id.Replica] > own.firm {
+		return
+	}
+	if safe := max(own.after(own.firm)[0].From, late); safe <= p.last.closed {
+		invariants.Broken("shard %d commits a write at %d, and its peer had closed %d", s.shard, safe, p.last.closed)
+	}
+}
+
 // checkView asserts that a read can be answered rightly at a view.
 func (s *Replica) checkView(view *mvcc.View) {
 	// Versions under the horizon have replaced those that a lower view should show.
