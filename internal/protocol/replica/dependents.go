@@ -46,8 +46,7 @@ func (s *Replica) withholdsWatermark(depended stamp.Time) bool {
 		return false
 	}
 	early := s.env.Now < d.Outages[len(d.Outages)-1].To+restartSpread
-	return s.lacks(depended) || slices.ContainsFunc(s.env.Restarts.Restarts, func(r wire.Restart) bool {
-		t := r.Depended[s.home]
+	return s.lacks(depended) || s.env.Restarts.anyDepended(s.home, func(t stamp.Time) bool {
 		return s.lacks(t) || early && s.unserved(t) && !d.Margins.Has(t)
 	})
 }
@@ -63,7 +62,7 @@ func (s *Replica) lacksDependency(from topology.NodeID, entries []*mvcc.Entry) b
 	// Other groups may lack a time that this one has been vouched, and have yet to hear.
 	early := d.Unasked && (s.env.Restarts.Suspect == 0 || s.env.Mono < s.env.Restarts.suspectAt+restartSpread)
 	return open && slices.ContainsFunc(entries, func(e *mvcc.Entry) bool {
-		return s.unserved(e.Deps[s.home]) || early && s.env.MayLieInOutage(e.Deps[s.home])
+		return s.unserved(e.Deps[s.home]) || early && s.env.Uptime.MayLieInOutage(e.Deps[s.home])
 	})
 }
 
@@ -78,9 +77,7 @@ func (s *Replica) checkDependents() {
 		if d.Unasked {
 			s.env.Suspect(resumed)
 		}
-		d.impugned = slices.ContainsFunc(s.env.Restarts.Restarts, func(r wire.Restart) bool {
-			return s.lacks(r.Depended[s.home]) && !d.Margins.Has(r.Depended[s.home])
-		})
+		d.impugned = s.env.Restarts.anyDepended(s.home, func(t stamp.Time) bool { return s.lacks(t) && !d.Margins.Has(t) })
 		if !s.env.AllHaveSpoken(resumed) {
 			return
 		}

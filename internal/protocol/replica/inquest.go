@@ -18,11 +18,7 @@ type inquest struct {
 	cleared bool
 	// announced are the times that nodes have been told to take no dependent of.
 	announced stamp.Interval
-	// openedAt is when the founder had gathered all that is left, or all nodes last answered.
-	openedAt stamp.Time
-	// calledAt is when the roll was last called, and answered how often all have spoken.
-	calledAt stamp.Time
-	answered int
+	roll      rollCall
 }
 
 // needsInquest reports whether the group may have lost a write that anyone was told of.
@@ -50,7 +46,8 @@ func (s *Replica) awaitsInquest(a, b *answer) bool {
 	if !s.needsInquest(a, b) {
 		return false
 	}
-	s.openedAt, s.verdict = earliest(s.openedAt, s.env.Mono), AwaitsNodes
+	s.roll.open(s.env)
+	s.verdict = AwaitsNodes
 	if !s.env.spreadSince(s.lackedUntil(a, b)) {
 		return true
 	}
@@ -61,19 +58,17 @@ func (s *Replica) awaitsInquest(a, b *answer) bool {
 	}
 	lacked := s.lackedTimes(a, b)
 	// A list that has forgotten the restart has forgotten what depends on it.
-	if s.env.hiddenBy(s.home, lacked) != 0 || s.env.Restarts.Restarts.Forgot(lacked.To) {
+	if s.env.Restarts.hiddenBy(s.home, lacked) != 0 || s.env.Restarts.Restarts.Forgot(lacked.To) {
 		s.verdict = AwaitsOperator
 		return !s.mayHide()
 	}
 	if lacked != s.announced {
 		s.announceDestroyed(lacked)
-		s.announced, s.calledAt, s.answered = lacked, s.env.Now, 0
+		s.announced = lacked
+		s.roll.restart(s.env)
 	}
-	if s.env.AllHaveSpoken(s.calledAt) {
-		s.calledAt, s.answered, s.openedAt = s.env.Now, s.answered+1, s.env.Mono
-	}
-	s.cleared = s.answered >= rollCalls
-	return !s.cleared && (!s.mayHide() || s.env.Mono-s.openedAt < rollPatience)
+	s.cleared = s.roll.complete(s.env)
+	return !s.cleared && (!s.mayHide() || !s.roll.overdue(s.env))
 }
 
 // hasTwoHistories reports whether the group was restored. Torn disks vouch for neither history.
@@ -104,5 +99,5 @@ func (s *Replica) lackedTimes(a, b *answer) stamp.Interval {
 	if s.doubts.auditing() {
 		from = min(from, s.doubts.Known)
 	}
-	return stamp.Interval{From: from, To: s.env.restartSince(s.stoppedAt()).Name}
+	return stamp.Interval{From: from, To: s.env.Restarts.since(s.stoppedAt()).Name}
 }

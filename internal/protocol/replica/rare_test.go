@@ -207,7 +207,7 @@ func TestAReaderIsLiftedOutOfAnotherGroupsOutage(t *testing.T) {
 	for dep, want := range map[stamp.Time]stamp.Time{start - outage: start - outage, start - outage/2: start + 1} {
 		s, _ := activeReplica()
 		s.watermark[s.home] = start + 1
-		s.env.Uptime = stamp.Intervals{{From: 1, To: start - outage}, {From: start, To: start + 1}}
+		s.env.Uptime.Intervals = stamp.Intervals{{From: 1, To: start - outage}, {From: start, To: start + 1}}
 		e := remoteEntry(start, 0, 0)
 		e.Deps[s.home] = dep
 		var reply wire.Reply

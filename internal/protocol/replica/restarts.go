@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -81,19 +83,28 @@ func (e *Env) announcedSince(t stamp.Time) bool {
 	return e.Restart >= t
 }
 
-// restartSince returns the first restart from time t on. Until there is one, t stands for it.
-func (e *Env) restartSince(t stamp.Time) wire.Restart {
-	all := e.Restarts.Restarts
+// since returns the first restart from time t on. Until there is one, t stands for it.
+func (r *Restarts) since(t stamp.Time) wire.Restart {
+	all := r.Restarts
 	if i := all.After(t - 1); i < len(all) {
 		return all[i]
 	}
 	return wire.Restart{Name: t}
 }
 
+// endOfStop returns how long other groups may have run, if they stopped together with a
+// disk that ends at t. After a restart, the group may have served from that disk again.
+func (r *Restarts) endOfStop(t stamp.Time) stamp.Time { return min(t+stopSpread, r.since(t+1).Name) }
+
+// anyDepended reports whether what writes depended on at some restart, of region's times, passes a test.
+func (r *Restarts) anyDepended(region stamp.Region, test func(stamp.Time) bool) bool {
+	return slices.ContainsFunc(r.Restarts, func(restart wire.Restart) bool { return test(restart.Depended[region]) })
+}
+
 // spreadSince reports whether a restart from time t on is known, and nodes in reach have
 // had the time to add their part to it. It proposes one if there is none.
 func (e *Env) spreadSince(t stamp.Time) bool {
-	return e.announcedSince(t) && e.Now >= e.restartSince(t).Name+restartSpread && e.Mono >= e.Restarts.newsAt+restartSpread
+	return e.announcedSince(t) && e.Now >= e.Restarts.since(t).Name+restartSpread && e.Mono >= e.Restarts.newsAt+restartSpread
 }
 
 // restartedAfter reports whether a watermark shows that the group, whose disks end at

@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// Uptime is when some group of a region is known to have been serving. Tokens can have got
+// those times from it. The node's replicas add to it, and pings spread it.
+type Uptime struct{ stamp.Intervals }
+
+// Add merges more such times. Only the latest stretches are remembered.
+func (u *Uptime) Add(more ...stamp.Interval) { u.Intervals = u.Recent(more...) }
+
+// Digest changes with the uptime, unless only its end has moved on.
+func (u *Uptime) Digest() (sum stamp.Time) {
+	for i, in := range u.Intervals {
+		sum += in.From
+		if i > 0 {
+			sum -= u.Intervals[i-1].To
+		}
+	}
+	return sum
+}
+
+// lacks reports whether nobody is known to have served at t, though that is not too old to tell.
+func (u *Uptime) lacks(t stamp.Time) bool {
+	return len(u.Intervals) > 0 && t > u.Intervals[0].From && !u.Has(t)
+}
+
+// MayLieInOutage reports whether t lies between two stretches.
+func (u *Uptime) MayLieInOutage(t stamp.Time) bool { return t <= u.began() && u.lacks(t) }
+
+// began returns the start of the last stretch, or zero.
+func (u *Uptime) began() stamp.Time {
+	if len(u.Intervals) == 0 {
+		return 0
+	}
+	return u.Intervals[len(u.Intervals)-1].From
+}
+
+// noteUptime adds the times that tokens can have got from this replica lately. A leap
+// over an outage, however short, vouches only for its end.
+func (s *Replica) noteUptime() {
+	for i, t := range [...]stamp.Time{s.watermark[s.home], s.history.newest} {
+		last := s.history.upAt[i]
+		if t <= last {
+			continue
+		}
+		if t-last > silence || s.doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
+			last = max(last, t-uptimeStep)
+		}
+		s.history.upAt[i] = t
+		s.env.Uptime.Extend(stamp.Interval{From: last, To: t})
+	}
+}
+
+// noteStamp adds the stamp of a write of this region. One that was acknowledged
+// again after a restart may lie in the outage.
+func (s *Replica) noteStamp(safe stamp.Time) {
+	h, again := &s.history, s.stampedAgain(safe)
+	if s.started && (again || safe <= s.env.Uptime.began() || safe-h.newest > silence) && !s.env.Uptime.Has(safe) {
+		s.env.Uptime.Extend(stamp.Interval{From: safe - 1, To: safe})
+	}
+	if !again {
+		h.newest = max(h.newest, safe)
+	}
+}
+
+// stampedAgain reports whether a stamp says nothing of the time just before it, since a
+// restart gave it at the ceiling. After a loss of power it stands in for the stamp that
+// the disk lacks; a copy lacks none that its own history gave.
+func (s *Replica) stampedAgain(safe stamp.Time) bool {
+	if s.doubts.Copied && safe == s.stagedUntil+1 {
+		return true
+	}
+	all := s.doubts.Outages
+	return len(all) > 0 && safe <= all[len(all)-1].To &&
+		slices.ContainsFunc(all, func(in stamp.Interval) bool { return in.From <= safe && safe <= in.To })
+}
+
+// coverUptime journals a watermark of the node every few ticks. That is more often
+// than horizons, which tokens take on, trail it. So a disk shows where its history
+// ended, and the ceiling's lead does not hide the writes after a snapshot.
+func (s *Replica) coverUptime() {
+	s.attend()
+	if s.watermark[s.home]-s.env.journalledUp >= step {
+		m := wire.Watermarks{Last: s.shard}
+		m.Watermark[s.home] = s.watermark[s.home]
+		s.note(&m)
+		s.saveHistory()
+		s.env.Promised = true
+	}
+}
+
+// attend notes a tick in office. After a pause the watermark first rises on old reports,
+// from peers that may have gone on alone since.
+func (s *Replica) attend() {
+	h := &s.history
+	if s.env.Mono-h.activeAt > silence {
+		h.wokeAt = s.env.Now
+	}
+	if h.activeAt = s.env.Mono; s.watermark[s.home] > h.wokeAt {
+		h.attended = s.reached()
+	}
+}
+
+// reached returns the last time at which the replica is known to have been serving.
+func (s *Replica) reached() stamp.Time {
+	return max(s.env.replayedUp, s.watermark[s.home], s.history.newest)
+}
+
+// replayUptime ends the uptime that the journal shows where its replica stopped.
+func (s *Replica) replayUptime() {
+	s.history.activeAt = s.env.Mono
+	// Its last entries may have been acknowledged before the journal noted that.
+	s.history.newest = max(s.history.newest, s.lastFrom)
+	s.env.replayedUp, s.env.replayedCeiling = s.reached(), max(s.env.replayedCeiling, s.ceiling)
+	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling(), s.reached())
+	s.history.attended = s.reached()
+	s.env.Uptime.Extend(stamp.Interval{From: s.env.Uptime.began(), To: s.watermark[s.home]})
+	s.noteUptime()
+}
+
+// noteStampedAlone takes own entries that have just been committed. The replica may have
+// stamped them before it missed its peers, and so in what those take for an outage.
+// Watermarks stop just short of such stamps, and tokens get those times.
+func (s *Replica) noteStampedAlone(entries []*mvcc.Entry) {
+	first := entries[0].From
+	for _, out := range s.doubts.Outages {
+		if first > out.To {
+			continue
+		}
+		for _, e := range entries {
+			if out.From < e.From && e.From <= out.To {
+				s.env.Uptime.Extend(stamp.Interval{From: max(first-2, out.From), To: e.From})
+			}
+		}
+	}
+}
