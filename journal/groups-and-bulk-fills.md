@@ -60,4 +60,17 @@ On an idle machine of 32 cores, whose like runs differ by 10% or more. Rows a se
 
 The one gain came from an allocation that the source does not show. `historyOf` returns a pointer to about 800 bytes, which stay on the stack if it is inlined. The compiler's profile had the decoder inlined into it, and it then was too large to be inlined anywhere cold. So only the released build paid, and only on paths that bookings seldom take.
 
-Wrong guesses: that the node's lock was saturated (what runs under it is about 70% of the time), that one connection's reader was, and that the command's JSON was. Nodes are quicker on three cores than free on 32, presumably since their goroutines then stay near their cached data. There they are limited by CPU, at 5 µs a row each, of which no function of ours is over 3%. What is left to try is small: the server's search for a reply that can overtake (2 to 3%), the tick's walk over all operations (2 to 5%), and prefetching the calendar of expiries (2%).
+Wrong guesses: that the node's lock was saturated (what runs under it is about 70% of the time), that one connection's reader was, and that the command's JSON was. Nodes are quicker on three cores than free on 32, presumably since their goroutines then stay near their cached data. There they are limited by CPU, at 5 µs a row each, of which no function of ours is over 3%. What was left to try is small: the server's search for a reply that can overtake (2 to 3%), the tick's walk over all operations (2 to 5%), and prefetching the calendar of expiries (2%).
+
+### A third attempt
+
+The aim had become 300,000. On an idle machine, three nodes on three cores took 181,000 to 226,000 rows a second and were 86% busy, at 3.8 to 4.8 µs a row each. The command takes 5 µs a row, over half of it in the goroutine that parses JSON. So both would have to get a third cheaper, and the profile is still flat.
+
+Three clusters were filled at once on the same cores, three times, and their nodes' user time compared:
+
+| change | gain alone | kept |
+| --- | --- | --- |
+| settling prefetches an entry's history, as it does the key and the value | 3, 6 and 8% | yes |
+| a batch of fills prefetches the keys that it probes | 7, -2 and -2% | no |
+
+The entry server's own work for each row, which is a command, an Op and a token, is about a quarter of a node's time. One command for a whole batch could save most of that, and is not built. The aim is **missed**.

@@ -41,6 +41,8 @@ Now there are two kinds of run. Reads of any sort share one snapshot. Sets, dele
 
 On an idle 32-core machine, with three nodes on three cores, one connection 128 deep went from 2,700, 3,200 and 3,300 `DEL`s a second to 45,000, 47,000 and 60,000.
 
+A run that passed 256 KB was made wholly in turn, so a loader with values of 1 KB fell off a cliff. It now ends there, and the next begins. In three turns on shared cores, the median rose from 14,300 to 19,200 a second with 1 KB at 512 deep, and from 3,800 to 5,800 with 10 KB at 128 deep. With 3, 25 and 50 KB it was level.
+
 What else changed for `SET`:
 
 | change | gain alone |

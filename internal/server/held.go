@@ -18,6 +18,8 @@ type held struct {
 	// One of these has an element for each command, and the other is empty.
 	reads  []heldRead
 	writes []queued
+	// bytes is the size of the writes' keys and values.
+	bytes int
 }
 
 // heldRead says how a read is answered. The zero heldRead is a GET.

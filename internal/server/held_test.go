@@ -45,6 +45,17 @@ func TestARunOfMixedWritesCountsAsIfMadeInTurn(t *testing.T) {
 		"EXPIRE none 100", "MGET a b c d e", "TTL d", "EXPIRE e 100", "PERSIST e")
 }
 
+func TestARunThatIsSplitBySizeKeepsItsOrder(t *testing.T) {
+	const valueBytes = 10_000
+	var commands []string
+	for i := range 3 * maxTogetherBytes / valueBytes {
+		commands = append(commands, fmt.Sprintf("SET k%d %s", i%2, strings.Repeat("x", valueBytes+i)))
+	}
+	sets := len(commands)
+	want := strings.Repeat("+OK ", sets) + fmt.Sprintf(":%d :%d", valueBytes+sets-2, valueBytes+sets-1)
+	expectPipeline(t, start(t).dial(), want, append(commands, fmt.Sprint("STRLEN k", sets%2), fmt.Sprint("STRLEN k", (sets+1)%2))...)
+}
+
 func TestABadSetFailsNoOtherOfItsRun(t *testing.T) {
 	c := start(t).dial()
 	c.Expect("SET "+strings.Repeat("k", 4096)+" fits", "+OK")

@@ -19,8 +19,9 @@ func (c *conn) holdWrite(q queued) error {
 	if err := checkKeys(keys); err != nil {
 		return err
 	}
-	h := &c.held
-	if len(h.reads) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
+	h, size := &c.held, q.size()
+	full := h.goesTogether() && h.bytes+size > maxTogetherBytes
+	if full || len(h.reads) > 0 || len(h.keys)+len(keys) > maxHeldKeys {
 		c.runHeld()
 	}
 	alone := q.verb == expireVerb && (len(h.keys) == 0 || !bytes.Equal(h.keys[len(h.keys)-1], keys[0]))
@@ -28,7 +29,7 @@ func (c *conn) holdWrite(q queued) error {
 		c.runHeld()
 	}
 	c.hold(keys)
-	h.writes = append(h.writes, q)
+	h.writes, h.bytes = append(h.writes, q), h.bytes+size
 	if alone {
 		c.runHeld()
 	}
@@ -38,7 +39,7 @@ func (c *conn) holdWrite(q queued) error {
 func (c *conn) runWrites() {
 	h := &c.held
 	switch {
-	case len(h.writes) >= minTogether && sizeOf(h.writes) <= maxTogetherBytes:
+	case h.goesTogether():
 		c.writeTogether()
 	case len(h.writes) == 1 || slices.ContainsFunc(h.writes, func(q queued) bool { return q.verb != setVerb || len(q.changes) > 1 }):
 		c.writeInTurn(false, nil, nil)
@@ -49,13 +50,16 @@ func (c *conn) runWrites() {
 	}
 }
 
-func sizeOf(writes []queued) (size int) {
-	for i := range writes {
-		for _, change := range writes[i].changes {
-			size += len(change.Key) + len(change.Value)
-		}
+// goesTogether reports whether the run's writes are many and small enough to be made as one.
+func (h *held) goesTogether() bool {
+	return len(h.writes) >= minTogether && h.bytes <= maxTogetherBytes
+}
+
+func (q *queued) size() (bytes int) {
+	for i := range q.changes {
+		bytes += len(q.changes[i].Key) + len(q.changes[i].Value)
 	}
-	return size
+	return bytes
 }
 
 func (c *conn) writeTogether() {
