@@ -195,7 +195,7 @@ go test ./internal/lab/sim -v -run 'FarCopies/^2$' -story-trace     # with every
 
 ### What it leaves out
 
-The server, the links, the journal's files and the real control plane are replaced by models. So is the operator, who accepts the loss when a group waits for that. Memory is counted as in a real node, and filled with real values; the Go heap's garbage is left to the fault suite.
+The server, the links, the journal's files and the Raft quorums are replaced by models. Drains and the ends of moves are the real planner's. So is the operator, who accepts the loss when a group waits for that. Memory is counted as in a real node, and filled with real values; the Go heap's garbage is left to the fault suite.
 
 ### Fuzzing
 

@@ -295,7 +295,11 @@ func (w *world) move(m *machine) {
 	if other := pick(w.dice, w.machines...); w.percent(30) {
 		other.mapsFrom = w.now + w.faultSpan()
 	}
-	w.moveReplicas(m)
+	if w.percent(40) {
+		w.drain(m)
+	} else {
+		w.moveReplicas(m)
+	}
 	// A takeover is over in a moment, so other faults must be aimed at it.
 	for range w.IntN(3) {
 		w.after(w.spread(100, 50*ms), func() { w.strikeWith(w.mild, pick(w.dice, w.regions[m.region]...)) })
