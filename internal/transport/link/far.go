@@ -49,6 +49,9 @@ func newFarLinks(memoryLimit int64) farLinks {
 	return farLinks{trunks: trunk.NewGroup(int(lanes), memoryLimit/16), links: map[topology.NodeID]*farLink{}}
 }
 
+// SetCores says how many of the machine's processors are the node's part.
+func (m *Mesh) SetCores(cores float64) { m.far.trunks.SetCores(cores) }
+
 func (m *Mesh) isFar(id topology.NodeID) bool { return id.Region() != m.id.Region() }
 
 // farLink returns nil once the Mesh is closed.

@@ -11,6 +11,8 @@ type Progress struct {
 	Pending, Unsent int64
 	// Rate is about how many bytes a second the connection would send now.
 	Rate int64
+	// FirstWindow is how much leaves in the first round trip after a pause.
+	FirstWindow int
 	// Silence is how long ago the last acknowledgement came, if any packet awaits one.
 	Silence time.Duration
 }

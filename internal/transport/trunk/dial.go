@@ -18,6 +18,16 @@ type dials struct {
 	reached, scouted bool
 	// filling counts the attempts under way for the reserve.
 	filling int
+	// fillAt is when the next of them is due.
+	fillAt time.Duration
+}
+
+// fillsDue returns how many lanes may be dialled in this tick, if they are to be so far apart.
+func (d *dials) fillsDue(now, every time.Duration) (n int) {
+	for d.fillAt = max(d.fillAt, now-tickEvery); d.fillAt <= now && n < fillsAtOnce; n++ {
+		d.fillAt += every
+	}
+	return n
 }
 
 func (d *dials) stopProbing() {

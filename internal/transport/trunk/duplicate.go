@@ -9,7 +9,13 @@ import (
 // packet would otherwise hold up the whole backlog for a round trip or two, and of a
 // backlog's thousands of packets one usually is lost. The latest chunks go first,
 // since TCP has time to send earlier ones again.
+//
+// A node with less than a core sends none. Its backlog is paced, so there would be
+// room for a copy of all of it, and no processor.
 func (t *Trunk) duplicate() {
+	if cores := t.group.milliCores.Load(); cores > 0 && cores < oneCore {
+		return
+	}
 	for more := true; more; {
 		t.mu.Lock()
 		more = t.duplicateSome(t.group.now())

@@ -41,8 +41,11 @@ type lane struct {
 	// socket while another has room. FullAt is when it last turned a chunk away.
 	window, inFlight int
 	fullAt, wroteAt  time.Duration
-	// progress is as the pacer last saw it.
+	// sure is the least window. Large packets make it several times firstWindow.
+	sure int
+	// progress is as the pacer last saw it, at seenAt.
 	progress socket.Progress
+	seenAt   time.Duration
 
 	// received counts the peer's chunks and pings.
 	received uint32
@@ -92,7 +95,7 @@ func (l *lane) room(now, rtt time.Duration) int {
 	return l.unused() / packetBytes * packetBytes
 }
 
-func (l *lane) unused() int { return max(l.window, l.conn.SureWindow()) - l.inFlight }
+func (l *lane) unused() int { return max(l.window, l.sure) - l.inFlight }
 
 // waited returns how long the oldest flight has gone unacknowledged.
 func (l *lane) waited(now time.Duration) time.Duration {
@@ -156,7 +159,8 @@ func (t *Trunk) ping(l *lane, now time.Duration) {
 
 // addLane makes a lane of a connection that has begun.
 func (t *Trunk) addLane(c *socket.Conn, rank int64) *lane {
-	l := &lane{conn: c, rank: rank, madeAt: t.group.now(), window: firstWindow}
+	l := &lane{conn: c, rank: rank, madeAt: t.group.now(), window: firstWindow, sure: c.SureWindow()}
+	t.path.sure = l.sure
 	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
 	t.lanes, t.unflushed = slices.Insert(t.lanes, at, l), append(t.unflushed, l)
 	l.held = t.usableLanes() > t.wish()

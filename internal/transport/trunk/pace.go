@@ -90,13 +90,16 @@ func (t *Trunk) tickPacer(now time.Duration) {
 	}
 	var sum socket.Progress
 	for _, l := range t.lanes {
+		if len(t.pacer.samples) > 0 && l.progress.Pending == 0 && l.wroteAt < l.seenAt {
+			continue // most lanes are idle, and asking takes a system call
+		}
 		p := l.conn.Progress()
 		if l.usable() {
 			sum.Delivered += max(p.Delivered-l.progress.Delivered, 0)
 			sum.Resent += p.Resent - l.progress.Resent
 			sum.Pending += p.Pending
 		}
-		l.progress = p
+		l.progress, l.seenAt = p, now
 	}
 	t.pacer.note(now, t.path.rtt, sum)
 	switch {

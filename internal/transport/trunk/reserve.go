@@ -22,6 +22,10 @@ const (
 	// fillsAtOnce is how many lanes a trunk dials in a tick, and urgentFills how
 	// many if a backlog waits for them.
 	fillsAtOnce, urgentFills = 4, 32
+	// A node's reserves are filled at fillsPerCore lanes a second in all, whose handshakes
+	// take about a tenth of its processors. After a restart there are a thousand to make.
+	fillsPerCore = 100
+	oneCore      = 1000
 
 	tickEvery = 50 * time.Millisecond
 	// maxTickGap is the most that the clock moves between two ticks.
@@ -37,6 +41,8 @@ type Group struct {
 	maxBytes         int64
 	// allowance is the most that any one trunk may keep.
 	allowance atomic.Pointer[Allowance]
+	// milliCores is the node's part of the machine's processors, or zero if that is unknown.
+	milliCores atomic.Int64
 	// creditShare is the most bytes that any one may hold, each way.
 	creditShare atomic.Int64
 
@@ -51,6 +57,9 @@ func NewGroup(maxLanes int, maxBytes int64) *Group {
 	g.allowance.Store(allow(maxLanes, nil))
 	return g
 }
+
+// SetCores says how many of the machine's processors are the node's part.
+func (g *Group) SetCores(cores float64) { g.milliCores.Store(int64(math.Ceil(cores * oneCore))) }
 
 // now reads a clock that stands still while the process is paused, so that a
 // process that wakes does not take its peers for silent.
@@ -92,13 +101,19 @@ func (g *Group) tick() {
 		}
 	}
 	g.shareMemory(reserves)
-	g.allowance.Store(allow(g.maxLanes, wishes))
+	allowance := allow(g.maxLanes, wishes)
+	if cores := g.milliCores.Load(); cores > 0 {
+		allowance.FillEvery = time.Second * time.Duration(reserves) * oneCore / time.Duration(cores*fillsPerCore)
+	}
+	g.allowance.Store(allowance)
 }
 
 // Allowance caps a trunk's lanes: those for a recovery, and those held for the next.
 type Allowance struct {
 	Lanes int `json:"lanes"`
 	Held  int `json:"held"`
+	// FillEvery spaces out those that no backlog waits for.
+	FillEvery time.Duration `json:"fill_every,omitempty"`
 }
 
 // allow shares out total lanes. None is held before every wish has been met.
@@ -143,9 +158,9 @@ func (g *Group) remove(t *Trunk) {
 // lanesFor returns the lanes that a path needs. The first flight arrives a round
 // trip and a half after healing, and each later one is twice as large. So every
 // round trip that fits in the time halves the number.
-func lanesFor(rtt time.Duration) int {
+func lanesFor(rtt time.Duration, window int) int {
 	flights := max(math.Floor(float64(recoveryWithin)/float64(max(rtt, time.Millisecond))-0.5), 1)
-	reserve := recoveryBytes / (firstWindow * (math.Exp2(flights) - 1))
+	reserve := recoveryBytes / (float64(window) * (math.Exp2(flights) - 1))
 	return min(max(workingLanes+int(math.Ceil(reserve)), leastLanes), mostLanes)
 }
 
@@ -162,7 +177,7 @@ func (t *Trunk) wish() int {
 	if !t.reserved {
 		return 1
 	}
-	return lanesFor(t.path.rtt)
+	return lanesFor(t.path.rtt, max(t.path.sure, firstWindow))
 }
 
 // target returns the lanes that the trunk keeps. A cut that falls in a recovery
@@ -256,8 +271,10 @@ func (t *Trunk) keepReserve(now time.Duration) {
 	case now < t.dials.notBefore:
 	case now < t.path.reserveUntil && short:
 		t.addSpares(urgentFills)
-	default:
+	case len(t.lanes)+t.dials.filling < workingLanes:
 		t.addSpares(fillsAtOnce)
+	default:
+		t.addSpares(t.dials.fillsDue(now, max(allowance.FillEvery, t.peer.FillEvery)))
 	}
 }
 

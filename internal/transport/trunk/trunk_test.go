@@ -320,7 +320,7 @@ func TestMalformedFramesEndTheLane(t *testing.T) {
 
 func TestLanesFollowTheRoundTrip(t *testing.T) {
 	for rtt, want := range map[int]int{0: 8, 70: 8, 100: 12, 150: 34, 170: 68, 225: 152, 2000: 152} {
-		if got := lanesFor(time.Duration(rtt) * time.Millisecond); got != want {
+		if got := lanesFor(time.Duration(rtt)*time.Millisecond, firstWindow); got != want {
 			t.Errorf("%d ms got %d lanes, want %d", rtt, got, want)
 		}
 	}
@@ -329,7 +329,7 @@ func TestLanesFollowTheRoundTrip(t *testing.T) {
 		t.Errorf("the share is %d", got)
 	}
 	// Lanes are held only once every link has its reserve.
-	for total, want := range map[int]Allowance{150: {142, 0}, 160: {152, 0}, 256: {152, 88}, 320: {152, 152}} {
+	for total, want := range map[int]Allowance{150: {Lanes: 142}, 160: {Lanes: 152}, 256: {Lanes: 152, Held: 88}, 320: {Lanes: 152, Held: 152}} {
 		if got := *allow(total, []int{152, 8}); got != want {
 			t.Errorf("%d lanes allow %+v, want %+v", total, got, want)
 		}
