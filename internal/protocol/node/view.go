@@ -50,8 +50,13 @@ func (n *admission) floor() stamp.Vector {
 // returns the furthest that such a snapshot can hold.
 func (n *admission) pickView(t *token.Token, req *wire.Request) (until stamp.Vector) {
 	floor := n.floor()
-	req.TokenCut = t.Cut
 	req.Cut.Merge(&floor)
+	return n.coverToken(t, req)
+}
+
+// coverToken is pickView for a req that has a floor.
+func (n *admission) coverToken(t *token.Token, req *wire.Request) (until stamp.Vector) {
+	req.TokenCut = t.Cut
 	n.env.Clamp(&req.Cut)
 	req.Cut.Merge(&t.Cut)
 	req.Now = max(req.Now, t.Now, n.env.Now, req.Cut.Max())
@@ -62,6 +67,10 @@ func (n *admission) pickView(t *token.Token, req *wire.Request) (until stamp.Vec
 }
 
 func (n *entry) startSnapshot(op *Op) {
-	op.until = n.pickView(&op.Token, &op.request)
+	if op.picked {
+		op.until, op.picked = n.coverToken(&op.Token, &op.request), false
+	} else {
+		op.until = n.pickView(&op.Token, &op.request)
+	}
 	n.startRound(op, wire.Snapshot)
 }
