@@ -1,12 +1,11 @@
 package node
 
 import (
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// State copies go at Tuning.CopyRate between idle nodes. As either end gets
-// busy they slow down, to a share of what it ordinarily sends.
+// State copies go at Tuning.CopyRate between idle nodes. As their source gets busy they
+// slow down, to a share of what it ordinarily sends, so that a restart causes no storm.
 const (
 	// busyOps is the rate of reads and writes at which copies are slowest.
 	busyOps = 2000
@@ -21,12 +20,9 @@ const (
 	// A group has a copy too few while a replica is copied, so large copies must not
 	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
 	hurryAfter = 120 * stamp.Second
-	// copyYieldsAt is the number of operations in hand from which a node asks for
-	// less still, since forwarded reads share their links with the steps.
-	copyYieldsAt = 256
 )
 
-// pacing gives the replicas their credit for copies.
+// pacing measures the node's load, and sets the rate of copies by it.
 type pacing struct {
 	// served counts the requests of other nodes.
 	served              uint64
@@ -62,14 +58,7 @@ func (n *Node) paceCopies() {
 	} else if env.Mono-p.stepAt > trafficSpan {
 		p.began, p.ordinary = env.Mono, p.traffic.rate
 	}
-	give := p.rate(env.Tuning.CopyRate, env.Mono, n.strained())
-	// A copier that has just started knows no ordinary traffic, and leaves most to its sources.
-	take := min(max(2*give, env.Tuning.CopyRate/8), env.Tuning.CopyRate)
-	if n.inFlight > copyYieldsAt {
-		take /= 8
-	}
-	elapsed = min(elapsed, replica.IdleBeat)
-	env.SourceCredit, env.CopyCredit = refill(env.SourceCredit, give, elapsed), refill(env.CopyCredit, take, elapsed)
+	env.Repair.Copies.Rate = p.rate(env.Tuning.CopyRate, env.Mono, n.strained())
 }
 
 // rate returns the bytes a second that the node can spare for copies. One that is
@@ -81,10 +70,4 @@ func (p *pacing) rate(full int64, now stamp.Time, strained bool) int64 {
 		idle = 0
 	}
 	return min(max(full*idle/busyOps*idle/busyOps*idle/busyOps, slowest), full)
-}
-
-// refill saves up no more than an idle beat's worth, and forgives debts of over a second's.
-func refill(credit, rate int64, elapsed stamp.Time) int64 {
-	earned := func(span stamp.Time) int64 { return rate*int64(span)/int64(stamp.Second) + 1 }
-	return min(max(credit, -rate)+earned(elapsed), earned(replica.IdleBeat))
 }

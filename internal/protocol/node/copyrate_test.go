@@ -30,11 +30,12 @@ func TestCopiesFollowTheLoad(t *testing.T) {
 			n.tickedAt, env.Mono = env.Mono, env.Mono+env.Tuning.Heartbeat
 			env.Counters.Reads += c.ops / beats
 			env.Counters.BytesSent += c.traffic / beats
-			for n.paceCopies(); at >= 0 && env.SourceCredit > 0; env.SourceCredit -= mib / 32 {
-				env.Counters.BytesSent += mib / 32
-				env.Counters.SourcedBytes += mib / 32
+			if n.paceCopies(); at >= 0 {
+				sent := uint64(env.Repair.Copies.Rate) / beats
+				env.Counters.BytesSent += sent
+				env.Counters.SourcedBytes += sent
 				if at >= c.copying-stamp.Second {
-					lastSecond += mib / 32
+					lastSecond += sent
 				}
 			}
 		}

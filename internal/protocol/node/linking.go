@@ -11,12 +11,16 @@ import (
 // many nodes, just when a failure has moved the clients.
 type linking struct {
 	*core
+	*spacing
 	*outbox
 	*routing
 
 	unlinked []*peer
 	// The next link is due at linkAt, and each linkGap after that.
 	linkAt, linkGap stamp.Time
+	// rushedAt is when the machine's rounds were last long, and linked is what Linked returns.
+	rushedAt stamp.Time
+	linked   bool
 }
 
 const (
@@ -24,6 +28,10 @@ const (
 	linkWithin = 2 * stamp.Second
 	// backedWithin is how long a linked node waits to hear of a replica that serves.
 	backedWithin = stamp.Second
+	// The nodes of a machine start together, and for some seconds their handshakes fill it.
+	// Clients are better off where they are until its rounds have been calm for calmFor.
+	// A machine that stays busy takes them after calmWithin.
+	calmRound, calmFor, calmWithin = 6 * ms, 250 * ms, 5 * stamp.Second
 )
 
 func (n *linking) beginLinking() {
@@ -46,10 +54,16 @@ func (n *linking) tickLinking() {
 			n.linkAt += n.linkGap
 		}
 	}
+	if n.machineGap > calmRound {
+		n.rushedAt = n.env.Mono
+	}
+	calm := n.env.Mono-n.rushedAt > calmFor || n.env.Mono-n.linkAt > calmWithin
+	n.linked = n.linked || len(n.unlinked) == 0 && calm
 }
 
-// Linked reports whether the node has called every other of its region.
-func (n *linking) Linked() bool { return len(n.unlinked) == 0 }
+// Linked reports whether the node has called every other of its region, and the rush of
+// that is over.
+func (n *linking) Linked() bool { return n.linked }
 
 // CanServe reports whether a starting node should take clients. It is linked, knows
 // the time, and has a replica to answer them or a peer that has; or it has waited so

@@ -47,6 +47,7 @@ type core struct {
 	strain stamp.Time
 	// busyAt is when the node last had a client's work in hand.
 	busyAt stamp.Time
+	repairShare
 	pacing pacing
 	pauses pauses
 }
@@ -55,11 +56,12 @@ type core struct {
 func assemble() *Node {
 	n := new(Node)
 	c := &n.core
+	c.cores = defaultCores
 	n.memory = memory{core: c}
 	n.spacing = spacing{core: c}
 	n.outbox = outbox{core: c}
 	n.routing = routing{core: c, outbox: &n.outbox}
-	n.linking = linking{core: c, outbox: &n.outbox, routing: &n.routing}
+	n.linking = linking{core: c, spacing: &n.spacing, outbox: &n.outbox, routing: &n.routing}
 	n.pings = pings{core: c, outbox: &n.outbox, routing: &n.routing}
 	n.regionalCut = regionalCut{core: c, outbox: &n.outbox, routing: &n.routing}
 	n.admission = admission{core: c, pings: &n.pings}

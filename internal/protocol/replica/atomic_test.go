@@ -42,7 +42,7 @@ func TestOnlyAMarkThatCanBeShownDropsAFill(t *testing.T) {
 func TestARetirementWaitsForTheValueThatACopyBrought(t *testing.T) {
 	const written, copied = start - 3*stamp.Second, start - stamp.Second
 	s, _ := activeReplica()
-	s.env.Map.Regions[1], s.env.CopyCredit = &topology.Region{}, 1
+	s.env.Map.Regions[1] = &topology.Region{}
 	s.current, s.closed, s.watermark = true, start, stamp.Vector{start, written - 1}
 	key, value := []byte("fare"), mvcc.Record{Version: stamp.Version{Time: written}, Value: []byte("455")}
 	source := topology.MakeID(1, 1)

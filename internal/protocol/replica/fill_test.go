@@ -31,7 +31,6 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 
 	copyTo := func(s *Replica, scope int) {
 		from := topology.MakeID(0, 2)
-		s.env.CopyCredit = 1
 		s.beginCopy(from, scope)
 		state := source.newState()
 		state.Step, state.Life = s.request.Step, 1

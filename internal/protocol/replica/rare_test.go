@@ -63,7 +63,6 @@ func TestAnEmptyCopyFromAnotherRegionBringsNoHorizon(t *testing.T) {
 	} {
 		s, _ := activeReplica()
 		far := topology.MakeID(1, 1)
-		s.env.CopyCredit = 1
 		s.beginCopy(far, wholeCopy)
 		step := story.step
 		step.Step, step.Life, step.Horizon[1] = s.request.Step, 1, start
@@ -75,7 +74,6 @@ func TestAnEmptyCopyFromAnotherRegionBringsNoHorizon(t *testing.T) {
 
 func TestTheNextRegionsCopyBeginsAsOneEnds(t *testing.T) {
 	s, _ := activeReplica()
-	s.env.CopyCredit = 1
 	first, second := topology.MakeID(1, 1), topology.MakeID(2, 1)
 	for _, node := range []topology.NodeID{first, second} {
 		s.onAppend(node, &wire.Append{Origin: node.Region(), Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 5, Last: 5}}})
@@ -190,7 +188,7 @@ func TestAWriteFromBeforeAnUnheardLossIsRefused(t *testing.T) {
 func TestAnOlderSessionGetsLostFromTheFirstStepOfACopyAfterALoss(t *testing.T) {
 	s, _ := activeReplica()
 	far := topology.MakeID(1, 1)
-	s.env.Map.Regions[1], s.env.CopyCredit = &topology.Region{}, 1
+	s.env.Map.Regions[1] = &topology.Region{}
 	s.beginCopy(far, 1)
 	freed := wire.KeyRecord{Key: []byte("fare"), Record: mvcc.Record{Version: stamp.Version{Time: start - 1}, Flags: mvcc.Dead}}
 	s.onState(far, &wire.State{

@@ -108,6 +108,14 @@ func (s *Replica) repair(r stamp.Region) {
 	}
 }
 
+// restartGrace is for a link that has come back. Its backlog is paced, and the shards take
+// turns, so this one's first step may be some time in coming.
+func (f *repairing) restartGrace(mono stamp.Time) {
+	if f.outdoneAt != 0 {
+		f.outdoneAt = mono
+	}
+}
+
 // awaitsBacklog reports whether a replica that is far behind should leave it to its
 // direct stream. After a partition or a pause, a neighbour is often seen to be ahead just
 // before the direct stream is back, and both would send the whole backlog.

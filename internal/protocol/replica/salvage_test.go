@@ -12,7 +12,7 @@ import (
 // copyStep has s begin a copy, and gives it the first step.
 func copyStep(s *Replica, step wire.State) {
 	source := topology.MakeID(0, 2)
-	s.source, s.env.CopyCredit = 0, 1
+	s.source = 0
 	s.beginCopy(source, wholeCopy)
 	step.Step, step.Life = s.request.Step, 1
 	s.onState(source, &step)

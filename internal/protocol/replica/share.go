@@ -12,6 +12,9 @@ import (
 // spread over the three. The other two stand by, and their replicas take it from
 // the peer that gets it. They send it after all if those replicas make no headway.
 
+// coldLinkRate is about the bytes a second that a long link carries just after healing.
+const coldLinkRate = 5 << 20
+
 // carrier returns the direct stream that takes the shard's backlog to sub's region: the
 // first in the shard's order that has both its ends. The shards of a broken direct stream
 // are spread over the other two.
@@ -40,6 +43,10 @@ func (s *Replica) absent() (peers uint8) {
 // standsBy reports whether a direct stream should leave what it lacks to another.
 func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvcc.Entry) bool {
 	if s.env.Mono >= sub.standbyTill || !s.direct(sub) || s.carrier(sub) == s.id.Replica {
+		return false
+	}
+	// A receiver that is short of processors gains nothing by passing backlogs on.
+	if grant := s.env.Repair.Link(sub.node).Rate; grant != 0 && grant < coldLinkRate {
 		return false
 	}
 	// Its peers may be waiting for the very replica that has copied from here.

@@ -33,8 +33,10 @@ func (t *tape) append(data []byte) {
 		}
 		t.pages, rest = append(t.pages, page), rest[scratch.PageBytes:]
 	}
-	if len(rest) < len(t.tail) {
+	if cap(t.tail) > 2*scratch.PageBytes && len(rest) < len(t.tail) { // a large value has passed
 		t.tail = append([]byte(nil), rest...)
+	} else if len(rest) < len(t.tail) {
+		t.tail = t.tail[:copy(t.tail, rest)]
 	}
 }
 

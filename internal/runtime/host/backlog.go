@@ -1,10 +1,20 @@
 package host
 
-import "context"
+import (
+	"context"
+	"runtime"
+)
+
+// shareCores tells those who pace repair what the node can count on. It needs the lock.
+func (h *Host) shareCores() {
+	cores := float64(runtime.NumCPU()) / float64(h.mesh.Nodes())
+	h.node.SetCores(cores)
+	h.mesh.SetCores(cores)
+}
 
 // askForBacklog wakes keepSendingBacklog if it has work. It needs the lock.
 func (h *Host) askForBacklog() {
-	if !h.stopped && h.node.Backlogged() {
+	if !h.stopped && h.node.RepairDue() {
 		signal(h.backlogged)
 	}
 }
@@ -20,7 +30,7 @@ func (h *Host) keepSendingBacklog(ctx context.Context) {
 		}
 		h.mesh.BacklogTurn(func() {
 			h.with(func() {
-				h.node.SendBacklog()
+				h.node.SendRepair()
 				h.askForBacklog()
 			})
 		})

@@ -22,15 +22,15 @@ func TestARequestIsAnsweredOneStepAtATime(t *testing.T) {
 	s, _ := activeReplica()
 	takeBulk(s, 500)
 	out := &narrowLink{}
-	s.env.Out, s.env.SourceCredit = out, 1<<30
+	s.env.Out = out
 	s.Receive(topology.MakeID(1, 1), &wire.Copy{Step: firstStep, Origins: allOrigins, Bytes: stepBytes, Window: steps * stepBytes})
-	if out.state != nil || s.env.StepDue() {
+	if out.state != nil || s.env.RepairDue(nil) {
 		t.Fatal("a step is sent or due, though the link has no room")
 	}
 	out.room = 1
 	copied := map[string]bool{}
 	for i := range uint64(steps) {
-		s.env.SendStep()
+		s.env.nextJob(nil).copy.send()
 		if out.state.Step != firstStep+i || out.bytes > stepBytes+scanSlack {
 			t.Fatalf("turn %d sent step %d, of %d bytes", i, out.state.Step, out.bytes)
 		}
@@ -41,8 +41,8 @@ func TestARequestIsAnsweredOneStepAtATime(t *testing.T) {
 			copied[string(e.Key)] = true
 		}
 	}
-	if s.env.StepDue() || len(copied) < steps {
-		t.Errorf("after the steps that were asked for, %d keys had come, and another is due: %t", len(copied), s.env.StepDue())
+	if s.env.RepairDue(nil) || len(copied) < steps {
+		t.Errorf("after the steps that were asked for, %d keys had come, and another is due: %t", len(copied), s.env.RepairDue(nil))
 	}
 }
 
@@ -60,8 +60,7 @@ func TestACopyEndsWhenItsSourceMovesAwayWithTheRequestInHand(t *testing.T) {
 	source, _ := activeReplica()
 	far := topology.MakeID(1, 1)
 	copier.env.Out, source.env.Out = &linkTo{from: copier.env.Self, to: source}, &linkTo{from: far, to: copier}
-	copier.env.CopyCredit = 1
-	if copier.beginCopy(far, 1); len(source.env.turns.steps) != 1 {
+	if copier.beginCopy(far, 1); len(source.env.Repair.held) != 1 {
 		t.Fatal("the source holds no request")
 	}
 	if source.Close(); copier.source != 0 {
@@ -77,10 +76,10 @@ func TestStepsThatBringNothingCostFewRoundTrips(t *testing.T) {
 		s.take(1, 0, &loggedAt(seq+1).Run)
 	}
 	out := &narrowLink{room: 1}
-	s.env.Out, s.env.SourceCredit = out, 1<<30
+	s.env.Out = out
 	s.Receive(topology.MakeID(1, 1), &wire.Copy{Origins: 1 << s.home, Bytes: stepBytes, Window: farFactor * stepShare * stepBytes})
-	for s.env.StepDue() {
-		s.env.SendStep()
+	for s.env.RepairDue(nil) {
+		s.env.SendRepair(nil)
 	}
 	if out.state.Cursor != 0 {
 		t.Errorf("the copy needs another request, after %d steps", out.state.Step+1)
@@ -91,7 +90,7 @@ func TestAFarCopyGivesWayToAPeerThatHasFinished(t *testing.T) {
 	for _, lead := range []stamp.Time{stamp.Second / 2, 2 * stamp.Second} {
 		s, _ := activeReplica()
 		far := topology.MakeID(1, 1)
-		s.env.CopyCredit, s.env.Tuning.CopyBytes = 1<<30, 1
+		s.env.Tuning.CopyBytes = 1
 		s.beginCopy(far, 1)
 		s.peers[1].progress.Watermark[1], s.peers[1].heard = s.watermark[1]+lead, s.env.Mono
 		s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Cursor: unscanned, Records: []wire.KeyRecord{{Key: make([]byte, skipBytes)}}})

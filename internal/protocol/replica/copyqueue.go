@@ -1,0 +1,143 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+const (
+	// holdAtMost keeps a copier from taking its source for dead.
+	holdAtMost = stepTimeout / 4
+	// urgency is how many times further the rate for copies goes for an urgent one.
+	urgency = 4
+)
+
+// copyQueue has the copies that wait at a node, at either end.
+type copyQueue struct {
+	// held are the requests of others, until the Scheduler has sent their steps.
+	held []heldCopy
+	// joiners have begun a copy from a neighbour, which may since have ended. They go one
+	// at a time, since every copy under way also carries all of its shard's new writes.
+	joiners []*Replica
+}
+
+type heldCopy struct {
+	replica *Replica
+	from    topology.NodeID
+	request wire.Copy
+	// since is when it came or last took a step, and step is the Scheduler's count then.
+	since stamp.Time
+	step  uint64
+}
+
+func (s *Replica) holdCopy(from topology.NodeID, m *wire.Copy) {
+	q := &s.env.Repair
+	q.release(s, from)
+	q.held = append(q.held, heldCopy{s, from, *m, s.env.Mono, q.steps})
+}
+
+func (q *copyQueue) release(s *Replica, copier topology.NodeID) {
+	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.replica == s && h.from == copier })
+}
+
+// dropHeldCopies refuses the requests that wait, so that their copiers turn elsewhere at once.
+func (s *Replica) dropHeldCopies() {
+	q := &s.env.Repair
+	for _, h := range q.held {
+		if h.replica == s {
+			s.send(h.from, &wire.State{Step: h.request.Step})
+		}
+	}
+	q.held = slices.DeleteFunc(q.held, func(h heldCopy) bool { return h.replica == s })
+}
+
+// due reports whether the next step may go, or can wait no longer.
+func (h *heldCopy) due() bool {
+	env := h.replica.env
+	if env.Mono-h.since >= holdAtMost {
+		return true
+	}
+	return env.Repair.Copies.ready(env.Mono) && env.hasShare(h.from) && env.roomForRepair(h.from, h.since) != 0
+}
+
+// send sends one step. If the link is down, the copier starts over when it is back.
+func (h *heldCopy) send() {
+	s := h.replica
+	h.since = s.env.Mono
+	if s.env.Out.Room(h.from) < 0 || !s.sendStep(h.from, &h.request) {
+		s.env.Repair.release(s, h.from)
+	}
+}
+
+// payForStep charges a step of a copy to the Scheduler.
+func (s *Replica) payForStep(copier topology.NodeID, cost int64) {
+	s.env.spendShare(copier, cost)
+	if s.urgent(copier) {
+		cost /= urgency
+	}
+	s.env.Repair.Copies.spend(s.env.Mono, cost)
+}
+
+// urgent reports whether a copier is in another region, or replaces a replica that is
+// gone. Neither passes its clients' reads to the source meanwhile, as a node that has
+// restarted does, and a group that is rebuilt has been a replica short for long enough.
+func (s *Replica) urgent(copier topology.NodeID) bool {
+	if copier.Region() != s.home {
+		return true
+	}
+	group := s.env.Map.Group(s.home, s.shard)
+	j, _, found := group.Find(copier)
+	return found && group[j].Holder.Node != copier && s.absent()&(1<<j) != 0
+}
+
+// lineUp is for a copy that begins. An active replica waits for nobody, since its
+// whole region's view of another may wait for it.
+func (s *Replica) lineUp() {
+	q := &s.env.Repair
+	q.joiners = slices.DeleteFunc(q.joiners, func(other *Replica) bool { return other == s || other.source == 0 })
+	if s.phase != wire.Active && s.source.Region() == s.home {
+		q.joiners = append(q.joiners, s)
+	}
+}
+
+// first returns the replica whose turn it is to copy from source, or nil.
+func (q *copyQueue) first(source topology.NodeID) *Replica {
+	for _, s := range q.joiners {
+		if s.source == source {
+			return s
+		}
+	}
+	return nil
+}
+
+func (s *Replica) hasTurn() bool {
+	first := s.env.Repair.first(s.source)
+	return first == nil || first == s || s.phase == wire.Active
+}
+
+// giveUpOn ends the copies from a source that is silent, so that each in line
+// need not find that out for itself.
+func (q *copyQueue) giveUpOn(source topology.NodeID) {
+	for _, s := range q.joiners {
+		if s.source == source {
+			s.source = 0
+		}
+	}
+}
+
+// stepBytes returns the size of a step, and what it costs of the share. The entries
+// logged since the last step cost no more than the records, or under a flood of
+// writes they would take all of it.
+func stepBytes(step *wire.State) (bytes, cost int64) {
+	var entries, records int64
+	for _, e := range step.Entries {
+		entries += int64(wireBytes(e.Key, e.Value))
+	}
+	for i := range step.Records {
+		records += int64(wireBytes(step.Records[i].Key, step.Records[i].Value))
+	}
+	return records + entries, records + min(entries, records)
+}
