@@ -7,7 +7,9 @@ Measures one node of three on all of --server-cores. Its peers take the first an
 second of --client-cores, which must be a range, and the generator the rest. Scenarios:
 
   mix, reads, writes   its peak, with 64 connections that each have 64 commands in flight
-  replay               its restart from a journal of --keys values of 300 B"
+  replay               its restart from a journal of --keys values
+
+Values have 300 B, or \$VALUE_SIZE."
 
 # shellcheck source=bench/clusters.sh
 source "$(dirname "$0")/clusters.sh"
@@ -21,7 +23,7 @@ serve() {
 	pids[$1]=$!
 }
 
-pipeline() { taskset -c "$((first + 2))-${client_cores#*-}" "$out/pipeline" -addr "127.0.0.1:$port" -keys "$keys" "$@"; }
+pipeline() { taskset -c "$((first + 2))-${client_cores#*-}" "$out/pipeline" -addr "127.0.0.1:$port" -keys "$keys" -value-size "${VALUE_SIZE:-300}" "$@"; }
 
 scenario_mix() { pipeline; }
 scenario_reads() { pipeline -writes 0; }

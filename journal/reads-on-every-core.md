@@ -38,10 +38,33 @@ A lock for each shard would let reads pass the writer. But a read also looks at 
 - **Tokens are parsed before the lock, and replies made after it.** A run of reads goes on past `WP.SET` and `WP.DEL`, which keep their places in line.
 - **Calls are combined.** With several threads a connection posts its calls to an inbox, and one goroutine starts everyone's and flushes under one hold.
 - **Waiters spin** for up to 1 ms: all readers, but only the next owner. They do not while the kernel says that the node's threads wait for processors for an eighth of the time they run. Spinning does not count as load, so it keeps no threads alive.
-- A node goes from one thread to four as [before](one-thread-until-busy.md), and to eight once four are 80% busy with real work.
+- A node goes from one thread to four as [before](one-thread-until-busy.md), and to eight once four are 90% busy with real work. It goes back unless the eight do five cores' worth.
 - **The Go client** opens a further connection to a server for each 150,000 commands a second that it sends there, up to four. The length of a queue would be the wrong signal: it is longest on machines with no core to spare, where batches matter most.
 
 Under the race detector the simulator makes each local read on two goroutines at once. So a read that changes the node is found in any state that a schedule reaches.
+
+## Results
+
+`bench/cores.sh` on a quiet 32-core virtual machine, b1abeda and 50298cd in turn, three runs each. Thousands of operations a second. The second run of the new code met a busy host.
+
+| | cores | before | after | against one core, in the same run |
+| --- | --- | --- | --- | --- |
+| mix | 1 | 300, 370, 397 | 327, 313, 410 | |
+| | 4 | 280, 331, 297 | **950, 572, 902** | 2.9, 1.8, 2.2 |
+| | 8 | | 708, 563, 841 | 2.2, 1.8, 2.0 |
+| reads | 1 | 659, 661, 722 | 668, 620, 677 | |
+| | 4 | 549, 544, 662 | **2,595, 1,846, 3,091** | 3.9, 3.0, 4.6 |
+| | 8 | | 4,258, 3,682, 4,706 | 6.4, 5.9, 6.9 |
+| writes | 4 | 126, 126, 167 | 159, 102, 166 | |
+
+**The mix misses both targets.** Reads alone meet them. Eight threads then came in at 80%, and did less of the mix than four, so the rule was tightened.
+
+| the mix on four cores, in those runs | thousands a second | that change's gain |
+| --- | --- | --- |
+| without spinning | 468 (one run) | 2.0 |
+| with runs that a write ends | 348, 379 (the last two) | 1.6, 2.4 |
+| without the inbox | 760, 300, 726 | 1.25, 1.9, 1.24 |
+| spinning even when processors are scarce | 821, 596, 732 | none here |
 
 ## How long to spin
 
@@ -60,7 +83,7 @@ Sleepers wake one by one, and a virtual machine is slow to wake an idle processo
 ## What failed
 
 - **`sync.Mutex` with spinning around it** did 15,000 to 34,000 a second. So did a lock of our own whose sleepers queued on a `sync.Mutex`. Once a sleeper has waited 1 ms, that mutex hands over directly, and `Unlock` gives its processor away. The one that unlocked had just become our owner, so everyone spun for a goroutine that was not running. The queue is now a channel.
-- **Yielding in place of spinning**, so that other connections could parse meanwhile: 754,000 against 819,000. They soon all stand at the lock, since their larger work comes after the read.
+- **Yielding in place of spinning**, so that other connections could parse meanwhile: 754,000 against 819,000. They soon all stand at the lock, since their larger work comes after the read. Yielding after each read too, to save that work for the owner's turn, gave 615, 691 and 430 thousand against 633, 676 and 466.
 - **An inbox that was only shut once the node was full** let a flood put 2,617 calls in hand. Callers now take their room as they post.
 
 ## What is left

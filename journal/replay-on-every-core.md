@@ -31,4 +31,15 @@ An arena wastes a few megabytes, and gets huge pages only from 48 MiB. So a node
 
 ## Results
 
-On four cores of a busy machine that journal took 3.1 and 3.3 s, against 6.5 s, with the same CPU.
+973 MB of such writes from the page cache, on four cores of a quiet virtual machine, b1abeda and 50298cd in turn:
+
+| | seconds | CPU-seconds |
+| --- | --- | --- |
+| before | 4.2, 4.6, 4.6 | 4.7, 5.1, 5.1 |
+| after | 1.7, 2.5, 1.8 | 5.1, 7.1, 5.0 |
+
+That is 1.8 s a GB, and 2.5 at worst, so **the target is missed** at this size of value. Four cores could do no better than 1.3 with that much CPU. Decoding into the same messages again then took off a few percent: 2.77 and 3.08 s against 2.91 and 3.67, on a busy machine.
+
+## What is left
+
+Entries that a later point of the journal has settled still go through a log and a chain, at two allocations each. Putting them straight into the table would be the next large gain. Eight cores did no better than four in one run on the busy machine, where this journal earned only four arenas.

@@ -16,6 +16,8 @@ type Frame struct {
 	Encoded []byte
 	// uses has the dictionaries of the Message's packed values.
 	uses []pack.ID
+	// spare is where a Logged in this place of a list is decoded.
+	spare *Logged
 }
 
 // Vet checks of a decoded frame what depends on those before it, which r has read.
@@ -28,7 +30,8 @@ func (r *Reader) Vet(f *Frame) error {
 
 // DecodeData appends the frames of a batch, with those decoded that carry entries or
 // records. They are most of a journal, and mean the same whatever came before, so batches
-// can be decoded in any order. The frames point into batch.
+// can be decoded in any order. The frames point into batch. It uses again the messages
+// that it left in what is now spare capacity.
 func DecodeData(frames []Frame, batch []byte) []Frame {
 	var r Reader
 	for len(batch) > 0 {
@@ -37,6 +40,15 @@ func DecodeData(frames []Frame, batch []byte) []Frame {
 			return append(frames, Frame{Encoded: batch})
 		}
 		f := Frame{Encoded: batch[:headerBytes+size]}
+		if len(frames) < cap(frames) {
+			f.spare = frames[:len(frames)+1][len(frames)].spare
+		}
+		if k == kindLogged {
+			if f.spare == nil {
+				f.spare = new(Logged)
+			}
+			r.messages[k] = f.spare
+		}
 		if k == kindLogged || k == kindState {
 			// After an error it stays encoded, and fails again when its turn comes.
 			f.Shard, f.Message, _, _ = r.Next(f.Encoded)

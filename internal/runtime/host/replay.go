@@ -115,7 +115,7 @@ func (p *pipeline) feed(n *node.Node) {
 		if p.err = n.ReplayFrames(s.frames); p.err != nil {
 			return
 		}
-		s.bytes, s.foreseen, s.ends, s.frames = s.bytes[:0], s.foreseen[:0], s.ends[:0], emptied(s.frames)
+		s.bytes, s.foreseen, s.ends, s.frames = s.bytes[:0], s.foreseen[:0], s.ends[:0], s.frames[:0]
 		select {
 		case p.spare <- s:
 		default:

@@ -21,10 +21,11 @@ const (
 	// One thread is full at fullLoad cores. Several take about 1.8 times as long over the
 	// same work, so what they do in spareLoad cores leaves one thread room to spare.
 	fullLoad, spareLoad = 0.95, 1.4
-	// A full window brings in a few more threads, and then all once those are busyShare full.
-	// They go after spanWindows, if the mean load of those has no need of them.
-	few, busyShare = 4, 0.8
-	spanWindows    = 40
+	// A few are full at fewFullLoad. More than that are worth their while from manyLoad.
+	few, fewFullLoad, manyLoad = 4, 3.6, 5
+	// A full window brings in a few threads, or then all. They go after spanWindows, if the
+	// mean load of those has no need of them.
+	spanWindows = 40
 )
 
 // Govern moves GOMAXPROCS between one and most, for as long as the process lives.
@@ -94,7 +95,7 @@ func (g *governor) note(load float64) bool {
 		}
 		return g.threads != before
 	}
-	if load >= busyShare*few {
+	if load >= fewFullLoad {
 		g.threads = g.most
 	}
 	g.windows++
@@ -102,7 +103,7 @@ func (g *governor) note(load float64) bool {
 	if g.windows == spanWindows {
 		if g.sum < spareLoad*spanWindows {
 			g.threads = 1
-		} else if g.sum < busyShare*few*spanWindows {
+		} else if g.sum < manyLoad*spanWindows {
 			g.threads = min(few, g.most)
 		}
 		g.windows, g.sum = 0, 0

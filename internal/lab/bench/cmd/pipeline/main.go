@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	valueBytes = 300
 	// A session makes sessionCalls calls on average. One read in pageShare is of pageKeys keys.
 	sessionCalls, pageShare, pageKeys = 50, 16, 4
 	warmUp                            = 700 * time.Millisecond
@@ -33,6 +32,7 @@ var (
 	connections = flag.Int("connections", 64, "how many to open")
 	depth       = flag.Int("depth", 64, "the sessions of each")
 	keyCount    = flag.Int("keys", 300_000, "how many there are")
+	valueBytes  = flag.Int("value-size", 300, "in bytes")
 	writeShare  = flag.Float64("writes", 0.105, "the share of commands that write; the default gives ten keys read for each")
 	duration    = flag.Duration("duration", 2*time.Second, "how long to measure; 0s writes each key once instead")
 
@@ -77,7 +77,7 @@ func run(popular []int32) error {
 	if err != nil {
 		return err
 	}
-	in, sessions, value, at := resp.NewReader(conn), make([]session, *depth), make([]byte, valueBytes), rand.N(len(popular))
+	in, sessions, value, at := resp.NewReader(conn), make([]session, *depth), make([]byte, *valueBytes), rand.N(len(popular))
 	for i := range value {
 		value[i] = byte(rand.Uint32())
 	}
