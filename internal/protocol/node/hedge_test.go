@@ -63,3 +63,26 @@ func TestTheNextRequestsAvoidASlowReplicaForAWhile(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatStuttersIsAvoidedForLongerEachTime(t *testing.T) {
+	n, op := linked(t)
+	sick := op.parts[0].to
+	avoidedFor := func(after stamp.Time) stamp.Time {
+		n.env.Mono += after
+		n.suspect(sick)
+		n.hear(sick)
+		began := n.env.Mono
+		for next, _ := n.choose(0, 0); next != sick; next, _ = n.choose(0, 0) {
+			n.env.Mono += ms
+		}
+		return n.env.Mono - began
+	}
+	for i, want := range []stamp.Time{100, 200, 400, 800, 1600, 1600} {
+		if got := avoidedFor(100 * ms); got != want*ms {
+			t.Errorf("after silence %d it was avoided for %v", i+1, got.Duration())
+		}
+	}
+	if got := avoidedFor(stamp.Second); got != shunFor {
+		t.Errorf("after a sound second it was avoided for %v", got.Duration())
+	}
+}
