@@ -45,7 +45,7 @@ Writes of over 1 KiB keep their place in the window while they wait, since that 
 ## Two stalls with other causes
 
 - **A hot key.** `valkey-benchmark` sends 32 `SET`s of one key at a time, which make one atomic write. Its first round went through that key's marks 32 times, for 64 connections in one step. The node stood still for 2.4 s of 6, and 75 ms at a time would count as a pause. The guess was that `pauseAfter` was too strict, but a write that waits so long is unsafe whatever the cause. With each key looked up once, the node stood still for 0.02 s, and made 128,000 writes a second instead of 32,000.
-- **A new process** waited for the kernel each time its table of descriptors doubled. It now makes the table at the start. The slowest read of 4,500 sessions that connected within 0.3 s took 71 ms on quiet cores. On busy ones it took up to 196 ms, against 103 ms for the same process a second later. A connection cost the node 89 µs there, a quarter of it for growing its goroutine's stack, so that crowd is about all that one thread can take.
+- **A new process** waited for the kernel each time its table of descriptors doubled. It now makes the table at the start. The slowest read of 4,500 sessions that connected within 0.3 s took 71 ms on quiet cores. On busy ones it took up to 196 ms, against 103 ms for the same process a second later. A connection cost the node 89 µs there, a quarter of it for growing its goroutine's stack, so that crowd is about all that one thread can take. Later runs took either 10 ms or 200 to 300, whatever the load. In a slow one, half of the node's time went on the first touch of huge pages, which a virtual machine's host may have yet to supply. A node with a limit of 1 GiB or more now touches its first 64 MB of heap in the background as it starts. Run in turn, 3 of 6 runs had reads over 100 ms without that, and none with it, when the slowest took 12 ms.
 
 ## A wait that was a queue
 

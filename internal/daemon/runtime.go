@@ -22,6 +22,8 @@ const (
 	heapPercent, heapBytes = 40, 56 << 20
 	// Under this limit, the memory that huge pages add matters more than their speed.
 	gatherFromBytes = 256 << 20
+	// From this limit on, a node is ready for the crowd of clients that a restart may bring.
+	eagerFromBytes = 1 << 30
 )
 
 // ballast counts as live heap. It is never touched, so it takes no memory.
@@ -35,7 +37,11 @@ func TuneRuntime(cfg Config) {
 	}
 	threads.Govern(most)
 	limit := int64(cfg.MemoryLimit)
-	ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
+	if limit >= eagerFromBytes {
+		ballast = heap.EagerBallast(minHeapBytes)
+	} else {
+		ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
+	}
 	if limit >= gatherFromBytes {
 		heap.GatherPages(ballast)
 	}
