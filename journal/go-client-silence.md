@@ -59,6 +59,6 @@ The tails cannot be told apart in that noise.
 
 ## What is left
 
-- Local sessions beside 32,000 stranded ones still take over three times as long at the p99, on three cores.
+- Beside 20,000 stranded calls, a local session of eleven calls takes 0.9 to 1.4 times as long at the p99, in three runs on six cores. One of two calls takes 1.2 to 4 times: 4 to 8 ms, for 1 to 4. Its median rises by a third. The stranded callers' stacks set off collections of up to 58 ms in a process with a small heap, and a second client there suffers alike, but turning the collector off did not help in one run. Failing those calls early would abort bookings that a short cut spares.
 - A sudden overload still draws copies in its first second, before the trips have been learned.
 - The first read of a large value shares the main connection, since its size is not known.

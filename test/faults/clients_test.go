@@ -333,3 +333,52 @@ func TestCutCausesNoRetryStorm(t *testing.T) {
 		}
 	})
 }
+
+// Thousands of sessions from the east read in the west, on the client that local sessions use.
+func TestThousandsOfStrandedCallsSpareLocalSessions(t *testing.T) {
+	needLong(t)
+	const crossingPerSecond, length = 4000, 6 * time.Second
+	r := start(t, 2, 3)
+	east := r.connect(r.nodesIn("us-east")[0])
+	cache, err := client.Dial(t.Context(), client.Options{Addrs: []string{r.nodesIn("us-west")[0].Addr}})
+	r.must(err)
+	defer cache.Close()
+	// localP99 times sessions of a write and ten reads.
+	localP99 := func() time.Duration {
+		traveller, err := client.Import(r.say(east, "WP.SET fare 399 new ID *")[1:])
+		r.must(err)
+		ctx, cancel := context.WithCancel(t.Context())
+		var crossing, local sync.WaitGroup
+		var mu sync.Mutex
+		var took []time.Duration
+		for began, crossed := r.now(), 0; r.now()-began < length; time.Sleep(2 * time.Millisecond) {
+			for ; crossed < int((r.now()-began).Seconds()*crossingPerSecond); crossed++ {
+				crossing.Go(func() { _, _, _ = cache.Get(client.WithSession(ctx, traveller.Fork()), "fare") })
+			}
+			local.Go(func() {
+				task, key, from := client.WithSession(ctx, client.NewSession()), r.unique("cart"), r.now()
+				err := cache.Set(task, key, []byte("12A"), 0)
+				for i := 0; i < 10 && err == nil; i++ {
+					_, _, err = cache.Get(task, key)
+				}
+				if err != nil {
+					t.Errorf("a local session got %v", err)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				took = append(took, r.running(span{from, r.now()}))
+			})
+		}
+		local.Wait()
+		cancel()
+		crossing.Wait()
+		return percentile(took, 99)
+	}
+	before := localP99()
+	r.fault("cut", "us-east")
+	during, refusals := localP99(), cache.Stats().Refusals["TRYAGAIN"]
+	t.Logf("local sessions: p99 %v, and %v beside %d refusals", before, during, refusals)
+	if during > 2*before || refusals < crossingPerSecond {
+		t.Error("want twice as long at most, beside thousands of refusals")
+	}
+}
