@@ -48,7 +48,8 @@ func (c *Client) giveWay(ctx context.Context) {
 }
 
 // noteWait tells the gate how long a batch that has succeeded spent in queues. That is its
-// last attempt, less the quickest round trip. Earlier ones may have met a partition.
+// last attempt, less the quickest round trip and the waits that servers told of. Earlier
+// ones may have met a partition.
 func (b *batch) noteWait() {
 	c, now, n := b.client, b.client.clock.now(), len(b.calls)
 	var calls overload.Calls
@@ -58,9 +59,17 @@ func (b *batch) noteWait() {
 	case b.first():
 		calls.First = n
 	default:
-		calls.Later, calls.Waited = n, time.Duration(n)*max(now-b.sentAt-b.calls[0].from.distance.Load(), 0)
+		excused := b.calls[0].from.distance.Load() + b.longestWait()
+		calls.Later, calls.Waited = n, time.Duration(n)*max(now-b.sentAt-excused, 0)
 	}
 	c.gate.Note(now, calls)
+}
+
+func (b *batch) longestWait() (waited time.Duration) {
+	for i := range b.calls {
+		waited = max(waited, b.calls[i].tokenWait)
+	}
+	return waited
 }
 
 // begunWith returns the token of a reply to a first call, or nil. One server's answer

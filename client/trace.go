@@ -2,10 +2,7 @@ package client
 
 import (
 	"context"
-	"net"
 	"time"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 )
 
 // Call describes a call that has ended, for Options.Trace. It names no key, since
@@ -18,7 +15,7 @@ type Call struct {
 	// forwarding, queueing and retries.
 	Waited time.Duration
 	// TokenWait is the part of Waited that replicas spent waiting for the token's
-	// writes, as the servers reported it over all attempts.
+	// writes, or servers for the region of a scope, as they reported it over all attempts.
 	TokenWait time.Duration
 	// Attempts is how often the call was sent, with retries and second copies.
 	Attempts int
@@ -48,11 +45,4 @@ func (b *batch) trace(ctx context.Context, start time.Time, err error) {
 		waited = max(waited-first.from.distance.Load(), 0)
 	}
 	b.client.opts.Trace(ctx, Call{Command: first.name, Start: start, Waited: waited, TokenWait: b.tokenWait, Attempts: b.attempts, Err: err})
-}
-
-func (c *conn) askForWaits(socket net.Conn, in *resp.Reader) error {
-	if _, err := socket.Write(resp.AppendCommand(nil, "WP.WAITS")); err != nil {
-		return err
-	}
-	return c.readOK(in)
 }

@@ -13,6 +13,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [forged-tokens](forged-tokens.md) | why an altered token harms no other session | current |
 | [heartbeat-and-margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
 | [one-crossing](one-crossing.md) | three streams between regions, or one | current |
+| [scopes](scopes.md) | keeping some keys in some regions alone | open |
 | [hot-key-copies](hot-key-copies.md) | why hot keys are forwarded, and not copied | current |
 | [clock-under-queues](clock-under-queues.md) | keeping cluster time while links queue | current |
 | [wrong-wall-clocks](wrong-wall-clocks.md) | wrong clocks and suspended machines | current |

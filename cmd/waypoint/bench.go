@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/driver"
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/report"
@@ -80,8 +81,26 @@ type benchLoad struct {
 	benchOutput
 }
 
-func (c *benchLoad) target() (bench.Target, error) {
+// declareScopes gives each region a scope for its bookings, unless it has one.
+func (c *benchLoad) declareScopes(ctx context.Context, t bench.Target) error {
+	addrs, err := clusterFlags{Cluster: t.Path}.addrs("")
+	if err != nil {
+		return err
+	}
+	a, err := admin.New(addrs, c.KeyDir, os.Stderr)
+	for _, region := range t.Cluster.Regions() {
+		if err == nil {
+			err = a.AddScope(ctx, bench.ScopePrefix(region), []string{region})
+		}
+	}
+	return err
+}
+
+func (c *benchLoad) target(ctx context.Context) (bench.Target, error) {
 	t, err := c.open()
+	if err == nil && c.Scoped && c.Store == "waypoint" && c.Index == 0 {
+		err = c.declareScopes(ctx, t)
+	}
 	t.Dial = func() (driver.Driver, error) {
 		switch {
 		case c.Store == "valkey":
@@ -107,7 +126,7 @@ type benchRunCmd struct {
 }
 
 func (c *benchRunCmd) Run(ctx context.Context) error {
-	target, err := c.target()
+	target, err := c.target(ctx)
 	if err != nil {
 		return err
 	}
@@ -129,7 +148,7 @@ type benchPeakCmd struct {
 }
 
 func (c *benchPeakCmd) Run(ctx context.Context) error {
-	target, err := c.target()
+	target, err := c.target(ctx)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -92,5 +93,11 @@ func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
 	if err != nil {
 		return err
 	}
-	return transfer.FromWaypoint(ctx, opts, m.Shards, c.Match, sink)
+	r := openRegion(m, c.Region)
+	for _, scope := range m.Scopes.Current().List {
+		if !scope.Regions.Has(stamp.Region(r)) {
+			fmt.Fprintf(os.Stderr, "warning: keys that begin with %q are left out; export them with --region, from one of %s\n", scope.Prefix, m.Names(scope.Regions))
+		}
+	}
+	return transfer.FromWaypoint(ctx, opts, m, stamp.Region(r), c.Match, sink)
 }

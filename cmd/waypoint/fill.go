@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -110,13 +111,17 @@ func (f clusterFlags) clientOptions(ctx context.Context, region string) (opts cl
 
 // clientAddrs returns the addresses of a region's nodes, or with no name the first's.
 func clientAddrs(m *topology.Map, name string) (addrs []string) {
-	for _, region := range m.Regions {
-		if region != nil && !region.Closed && (name == "" || name == region.Name) {
-			for _, node := range region.Nodes {
-				addrs = append(addrs, node.Addr)
-			}
-			break
+	if r := openRegion(m, name); r >= 0 {
+		for _, node := range m.Regions[r].Nodes {
+			addrs = append(addrs, node.Addr)
 		}
 	}
 	return addrs
+}
+
+// openRegion returns the index of a region that takes clients, or with no name the first's, or -1.
+func openRegion(m *topology.Map, name string) int {
+	return slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool {
+		return r != nil && !r.Closed && !r.Retired && (name == "" || name == r.Name)
+	})
 }

@@ -38,6 +38,7 @@ type cli struct {
 	Restart    restartCmd    `cmd:"" group:"Operating a cluster" help:"Restart nodes in turn, each when that is safe."`
 	SafeToStop safeToStopCmd `cmd:"" group:"Operating a cluster" help:"Say, by the exit status, whether nodes can be stopped now."`
 	Region     regionCmd     `cmd:"" group:"Operating a cluster" help:"Add or retire a region."`
+	Scope      scopeCmd      `cmd:"" group:"Operating a cluster" help:"Keep keys with a prefix in some regions alone."`
 	Recover    recoverCmd    `cmd:"" group:"Operating a cluster" help:"Refound groups whose replicas are gone for good."`
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
 )
@@ -22,8 +23,9 @@ func (c *regionAddCmd) Run(ctx context.Context) error {
 
 type regionRetireCmd struct {
 	clusterFlags
-	Name string `arg:"" help:"The region."`
-	Gone bool   `help:"Do not wait for its last writes: it will not be back, and they may be lost."`
+	Name          string `arg:"" help:"The region."`
+	Gone          bool   `help:"Do not wait for its last writes: it will not be back, and they may be lost."`
+	AbandonScopes bool   `help:"With --gone, also give up the keys of scopes that have no other region."`
 }
 
 func (*regionRetireCmd) Help() string {
@@ -31,5 +33,13 @@ func (*regionRetireCmd) Help() string {
 }
 
 func (c *regionRetireCmd) Run(ctx context.Context) error {
-	return c.administer(c.Name, func(a *admin.Admin) error { return a.RetireRegion(ctx, c.Name, c.Gone) })
+	if c.AbandonScopes && !c.Gone {
+		return errors.New("--abandon-scopes is only for a region that is --gone")
+	}
+	return c.administer(c.Name, func(a *admin.Admin) error {
+		if c.AbandonScopes {
+			return a.AbandonRegion(ctx, c.Name)
+		}
+		return a.RetireRegion(ctx, c.Name, c.Gone)
+	})
 }

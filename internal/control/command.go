@@ -38,6 +38,10 @@ const (
 	DoClose Verb = "close"
 	// DoRetire ends a Region for good.
 	DoRetire Verb = "retire"
+	// These take the steps of a change of Scope, if the table is still as Seen.
+	DoProposeScope  Verb = "propose-scope"
+	DoAdvanceScope  Verb = "advance-scope"
+	DoWithdrawScope Verb = "withdraw-scope"
 
 	doCharter Verb = "charter"
 )
@@ -49,6 +53,13 @@ type Command struct {
 	Nodes   []string `json:"nodes,omitempty"`
 	Process string   `json:"process,omitempty"`
 	Charter *State   `json:"charter,omitempty"`
+
+	Scope topology.Scope         `json:"scope,omitzero"`
+	Seen  topology.ScopesVersion `json:"seen,omitzero"`
+	// WoundDown says that the other regions have all the writes of the one to retire.
+	// AbandonScopes lets it be the last of a scope.
+	WoundDown     bool `json:"wound_down,omitempty"`
+	AbandonScopes bool `json:"abandon_scopes,omitempty"`
 }
 
 // Outcome is the answer to a Command.
@@ -90,8 +101,15 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 			return nil, RefusedError(err.Error())
 		}
 		return nil, a.toLeader(ctx, all.registrar(), c)
+	case c.Do == DoProposeScope || c.Do == DoAdvanceScope || c.Do == DoWithdrawScope:
+		return nil, a.toLeader(ctx, all.registrar(), c)
 	case s == nil:
 		return nil, RefusedError(fmt.Sprintf("there is no region %q", c.Region))
+	}
+	if (c.Do == DoClose || c.Do == DoRetire) && !c.AbandonScopes {
+		if err := CheckRetirement(all.toMap(), s.Index); err != nil {
+			return nil, err
+		}
 	}
 	switch c.Do {
 	case DoSurvey:
@@ -99,7 +117,7 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	case DoDrain, DoUndrain, DoRecover, DoClose:
 		return nil, a.toLeader(ctx, s, c)
 	case DoRetire:
-		return nil, a.retire(ctx, s)
+		return nil, a.retire(ctx, s, c.WoundDown)
 	case DoCheck, DoRestart, DoBootstrap:
 		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
 			if slices.Contains(c.Nodes, r.Name) {
@@ -114,13 +132,13 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 
 // retire needs no Raft group: the region may have none, and since nothing follows
 // a retirement there is nothing to disagree about.
-func (a *Agent) retire(ctx context.Context, s *State) error {
+func (a *Agent) retire(ctx context.Context, s *State, woundDown bool) error {
 	if s.Name == a.cfg.Region {
 		return RefusedError(fmt.Sprintf("this node is in region %q itself; ask a node of a region that stays", s.Name))
 	}
 	a.publish(&State{
-		Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true},
-		Cluster: s.Cluster, Shards: s.Shards, Index: s.Index,
+		Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true, WoundDown: woundDown},
+		Cluster: s.Cluster, Shards: s.Shards, Index: s.Index, Scopes: a.newestScopes(),
 	})
 	a.cfg.Log.Warn("retired a region", "retired", s.Name)
 	a.tell(ctx, s.addresses())
@@ -189,6 +207,8 @@ func (t *tenure) execute(c Command) (err error) {
 		}
 	case DoClose:
 		next.Closed = true
+	case DoProposeScope, DoAdvanceScope, DoWithdrawScope:
+		err = t.stepScopes(all, next, c)
 	case doCharter:
 		err = next.register(all, c.Charter)
 	default:

@@ -203,6 +203,7 @@ func (t *tenure) govern() (calm bool, err error) {
 	home := all[t.index]
 	v := t.look(home)
 	next := home.draft()
+	next.Scopes = t.agent.newestScopes()
 	for _, name := range slices.Sorted(maps.Keys(v.present)) {
 		next.admit(v.present[name].Node)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -51,7 +52,8 @@ type Vitals struct {
 	Cut        stamp.Vector  `json:"cut"`
 	Writes     uint64        `json:"writes"`
 	// Keys counts those of each shard that the node has a replica of.
-	Keys map[keyspace.Shard]int `json:"keys,omitempty"`
+	Keys   map[keyspace.Shard]int `json:"keys,omitempty"`
+	Scopes node.ScopesStatus      `json:"scopes,omitzero"`
 }
 
 func (r *Report) address() address { return addressOf(r.Region, r.Node) }
@@ -93,7 +95,7 @@ func (a *Agent) report(vitals bool) Report {
 			}
 		}
 		a.warnIfAwaitsOperator(status.Replicas)
-		v.Now, v.Cut, v.Writes = status.Now, status.Cut, status.Counters.Writes
+		v.Now, v.Cut, v.Writes, v.Scopes = status.Now, status.Cut, status.Counters.Writes, status.Scopes
 	}
 	if vitals {
 		r.Vitals = v

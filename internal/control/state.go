@@ -33,6 +33,9 @@ type State struct {
 	// Invited and Charters are kept by the registrar; see found.go.
 	Invited  []string `json:"invited,omitempty"`
 	Charters []packet `json:"charters,omitempty"`
+
+	// Scopes is the newest table that the council has heard of; see scopes.go.
+	Scopes *topology.Scopes `json:"scopes,omitempty"`
 }
 
 // Voter is a node's place in a Raft group.
@@ -192,7 +195,7 @@ func (all states) newerThan(v versions) (newer []*State) {
 }
 
 func (all states) toMap() *topology.Map {
-	m := &topology.Map{}
+	m := &topology.Map{Scopes: all.scopes()}
 	for i, s := range all {
 		if s != nil {
 			m.Cluster, m.Shards, m.Regions[i] = s.Cluster, s.Shards, &s.Region

@@ -52,7 +52,7 @@ func (c *conn) turnsAway(tokenText []byte) bool {
 // queue is no partition, and must not send the client straight to another server.
 func (c *conn) failure(r *request) error {
 	switch {
-	case r.TimedOut() && c.server.gate.Congested(c.server.uptime()):
+	case r.TimedOut() && !r.Far && c.server.gate.Congested(c.server.uptime()):
 		return errCongested
 	case r.Refused() && r.mayStand():
 		return errUnconfirmed
@@ -65,7 +65,7 @@ func (c *conn) failure(r *request) error {
 // countWait adds a WP.* command that has ended to calls.
 func countWait(calls *overload.Calls, r *request, now time.Duration) {
 	switch {
-	case r.Err != nil:
+	case r.Err != nil, r.Far:
 	case r.Kind == node.Fill:
 		calls.Fills++
 	case r.first:

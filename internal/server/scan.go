@@ -53,7 +53,7 @@ func (c *conn) scan(args [][]byte) (err error) {
 		case len(rest) < 2:
 			return errSyntax
 		case is(rest[0], "MATCH"):
-			if l.matches, err = compileGlob(rest[1]); err != nil {
+			if l.matches, err = c.matcher(rest[1]); err != nil {
 				return err
 			}
 		case is(rest[0], "TYPE"):
@@ -83,7 +83,7 @@ func (c *conn) scan(args [][]byte) (err error) {
 }
 
 func (c *conn) keys(args [][]byte) error {
-	glob, err := compileGlob(args[1])
+	glob, err := c.matcher(args[1])
 	if err != nil {
 		return err
 	}
@@ -106,6 +106,13 @@ func (c *conn) keys(args [][]byte) error {
 	}
 	c.out = append(resp.AppendArray(c.out, l.matched), l.text...)
 	return nil
+}
+
+func (c *conn) matcher(glob []byte) (func(key []byte) bool, error) {
+	if err := c.checkListable(glob); err != nil {
+		return nil, err
+	}
+	return compileGlob(glob)
 }
 
 // compileGlob turns a Redis pattern into a regular expression, which takes

@@ -14,8 +14,10 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 const (
@@ -30,13 +32,13 @@ const (
 )
 
 // FromWaypoint reads the keys that match a glob, and those of their groups, from the region
-// at opts.Addrs, in a cluster of so many shards. Each key that exists throughout comes at least
+// at opts.Addrs, which is number r in the cluster m. Each key that exists throughout comes at least
 // once. It outlasts the failure of a node, and calls sink from one goroutine at a time.
-func FromWaypoint(ctx context.Context, opts client.Options, shards int, match string, sink Sink) error {
-	return withGroups(func(match string, sink Sink) error { return scanRegion(ctx, opts, shards, match, sink) }, match, sink)
+func FromWaypoint(ctx context.Context, opts client.Options, m *topology.Map, r stamp.Region, match string, sink Sink) error {
+	return withGroups(func(match string, sink Sink) error { return scanRegion(ctx, opts, m, r, match, sink) }, match, sink)
 }
 
-func scanRegion(ctx context.Context, opts client.Options, shards int, match string, sink Sink) error {
+func scanRegion(ctx context.Context, opts client.Options, m *topology.Map, r stamp.Region, match string, sink Sink) error {
 	var mu sync.Mutex
 	inTurn := func(page []client.Row) error {
 		mu.Lock()
@@ -44,25 +46,34 @@ func scanRegion(ctx context.Context, opts client.Options, shards int, match stri
 		return sink(page)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	count := min(scanners, shards)
+	count := min(scanners, m.Shards)
 	for i := range count {
 		group.Go(func() error {
-			r := &region{opts: opts, turn: i}
-			defer r.hangUp()
-			return r.scan(ctx, shardRange{keyspace.Shard(i * shards / count), keyspace.Shard((i + 1) * shards / count), shards}, match, inTurn)
+			nodes := &region{opts: opts, turn: i}
+			defer nodes.hangUp()
+			first, last := keyspace.Shard(i*m.Shards/count), keyspace.Shard((i+1)*m.Shards/count-1)
+			for _, set := range m.Scopes.InUse() {
+				if !set.Has(r) {
+					continue
+				}
+				if err := nodes.scan(ctx, shardRange{m.ShardIn(set, first), m.ShardIn(set, last), m}, match, inTurn); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
 	return group.Wait()
 }
 
-// shardRange is the shards from first up to end, of so many in all.
+// shardRange is the shards from first to last.
 type shardRange struct {
-	first, end keyspace.Shard
-	all        int
+	first, last keyspace.Shard
+	cluster     *topology.Map
 }
 
 func (r *region) scan(ctx context.Context, shards shardRange, match string, sink Sink) error {
-	beyond := func(key string) bool { return keyspace.ShardOf([]byte(key), shards.all) >= shards.end }
+	beyond := func(key string) bool { return shards.cluster.ShardOf([]byte(key)) > shards.last }
 	for cursor := node.ScanCursor(shards.first, 0); ; {
 		reply, err := r.do(ctx, "SCAN", strconv.FormatUint(cursor, 10), "MATCH", match, "COUNT", strconv.Itoa(pageRows))
 		if err != nil {
@@ -78,7 +89,7 @@ func (r *region) scan(ctx context.Context, shards shardRange, match string, sink
 			}
 		}
 		cursor = step.Cursor
-		if cursor == 0 || cursor >= node.ScanCursor(shards.end, 0) {
+		if cursor == 0 || node.ScanShard(cursor) > shards.last {
 			return nil
 		}
 	}

@@ -52,7 +52,7 @@ func start(t *testing.T, nodes int, flags ...string) *rig {
 }
 
 // serve starts nodes from..to of a region, on ports of the kernel's choice.
-func (r *rig) serve(region string, from, to int, flags ...string) (names []string) {
+func (r *rig) serve(region string, from, to int) (names []string) {
 	r.Helper()
 	share, err := launch.ShareOfMachine(12)
 	r.must(err)
@@ -63,7 +63,7 @@ func (r *rig) serve(region string, from, to int, flags ...string) (names []strin
 			Name: name, Region: region, Zone: string("abc"[(i-1)%3]), Dir: filepath.Join(r.Dir(), name),
 			Addr: anyPort, Peer: anyPort, HTTP: anyPort,
 		}
-		cmd, log, err := share.Command(r.binary, r.LogPath(name), "serve", n, append(flags, "--dead-after", "10s", "--join", r.Node(r.asked).Peer))
+		cmd, log, err := share.Command(r.binary, r.LogPath(name), "serve", n, []string{"--dead-after", "10s", "--join", r.Node(r.asked).Peer})
 		r.must(err)
 		r.must(cmd.Start())
 		r.must(log.Close())

@@ -51,6 +51,16 @@ const (
 // and its last writes must have reached the others. Gone is the operator's word
 // that it will not be back, and that what only it holds may be lost.
 func (a *Admin) RetireRegion(ctx context.Context, name string, gone bool) error {
+	return a.retire(ctx, control.Command{Do: control.DoRetire, Region: name, WoundDown: !gone})
+}
+
+// AbandonRegion retires a region that is gone, though it was the last of some scope.
+func (a *Admin) AbandonRegion(ctx context.Context, name string) error {
+	return a.retire(ctx, control.Command{Do: control.DoRetire, Region: name, AbandonScopes: true})
+}
+
+func (a *Admin) retire(ctx context.Context, c control.Command) error {
+	name := c.Region
 	out, err := a.do(ctx, control.Command{Do: control.DoList})
 	s := named(out.Regions, name)
 	switch {
@@ -60,12 +70,15 @@ func (a *Admin) RetireRegion(ctx context.Context, name string, gone bool) error 
 		return fmt.Errorf("there is no region %q", name)
 	case out.Region == name:
 		return fmt.Errorf("the node asked is in region %q itself; ask a node of a region that stays", name)
-	case !s.Retired && !gone:
+	case !s.Retired && c.WoundDown:
+		if err := control.CheckRetirement(out.Map(), s.Index); err != nil {
+			return err
+		}
 		if err := a.windDown(ctx, s); err != nil {
 			return err
 		}
 	}
-	if _, err := a.do(ctx, control.Command{Do: control.DoRetire, Region: name}); err != nil {
+	if _, err := a.do(ctx, c); err != nil {
 		return err
 	}
 	// A survey brings the news to each node that it calls.

@@ -28,6 +28,7 @@ type Config struct {
 	Seed        uint64        `help:"Seed for key names, values and arrivals. Random by default."`
 	DropToken   bool          `help:"Start every call with a new token, to show the stale reads that follow."`
 	Hot         string        `enum:"none,reads,writes" default:"none" help:"Give one key half of all reads, or of all writes (${enum})."`
+	Scoped      bool          `help:"Keep each booking's cart and holds in the region where it began. The first generator declares a scope for each region."`
 	Verify      bool          `help:"Afterwards, check that every region holds every acknowledged write."`
 
 	Timeout     time.Duration `default:"5s" help:"How long one call is retried before its session is aborted."`

@@ -110,7 +110,7 @@ func (g *generator) moveCrowd(ctx context.Context, d *door) {
 	)
 	for i, id := range d.ids {
 		sessions.Go(func() {
-			s, t := g.newSession(d.from, id), &trip{ID: id, Began: at}
+			s, t := g.newSession(d.from, id), &trip{ID: id, Began: at, Home: g.home(d.from)}
 			s.meter = before
 			if !d.queue(s, t, at.Add(crowdBeat*time.Duration(i)/time.Duration(len(d.ids))-crowdBeat)) {
 				return
@@ -207,7 +207,7 @@ func (d *door) enter(s *session, t *trip) error {
 	for range readsAfterMoving {
 		s.waitUntil(due)
 		s.clearReads()
-		s.reads = append(s.reads, truth.Read{Key: s.readKey(s.g.names.own[cartSlot], t.ID), Class: truth.Own, Expect: t.Own[cartSlot]})
+		s.reads = append(s.reads, truth.Read{Key: s.readKey(s.g.names.own[t.Home][cartSlot], t.ID), Class: truth.Own, Expect: t.Own[cartSlot]})
 		for _, fare := range t.Itinerary[:crowdFares] {
 			s.addFare(fare)
 		}

@@ -9,20 +9,33 @@ import (
 // alone, so a later run with that seed finds them loaded.
 type keyNames struct {
 	fares, trends, probes string
-	own                   [slots]string
+	// own has the names of a booking's keys by its Home.
+	own map[string]*[slots]string
 }
 
-func newKeyNames(seed uint64, run uint32) keyNames {
+// ScopePrefix begins the carts and holds of the bookings that a scoped run begins in a region.
+func ScopePrefix(region string) string { return "bench:" + region + ":" }
+
+func newKeyNames(seed uint64, run uint32, regions []string) keyNames {
 	k := keyNames{
 		fares:  fmt.Sprintf("bench:%016x:fare:", seed),
 		trends: fmt.Sprintf("bench:%016x:trend:", seed),
 		probes: fmt.Sprintf("bench:%08x:probe:", run),
 	}
-	for slot := range k.own {
-		k.own[slot] = fmt.Sprintf("bench:%08x:hold%d:", run, slot)
+	k.own = map[string]*[slots]string{"": ownNames("bench:", run)}
+	for _, region := range regions {
+		k.own[region] = ownNames(ScopePrefix(region), run)
 	}
-	k.own[cartSlot] = fmt.Sprintf("bench:%08x:cart:", run)
 	return k
+}
+
+func ownNames(prefix string, run uint32) *[slots]string {
+	var own [slots]string
+	for slot := range own {
+		own[slot] = fmt.Sprintf("%s%08x:hold%d:", prefix, run, slot)
+	}
+	own[cartSlot] = fmt.Sprintf("%s%08x:cart:", prefix, run)
+	return &own
 }
 
 func key[N int | uint64](prefix string, n N) string {

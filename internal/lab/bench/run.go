@@ -122,7 +122,7 @@ func newGenerator(cfg Config, target Target, progress io.Writer, fail context.Ca
 	}
 	g := &generator{
 		cfg: cfg, target: target, progress: progress, fail: fail, born: time.Now(),
-		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.Seed, run),
+		mix: newMix(cfg.Rate, cfg.Hot), names: newKeyNames(cfg.Seed, run, target.Cluster.Regions()),
 		fares: newZipf(cfg.Keys), trends: newZipf(cfg.Keys/faresPerTrend + 1),
 		meter: newMeter(time.Now()),
 	}

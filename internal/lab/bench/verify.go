@@ -62,7 +62,7 @@ func (g *generator) finalReads(feeds []*feed) (reads []finalRead) {
 	for _, t := range g.ledger.bookings {
 		for slot, expect := range t.Own {
 			if expect.Step > 0 && time.Since(t.Began) < ownTTL-time.Minute {
-				own = append(own, finalRead{Read: truth.Read{Key: key(g.names.own[slot], t.ID), Class: truth.Own, Expect: expect}})
+				own = append(own, finalRead{Read: truth.Read{Key: key(g.names.own[t.Home][slot], t.ID), Class: truth.Own, Expect: expect}})
 			}
 		}
 	}

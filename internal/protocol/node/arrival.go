@@ -3,7 +3,9 @@ package node
 import (
 	"fmt"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -33,9 +35,10 @@ func (n *admission) arrived(r stamp.Region, t stamp.Time) bool {
 	return t <= n.covered[r] || n.env.Arrived(r, t) || t <= n.horizon(r)
 }
 
-// noteRead spares a write the wait that its session's read has just had.
-func (n *admission) noteRead(req *wire.Request, reply *wire.Reply) {
-	if reply.Outcome == wire.OK && (req.Verb == wire.Read || req.Verb == wire.Snapshot) {
+// noteRead spares a write the wait that its session's read has just had. The shard
+// of a scope waits only for the scope's regions, so its answer proves nothing.
+func (n *admission) noteRead(shard keyspace.Shard, req *wire.Request, reply *wire.Reply) {
+	if reply.Outcome == wire.OK && (req.Verb == wire.Read || req.Verb == wire.Snapshot) && n.env.Map.SetOf(shard) == topology.Everywhere {
 		n.covered.Merge(&req.Cut)
 	}
 }

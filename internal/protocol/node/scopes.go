@@ -162,6 +162,7 @@ func (n *core) tickScopes() {
 
 // ScopesStatus says how far a node has come with the table of scopes.
 type ScopesStatus struct {
+	Table   *topology.Scopes       `json:"-"`
 	Version topology.ScopesVersion `json:"version"`
 	// Vacancy is zero unless a change is under way.
 	Vacancy replica.Vacancy `json:"vacancy,omitempty"`
@@ -169,7 +170,7 @@ type ScopesStatus struct {
 
 func (n *core) scopesStatus() ScopesStatus {
 	table := n.env.Scopes
-	status := ScopesStatus{Version: table.Current().Version}
+	status := ScopesStatus{Table: table, Version: table.Current().Version}
 	if !table.Changing() {
 		return status
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // What differs in a shard that only some regions hold; see topology.RegionSet.
@@ -46,6 +47,37 @@ func (s *Replica) founding() bool {
 	return s.env.Map.Regions[s.home].Founding || s.env.Scopes.Founds(s.regions)
 }
 
+// heardOutsiders reports whether a ping has come from every region that does not hold the
+// shard. Those have no replica to ask, but their pings show whether this node's disk is old.
+func (s *Replica) heardOutsiders() bool {
+	for r := range s.env.Map.LiveIn(topology.Everywhere) {
+		if !s.regions.Has(r) && s.env.Restarts.Heard&(1<<r) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// doubtsView reports whether a snapshot's other parts may show a history of region r that
+// this shard lacks. They can if they are read in another region, which holds no replica of it.
+func (s *Replica) doubtsView(req *wire.Request, r stamp.Region) bool {
+	return s.regions != topology.Everywhere && req.Verb == wire.Snapshot && s.refused[r].Has(req.Cut[r])
+}
+
+// stopBeforeDoubts keeps a client from joining a part to any such.
+func (s *Replica) stopBeforeDoubts(view, until *stamp.Vector) {
+	if s.regions == topology.Everywhere {
+		return
+	}
+	for r := range regionsIn(s.refusing &^ s.env.Retired) {
+		for _, in := range s.refused[r] {
+			if in.To > view[r] {
+				until[r] = min(until[r], in.From)
+			}
+		}
+	}
+}
+
 // keyless reports whether the shard has yet to be given a key, and so has nothing to lose.
 func (s *Replica) keyless() bool { return s.env.Scopes.Founds(s.regions) && s.storesNothing() }
 
@@ -58,16 +90,32 @@ func (s *Replica) lacksOnlySilence(r stamp.Region) bool {
 }
 
 // farSteps is how many steps of upkeep make one of a scope's horizon. A snapshot from
-// another region has that region's view, which is a round trip old when it arrives. The
-// horizon trails by two such steps or more, and so has not passed it.
-const farSteps = 8
+// another region has that region's view, which is a round trip old when it arrives, and
+// two if it comes again for commit records. The horizon trails by two such steps or more,
+// and so has not passed it.
+const farSteps = 16
+
+// lastingFor is how long any other shard does the same, once a snapshot that has parts in
+// other regions has had to begin again.
+const lastingFor = 3 * farSteps * step
 
 // horizonStep returns how often the horizon moves.
 func (s *Replica) horizonStep() stamp.Time {
-	if s.regions == topology.Everywhere {
+	if s.regions == topology.Everywhere && s.env.Mono >= s.lastingUntil {
 		return step
 	}
 	return farSteps * step
+}
+
+// servedTimes returns a time at which region r served a moment ago, and a later one, for
+// passClaims. The shard's own horizon is too far behind for that. They stay within the view
+// if they can, or the parts of a snapshot that a client joins would seldom agree.
+func (s *Replica) servedTimes(r stamp.Region, view *mvcc.View) (served, later stamp.Time) {
+	served, later = s.env.horizon[r], s.env.Cut[r]
+	if view.Guessed&(1<<r) != 0 {
+		return served, later
+	}
+	return min(served, view.At[r]), min(later, view.At[r])
 }
 
 // misplaced reports whether a request has a key that is fenced, or that is another

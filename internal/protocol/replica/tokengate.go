@@ -24,7 +24,7 @@ func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
 // doubted reports whether the token may be of a history that the replica lacks.
 func (s *Replica) doubted(req *wire.Request) bool {
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
-		if s.refused[r].Has(tokenTime(req, r)) || s.refused[r].Has(req.Before[r]) {
+		if s.refused[r].Has(tokenTime(req, r)) || s.refused[r].Has(req.Before[r]) || s.doubtsView(req, r) {
 			return true
 		}
 	}

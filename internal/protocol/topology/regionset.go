@@ -27,6 +27,11 @@ func (m *Map) ShardIn(set RegionSet, s keyspace.Shard) keyspace.Shard {
 	return keyspace.Shard(int(set)*m.Shards + int(s)%m.Shards)
 }
 
+// ShardOf returns the shard that holds a key, by the map's own table of scopes.
+func (m *Map) ShardOf(key []byte) keyspace.Shard {
+	return m.ShardIn(m.Scopes.Of(key), keyspace.ShardOf(key, m.Shards))
+}
+
 // SetOf returns the regions that hold a shard.
 func (m *Map) SetOf(s keyspace.Shard) RegionSet {
 	if int(s) < m.Shards {
@@ -60,10 +65,12 @@ func (m *Map) LiveIn(set RegionSet) func(yield func(stamp.Region) bool) {
 	}
 }
 
-// Whole reports whether no region of a set has been retired.
-func (m *Map) Whole(set RegionSet) bool {
+// Open reports whether a scope may be given a set: none of its regions is being retired, or has been.
+func (m *Map) Open(set RegionSet) bool {
 	for r := range m.LiveIn(set) {
-		set &^= 1 << r
+		if !m.Regions[r].Closed {
+			set &^= 1 << r
+		}
 	}
 	return set == 0
 }

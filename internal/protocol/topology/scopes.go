@@ -2,11 +2,14 @@ package topology
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Scope is a prefix of keys, and the regions that hold them.
@@ -86,6 +89,21 @@ func (s *Scopes) Of(key []byte) RegionSet {
 	return Everywhere
 }
 
+// Regions returns those of the scope that has just this prefix.
+func (s *Scopes) Regions(prefix string) RegionSet {
+	for _, scope := range s.Current().List {
+		if scope.Prefix == prefix {
+			return scope.Regions
+		}
+	}
+	return Everywhere
+}
+
+// LeavesOut reports whether a key is, or is about to be, kept from region r.
+func (s *Scopes) LeavesOut(r stamp.Region, key []byte) bool {
+	return s != nil && (!s.Of(key).Has(r) || s.Fences(key) && !s.Change.Regions.Has(r))
+}
+
 // Fences reports whether calls on a key are refused for now.
 func (s *Scopes) Fences(key []byte) bool { return s != nil && s.Fenced && s.Change.Covers(key) }
 
@@ -130,7 +148,9 @@ func (s *Scopes) Propose(change Scope, m *Map) (*Scopes, error) {
 	newSet := change.Regions != Everywhere && !slices.Contains(next.Sets, change.Regions)
 	switch {
 	case s.Changing():
-		return nil, fmt.Errorf("the scope of %q is being changed; finish or undo that first", s.Change.Prefix)
+		return nil, errors.New(m.DescribeChange())
+	case !m.Open(change.Regions):
+		return nil, errors.New("one of those regions is being retired")
 	case overlap >= 0 && next.List[overlap].Prefix != change.Prefix:
 		return nil, fmt.Errorf("%q overlaps the scope %q", change.Prefix, next.List[overlap].Prefix)
 	case overlap < 0 && len(next.List) == MaxScopes:
@@ -142,6 +162,22 @@ func (s *Scopes) Propose(change Scope, m *Map) (*Scopes, error) {
 	}
 	next.Change = change
 	return next, nil
+}
+
+// DescribeChange tells an operator how to end the change that is under way.
+func (m *Map) DescribeChange() string {
+	table := m.Scopes.Current()
+	command := func(set RegionSet) string {
+		if set == Everywhere {
+			return fmt.Sprintf("waypoint scope remove %q", table.Change.Prefix)
+		}
+		return fmt.Sprintf("waypoint scope add %q %s", table.Change.Prefix, m.Names(set))
+	}
+	text := fmt.Sprintf("the scope of %q is being changed", table.Change.Prefix)
+	if table.Fenced {
+		text += ", and its keys get TRYAGAIN"
+	}
+	return fmt.Sprintf("%s; if that was interrupted, finish it with `%s`, or undo it with `%s`", text, command(table.Change.Regions), command(table.Regions(table.Change.Prefix)))
 }
 
 // maxShardsAtOnce is how many shards one call can ask.

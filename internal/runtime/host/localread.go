@@ -16,6 +16,13 @@ func (h *Host) Spot(key []byte) (node.Spot, bool) {
 	if !held[shard] {
 		return node.Spot{}, false
 	}
+	if m := h.Map(); m.Scopes != nil {
+		set := m.Scopes.Of(key)
+		if !set.Has(h.ID().Region()) {
+			return node.Spot{}, false
+		}
+		shard = m.ShardIn(set, shard)
+	}
 	return node.Spot{Hash: keyspace.Hash(key), Shard: shard}, true
 }
 

@@ -1,0 +1,169 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+func (a *Admin) cluster(ctx context.Context) (*topology.Map, error) {
+	out, err := a.do(ctx, control.Command{Do: control.DoList})
+	return out.Map(), err
+}
+
+// ListScopes prints each prefix with its regions.
+func (a *Admin) ListScopes(ctx context.Context) error {
+	m, err := a.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	table := m.Scopes.Current()
+	if len(table.List) == 0 {
+		a.say("no scopes: every key is kept in every region")
+	}
+	lines := tabwriter.NewWriter(a.Out, 0, 0, 2, ' ', 0)
+	for _, scope := range table.List {
+		fmt.Fprintf(lines, "%s\t%s\n", scope.Prefix, where(m, scope.Regions))
+	}
+	if err := lines.Flush(); err != nil {
+		return err
+	}
+	if table.Changing() {
+		a.say("%s", m.DescribeChange())
+	}
+	return nil
+}
+
+func where(m *topology.Map, set topology.RegionSet) string {
+	switch {
+	case set == topology.Everywhere:
+		return "every region"
+	case m.Abandoned(set):
+		return "no region that is left"
+	}
+	return m.Names(set)
+}
+
+// AddScope keeps the keys that begin with prefix in the named regions alone. It refuses
+// if there are any such keys.
+func (a *Admin) AddScope(ctx context.Context, prefix string, regions []string) error {
+	if err := topology.CheckPrefix(prefix); err != nil {
+		return err
+	}
+	m, err := a.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	if len(regions) == 0 {
+		return fmt.Errorf("a scope needs some of the regions %s", m.Names(topology.Everywhere))
+	}
+	var set topology.RegionSet
+	for _, name := range regions {
+		r := slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool { return r != nil && r.Name == name && !r.Retired })
+		if r < 0 {
+			return fmt.Errorf("there is no region %q, only %s", name, m.Names(topology.Everywhere))
+		}
+		set |= 1 << r
+	}
+	return a.changeScope(ctx, topology.Scope{Prefix: prefix, Regions: set})
+}
+
+// RemoveScope lets every region keep the keys that begin with prefix. It refuses if there
+// are any such keys.
+func (a *Admin) RemoveScope(ctx context.Context, prefix string) error {
+	m, err := a.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	table := m.Scopes.Current()
+	if table.Regions(prefix) == topology.Everywhere && (!table.Changing() || table.Change.Prefix != prefix) {
+		a.say("there is no scope %q", prefix)
+		return nil
+	}
+	return a.changeScope(ctx, topology.Scope{Prefix: prefix})
+}
+
+// changeScope takes the table through the steps of topology.Scopes. If the prefix already
+// has the regions, it withdraws any other change of it.
+func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
+	return poll(ctx, func() (bool, error) {
+		m, err := a.cluster(ctx)
+		if err != nil {
+			return false, err
+		}
+		table := m.Scopes.Current()
+		step := control.Command{Do: control.DoProposeScope, Scope: change, Seen: table.Version}
+		reached := where(m, table.Regions(change.Prefix)) == where(m, change.Regions)
+		var refusal error
+		switch {
+		case reached && table.Change.Prefix != change.Prefix:
+			a.say("keys that begin with %q are kept in %s", change.Prefix, where(m, change.Regions))
+			return true, nil
+		case reached, table.Change == change && !m.Open(change.Regions):
+			step.Do = control.DoWithdrawScope
+		case table.Change == change:
+			found, region, err := a.vacancy(ctx, m)
+			switch {
+			case err != nil || found == replica.Looking || found == replica.Vacated:
+				return false, err
+			case found == replica.Occupied:
+				step.Do = control.DoWithdrawScope
+				refusal = fmt.Errorf("region %s has keys that begin with %q, and keys do not move between regions; nothing was changed. Delete them or let them expire, or use another prefix", region, change.Prefix)
+			default:
+				step.Do = control.DoAdvanceScope
+			}
+		}
+		if _, err := a.do(ctx, step); err != nil {
+			return false, err
+		}
+		return false, refusal
+	})
+}
+
+// vacancy returns what the holders of all replicas have found, and in which region. It
+// says what it is waiting for.
+func (a *Admin) vacancy(ctx context.Context, m *topology.Map) (found replica.Vacancy, in string, err error) {
+	why := ""
+	for index := range m.LiveIn(topology.Everywhere) {
+		r, err := a.survey(ctx, m.Regions[index].Name)
+		if err != nil {
+			return 0, "", err
+		}
+		for _, n := range r.Nodes {
+			if own, reason := r.vacancyAt(n, m.Scopes.Version); own > found {
+				found, in, why = own, r.Name, reason
+			}
+		}
+	}
+	switch {
+	case why == "":
+	case m.Scopes.Fenced:
+		a.say("%q gets TRYAGAIN meanwhile: %s", m.Scopes.Change.Prefix, why)
+	default:
+		a.say("%q: %s", m.Scopes.Change.Prefix, why)
+	}
+	return found, in, nil
+}
+
+func (r region) vacancyAt(n topology.Node, version topology.ScopesVersion) (_ replica.Vacancy, reason string) {
+	switch report := r.present[n.Name]; {
+	case r.Replicas(n.ID) == 0:
+		return replica.Vacant, ""
+	case report == nil:
+		return replica.Looking, fmt.Sprintf("waiting for %q, which does not answer", n.Name)
+	case report.Vitals.Scopes.Version != version || report.Vitals.Scopes.Vacancy == replica.Looking:
+		return replica.Looking, "looking for keys that have the prefix"
+	case report.Vitals.Scopes.Vacancy == replica.Occupied:
+		return replica.Occupied, ""
+	case report.Vitals.Scopes.Vacancy == replica.Vacated:
+		return replica.Vacated, "waiting until its deleted keys are forgotten, which takes a minute"
+	case r.short() > 0:
+		return replica.Looking, fmt.Sprintf("waiting until every group in %s has three replicas serving", r.Name)
+	}
+	return replica.Vacant, ""
+}

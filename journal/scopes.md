@@ -1,0 +1,51 @@
+# Keeping some keys in some regions
+
+Every region held every key. That is right for fares, but a cart is read where it was made, and some records may not leave a country. A scope is a key prefix that only some regions hold. Tokens, clients and guarantees had to stay as they were, and a cluster with no scope had to cost the same.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Leave scoped entries out of the shared logs when they cross regions | Relay, refounding and retirement all assume that any region's copy of a log is whole. Each would need a second form. |
+| A cluster for each scope | A token for each, or one that outgrows 128 bytes. No snapshot across them. |
+| **Shards of their own for each set of regions** | A log is whole wherever it exists, so repair, moves and the audit are unchanged. |
+
+A shard's number is its set of regions times the shard count, plus its slot's shard, so no table is needed to read one. It sits on the nodes of that slot's shard. Its watermark for a region outside the set is "never", since no write to it begins there. That one rule makes the cut, reads and tokens work as they are.
+
+We first meant to forward whole calls. A snapshot across scopes then needs its parts to agree afterwards: reading twice cannot tell a miss from a write and a delete between the reads, and raising the view until all agree need not end with three parts. So the call stays at its server, and only its *parts* go far, with the one view that they would have had anyway.
+
+Declaring is propose, fence, commit. Every replica looks for keys of the prefix behind the fence, and the table travels first on every link and is journalled. An interrupted change either finishes or is withdrawn.
+
+## What it saves
+
+A dev cluster of six regions with three nodes each, on three busy cores, with 1.5 KB values. Single runs.
+
+| | No scopes | Scoped |
+|---|---|---|
+| 30,000 keys, four fifths scoped to one region: memory | 880 MB | 293 MB |
+| Bytes between regions | 829 MB | 183 MB |
+| CPU | 19.6 s | 11.3 s |
+| Bookings at 12,000 calls/s, carts and holds scoped: memory added | 63 MB | 18 MB |
+| Bytes between regions (3.5 when idle) | 29.2 MB/s | 24.5 MB/s |
+| Cores, loaded and idle | 1.81, 1.10 | 1.94, 1.35 |
+| Median booking | 103 ms | 110 ms |
+| Median booking that moved to another region | 111 ms | 1,057 ms |
+
+The fill matches the arithmetic: 1/5 + 4/5 × 1/6 is a third. The bookings' traffic is mostly fares, so it falls little, and idle shards cost CPU. A session that moves pays a round trip for every call on its cart, which is why a scope suits data that stays put. Over a 65 ms round trip a far call took 68 to 70 ms from Go, Node.js and Python, while local reads through the same client took 0.5 to 2.4 ms.
+
+## Wrong guesses
+
+The simulator found each of these.
+
+- **"A clean retirement loses nothing."** Regions outside a scope listened to the retiring one for longer, so the final time lay past the scope's watermark, and its data was dropped as lost. The map now says that a region was wound down.
+- **"The audit finds a restore."** It asks other regions' replicas, and a scope of one region has none. Nodes in other regions now remember how far their counterparts had come, and a group waits for their pings before it resumes.
+- **"Checking the token is enough after a restore."** A snapshot could show the restored scope beside another region's copy of the history that it had lost. A scope's shard now refuses a *view* in a time that it doubts, and ends `Until` before one.
+- **"The cut may wait for every shard."** With a scope's two regions parted, nothing relays, and the cut stopped for all keys.
+- **"Far snapshots retry because the scope's horizon is too near."** Doubling it changed nothing. It was the *local* shard that had moved on during the round trip. A snapshot that begins again now asks it to hold its horizon.
+- **"A guessed view is harmless."** It leaked into tokens, which caused needless `LOST`, and kept the parts that the Go client joins from agreeing. Fixing it took such a read from 2.83 round trips to 1.08.
+
+We then broke the code in nine ways. Eight were caught, within 2 to 1,111 schedules. The ninth, sending a far write as if its session had never left, only delays it.
+
+## Left out
+
+Atomic writes across scopes are refused. Keys do not move into or out of a scope. Listings stay within a region, since a far one would take 256 round trips. Nothing relays between a scope's regions. A scope of one region has fewer witnesses, so a lost disk together with a loss of power can give `LOST` where another region would have vouched.
