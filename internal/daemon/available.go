@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// defaultMemoryShare leaves room for the runtime and for the journal's pages on
-	// their way to disk.
-	defaultMemoryShare = 0.6
+	// The default limit is defaultShare of the memory less reserveBytes, and at least leastShare.
+	// A process at its bound then leaves an eighth to the kernel, its sockets, and the journal's
+	// pages on their way to disk.
+	defaultShare, reserveBytes, leastShare = 0.7, 200 << 20, 0.6
 	// A process occupies at most residentFactor times its memory limit, plus residentBytes.
 	residentFactor, residentBytes = 1.25, 100 << 20
 )
@@ -25,7 +26,9 @@ const (
 // The kernel would kill or throttle a process that outgrew its cgroup, so a limit
 // that allows that is lowered.
 func memoryLimit(asked Size, machine, cgroup uint64) Size {
-	usual := func(available uint64) float64 { return float64(available) * defaultMemoryShare }
+	usual := func(available uint64) float64 {
+		return max(float64(available)*defaultShare-reserveBytes, float64(available)*leastShare)
+	}
 	if asked == 0 {
 		return Size(min(usual(min(machine, cgroup)), slab.MaxBytes))
 	}

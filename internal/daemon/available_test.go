@@ -35,6 +35,8 @@ func TestTheMemoryLimitFitsTheCgroup(t *testing.T) {
 	}{
 		{0, 1000 * mib, none, 600 * mib},
 		{0, 8000 * mib, 1000 * mib, 600 * mib},
+		{0, 8000 * mib, none, 5400 * mib},
+		{0, 8000 * mib, 4000 * mib, 2600 * mib},
 		{900 * mib, 1000 * mib, none, 900 * mib},
 		{700 * mib, 8000 * mib, 1000 * mib, 700 * mib},
 		{900 * mib, 8000 * mib, 1000 * mib, 720 * mib},
