@@ -53,7 +53,9 @@ Only the last was built. The others follow from the times above.
 
 Values are expanded inside the node, as a reply arrives or a local read ends. So no caller can forget to, and the simulator covers it. That is under the lock, which is why values over 256 KiB stay as they are.
 
-A fill's version and digest are those of the value as written, since two nodes may pack one row differently. For the same reason limits on reads count expanded bytes.
+An atomic write's commit record holds the same packed values that are then applied. That matters more than it seems, since a pipeline of plain `SET`s is such a write.
+
+The versions of fills and atomic writes, and a fill's digest, come from values as written, since two nodes may pack them differently. For the same reason limits on reads count expanded bytes.
 
 ## Dictionaries need no agreement
 
@@ -91,6 +93,5 @@ Counting the distinct bytes among 64 tells noise from text, and spares noise the
 
 ## Open
 
-- An atomic write's commit record is not packed.
 - A value is never packed again, so those written before a dictionary keep about 0.7.
 - Nothing but a restart frees a dictionary's memory.

@@ -53,7 +53,8 @@ func (n *core) vetPacked(op *Op, key, value, packed []byte) []byte {
 type expansions []byte
 
 func (e *expansions) reset(keptBytes int) {
-	if *e = (*e)[:0]; cap(*e) > keptBytes {
+	*e = (*e)[:0]
+	if cap(*e) > keptBytes {
 		*e = nil
 	}
 }
@@ -64,7 +65,8 @@ func (n *core) expand(room *expansions, values []wire.Value) bool {
 	for i := range values {
 		if v := &values[i]; v.Packed {
 			value, err := n.env.Packer.Expand((*[]byte)(room), v.Bytes)
-			if total += len(value); err != nil || total > keyspace.MaxReadBytes {
+			total += len(value)
+			if err != nil || total > keyspace.MaxReadBytes {
 				return false
 			}
 			v.Bytes, v.Packed = value, false

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
 )
 
@@ -25,6 +26,20 @@ func (c *codec) packed(value []byte) {
 	c.require(!c.reading || pack.Size(value) > 0)
 	if id := pack.DictionaryOf(value); id != 0 && !slices.Contains(c.uses, id) {
 		c.uses = append(c.uses, id)
+	}
+}
+
+// packedIn notes the packed values of a record that has been walked: its own, or its changes'.
+func (c *codec) packedIn(key []byte, r *mvcc.Record) {
+	if r.Packed {
+		c.packed(r.Value)
+	} else if _, commit := mvcc.MarkOfCommit(key); commit {
+		var left int
+		inner := codec{buf: r.Value, reading: true, uses: c.uses}
+		for small(&inner, &left, len(r.Value)+1); left > 0 && !inner.bad; left-- {
+			inner.change(new(Change))
+		}
+		c.uses = inner.uses
 	}
 }
 

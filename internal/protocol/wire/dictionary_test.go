@@ -28,8 +28,16 @@ func TestADictionaryGoesOnceAheadOfItsValues(t *testing.T) {
 	_, reread, _, err := new(Reader).Next(plain.Take())
 	testutil.NoError(t, err)
 
+	commit := KeyRecord{Key: mvcc.Mark{}.CommitKey()}
+	commit.Value = PackChanges([]Change{{Key: []byte("a"), Delete: true}, {Key: []byte("b"), Value: value, Packed: record.Value}})
+	excerpt := testutil.Must(DecodeChanges(ExcerptChanges(commit.Value, [][]byte{[]byte("b")}, 0, sender)))
+	if len(commit.Value) >= len(value) || !bytes.Equal(excerpt[0].Value, value) || excerpt[0].Packed != nil {
+		t.Errorf("a commit record of %d bytes gave %+v", len(commit.Value), excerpt)
+	}
+
 	var w Writer
 	for _, m := range []Message{
+		&State{Records: []KeyRecord{commit}},
 		&Logged{Run: run}, &frozen, reread, &State{Records: []KeyRecord{{Record: record}}},
 		&Request{Verb: Write, Keys: [][]byte{nil}, Record: record}, &Reply{Values: []Value{{Found: true, Packed: true, Bytes: record.Value}}},
 	} {

@@ -59,7 +59,8 @@ type Packer struct {
 
 // New returns a Packer that has no dictionary yet.
 func New(cfg Config) *Packer {
-	if cfg.Samples = cmp.Or(cfg.Samples, defaultSamples); cfg.Spawn == nil {
+	cfg.Samples = cmp.Or(cfg.Samples, defaultSamples)
+	if cfg.Spawn == nil {
 		cfg.Spawn = func(work func()) { work() }
 	}
 	p := &Packer{cfg: cfg, rng: rand.New(rand.NewPCG(cfg.Seed, 0))} //nolint:gosec // the simulator needs a seeded source

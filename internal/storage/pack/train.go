@@ -76,7 +76,8 @@ func (t *trainer) offer(key uint64, value []byte, nodes int) (samples [][]byte, 
 	if len(t.samples) < t.cfg.Samples {
 		return nil, false
 	}
-	if train = t.untilTurn <= 0; train {
+	train = t.untilTurn <= 0
+	if train {
 		t.drawTurn(nodes)
 	}
 	samples, t.keys, t.samples, t.reviewing = t.samples, nil, nil, true
