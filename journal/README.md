@@ -69,6 +69,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
 | [eviction](eviction.md) | what to evict | current |
+| [using-the-machine](using-the-machine.md) | the default memory limit, and the disk that a node needs | open |
 | [spilling](spilling.md) | writes that wait on disk | current |
 | [settling-into-full-memory](settling-into-full-memory.md) | one place that judges room | current |
 | [headroom](headroom.md) | slowing writers before memory fills | open |

@@ -83,6 +83,21 @@ A value that misses its slot twice running is kept expanded, up to 4 MB in all. 
 
 Counting the distinct bytes among 64 tells noise from text, and spares noise the attempt.
 
+## Where it ended
+
+99a069c and cb678ad in turn, three times each, on a machine of 32 cores. Four clusters ran at once for 12 s, each on cores of its own. The host took much CPU away in the first two pairs, so only the third pair's p99 says anything.
+
+| | server CPU s, before | after | booking p99 before, ms | after |
+| --- | --- | --- | --- | --- |
+| six regions, JSON of 1.5 KB, 20,000 a second | 41.0, 41.1, 35.5 | 37.3, 42.3, 37.1 | 30, 127, 19.6 | 152, 34, 21.1 |
+| six regions, noise of 300 B, 20,000 | 37.4, 39.8, 32.2 | 33.8, 39.6, 33.2 | 24, 91, 17.8 | 151, 22, 16.8 |
+| one region, JSON, 30,000 | 13.8, 14.0, 11.8 | 15.4, 15.6, 13.6 | 26, 28, 12.0 | 38, 27, 15.7 |
+| one region, noise, 100,000 | 20.4, 20.1, 21.1 | 19.0, 21.0, 21.2 | 53, 29, 16.1 | 41, 31, 16.3 |
+
+- A million fares of 1.5 KB left a node with 668 MB resident: **0.45** of their size, the empty process included.
+- At Larkspur's 12,500 writes a second for a replica set, each copy took 619 B on links, down from 1,659. That is **6.2 times** a write's size between regions, just over the target. About 150 B of it is the key and the protocol.
+- Replaying 110,000 such writes took 0.26 to 0.42 s, down from 0.44 to 0.46.
+
 ## Wrong guesses
 
 - **zstd was built first**, since it alone seemed to reach the targets. A better trainer and a fixed Huffman code brought S2 there.
@@ -93,5 +108,6 @@ Counting the distinct bytes among 64 tells noise from text, and spares noise the
 
 ## Open
 
+- **One region alone misses the target**, with 11 to 15% more CPU for JSON and up to half again its p99. It has three copies to save on, not eighteen.
 - A value is never packed again, so those written before a dictionary keep about 0.7.
 - Nothing but a restart frees a dictionary's memory.
