@@ -13,7 +13,7 @@
 | one chain of embedded structs | No pointers to follow, but memory would see routing, or the other way round. |
 | parts that point to the parts they use (chosen) | The compiler refuses a call upwards, and a part's first lines say what it can touch. |
 
-Only receivers changed, with one exception. News of the cut used to begin the writes that waited for it, and now tells its caller to. The wrong guess was that many cycles would need breaking. There were two others, and each went by giving a method to a later part.
+Only receivers changed, with one exception. News of the cut used to begin the writes that waited for it, and now tells its caller to. Other calls upwards went by giving some forty methods to another part than the rest of their file.
 
 One cycle remains outside the compiler's sight: a replica's `Reply` can finish a call from inside the replica's method. Queueing replies would change the order of messages, so it is left.
 
