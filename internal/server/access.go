@@ -2,50 +2,55 @@ package server
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 )
 
-// What a user other than the default one may do. A command is refused unless it is
-// known to be harmless or its keys can be checked, so a new one is closed by default.
+// What a user other than the default one may do. Each row of the table of commands names a rule.
 
-// keyless has the commands that show nothing of any key, or of another connection.
-var keyless = map[string]bool{
-	"wp.unordered": true, "wp.waits": true, "wp.ready": true, "wp.region": true, "wp.merge": true,
-	"ping": true, "echo": true, "time": true, "hello": true, "auth": true, "quit": true, "reset": true, "select": true,
-	"multi": true, "exec": true, "discard": true,
-	"readonly": true, "readwrite": true, "command": true, "info": true, "config": true, "cluster": true,
+// rule returns why a user may not run a command, whose arity is right.
+type rule func(user *access.User, cmd *command, args [][]byte) error
+
+// anyone is for the commands that show nothing of any key, or of another connection.
+func anyone(*access.User, *command, [][]byte) error { return nil }
+
+// nobody leaves a command to the default user.
+func nobody(user *access.User, cmd *command, _ [][]byte) error {
+	return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", user.Name, cmd.name)
 }
 
-// authorize returns why a user may not run a command, whose arity is right.
-func authorize(user *access.User, cmd *command, args [][]byte) error {
-	switch {
-	case cmd.flags&unsupported != 0:
-		return nil
-	case cmd.lastKey != 0 && cmd.flags&(reads|writes) != 0, cmd.flags&namesKeys != 0:
-		return authorizeKeys(user, cmd, args)
-	}
-	name := strings.ToLower(string(args[0]))
-	allowed := keyless[name]
-	switch name {
-	case "scan", "keys":
-		allowed = len(user.Read) > 0 // they leave out the other keys
-	case "dbsize":
-		allowed = user.Read.CoverAll()
-	case "client":
-		allowed = !is(args[1], "LIST")
-	}
-	if !allowed {
-		return fmt.Errorf("NOPERM User %s has no permissions to run the '%s' command", user.Name, name)
+// byKeys checks each of a command's keys against the user's grants.
+func byKeys(user *access.User, cmd *command, args [][]byte) error {
+	return authorizeUse(user, cmd.keys(args), cmd.flags&reads != 0, cmd.flags&writes != 0)
+}
+
+// byKeysAndLease counts a lease as a write, since it keeps others waiting.
+func byKeysAndLease(user *access.User, cmd *command, args [][]byte) error {
+	return authorizeUse(user, cmd.keys(args), true, asksForLease(args[3:]))
+}
+
+// readsSome is for listings, which leave out the keys that the user may not read.
+func readsSome(user *access.User, cmd *command, args [][]byte) error {
+	if len(user.Read) == 0 {
+		return nobody(user, cmd, args)
 	}
 	return nil
 }
 
-func authorizeKeys(user *access.User, cmd *command, args [][]byte) error {
-	writing := cmd.flags&writes != 0 || is(args[0], "WP.LOAD") && asksForLease(args[3:])
-	return authorizeUse(user, cmd.keys(args), cmd.flags&reads != 0, writing)
+func readsAll(user *access.User, cmd *command, args [][]byte) error {
+	if !user.Read.CoverAll() {
+		return nobody(user, cmd, args)
+	}
+	return nil
+}
+
+// exceptList keeps CLIENT LIST, which shows other connections, to the default user.
+func exceptList(user *access.User, cmd *command, args [][]byte) error {
+	if is(args[1], "LIST") {
+		return nobody(user, cmd, args)
+	}
+	return nil
 }
 
 // authorizeQueued judges a transaction as it is run, since grants may have changed.

@@ -73,9 +73,12 @@ func (c *conn) discard([][]byte) error {
 }
 
 // enqueue takes a command in place of its handler, while a transaction is open.
-func (c *conn) enqueue(args [][]byte) error {
+func (c *conn) enqueue(cmd *command, args [][]byte) error {
+	if cmd.queue == nil {
+		return refusal(strings.ToUpper(cmd.name)+" inside MULTI", onlyBlindWrites)
+	}
 	m := c.multi
-	q, err := parseQueued(args)
+	q, err := cmd.queue(args)
 	if err != nil {
 		return err
 	}
@@ -105,30 +108,38 @@ func changesNaming(keys [][]byte) []node.Change {
 	return changes
 }
 
-func parseQueued(args [][]byte) (q queued, err error) {
-	switch name := strings.ToUpper(string(args[0])); name {
-	case "SET":
-		q.changes = []node.Change{{Key: args[1], Value: args[2]}}
-		q.life, err = parseSetOptions(args)
-	case "SETEX":
-		q.changes = []node.Change{{Key: args[1], Value: args[3]}}
-		q.life.ttl, err = parseTTL(args[2], stamp.Second, args[0])
-	case "PSETEX":
-		q.changes = []node.Change{{Key: args[1], Value: args[3]}}
-		q.life.ttl, err = parseTTL(args[2], stamp.Millisecond, args[0])
-	case "MSET":
-		q.changes, err = parsePairs(args)
-	case "DEL", "UNLINK":
-		q.verb, q.changes = delVerb, changesNaming(args[1:])
-	case "EXISTS":
-		q.verb, q.changes = existsVerb, changesNaming(args[1:])
-	case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT", "PERSIST":
-		q.verb, q.changes = expireVerb, changesNaming(args[1:2])
-		q.life, err = parseExpire(args)
-	default:
-		err = refusal(name+" inside MULTI", onlyBlindWrites)
+func queueSet(args [][]byte) (queued, error) {
+	life, err := parseSetOptions(args)
+	return queued{setVerb, []node.Change{{Key: args[1], Value: args[2]}}, life}, err
+}
+
+func queueSetWithTTL(unit stamp.Time) func(args [][]byte) (queued, error) {
+	return func(args [][]byte) (queued, error) {
+		ttl, err := parseTTL(args[2], unit, args[0])
+		return queued{setVerb, []node.Change{{Key: args[1], Value: args[3]}}, lifetime{ttl: ttl}}, err
 	}
-	return q, err
+}
+
+func queuePairs(args [][]byte) (queued, error) {
+	changes, err := parsePairs(args)
+	return queued{verb: setVerb, changes: changes}, err
+}
+
+func queueDel(args [][]byte) (queued, error) { return queueKeys(delVerb, args[1:]), nil }
+
+func queueExists(args [][]byte) (queued, error) { return queueKeys(existsVerb, args[1:]), nil }
+
+func queueExpire(args [][]byte) (queued, error) {
+	life, err := parseExpire(args)
+	return queued{expireVerb, []node.Change{{Key: args[1]}}, life}, err
+}
+
+func queueKeys(v verb, keys [][]byte) queued {
+	q := queued{verb: v}
+	for _, key := range keys {
+		q.changes = append(q.changes, node.Change{Key: key})
+	}
+	return q
 }
 
 func (c *conn) exec([][]byte) error {

@@ -18,7 +18,7 @@ const (
 
 func refusal(what, why string) error { return fmt.Errorf("ERR %s is not supported: %s", what, why) }
 
-func addRefusals(table map[string]*command) {
+func refusedCommands() (table []*command) {
 	for _, group := range []struct {
 		why     string
 		lastKey int
@@ -34,7 +34,8 @@ func addRefusals(table map[string]*command) {
 	} {
 		for name := range strings.FieldsSeq(group.names) {
 			err := refusal(strings.ToUpper(name), group.why)
-			table[name] = &command{func(*conn, [][]byte) error { return err }, -1, noNode | unsupported, group.lastKey}
+			table = append(table, &command{name, func(*conn, [][]byte) error { return err }, -1, noNode | unsupported, group.lastKey, anyone, nil})
 		}
 	}
+	return table
 }

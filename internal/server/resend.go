@@ -39,7 +39,7 @@ func (c *conn) plainWriteFailure(err error) error {
 
 // writesPlainly reports whether cmd is a write that has no way to give an ID.
 func (cmd *command) writesPlainly() bool {
-	return cmd != nil && cmd.flags&writes != 0 && !strings.HasPrefix(commandNames[cmd], "wp.")
+	return cmd != nil && cmd.flags&writes != 0 && !strings.HasPrefix(cmd.name, "wp.")
 }
 
 // lacksID reports whether r is a write that would be another if it were sent again.
