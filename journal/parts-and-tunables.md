@@ -26,6 +26,12 @@ The simulator's digest of 1,000 schedules is the same before and after. Two regi
 
 `default.pgo` names functions, and lines within them. So a move or a rename silently loses its help, until `scripts/profile` is run again.
 
+## The server's connection
+
+`conn` had 158 methods, and was split the same way: `pipeline` (45) orders replies, `plainSession` (55) runs Redis's commands, and `conn` (58) reads and dispatches. No body changed. This split was not timed.
+
+A command was a row of the table, and perhaps a name in three other lists. The row now holds its name, its rule for users and its reader for `MULTI`. Rows have no field names, so one that gives no rule does not compile.
+
 ## Tunables
 
 Each large package has a `tunables.go`. Numbers that define a format stay beside their encoders. A relation is a constant such as `uint64(replica.MaxLead - idLead)`, which does not compile if it is negative. A test would do the same, but further from the numbers.

@@ -81,7 +81,7 @@ func asksForLease(args [][]byte) bool {
 	return err == nil && options.Loader != 0
 }
 
-func (c *conn) authenticated() bool { return c.user.Load() != nil }
+func (c *pipeline) authenticated() bool { return c.user.Load() != nil }
 
 // logOut leaves the connection as a new one is.
 func (c *conn) logOut() {

@@ -36,7 +36,7 @@ type arrival struct {
 const tooLate = math.MaxUint32
 
 // stall notes that the connection's input has waited for a command that timed out.
-func (c *conn) stall(waited time.Duration) {
+func (c *pipeline) stall(waited time.Duration) {
 	a := &c.arrival
 	a.stalled += waited
 	if !c.sock.Exhausted() {
@@ -70,7 +70,7 @@ func (a *arrival) end(used, left int) {
 }
 
 // renewArrival is for the connection's goroutine, while it handles input.
-func (c *conn) renewArrival() {
+func (c *pipeline) renewArrival() {
 	if pauses := c.server.pauses(); (pauses != c.arrival.unread.Load() || c.arrival.unreadStalled > 0) && c.sock.Exhausted() {
 		c.arrival.unreadStalled = 0
 		c.arrival.unread.Store(pauses)

@@ -66,7 +66,7 @@ func (c *conn) wpAtomic(args [][]byte) error {
 	return c.start(r, node.Atomic, keys, args[1])
 }
 
-func (c *conn) mset(args [][]byte) error {
+func (c *plainSession) mset(args [][]byte) error {
 	changes, err := parsePairs(args)
 	if err != nil {
 		return err

@@ -112,14 +112,14 @@ func (r *replies) grant(first int) {
 }
 
 // countUnread records how many bytes the connection's client has yet to read.
-func (c *conn) countUnread(bytes int) {
+func (c *pipeline) countUnread(bytes int) {
 	if n := int64(bytes); n != c.unread.Load() {
 		c.server.unread.release(c.unread.Swap(n) - n)
 	}
 }
 
 // backedUp reports whether the client should read before it sends more.
-func (c *conn) backedUp() bool {
+func (c *pipeline) backedUp() bool {
 	for {
 		// The socket tells of progress only above smallBytes, so less is not counted.
 		queued := c.sock.Queued()

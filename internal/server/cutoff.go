@@ -37,7 +37,7 @@ var (
 )
 
 // introduce takes the name that a client library gives itself.
-func (c *conn) introduce(name string) {
+func (c *plainSession) introduce(name string) {
 	switch {
 	case strings.HasPrefix(name, "go-redis"):
 		c.library = heedsReadOnly
@@ -52,7 +52,7 @@ func (c *conn) introduce(name string) {
 }
 
 // plainFailure acts on the failure of a plain command, and returns its reply.
-func (c *conn) plainFailure(err error) error {
+func (c *plainSession) plainFailure(err error) error {
 	if errors.Is(err, node.ErrLost) {
 		// The session is the connection's, and only a new connection has a new one.
 		c.ending = err
@@ -73,7 +73,7 @@ func (c *conn) plainFailure(err error) error {
 
 // leaveIfAnswered hangs up on a client that must move, once it has sent nothing more.
 // It would resend whatever was left without a reply.
-func (c *conn) leaveIfAnswered(unused int) {
+func (c *plainSession) leaveIfAnswered(unused int) {
 	if c.leaving && c.ending == nil && unused == 0 && c.sock.Exhausted() {
 		c.ending = errClusterDown
 	}

@@ -8,7 +8,7 @@ import (
 
 // wpDump is MGET with each value's deadline, from the same read. The reply has all
 // the deadlines, as PEXPIRETIME gives them, and then all the values.
-func (c *conn) wpDump(args [][]byte) error {
+func (c *plainSession) wpDump(args [][]byte) error {
 	r, err := c.read(args[1:], 0)
 	if err != nil {
 		return err

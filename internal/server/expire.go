@@ -78,7 +78,7 @@ func parseExpire(args [][]byte) (lifetime, error) {
 
 // retime gives a key's value a lifetime, and calls then with what it was before. A value
 // over maxValue is left out of that.
-func (c *conn) retime(key []byte, life lifetime, maxValue int, then func(*node.Result)) error {
+func (c *plainSession) retime(key []byte, life lifetime, maxValue int, then func(*node.Result)) error {
 	if life.left(c.host.Now()) < 0 {
 		return c.readAndDelete(key, maxValue, then)
 	}
@@ -93,7 +93,7 @@ func (c *conn) retime(key []byte, life lifetime, maxValue int, then func(*node.R
 // readAndDelete is retime for a lifetime that is over. A mere change of TTL would lose
 // to a later one from another region, which would bring the value back. A key that
 // has no value is deleted too, since an earlier write or fill may be on its way.
-func (c *conn) readAndDelete(key []byte, maxValue int, then func(*node.Result)) error {
+func (c *plainSession) readAndDelete(key []byte, maxValue int, then func(*node.Result)) error {
 	r, err := c.read([][]byte{key}, cmp.Or(maxValue, keyspace.MaxValueBytes))
 	if err == nil {
 		err = c.run(func(*request) {}, plain(node.Del, key))
@@ -113,7 +113,7 @@ func (l lifetime) changes(found, expires bool) int64 {
 	return 0
 }
 
-func (c *conn) expire(args [][]byte) error {
+func (c *plainSession) expire(args [][]byte) error {
 	life, err := parseExpire(args)
 	if err != nil {
 		return err
@@ -121,7 +121,7 @@ func (c *conn) expire(args [][]byte) error {
 	return c.holdWrite(queued{verb: expireVerb, changes: changesNaming(args[1:2]), life: life})
 }
 
-func (c *conn) getEx(args [][]byte) error {
+func (c *plainSession) getEx(args [][]byte) error {
 	options := args[2:]
 	switch {
 	case len(options) == 0:

@@ -32,7 +32,7 @@ type heldRead struct {
 func (r heldRead) needsValues() bool { return r.describe == nil }
 
 // hold adds the command that is being dispatched to the run.
-func (c *conn) hold(keys [][]byte) {
+func (c *plainSession) hold(keys [][]byte) {
 	h := &c.held
 	h.keys, h.commands = append(h.keys, keys...), append(h.commands, c.outlast())
 	h.ends = append(h.ends, len(h.keys))
@@ -46,7 +46,7 @@ func (h *held) span(i int) (first, end int) {
 	return first, h.ends[i]
 }
 
-func (c *conn) holdRead(keys [][]byte, read heldRead) error {
+func (c *plainSession) holdRead(keys [][]byte, read heldRead) error {
 	if err := checkKeys(keys); err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func (c *conn) holdRead(keys [][]byte, read heldRead) error {
 	return nil
 }
 
-func (c *conn) runHeld() {
+func (c *plainSession) runHeld() {
 	h := &c.held
 	switch {
 	case len(h.keys) == 0:
@@ -81,7 +81,7 @@ func (c *conn) runHeld() {
 }
 
 // countReads counts a run that has ended. Like commands in a row share an entry in the slow log.
-func (c *conn) countReads() {
+func (c *plainSession) countReads() {
 	h, took := &c.held, c.lap()
 	for i, next := 0, 0; i < len(h.commands); i = next {
 		for next < len(h.commands) && h.commands[next] == h.commands[i] {
@@ -94,7 +94,7 @@ func (c *conn) countReads() {
 
 // runReads answers a run of GETs from one snapshot if it can, which is among the
 // outcomes that reading in turn could have had.
-func (c *conn) runReads(keys [][]byte) {
+func (c *plainSession) runReads(keys [][]byte) {
 	r, err := c.read(keys, 0)
 	switch {
 	case err != nil && len(keys) > 1 && errors.Is(err, node.ErrTryAgain):
@@ -113,7 +113,7 @@ func (c *conn) runReads(keys [][]byte) {
 }
 
 // runReadsAround refuses the GETs whose shards gave no answer, and runs the others.
-func (c *conn) runReadsAround(keys [][]byte, unanswered []bool, refusal error) {
+func (c *plainSession) runReadsAround(keys [][]byte, unanswered []bool, refusal error) {
 	if !slices.Contains(unanswered, true) { // no one shard was to blame
 		for range keys {
 			c.fail(refusal.Error())
@@ -138,7 +138,7 @@ func (c *conn) runReadsAround(keys [][]byte, unanswered []bool, refusal error) {
 
 // runStretches runs GETs of large values a few at a time, going by earlier results,
 // so that the client reads some replies before the next are built.
-func (c *conn) runStretches(keys [][]byte, sizes []node.Result) {
+func (c *plainSession) runStretches(keys [][]byte, sizes []node.Result) {
 	for first := 0; first < len(keys); {
 		end, bytes := first+1, size(&sizes[first])
 		for ; end < len(keys) && bytes+size(&sizes[end]) <= stretchBytes; end++ {

@@ -8,7 +8,7 @@ import (
 )
 
 // runMixedReads answers any run of reads from one snapshot if it can, as runReads does GETs.
-func (c *conn) runMixedReads() {
+func (c *plainSession) runMixedReads() {
 	h := &c.held
 	if len(h.reads) == 1 {
 		c.readAlone(h.reads[0], h.keys)
@@ -39,7 +39,7 @@ func (c *conn) runMixedReads() {
 	}
 }
 
-func (c *conn) answerRead(read heldRead, results []node.Result) {
+func (c *plainSession) answerRead(read heldRead, results []node.Result) {
 	switch {
 	case !read.needsValues():
 		read.describe(results)
@@ -50,7 +50,7 @@ func (c *conn) answerRead(read heldRead, results []node.Result) {
 	}
 }
 
-func (c *conn) readAlone(read heldRead, keys [][]byte) {
+func (c *plainSession) readAlone(read heldRead, keys [][]byte) {
 	switch {
 	case !read.needsValues():
 		if err := c.inspect(keys, read.describe); err != nil {
@@ -63,7 +63,7 @@ func (c *conn) readAlone(read heldRead, keys [][]byte) {
 	}
 }
 
-func (c *conn) runSnapshot(keys [][]byte) {
+func (c *plainSession) runSnapshot(keys [][]byte) {
 	r, err := c.read(keys, 0)
 	if err == nil {
 		err = c.replyWithValues(r, func(dst []byte, results []node.Result) []byte { return resp.AppendArray(dst, len(results)) })

@@ -14,7 +14,7 @@ import (
 
 // holdWrite adds a command to the run. An expiry joins only a write of its own key, since
 // any other must find the value that it applies to.
-func (c *conn) holdWrite(q queued) error {
+func (c *plainSession) holdWrite(q queued) error {
 	keys := keysOf(q.changes)
 	if err := checkKeys(keys); err != nil {
 		return err
@@ -36,7 +36,7 @@ func (c *conn) holdWrite(q queued) error {
 	return nil
 }
 
-func (c *conn) runWrites() {
+func (c *plainSession) runWrites() {
 	h := &c.held
 	switch {
 	case h.goesTogether():
@@ -62,7 +62,7 @@ func (q *queued) size() (bytes int) {
 	return bytes
 }
 
-func (c *conn) writeTogether() {
+func (c *plainSession) writeTogether() {
 	h := &c.held
 	plan := planWrites(h.writes, c.host.Now())
 	r := plainAtomic(plan.changes)
@@ -81,7 +81,7 @@ func (c *conn) writeTogether() {
 // writeInTurn makes each write of the run once the one before has ended. One with a key
 // that is marked as unanswered gets the refusal instead. Outbid says that the session
 // is already above all that the writes must beat.
-func (c *conn) writeInTurn(outbid bool, unanswered []bool, refusal error) {
+func (c *plainSession) writeInTurn(outbid bool, unanswered []bool, refusal error) {
 	h := &c.held
 	for i := range h.writes {
 		first, end := h.span(i)
@@ -95,7 +95,7 @@ func (c *conn) writeInTurn(outbid bool, unanswered []bool, refusal error) {
 }
 
 // write makes one command by itself, and returns the number that its reply may need.
-func (c *conn) write(q *queued, outbid bool) (count int64, err error) {
+func (c *plainSession) write(q *queued, outbid bool) (count int64, err error) {
 	key := q.changes[0].Key
 	switch {
 	case q.verb == expireVerb:
@@ -116,7 +116,7 @@ func (c *conn) write(q *queued, outbid bool) (count int64, err error) {
 }
 
 // left is the lifetime's left, which asks the node for the time only if it must.
-func (c *conn) left(life lifetime) stamp.Time {
+func (c *plainSession) left(life lifetime) stamp.Time {
 	if life.deadline == 0 {
 		return life.ttl
 	}

@@ -23,7 +23,7 @@ var (
 )
 
 // allow sets how large the values that a read brings with it may be.
-func (c *conn) allow(r *request) {
+func (c *pipeline) allow(r *request) {
 	bytes := min(len(r.Keys)*smallBytes, maxAllowance)
 	if c.server.allowed.take(bytes) {
 		r.allowance = bytes
@@ -73,7 +73,7 @@ func (b *body) writeValue(v resp.Version, r *node.Result) {
 }
 
 // dispose hands each chunk of b to take, and ends b's reservation.
-func (c *conn) dispose(b *body, take func(*socket.Buffer)) {
+func (c *pipeline) dispose(b *body, take func(*socket.Buffer)) {
 	for _, chunk := range b.chunks {
 		take(chunk)
 	}
@@ -84,7 +84,7 @@ func (c *conn) dispose(b *body, take func(*socket.Buffer)) {
 
 // startGathering completes a WP.* read in the background, if it has finished with
 // values withheld. It needs c.mu.
-func (c *conn) startGathering(r *request) {
+func (c *pipeline) startGathering(r *request) {
 	if r.gathering || !r.incomplete() {
 		return
 	}
@@ -101,7 +101,7 @@ func (c *conn) startGathering(r *request) {
 
 // gather returns the values of a read that has withheld some. If it has to read
 // again, it changes r's outcome to the later one. Any goroutine may call it.
-func (c *conn) gather(r *request) (*body, error) {
+func (c *pipeline) gather(r *request) (*body, error) {
 	for attempt := 1; ; attempt++ {
 		if totalSize(r.Results) > keyspace.MaxReadBytes {
 			return nil, node.ErrTooLarge
@@ -131,7 +131,7 @@ func (c *conn) gather(r *request) (*body, error) {
 }
 
 // readAgain replaces r's outcome by that of a new read.
-func (c *conn) readAgain(r *request, maxValue, transfer int) error {
+func (c *pipeline) readAgain(r *request, maxValue, transfer int) error {
 	again := &host.Call{Op: node.Op{Kind: r.Kind, Plain: r.Plain, ReadsThrough: r.ReadsThrough, Load: r.Load, Keys: r.Keys, Token: r.Token, MaxValue: maxValue, Transfer: transfer}}
 	if err := c.call(again); err != nil {
 		return err
@@ -141,7 +141,7 @@ func (c *conn) readAgain(r *request, maxValue, transfer int) error {
 }
 
 // fetchAll writes all of r's values to b.
-func (c *conn) fetchAll(r *request, b *body) error {
+func (c *pipeline) fetchAll(r *request, b *body) error {
 	for first := 0; first < len(r.Results); {
 		piece := &host.Call{Op: node.Op{Kind: node.Fetch, Token: r.Token}}
 		end := first
@@ -168,7 +168,7 @@ func (c *conn) fetchAll(r *request, b *body) error {
 	return nil
 }
 
-func (c *conn) fetch(piece *host.Call) error {
+func (c *pipeline) fetch(piece *host.Call) error {
 	if len(piece.Keys) == 0 {
 		return nil
 	}
@@ -183,7 +183,7 @@ type bell chan struct{}
 func (b bell) Deliver() { close(b) }
 
 // call runs one Call to its end.
-func (c *conn) call(call *host.Call) error {
+func (c *pipeline) call(call *host.Call) error {
 	if c.sock.Failed() {
 		return errHungUp
 	}

@@ -56,7 +56,7 @@ var (
 	errMixedMulti  = refusal("EXISTS with writes in one MULTI", readsThenWrites)
 )
 
-func (c *conn) openMulti([][]byte) error {
+func (c *plainSession) openMulti([][]byte) error {
 	if c.multi != nil {
 		return errNestedMulti
 	}
@@ -64,7 +64,7 @@ func (c *conn) openMulti([][]byte) error {
 	return nil
 }
 
-func (c *conn) discard([][]byte) error {
+func (c *plainSession) discard([][]byte) error {
 	if c.multi == nil {
 		return errors.New("ERR DISCARD without MULTI")
 	}
@@ -73,7 +73,7 @@ func (c *conn) discard([][]byte) error {
 }
 
 // enqueue takes a command in place of its handler, while a transaction is open.
-func (c *conn) enqueue(cmd *command, args [][]byte) error {
+func (c *plainSession) enqueue(cmd *command, args [][]byte) error {
 	if cmd.queue == nil {
 		return refusal(strings.ToUpper(cmd.name)+" inside MULTI", onlyBlindWrites)
 	}
@@ -142,7 +142,7 @@ func queueKeys(v verb, keys [][]byte) queued {
 	return q
 }
 
-func (c *conn) exec([][]byte) error {
+func (c *plainSession) exec([][]byte) error {
 	m := c.multi
 	c.multi = nil
 	switch {
@@ -165,7 +165,7 @@ func (c *conn) exec([][]byte) error {
 
 // execWrites returns an error only if no step has succeeded in changing anything. The
 // failure of a later step is that command's own reply, as in Redis.
-func (c *conn) execWrites(queue []queued) error {
+func (c *plainSession) execWrites(queue []queued) error {
 	plan := planWrites(queue, c.host.Now())
 	// An expiry of a key that is written afterwards leaves nothing but its reply.
 	var lone []int
@@ -196,7 +196,7 @@ func (c *conn) execWrites(queue []queued) error {
 	return nil
 }
 
-func (c *conn) answerWrite(q *queued, count int64, err error) {
+func (c *plainSession) answerWrite(q *queued, count int64, err error) {
 	switch {
 	case err != nil:
 		c.fail(c.plainWriteFailure(err).Error())
@@ -207,7 +207,7 @@ func (c *conn) answerWrite(q *queued, count int64, err error) {
 	}
 }
 
-func (c *conn) execExists(queue []queued) error {
+func (c *plainSession) execExists(queue []queued) error {
 	var keys [][]byte
 	for _, q := range queue {
 		keys = slices.Concat(keys, keysOf(q.changes))
@@ -293,7 +293,7 @@ func (p *writePlan) add(i int, q *queued, now stamp.Time) {
 	}
 }
 
-func (p *writePlan) write(c *conn) error {
+func (p *writePlan) write(c *plainSession) error {
 	if len(p.changes) == 0 {
 		return nil
 	}

@@ -44,13 +44,13 @@ func (in *intake) begin(now time.Duration, leftInput bool) {
 func (in *intake) waited(now time.Duration) time.Duration { return min(now-in.earliest, maxInputWait) }
 
 // turnsAway reports whether a command with this token is refused for overload.
-func (c *conn) turnsAway(tokenText []byte) bool {
+func (c *pipeline) turnsAway(tokenText []byte) bool {
 	return string(tokenText) == token.New && c.server.gate.Shut(c.stopwatch.lap)
 }
 
 // failure returns the reply to a WP.* command that failed. A timeout behind a standing
 // queue is no partition, and must not send the client straight to another server.
-func (c *conn) failure(r *request) error {
+func (c *pipeline) failure(r *request) error {
 	switch {
 	case r.TimedOut() && !r.Far && c.server.gate.Congested(c.server.uptime()):
 		return errCongested
@@ -77,7 +77,7 @@ func countWait(calls *overload.Calls, r *request, now time.Duration) {
 }
 
 // noteLocalReads tells the gate of reads that have just been answered together.
-func (c *conn) noteLocalReads(reads []localRead) {
+func (c *pipeline) noteLocalReads(reads []localRead) {
 	var calls overload.Calls
 	for i := range reads {
 		switch {

@@ -29,7 +29,7 @@ func noResend(err error) error {
 // plainWriteFailure is noResend for a plain write. The errors that move a client off a
 // node that is cut off are resent too. That is harmless while the caller still waits,
 // since step gives them only if nothing was written.
-func (c *conn) plainWriteFailure(err error) error {
+func (c *plainSession) plainWriteFailure(err error) error {
 	if errors.Is(err, errClusterDown) && c.library == mayResendAbandoned {
 		c.leaving = true
 		return errMasterDown

@@ -13,7 +13,7 @@ import (
 
 // Commands over all the keys of the region that the user may read.
 
-func (c *conn) dbSize([][]byte) error {
+func (c *plainSession) dbSize([][]byte) error {
 	return c.run(func(r *request) { c.out = resp.AppendInt(c.out, int64(r.Cursor)) }, plain(node.Count))
 }
 
@@ -25,7 +25,7 @@ type listing struct {
 	text          []byte // the matches as RESP
 }
 
-func (c *conn) list(l *listing) error {
+func (c *plainSession) list(l *listing) error {
 	r := plain(node.Scan)
 	r.Cursor = l.cursor
 	readable := c.user.Load().Read
@@ -41,7 +41,7 @@ func (c *conn) list(l *listing) error {
 	}, r)
 }
 
-func (c *conn) scan(args [][]byte) (err error) {
+func (c *plainSession) scan(args [][]byte) (err error) {
 	var l listing
 	if l.cursor, err = strconv.ParseUint(string(args[1]), 10, 64); err != nil {
 		return errors.New("ERR invalid cursor")
@@ -82,7 +82,7 @@ func (c *conn) scan(args [][]byte) (err error) {
 	return nil
 }
 
-func (c *conn) keys(args [][]byte) error {
+func (c *plainSession) keys(args [][]byte) error {
 	glob, err := c.matcher(args[1])
 	if err != nil {
 		return err
@@ -108,7 +108,7 @@ func (c *conn) keys(args [][]byte) error {
 	return nil
 }
 
-func (c *conn) matcher(glob []byte) (func(key []byte) bool, error) {
+func (c *plainSession) matcher(glob []byte) (func(key []byte) bool, error) {
 	if err := c.checkListable(glob); err != nil {
 		return nil, err
 	}

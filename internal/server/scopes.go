@@ -10,13 +10,13 @@ import (
 
 // foreign reports whether a key's scope leaves this region out. Such a key only passes
 // through, and is kept in no log or statistic.
-func (c *conn) foreign(key []byte) bool {
+func (c *pipeline) foreign(key []byte) bool {
 	return c.host != nil && c.host.Map().Scopes.LeavesOut(c.host.ID().Region(), key)
 }
 
 // checkListable refuses a pattern that only keys of other regions can match. A listing
 // covers this region's keys, so its answer would say that there are none.
-func (c *conn) checkListable(glob []byte) error {
+func (c *pipeline) checkListable(glob []byte) error {
 	if i := bytes.IndexAny(glob, `*?[\`); i >= 0 {
 		glob = glob[:i]
 	}

@@ -80,7 +80,7 @@ func TestClientListHasEveryConnection(t *testing.T) {
 // of local reads shares it.
 func BenchmarkCounting(b *testing.B) {
 	s := &Server{born: time.Now()}
-	c := &conn{server: s, meter: observe.New(observe.Source{}).Meter()}
+	c := &conn{pipeline: pipeline{server: s, meter: observe.New(observe.Source{}).Meter()}}
 	c.relist()
 	run := &localReads{keys: [][]byte{[]byte("fare")}, reads: []localRead{{command: commonest, end: 1, answered: true}}}
 	for b.Loop() {

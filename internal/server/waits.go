@@ -37,7 +37,7 @@ func (c *conn) wpWaits(args [][]byte) error {
 }
 
 // appendWait needs c.mu.
-func (c *conn) appendWait(dst []byte, r *request, now time.Duration) []byte {
+func (c *pipeline) appendWait(dst []byte, r *request, now time.Duration) []byte {
 	var waited time.Duration
 	switch {
 	case r.Far && c.tellsWaits >= farWaits:
