@@ -18,20 +18,21 @@ Declaring is propose, fence, commit. Every replica looks for keys of the prefix 
 
 ## What it saves
 
-A dev cluster of six regions with three nodes each, on three busy cores, with 1.5 KB values. Single runs.
+A dev cluster of six regions with three nodes each, on three busy cores, with 1.5 KB values. The ranges are of two or three runs.
 
 | | No scopes | Scoped |
 |---|---|---|
 | 30,000 keys, four fifths scoped to one region: memory | 880 MB | 293 MB |
-| Bytes between regions | 829 MB | 183 MB |
-| CPU | 19.6 s | 11.3 s |
+| Bytes between regions | 754–829 MB | 183–188 MB |
+| CPU | 18.8–19.6 s | 11.3–15.3 s |
 | Bookings at 12,000 calls/s, carts and holds scoped: memory added | 63 MB | 18 MB |
-| Bytes between regions (3.5 when idle) | 29.2 MB/s | 24.5 MB/s |
-| Cores, loaded and idle | 1.81, 1.10 | 1.94, 1.35 |
-| Median booking | 103 ms | 110 ms |
-| Median booking that moved to another region | 111 ms | 1,057 ms |
+| Bytes between regions (3 when idle) | 28.5–29.2 MB/s | 23.6–24.5 MB/s |
+| Cores | 1.64–1.81 | 1.66–1.94 |
+| Cores when idle | 1.04–1.10 | 0.82–1.35 |
+| Median booking | 92–103 ms | 37–110 ms |
+| Median booking that moved to another region | 98–111 ms | 901–1,057 ms |
 
-The fill matches the arithmetic: 1/5 + 4/5 × 1/6 is a third. The bookings' traffic is mostly fares, so it falls little, and idle shards cost CPU. A session that moves pays a round trip for every call on its cart, which is why a scope suits data that stays put. Over a 65 ms round trip a far call took 68 to 70 ms from Go, Node.js and Python, while local reads through the same client took 0.5 to 2.4 ms.
+The fill matches the arithmetic: 1/5 + 4/5 × 1/6 is a third. The bookings' traffic is mostly fares, so it falls little. The cores were too busy to show a difference in CPU. A session that moves pays a round trip for every call on its cart, which is why a scope suits data that stays put. Over a 65 ms round trip a far call took 68 to 70 ms from Go, Node.js and Python, while local reads through the same client took 0.5 to 2.4 ms.
 
 ## Wrong guesses
 
@@ -44,7 +45,7 @@ The simulator found each of these.
 - **"Far snapshots retry because the scope's horizon is too near."** Doubling it changed nothing. It was the *local* shard that had moved on during the round trip. A snapshot that begins again now asks it to hold its horizon.
 - **"A guessed view is harmless."** It leaked into tokens, which caused needless `LOST`, and kept the parts that the Go client joins from agreeing. Fixing it took such a read from 2.83 round trips to 1.08.
 
-We then broke the code in nine ways. Eight were caught, within 2 to 1,111 schedules. The ninth, sending a far write as if its session had never left, only delays it.
+We then broke the code in nine ways. Eight were caught, within 1,111 schedules. The ninth, sending a far write as if its session had never left, only delays it.
 
 ## Left out
 
