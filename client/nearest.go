@@ -5,20 +5,6 @@ import (
 	"time"
 )
 
-// A client that is not direct moves its calls off a nearest server that stays far slower
-// than the next, and back when it no longer is. They are compared by PINGs, which cost both
-// the same. It moves a share at a time, since the next server has clients of its own.
-const (
-	compareEvery = 200 * time.Millisecond
-	// recheckAfter is how long the next server's last PING stands, if calls are not far slower.
-	recheckAfter = 2 * time.Second
-	// Far slower is twice as long, and slowMargin more.
-	slowMargin = 10 * time.Millisecond
-	// A share moves for each comparison, once so many in a row have agreed.
-	agreeing = 3
-	shares   = 4
-)
-
 func farSlower(a, b time.Duration) bool { return a > 2*b+slowMargin }
 
 // comparison belongs to the watcher.

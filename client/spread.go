@@ -6,17 +6,6 @@ import (
 	"time"
 )
 
-// A server reads a connection on one core, and so does this client. So the calls to a
-// server that gets very many are spread over spare connections too. The measure is the
-// rate, since a long queue may only mean a machine with no core to spare, where smaller
-// batches would do harm. See journal/reads-on-every-core.md.
-const (
-	// laneRate is the commands a second that earn a server each further connection.
-	laneRate = 150_000
-	// spareRedial is the time between the dials of a spare connection that fails.
-	spareRedial = time.Second
-)
-
 // spread is how a server's calls are divided.
 type spread struct {
 	// spares is how many of the spare lanes are wanted.
@@ -50,7 +39,8 @@ func (s *server) respread(took time.Duration, now instant) {
 	p.rate += (float64(p.commands)/took.Seconds() - p.rate) / 4
 	p.commands = 0
 	spares := min(uint32(p.rate/laneRate), uint32(lanes-spareLane))
-	if p.spares.Store(spares); now < p.dialAt || s.down.Load() {
+	p.spares.Store(spares)
+	if now < p.dialAt || s.down.Load() {
 		return
 	}
 	for l := spareLane; l < spareLane+lane(spares); l++ {

@@ -52,6 +52,15 @@ const (
 	maxGap    = 2 * time.Millisecond
 	// maxKeptBytes is the largest write buffer that is used again.
 	maxKeptBytes = 1 << 20
+	// A server reads a connection on one core, and so does this client. So the calls to a
+	// server that gets very many are spread over spare connections too. The measure is the
+	// rate, since a long queue may only mean a machine with no core to spare, where smaller
+	// batches would do harm. See journal/reads-on-every-core.md.
+	//
+	// laneRate is the commands a second that earn a server each further connection.
+	laneRate = 150_000
+	// spareRedial is the time between the dials of a spare connection that fails.
+	spareRedial = time.Second
 )
 
 // Noticing silence.
@@ -163,6 +172,17 @@ const (
 	steerMargin = time.Millisecond
 	// returnAfter is when the first replica, which may be the nearest, gets another chance.
 	returnAfter = 20 * time.Second
+	// A client that is not direct moves its calls off a nearest server that stays far slower
+	// than the next, and back when it no longer is. They are compared by PINGs, which cost both
+	// the same. It moves a share at a time, since the next server has clients of its own.
+	compareEvery = 200 * time.Millisecond
+	// recheckAfter is how long the next server's last PING stands, if calls are not far slower.
+	recheckAfter = 2 * time.Second
+	// Far slower is twice as long, and slowMargin more.
+	slowMargin = 10 * time.Millisecond
+	// A share moves for each comparison, once so many in a row have agreed.
+	agreeing = 3
+	shares   = 4
 )
 
 // Rounds.

@@ -64,7 +64,8 @@ func (m *machine) expanded(r *mvcc.Record) []byte {
 	if !r.Packed {
 		return r.Value
 	}
-	if m.w.count("packed values journalled"); pack.DictionaryOf(r.Value) != 0 {
+	m.w.count("packed values journalled")
+	if pack.DictionaryOf(r.Value) != 0 {
 		m.w.count("packed values journalled with a dictionary")
 	}
 	value, err := m.packer.Expand(new([]byte), r.Value)
@@ -79,7 +80,8 @@ func (w *world) checkDictionaries(batch []byte, to *machine) {
 	for reader := new(wire.Reader); w.packs && len(batch) > 0; {
 		_, message, rest, _ := reader.Next(batch) // its receiver reports a bad one
 		if d, ok := message.(*wire.Dictionary); ok && d.Content[0] != 0 {
-			if w.count("dictionaries of scopes sent"); !topology.RegionSet(d.Content[0]).Has(to.id.Region()) {
+			w.count("dictionaries of scopes sent")
+			if !topology.RegionSet(d.Content[0]).Has(to.id.Region()) {
 				w.failf("out of scope: %v was sent a dictionary of regions %b", to, d.Content[0])
 			}
 		}

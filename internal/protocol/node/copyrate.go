@@ -1,26 +1,9 @@
 package node
 
-import (
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
-)
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 
 // State copies go at Tuning.CopyRate between idle nodes. As their source gets busy they
 // slow down, to a share of what it ordinarily sends, so that a restart causes no storm.
-const (
-	// busyOps is the rate of reads and writes at which copies are slowest.
-	busyOps = 2000
-	// The slowest rate is this percentage of the node's other traffic, and at
-	// least CopyRate divided by slowestDivisor.
-	sharePercent   = 50
-	slowestDivisor = 64
-	// Load is averaged over a short span, so that a crowd is noticed as it
-	// arrives, and traffic over a longer one.
-	opsSpan     = 250 * ms
-	trafficSpan = 2 * stamp.Second
-	// A group has a copy too few while a replica is copied, so large copies must not
-	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
-	hurryAfter = 120 * stamp.Second
-)
 
 // pacing measures the node's load, and sets the rate of copies by it.
 type pacing struct {

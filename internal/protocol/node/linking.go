@@ -23,17 +23,6 @@ type linking struct {
 	linked   bool
 }
 
-const (
-	maxLinkGap = 20 * ms
-	linkWithin = 2 * stamp.Second
-	// backedWithin is how long a linked node waits to hear of a replica that serves.
-	backedWithin = stamp.Second
-	// The nodes of a machine start together, and for some seconds their handshakes fill it.
-	// Clients are better off where they are until its rounds have been calm for calmFor.
-	// A machine that stays busy takes them after calmWithin.
-	calmRound, calmFor, calmWithin = 6 * ms, 250 * ms, 5 * stamp.Second
-)
-
 func (n *linking) beginLinking() {
 	if region := n.env.Map.Regions[n.home]; region != nil {
 		for _, node := range region.Nodes {

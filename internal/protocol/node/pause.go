@@ -21,13 +21,6 @@ type pauses struct {
 	stalled stamp.Time
 }
 
-// stallAfter is well above a timer's slack, and is the time from which a command counts as slow.
-const stallAfter = 10 * ms
-
-// pauseAfter is how overdue a tick must be. An idle node ticks every IdleBeat, so
-// every pause of 100 ms is noticed. A write may take that long in any case.
-const pauseAfter = 75 * ms
-
 var errPaused = fmt.Errorf("%w this write has waited so long that it could undo a later one; nothing was written", ErrTryAgain)
 
 // note is told when the node should have run, and when it did.

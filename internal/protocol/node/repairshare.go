@@ -10,25 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// The node's share for repair follows the processors that it can count on. It sends
-// no more than that, and divides as much again among those that may send to it.
-// See journal/a-share-for-repair.md.
-const (
-	// defaultCores is assumed until the caller has told.
-	defaultCores = 4
-	// A machine that keeps rounds gives repair busyShare of an idle one's rate. Its load
-	// lowers that, but leastShare of it is always left.
-	busyShare, leastShare = 0.25, 0.25
-	// A backlog's first second is over before rounds have lengthened. So the share also goes
-	// by the calls in hand, and is halved by halvingOps a second on each core.
-	halvingOps = 12_000
-	// A backlog gives way to rounds longer than backlogRound. A copy takes minutes, and gives
-	// way sooner and more steeply.
-	backlogRound, copyRound = 4 * ms, 3 * ms
-	// lagging is well over the age of a stream that keeps up.
-	lagging = 500 * ms
-)
-
 // repairShare is in bytes a second.
 type repairShare struct {
 	// cores is the node's part of the machine's processors.
@@ -65,7 +46,8 @@ func (n *core) grant(to topology.NodeID) int64 {
 	var others, behind int64
 	for r := range stamp.Region(stamp.MaxRegions) {
 		if r != n.home && n.env.Map.Live(r) {
-			if others++; n.lags(r) {
+			others++
+			if n.lags(r) {
 				behind++
 			}
 		}

@@ -121,7 +121,8 @@ func (n *entry) checkScope(op *Op, key []byte) error {
 // hearScopes takes on a table if it is newer, and passes it on before anything that
 // follows from it.
 func (n *outbox) hearScopes(table *topology.Scopes) {
-	if n.numberShards(table); !n.env.HearScopes(table) {
+	n.numberShards(table)
+	if !n.env.HearScopes(table) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(n.peers)) {
@@ -153,7 +154,8 @@ func (n *core) tickScopes() {
 	}
 	budget := keysPerTick
 	for _, s := range n.replicas {
-		if budget = s.SeekKeys(budget); budget <= 0 {
+		budget = s.SeekKeys(budget)
+		if budget <= 0 {
 			n.busyAt = n.env.Mono
 			return
 		}
@@ -174,7 +176,8 @@ func (n *core) scopesStatus() ScopesStatus {
 	if !table.Changing() {
 		return status
 	}
-	if status.Vacancy = replica.Vacant; !n.env.ScopesDurable() {
+	status.Vacancy = replica.Vacant
+	if !n.env.ScopesDurable() {
 		status.Vacancy = replica.Looking
 	}
 	for _, s := range n.replicas {

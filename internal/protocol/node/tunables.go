@@ -29,6 +29,10 @@ const (
 	// witnessEvery is how often a node journals how far its neighbours have come. That is how
 	// it can tell one that returns on an old disk.
 	witnessEvery = 200 * ms
+	// pauseAfter is how overdue a tick must be to count as a pause, which makes waiting writes
+	// without an ID unsafe; see pause.go. An idle node ticks every IdleBeat, so every pause of
+	// 100 ms is noticed. A write may take that long in any case.
+	pauseAfter = 75 * ms
 )
 
 // Deadlines.
@@ -94,6 +98,11 @@ const (
 	slowShare = 8
 	// slowFor is how long new requests then go to others.
 	slowFor = stamp.Second
+	// shunFor is how long a node is avoided after it was silent or could not serve.
+	// One that falls silent again within relapseWithin is avoided twice as long, up to maxRest.
+	shunFor       = 100 * ms
+	relapseWithin = 250 * ms
+	maxRest       = 16 * shunFor
 )
 
 // Ticks and rounds.
@@ -129,6 +138,8 @@ const (
 
 	// linger is how long a node keeps its quick heartbeat after its last work.
 	linger = 150 * ms
+	// stallAfter is well above a timer's slack, and is the time from which a command counts as slow.
+	stallAfter = 10 * ms
 )
 
 // Batches.
@@ -153,6 +164,8 @@ const (
 
 	// keptValueBytes is the largest buffer that an Op keeps for reuse.
 	keptValueBytes = 64 << 10
+	// readableFor is how long reads go by one reading of the clock.
+	readableFor stamp.Time = 200
 )
 
 // The regional cut.
@@ -213,6 +226,59 @@ const (
 	evictShare = 97
 	// minAbsentBytes is the least allowance for deletes of absent keys; see allowDeletes.
 	minAbsentBytes = 256 << 20
+	// Entries that wait for a stalled cut may borrow one part in lentDivisor of the room that
+	// values have left, since spilling a backlog costs more than taking it.
+	lentDivisor = 4
+	// heapOverhead is because the collector lets garbage grow as large as what is live.
+	heapOverhead = 2
+)
+
+// Starting, and pings.
+const (
+	// A starting node calls the rest of its region at most maxLinkGap apart, and all within linkWithin.
+	maxLinkGap = 20 * ms
+	linkWithin = 2 * stamp.Second
+	// backedWithin is how long a linked node waits to hear of a replica that serves.
+	backedWithin = stamp.Second
+	// The nodes of a machine start together, and for some seconds their handshakes fill it.
+	// Clients are better off where they are until its rounds have been calm for calmFor.
+	// A machine that stays busy takes them after calmWithin.
+	calmRound, calmFor, calmWithin = 6 * ms, 250 * ms, 5 * stamp.Second
+)
+
+// Pacing copies.
+const (
+	// busyOps is the rate of reads and writes at which copies are slowest.
+	busyOps = 2000
+	// The slowest rate is this percentage of the node's other traffic, and at
+	// least CopyRate divided by slowestDivisor.
+	sharePercent   = 50
+	slowestDivisor = 64
+	// Load is averaged over a short span, so that a crowd is noticed as it
+	// arrives, and traffic over a longer one.
+	opsSpan     = 250 * ms
+	trafficSpan = 2 * stamp.Second
+	// A group has a copy too few while a replica is copied, so large copies must not
+	// crawl. The slowest rate doubles with each hurryAfter of unbroken copying.
+	hurryAfter = 120 * stamp.Second
+
+	// The node's share for repair follows the processors that it can count on. It sends
+	// no more than that, and divides as much again among those that may send to it.
+	// See journal/a-share-for-repair.md.
+	//
+	// defaultCores is assumed until the caller has told.
+	defaultCores = 4
+	// A machine that keeps rounds gives repair busyShare of an idle one's rate. Its load
+	// lowers that, but leastShare of it is always left.
+	busyShare, leastShare = 0.25, 0.25
+	// A backlog's first second is over before rounds have lengthened. So the share also goes
+	// by the calls in hand, and is halved by halvingOps a second on each core.
+	halvingOps = 12_000
+	// A backlog gives way to rounds longer than backlogRound. A copy takes minutes, and gives
+	// way sooner and more steeply.
+	backlogRound, copyRound = 4 * ms, 3 * ms
+	// lagging is well over the age of a stream that keeps up.
+	lagging = 500 * ms
 )
 
 // The relations that the code relies on. One that does not hold fails to compile.

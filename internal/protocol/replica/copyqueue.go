@@ -8,13 +8,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-const (
-	// holdAtMost keeps a copier from taking its source for dead.
-	holdAtMost = stepTimeout / 4
-	// urgency is how many times further the rate for copies goes for an urgent one.
-	urgency = 4
-)
-
 // copyQueue has the copies that wait at a node, at either end.
 type copyQueue struct {
 	// held are the requests of others, until the Scheduler has sent their steps.

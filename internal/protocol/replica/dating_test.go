@@ -27,7 +27,7 @@ func TestASecondRefoundingHidesMoreOnlyIfTheFirstMayBeMisdated(t *testing.T) {
 		s.local().epoch = uint64(first)
 		s.noteLoss(s.home, wire.Loss{At: first, Hides: first})
 		s.tickDating()
-		s.leaveOffice()
+		s.deactivate()
 		if s.env.Now += story.leap; story.answered {
 			a := answer{node: far}
 			a.Marks[s.home] = wire.Mark{Epoch: firstEpoch, Watermark: story.watermark}

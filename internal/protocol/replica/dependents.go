@@ -69,7 +69,8 @@ func (s *Replica) lacksDependency(from topology.NodeID, entries []*mvcc.Entry) b
 // checkDependents finds a fork, or ends the question, once every node has spoken.
 func (s *Replica) checkDependents() {
 	d := &s.doubts
-	if d.impugned = false; s.phase != wire.Active || !d.Unasked && s.env.Restarts.Suspect == 0 {
+	d.impugned = false
+	if s.phase != wire.Active || !d.Unasked && s.env.Restarts.Suspect == 0 {
 		return
 	}
 	if len(d.Outages) > 0 {

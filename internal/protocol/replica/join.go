@@ -51,7 +51,8 @@ func (s *Replica) Start(whole bool) {
 		whole = false
 	}
 	s.replayJournalEnd()
-	if s.exact = whole && s.id.Complete && !s.env.Syncs.Always; !s.exact {
+	s.exact = whole && s.id.Complete && !s.env.Syncs.Always
+	if !s.exact {
 		s.env.replayedSlack = max(s.env.replayedSlack, s.ceiling)
 	}
 	s.recoverStaged(whole && s.id.Complete)
@@ -59,7 +60,7 @@ func (s *Replica) Start(whole bool) {
 	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {
 		// It has promised nothing, and a founder may have named it.
 		s.grant = claim.Grant
-		s.leaveOffice()
+		s.deactivate()
 		return
 	}
 	s.id.Complete = s.id.Complete && whole
@@ -81,7 +82,7 @@ func (s *Replica) Reclaim() {
 			return
 		}
 	}
-	s.leaveOffice()
+	s.deactivate()
 	if index != s.id.Replica {
 		s.own().dropUncommitted()
 		s.id = wire.Identity{Replica: index}

@@ -39,7 +39,7 @@ func TestAFormerHolderProvesNoFork(t *testing.T) {
 	holder, third, successor := topology.MakeID(0, 2), topology.MakeID(0, 3), topology.MakeID(0, 4)
 	for known, want := range map[topology.NodeID]bool{holder: true, successor: false} {
 		s, _ := activeReplica()
-		s.leaveOffice()
+		s.deactivate()
 		s.left = wire.Mark{Epoch: s.local().epoch, Held: wire.Positions{3}}
 		a, b := &answer{node: holder}, &answer{node: third}
 		a.Replica, b.Replica = 1, 2

@@ -41,7 +41,7 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 	// heir copies all that s holds.
 	heir := func(s *Replica) *Replica {
 		next, _ := activeReplica()
-		next.leaveOffice()
+		next.deactivate()
 		next.Clear()
 		state := s.newState()
 		s.scanInto(state, 0, 1<<10, 0)
@@ -64,7 +64,7 @@ func TestWritesBeyondAReplicasPositionsAreSalvaged(t *testing.T) {
 	} {
 		s, _ := activeReplica()
 		s.env.Tuning.CopyBytes = 1 << 10
-		s.leaveOffice()
+		s.deactivate()
 		s.Clear()
 		s = c.before(s)
 		copyStep(s, wire.State{Marks: wire.Marks{{Epoch: nextEpoch, Loss: wire.Loss{At: start, Epoch: firstEpoch}}}})

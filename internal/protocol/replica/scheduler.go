@@ -32,21 +32,6 @@ type Pacer struct {
 	emptyAt stamp.Time
 }
 
-const (
-	// A Pacer lets through a burst that lasts until the next tick, even that of an idle node.
-	burst = IdleBeat
-	// maxDebt keeps one large value from making its sender seem silent.
-	maxDebt = silence
-	// minStep is the fewest bytes that are worth a step of their own.
-	minStep = 8 << 10
-
-	// A link within the region also carries calls, which must not queue behind repair.
-	// So repair leaves keptRoom of it free, and waits while the peer has maxUnread to
-	// read: a few milliseconds of work. It waits for maxYield at most.
-	keptRoom, maxUnread = 128 << 10, 512 << 10
-	maxYield            = 50 * ms
-)
-
 func (p *Pacer) ready(now stamp.Time) bool { return p.emptyAt <= now+burst }
 
 func (p *Pacer) spend(now stamp.Time, bytes int64) {
@@ -138,7 +123,8 @@ func (env *Env) SendRepair(replicas []*Replica) {
 		if next.replica == nil {
 			return
 		}
-		if env.Repair.steps++; next.sub != nil {
+		env.Repair.steps++
+		if next.sub != nil {
 			next.sub.step = env.Repair.steps
 			next.replica.ship(next.sub, env.Tuning.BacklogStep)
 		} else {
@@ -147,6 +133,3 @@ func (env *Env) SendRepair(replicas []*Replica) {
 		}
 	}
 }
-
-// stepsAtOnce take well under a millisecond together.
-const stepsAtOnce = 4

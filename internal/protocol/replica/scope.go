@@ -89,16 +89,6 @@ func (s *Replica) lacksOnlySilence(r stamp.Region) bool {
 	return s.regions != topology.Everywhere && !s.endsInGap(r) && (region.Retired && region.WoundDown || s.keyless())
 }
 
-// farSteps is how many steps of upkeep make one of a scope's horizon. A snapshot from
-// another region has that region's view, which is a round trip old when it arrives, and
-// two if it comes again for commit records. The horizon trails by two such steps or more,
-// and so has not passed it.
-const farSteps = 16
-
-// lastingFor is how long any other shard does the same, once a snapshot that has parts in
-// other regions has had to begin again.
-const lastingFor = 3 * farSteps * step
-
 // horizonStep returns how often the horizon moves.
 func (s *Replica) horizonStep() stamp.Time {
 	if s.regions == topology.Everywhere && s.env.Mono >= s.lastingUntil {

@@ -12,9 +12,6 @@ import (
 // spread over the three. The other two stand by, and their replicas take it from
 // the peer that gets it. They send it after all if those replicas make no headway.
 
-// coldLinkRate is about the bytes a second that a long link carries just after healing.
-const coldLinkRate = 5 << 20
-
 // carrier returns the direct stream that takes the shard's backlog to sub's region: the
 // first in the shard's order that has both its ends. The shards of a broken direct stream
 // are spread over the other two.

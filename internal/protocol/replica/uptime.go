@@ -96,14 +96,15 @@ func (s *Replica) coverUptime() {
 	}
 }
 
-// attend notes a tick in office. After a pause the watermark first rises on old reports,
+// attend notes a tick of an active replica. After a pause the watermark first rises on old reports,
 // from peers that may have gone on alone since.
 func (s *Replica) attend() {
 	h := &s.history
 	if s.env.Mono-h.activeAt > silence {
 		h.wokeAt = s.env.Now
 	}
-	if h.activeAt = s.env.Mono; s.watermark[s.home] > h.wokeAt {
+	h.activeAt = s.env.Mono
+	if s.watermark[s.home] > h.wokeAt {
 		h.attended = s.reached()
 	}
 }

@@ -187,7 +187,8 @@ const maxShardsAtOnce = 1 << 15
 func (s *Scopes) Advance() *Scopes {
 	next, set := s.next(), s.Change.Regions
 	if !s.Fenced {
-		if next.Fenced = true; set != Everywhere && !slices.Contains(s.Sets, set) {
+		next.Fenced = true
+		if set != Everywhere && !slices.Contains(s.Sets, set) {
 			next.Sets, next.Founding = append(next.Sets, set), append(next.Founding, set)
 		}
 		return next

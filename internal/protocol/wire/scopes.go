@@ -37,7 +37,8 @@ func (m *Scopes) walk(c *codec) {
 
 func (c *codec) scope(s *topology.Scope) {
 	prefix := []byte(s.Prefix)
-	if c.bytes(&prefix, topology.MaxPrefixBytes); c.reading {
+	c.bytes(&prefix, topology.MaxPrefixBytes)
+	if c.reading {
 		s.Prefix = string(prefix)
 	}
 	small(c, &s.Regions, 1<<stamp.MaxRegions)

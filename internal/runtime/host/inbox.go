@@ -28,9 +28,6 @@ type inbox struct {
 	spare []*Call
 }
 
-// maxInboxCalls is a batch that gains nothing by waiting for more.
-const maxInboxCalls = 256
-
 // post is Submit by way of the inbox. It reports false, and does nothing, if the node may have no room.
 func (h *Host) post(calls []*Call, more bool) bool {
 	in, now := &h.inbox, stamp.Span(time.Since(h.born))

@@ -54,12 +54,14 @@ func (h *Host) LocalRead(reader *node.Reader, read func(*node.Node) (more bool))
 // share takes a share of the lock with the node Readable, unless that has stopped.
 func (h *Host) share() bool {
 	if threads.Several() {
-		if h.mu.Share(); !h.stopped && h.node.Readable(stamp.Span(time.Since(h.born))) {
+		h.mu.Share()
+		if !h.stopped && h.node.Readable(stamp.Span(time.Since(h.born))) {
 			return true
 		}
 		h.mu.Leave()
 	}
-	if h.lock(); !h.stopped && h.node.JournalDue() {
+	h.lock()
+	if !h.stopped && h.node.JournalDue() {
 		h.writeJournal()
 	}
 	if h.stopped {

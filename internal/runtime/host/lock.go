@@ -66,7 +66,8 @@ func (l *sharedLock) TryLock() bool {
 
 // Unlock ends the ownership.
 func (l *sharedLock) Unlock() {
-	if l.owned.Store(false); l.slow.Load() {
+	l.owned.Store(false)
+	if l.slow.Load() {
 		l.slow.Store(false)
 	}
 	if l.asleep.Load() && l.asleep.Swap(false) {
@@ -105,7 +106,8 @@ func (l *sharedLock) tryShare() bool {
 	if l.Wanted() {
 		return false
 	}
-	if l.readers.Add(1); l.Wanted() {
+	l.readers.Add(1)
+	if l.Wanted() {
 		l.Leave()
 		return false
 	}
@@ -117,7 +119,8 @@ func (l *sharedLock) queue(try func() bool) {
 	l.line <- struct{}{}
 	// Asleep is set before each last try, so an Unlock that the try misses will see it.
 	for !l.spin(try) {
-		if l.asleep.Store(true); try() {
+		l.asleep.Store(true)
+		if try() {
 			break
 		}
 		<-l.freed

@@ -78,7 +78,8 @@ func (p *pipeline) foresee(batch []byte) {
 func (p *pipeline) replay(batch []byte) error {
 	s := p.next
 	s.bytes = append(s.bytes, batch...)
-	if s.ends = append(s.ends, len(s.bytes)); len(s.bytes) < stretchBytes {
+	s.ends = append(s.ends, len(s.bytes))
+	if len(s.bytes) < stretchBytes {
 		return nil
 	}
 	return p.pass()
@@ -112,7 +113,8 @@ func (p *pipeline) feed(n *node.Node) {
 	for s := range p.full {
 		n.Foresee(s.foreseen)
 		s.decoded.Wait()
-		if p.err = n.ReplayFrames(s.frames); p.err != nil {
+		p.err = n.ReplayFrames(s.frames)
+		if p.err != nil {
 			return
 		}
 		s.bytes, s.foreseen, s.ends, s.frames = s.bytes[:0], s.foreseen[:0], s.ends[:0], s.frames[:0]

@@ -44,7 +44,8 @@ func Govern(most int) {
 			if g.note(float64(nowUsed-used) / float64(now.Sub(at))) {
 				use(g.threads)
 			}
-			if at, used = now, nowUsed; g.threads > 1 {
+			at, used = now, nowUsed
+			if g.threads > 1 {
 				scarce.Store(s.note(s.meter.since(readWaits())))
 			}
 		}

@@ -31,7 +31,8 @@ func (t *Turns) Secure(ctx context.Context, c *Conn, side func(net.Conn, *tls.Co
 
 func (t *Turns) take() {
 	t.mu.Lock()
-	if t.taken++; t.taken%turnsInARow == 0 {
+	t.taken++
+	if t.taken%turnsInARow == 0 {
 		t.poller.Await()
 	}
 }

@@ -9,29 +9,6 @@ import (
 	"time"
 )
 
-const (
-	// workingLanes carry the ordinary traffic. The others are the reserve.
-	workingLanes          = 4
-	leastLanes, mostLanes = 2 * workingLanes, 152
-	// The reserve is sized to carry recoveryBytes within recoveryWithin of healing.
-	// That is twice a node's third of an 8 MB backlog, with its framing. So most of
-	// that third goes in the earlier flights, and is applied while the last one travels.
-	// The rest is room for second copies, or for the share of a node that is down.
-	recoveryBytes  = 6_000_000
-	recoveryWithin = 700 * time.Millisecond
-	// fillsAtOnce is how many lanes a trunk dials in a tick, and urgentFills how
-	// many if a backlog waits for them.
-	fillsAtOnce, urgentFills = 4, 32
-	// A node's reserves are filled at fillsPerCore lanes a second in all, whose handshakes
-	// take about a tenth of its processors. After a restart there are a thousand to make.
-	fillsPerCore = 100
-	oneCore      = 1000
-
-	tickEvery = 50 * time.Millisecond
-	// maxTickGap is the most that the clock moves between two ticks.
-	maxTickGap = 4 * tickEvery
-)
-
 // Group is the trunks of one node. They share a clock, descriptors and memory.
 type Group struct {
 	born time.Time
