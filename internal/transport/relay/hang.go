@@ -5,10 +5,10 @@ import "time"
 // A node sees that its own relay hangs long before acknowledgements are overdue: its ring is
 // not read. It then does as if the relay had died, which has its peers leave that too.
 const (
-	// A relay hangs once it has read nothing for hungAfter and hungRounds. Long rounds are
-	// the mark of a machine so busy that a sound relay may wait as long for a processor.
-	hungAfter  = 24 * time.Millisecond
-	hungRounds = 8
+	// A relay hangs once it has read nothing for hungAfter and hungSpans; see pace.go. A long
+	// span marks a machine so busy that a sound relay may wait as long for a processor.
+	hungAfter = 28 * time.Millisecond
+	hungSpans = 12
 	// The time between two looks counts up to maxLookGap, since the node may have stood still too.
 	maxLookGap = 8 * time.Millisecond
 )
@@ -23,7 +23,7 @@ type hang struct {
 }
 
 // look reports whether hung has changed.
-func (h *hang) look(position uint32, behind bool, round time.Duration, now func() time.Time) bool {
+func (h *hang) look(position uint32, behind bool, round, span time.Duration, now func() time.Time) bool {
 	was := h.hung
 	if !behind || position != h.position {
 		*h = hang{position: position}
@@ -33,7 +33,7 @@ func (h *hang) look(position uint32, behind bool, round time.Duration, now func(
 	if !h.lookedAt.IsZero() {
 		h.unread += min(at.Sub(h.lookedAt), maxLookGap+round)
 	}
-	h.lookedAt, h.hung = at, was || h.unread > hungAfter+hungRounds*round
+	h.lookedAt, h.hung = at, was || h.unread > hungAfter+hungSpans*span
 	return h.hung != was
 }
 
@@ -43,7 +43,7 @@ func (l *Links) watchRelay() {
 		return
 	}
 	position, behind := l.relay.out.Behind()
-	if l.hang.look(position, behind, time.Duration(l.board.round.Load()), time.Now) {
+	if l.hang.look(position, behind, time.Duration(l.board.round.Load()), time.Duration(l.board.span.Load()), time.Now) {
 		l.offerAll()
 	}
 }
