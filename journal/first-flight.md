@@ -23,4 +23,4 @@ The wrong guess was that BBR needs no help, since it paces. Those same ten packe
 
 With deep queues and BBR, healing took 0.71 to 0.83 s in 8 runs before, and 0.74 to 1.09 s in 10 runs with this and the other changes of [forgotten lanes](forgotten-lanes.md). Without the spreading it took 0.72 to 0.92 s in 6. The machine stalled in the slowest runs, so the cost was not separated from its load. On paper it is 65 ms at most.
 
-The second flight, with its second copies, is as large as the first, and nothing but TCP spreads it. Through a link written in Python, on the same cores, 8 MB took 0.66 to 1.14 s in 8 runs, 3 of them over the second, against 1.25 to 1.41 s before. In the four that were traced, the first flight lost nothing. The second lost packets after that link had paused for 6 to 29 ms and let acknowledgements through in a bunch. Fewer second copies would leave more room for that, and were not tried.
+The second flight, with its second copies, is as large as the first, and nothing but TCP spreads it. Through a link written in Python, on the same cores, 8 MB took 0.66 to 1.14 s in 8 runs, 3 of them over the second, against 1.25 to 1.41 s before. In the four that were traced, the first flight lost nothing. The second lost packets after that link had paused for 6 to 29 ms and let acknowledgements through in a bunch. Fewer second copies would leave more room for that. With none, four later runs took 0.65 to 0.67 s. With them, three took 0.63 to 0.65 s, and one took 1.23 with 2,334 packets dropped. That is too few runs to give up what they do for a lossy link.

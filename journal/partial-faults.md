@@ -1,6 +1,6 @@
 # Injecting partial faults
 
-The benchmark could cause only clean pauses, kills and cuts. The goal is that a stuttering node, a slow machine or a silent connection raises the booking's p99 by half at most. **The first two miss it.**
+The benchmark could cause only clean pauses, kills and cuts. The goal is that a stuttering node, a slow machine or a silent connection raises the booking's p99 by half at most. **The first two miss it.** [A later entry](a-sick-node.md) takes up the causes below.
 
 ## How they are made
 
