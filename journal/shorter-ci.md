@@ -31,6 +31,10 @@ The fault suite's parallel tests are its heavy ones. They run after the lanes, o
 
 Two wrong guesses: the simulator's stories were parallel already, and the command is linked only once for all packages.
 
+## On two cores
+
+`scripts/test` took 35 minutes on two cores of a busy machine, without Python or the tests that need root. Every package passed but the fault suite, where four tests missed time limits or were inconclusive, with no wrong answer: `TestNodeCutOff`, `TestNodeOutAtTheEndOfTheLongestLink`, `TestRelaysFail` and `TestThousandsConnectToANewProcess`. At a later commit, with the machine quieter, the first three passed once. The last failed again, with over half of its calls in a stall both times, so it probably needs more than two cores.
+
 ## Open
 
-The lanes still share a disk and memory bandwidth. `scripts/test` prints the time at each stage. If CI grows again, lower `lane_cores`, or give `test/membership` lanes too.
+The new script has not been timed on 32 cores. The lanes still share a disk and memory bandwidth. `scripts/test` prints the time at each stage. If CI grows again, lower `lane_cores`, or give `test/membership` lanes too.
