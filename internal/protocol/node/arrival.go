@@ -18,9 +18,10 @@ import (
 // A read waits for that at its replica; see requestFor. A write waits here.
 
 // awaitsArrival returns a region of which past has writes that nobody in reach is known to hold.
-func (n *admission) awaitsArrival(past *stamp.Vector) (r stamp.Region, awaits bool) {
+// It passes over those that the write is bound for.
+func (n *admission) awaitsArrival(past *stamp.Vector, bound uint8) (r stamp.Region, awaits bool) {
 	for r := range stamp.Region(stamp.MaxRegions) {
-		if t := past[r]; t > n.env.Cut[r] && r != n.home && n.env.Map.Live(r) && !n.arrived(r, t) {
+		if t := past[r]; t > n.env.Cut[r] && r != n.home && bound&(1<<r) == 0 && n.env.Map.Live(r) && !n.arrived(r, t) {
 			if n.awaited[r] == 0 || t < n.awaited[r] {
 				n.awaited[r] = t
 			}
@@ -28,6 +29,17 @@ func (n *admission) awaitsArrival(past *stamp.Vector) (r stamp.Region, awaits bo
 		}
 	}
 	return 0, false
+}
+
+// farRegions has a bit for each region that keeps a write's keys, if this one does not.
+func (n *admission) farRegions(op *Op) uint8 {
+	if n.env.Scopes == nil || len(op.Keys) == 0 {
+		return 0
+	}
+	if set := n.env.Scopes.Of(op.Keys[0]); !set.Has(n.home) {
+		return uint8(set)
+	}
+	return 0
 }
 
 func (n *admission) arrived(r stamp.Region, t stamp.Time) bool {
