@@ -42,6 +42,8 @@ One caller's p50 in ms, as the median of three turns on shared cores, where one 
 
 We had assumed that work after the reply is free. It is not: the caller's next write meets the last one's packets and wake-ups. Putting off the values as well gave 1.8 times one write on an idle machine. We took it out, since `DBSIZE` and `KEYS` look at no commit record, and would nearly always have missed an atomic write made just before.
 
+On an idle machine, in three turns, ten keys took 2.3, 2.5 and 2.4 times one write before, and 2.1, 1.9 and 2.1 times after. Two keys went from 2.2, 2.0 and 2.3 to 1.8, 1.6 and 1.9. Larger regions still take three rounds for keys on several replica sets, and were not timed again.
+
 ## Where a mark lives
 
 These were weighed by reasoning; only the last was built.

@@ -13,6 +13,22 @@ Nine server processes share three cores: three replica sets against three Valkey
 
 Each table names its commit. Like runs differ by up to half, so read a ratio within 20% of 1 as a tie. "Stolen" is the time that A's 32 processors, added up, waited for the host's.
 
+## Stock clients at commit a812fc7
+
+Three turns on a machine like A, as operations per server CPU-second in thousands, and booking p99 in ms:
+
+| three nodes | nine nodes | Valkey |
+| --- | --- | --- |
+| 21.5, 19.6, 19.6 | 8.7, 8.4, 8.2 | 21.0, 22.1, 20.9 |
+| 17, 20, 17 | 28, 26, 29 | 20, 20, 19 |
+
+Nothing was changed for these. In a profile of three nodes, system calls and their wake-ups are 61%: the reply's write alone is 27%. A read's own work is 10%, and ticks are 3%. Reaching 1.2 times Valkey would take half of all that is not the kernel's.
+
+A survey on three shared cores covered values of 10 B to 1 MB, with and without TLS, through the Go, Node.js, Python and a stock client. Its worst gap was [pipelines of plain commands](plain-pipelines.md#every-plain-command-and-one-round-fewer). Two remain, and neither has been traced:
+
+- With TLS and 10,000 connections, one node on the idle machine answered 14,000, 18,800 and 8,700 `WP.GET`s a second, with a p99 of 1.6 to 2.8 s. In the last run 2,187 calls timed out, counting those that made their connections. Without TLS, on the shared cores, it was 31,000 and 0.5 s.
+- Values of 10 KB were read at 17,000 to 24,000 a second in three surveys, and at 45,000 to 49,000 in four shorter runs.
+
 ## At commit 7b35bfb
 
 Had the work for many machines slowed the booking on one? The suspects were steering requests away from a slow replica, the longer wait for the third replica, the Go client's watcher, and headroom that counts other regions. It had not: no median p99 of 7b35bfb is above the range of the release, cd69611, so none of them was tried alone.

@@ -41,6 +41,15 @@ Now there are two kinds of run. Reads of any sort share one snapshot. Sets, dele
 
 On an idle 32-core machine, with three nodes on three cores, one connection 128 deep went from 2,700, 3,200 and 3,300 `DEL`s a second to 45,000, 47,000 and 60,000.
 
+At commit a812fc7, in three turns there with 3cb2cc1 and Valkey, in thousands a second:
+
+| one connection | 3cb2cc1 | a812fc7 | a812fc7, in runs twice as long | Valkey, with `WAIT 1` after each pipeline |
+| --- | --- | --- | --- | --- |
+| `SET`, 16 deep | 11.8, 12.7, 14.8 | 12.3, 15.1, 13.6 | 14.5, 15.7, 14.1 | 40.1, 35.3, 44.6 |
+| `SET`, 128 deep | 50.5, 42.2, 53.7 | 57.0, 52.5, 55.3 | 38.7, 61.0, 52.5 | 113, 92.2, 128 |
+
+So `SET` gained a tenth at most, with ranges that overlap, and half of Valkey's is still **missed**.
+
 A run that passed 256 KB was made wholly in turn, so a loader with values of 1 KB fell off a cliff. It now ends there, and the next begins. In three turns on shared cores, the median rose from 14,300 to 19,200 a second with 1 KB at 512 deep, and from 3,800 to 5,800 with 10 KB at 128 deep. With 3, 25 and 50 KB it was level.
 
 What else changed for `SET`:
