@@ -16,6 +16,8 @@ import (
 type trial struct {
 	// acquitted is how long its calls took as the last trial ended. It fades.
 	acquitted time.Duration
+	// charge is the wait that was enough to begin this trial.
+	charge time.Duration
 	// witness is nil between trials.
 	witness                  *server
 	began, probedAt, doubtAt instant
@@ -34,7 +36,7 @@ func (s *server) suspect(quiet time.Duration, now instant) {
 	if t.witness != nil || max(quiet, trip) < s.suspectAfter() || s.down.Load() {
 		return
 	}
-	*t = trial{acquitted: trip, witness: s.client.routes.Load().witnessFor(s), began: now, doubtAt: now}
+	*t = trial{acquitted: trip, charge: s.suspectAfter(), witness: s.client.routes.Load().witnessFor(s), began: now, doubtAt: now}
 	if t.witness != nil {
 		s.probe(now)
 	}
@@ -87,7 +89,12 @@ func (s *server) try(inUse bool, now instant) (again time.Duration) {
 		t.witness = s.client.routes.Load().witnessFor(s)
 	}
 	if now-t.doubtAt > probation || !inUse || t.witness == nil || s.unreachable.Load() {
-		t.witness, t.acquitted = nil, s.lanes[mainLane].trip.Load()
+		acquitted := s.lanes[mainLane].trip.Load()
+		if t.witnessLag >= outlierMargin && !s.outlier.Load() {
+			// The witness queues too, and PINGs add to that. So the next trial needs twice the wait.
+			acquitted = max(acquitted, t.charge)
+		}
+		t.witness, t.acquitted = nil, acquitted
 		s.outlier.Store(false)
 		return idleTick
 	}
