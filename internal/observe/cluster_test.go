@@ -13,8 +13,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 const (
@@ -41,15 +41,21 @@ func fetch(t *testing.T, url string) string {
 // node's URL.
 func busyCluster(t *testing.T) (*devtest.Cluster, string) {
 	c := devtest.Start(t, devtest.Options{Regions: 2})
-	cache, url := c.Client("us-east-1"), "http://"+c.Node("us-east-1").HTTP
-	ctx := client.WithSession(t.Context(), client.NewSession())
-	keys := strings.Split(strings.Repeat(hostileKey+"\n", 100), "\n")[:100]
-	done := make(chan struct{})
+	// A bare connection, since Waypoint's client leaves a node that scrapes have slowed.
+	var pool rawresp.Pool
+	t.Cleanup(pool.Close)
+	conn, err := pool.Dial(c.Node("us-east-1").Addr, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	url, done := "http://"+c.Node("us-east-1").HTTP, make(chan struct{})
 	t.Cleanup(func() { <-done })
 	go func() {
 		defer close(done)
-		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
-			_, _ = cache.GetEach(ctx, keys...) // a refused read heats the key too
+		for ; t.Context().Err() == nil; time.Sleep(50 * time.Millisecond) {
+			for range 100 {
+				_, _ = conn.Do(time.Minute, "WP.GET", hostileKey, "new") // a refused read heats the key too
+			}
 		}
 	}()
 	for giveUp := time.Now().Add(time.Minute); !strings.Contains(fetch(t, url+"/metrics"), "waypoint_hot_key"); time.Sleep(200 * time.Millisecond) {
