@@ -192,4 +192,4 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [checking-pipelines](checking-pipelines.md) | checking pipelines and atomic writes | open |
 | [checking-with-relays](checking-with-relays.md) | the promises while relays fail, and a late read that was no stall | open |
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
-| [final-check](final-check.md) | independent checks of the promises | replaced by [later recorded runs](checking-pipelines.md) |
+| [final-check](final-check.md) | independent checks of the promises | current |

@@ -1,6 +1,6 @@
 # Independent checks of the promises
 
-The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and [once more briefly](#a-short-check-at-8210bf8). No failure was run again for a pass, and no limit was widened.
+The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and more briefly at [8210bf8](#a-short-check-at-8210bf8) and [0a2adec](#a-short-check-at-0a2adec). No failure was run again for a pass, and no limit was widened.
 
 ## The last full check
 
@@ -155,7 +155,7 @@ It reread eleven changes to tests that had failed. Seven were as strict or nearl
 
 ## A short check at 8210bf8
 
-This is the most recent. `test/witness/one-machine.sh` ran three times with its defaults: 18 nodes in three regions for 90 s, on 32 shared cores. In each, a node or a zone was killed, wiped, paused, cut off and given an old disk; a region was cut off twice; and every process was killed. There were no other runs.
+`test/witness/one-machine.sh` ran three times with its defaults: 18 nodes in three regions for 90 s, on 32 shared cores. In each, a node or a zone was killed, wiped, paused, cut off and given an old disk; a region was cut off twice; and every process was killed. There were no other runs.
 
 **All four promises held in all three.** No acknowledged write was lost, no value was wrong, no call aborted, only victims and sessions that crossed a cut were refused, and all regions ended the same. No call was excused for a stall. The longest token had 115 characters.
 
@@ -182,3 +182,43 @@ Changes to tests were reread, but not run:
 | Simulator: a full node need not settle after a retirement | **Wider than the docs.** It excuses all of that node's unsettled writes. A later check requires that nothing stays on disk, but none that they settle. |
 | `flooder.send` | It retries a documented `BADID`, but takes the node's word that the TTL had ended. |
 | `FuzzDamage` | **Weaker.** A schedule now ends, and passes, after 24 MiB of messages and journal. It only ever failed on panics, but the growth without end that a forged time causes was not fixed. It [since has been](a-million-schedules.md), and the cap is gone. |
+
+## A short check at 0a2adec
+
+It followed compression, scopes, reads on several cores, parallel replay and the repair queue. Each run had 16 cores and a network namespace of its own.
+
+**On a quiet machine, all four promises held.** No acknowledged write was lost, no value was wrong, no call aborted, only victims and sessions that crossed a cut were refused, and all regions ended the same. No call was excused for a stall.
+
+| run | `SEED` | seconds | faults | calls | acknowledged writes | reads over 100 ms | slowest, ms | keys differed after healing, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `one-machine.sh` | 23818 | 150 | 14 | 491,224 | 216,205 | 0 of 228,929 | 94 | 130 |
+| `relays.sh` | 4022 | 150 | 27 | 363,265 | 157,881 | 0 of 182,590 | 92 | 11 |
+| `one-machine.sh`, six nodes of four threads | 13622 | 45 | 2 | 295,113 | 134,725 | 0 of 137,614 | 89 | 111 |
+
+- **Compression is reached.** The witness pads values with up to 299 dots. One node's journal had 466 runs of 60 dots, and none of 140 or 200.
+- **Threads and parallel replay are not, as the scripts stand.** Their load leaves a node on one thread, and their journals earn one arena. So the third run was built with `-overlay`, which set `spareLoad` to 0, `arenaJournalBytes` to 16 KiB, `arenaLimitBytes` to 16 MiB and `stretchBytes` to 64 KiB. Every node was killed and replayed its journal, and a region was cut off.
+- **The witness has no scopes.** `waypoint bench --verify --scoped --values json` ran 348,000 operations on 18 nodes through a pause, a kill, a wipe and a cut. It had no wrong answer, no aborted booking, and 0 bad keys of 14,715. All 98 refusals followed a change of region, in the cut. It does not check the two time limits.
+- `relays.sh` still excuses the machine of a paused relay, which the guarantees no longer do. Its record also passes without that excuse for the four faults that touched only a relay.
+- In the first run, a booking's median was 9 ms before the first cut, and 20 to 35 ms between later faults. The cause was not looked for.
+
+**On a crowded machine, promise 3's limits were missed.** The four runs were repeated, shorter, beside other work that took the load to 45 on 32 cores (`SEED` 9486, 10060 and 26329). In 506,552 calls and 27 faults nothing was wrong, lost or aborted, and keys agreed within 148 ms of healing. But 161 of 238,216 reads took over 100 ms, and up to 174, and one refusal had no excuse. The recorders stalled too. The load is the likely cause, but those reads were not traced.
+
+The witness does not check TTLs, eviction, loss of power, overload, messages' IDs or large backlogs.
+
+### Tests changed since efb7cf6
+
+No time limit or seed in `test/faults` or `test/witness` changed, nor any rule in the simulator's `oracle` package.
+
+| change | verdict |
+| --- | --- |
+| Fault tests write noise in place of one letter | As strict: the sizes are the same, and now do not compress. So memory limits are mostly checked on such values. |
+| Plain writes may get `MASTERDOWN` | As documented. Commands with a token still may not. |
+| `TestWhatDependsOnAGoneRegionIsNeverShown`; two stories with `overlookCuts` | The same assertions, on a narrower cut or with the refusal across a cut turned off. |
+| `TestAWriteIsNotTakenAcrossACut` | **Looser** for a healthy hop: 29 or 72 ms, from 5. Its refusals are checked 50 ms sooner. |
+| `TestHonestWritesAreNotHeld`, and a setup step beside it | **Looser.** A moved session reads first, and the step has a read's whole limit. |
+| The simulator with scopes | **Looser** there alone: 2 s more for far reads, more refusals in cuts, and misses or `LOST` for a lost region's scopes. |
+| The simulator's values and moves | Stricter: every byte is compared. Two moves in five are now drains, so old seeds give other schedules. |
+| `TestCopiesFollowTheLoad` | **Weaker.** It reads the rate that was set, and no longer spends it. |
+| The browser's story | **Looser.** A cookie may live over 5 s. |
+| `TestASealBehindTheHorizonHangsNoSnapshot` | Stricter: it tolerates no violation. |
+| `TestDistantServerIsNotSilent` | The same limit. Its fake no longer charges `WP.WAITS` a trip. |
