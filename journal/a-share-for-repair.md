@@ -36,7 +36,8 @@ It replaces the copier's and the source's credits, and two rotations that always
 | 25 MB | 4.0 | 3,200 | 0 |
 | 24 MB, less by the node's load; settling paced; no spilling; no trial of the relay | 5.6, 4.1 | not split; 17,600 and 5,300 in all | 7,200, 0 |
 | **and no standing by** | 4.2, 4.6 | 590, 440 | 0 |
-| that with 18 MB | 5.8 | 570 | 0 |
+| that, with a grace that starts anew with the link | 4.2 | 1,180 | 0 |
+| no standing by, with 18 MB | 5.8 | 570 | 0 |
 
 The changes of one row were not measured apart. At 150,000 a second the median replica went from 1.6 s, with the queue alone, to 0.8 s, and the last from 2.4 to 1.8 s.
 
@@ -68,10 +69,12 @@ With one node on each machine and 215 ms between them, it took 4.7 s each way at
 
 - **That sessions which had waited to cross the cut were the storm.** There are about 200 of them.
 - **That a lower share would spare the first second.** 18 MB refused as many as 24.
-- **That a copying node refuses its clients every 2 s.** The whole machine heard nothing for 150 ms each time, also after the copies had slowed. We take it for the host reclaiming the memory that the wipe had freed, and did not prove it.
+- **That a copying node refuses its clients every 2 s.** The whole machine heard little for 150 ms each time. We take it for the host reclaiming the memory that the wipe had freed, and did not prove it.
 
 ## What is left
 
 - A few hundred reads and writes that stay at home are refused in the first second, while their local peers' reports queue.
+- A replica that is left behind and copies every shard can pass a memory limit of 48 MiB by a quarter. Settling faster while crammed kept the limit in four runs, but each had a refusal. A cap of 16 MB a second on copies did not keep it.
+- `TestLongBacklogs` still has late reads on five shared cores.
 - A crowd on a machine that has just started still sees refusals, and reads of several hundred milliseconds.
 - On a region of three machines, the peers of a wiped one send 2.3 times as much, with its clients' calls.
