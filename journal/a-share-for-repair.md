@@ -65,6 +65,23 @@ Its first seconds went to handshakes, most of them for lanes. Lanes are now made
 
 With one node on each machine and 215 ms between them, it took 4.7 s each way at once, and a node used 1.0 to 1.3 cores throughout. One node's 4.8 s of processor time were spread evenly over decoding, settling, sending and collection.
 
+## A copy that outruns settling
+
+`TestHealingAfterEveryKeyWasOverwritten` counted 57 MiB of 48 in one run of five. A node that is left behind copies every shard from a peer that still has the backlog on disk. That comes as entries which the horizon has passed, so they do not spill. A tick settles a twentieth of them at most, so memory follows the copy's rate. The copier's credit had limited that rate; we did not try putting it back.
+
+Pausing a node through the healing brings this about every time. On eight cores, with other work on the machine:
+
+| | counted at most, MiB of 48 |
+| --- | --- |
+| as it was | 64 |
+| no room lent to waiting entries (`LentBytes`) | 66 |
+| settling and taking back from disk not paced (`CatchUp`) | 72 |
+| **a crammed node settles each step's entries as the step comes** | 36, 36 |
+
+On a quieter machine, with a reader on that node, the first row gave 44 and 40 and the last 36 and 38. The slowest read went from 51 and 33 ms to 23 and 24.
+
+Earlier, a cap of 16 MB a second on copies did not keep the limit. Faster settling in a crammed node's ticks kept it in four runs, but each had a refusal.
+
 ## Wrong guesses
 
 - **That sessions which had waited to cross the cut were the storm.** There are about 200 of them.
@@ -74,7 +91,8 @@ With one node on each machine and 215 ms between them, it took 4.7 s each way at
 ## What is left
 
 - A few hundred reads and writes that stay at home are refused in the first second, while their local peers' reports queue.
-- A replica that is left behind and copies every shard can pass a memory limit of 48 MiB by a quarter. Settling faster while crammed kept the limit in four runs, but each had a refusal. A cap of 16 MB a second on copies did not keep it.
+- A replica that is left behind and copies every shard can pass its memory limit, as above.
+- `TestHealingAfterEveryKeyWasOverwritten` had one read refused, after 105 ms, in eight runs with steps that settle. We did not find why.
 - `TestLongBacklogs` still has late reads on five shared cores.
 - A crowd on a machine that has just started still sees refusals, and reads of several hundred milliseconds.
 - On a region of three machines, the peers of a wiped one send 2.3 times as much, with its clients' calls.
