@@ -103,3 +103,24 @@ func TestANodeThatGaveUpAReplicaHasNoOldDisk(t *testing.T) {
 		})
 	}
 }
+
+// The survivor's watermark stands still, some way past the last one that it journalled.
+func TestATimeThatALoneReplicaGaveOutIsServedAfterARestart(t *testing.T) {
+	for delay := stamp.Time(0); delay < 24*ms; delay += 8 * ms {
+		t.Run(delay.Duration().String(), func(t *testing.T) {
+			direct(t, Chaos, []int{3}, func(p *plan) { p.syncAlways = false }, func(w *world) {
+				survivor := w.machines[0]
+				w.runFor(second + delay)
+				stopAll(w.machines[1:])
+				w.runFor(150 * ms)
+				read := w.get(survivor, fare, newSession())
+				w.expect(nil, read)
+				survivor.stop(ms)
+				startAll(w.machines)
+				w.awaitReady()
+				w.runFor(second)
+				w.expect(nil, w.get(survivor, fare, read.session))
+			})
+		})
+	}
+}

@@ -88,12 +88,24 @@ func (s *Replica) stampedAgain(safe stamp.Time) bool {
 func (s *Replica) coverUptime() {
 	s.attend()
 	if s.watermark[s.home]-s.env.journalledUp >= step {
-		m := wire.Watermarks{Last: s.shard}
-		m.Watermark[s.home] = s.watermark[s.home]
-		s.note(&m)
-		s.saveHistory()
-		s.env.Promised = true
+		s.journalUptime()
 	}
+}
+
+// coverHorizon journals a watermark that has stood still until the horizon caught up.
+// After a restart, a token with a time that no journal shows would pass for proof of a restore.
+func (s *Replica) coverHorizon() {
+	if s.phase == wire.Active && min(s.store.Horizon[s.home], s.watermark[s.home]) > s.env.journalledUp {
+		s.journalUptime()
+	}
+}
+
+func (s *Replica) journalUptime() {
+	m := wire.Watermarks{Last: s.shard}
+	m.Watermark[s.home] = s.watermark[s.home]
+	s.note(&m)
+	s.saveHistory()
+	s.env.Promised = true
 }
 
 // attend notes a tick of an active replica. After a pause the watermark first rises on old reports,
