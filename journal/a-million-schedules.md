@@ -114,7 +114,7 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 
 ## Open
 
-No million schedules have passed yet. The last had no wrong answer: [two needless refusals, and two copies that were late in small steps](#the-million-at-6308654). The one before it, and most earlier ones, found some, so more may remain at about one in a million.
+No million schedules have passed yet. The last had no wrong answer: [18 needless refusals, of which one is not fixed](#the-million-at-0a2adec). Nor had the one before it. Most earlier ones found some, so more may remain at about one in a million.
 
 | commit | failed, of a million new seeds |
 | --- | --- |
@@ -130,6 +130,7 @@ No million schedules have passed yet. The last had no wrong answer: [two needles
 | 51f4400 | 3 |
 | 4b8f04d | 52 of 1,015,514 |
 | 6308654 | 4 of 1,015,940 |
+| 0a2adec | 18 of 1,015,943 |
 
 These failures of the sweeps from 714e952 to 51f4400 are not fixed.
 
@@ -170,3 +171,20 @@ The check itself was wrong once (19561 at 6308654). It looked for a write's copi
 For the breaker we also weighed two other fixes, by reasoning. Pinging a node whenever it falls silent would add a message to many hedges, just when nodes are busy. Ignoring reads that wait for their tokens would keep the breaker shut when a lone survivor holds the calls, which is one of the cases that it is for.
 
 We had first put those two down to the simulator's small steps. But a server pays in the same way: it spent a round trip between regions on each 32,768 entries or records that it passed over, and now on 16 times as many. At 6308654 the window alone cures the first seed, and the turn to a peer alone cures the second. The window also passes the second, but only by changing its schedule. Giving the smallest steps a server's eightfold window would have passed both, and changed nothing for a server.
+
+## The million at 0a2adec
+
+Of 1,015,943 schedules of the promised faults, 18 failed: 12 with a needless `LOST`, and 6 with `TRYAGAIN` a second after healing. None gave a wrong answer. In each, a token had a time less than 24 ms into what a restarted group took for its outage. Since 2c9461c, [journals that have lost nothing get no margin](asking-before-hiding.md#which-restores-can-be-seen), and all 18 pass if the margin is put back. It had hidden two faults.
+
+| seen as | seeds | cause | fix |
+| --- | --- | --- | --- |
+| needless `LOST`, or `TRYAGAIN` | 17, such as 5002015616 and 5005510062 | A node journals its watermark each time that has risen by 24 ms, and readers take the horizon, which trails by more. But a replica that loses its peers has a watermark that stands still, and the horizon catches up. If it then crashed, tokens had a time that no journal showed. | The watermark is also journalled when the horizon passes the last one that was. `TestATimeThatALoneReplicaGaveOutIsServedAfterARestart` fails without that. |
+| needless `LOST` | 5000516710 | A forged token claimed a time in another region's outage of 61 ms, and an honest reader of its write took that on. Readers are lifted past such a claim if the view leads the horizon by 150 ms. Here it led by 125. | **Open.** |
+
+We kept the margin out, since with it a disk that is rolled back in place can show a replaced value. By reasoning, a margin of 24 ms would do the same for the writes in that time.
+
+For the open one, we tried lifting readers out of the times that their replica knows to be refused. It had not heard of this outage, so the seed failed as before. A lower threshold would only move the fault to shorter outages. Lifting every reader whose write depends on a time past the horizon should close it, but honest sessions would carry later times into third regions, and we have not measured what they would wait.
+
+**A wrong guess:** that reads of several keys were at fault, since all 18 were such. The check that ends a run reads every key at once.
+
+The fix passed 30,965 new schedules, 2,368 of them disasters. It has not had the million that a change to recovery needs.
