@@ -1,6 +1,61 @@
 # Figures on sixty machines
 
-Six hundred nodes on sixty four-core machines hold Larkspur's **4.4 million operations a second** for two minutes, with every answer checked and a booking p99 of 541 ms. That is at the edge of what these machines can do: the slowest have no room for a load generator beside their nodes, and nearly a third of the processors' work is the network's.
+## With the relay
+
+The machines are those of the [setup](#setup) below, with a generator on every one and default settings. The load had `--seed 7 --preload 0 --feed-rate 10`, and 2 million keys unless a row says otherwise. Cells are the booking's p50 / p99 in ms. Each table is of its own set of machines.
+
+### In turn with the releases
+
+Runs of 6 s. The older builds often had not ended their preload by the start, so they held fewer keys. No run had a wrong answer or an aborted booking.
+
+| build | nearest, 500,000 | refusals | direct, 2 million | refusals | nodes' cores there |
+| --- | --- | --- | --- | --- | --- |
+| 0a2adec | 225 / 489; 228 / 457; 244 / 643 | 0 to 8 | 356 / 877; 375 / 836; 389 / 1,016 | 0 to 1 | 1.05, and 0.14 for the relay |
+| efb7cf6, once | 202 / 442 | 0 | 373 / 885 | 0 | 1.08, and 0.13 |
+| cd69611 | 471 / 1,409; 467 / 1,450; 496 / 1,540 | 1,600 to 2,300 | 516 / 1,188; 541 / 1,688; 561 / 1,516 | 13,000 to 20,000 | 1.21 |
+| 4eca8de | 455 / 1,155; 457 / 2,212; 500 / 1,573 | 7,000 to 26,000 | 338 / 700; 350 / 782; 360 / 987 | 0 to 3 | 0.93 |
+
+Direct routing is still slower than at 4eca8de, in each turn: by 5 to 8% in the median, and 3 to 25% in the p99. Its writes wait for the third replica, and its machines do a quarter more work in nodes and relay.
+
+0a2adec was slower than efb7cf6 at 500,000. The Go client's [trials of a slow server](a-sick-node.md) began about fifteen times a second, and nearly doubled its writes. A trial whose witness queues too now doubles the wait that starts the next. On one cluster, the old client gave 211 / 442, and the new 189 / 399, 183 / 399 and 179 / 389.
+
+### The load held
+
+| build, load, with nearest routing | booking | refusals | aborted |
+| --- | --- | --- | --- |
+| 0e79848, 2 million, 20 million keys | 360 / 758 | 10 | 0 |
+| 0e79848, 2.5 million for 60 s, 20 million keys | 446 / 983 | 184 | 0 |
+| 4c98a1f, the same, on other machines | 457 / 1,049 | 73 | 0 |
+| 2.4 million, where the hosts took a third of two machines | 475 / 1,696 | 25,409 | 0 |
+| before 0e79848, offered 5 million | 3.6 million done, p99 7 s | | 22 |
+| 4c98a1f, 1 million with 1.5 KB of JSON, 500,000 keys | 315 / 741 | 0 | 0 |
+| the same with `--scoped`; 50 of 60 generators ended in time | 537 / 4,588 | 16 | 0 |
+
+With scopes, a node sent 8% fewer bytes and used 12% more CPU. Most of this load's bytes are fares, which stay everywhere. Bookings that changed region took 2,769 / 9,306, since each later call on their cart crosses back. [Fewer nodes on a machine](one-link-for-a-machine.md#fewer-nodes-on-a-machine) were last measured before the node used several cores.
+
+### Faults with the relay
+
+At 0e79848 and 2 million, the p99 of each second rose by nothing for a paused or stuttering node, 1.4 times for a slow machine, and 1.7 for a killed one. A paused machine took it to 1.2 times in one run and 2.8 in another. No booking aborted.
+
+These are of 636dee9 with `--timeout 30s`, and the last of 4c98a1f with the default of 5 s. `--dead-after` was 10 s. Lag is sampled once a second.
+
+| fault, load | result |
+| --- | --- |
+| a region cut for 10 s, 500,000 | The median node had caught up within 1 s of healing, and the last in about 2. Of 2,016 refusals, 1,263 were of sessions that had not moved. |
+| the same, 1.75 million | The median in 4 s, and the last in about 9. 79,499 refusals, 51,000 of them of sessions that had not moved. No abort. |
+| a machine wiped, 1.75 million | p99 from 1.3 s to 1.2 to 2.9 s, for 25 s. 6,132 refusals, and no abort. |
+| a machine destroyed, 1.75 million | 34 of 38 replicas were rebuilt in 41 s, and four never. 2.8 million refusals, and **1,503 aborted bookings**. |
+| the same, on other machines | All 28 in 17 s. 112,000 refusals, and **52 aborted bookings**, within 8 s of the plan. |
+
+**The aborts are not traced.** The kill itself cost nothing either time: they began 2 to 4 s after the new placement. In the first run, one of the stricken group's two replicas was on the slowest machine, whose own generator was already shedding. It stood still a third of the time, its streams fell up to 33 s behind, and the retries of stuck sessions then kept both replicas full. We suspect the many handovers at once, and not the copies' rate, which on such a machine is under half of its ordinary traffic. Before [repair had a share](a-share-for-repair.md), a rebuild did not advance under load, and cost next to nothing.
+
+### The floor
+
+A bare echo program on such machines sent Larkspur's bytes in timed batches, with 3 µs of CPU for an operation. Its booking was 20 steps, each the slowest of three calls. It took 100 / 206 when nearly idle, 179 / 331 at full load with nine links a machine, and 263 / 432 with 33. `waypoint bench --store echo` has not been run there.
+
+## Before the relay
+
+The rest of this page is of 17ac1ed, with direct routing. It acknowledged writes sooner, and had no relay. Six hundred nodes held Larkspur's 4.4 million operations a second for two minutes, with every answer checked and a booking p99 of 541 ms. That is at the edge of what these machines can do: the slowest have no room for a load generator beside their nodes, and nearly a third of the processors' work is the network's.
 
 ## Setup
 
