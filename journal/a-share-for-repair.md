@@ -69,7 +69,7 @@ With one node on each machine and 215 ms between them, it took 4.7 s each way at
 
 `TestHealingAfterEveryKeyWasOverwritten` counted 57 MiB of 48 in one run of five. A node that is left behind copies every shard from a peer that still has the backlog on disk. That comes as entries which the horizon has passed, so they do not spill. A tick settles a twentieth of them at most, so memory follows the copy's rate. The copier's credit had limited that rate; we did not try putting it back.
 
-Pausing a node through the healing brings this about every time. On eight cores, with other work on the machine:
+Pausing a node through the healing forces such a copy. On eight cores, with other work on the machine:
 
 | | counted at most, MiB of 48 |
 | --- | --- |
@@ -91,7 +91,7 @@ Earlier, a cap of 16 MB a second on copies did not keep the limit. Faster settli
 ## What is left
 
 - A few hundred reads and writes that stay at home are refused in the first second, while their local peers' reports queue.
-- A replica that is left behind and copies every shard can pass its memory limit, as above.
+- A replica that is left behind and copies every shard can pass its memory limit. Steps that settle, above, are not yet in the code.
 - `TestHealingAfterEveryKeyWasOverwritten` had one read refused, after 105 ms, in eight runs with steps that settle. We did not find why.
 - `TestLongBacklogs` still has late reads on five shared cores.
 - A crowd on a machine that has just started still sees refusals, and reads of several hundred milliseconds.
