@@ -9,6 +9,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/test/faults/history"
 )
@@ -144,6 +145,37 @@ func TestHealingAfterEveryKeyWasOverwritten(t *testing.T) {
 			r.checkAnswers()
 		})
 	}
+}
+
+// A node that sleeps through the healing copies every shard at once, from peers that
+// still have the backlog on disk.
+func TestANodeThatMissedTheHealingStaysWithinItsLimit(t *testing.T) {
+	needLong(t)
+	const size, recordOverhead = 100, 50
+	r := start(t, 2, 3, limitFlag)
+	r.watchMemory(memoryLimit)
+	east, west := r.node("us-east-1"), r.nodesIn("us-west")
+	keys := names("k", memoryLimit*55/100/(size+recordOverhead))
+	before, after := testutil.Noise("a", size), testutil.Noise("b", size)
+	behind := func(n node) bool {
+		status := r.status(n)
+		for _, replica := range status.Replicas {
+			if status.Now-replica.Watermark[0] > stamp.Second {
+				return true
+			}
+		}
+		return false
+	}
+	r.bulkSet(east, keys, before)
+	r.shows(west[:1], keys, before)
+	r.fault("cut", "us-west")
+	r.bulkSet(east, keys, after)
+	r.fault("pause", west[0].Name)
+	r.fault("heal")
+	r.eventually("its peers have the backlog", func() bool { return !slices.ContainsFunc(west[1:], behind) })
+	r.fault("resume", west[0].Name)
+	r.eventually("it has caught up", func() bool { return !behind(west[0]) })
+	r.shows(west[:1], keys, after)
 }
 
 // A node that restarts while it holds a backlog on disk has it in its journal.

@@ -1,6 +1,27 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+func TestACrammedNodeSettlesACopyAsItComes(t *testing.T) {
+	const entries = 200
+	s := nearlyFull()
+	s.env.Crammed, s.env.ArenaBytes, s.env.SettledBytes = true, 1<<30, 1<<30
+	step := wire.State{Cursor: unscanned, Horizon: stamp.Vector{1: start + entries}}
+	for i := range stamp.Time(entries) {
+		e := remoteEntry(start+1+i, 0, 100)
+		e.Own([]byte{byte(i)}, e.Value)
+		step.Entries = append(step.Entries, e)
+	}
+	copyStep(s, step)
+	if keys, unsettled, _ := s.store.Sizes(); keys != entries || unsettled != 0 {
+		t.Errorf("%d keys have settled and %d entries have not", keys, unsettled)
+	}
+}
 
 func TestValuesThatArriveExpiredNeedRoomToo(t *testing.T) {
 	s := nearlyFull()
