@@ -8,46 +8,34 @@ import (
 // duplicate sends a recovery's chunks once more, on lanes that have room. One lost
 // packet would otherwise hold up the whole backlog for a round trip or two, and of a
 // backlog's thousands of packets one usually is lost. The latest chunks go first,
-// since TCP has time to send earlier ones again.
+// since TCP has time to send earlier ones again. They are paced: a burst of copies
+// would overflow a short queue, and take the originals with it.
 //
 // A node with less than a core sends none. Its backlog is paced, so there would be
 // room for a copy of all of it, and no processor.
-func (t *Trunk) duplicate() {
+func (t *Trunk) duplicate(now time.Duration) {
 	if cores := t.group.milliCores.Load(); cores > 0 && cores < oneCore {
 		return
 	}
-	for more := true; more; {
-		t.mu.Lock()
-		more = t.duplicateSome(t.group.now())
-		t.unlock()
-	}
-}
-
-// duplicateSome reports whether it left some for another call.
-func (t *Trunk) duplicateSome(now time.Duration) (more bool) {
 	p := &t.path
 	if t.session == nil || p.stalled || t.pacer.narrow || p.resumedAt == 0 || now-p.resumedAt >= recoveryWithin {
-		return false
+		return
 	}
-	// They would leave in the second flight anyway, so the backlog gets the room first.
-	if t.session.queue.ready() > 0 || now-p.resumedAt < p.rtt*7/8 {
-		return false
+	// They follow the second flight. Within it they would double what a queue must hold.
+	if t.session.queue.ready() > 0 || now-p.resumedAt < p.rtt*5/4 {
+		return
 	}
 	for grew := true; grew; {
 		grew = t.writeAhead(now)
 	}
 	for _, c := range slices.Backward(t.sentOnce(now - duplicateAfter)) {
 		l := t.withRoom(c, now)
-		if l == nil {
-			return false
-		}
-		if len(t.unflushed) >= duplicateStep {
-			return true
+		if l == nil || !t.takeTurn(now, duplicateEvery*time.Duration(len(c.data))/maxChunkBytes) {
+			return
 		}
 		c.repeated = true
 		t.launch(l, c, now)
 	}
-	return false
 }
 
 // sentOnce returns, in order, the chunks in flight that left by then and have no copy.

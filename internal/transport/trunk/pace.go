@@ -20,8 +20,9 @@ type pacer struct {
 	// pace is in bytes a second. The next chunk may leave at nextAt.
 	pace   float64
 	nextAt time.Duration
-	// The next lane of the reserve may start at opensAt. Waiting says that a timer is set for that.
-	opensAt time.Duration
+	// The next lane of the reserve, or second copy, may start at turnAt. Waiting says that
+	// a timer is set for that.
+	turnAt  time.Duration
 	waiting bool
 }
 
@@ -62,21 +63,26 @@ func (p *pacer) spend(now time.Duration, bytes int) {
 // now. CUBIC sends a window at once, and all of them together would overflow a router's
 // queue. TCP's acknowledgements keep the later flights spread.
 func (t *Trunk) mayOpen(l *lane, now time.Duration) bool {
+	return !t.path.firstTrip(now) || len(l.flights) > 0 || t.session.idle() || t.takeTurn(now, openEvery)
+}
+
+// takeTurn spaces out the writes that TCP would send at once. It reports whether one that
+// lasts so long may be made now. If not, the trunk tries again when that is due.
+func (t *Trunk) takeTurn(now, lasts time.Duration) bool {
 	p := &t.pacer
-	if !t.path.firstTrip(now) || l.wroteAt >= t.path.resumedAt || t.session.idle() {
-		return true
-	}
-	if now >= p.opensAt {
-		p.opensAt = max(p.opensAt, now-openBurst) + openEvery
+	if now >= p.turnAt {
+		p.turnAt = max(p.turnAt, now-turnBurst) + lasts
 		return true
 	}
 	if !p.waiting {
 		p.waiting = true
-		time.AfterFunc(p.opensAt-now, func() {
+		time.AfterFunc(p.turnAt-now, func() {
 			t.mu.Lock()
 			defer t.unlock()
 			p.waiting = false
-			t.transmit(t.group.now())
+			now := t.group.now()
+			t.transmit(now)
+			t.duplicate(now)
 		})
 	}
 	return false

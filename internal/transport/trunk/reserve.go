@@ -71,7 +71,6 @@ func (g *Group) tick() {
 	reserves := 0
 	for _, t := range g.all() {
 		wish, reserved := t.tick(now)
-		t.duplicate()
 		wishes = append(wishes, wish)
 		if reserved {
 			reserves++

@@ -76,8 +76,6 @@ const (
 	// duplicateUpTo is how far second copies fill a lane. The rest of its second flight
 	// is kept for a backlog that comes late, such as the share of a node that is down.
 	duplicateUpTo = 2 * firstWindow
-	// duplicateStep is how many lanes are written at a time. Each takes a buffer until then.
-	duplicateStep = 16
 	// workingLanes carry the ordinary traffic. The others are the reserve.
 	workingLanes          = 4
 	leastLanes, mostLanes = 2 * workingLanes, 152
@@ -113,9 +111,13 @@ const (
 	// paceBurst is the most sending that a pause makes up for.
 	paceBurst = 10 * time.Millisecond
 	// The reserve's lanes start openEvery apart, which is a quarter of 1 Gbit/s, since the
-	// trunks of three replicas may share a link. A pause makes up for openBurst at most.
+	// trunks of three replicas may share a link.
 	openEvery = time.Second * firstWindow / (125e6 / 4)
-	openBurst = 4 * time.Millisecond
+	// Second copies get half that rate, since the second flight may still be leaving. So
+	// duplicateEvery is the time for a whole chunk, which is half a first window.
+	duplicateEvery = openEvery
+	// turnBurst is the most of either that a pause makes up for.
+	turnBurst = 4 * time.Millisecond
 )
 
 // The relations that the code relies on. One that does not hold fails to compile.
