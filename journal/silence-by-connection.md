@@ -8,7 +8,7 @@ Both clients asked a quiet server for a `PING` on *another* connection. That say
 
 ## The rules
 
-1. A connection that has owed an answer for 5 ms gets a `PING`. After `WP.UNORDERED` that passes the calls that wait for a token. If no byte comes for 10 ms and three round trips, the connection is silent.
+1. A connection that has owed an answer for 5 ms gets a `PING`. After `WP.UNORDERED` that passes the calls that wait for a token. If no byte comes for 10 ms and three round trips, the connection is silent. In Python, once the server has said `+LATER` of every call on it, `PING`s are 40 ms apart.
 2. Only silence sends a second copy. The first stays in the race, so a false alarm loses nothing. Copies leave at ever longer gaps (each 1.5 times as long after the first), which bounds them with no budget.
 3. A server that fails, refuses what its neighbour answers, or has twice another's round trip and 10 ms more, is its region's last choice for 0.5 to 1 s. That is all that is done about slowness.
 4. Dials back off from 2 ms and retries from 25 ms, to 1 s, with jitter. The trial of a dead server is a real call, so Python still needs no thread.
@@ -52,6 +52,34 @@ Healthy reads of one small key, three runs in turn:
 | Learn a read's size from the server | It would also cure a large key's first read, and needs a new reply. Not built. |
 
 None of these was measured.
+
+## Python's own work held up its calls
+
+Two fault tests failed on a busy machine. The figures here are from eight cores of a machine that others were using.
+
+**Threads.** Beside 40 threads whose calls crossed a 65 ms round trip, local reads took 36 ms. We suspected false silence or a limit on the pool. It was the `PING`s: each thread has its own connection and sent one every 5 ms, at five system calls each, and every system call hands the interpreter's lock to another thread. The process used a whole core for 350 far calls a second.
+
+A `+LATER` shows that the server has the command, so the next `PING` now waits 40 ms, unless another command is sent. The price is that such a call may take 35 ms longer to notice a dead connection. A short read from a plain socket is also no longer followed by one that finds nothing. Three runs in turn, with both changes:
+
+| three in four within | before | after |
+| --- | --- | --- |
+| local reads | 3.3–7.0 ms | 0.74–0.79 ms |
+| far reads | 71–76 ms | 67 ms |
+
+In six later runs local reads took 0.4 to 2.9 ms. Neither change was timed alone on a calm machine. While the host withheld a third of the processors' time, a spacing of 30 ms by itself showed no clear gain.
+
+**asyncio.** A small read takes several turns of the loop, and in each the loop read up to 256 KiB of a large reply into a new object. It now reads 64 KiB into one buffer. Beside 200 readers of 1 MiB:
+
+| | median small read | against a second client's | large reads in about a second |
+| --- | --- | --- | --- |
+| before, 8 runs | 2.0–5.0 ms | 1.1–2.2 times | 270–1,100 |
+| **64 KiB a turn**, 13 runs | 0.6–3.2 ms | 0.5–1.5 times | 60–880 |
+| and a string gathered in a `BytesIO`, to save its last copy, 3 runs | 1.5–3.1 ms | 1.0–1.1 times | 100–320 |
+| 64 KiB, and no timing of a `PING` behind a large reply, 8 runs | 0.4–1.6 ms | 0.5–1.4 times | 240–1,430 |
+
+The last two were dropped, as no clear gain in that noise. Large reads seem to pay for the shorter turns.
+
+Where we logged the servers, the ratio was worst when the two clients had ended up on different ones, the second on an idle one. We guessed that `PING`s behind large replies made the first server look slow. But the clients still moved with those left out: the first 200 MiB keep a server quiet for long enough to count as silence.
 
 ## Leaving the region
 

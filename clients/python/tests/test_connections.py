@@ -5,6 +5,7 @@ import gc
 import os
 import socket
 import ssl
+import time
 import weakref
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,8 @@ import pytest
 from conftest import Cluster
 
 from waypoint import AsyncClient, Client, WaypointError
+from waypoint._connection import Connection
+from waypoint._health import Health
 from waypoint._resp import Decoder, Status
 
 pytestmark = pytest.mark.usefixtures("session")
@@ -40,6 +43,27 @@ MALFORMED = [
 def test_what_is_not_resp_is_refused_before_any_reply(text: bytes) -> None:
     with pytest.raises(ValueError):
         next(Decoder().feed(text), None)
+
+
+def test_pings_slow_down_only_while_every_command_has_been_passed(monkeypatch: pytest.MonkeyPatch) -> None:
+    class Unplugged(Connection):
+        def _write(self, data: bytes) -> None: ...
+
+        def _hang_up(self) -> None: ...
+
+    now = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    connection = Unplugged(Health("cache:1"), [["WP.UNORDERED"]])
+    connection.opened()
+    connection.received(b"+OK\r\n")
+    connection.send([b"far"], bulk=False)
+    now = connection.next_look
+    assert now == pytest.approx(0.005)
+    connection.look(now)
+    connection.received(b"+LATER\r\n+PONG\r\n")
+    assert connection.next_look == pytest.approx(now + 0.04)
+    connection.send([b"near"], bulk=False)
+    assert connection.next_look == pytest.approx(now + 0.005)
 
 
 def test_largest_values_pass_through_tls(cluster: Cluster) -> None:

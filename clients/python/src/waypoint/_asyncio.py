@@ -12,15 +12,17 @@ from ._connection import Attempt, Connection
 from ._io import Endpoint, Pool
 
 _Lane = tuple[asyncio.AbstractEventLoop, bool]  # the second says whether it is for bulk
+_READ_BYTES = 64 << 10  # in one turn of the loop; a small call takes several turns, and waits for this in each
 
 
-class _Connection(Connection, asyncio.Protocol):
+class _Connection(Connection, asyncio.BufferedProtocol):
     """A task holds it open. `asyncio.run` cancels that as it ends, so no connection outlives its loop."""
 
     def __init__(self, endpoint: Endpoint, on_close: Callable[["_Connection"], None]) -> None:
         self.loop, self._on_close = asyncio.get_running_loop(), on_close
         self._transport: asyncio.Transport | None = None
         self._unsent: list[bytes] = []
+        self._buffer = memoryview(bytearray(_READ_BYTES))
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         super().__init__(endpoint.health, endpoint.greeting)
@@ -47,8 +49,11 @@ class _Connection(Connection, asyncio.Protocol):
         self._unsent.clear()
         self.watch()
 
-    def data_received(self, data: bytes) -> None:
-        self.received(data)
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.received(self._buffer[:nbytes])
         self.watch()
 
     def connection_lost(self, error: Exception | None) -> None:

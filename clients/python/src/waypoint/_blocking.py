@@ -80,6 +80,8 @@ class _Connection(Connection):
                 if not (data := self.sock.recv(_READ_BYTES)):
                     raise ConnectionError("it closed the connection")
                 self.received(data)
+                if len(data) < _READ_BYTES and not isinstance(self.sock, ssl.SSLSocket):
+                    return  # it is drained, and each system call hands the interpreter's lock to another thread
 
     def _write(self, data: bytes) -> None:
         self._unsent += data

@@ -16,6 +16,7 @@ from ._resp import Decoder, Status, Word, encode
 from .errors import WaypointError
 
 _PING_AFTER = 0.005
+_PING_PASSED_AFTER = 0.04  # when the server has said "+LATER" of every command, so that the quiet is expected
 _SILENT_AFTER = 0.01  # and three round trips
 _SEND_RATE = 64 << 20  # bytes a second; a PING cannot pass what was written before it
 _MAX_SEND_TIME = 0.064
@@ -73,7 +74,7 @@ class Connection(ABC):
             self._quiet_since, self._ping_is_timed = attempts[0].sent, False
             self._ping_at = self._quiet_since + _PING_AFTER
             self._unread = self._unread_at_ping = 0
-        self._bulk = bulk
+        self._bulk, self._ping_at = bulk, min(self._ping_at, attempts[0].sent + _PING_AFTER)
         self._line += attempts
         self.waiting.update(attempts)
         self._unread += len(data)
@@ -111,7 +112,7 @@ class Connection(ABC):
             if attempt is self._ping:
                 attempt.sent = self._quiet_since
 
-    def received(self, data: bytes) -> None:
+    def received(self, data: bytes | memoryview) -> None:
         self.silent, self._quiet_since = False, time.monotonic()
         try:
             for reply in self._decoder.feed(data):
@@ -151,7 +152,7 @@ class Connection(ABC):
         if not self._bulk and not self._greetings and (took < self.health.trip or (is_ping and self._ping_is_timed)):
             self.health.measured(took)
         if is_ping:
-            self._ping, self._ping_at = None, self._quiet_since + _PING_AFTER
+            self._ping, self._ping_at = None, self._quiet_since + (_PING_AFTER if self._line else _PING_PASSED_AFTER)
             self._unread -= self._unread_at_ping
         self._settle(attempt, reply)
 

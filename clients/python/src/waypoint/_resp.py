@@ -39,7 +39,7 @@ class Decoder:
         self._unread = bytearray()
         self._arrays: list[tuple[list[Any], int]] = []  # those that have begun, with their lengths
 
-    def feed(self, data: bytes) -> Iterator[Any]:
+    def feed(self, data: bytes | memoryview) -> Iterator[Any]:
         """Yields the replies that `data` completes. Raises ValueError if the stream is not RESP."""
         unread = self._unread
         unread += data
