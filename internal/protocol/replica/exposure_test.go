@@ -71,3 +71,12 @@ func TestARestartsRecordCoversAStampPastTheCeiling(t *testing.T) {
 		t.Error("the writer's token would be taken for one of a lost history")
 	}
 }
+
+func TestACommitIsJournalledBeforeItsReply(t *testing.T) {
+	s, _ := activeReplica()
+	e := coordinateAt(s, start+ms)
+	s.env.Promised = false
+	if s.commit(e.Seq, 0); !s.env.Promised {
+		t.Error("output may leave before the commit is in the journal")
+	}
+}
