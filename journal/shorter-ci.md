@@ -38,3 +38,9 @@ Two wrong guesses: the simulator's stories were parallel already, and the comman
 ## Open
 
 The new script has not been timed on 32 cores. The lanes still share a disk and memory bandwidth. `scripts/test` prints the time at each stage. If CI grows again, lower `lane_cores`, or give `test/membership` lanes too.
+
+## Tests that met on a port
+
+`TestReleasedDirectoriesOpenWhole` once failed with "a node named us-west-3 is already running". A dev cluster keeps others off its ports while it runs, but an archive's nodes call the addresses that they had when it was made. Those lay in the range that all tests drew from, so we infer that another test's cluster had them: the archive had been moved to other ports, and every test cluster has the same names. A node that has joined no cluster yet answers to any. The check is right to count it, since a member that lost its disk looks the same.
+
+Each test now claims a block of ports until it ends, below those of the archives. That also covers a cluster between a stop and a start. We did not reproduce the meeting.

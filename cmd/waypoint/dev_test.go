@@ -46,7 +46,7 @@ func wantFailure(t *testing.T, want string, args ...string) {
 // runDev starts "waypoint dev", and waits for a cluster.json other than last.
 func runDev(t *testing.T, dir string, last *clusterfile.File, flags ...string) (cmd *exec.Cmd, file *clusterfile.File) {
 	t.Helper()
-	cmd = exec.Command(devtest.Binary(t), append([]string{"dev", "--dir", dir, "--port", strconv.Itoa(devtest.Port())}, flags...)...)
+	cmd = exec.Command(devtest.Binary(t), append([]string{"dev", "--dir", dir, "--port", strconv.Itoa(devtest.Port(t))}, flags...)...)
 	cmd.Stderr = t.Output()
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)
@@ -212,7 +212,7 @@ func TestTokenSaysWhatACutOffRegionLacks(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
-	wantOutput(t, "would have charged $455", "demo", "--port", strconv.Itoa(devtest.Port()))
+	wantOutput(t, "would have charged $455", "demo", "--port", strconv.Itoa(devtest.Port(t)))
 }
 
 func TestDevLeavesAnotherClusterFileAlone(t *testing.T) {

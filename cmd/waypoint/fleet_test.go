@@ -32,7 +32,7 @@ func TestFleet(t *testing.T) {
 	}
 	probe.Close()
 	hosts := writeHosts(t, fmt.Sprintf("# comment\r\n%[1]s1 east\r\n%[1]s2 east\n%[1]s3 east 1\n", subnet))
-	keys, dirs, port := filepath.Join(t.TempDir(), "keys"), []string{t.TempDir(), t.TempDir(), t.TempDir()}, strconv.Itoa(devtest.Port())
+	keys, dirs, port := filepath.Join(t.TempDir(), "keys"), []string{t.TempDir(), t.TempDir(), t.TempDir()}, strconv.Itoa(devtest.Port(t))
 	wantOutput(t, "", "keys", keys)
 	everywhere := func(words string) {
 		t.Helper()

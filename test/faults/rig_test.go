@@ -76,7 +76,7 @@ func (r *rig) boot(regions, nodes int, flags ...string) {
 	r.t.Helper()
 	r.options = dev.Options{
 		Binary: r.binary, Dir: r.dir, Regions: regions, Nodes: nodes, ServeArgs: flags,
-		Port: 29000 + 50*rand.IntN(14), Log: slog.New(slog.DiscardHandler),
+		Port: devtest.Port(r.t), Log: slog.New(slog.DiscardHandler),
 	}
 	r.startAgain()
 	r.file = r.dev.File()

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
-	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -42,17 +41,20 @@ type fixture struct {
 	name    string
 	signal  syscall.Signal
 	flags   []string
+	// port is the first of its addresses, which its nodes call again when they are opened.
+	// No other test uses them; see devtest.Port.
+	port int
 	// unproven marks journals that cannot show, on another boot, that they are
 	// complete. Their data must all be there, but their tokens may get LOST.
 	unproven bool
 }
 
 var fixtures = []fixture{
-	{release: firstRelease, name: "stopped", signal: syscall.SIGTERM},
-	{release: firstRelease, name: "killed", signal: syscall.SIGKILL, unproven: true},
-	{release: firstRelease, name: "killed-synced", signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
-	{release: secondRelease, name: "stopped", signal: syscall.SIGTERM},
-	{release: secondRelease, name: "killed-synced", signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
+	{release: firstRelease, name: "stopped", port: 29100, signal: syscall.SIGTERM},
+	{release: firstRelease, name: "killed", port: 28200, signal: syscall.SIGKILL, unproven: true},
+	{release: firstRelease, name: "killed-synced", port: 30600, signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
+	{release: secondRelease, name: "stopped", port: 31600, signal: syscall.SIGTERM},
+	{release: secondRelease, name: "killed-synced", port: 31100, signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
 }
 
 func (f fixture) path() string { return filepath.Join("testdata", f.release, f.name+".zip") }
@@ -93,7 +95,7 @@ func TestMakeFixtures(t *testing.T) {
 func (f fixture) make(t *testing.T, binary string) string {
 	dir := t.TempDir()
 	regions := map[string]string{firstRelease: "--regions=2", secondRelease: "--regions=3"}[f.release]
-	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", devtest.Port()), "--"}
+	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", f.port), "--"}
 	supervisor := exec.CommandContext(t.Context(), binary, append(args, f.flags...)...)
 	supervisor.Stderr = t.Output()
 	testutil.NoError(t, supervisor.Start())

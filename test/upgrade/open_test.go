@@ -36,7 +36,7 @@ func TestUpgradeInPlaceAfterAKill(t *testing.T) {
 	if *released == "" {
 		t.Skip("runs with -released")
 	}
-	f := fixture{release: *release, signal: syscall.SIGKILL}
+	f := fixture{release: *release, port: devtest.Port(t), signal: syscall.SIGKILL}
 	f.open(t, devtest.Binary(t), f.make(t, *released))
 }
 
@@ -86,7 +86,7 @@ func start(t *testing.T, binary, dir string) *dev.Cluster {
 		}
 	})
 	cluster, err := dev.Start(ctx, dev.Options{
-		Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Binary: binary, Dir: dir, NoDelay: true, Port: devtest.Port(t), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	testutil.NoError(t, err)
 	t.Cleanup(func() {

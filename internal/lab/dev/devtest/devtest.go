@@ -13,6 +13,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	started, err := dev.Start(ctx, dev.Options{
 		Binary: binary(t, raceEnabled() && !o.NoRace), Dir: t.TempDir(),
 		Regions: cmp.Or(o.Regions, 1), Nodes: o.Nodes, Shards: o.Shards, NoDelay: o.NoDelay, ServeArgs: o.ServeArgs,
-		Port: Port(), Keys: o.Keys,
+		Port: Port(t), Keys: o.Keys,
 		Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	})
 	if err != nil {
@@ -72,9 +73,23 @@ func Start(t testing.TB, o Options) *Cluster {
 	return c
 }
 
-// Port returns a place to search for free ports from. Tests begin far apart,
-// so that a cluster that stops and starts again is likely to find its old ones.
-func Port() int { return 28000 + 50*rand.IntN(80) }
+// Port claims a block of ports until the test ends, and returns its first. A node that
+// starts again calls its peers' old addresses, so no other test may take those while a
+// cluster is stopped. The blocks end below 28000, where test/upgrade's archives have theirs.
+func Port(t testing.TB) int {
+	t.Helper()
+	const lowest, blocks, blockSize = 20000, 80, 100
+	for _, block := range rand.Perm(blocks) {
+		port := lowest + block*blockSize
+		// The claim is seen by other processes, and ends with this one however it dies.
+		if claim, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port}); err == nil {
+			t.Cleanup(func() { claim.Close() })
+			return port + 1
+		}
+	}
+	t.Fatalf("other tests have all %d blocks of ports", blocks)
+	return 0
+}
 
 func (c *Cluster) checkLogs() {
 	const tailBytes, mostLogs = 2000, 9
