@@ -27,7 +27,7 @@ We had guessed that one spare would do. It does not, because the retries of a re
 
 ## Reads and writes apart
 
-A write waits for a replica, so we expected it to delay the reads behind it. In the calm runs of one batch the read p99 was 1.3 to 1.5 ms on a shared connection and 1.2 to 2.1 ms on separate ones (variants that differed in something else): no difference that this machine could show. With replies out of order the two share a connection, for larger batches.
+A write waits for a replica, so we expected it to delay the reads behind it. In the calm runs of one batch the read p99 was 1.3 to 1.5 ms on a shared connection and 1.2 to 2.1 ms on separate ones (variants that differed in something else): no difference that one machine could show. With replies out of order the two share a connection, for larger batches.
 
 ## The cost of a call
 

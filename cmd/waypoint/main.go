@@ -39,7 +39,7 @@ type cli struct {
 	SafeToStop safeToStopCmd `cmd:"" group:"Operating a cluster" help:"Say, by the exit status, whether nodes can be stopped now."`
 	Region     regionCmd     `cmd:"" group:"Operating a cluster" help:"Add or retire a region."`
 	Scope      scopeCmd      `cmd:"" group:"Operating a cluster" help:"Keep keys with a prefix in some regions alone."`
-	Recover    recoverCmd    `cmd:"" group:"Operating a cluster" help:"Refound groups whose replicas are gone for good."`
+	Recover    recoverCmd    `cmd:"" group:"Operating a cluster" help:"Start groups again whose replicas are gone for good."`
 }
 
 const description = `Waypoint is a distributed in-memory cache that keeps a task's view causally consistent as it hops between servers.

@@ -1,9 +1,3 @@
-// Package server answers clients in the Redis protocol, RESP2 and RESP3.
-//
-// Each connection has one goroutine, which reads and parses. WP.* commands go
-// to the host a pipeline at a time and run concurrently, and whichever
-// goroutine finishes them writes the replies, in order. Plain commands share
-// the connection's session, so its goroutine runs them one after another.
 package server
 
 import (

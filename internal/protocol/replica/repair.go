@@ -9,7 +9,7 @@ import (
 )
 
 // repairing is how a replica gets a region's writes when its direct stream fails it: from
-// a local peer, or from a counterpart in a third region.
+// a local peer, or by a detour through a counterpart in a third region.
 //
 // Whatever it asks for while the direct stream is only slow arrives twice, and direct streams
 // are slow when there is no room for that. So it asks only once somebody is
@@ -21,12 +21,12 @@ type repairing struct {
 	// spacing follows the longer of the recent waits between its messages, and
 	// patience is how long the next may take.
 	spacing, patience stamp.Time
-	// near and relay are the peer and the third region last asked.
-	near, relay help
+	// near and detour are the peer and the third region last asked.
+	near, detour help
 	// peerFedAt is when a local peer last moved the watermark.
 	peerFedAt stamp.Time
-	// relayed is the highest watermark that a third region was asked at.
-	relayed stamp.Time
+	// detoured is the highest watermark that a third region was asked at.
+	detoured stamp.Time
 	// standbyAt is when the direct stream last said that it stands by, if it still does.
 	standbyAt stamp.Time
 	// outdoneAt is since when a neighbour is ahead of this replica, which is far behind.
@@ -80,13 +80,13 @@ func (s *Replica) repair(r stamp.Region) {
 	if !late && !waiting && !failing && !old {
 		if f.direct >= mine-patience {
 			s.dismiss(&f.near, r)
-			s.dismiss(&f.relay, r)
+			s.dismiss(&f.detour, r)
 		}
 		return
 	}
 	helper, best := s.bestPeer(r)
-	relay, relayed := s.bestRelay(r, failing)
-	if old && s.awaitsBacklog(r, max(best, relayed)) {
+	detour, detoured := s.bestDetour(r, failing)
+	if old && s.awaitsBacklog(r, max(best, detoured)) {
 		// Its direct stream delivers, and yet the other two leave it behind.
 		if f.outdoneAt != 0 && s.env.Cut[r]-mine > staleAfter/2 && s.env.Mono-max(f.outdoneAt, f.near.askedAt) > overtakeEvery {
 			s.askHelp(&f.near, helper, r, best, 0)
@@ -103,8 +103,8 @@ func (s *Replica) repair(r stamp.Region) {
 		// The regional cut waits for this replica, since the third is no further.
 		s.askHelp(&f.near, helper, r, best, patience)
 	}
-	if s.askHelp(&f.relay, relay, r, stamp.Never, 0) {
-		f.relayed = relayed
+	if s.askHelp(&f.detour, detour, r, stamp.Never, 0) {
+		f.detoured = detoured
 	}
 }
 
@@ -147,15 +147,15 @@ func (s *Replica) bestPeer(r stamp.Region) (helper topology.NodeID, best stamp.T
 	return helper, best
 }
 
-// bestRelay returns the counterpart in a third region that holds most of region
+// bestDetour returns the counterpart in a third region that holds most of region
 // r's writes, and how far, if no replica of the group has a working direct stream.
-func (s *Replica) bestRelay(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
+func (s *Replica) bestDetour(r stamp.Region, failing bool) (helper topology.NodeID, best stamp.Time) {
 	if !failing {
 		return 0, 0
 	}
 	f := &s.origins[r].repairing
 	for _, j := range s.others() {
-		// Peers that all hang on a relay would each wait for another to renew it.
+		// Peers that all hang on a detour would each wait for another to renew it.
 		if p := &s.peers[j]; s.env.Mono-p.heard < f.patience+2*IdleBeat && p.progress.Silent&(1<<r) == 0 {
 			return 0, 0
 		}
@@ -164,7 +164,7 @@ func (s *Replica) bestRelay(r stamp.Region, failing bool) (helper topology.NodeI
 	// which would bring its whole backlog a second time. While the direct stream still
 	// delivers, the way round is slower, and is only kept ready.
 	if s.silent(r) {
-		best = max(f.direct, min(f.relayed, s.watermark[r]))
+		best = max(f.direct, min(f.detoured, s.watermark[r]))
 	}
 	for q := range s.remotes {
 		if via := &s.origins[q].feed; q != r && s.env.Mono-via.farAt < silence && via.far.Watermark[r] > best {

@@ -98,7 +98,7 @@ func (s *Replica) liveRemotes() (regions uint8) {
 
 // holes returns a bit for each region that must be copied now that r is sealed, since
 // writes of it were left out for replacements that are dropped. Those may be any
-// region's, if r relayed them.
+// region's, if r passed them on.
 func (s *Replica) holes(r stamp.Region) uint8 {
 	final := s.env.Final[r]
 	if s.env.Sealed&(1<<r) == 0 || s.gap.High[r] <= final {

@@ -1,7 +1,8 @@
 // Package link connects nodes to each other over TCP.
 //
 // A Port is a node's peer address. It carries streams of any Kind, such as the
-// control plane's, and the links of a Mesh, which is the node's node.Links.
+// control plane's, and the links of a Mesh, which carry the protocol's frames. The host
+// wraps its Mesh in a relay.Links, and gives that to the node as its node.Links.
 package link
 
 import (

@@ -1,0 +1,23 @@
+// Package server answers clients in the Redis protocol, RESP2 and RESP3.
+//
+// Each connection has one goroutine, which reads and parses. Most handlers do not answer
+// their command: they put it with its neighbours in the pipeline, and such a run starts
+// when the input at hand ends, or a command comes that cannot join it.
+//
+//   - WP.* reads of the node's own shards are answered on that goroutine.
+//   - Other WP.* commands go to the host as requests, and run concurrently. Whichever
+//     goroutine finishes them writes the replies, in order.
+//   - Plain commands share the connection's session, so its goroutine waits for each run.
+//
+// # Where things are
+//
+// Start at conn.handle, which takes the socket's input, and the table in commands.go.
+//
+//	WP.* commands            causal, localread, atomic, fill, ticket, messageid
+//	plain commands           plain, expire, multi, scan; held, heldreads and heldwrites for runs
+//	commands without keys    handshake, cluster, info, describe, slowlog
+//	to the host and back     request, submit, deliver
+//	who may do what          access
+//	limits and overload      budget, input, large, overload, watch
+//	writes without an ID     arrival, resend
+package server
