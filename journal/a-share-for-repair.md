@@ -91,7 +91,6 @@ Earlier, a cap of 16 MB a second on copies did not keep the limit. Faster settli
 ## What is left
 
 - A few hundred reads and writes that stay at home are refused in the first second, while their local peers' reports queue.
-- `TestHealingAfterEveryKeyWasOverwritten` had one read refused, after 105 ms, in eight runs with steps that settle. We did not find why.
 - `TestLongBacklogs` still has late reads on five shared cores.
 - A crowd on a machine that has just started still sees refusals, and reads of several hundred milliseconds.
 - On a region of three machines, the peers of a wiped one send 2.3 times as much, with its clients' calls.

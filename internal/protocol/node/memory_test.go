@@ -26,3 +26,20 @@ func TestLogsBorrowOnlyFreeMemory(t *testing.T) {
 		t.Errorf("with no room, logs are capped at %d bytes, want %d", n.env.LogBytes, least)
 	}
 }
+
+func TestTheSpillIndexBorrowsOnlyFreeMemory(t *testing.T) {
+	const limit, replicas = 800 << 20, 4
+	n := assemble()
+	n.replicas = make([]*replica.Replica, replicas)
+	n.env.Tuning = DefaultTuning()
+	n.setLimit(limit, false)
+	least := n.env.IndexBytes
+
+	const room = limit / 5
+	if n.lendToIndex(room); n.env.IndexBytes < 2*least || replicas*n.env.IndexBytes > room {
+		t.Errorf("with %d bytes free, each index may take %d", room, n.env.IndexBytes)
+	}
+	if n.lendToIndex(-1); n.env.IndexBytes != least {
+		t.Errorf("with no room, each index may take %d bytes, want %d", n.env.IndexBytes, least)
+	}
+}

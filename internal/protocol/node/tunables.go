@@ -213,8 +213,9 @@ const (
 	// Writers wait from brimShare of everything together. A node that evicts stays
 	// that full, so it lets entries take burstShare in any case.
 	brimShare, burstShare = 95, 22
-	// A node overflows once its spilled entries take overflowShare on disk, or
-	// indexShare in memory. If that does not stop them, writes are refused from diskShare.
+	// A node overflows once its spilled entries take overflowShare on disk, or in memory
+	// both indexShare and all the room that values have left. If that does not stop them,
+	// writes are refused from diskShare.
 	overflowShare, indexShare, diskShare = 200, 10, 400
 
 	// peakWindow is how long a peak in memory is remembered at least, and half the most.
@@ -229,6 +230,9 @@ const (
 	// Entries that wait for a stalled cut may borrow one part in lentDivisor of the room that
 	// values have left, since spilling a backlog costs more than taking it.
 	lentDivisor = 4
+	// The index of spilled entries may take indexBudgets times what those entries do
+	// without borrowing. It borrows the rest of that room, up to lentIndexShare.
+	indexBudgets, lentIndexShare = 4, 20
 	// heapOverhead is because the collector lets garbage grow as large as what is live.
 	heapOverhead = 2
 )

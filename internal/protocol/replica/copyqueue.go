@@ -12,9 +12,10 @@ import (
 type copyQueue struct {
 	// held are the requests of others, until the Scheduler has sent their steps.
 	held []heldCopy
-	// joiners have begun a copy from a neighbour, which may since have ended. They go one
-	// at a time, since every copy under way also carries all of its shard's new writes.
-	joiners []*Replica
+	// line has the replicas that began a copy from a neighbour, which may since have ended.
+	// They go one at a time. Every copy under way also carries all of its shard's new
+	// writes, and its steps stand on the link ahead of the neighbour's reports and replies.
+	line []*Replica
 }
 
 type heldCopy struct {
@@ -86,20 +87,20 @@ func (s *Replica) urgent(copier topology.NodeID) bool {
 	return found && group[j].Holder.Node != copier && s.absent()&(1<<j) != 0
 }
 
-// lineUp is for a copy that begins. An active replica waits for nobody, since its
-// whole region's view of another may wait for it.
+// lineUp is for a copy that begins.
 func (s *Replica) lineUp() {
 	q := &s.env.Repair
-	q.joiners = slices.DeleteFunc(q.joiners, func(other *Replica) bool { return other == s || other.source == 0 })
-	if s.phase != wire.Active && s.source.Region() == s.home {
-		q.joiners = append(q.joiners, s)
+	q.line = slices.DeleteFunc(q.line, func(other *Replica) bool { return other == s || other.source == 0 })
+	if s.source.Region() == s.home {
+		q.line = append(q.line, s)
 	}
 }
 
-// first returns the replica whose turn it is to copy from source, or nil.
-func (q *copyQueue) first(source topology.NodeID) *Replica {
-	for _, s := range q.joiners {
-		if s.source == source {
+// first returns the replica whose turn it is to copy from source, or nil. Active replicas
+// wait only for each other, since their whole region's view of another may wait for them.
+func (q *copyQueue) first(source topology.NodeID, active bool) *Replica {
+	for _, s := range q.line {
+		if s.source == source && (s.phase == wire.Active) == active {
 			return s
 		}
 	}
@@ -107,14 +108,14 @@ func (q *copyQueue) first(source topology.NodeID) *Replica {
 }
 
 func (s *Replica) hasTurn() bool {
-	first := s.env.Repair.first(s.source)
-	return first == nil || first == s || s.phase == wire.Active
+	first := s.env.Repair.first(s.source, s.phase == wire.Active)
+	return first == nil || first == s
 }
 
 // giveUpOn ends the copies from a source that is silent, so that each in line
 // need not find that out for itself.
 func (q *copyQueue) giveUpOn(source topology.NodeID) {
-	for _, s := range q.joiners {
+	for _, s := range q.line {
 		if s.source == source {
 			s.source = 0
 		}

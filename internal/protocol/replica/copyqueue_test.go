@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // narrowLink is a lastStep whose link has the room that a test gives it.
@@ -87,15 +88,55 @@ func TestStepsThatBringNothingCostFewRoundTrips(t *testing.T) {
 }
 
 func TestAFarCopyGivesWayToAPeerThatHasFinished(t *testing.T) {
-	for _, lead := range []stamp.Time{stamp.Second / 2, 2 * stamp.Second} {
+	for _, c := range []struct {
+		lead   stamp.Time
+		cursor uint64
+		goesOn bool
+	}{
+		{stamp.Second / 2, unscanned, true},
+		{2 * stamp.Second, unscanned, false},
+		{2 * stamp.Second, mvcc.HalfScanned - 1, false},
+		{2 * stamp.Second, mvcc.HalfScanned, true},
+	} {
 		s, _ := activeReplica()
 		far := topology.MakeID(1, 1)
 		s.env.Tuning.CopyBytes = 1
 		s.beginCopy(far, 1)
-		s.peers[1].progress.Watermark[1], s.peers[1].heard = s.watermark[1]+lead, s.env.Mono
-		s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Cursor: unscanned, Records: []wire.KeyRecord{{Key: make([]byte, skipBytes)}}})
-		if goesOn := s.source == far; goesOn != (lead < stamp.Second) {
-			t.Errorf("with a peer %v ahead, the copy goes on: %t", lead.Duration(), goesOn)
+		s.peers[1].progress.Watermark[1], s.peers[1].heard = s.watermark[1]+c.lead, s.env.Mono
+		s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Cursor: c.cursor, Records: []wire.KeyRecord{{Key: make([]byte, skipBytes)}}})
+		if goesOn := s.source == far; goesOn != c.goesOn {
+			t.Errorf("at cursor %d, with a peer %v ahead, the copy goes on: %t", c.cursor, c.lead.Duration(), goesOn)
 		}
+	}
+}
+
+func TestAFinishedFarCopyIsNotFollowedByAnother(t *testing.T) {
+	s, _ := activeReplica()
+	far, peer := topology.MakeID(1, 1), s.id.Members[1].Node
+	s.env.Mono += stamp.Second
+	s.env.TickDueAt = s.env.Mono
+	s.beginCopy(far, 1)
+	s.Receive(peer, &wire.Append{Origin: 1, Epoch: s.origins[1].epoch, Gone: true, Runs: [topology.Replicas]wire.Run{{Prev: 9, Last: 9}}})
+	s.Receive(far, &wire.State{Step: s.request.Step, Life: 1, Marks: s.marks()})
+	if s.source != 0 {
+		t.Errorf("it copies from %v, and does not wait for the direct stream", s.source)
+	}
+}
+
+func TestActiveReplicasTakeTurnsToCopyFromANeighbour(t *testing.T) {
+	first, _ := activeReplica()
+	second, _ := activeReplica()
+	joiner, _ := activeReplica()
+	second.env, joiner.env, joiner.phase = first.env, first.env, wire.Taking
+	peer := first.id.Members[1].Node
+	for _, s := range []*Replica{joiner, first, second} {
+		s.beginCopy(peer, wholeCopy)
+	}
+	if joiner.askedAt == 0 || first.askedAt == 0 || second.askedAt != 0 {
+		t.Fatalf("they asked at %d, %d and %d", joiner.askedAt, first.askedAt, second.askedAt)
+	}
+	first.Receive(peer, &wire.State{Step: first.request.Step, Life: 1, Marks: first.marks()})
+	if second.askedAt == 0 {
+		t.Error("the second still waits, though the first has finished")
 	}
 }

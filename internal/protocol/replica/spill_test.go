@@ -10,7 +10,7 @@ import (
 func TestACrammedNodeSettlesACopyAsItComes(t *testing.T) {
 	const entries = 200
 	s := nearlyFull()
-	s.env.Crammed, s.env.ArenaBytes, s.env.SettledBytes = true, 1<<30, 1<<30
+	s.env.CrammedBytes, s.env.ArenaBytes, s.env.SettledBytes = 1, 1<<30, 1<<30
 	step := wire.State{Cursor: unscanned, Horizon: stamp.Vector{1: start + entries}}
 	for i := range stamp.Time(entries) {
 		e := remoteEntry(start+1+i, 0, 100)

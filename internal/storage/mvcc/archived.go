@@ -132,6 +132,9 @@ func (s *Store) ArchivedBytes() int64 { return s.archive.Bytes() }
 // inArchive marks the cursors of ScanAll's second part.
 const inArchive = archive.End
 
+// HalfScanned is the cursor from which ScanAll has visited about half of the table, or more.
+const HalfScanned = table.HalfScanned
+
 // ScanAll is Scan followed by the archive. A key may be visited in both. The
 // records of the archive are the caller's to keep.
 func (s *Store) ScanAll(cursor uint64, visit func(key []byte, r Record)) (next uint64) {

@@ -1,0 +1,42 @@
+# Refusals while a region copies many small values
+
+## The problem
+
+`TestHealingAfterEveryKeyWasOverwritten` overwrites 184,000 values of 100 B during a cut, and allows no refusal after the healing. It failed in 1 run of 3 on six cores, and 3 of 24 on three. The logs do not reach back, so every replica copies from the other region, and what it gets [waits on disk](spilling.md).
+
+## Method
+
+Each node logged its memory and its replicas' lags 25 times a second, every copy's start and end, every hold of its lock over 12 ms, and every call over 50 ms. One run had a CPU profile. Other work shared the machine, on other cores.
+
+## The causes
+
+1. **The index of spilled entries went to disk while 12 MiB were free.** It had a fixed 8% of the limit, which is 10,000 of a shard's 15,400 keys. From there on each entry searched several runs twice. The fastest shard's copy fell from 1,200 to 130 KB in 290 ms, and those searches were 22% of the profile. A read of 1,024 keys held the lock for up to 32 ms, was taken again because the horizon had passed its view, and ran out of time.
+2. **Copies were thrown away at 93%.** A far copy gave way to any peer that had finished, and one of three always finishes first. The copy from that peer brought the old values as well, and the new ones a second time, under other stamps. A run had up to 24 such copies, of a possible 24, and spilled up to 63 MiB where 32 would do.
+3. **A copy that had ended could be followed by another.** Its direct stream counted as silent for the round trip that it takes to resume. A peer was asked meanwhile, whose logs began a moment too late.
+4. **Twelve copies from one neighbour ran at once.** Up to 1.5 MB of steps stood on the link, ahead of acknowledgements. The limit on unread bytes did not hold them, since each copy takes a step every 50 ms whatever that says. Two of three nodes then ticked 100 ms late, and a write at the third was refused.
+
+## Each change, on three cores
+
+Each row adds to the one above.
+
+| | runs | failed | slowest small call, ms | latest tick, ms | copies from a peer | copying, s | counted at most, MiB of 48 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 24 | 3 | 293 | 124 | 0 to 21 | 2.9 to 12 | 41 |
+| the index borrows free room | 6 | 0 | 59 | 35 | 3 to 24 | 2.3 to 3.9 | 39 |
+| active replicas take turns at a neighbour | 6 | 0 | under 50 | 24 | 5 to 21 | 1.2 to 4.0 | 40 |
+| a half-done copy goes on, and its end counts as a delivery | 4 | 0 | 51 | 26 | 0 | 1.5 to 1.8 | 34 |
+
+The last row also judges for each entry whether a node is crammed. That had been done every 12 ms, or later on a late tick. We did not measure it alone.
+
+## Options not built
+
+| option | why not |
+| --- | --- |
+| An index of 32-bit hashes and offsets | It halves the index, and so only moves the point at which it slows. Borrowing moves it further, with no new format. |
+| Mapping the scratch file | Its pages would count as resident. |
+| Never giving way to a peer | A far copy over a narrow link can take minutes longer. Going on from the half costs at most as long again. |
+
+## Wrong guesses
+
+- **That "link lost ... the peer is silent" in a failed run's log was a clue.** Every run has it: that is the cut.
+- **That the refused reads were the small ones.** Three of four refusals were the test's own reads of 1,024 keys.
