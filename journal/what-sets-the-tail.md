@@ -68,6 +68,38 @@ Two regions of ten machines at 1 million a second, with two busy loops on one ma
 
 A trial read is quick while it is alone. But ten clients that write to other machines cost their own machine more in packets than its nodes save. The comparison of `PING`s stays, and it is right that it seldom fires.
 
+## Upkeep after the flush: nothing
+
+A quarter of a node's round is work that no call waits for: settling, and taking in other regions' writes. It came before the flush, and the relay sends only when the last node has flushed. So we moved it behind. There were two turns of each.
+
+| | nearest, 500,000 | | direct, 2 million | |
+| --- | --- | --- | --- | --- |
+| as it is | 191 / 373 | 190 / 414 | 330 / 676 | 338 / 754 |
+| settling after the flush | 186 / 373 | 193 / 397 | 336 / 668 | 352 / 725 |
+| other regions' writes too | 189 / 385 | 198 / 385 | 344 / 705 | 344 / 750 |
+| and `sched_yield` first, to let the other nodes flush | 187 / 356 | 200 / 391 | 350 / 819 | 365 / 901 |
+| a nap until three fifths of the round, in its place | 209 / 430 | 203 / 389 | 377 / 774 | 403 / 864 |
+| the yield, with rounds of 1.3 spans and 2 ms | 236 / 434 | 237 / 416 | 338 / 750 | 346 / 745 |
+
+We take it that the work then competes with the relay and the network, which the calls wait for just the same. None of it was kept.
+
+## A direct client without the relay: worse
+
+We suspected the relay of making direct writes slow, since their entries and acknowledgements wait for its rounds. On one cluster at 2 million, stopping the relays took the booking from 334 / 696 to 432 / 877.
+
+## Where a machine's time goes
+
+`perf` on one whole machine of that cluster, in percent of four cores:
+
+| | nearest, 500,000 | direct, 2 million |
+| --- | --- | --- |
+| idle | 38 | 27 |
+| nodes, relay and generator: their own code | 28 | 36 |
+| the same, in the kernel | 15 | 15 |
+| the machine's virtual network | 17 | 19 |
+
+On another, the two largest symbols were the kernel's for waking a thread and for switching to it, with 10% of the machine. No function of ours had over 1.4%. At 2 million a relay sends 17 MB a second to other regions, which is half of its machine's bytes: each of a write's three replicas sends it to five.
+
 ## Wrong guesses
 
 - That a full machine's latency was in the order of its threads. It is in the sum of their work.
