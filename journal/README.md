@@ -50,7 +50,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
 | [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current |
 | [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current |
-| [cookies](cookies.md) | a browser's token | open |
+| [cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
 | [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | current |
 | [two-clusters](two-clusters.md) | several clusters in one token | current |
 | [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | current |

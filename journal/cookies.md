@@ -12,17 +12,53 @@ A browser keeps the last cookie that it gets of a name.
 | --- | --- |
 | One name | A slow read that began before a write replaces the write's token. Pages do that all the time. |
 | Set it only after a write | A quote that was read must not go back either. |
-| A new name for each response, for 60 s | Loses nothing, but a hundred parallel requests overflow a proxy's limit on headers, and lock the user out. |
+| A random name for each response, for 60 s | Loses nothing, but a hundred parallel reads overflow a proxy's limit on headers, and lock the user out. |
 | One name for safe methods, and one of eight for the others | Built first. Two writing requests in flight together picked the same name one time in eight, and the next request missed a write. |
 | One name for 60 s, and for a request that may write also a new name, for 5 s | Built second. A slow response replaced the shared cookie, the write's own ended 5 s later, and a region that was that far behind missed the write. |
-| **A new name for 60 s for a request that may write or asks for a page, and one name for other reads** | Chosen. Such a response removes the new names that came with its request, so there are usually two cookies. |
-| Cookies named by a token that is rounded up, so that equal names mean equal tokens | Bounded and lossless, but a rounded token asks for times that a region behind a cut never sent. Every browser would be refused in a partition. |
+| A new name for 60 s for a request that may write or asks for a page, and one name for a script's reads | Built third. Of a script's overlapping `GET`s only the last kept its token: in Chromium, 31 and 32 of 40 reads in another region missed a write made in one. |
+| Cookies named by a token that is rounded up, so that equal names mean equal tokens | Bounded and never wrong, but a rounded token asks for times that a region behind a cut never sent. Every browser would be refused in a partition. |
+| Exact cookies for a second or two, and a rounded one for the minute | A burst still makes a cookie for each response, and a partition still refuses the rounded one. |
+| A cookie that ends once its token is everywhere | Its life is fixed as it is set, and a cut may begin after that. |
+| The tokens kept in the cache, under a browser's ID | Every read becomes a write, and reading them back needs a token. |
+| **The token is the name** | Chosen. No response can replace another's token, and equal tokens share a cookie. |
 
-Servers that share no state cannot both bound the number of cookies and lose no token. For writes we chose the failure that is loud. A cookie takes 100 to 200 bytes, so 40 to 80 writing requests in flight together fill the 8 KB that many proxies allow, and requests are then refused for up to 60 s. The conformance story sends 60, and reads them all in another region.
+### No design is both bounded and exact
 
-A page is told by `Accept: text/html`, since `Sec-Fetch-Mode` is not sent over plain HTTP. Pages come a few at a time, and some write on a `GET`, as a login's callback does.
+Let N requests leave with the same cookies, for servers that share no state, so that each response's changes to the cookies depend on that request alone. Let their tokens be t1 < t2 < ... < tN, and let the responses arrive last first.
 
-The reads of scripts and images are different: an ordinary page sends enough of them to lock its user out. They keep the shared name, so of those that overlap, only the last one's token is kept. They can replace no write's token.
+Had response i been the highest to arrive, followed by all below it, the cookies would have to say ti. Without it they say t(i-1). So response i changes some name that no lower response touches, or the two would be the same. That gives N different names, and each keeps its change when all N arrive. Only cookies that the browser began with can be changed by removal, so at least N less that number are left.
+
+So a bounded design must give different sets of responses the same cookies. It then says less than the highest token, which is a wrong answer, or more, which is rounding up. The same count shows how coarse that must be: B cookies tell B levels apart, so 60 cookies for a minute round by a second.
+
+One way out is left untried, since it needs the protocol: a token that means "all that this region has shown so far", which its servers would resolve by a poll.
+
+### Making the limit remote
+
+We chose never to be wrong, and then to need few and small cookies.
+
+| change | gain |
+| --- | --- |
+| The name is the token, and not a random one beside it | 24 bytes less for each. And a read of a settled value takes its replica's horizon for its token, which moves in steps, so most reads of a burst share a cookie. We had expected one for each. |
+| Node.js and Python merge a browser's branches after each call or hop | One cookie for a request, in place of up to eight. It costs a `WP.MERGE` after parallel calls, after a hop, or with two clusters. |
+| A response removes at most 20 cookies, picked at random | Its headers stay under 3 KB, where nginx takes 4. If all picked the same 20, each burst of 50 would leave 30 more than the last. |
+| `Priority=Low` | Chromium drops these before the site's own. |
+
+Headless Chromium sent bursts of `fetch`es over HTTP/1.1 to the Go middleware, before a quiet `dev` cluster with three nodes in each region. One run of each; the site had one cookie of its own, which is counted, and was never dropped.
+
+| at once | cookies (bytes), 2 regions | 6 regions |
+| --- | --- | --- |
+| 100 reads | 7 (237) | 15 (765) |
+| 300 reads | 19 (693) | 40 (2,115) |
+| 1,000 reads | 79 (2,973) | 127 (6,813) |
+| 50 writes | 45 (1,989) | 45 (2,693) |
+| 130 writes | 119 (5,319) | 118 (7,146) |
+| 300 writes | 155 (6,939), then refused | 161 (9,769), then refused |
+
+The test that had failed 31 and 32 times in 40 failed in none. More nodes, slower handlers or reads of values under 60 ms old will share less, down to a cookie for each request.
+
+The last row is the browser's own bound: over 180 cookies it drops the oldest, down to 150. That would lose tokens silently, so the middleware refuses a request that brings 140 cookies, 30 of them its own. The dropped ones were the oldest, so they would have ended by the time that the count falls. Other browsers were not run.
+
+A Node.js proxy that has the middleware but no client cannot merge tokens, and so adds a cookie with each response. It should leave the cookies to the services behind it.
 
 A response that a shared cache may keep gets no cookie.
 

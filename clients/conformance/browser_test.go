@@ -3,6 +3,7 @@
 package conformance
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/cookiejar"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -27,6 +29,8 @@ type browser struct {
 	lives map[string]int
 	// accepts is the Accept header of its requests.
 	accepts string
+	// shown is the past of all the responses that have arrived.
+	shown *stamp.Vector
 }
 
 func (s *stage) browser() browser {
@@ -34,11 +38,19 @@ func (s *stage) browser() browser {
 	must(s.T, err)
 	jar, err := cookiejar.New(nil)
 	must(s.T, err)
-	return browser{s, site, jar, map[string]int{}, "*/*"}
+	return browser{s, site, jar, map[string]int{}, "*/*", new(stamp.Vector)}
 }
 
-// send requires these results. The browser gets the response's cookies when arrive is called.
-func (b browser) send(method, results string, cache []string, steps ...step) (arrive func()) {
+// answer is a response that has been read.
+type answer struct {
+	status  int
+	body    string
+	cookies []*http.Cookie
+	past    stamp.Vector // of its token; none if that is bad
+}
+
+// ask sends a request with the browser's cookies, and leaves those as they are.
+func (b browser) ask(method string, cache []string, steps ...step) answer {
 	b.Helper()
 	request, err := http.NewRequestWithContext(b.Context(), method, b.site.String(), strings.NewReader(encode(cache, steps...)))
 	must(b.T, err)
@@ -49,19 +61,46 @@ func (b browser) send(method, results string, cache []string, steps ...step) (ar
 	response, err := http.DefaultClient.Do(request)
 	must(b.T, err)
 	defer response.Body.Close()
-	if body, err := io.ReadAll(response.Body); err != nil || string(body) != results {
-		b.Fatalf("got %s %.300q (%v), want %q", response.Status, body, err, results)
+	text, err := io.ReadAll(response.Body)
+	must(b.T, err)
+	// By default, nginx takes 4 KB of headers from a service.
+	var header strings.Builder
+	must(b.T, response.Header.Write(&header))
+	if header.Len() > 3<<10 {
+		b.Errorf("a response has %d bytes of headers", header.Len())
 	}
-	cookies := response.Cookies()
-	for _, cookie := range cookies {
-		if !cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode || cookie.MaxAge == 0 || cookie.MaxAge > 60 {
+	t, _ := token.Parse([]byte(response.Header.Get(client.Header)))
+	return answer{response.StatusCode, string(text), response.Cookies(), t.Past()}
+}
+
+// send requires these results. The browser gets the response's cookies when arrive is called.
+func (b browser) send(method, results string, cache []string, steps ...step) (arrive func()) {
+	b.Helper()
+	got := b.ask(method, cache, steps...)
+	if got.body != results {
+		b.Fatalf("got %d %.300q, want %.300q", got.status, got.body, results)
+	}
+	for _, cookie := range got.cookies {
+		if cookie.MaxAge >= 0 && (!cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode || cookie.MaxAge == 0 || cookie.MaxAge > 60) {
 			b.Errorf("got the cookie %s", cookie)
 		}
 		if cookie.MaxAge > 0 {
 			b.lives[cookie.Name], cookie.MaxAge = cookie.MaxAge, 0
 		}
 	}
-	return func() { b.jar.SetCookies(b.site, cookies) }
+	return func() {
+		b.jar.SetCookies(b.site, got.cookies)
+		b.shown.Merge(&got.past)
+	}
+}
+
+// requirePast requires that the next request's session covers all that the browser was
+// shown. A read cannot prove that, since its region may have the writes anyway.
+func (b browser) requirePast() {
+	b.Helper()
+	if got := b.ask(http.MethodGet, b.west, b.get("never")); !got.past.Covers(b.shown) {
+		b.Errorf("the browser was shown %v, and goes on from %v (%q)", *b.shown, got.past, got.body)
+	}
 }
 
 // idle drops the cookies that would end within so many seconds.
@@ -73,8 +112,20 @@ func (b browser) idle(seconds int) {
 	}
 }
 
-func (b browser) forge(name, value string) {
-	b.jar.SetCookies(b.site, []*http.Cookie{{Name: name, Value: value, Path: "/"}})
+// forge gives the browser a cookie that carries this text in place of a token.
+func (b browser) forge(text string) {
+	b.jar.SetCookies(b.site, []*http.Cookie{{Name: "wp." + text, Value: "1", Path: "/"}})
+}
+
+// overlap sends so many requests before any is answered. The earliest answer arrives last.
+func overlap(requests int, send func(i int) (arrive func())) {
+	var answers []func()
+	for i := range requests {
+		answers = append(answers, send(i))
+	}
+	for _, arrive := range slices.Backward(answers) {
+		arrive()
+	}
 }
 
 func browserReadsItsWrites(s *stage) {
@@ -83,7 +134,7 @@ func browserReadsItsWrites(s *stage) {
 		b.send(method, "ok", s.east, s.set("k", strconv.Itoa(i)))()
 		b.send(http.MethodGet, strconv.Itoa(i), s.west, s.get("k"))()
 	}
-	if cookies := b.jar.Cookies(b.site); len(cookies) != 2 {
+	if cookies := b.jar.Cookies(b.site); len(cookies) != 1 {
 		s.Errorf("the browser has %v", cookies)
 	}
 	b.site.Path = "/run"
@@ -102,24 +153,76 @@ func overlappingRequests(s *stage) {
 	slow := b.send(http.MethodGet, "nil", s.east, s.get("k"))
 	b.send(http.MethodPost, "ok", s.east, s.set("k", "v"))()
 	slow()
+	b.requirePast()
 	b.send(http.MethodGet, "v", s.west, s.get("k"))()
+}
 
-	// All are sent before any is answered, and the earliest answer arrives last.
-	var burst []func()
+// A slow GET ends after one that was shown a later fare, or that wrote it.
+func overlappingScripts(s *stage) {
+	set, _ := s.another("us-east-2")
+	b := s.browser()
+	slow := b.send(http.MethodGet, "nil", s.east, s.get("never"))
+	set("fare", "399")
+	testutil.Eventually(s.T, "a new session sees the fare", func() bool {
+		return b.ask(http.MethodGet, s.east, s.get("fare")).body == "399"
+	})
+	b.send(http.MethodGet, "399", s.east, s.get("fare"))()
+	slow()
+	b.requirePast()
+	b.send(http.MethodGet, "399", s.west, s.get("fare"))()
+
+	slow = b.send(http.MethodGet, "ok", s.east, s.set("other", "v"))
+	b.send(http.MethodGet, "ok", s.east, s.set("fare", "420"))()
+	slow()
+	b.requirePast()
+	b.send(http.MethodGet, "420", s.west, s.get("fare"))()
+}
+
+// Each request writes in parallel branches and in a callee, and still takes one cookie.
+func busyPage(s *stage) {
+	const requests, branches = 100, 3
+	b := s.browser()
 	var keys, values []string
-	for i := range 60 {
-		keys, values = append(keys, "k"+strconv.Itoa(i)), append(values, "v")
-		burst = append(burst, b.send(http.MethodPost, "ok", s.east, s.set(keys[i], "v")))
+	overlap(requests, func(i int) func() {
+		spread := step{Op: "spread"}
+		for branch := range branches {
+			key := fmt.Sprint(i, ":", branch)
+			keys, values, spread.Keys = append(keys, key), append(values, s.key(key)), append(spread.Keys, s.key(key))
+		}
+		call := step{Op: "call", URL: s.driver + "/run", Value: encode(s.east, s.set("callee", "v"))}
+		return b.send([]string{http.MethodGet, http.MethodPost}[i%2], "ok ok ok", s.east, call, spread, s.set("last", "v"))
+	})
+	b.requirePast()
+	// By default, nginx takes 8 KB in a header of a request.
+	if header := fmt.Sprint(b.jar.Cookies(b.site)); len(header) > 8000 {
+		s.Errorf("%d requests leave %d cookies of %d bytes", requests, len(b.jar.Cookies(b.site)), len(header))
 	}
-	for _, arrive := range slices.Backward(burst) {
-		arrive()
+	b.send(http.MethodGet, "", s.west, []step{}...) // uses no cache, which would merge the tokens
+	for range requests / 10 {
+		b.send(http.MethodGet, strings.Join(values, ","), s.west, s.mget(keys...))()
+		b.requirePast()
 	}
-	if cookies := b.jar.Cookies(b.site); len(cookies) != len(burst)+1 {
-		s.Errorf("the browser has %d cookies after %d writes", len(cookies), len(burst))
+	if cookies := b.jar.Cookies(b.site); len(cookies) != 1 {
+		s.Errorf("later responses leave %d cookies", len(cookies))
 	}
-	b.send(http.MethodPost, strings.Join(values, ","), s.west, s.mget(keys...))()
-	if cookies := b.jar.Cookies(b.site); len(cookies) != 2 {
-		s.Errorf("the next response leaves %d cookies", len(cookies))
+}
+
+// Browsers keep 150 of a site's cookies once it has over 180.
+func fullBrowser(s *stage) {
+	b := s.browser()
+	overlap(150, func(i int) func() { return b.send(http.MethodGet, "ok", s.east, s.set("k", strconv.Itoa(i))) })
+	got := b.ask(http.MethodGet, s.west, s.get("k"))
+	if got.status != http.StatusBadRequest || !strings.Contains(got.body, "may have dropped") || len(got.cookies) > 0 {
+		s.Errorf("got %d %q and the cookies %v", got.status, got.body, got.cookies)
+	}
+	b.idle(60)
+	for i := range 150 {
+		b.jar.SetCookies(b.site, []*http.Cookie{{Name: "wp.site-" + strconv.Itoa(i), Value: "1", Path: "/"}})
+	}
+	b.send(http.MethodGet, "ok", s.east, s.set("k", "v"))()
+	b.send(http.MethodGet, "v", s.west, s.get("k"))()
+	if cookies := b.jar.Cookies(b.site); len(cookies) != 151 {
+		s.Errorf("of the site's 150 cookies and the token's, %d are left", len(cookies))
 	}
 }
 
@@ -137,7 +240,7 @@ func idleBrowser(s *stage) {
 		slowRead()
 		b.idle(59)
 		kept := b.jar.Cookies(b.site)
-		if len(given) == 0 || !slices.ContainsFunc(kept, func(c *http.Cookie) bool { return c.Value == given[0].Value }) {
+		if len(given) == 0 || !slices.ContainsFunc(kept, func(c *http.Cookie) bool { return c.String() == given[0].String() }) {
 			s.Errorf("a %s gave the browser %v, and it has kept %v", method, given, kept)
 		}
 		b.send(http.MethodGet, method+",v", s.west, s.mget("k", "other"))
@@ -153,12 +256,12 @@ func forgedCookies(s *stage) {
 	future.Now += stamp.Span(time.Hour)
 	for _, value := range []string{"garbage", "", "<b>", s.token[1:], foreign.String(), strings.Repeat(future.String()+".", 80) + "new"} {
 		b := s.browser()
-		b.forge(client.Header, value)
-		b.forge(client.Header+"-0123456789ab", s.token)
+		b.forge(value)
+		b.forge(s.token)
 		b.send(http.MethodGet, "v", s.west, s.get("k"))
 	}
 	b := s.browser()
-	b.forge(client.Header, future.String())
+	b.forge(future.String())
 	b.send(http.MethodGet, "!BADTOKEN", s.east, s.get("never"))()
 	b.send(http.MethodGet, "nil", s.east, s.get("never"))
 }

@@ -58,7 +58,7 @@ const MAX_JOINED = 64;
 
 /** Talks to the servers of one region. Every call uses `Session.current()`. */
 export class Client {
-  readonly #compacting = new WeakMap<Session, Promise<void>>();
+  readonly #compacting = new WeakMap<Session, Promise<number>>();
   readonly #quick: Cache = {
     fallbacks: new Fallbacks(),
     now: () => this.region.now,
@@ -173,22 +173,31 @@ export class Client {
     const session = Session.current();
     const merge = async (token: string) => {
       session.merge(token);
-      await this.compact(session).catch(() => {}); // the rows are cached
+      await this.compactAfterCall(session);
     };
     await this.compact(session);
     return new Warmer({ region: this.region, token: forServer(session.tokens()), expiry: expiry(options), merge }, options).run(rows);
   }
 
   /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
-  async compact(session: Session, quick = false): Promise<void> {
-    while (session.tokens().length > FEW_TOKENS) {
+  compact(session: Session, quick = false): Promise<void> {
+    return this.#mergeDownTo(FEW_TOKENS, session, quick);
+  }
+
+  /** `compact` for when a call has succeeded, so that a bad branch is left for the next to report. It leaves a browser one token. @internal */
+  compactAfterCall(session: Session, quick = false): Promise<void> {
+    return this.#mergeDownTo(session.inCookies ? 1 : FEW_TOKENS, session, quick).catch(() => {});
+  }
+
+  async #mergeDownTo(most: number, session: Session, quick: boolean): Promise<void> {
+    while (session.tokens().length > most) {
       let merging = this.#compacting.get(session);
       if (!merging) {
         merging = this.#mergeSome(session, quick).finally(() => this.#compacting.delete(session));
         this.#compacting.set(session, merging);
       }
       try {
-        await merging;
+        most = Math.max(most, await merging);
       } catch (error) {
         if (error instanceof WaypointError && error.retryable) return;
         throw error;
@@ -196,9 +205,12 @@ export class Client {
     }
   }
 
-  async #mergeSome(session: Session, quick: boolean): Promise<void> {
+  /** Returns how many tokens they have become: one for each cluster. */
+  async #mergeSome(session: Session, quick: boolean): Promise<number> {
     const sent = session.tokens().slice(0, MAX_JOINED);
-    session.advance(sent, String(await this.region.run("WP.MERGE", [forServer(sent)], undefined, quick).catch(failIn(session))));
+    const merged = String(await this.region.run("WP.MERGE", [forServer(sent)], undefined, quick).catch(failIn(session)));
+    session.advance(sent, merged);
+    return merged.split(".").length;
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
@@ -215,7 +227,7 @@ export class Client {
     const reply = await running.catch(failIn(session));
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
-    await this.compact(session, quick).catch(() => {}); // the call has succeeded, and the next one reports a bad branch
+    await this.compactAfterCall(session, quick);
     return values;
   }
 

@@ -1,49 +1,55 @@
-// A browser carries the token in cookies. It keeps the last one that it gets of a name, so a slow response could
-// replace a later token. A request that may write, or that asks for a page, therefore gets a cookie with a name of its
-// own, in place of those that it brought. Other reads share one name: a page may send hundreds at once, and proxies
-// limit the size of headers.
-import { randomBytes } from "node:crypto";
-import type { IncomingMessage } from "node:http";
-import { HEADER, type Session } from "./session.js";
+// A browser keeps the last cookie that it gets of a name, in whatever order responses arrive. So a token is carried in
+// a cookie's name, where no other can replace it. A response removes only cookies that came with its request, and sets
+// the token that covers them. journal/cookies.md shows that fewer names would lose tokens.
+import { randomInt } from "node:crypto";
+import { WaypointError } from "./errors.js";
+import type { Session } from "./session.js";
 import { isWhole } from "./token.js";
 
-const NAME = new RegExp(`^${HEADER}(-[0-9a-f]{12})?$`);
-const MAX_CHARS = 2048;
-/** Far longer than replication takes, and the longest that a token which cannot be served holds a user up. */
+const PREFIX = "wp.";
+const NAME = /^\s*wp\.([\w-]+)=/;
+/** Far longer than replication takes, and the longest that cookies which cannot be served hold a user up. */
 const SECONDS = 60;
+/** Keeps a response's header within the 4 KB that proxies allow. */
+const MAX_REMOVALS = 20;
+/** So does leaving out the token's own header, which a browser does not need, while it joins many cookies. */
+export const MAX_HEADER_CHARS = 1024;
+/**
+ * Once a site has over 180 cookies, browsers keep 150, though not all need come with each request. They drop others
+ * before the latest 30 of low priority.
+ */
+const [FULL_JAR, SAFE_TOKENS] = [140, 30];
 
 /** The caller of a request that came without a token. A damaged cookie counts for nothing. */
 export class Browser {
-  readonly #names: string[] = [];
-  readonly #sharesName: boolean;
-  readonly #arrivedWith: string;
+  readonly #brought: string[];
 
-  constructor(private readonly session: Session, { method = "GET", headers }: IncomingMessage) {
-    this.#sharesName = ["GET", "HEAD", "OPTIONS"].includes(method) && !headers.accept?.includes("text/html");
-    for (const cookie of headers.cookie?.split(";") ?? []) {
-      const [name = "", token = ""] = cookie.trim().split("=");
-      if (!NAME.test(name) || this.#names.includes(name)) continue;
-      this.#names.push(name);
-      if (token.length <= MAX_CHARS && isWhole(token)) session.merge(token);
+  /** Merges the tokens in a Cookie header. It throws BADTOKEN if some may be missing. */
+  constructor(private readonly session: Session, header = "") {
+    const cookies = header.split(";");
+    this.#brought = cookies.flatMap((cookie) => NAME.exec(cookie)?.[1] ?? []).filter(isWhole);
+    if (cookies.length >= FULL_JAR && this.#brought.length >= SAFE_TOKENS) {
+      throw new WaypointError("BADTOKEN", "too many requests overlapped, so the browser may have dropped cookies with their tokens; try again in a minute");
     }
-    this.#arrivedWith = session.export();
+    for (const token of this.#brought) session.merge(token);
+    session.inCookies = true;
   }
 
-  /** The values of Set-Cookie that give it the session's token, or take a broken one away. */
+  /** The values of Set-Cookie that give it the session's tokens in place of those that it brought, or take a broken session's away. */
   cookies(cacheControl: string): string[] {
-    if (this.session.broken) return this.#names.map(removeCookie);
-    const token = this.session.export();
-    if (token === this.#arrivedWith || token.length > MAX_CHARS || /public|s-maxage/i.test(cacheControl)) return [];
-    if (this.#sharesName) return [setCookie(HEADER, token, SECONDS)];
-    const own = setCookie(`${HEADER}-${randomBytes(6).toString("hex")}`, token, SECONDS);
-    return [own, ...this.#names.filter((name) => name !== HEADER).map(removeCookie)];
+    if (!this.session.broken && /public|s-maxage/i.test(cacheControl)) return [];
+    const current = this.session.broken ? [] : this.session.tokens();
+    const replaced = without(this.#brought, current);
+    const given = replaced.length > 0 ? current : without(current, this.#brought);
+    // Overlapping responses pick different ones, and so remove more between them.
+    while (replaced.length > MAX_REMOVALS) replaced.splice(randomInt(replaced.length), 1);
+    return [
+      ...given.map((token) => `${PREFIX}${token}=1; Path=/; Max-Age=${SECONDS}; HttpOnly; SameSite=Lax; Priority=Low`),
+      ...replaced.map((token) => `${PREFIX}${token}=; Path=/; Max-Age=0`),
+    ];
   }
 }
 
-function setCookie(name: string, token: string, seconds: number): string {
-  return `${name}=${token}; Path=/; Max-Age=${seconds}; HttpOnly; SameSite=Lax`;
-}
-
-function removeCookie(name: string): string {
-  return setCookie(name, "", 0);
+function without(all: readonly string[], some: readonly string[]): string[] {
+  return all.filter((token) => !some.includes(token));
 }

@@ -49,7 +49,7 @@ async function exchange(cache: Client, session: Session, request: Request, optio
     await response.body?.cancel();
     throw error;
   }
-  await cache.compact(session).catch(() => {}); // the callee has answered, and the next call reports a bad branch
+  await cache.compactAfterCall(session, session.inCookies); // a browser's is merged after every hop, so not at length in an outage
   return response;
 }
 

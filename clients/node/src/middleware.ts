@@ -1,6 +1,6 @@
 import { AsyncResource } from "node:async_hooks";
 import type { IncomingMessage, ServerResponse } from "node:http";
-import { Browser } from "./cookie.js";
+import { Browser, MAX_HEADER_CHARS } from "./cookie.js";
 import { WaypointError } from "./errors.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
@@ -26,9 +26,11 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
     const session = sessions.get(request) ?? new Session();
+    let browser: Browser | undefined;
     try {
       if (token !== undefined && !isWhole(token)) throw new WaypointError("BADTOKEN", "the token is empty, damaged or cut short");
       if (token !== undefined || !isEntryPoint?.(request)) session.merge(token);
+      if (cookies && token === undefined && !sessions.has(request)) browser = new Browser(session, request.headers.cookie);
     } catch (error) {
       response.writeHead(400, { "content-type": "text/plain; charset=utf-8" }).end(`${error}\n`);
       return;
@@ -38,7 +40,7 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
         sessions.set(request, session);
         if (token === undefined) tokenless.add(request);
         keepCurrent(request, session);
-        answerWithToken(response, session, cookies && token === undefined ? new Browser(session, request) : undefined);
+        answerWithToken(response, session, browser);
         // Otherwise their listeners would run in the socket's context.
         request.emit = AsyncResource.bind(request.emit.bind(request));
         response.emit = AsyncResource.bind(response.emit.bind(response));
@@ -113,7 +115,8 @@ function answerWithToken(response: ServerResponse, session: Session, browser?: B
     const relayed = response.getHeader(HEADER);
     if (relayed !== undefined) session.relay(String(relayed));
     sentToken = session.exportToCaller();
-    response.setHeader(HEADER, sentToken);
+    if (browser && sentToken.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
+    else response.setHeader(HEADER, sentToken);
     writeHead(...(browser ? setCookies(response, args, browser) : args));
   };
 

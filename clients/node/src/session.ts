@@ -21,6 +21,8 @@ export class Session {
   readonly #tokens = new Set<string>();
   /** Whether a call in the task has failed with LOST or BADTOKEN, here or in a service that it called. @internal */
   broken = false;
+  /** Whether a browser is to keep its tokens, each of which then takes a cookie. @internal */
+  inCookies = false;
 
   /** Continues the task that exported the token. A missing token is an error, never a new session. */
   static import(token: string | null | undefined): Session {

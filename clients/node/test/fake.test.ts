@@ -66,8 +66,8 @@ inSession("a browser's cookie goes beside the application's, unless there are to
       response.writeHead(200, { "Set-Cookie": ["a=1", "b=2"] }).end();
     }),
   );
-  const names = async (path: string) => (await fetch(url + path)).headers.getSetCookie().map((cookie) => cookie.split("=")[0]);
-  assert.deepEqual([await names("/"), await names("/none")], [["a", "b", HEADER], ["a", "b"]]);
+  const names = async (path: string) => (await fetch(url + path)).headers.getSetCookie().map((cookie) => cookie.split(/[.=]/)[0]);
+  assert.deepEqual([await names("/"), await names("/none")], [["a", "b", "wp"], ["a", "b"]]);
 });
 
 inSession("a TTL without end, or a missing value, is refused", async () => {

@@ -8,7 +8,7 @@ import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/i
 import { seal, unseal } from "../src/token.js";
 import { inSession, serve } from "./serve.js";
 
-const call = sessionFetch({ compact: async () => {} } as unknown as Client);
+const call = sessionFetch({ compact: async () => {}, compactAfterCall: async () => {} } as unknown as Client);
 const tokenOf = (name: string) => seal(Buffer.from(name.padEnd(12)));
 const seen = () => Session.current().tokens().map((token) => String(unseal(token)).trim()).sort().join(" ");
 

@@ -118,14 +118,14 @@ def test_browsers_cookie_goes_beside_the_applications(fake: Fake, serve: Serve, 
         return []
 
     response = requests.get(serve(wsgi.Middleware(app, ["*"], cookies=cookies)))
-    assert response.cookies.keys() == (["a", HEADER] if cookies else ["a"])
+    assert [cookie.name.split(".")[0] for cookie in response.cookies] == (["a", "wp"] if cookies else ["a"])
 
 
 def test_crash_takes_a_broken_cookie_away(fake: Fake, serve: Serve) -> None:
     def app(_: WSGIEnvironment, __: StartResponse) -> Iterable[bytes]:
         return [fake.client.get("k") or b""]
 
-    response = requests.get(serve(wsgi.Middleware(app, ["*"])), cookies={HEADER: seal(bytes(20))})
+    response = requests.get(serve(wsgi.Middleware(app, ["*"])), cookies={f"wp.{seal(bytes(20))}": "1"})
     assert response.status_code == 500 and "Max-Age=0" in response.headers["set-cookie"]
 
 

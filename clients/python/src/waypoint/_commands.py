@@ -139,21 +139,27 @@ class Commands:
             else:
                 token, *replies[i] = reply if isinstance(reply, list) else [reply]
                 session._advance(sent, token.decode())
-        with suppress(WaypointError):  # the next call reports a bad branch
-            await self.compact(session, quick=True)
+        await self.compact_after_call(session, quick=True)
         return replies
 
-    async def compact(self, session: Session, quick: bool = False) -> None:
+    async def compact(self, session: Session, quick: bool = False, most: int = _FEW_TOKENS) -> None:
         """Keeps a session's token short after a wide fan-out. In an outage it stays long, which is still right."""
-        while len(branches := session._branches()) > _FEW_TOKENS:
+        while len(branches := session._branches()) > most:
             sent = branches[:_MAX_JOINED]
             try:
-                session._advance(sent, (await self.backend.run(["WP.MERGE", join(sent)], None, quick)).decode())
+                merged = (await self.backend.run(["WP.MERGE", join(sent)], None, quick)).decode()
             except WaypointError as error:
                 if error.retryable:
                     return
                 session._note_failure(error)
                 raise
+            session._advance(sent, merged)
+            most = max(most, len(merged.split(".")))  # one for each cluster
+
+    async def compact_after_call(self, session: Session, quick: bool) -> None:
+        """Leaves a browser one token. The call has succeeded, so a bad branch is left for the next to report."""
+        with suppress(WaypointError):
+            await self.compact(session, quick, 1 if session._in_cookies else _FEW_TOKENS)
 
     async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
         if self._trace is None:
@@ -188,8 +194,7 @@ class Commands:
             raise
         token, *values = reply if isinstance(reply, list) else [reply]
         session._advance(sent, token.decode())
-        with suppress(WaypointError):  # the call has succeeded, and the next one reports a bad branch
-            await self.compact(session, quick)
+        await self.compact_after_call(session, quick)
         return values
 
 

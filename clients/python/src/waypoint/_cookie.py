@@ -1,55 +1,64 @@
 """Carries a browser's token in cookies.
 
-A browser keeps the last cookie that it gets of a name, so a slow response could replace a later token. A request that
-may write, or that asks for a page, therefore gets a cookie with a name of its own, in place of those that it brought.
-Other reads share one name: a page may send hundreds at once, and proxies limit the size of headers.
+A browser keeps the last cookie that it gets of a name, in whatever order responses arrive. So a token is carried in a
+cookie's name, where no other can replace it. A response removes only cookies that came with its request, and sets the
+token that covers them. journal/cookies.md shows that fewer names would lose tokens.
 """
 
+import random
 import re
-import secrets
 from collections.abc import Iterable
 
 from ._token import is_whole
-from .session import HEADER, Session
+from .errors import WaypointError
+from .session import Session
 
-_NAME = re.compile(HEADER + "(-[0-9a-f]{12})?")
-_MAX_CHARS = 2048
-_SECONDS = 60  # far longer than replication takes, and the longest that a token which cannot be served holds a user up
+_PREFIX = "wp."
+_NAME = re.compile(rf"\s*{re.escape(_PREFIX)}([A-Za-z0-9_-]+)=")
+_SECONDS = 60  # far longer than replication takes, and the longest that cookies which cannot be served hold a user up
+_MAX_REMOVALS = 20  # keeps a response's header within the 4 KB that proxies allow
+MAX_HEADER_CHARS = 1024
+"""So does leaving out the token's own header, which a browser does not need, while it joins many cookies."""
+# Once a site has over 180 cookies, browsers keep 150, though not all need come with each request. They drop others
+# before the latest 30 of low priority.
+_FULL_JAR, _SAFE_TOKENS = 140, 30
 _SHARED_CACHE = re.compile("public|s-maxage", re.IGNORECASE)
 
 
 class Browser:
     """The caller of a request that came without a token. A damaged cookie counts for nothing."""
 
-    def __init__(self, session: Session, method: str, accept: str, cookies: str) -> None:
+    def __init__(self, session: Session, header: str) -> None:
+        """Merges the tokens in a Cookie header. It fails with BADTOKEN if some may be missing."""
+        cookies = header.split(";")
         self._session = session
-        self._shares_name = method in ("GET", "HEAD", "OPTIONS") and "text/html" not in accept
-        self._names: list[str] = []
-        for cookie in cookies.split(";"):
-            name, _, token = cookie.strip().partition("=")
-            if _NAME.fullmatch(name) and name not in self._names:
-                self._names.append(name)
-                if len(token) <= _MAX_CHARS and is_whole(token):
-                    session.merge(token)
-        self._arrived_with = session.export()
+        self._brought = [name[1] for name in map(_NAME.match, cookies) if name and is_whole(name[1])]
+        if len(cookies) >= _FULL_JAR and len(self._brought) >= _SAFE_TOKENS:
+            raise WaypointError(
+                "BADTOKEN",
+                "too many requests overlapped, so the browser may have dropped cookies with their tokens; "
+                "try again in a minute",
+            )
+        for token in self._brought:
+            session.merge(token)
+        session._in_cookies = True
 
     def is_stuck(self) -> bool:
         """Whether it has cookies that must be taken away."""
-        return self._session._broken and bool(self._names)
+        return self._session._broken and bool(self._brought)
 
     def cookies(self, response: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
-        """The headers that give it the session's token, or take a broken one away."""
-        if self._session._broken:
-            return [_set_cookie(name, "", 0) for name in self._names]
-        token = self._session.export()
+        """Headers that give it the session's tokens in place of those that it brought, or take a broken one's away."""
         shared = any(name.lower() == "cache-control" and _SHARED_CACHE.search(value) for name, value in response)
-        if token == self._arrived_with or len(token) > _MAX_CHARS or shared:
+        if shared and not self._session._broken:
             return []
-        if self._shares_name:
-            return [_set_cookie(HEADER, token, _SECONDS)]
-        own = _set_cookie(f"{HEADER}-{secrets.token_hex(6)}", token, _SECONDS)
-        return [own, *(_set_cookie(name, "", 0) for name in self._names if name != HEADER)]
-
-
-def _set_cookie(name: str, token: str, seconds: int) -> tuple[str, str]:
-    return "set-cookie", f"{name}={token}; Path=/; Max-Age={seconds}; HttpOnly; SameSite=Lax"
+        current = [] if self._session._broken else self._session._branches()
+        replaced = [token for token in self._brought if token not in current]
+        given = [token for token in current if replaced or token not in self._brought]
+        # Overlapping responses pick different ones, and so remove more between them.
+        removed = random.SystemRandom().sample(replaced, min(len(replaced), _MAX_REMOVALS))
+        cookies = [
+            *(f"{token}=1; Path=/; Max-Age={_SECONDS}; HttpOnly; SameSite=Lax; Priority=Low" for token in given),
+            *(f"{token}=; Path=/; Max-Age=0" for token in removed),
+        ]
+        return [("set-cookie", _PREFIX + cookie) for cookie in cookies]

@@ -5,7 +5,7 @@ from fnmatch import fnmatchcase
 from weakref import WeakKeyDictionary
 
 from . import _scope
-from ._cookie import Browser
+from ._cookie import MAX_HEADER_CHARS, Browser
 from ._token import is_whole
 from .errors import WaypointError
 from .session import HEADER, Session
@@ -55,10 +55,10 @@ class Exchange:
         self._outermost = self.session is not outer
         self._browser: Browser | None = None
 
-    def accept_cookies(self, method: str, accept: str, cookies: str) -> None:
-        """Takes a caller that sent no token for a browser."""
+    def accept_cookies(self, cookies: str) -> None:
+        """Takes a caller that sent no token for a browser. It fails with BADTOKEN if the request is to be refused."""
         if self._token is None and self._outermost:
-            self._browser = Browser(self.session, method, accept, cookies)
+            self._browser = Browser(self.session, cookies)
 
     def response_headers(self, headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """Adds the token, joined with any that the application relays from another service."""
@@ -68,8 +68,11 @@ class Exchange:
                 self.session._relay(value)
             else:
                 others.append((name, value))
-        cookies = self._browser.cookies(others) if self._browser else []
-        return [*others, (HEADER, self.session._export_to_caller()), *cookies]
+        token = self.session._export_to_caller()
+        if not self._browser:
+            return [*others, (HEADER, token)]
+        header = [(HEADER, token)] if len(token) <= MAX_HEADER_CHARS else []
+        return [*others, *header, *self._browser.cookies(others)]
 
     def set_streaming(self, streaming: bool) -> None:
         """Neither WSGI nor the usual ASGI servers have trailers, so a caller that awaits a token has had its last."""

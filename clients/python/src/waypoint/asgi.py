@@ -30,20 +30,17 @@ class Middleware:
             await self._app(scope, receive, send)
             return
         headers = _decode(scope["headers"])
-        method = scope.get("method", "GET")
-        entry_point = self._entry_points.match(method, scope["path"])
+        entry_point = self._entry_points.match(scope.get("method", "GET"), scope["path"])
         try:
             exchange = Exchange(token_in(headers), entry_point)
+            if self._cookies:
+                exchange.accept_cookies(";".join(value for name, value in headers if name.lower() == "cookie"))
         except WaypointError as error:
             if scope["type"] == "websocket":
                 await send({"type": "websocket.close", "code": 1008, "reason": error.code})
             else:
                 await _answer(send, 400, f"{error}\n".encode())
             return
-        if self._cookies:
-            accept = ",".join(value for name, value in headers if name.lower() == "accept")
-            cookies = ";".join(value for name, value in headers if name.lower() == "cookie")
-            exchange.accept_cookies(method, accept, cookies)
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
         response = _Response(exchange, send)

@@ -33,6 +33,7 @@ class Transport(httpx.BaseTransport):
         except WaypointError:
             response.close()
             raise
+        finish(self._cache._commands.compact_after_call(session, quick=True))
         return response
 
     def close(self) -> None:
@@ -54,6 +55,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         except WaypointError:
             await response.aclose()
             raise
+        await self._cache._commands.compact_after_call(session, quick=True)
         return response
 
     async def aclose(self) -> None:

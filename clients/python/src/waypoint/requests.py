@@ -46,6 +46,7 @@ class Adapter(HTTPAdapter):
         except WaypointError:
             response.close()
             raise
+        finish(self._cache._commands.compact_after_call(current, quick=True))
         underlying = response.raw._original_response
         if underlying.chunked and underlying.fp:
             underlying.fp = _TrailerReader(underlying.fp, current)

@@ -30,6 +30,7 @@ class Session:
         self._lock = threading.Lock()
         self._tokens: dict[str, None] = {}  # an ordered set
         self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
+        self._in_cookies = False  # a browser is to keep its tokens, each of which then takes a cookie
         self._streaming = False  # its response has left with the token, and has yet to end
 
     @classmethod

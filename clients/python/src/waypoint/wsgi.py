@@ -26,13 +26,12 @@ class Middleware:
         path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
         try:
             exchange = Exchange(environ.get(_ENVIRON_KEY), self._entry_points.match(environ["REQUEST_METHOD"], path))
+            if self._cookies:
+                exchange.accept_cookies(environ.get("HTTP_COOKIE", ""))
         except WaypointError as error:
             body = f"{error}\n".encode()
             start_response("400 Bad Request", plain_headers(body))
             return [body]
-        if self._cookies:
-            accept, cookies = environ.get("HTTP_ACCEPT", ""), environ.get("HTTP_COOKIE", "")
-            exchange.accept_cookies(environ["REQUEST_METHOD"], accept, cookies)
         response = _Response(exchange, start_response)
         try:
             with exchange.session:
