@@ -21,6 +21,7 @@ import (
 )
 
 func TestNodePackage(t *testing.T) {
+	// The build is incremental, so it rewrites no file that other tests may be loading.
 	run(t, exec.Command("npm", "run", "prepare"))
 	cluster := devtest.Start(t, devtest.Options{Regions: 2, Nodes: 3, NoRace: true})
 	cache := cluster.Client("us-west-2")
