@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
@@ -259,4 +260,52 @@ func writeComesLate(s *stage) {
 	s.want("455", s.west, s.row("k", "", "loaded 5", "loaded 5"))
 	setRow("440", 4)
 	s.want("455", s.east, s.row("k", "", "440 4", "455 5"))
+}
+
+// A delete cannot reach a region that is cut off, and no standby there has heard of it.
+func deleteBehindACut(s *stage) {
+	inNewSession := func(read step) string {
+		_, body, _ := s.post("/run", []string{token.New}, encode(s.west, read))
+		return body
+	}
+	s.want("400", s.east, s.row("fare", "", "400 1", "400 1"))
+	testutil.Eventually(s.T, "the west has the row", func() bool { return inNewSession(s.get("fare")) == "400" })
+	s.cluster.Fault("cut us-east")
+	defer s.cluster.Fault("heal")
+	s.want("ok", s.east, step{Op: "del", Key: s.key("fare"), Revision: 2})
+	read := s.row("fare", "", "400 1", "455 2")
+	s.want("455", s.west, read)
+	if got := inNewSession(s.get("fare")); got != "400" {
+		s.Errorf("a session that crosses no cut got %s", got)
+	}
+	s.cluster.Fault("heal")
+	testutil.Eventually(s.T, "the delete arrives", func() bool { return inNewSession(s.get("fare")) == "nil" })
+	if got := inNewSession(read); got != "455" {
+		s.Errorf("after the healing, a new session got %s", got)
+	}
+}
+
+// Some clients have a server merge a session's many branches before a call. A slow machine
+// makes fewer attempts, so counting them needs no limit of time.
+func mergeBeforeAFallback(s *stage) {
+	var branches []string
+	for i := range 9 {
+		set, session := s.another("us-east-1")
+		set(strconv.Itoa(i), "v")
+		branches = append(branches, session.Export())
+	}
+	s.token = strings.Join(branches, ".")
+	var merges atomic.Int32
+	down := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.MERGE" {
+			merges.Add(1)
+		} else if words[0] != "WP.ROWS" && words[0] != "WP.LOAD" {
+			return pass()
+		}
+		return []byte("-TRYAGAIN as the story has it\r\n")
+	})
+	s.want("455", down, s.row("fare", "", "400 1", "455 2"))
+	if merges.Load() > 8 { // two are usual, and a call's whole timeout has room for twelve
+		s.Errorf("the merge was tried %d times before the turn to the database", merges.Load())
+	}
 }

@@ -32,6 +32,7 @@ var stories = []struct {
 	{"a cache that cannot judge a row leaves it to the primary", unjudgedRow},
 	{"every copy of a message's header counts", copiedHeader},
 	{"a write succeeds although the merge after it fails", failedMerge},
+	{"a merge does not put off the turn to the database", mergeBeforeAFallback},
 	{"loads that race in two regions take no session back", racingLoads},
 	{"a write that races a load takes no session back", writeRacesLoad},
 	{"a write of a lower revision takes no session back", writeComesLate},
@@ -76,6 +77,7 @@ var stories = []struct {
 	{"a client that starts on a far server comes home", startAbroad},
 	{"a server on another machine is the first fallback", otherMachineFirst},
 	{"a far machine does not pass a neighbour that is listed before it", neighbourBeforeFarMachine},
+	{"a cut keeps a delete from other sessions, and only until it heals", deleteBehindACut},
 }
 
 func writesFollowTheToken(s *stage) {

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 )
 
 // Two fills answer misses of one moment, and each is sent again later.
@@ -68,5 +70,34 @@ func TestALateCopyOfAFillDoesNotEraseTheFirst(t *testing.T) {
 		w.expect(nil, w.ask(&call{m: m, op: op, keys: fill.keys, write: fill.write, session: miss.session, repeat: true}))
 		w.runFor(second)
 		w.shows(w.get(m, 0, fill.session), fill.write.number)
+	})
+}
+
+// A database that fails over may lose a commit, and with it a revision. The outdated
+// value is still stored, as an invalidated group's are.
+func TestARevisionCountsOnlyForAsLongAsAStandbyMayLag(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		do := func(op node.Op) *node.Op {
+			op.Keys, op.Done = numberedKey(0), func(*node.Op) {}
+			m.enter()
+			m.node.Submit(&op)
+			m.leave()
+			w.runFor(second)
+			return &op
+		}
+		fillLower := func(want error) {
+			miss := do(node.Op{Kind: node.Get, Load: &wire.LoadOptions{Prefix: []byte("new")}})
+			fill := do(node.Op{Kind: node.Fill, Token: miss.Token, Ticket: miss.Results[0].Ticket, Value: []byte("new"), Revision: 900})
+			if !errors.Is(fill.Err, want) {
+				w.failf("the fill got %v, not %v", fill.Err, want)
+			}
+		}
+		w.runFor(second)
+		do(node.Op{Kind: node.Set, Value: []byte("old"), Revision: 1000})
+		w.runFor(wire.StandbyLag - 5*second)
+		fillLower(node.ErrStale)
+		w.runFor(5 * second)
+		fillLower(nil)
 	})
 }
