@@ -8,6 +8,7 @@
 package plan
 
 import (
+	"net"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -51,6 +52,12 @@ type Node struct {
 
 func (n Node) open() bool    { return n.Health == Alive && !n.Draining }
 func (n Node) leaving() bool { return n.Health == Dead || n.Draining }
+
+// machine names the host that the node is reached at.
+func (n Node) machine() string {
+	host, _, _ := net.SplitHostPort(n.PeerAddr)
+	return host
+}
 
 // ReplicaSet is the three nodes that should hold a shard, in rising order.
 type ReplicaSet [topology.Replicas]topology.NodeID

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -24,16 +25,21 @@ type world struct {
 func newWorld(t *testing.T, nodes, zones, shards int) *world {
 	w := &world{T: t}
 	w.add(nodes, zones)
+	w.found(shards)
+	return w
+}
+
+// found makes the first placement.
+func (w *world) found(shards int) {
 	var list []topology.Node
 	for _, n := range w.nodes {
 		list = append(list, n.Node)
 	}
 	var err error
 	if w.groups, err = topology.Place(list, shards); err != nil {
-		t.Fatal(err)
+		w.Fatal(err)
 	}
 	w.target = TargetOf(w.groups)
-	return w
 }
 
 func (w *world) add(count, zones int) {
@@ -202,6 +208,47 @@ func TestLostMachine(t *testing.T) {
 	t.Logf("%d moves on return; %d replica sets; busiest node has %d replicas", w.settle(), w.replicaSets(), w.busiest())
 	w.expect("replica sets", w.replicaSets(), 33)
 	w.expect("busiest", w.busiest(), 8)
+}
+
+// Nodes join machine by machine, and those of one machine are found dead a few at a time.
+func TestALostMachineIsSharedOut(t *testing.T) {
+	const machines, each, lost = 12, 10, 7
+	for name, place := range map[string]func(node int) (zone, host int){
+		"a machine is a zone":         func(node int) (int, int) { return node / each, node / each },
+		"each node has its own host":  func(node int) (int, int) { return node / each, node },
+		"a zone has several machines": func(node int) (int, int) { return node / each % 3, node / each },
+	} {
+		w := &world{T: t}
+		w.add(machines*each, 1)
+		for i := range w.nodes {
+			zone, host := place(i)
+			w.nodes[i].Zone, w.nodes[i].PeerAddr = fmt.Sprint(zone), fmt.Sprintf("host%d:%d", host, 7000+i)
+		}
+		w.found(160)
+		before := w.target.Load()
+		for i := range each {
+			w.nodes[lost*each+i].Health = Silent
+		}
+		for i := range each {
+			w.nodes[lost*each+i].Health = Dead
+			w.step()
+		}
+		w.settle()
+		gains := map[int]int{}
+		for i, n := range w.nodes {
+			if gain := w.load(i) - before[n.ID]; gain > 0 {
+				gains[i/each] += gain
+			}
+		}
+		// Only the machines of the same zone fit, if there are three zones.
+		heirs := machines - 1
+		if zone, _ := place(lost * each); zone != lost {
+			heirs = machines/3 - 1
+		}
+		if most, even := slices.Max(slices.Collect(maps.Values(gains))), 40/heirs; most > even+2 {
+			t.Errorf("%s: one machine took %d of 40 replicas, where %d is even: %v", name, most, even, gains)
+		}
+	}
 }
 
 func TestGrowAndShrink(t *testing.T) {

@@ -63,6 +63,11 @@ func (p *planner) evacuate() {
 // heir picks a third node for two partners. Best is a spare, or a former spare
 // that sits with nobody else, because then the replica set stays a replica set. Otherwise the
 // replicas are spread by load, leaning to nodes that have links to the partners.
+//
+// Most nodes cost the same. Of those it picks one on the machine and in the zone with the least
+// load, and there one that has lost no partner. A machine that took over from many dead nodes
+// at once would stall, and with it the groups in which it has one of the two replicas left.
+// See journal/spreading-a-rebuild.md.
 func (p *planner) heir(partners pair) topology.NodeID {
 	shared := map[topology.NodeID]int{}
 	linked := map[topology.NodeID][2]int{}
@@ -80,8 +85,9 @@ func (p *planner) heir(partners pair) topology.NodeID {
 			}
 		}
 	}
+	bereft, machines, zones := p.bereft(), p.meanLoad(Node.machine), p.meanLoad(func(n Node) string { return n.Zone })
 	var best topology.NodeID
-	var bestCost int
+	var bestRank []float64
 	for _, n := range p.list {
 		if !n.open() || !p.fits(n.ID, partners) {
 			continue
@@ -90,11 +96,44 @@ func (p *planner) heir(partners pair) topology.NodeID {
 		if shared[n.ID] == p.load[n.ID] {
 			cost = -7 - shared[n.ID]
 		}
-		if best == 0 || cost < bestCost {
-			best, bestCost = n.ID, cost
+		rank := []float64{float64(cost), machines[n.machine()], zones[n.Zone], float64(bereft[n.ID])}
+		if best == 0 || slices.Compare(rank, bestRank) < 0 {
+			best, bestRank = n.ID, rank
 		}
 	}
 	return best
+}
+
+// bereft counts, for each node, the replicas that are out in its groups. It serves their
+// reads, and is the source of their copies.
+func (p *planner) bereft() map[topology.NodeID]int {
+	out := map[topology.NodeID]int{}
+	for _, g := range p.groups {
+		members := holders(g)
+		for i, id := range members {
+			if p.byID[id].Health != Alive {
+				for _, partner := range members.without(i) {
+					out[partner]++
+				}
+			}
+		}
+	}
+	return out
+}
+
+// meanLoad returns the mean load of the open nodes in each place.
+func (p *planner) meanLoad(place func(Node) string) map[string]float64 {
+	loads, nodes := map[string]float64{}, map[string]float64{}
+	for _, n := range p.list {
+		if n.open() {
+			loads[place(n)] += float64(p.load[n.ID])
+			nodes[place(n)]++
+		}
+	}
+	for at := range loads {
+		loads[at] /= nodes[at]
+	}
+	return loads
 }
 
 // relieve makes a spare the third node of the pair where that evens the load
