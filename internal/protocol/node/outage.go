@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -93,10 +94,19 @@ func (n *forwarding) mayHaveQuorum(p part) bool {
 
 func (n *forwarding) hasQuorum(p part, counts func(*peer) bool) bool {
 	counted := 0
-	for _, to := range n.routes[p.shard] {
-		if to == n.self || to.up && counts(to) {
+	for place, to := range n.routes[p.shard] {
+		if (to == n.self || to.up && counts(to)) && (place < topology.Replicas || n.hasJoined(to, p.shard)) {
 			counted++
 		}
 	}
 	return counted >= 2
+}
+
+// hasJoined reports whether a newcomer to a group may be serving by now. One that still
+// copies is in touch, but refuses every call, and is shunned for that.
+func (n *forwarding) hasJoined(newcomer *peer, shard keyspace.Shard) bool {
+	if newcomer == n.self {
+		return n.replicaOf[shard] != nil && n.replicaOf[shard].Current()
+	}
+	return n.env.Mono >= newcomer.shunnedUntil
 }
