@@ -113,6 +113,9 @@ func (r *rig) checkAnswers() {
 		if (a.outcome == "CLUSTERDOWN" || a.outcome == "MASTERDOWN") && strings.HasPrefix(a.command, "WP.") {
 			return false // only a plain command may get these
 		}
+		if a.outcome == "MASTERDOWN" && a.read() {
+			return false
+		}
 		return a.outcome == "" || retryable(a.outcome) || slices.Contains(r.expected, a.outcome)
 	}))
 	r.t.Logf("checked %d operations", len(r.ops))

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -215,7 +216,7 @@ func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
 				for i := range 40 {
 					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
 					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
-					past := w.askWithin(readWithin, wrote)
+					past := w.askWithin(promptly+replica.IdleBeat, wrote) // it waits for its past
 					// Once these are answered, every replica has its past.
 					for _, m := range w.regions[0] {
 						w.askWithin(readWithin, &call{m: m, keys: []int{0, 1}, session: past})
