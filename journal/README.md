@@ -189,6 +189,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [checking-the-third-copy](checking-the-third-copy.md) | checking that no client hears of a write too soon | current |
 | [fault-suite](fault-suite.md) | checking the promises on real processes | current |
 | [parts-and-tunables](parts-and-tunables.md) | splitting large types, and where the constants are | open |
+| [a-first-reading](a-first-reading.md) | where a newcomer to the code stumbled | current |
+| [tests-that-changed](tests-that-changed.md) | which tests became looser after cd69611, and whether they had to | current |
 | [shorter-ci](shorter-ci.md) | what made CI long, and lanes for the fault suite | open |
 | [partial-faults](partial-faults.md) | stutter, slowness and silent connections, and what they still cost | open |
 | [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |

@@ -40,4 +40,4 @@ Sorting them showed one timeout that is still a safety margin too: a replica's `
 
 ## Size
 
-The aim was under 44,500 lines in `internal/`, without tests and the laboratory. It was missed: there were 50,900, and new features have since made that 55,900. `deadcode` finds no function of the product that nothing reaches. A search for repeated runs of four lines finds imports, and pairs of wire messages with the same fields. So only removing a mechanism removes lines, and the largest is recovery.
+The aim was under 44,500 lines in `internal/`, without tests and the laboratory. It was missed: there were 50,900, and new features have since made that 55,900. `deadcode` finds no function of the product that nothing reaches. A search for repeated runs of four lines finds imports, and pairs of wire messages with the same fields. A later search by types, for fields that are never read or never set, and for exported names that nothing uses, found one function of one line. Comments and blank lines are a fifth of the total. So only removing a mechanism removes lines, and the largest is recovery.

@@ -8,8 +8,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// Only the registrar's council changes the table of scopes, one step at a time; see
-// topology.Scopes. Every council keeps the newest in its State, so that the table outlasts
+// Only the registrar's Raft group changes the table of scopes, one step at a time; see
+// topology.Scopes. Every Raft group keeps the newest in its State, so that the table outlasts
 // any region.
 
 func (all states) scopes() (newest *topology.Scopes) {

@@ -34,7 +34,7 @@ type State struct {
 	Invited  []string `json:"invited,omitempty"`
 	Charters []packet `json:"charters,omitempty"`
 
-	// Scopes is the newest table that the council has heard of; see scopes.go.
+	// Scopes is the newest table that the Raft group has heard of; see scopes.go.
 	Scopes *topology.Scopes `json:"scopes,omitempty"`
 }
 

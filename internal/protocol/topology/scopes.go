@@ -50,8 +50,8 @@ type Scopes struct {
 	Fenced bool  `json:"fenced,omitempty"`
 }
 
-// ScopesVersion orders tables. Step counts the changes, and Term tells those of a council
-// from one that an earlier council made and lost.
+// ScopesVersion orders tables. Step counts the changes, and Term tells those of a Raft group
+// from one that an earlier Raft group made and lost.
 type ScopesVersion struct {
 	Step uint64 `json:"step"`
 	Term uint64 `json:"term"`

@@ -59,7 +59,7 @@ func verdict(entries []*Entry) (version stamp.Version, live bool) {
 	miss, highest := MissOf(&top.Record), slices.MaxFunc(writes, byVersion).Version
 	outdated := slices.ContainsFunc(entries, func(e *Entry) bool {
 		clashes := e.Flags == Filled && !slices.Equal(e.Value, top.Value) && e.From > miss.Seen.At(e.log())
-		return e.From >= miss.Floor && (clashes || RevisionOf(&top.Record).Below(RevisionOf(&e.Record)))
+		return e.From >= miss.Floor && (clashes || historyOf(&top.Record).revision.Below(historyOf(&e.Record).revision))
 	})
 	return top.Version, !outdated && !slices.ContainsFunc(writes, func(e *Entry) bool {
 		followed := e.Version == highest && miss.Version == highest

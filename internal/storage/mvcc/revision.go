@@ -98,9 +98,6 @@ func SetRevision(write *Record, revision Revision) {
 	}
 }
 
-// RevisionOf returns the revision of a fill's row.
-func RevisionOf(fill *Record) Revision { return historyOf(fill).revision }
-
 // highestRevision returns the highest revision that the entry brings.
 func (e *Entry) highestRevision() Revision {
 	if len(e.History) == 0 {

@@ -1,0 +1,39 @@
+# Tests that changed
+
+## The problem
+
+A test that is edited along with the code no longer checks that code independently. So a model that had made none of the changes read the edits to the Go tests, `test/witness` and the oracle between cd69611 and 7cab15d, and the edits to newer tests that were known to loosen them. Most were renames. No fault test's time limit, memory limit or seed had changed. Values became incompressible, so that they take the room that they took before.
+
+## Looser than they needed to be
+
+| test | what had changed | now |
+| --- | --- | --- |
+| Restores, in the fault suite and the simulator | They took `LOST` for `TRYAGAIN` at any time. It is right only once every node has answered. | `LOST` fails while a node is down or cut off. |
+| The fault suite's verdict | It took `MASTERDOWN` for any plain command. | A read that gets it fails. |
+| `TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived` | A write that now [waits for its past](waiting-for-arrival.md) got a read's whole time, in place of 20 ms. | 20 ms and one idle heartbeat. |
+| `TestDistantServerIsNotSilent` | Its fake was wrong to charge two trips for one write. But the mended one let `WP.WAITS` go free however it was sent. | It is free only in one write with `WP.UNORDERED`. |
+| `TestCopiesFollowTheLoad` | Credits became a rate. Its bounds are the same, but it only reads that rate, and no test saw a copy keep to it. | `TestACopyKeepsToItsRate`, which fails if steps are not charged. |
+
+The first draft of that last test sent 8 MB at once. Its entries were unsettled, and a step that had no settled record was charged nothing, as at cd69611.
+
+## Looser because the behaviour changed
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestAWriteIsNotTakenAcrossACut` | A healthy hop has 29 ms, or 72 on a node with no replica, where it had 5. | Writes wait for their past. The limits are one idle heartbeat and three, and the refusals are checked as before. |
+| `TestHonestWritesAreNotHeld` | The session reads before it writes. | The 5 ms stay. The test above times the first write. |
+| The cookie story | A writer's cookie may last 60 s, not 5. | The old bound required [a lost write](cookies.md#which-cookie). A new story requires the 60 s. |
+| A busy region | Each session is retried once, where 500 shared 100 retries. | [Deliberate](gate-for-busy-machines.md), and the count is now exact. |
+| The Go client on a machine of several nodes | The test that it divides keys among them is gone. | So is that behaviour, which [the relay replaced](one-link-for-a-machine.md). |
+| Hedges and deadlines in `node` | The test of a budget for hedges is gone, and a read in a queue has up to 1 s more. | [Deliberate](hedging-only-round-silence.md). A new case requires that a growing queue gets no hedge at all. |
+| `TestNobodyReadsAWriteThatTwoMachinesCanLose` | Its old workload may now end in misses. A lighter one may not. | [Deliberate](asking-before-hiding.md#what-times-cannot-tell), and a real cost. Stale values still fail both. |
+| Destroyed groups | One that has a disk left needs `waypoint recover`. | [Deliberate](asking-before-hiding.md). |
+| `TIMEOUT` for `TRYAGAIN` | Many tests take both. | As strict: the fault suite fails any call that gets the wrong one of the two. |
+| The oracle | Fills of different values may cancel each other. | [Deliberate](rows-that-never-go-back.md). It also checks more: rows, and which writes excuse a miss. |
+| Schedules with scopes | Far reads get 2 s, and a scope's region that is cut off or lost excuses refusals, `LOST` and misses. No data is destroyed while a scope is founded. | They are new, and the others are judged as before. A loss during founding is untested. |
+
+## As strict as before
+
+`TestASealBehindTheHorizonHangsNoSnapshot` stops other clients, and in return tolerates no violation. The test of metrics uses a bare connection, since the client leaves a slow node, and asserts the same. The gate's limits are the old constants, written out. Stories with `overlookCuts` need a write that nodes now refuse, and keep their assertions.
+
+`scripts/test` runs the simulator under the race detector for 20 schedules only, since that makes it ten times as slow. Those are now the whole check that local reads change nothing.
