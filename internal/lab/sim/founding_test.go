@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
@@ -36,6 +37,31 @@ func TestAStaleMapThatSaysFoundingStartsNoSecondGroup(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The second scope reaches the former holders by their links, and the moves before it do not.
+// All nodes had agreed with the founder's map a moment ago, for the first.
+func TestFormerHoldersFoundNoGroupForANewScope(t *testing.T) {
+	direct(t, Chaos, []int{6, 3}, asItIs, func(w *world) {
+		former, present := w.machines[:3], w.machines[3:6]
+		w.runFor(second)
+		w.propose(1, 3)
+		w.awaitScopes()
+		for _, m := range former {
+			m.mapsFrom = w.now + 3*second
+		}
+		defer w.cutBetween(former[:1], present)()
+		w.moveGroup(present)
+		w.propose(0, 1)
+		w.runFor(second)
+		for _, m := range former {
+			for _, s := range m.node.Status().Replicas {
+				if s.State == replica.Active {
+					w.failf("%v has a second group of shard %d", m, s.Shard)
+				}
+			}
+		}
+	})
 }
 
 func TestARecoveryNeedsNoMajorityOfNodes(t *testing.T) {

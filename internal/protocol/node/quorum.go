@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
@@ -33,6 +34,13 @@ func (n *pings) hearMap(from topology.NodeID, version uint64) {
 		n.maps = map[topology.NodeID]heardMap{}
 	}
 	n.maps[from] = heardMap{version, n.env.Mono}
+}
+
+// checkMapAgain forgets who agreed with the map. A new scope comes by links, and so may bring
+// this node a replica of slots that have moved away since they did.
+func (n *pings) checkMapAgain() {
+	n.env.MapCurrent = false
+	maps.DeleteFunc(n.maps, func(_ topology.NodeID, heard heardMap) bool { return heard.version <= n.mapVersion() })
 }
 
 func (n *pings) tickQuorumCheck() {
