@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
@@ -18,37 +19,72 @@ func TestAClaimedTimeInAnOutageHarmsNoReader(t *testing.T) {
 	for name, readIn := range map[string]int{"read where it was written": 0, "read in the region that was out": 1} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3}, overlookCuts, func(w *world) {
-				near, far := w.regions[0][0], w.regions[1]
 				w.runFor(second)
-				for _, m := range far {
-					m.stop(ms)
-				}
-				w.runFor(second)
-				claim := token.Token{Cluster: near.view.Cluster, Now: near.clock(), Visited: 3}
-				claim.Cut[1] = claim.Now
-				write := w.ask(w.forgedCall(near, &claim, node.Set, 0))
-				w.expect(nil, write)
-				for _, m := range far {
-					m.start()
-				}
-				var readers []*call
-				for range 1500 {
-					c := &call{m: pick(w.dice, w.regions[readIn]...), keys: []int{0}, session: newSession(), then: func(*call) {}}
-					readers = append(readers, c)
-					w.send(c, 0)
-					w.runFor(ms)
-				}
-				w.runFor(second)
-				for _, c := range readers {
-					if c.op.Err == nil && c.got[0] == write.write.number {
-						w.expect(nil, w.get(far[0], 1, c.session))
-						return
-					}
-				}
-				w.failf("nobody read the write")
+				w.claimAnOutage(second, readIn)
 			})
 		})
 	}
+}
+
+// Replicas resume once their ceilings have passed, so the outage's length goes by when they stop.
+func TestAClaimedTimeInAShortOutageHarmsNoReader(t *testing.T) {
+	for after := stamp.Time(0); after < replica.CeilingLead; after += 80 * ms {
+		t.Run(fmt.Sprint(after.Duration()), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, overlookCuts, func(w *world) {
+				w.runFor(second + after)
+				w.claimAnOutage(10*ms, 0)
+			})
+		})
+	}
+}
+
+// claimAnOutage stops region 1, and has a forger in region 0 write with a time at which
+// that was down. The first to read that write must then be served in region 1.
+func (w *world) claimAnOutage(down stamp.Time, readIn int) {
+	near, far := w.regions[0][0], w.regions[1]
+	stopAll(far)
+	w.runFor(down)
+	claim := token.Token{Cluster: near.view.Cluster, Now: near.clock(), Visited: 3}
+	claim.Cut[1] = claim.Now
+	write := w.ask(w.forgedCall(near, &claim, node.Set, 0))
+	w.expect(nil, write)
+	startAll(far)
+	var readers []*call
+	for range 1500 {
+		c := &call{m: pick(w.dice, w.regions[readIn]...), keys: []int{0}, session: newSession(), then: func(*call) {}}
+		readers = append(readers, c)
+		w.send(c, 0)
+		w.runFor(ms)
+	}
+	w.runFor(second)
+	for _, c := range readers {
+		if c.op.Err == nil && c.got[0] == write.write.number {
+			w.expect(nil, w.get(far[0], 1, c.session))
+			return
+		}
+	}
+	w.failf("nobody read the write")
+}
+
+// The fourth node has no replica, and keeps the time until it too is stopped. The only
+// time on any disk is then the name of the restart.
+func TestSlowClocksDoNotWaitForTheNameOfARestart(t *testing.T) {
+	direct(t, Disaster, []int{4}, asItIs, func(w *world) {
+		w.runFor(second)
+		holders := w.machines[:3]
+		restore(holders)
+		w.rebuiltFrom, w.rebuiltBy = w.now+1, stamp.Never
+		w.destroyed(0, w.groups(0)[0])
+		w.giveUp(0, w.groups(0)[0], holders)
+		for _, m := range w.machines {
+			m.skew, m.view = -hour, w.control.current
+			m.start()
+		}
+		w.runFor(second)
+		stopAll(w.machines)
+		startAll(w.machines)
+		w.awaitReady()
+	})
 }
 
 func TestAnyWallClockOfARegionHoldsBackALeap(t *testing.T) {

@@ -79,6 +79,16 @@ func (e *Env) ReplayProposed(m *wire.Proposed) {
 	}
 }
 
+// LastNamed returns the latest name that the node has journalled, announced or not. Groups
+// wait for the clock to pass it, so that must not start again far behind.
+func (e *Env) LastNamed() stamp.Time {
+	last := e.Restart
+	for _, p := range e.Restarts.proposals {
+		last = max(last, p.Name)
+	}
+	return last
+}
+
 // Offers returns the proposals that are on this node's disk.
 func (e *Env) Offers() (offers []wire.Offer) {
 	for _, p := range e.Restarts.proposals {

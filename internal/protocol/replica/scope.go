@@ -98,7 +98,7 @@ func (s *Replica) horizonStep() stamp.Time {
 }
 
 // servedTimes returns a time at which region r served a moment ago, and a later one, for
-// passClaims. The shard's own horizon is too far behind for that. They stay within the view
+// servedFrom. The shard's own horizon is too far behind for that. They stay within the view
 // if they can, or the parts of a snapshot that a client joins would seldom agree.
 func (s *Replica) servedTimes(r stamp.Region, view *mvcc.View) (served, later stamp.Time) {
 	served, later = s.env.horizon[r], s.env.Cut[r]
