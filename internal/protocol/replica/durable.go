@@ -31,6 +31,8 @@ type durable struct {
 	stoppedUnder stamp.Time
 	// coordinated is for wire.Answer.Coordinated; see journalend.go.
 	coordinated stamp.Time
+	// audited is for wire.Answer.Audited.
+	audited stamp.Time
 	// exact is for wire.Answer.Exact.
 	exact bool
 	// foundOutBy is the time by which CheckDisk last found a fork.
