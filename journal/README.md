@@ -127,6 +127,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [checking-before-a-restart](checking-before-a-restart.md) | checking settings before a rolling restart | current |
 | [updating-pods](updating-pods.md) | evictions in place of a rolling update | current |
 | [restart-storm](restart-storm.md) | handshakes when a machine returns | current |
+| [a-crowd-of-handshakes](a-crowd-of-handshakes.md) | ten thousand TLS clients at once | open |
 | [users-and-certificates](users-and-certificates.md) | users, and short-lived certificates | current |
 | [status-at-600-nodes](status-at-600-nodes.md) | naming the slow node among 600 | current |
 | [naming-a-sick-node](naming-a-sick-node.md) | a node that stalls, and looked healthy | current |

@@ -24,7 +24,7 @@ Three turns on a machine like A, as operations per server CPU-second in thousand
 
 Nothing was changed for these. In a profile of three nodes, system calls and their wake-ups are 61%: the reply's write alone is 27%. A read's own work is 10%, and ticks are 3%. Reaching 1.2 times Valkey would take half of all that is not the kernel's.
 
-A survey on three shared cores covered values of 10 B to 1 MB, with and without TLS, through the Go, Node.js, Python and a stock client. Its worst gap was [pipelines of plain commands](plain-pipelines.md#every-plain-command-and-one-round-fewer). Two remain, and neither has been traced:
+A survey on three shared cores covered values of 10 B to 1 MB, with and without TLS, through the Go, Node.js, Python and a stock client. Its worst gap was [pipelines of plain commands](plain-pipelines.md#every-plain-command-and-one-round-fewer). Two remained, of which the first has since been [traced](a-crowd-of-handshakes.md):
 
 - With TLS and 10,000 connections, one node on the idle machine answered 14,000, 18,800 and 8,700 `WP.GET`s a second, with a p99 of 1.6 to 2.8 s. In the last run 2,187 calls timed out, counting those that made their connections. Without TLS, on the shared cores, it was 31,000 and 0.5 s.
 - Values of 10 KB were read at 17,000 to 24,000 a second in three surveys, and at 45,000 to 49,000 in four shorter runs.

@@ -12,6 +12,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/threads"
 	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
@@ -43,9 +44,13 @@ type Server struct {
 	// element for each fetch of large ones.
 	allowed budget
 	pieces  chan struct{}
+	// handshakes has one line for every two threads.
+	handshakes []socket.Turns
 	// abandon is closed when unfinished commands are no longer waited for.
 	abandon chan struct{}
 	running sync.WaitGroup
+	// open is the size of conns, for those without the lock.
+	open atomic.Int32
 
 	mu       sync.Mutex // guards the rest
 	backlog  *backlog   // nil before Listen
@@ -63,6 +68,10 @@ func New(cfg Config) *Server {
 	}
 	s.unread.limit = min(max(cfg.MemoryLimit/16, minBudgetBytes), maxBudgetBytes)
 	s.unparsed.limit, s.allowed.limit = s.unread.limit, allowanceBudget
+	s.handshakes = make([]socket.Turns, (threads.Most()+1)/2)
+	for i := range s.handshakes {
+		s.handshakes[i].CatchUp = handshakesInARow
+	}
 	if err := socket.ReserveDescriptors(min(s.MaxClients(), maxReservedFiles)); err != nil {
 		cfg.Log.Warn("cannot reserve file descriptors, so the first crowd of clients may wait", "error", err)
 	}
@@ -119,11 +128,13 @@ func (s *Server) admit(raw net.Conn, pauses uint32) {
 	c := newConn(s, raw, s.accepted)
 	c.arrival.unread.Store(pauses)
 	s.conns[c] = struct{}{}
+	s.open.Add(1)
 	s.running.Go(func() {
 		c.serve(full)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.conns, c)
+		s.open.Add(-1)
 	})
 }
 

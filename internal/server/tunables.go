@@ -62,6 +62,9 @@ const (
 	authWithin = 10 * time.Second
 	stallAfter = 30 * time.Second
 	watchEvery = time.Second
+	// handshakesInARow bounds how long a crowd's TLS handshakes keep other clients waiting.
+	// Only a node whose input took as long lets them go on for that long.
+	handshakesInARow = 25 * time.Millisecond
 	// maxPatternBytes bounds the work of matching each key.
 	maxPatternBytes = 1024
 	// maxListed is the most keys that KEYS returns, and that one SCAN looks at.

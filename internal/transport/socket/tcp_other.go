@@ -12,3 +12,6 @@ func (c *Conn) Acknowledged(time.Duration) bool { return false }
 
 // Progress is zero there too.
 func (c *Conn) Progress() Progress { return Progress{} }
+
+// hungUp cannot tell here.
+func (c *Conn) hungUp() bool { return false }
