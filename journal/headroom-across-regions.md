@@ -22,6 +22,12 @@ A run stops at its first breach, so these are not peaks. On real processes, lend
 
 A flight now lasts a round trip between regions, so summing its entries on every tick would cost too much. A replica keeps a running total for each millisecond instead.
 
+## A paused node's logs
+
+With `-story-seeds 48`, a node of the other region that had been paused still counted up to 54 MiB of 48, in 6 timings of 256 KiB. It took 12 MiB of backlog at once and spilled two thirds. But those entries stayed in its logs, whose cap of about 5 MiB was applied only every 24 ms.
+
+The first guess was the count: a replica that has spilled takes none of its other regions' unsettled entries to be in its logs too, and so counted 3.8 MiB twice. Counting each entry once would have given 46.5 MiB, within the limit by luck, and needs a mark on every entry that the logs and the store both keep up. Instead a crammed node caps its logs as each message comes. All 96 timings pass. The count is still high by whatever both hold.
+
 ## What is left
 
 A node can coordinate a third of the least headroom in each such round trip, or in 250 ms if that is shorter. A write's own size is still not checked, which is the likely cause of the 48.5 MiB, seen with values of 2% of the limit.

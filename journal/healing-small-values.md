@@ -28,6 +28,8 @@ Each row adds to the one above.
 
 The last row also judges for each entry whether a node is crammed. That had been done every 12 ms, or later on a late tick. We did not measure it alone.
 
+In the simulator, `TestASalvageOutlastsTheSourceOfACopy` had been late in 8 of 160 timings, and is now in 1 of 320. In that one, a region takes 3 s of the story's 5 to start again, and then copies 2,000 entries one to a round trip. It agrees within a sixth second.
+
 ## Options not built
 
 | option | why not |

@@ -3,8 +3,10 @@ package replica
 import (
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 func TestACrammedNodeSettlesACopyAsItComes(t *testing.T) {
@@ -34,5 +36,20 @@ func TestValuesThatArriveExpiredNeedRoomToo(t *testing.T) {
 	}
 	if s.spilled.Len() != 1 {
 		t.Errorf("%d of two values were spilled, with room for one", s.spilled.Len())
+	}
+}
+
+func TestACrammedNodeCapsItsLogsAsABacklogComes(t *testing.T) {
+	s := nearlyFull()
+	s.env.CrammedBytes, s.env.LogBytes = 1, 2*bulkValueBytes
+	for seq := range uint64(10) {
+		e := remoteEntry(start+1+stamp.Time(seq), 0, bulkValueBytes)
+		e.Seq = seq + 1
+		m := &wire.Append{Origin: 1, Epoch: s.origins[1].epoch}
+		m.Runs[0] = wire.Run{Prev: seq, Last: seq + 1, Entries: []*mvcc.Entry{e}}
+		s.onAppend(topology.MakeID(1, 1), m)
+	}
+	if logs, _ := s.HeapBytes(); logs > s.env.LogBytes || s.spilled.Len() != 9 {
+		t.Errorf("the logs hold %d bytes, and %d entries were spilled", logs, s.spilled.Len())
 	}
 }
