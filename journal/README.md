@@ -197,5 +197,6 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [checking-from-many-hosts](checking-from-many-hosts.md) | checking without a common clock | current |
 | [checking-pipelines](checking-pipelines.md) | checking pipelines and atomic writes | open |
 | [checking-with-relays](checking-with-relays.md) | the promises while relays fail, and a late read that was no stall | open |
+| [checking-scopes](checking-scopes.md) | scoped keys in the independent record, and the faults that it catches | open |
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
 | [final-check](final-check.md) | independent checks of the promises | current |

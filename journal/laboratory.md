@@ -250,6 +250,7 @@ The check prints each recorder's clock offset, then a verdict and counts for eac
 | setting | meaning |
 | --- | --- |
 | a victim | a node, a host, a region or `REGION/ZONE`. It may refuse until `--recovery` (3 s) after `TO`, and so may its region if two zones are out at once. |
+| `--scopes` | for a recorder: a file of `waypoint scope list`, whose [scopes it uses too](checking-scopes.md) |
 | `--slack` | what a read may take beyond 100 ms, for the network |
 | `--skew` | Leave it out unless the hosts are known to keep closer time than pings can show. It caps how far their clocks may differ, and is refused if a ping contradicts it. |
 

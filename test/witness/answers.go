@@ -43,6 +43,15 @@ func replaces(v, w *event) bool { return v.Kind != fill && (w.Kind == fill || v.
 
 func (e *event) isSnapshot() bool { return len(e.Keys) > 1 && e.Kind != listing }
 
+// snapshotPromise counts snapshots that span scopes apart from the many that do not.
+func (e *event) snapshotPromise() promise {
+	first, _ := splitKey(e.Keys[0])
+	if slices.ContainsFunc(e.Keys, func(key string) bool { prefix, _ := splitKey(key); return prefix != first }) {
+		return spanning
+	}
+	return snapshots
+}
+
 // checkAnswers judges every value that was read. Nothing excuses a wrong one.
 func (r *run) checkAnswers() {
 	r.trace()
@@ -58,11 +67,16 @@ func (r *run) checkAnswers() {
 		for _, id := range e.After {
 			carried = carried.union(r.byID[id].past)
 		}
+		snapshot := e.snapshotPromise()
 		if e.isSnapshot() {
-			r.count(snapshots)
+			r.count(snapshot)
 		}
 		for i, key := range e.Keys {
-			r.checkValue(e, i, keys[key], carried)
+			if e.Kind == listing && !r.scopeOf(key).keptIn(e.region) {
+				r.checkConfined(e, i)
+			} else {
+				r.checkValue(e, i, keys[key], carried, snapshot)
+			}
 		}
 	}
 	for key, lanes := range keys {
@@ -73,7 +87,7 @@ func (r *run) checkAnswers() {
 	}
 }
 
-func (r *run) checkValue(e *event, i int, lanes keyWrites, carried past) {
+func (r *run) checkValue(e *event, i int, lanes keyWrites, carried past, snapshot promise) {
 	own := causal
 	if e.Kind == readBack {
 		own = durable
@@ -101,12 +115,13 @@ func (r *run) checkValue(e *event, i int, lanes keyWrites, carried past) {
 		// No token names a plain write, but the recorder's own have had time to arrive.
 		owed = func(v *event) bool { return carried.has(v) || v.Plain && v.from == e.from && v.answered() }
 	}
-	if !judge(own, owed) || e.isSnapshot() && !judge(snapshots, e.past.has) || !e.Plain {
+	if !judge(own, owed) || e.isSnapshot() && !judge(snapshot, e.past.has) || !e.Plain {
 		return
 	}
 	// The record cannot tell when another region's writes arrived, so a plain read
 	// is held only to writes that depend on none.
-	acknowledged := func(v *event) bool { return v.local && v.region == e.region && v.answered() && r.surelyBefore(v, e) }
+	region := r.servedIn(e, e.Keys[i])
+	acknowledged := func(v *event) bool { return v.localTo == region && v.answered() && r.surelyBefore(v, e) }
 	for range lanes.latest(acknowledged) {
 		r.count(fresh)
 		judge(fresh, acknowledged)

@@ -27,8 +27,11 @@ func rowOf(row string, recorder, count int) (keys []string) {
 	return keys
 }
 
-func (r *recorder) someRowKeys() []string {
-	return rowOf(pick([]string{pipelinedRow, atomicRow}), rand.IntN(len(r.Recorders)), 2+rand.IntN(10))
+func (s *session) someRowKeys() []string {
+	if s.roams {
+		return s.someChain()
+	}
+	return rowOf(pick([]string{pipelinedRow, atomicRow}), rand.IntN(len(s.Recorders)), 2+rand.IntN(10))
 }
 
 // onConnections runs a step over and over, on a new connection every few seconds and
@@ -115,7 +118,7 @@ func (s *session) readPipelines() {
 		if !s.pipeline(calls, commands) {
 			return false
 		}
-		return rand.IntN(8) > 0 || s.setInPipeline(append(someSharedKeys(), s.ownKey(), s.ownKey(), s.ownKey(), s.ownKey())...)
+		return rand.IntN(8) > 0 || s.setInPipeline(append(s.someSharedKeys(), s.ownKey(), s.ownKey(), s.ownKey(), s.ownKey())...)
 	})
 }
 
@@ -153,8 +156,13 @@ func (s *session) writeAtomicRow() {
 }
 
 // writeAtomically makes an atomic write that has dependencies, a rival and maybe a delete.
+// Its keys are of one scope, as they must be.
 func (t *task) writeAtomically() {
-	keys, dels := []string{t.ownKey(), anySharedKey(), t.ownKey()}, t.held[:min(1, len(t.held))]
+	sc, dels := t.anyScope(), t.held[:min(1, len(t.held))]
+	if len(dels) > 0 {
+		sc.Prefix, _ = splitKey(dels[0])
+	}
+	keys := sc.keys([]string{t.newKey(), anySharedKey(), t.newKey()})
 	t.held = t.held[len(dels):]
 	t.writeTogether(keys, dels)
 	keys = append(keys, dels...)

@@ -329,6 +329,46 @@ var stories = []struct {
 		s.fault(9*second, "cut east")
 		s.refuse(east, w)
 	}},
+	{"a stale read of a scope", only(causal), func(s *story) {
+		old := s.add(set, west, nil, "w:|k")
+		s.get(east, s.add(set, east, old, "w:|k"), "w:|k", old)
+	}},
+	{"a snapshot that is torn between scopes", only(spanning), func(s *story) {
+		s.get(south, nil, "w:|j k", nil, s.add(set, east, s.add(set, east, nil, "w:|j"), "k"))
+	}},
+	{"a far plain read that is not fresh", only(fresh), func(s *story) {
+		s.add(set, west, nil, "ws:|k").Session = east
+		s.get(east, nil, "ws:|k", nil).Plain = true
+	}},
+	{"it need not see a scope's other regions", nil, func(s *story) {
+		s.add(set, south, nil, "ws:|j").Session = east
+		s.add(set, east, nil, "ws:|k")
+		s.get(east, nil, "ws:|j ws:|k", nil, nil).Plain = true
+	}},
+	{"a scope's key is listed in its regions alone", nil, func(s *story) { s.listScope(true, false) }},
+	{"one that is listed elsewhere", only(confined), func(s *story) { s.listScope(true, true) }},
+	{"one that is not listed", only(fresh), func(s *story) { s.listScope(false, false) }},
+	{"a far read may take a trip", nil, func(s *story) { s.get(east, nil, "w:|k", nil).Tries[0].Took = 2100 * ms }},
+	{"but no longer", only(inTime), func(s *story) { s.get(east, nil, "w:|k", nil).Tries[0].Took = 2101 * ms }},
+	{"nor may one in the scope's region", only(inTime), func(s *story) { s.get(west, nil, "w:|k", nil).Tries[0].Took = 101 * ms }},
+	{"a far call is refused behind a cut", nil, func(s *story) {
+		s.fault(9*second, "cut west")
+		s.now += 2 * second
+		s.refuse(east, nil).Keys[0] = "w:|k"
+	}},
+	{"but not one in the scope's region", only(served), func(s *story) {
+		s.fault(9*second, "cut west")
+		s.refuse(west, nil).Keys[0] = "w:|k"
+	}},
+	{"nor for a third region's cut", only(served), func(s *story) {
+		s.fault(9*second, "cut south")
+		s.now += 2 * second
+		s.refuse(east, nil).Keys[0] = "w:|k"
+	}},
+	{"nor for one node of the scope", only(served), func(s *story) {
+		s.fault(9*second, "pause west0")
+		s.refuse(east, nil).Keys[0] = "w:|k"
+	}},
 	{"converging in time", nil, func(s *story) { s.divergeFor(east, 5900*ms) }},
 	{"converging late", only(converged), func(s *story) { s.divergeFor(east, 6100*ms) }},
 	{"converging just in time, far from the faults' clock", nil, func(s *story) { s.divergeFor(south, 5989*ms) }},
@@ -341,6 +381,15 @@ var stories = []struct {
 		c.Tries[0].Outcome = silent
 		s.final["k"] = [3]*Call{a, c, c}
 	}},
+}
+
+// listScope lists a new key of the west's scope there, and in the east.
+func (s *story) listScope(inWest, inEast bool) {
+	w := s.add(set, west, nil, "w:|k")
+	for node, listed := range map[int]bool{west: inWest, east: inEast} {
+		scan := s.get(node, nil, "w:|k", map[bool]*Call{true: w}[listed])
+		scan.Kind, scan.Plain = listing, true
+	}
 }
 
 // divergeFor has regions differ for so long from the start of a cut of 5 s.

@@ -83,6 +83,7 @@ func (s setting) asRecorded(recorder int, c *Call) *Call {
 // trailer has pings until after the end. Two in three are held up on their way.
 func (s setting) trailer(recorder int, stalls []span, end micros) *trailer {
 	t := &trailer{Ran: span{s.read(recorder, -2*second), s.read(recorder, end+10*second)}, Pings: map[int][]ping{}}
+	t.Scopes = []scope{{"w:", []string{"west"}}, {"ws:", []string{"west", "south"}}}
 	for _, stall := range stalls {
 		t.Stalls = append(t.Stalls, span{s.read(recorder, stall.From), s.read(recorder, stall.To)})
 	}

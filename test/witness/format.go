@@ -34,6 +34,8 @@ type trailer struct {
 	// Pings has those that came from each other recorder, in the order that they came.
 	Pings map[int][]ping
 	Steps []step
+	// Scopes has those that the recorder came to use.
+	Scopes []scope
 }
 
 // ping has when a message left by its sender's clock, and came by its receiver's.

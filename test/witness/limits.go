@@ -5,7 +5,9 @@ import "fmt"
 const (
 	readLimit     = second / 10
 	convergeLimit = second
-	tokenLimit    = 171 // characters
+	// tripLimit is what a read may take on top, to reach a scope's regions or give up on them.
+	tripLimit  = 2 * second
+	tokenLimit = 171 // characters
 	// maxExcusedPercent is how many of the tries a recorder's stalls may excuse.
 	maxExcusedPercent = 1
 )
@@ -13,7 +15,7 @@ const (
 // checkCalls judges errors, times and tokens. A read may take slack beyond its
 // limit, for the way to the node and back.
 func (r *run) checkCalls(f faults, slack micros) {
-	var slowest micros
+	var slowestNear, slowestFar micros
 	var longest, retried, excused, refusals, timed, inStall, stallsUsed int
 	for _, e := range r.events {
 		r.count(noAbort)
@@ -32,11 +34,15 @@ func (r *run) checkCalls(f faults, slack micros) {
 		if e.Kind == readBack {
 			continue // these come from afar
 		}
+		limit, slowest := readLimit+slack, &slowestNear
+		if e.far != nil {
+			limit, slowest = limit+tripLimit, &slowestFar
+		}
 		for _, t := range e.Tries {
 			n, s := r.nodes[t.Node], r.common(e.from.Index, t.span())
 			// No time is promised for a write, so its silence is no refusal.
 			refused := t.Outcome != "" && t.Outcome != silent
-			slow := e.Kind.reads() && t.Took > readLimit+slack
+			slow := e.Kind.reads() && t.Took > limit
 			mayRefuse := f.harmed(n, s) || f.crossed(e, s)
 			if mayRefuse {
 				excused++
@@ -62,7 +68,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 				}
 			}
 			if e.Kind.reads() {
-				slowest = max(slowest, t.Took)
+				*slowest = max(*slowest, t.Took)
 				r.count(inTime)
 				if slow {
 					r.fail(inTime, fmt.Sprintf("%s took %v at %v %s", n.Name, t.Took, t.At, t.Outcome), e)
@@ -73,7 +79,7 @@ func (r *run) checkCalls(f faults, slack micros) {
 	r.note(noAbort, "%d were answered on a retry", retried)
 	r.note(tokenSize, "the longest had %d characters", longest)
 	r.note(served, "%d more might be refused, and %d were", excused, refusals)
-	r.note(inTime, "the slowest took %v; %d of %d tries met a stall of their recorder, which excused %d", slowest, inStall, timed, stallsUsed)
+	r.note(inTime, "the slowest took %v, or %v with trips; %d of %d tries met a stall of their recorder, which excused %d", slowestNear, slowestFar, inStall, timed, stallsUsed)
 	// A try in a stall cannot fail. If none needed that excuse, all met their limits.
 	if stallsUsed > 0 && 100*inStall > maxExcusedPercent*timed {
 		r.verdict[inTime].inconclusive = true

@@ -8,9 +8,14 @@ import (
 
 // listFreshKeys writes keys and at once lists them. It never reads, so its writes
 // wait for no other region, and a scan that omits one is a stale plain read.
-func (s *session) listFreshKeys() {
-	for ; s.running(); time.Sleep(s.pause(20)) {
-		prefix := s.ownKey() + ":"
+// Outside a scope's regions, it must omit them all.
+func (s *session) listFreshKeys(sc scope) {
+	calls := int64(20)
+	if s.roams {
+		calls = 200 // each scope adds a scan of all the keys
+	}
+	for ; s.running(); time.Sleep(s.pause(calls)) {
+		prefix := sc.key(s.newKey()) + ":"
 		var writes []*Call
 		for i := range 8 {
 			w, _ := s.write(set, fmt.Sprint(prefix, i))
@@ -25,7 +30,13 @@ func (s *session) listFreshKeys() {
 func (s *session) list(prefix string, writes []*Call) {
 	c := &Call{ID: ref(s.next(&s.calls)), Session: s.id, Kind: listing, Plain: true}
 	defer s.out.add(line{Call: c})
-	names := s.scan(c, s.name(prefix)+"*")
+	// A pattern that began with a scope's prefix would be refused outside its regions.
+	_, unscoped := splitKey(prefix)
+	pattern := s.name(unscoped) + "*"
+	if unscoped != prefix {
+		pattern = "*" + pattern
+	}
+	names := s.scan(c, pattern)
 	if !c.answered() {
 		return
 	}

@@ -59,17 +59,26 @@ func (t *tracer) resolve(e *event) {
 	}
 	e.resolving = true
 	visited := map[string]micros{}
-	e.local = e.Kind.writes()
+	if e.Kind.writes() {
+		e.localTo = t.servedIn(e, e.Keys[0])
+	}
 	for i, id := range e.After {
 		parent := t.byID[id]
 		t.resolve(parent)
-		e.past, e.local = e.past.union(parent.past), e.local && parent.local && parent.region == e.region
+		e.past = e.past.union(parent.past)
+		if parent.localTo != e.localTo {
+			e.localTo = ""
+		}
 		if i == 0 && parent.visited != nil {
 			visited = parent.visited
 		}
 		if parent.region != e.region || len(e.After) > 1 {
 			visited = withVisits(visited, parent)
 		}
+	}
+	for _, region := range e.far {
+		visited = maps.Clone(visited)
+		keepLater(visited, region, e.when.To)
 	}
 	for i := range e.Got {
 		w := t.seen(e, i)

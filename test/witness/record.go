@@ -25,6 +25,7 @@ type recordCommand struct {
 	Duration   time.Duration `default:"60s" help:"How long the load lasts. The last fault must be undone 10 s before its end."`
 	Out        string        `required:"" placeholder:"FILE" help:"Where the record goes."`
 	Keys       string        `placeholder:"DIR" env:"WAYPOINT_KEYS" help:"What 'waypoint keys' made, for a secure cluster."`
+	Scopes     string        `placeholder:"FILE" help:"What 'waypoint scope list' printed. Keys of these scopes are used too. To declare one under load, replace the file by renaming another."`
 	Rate       int           `default:"1000" help:"About how many calls to make a second."`
 	Delay      bool          `help:"Hold a token that changes region for the cluster file's one-way delay. A dev cluster needs this."`
 	DropTokens bool          `help:"Send 'new' in place of every token, to see that the check fails."`
@@ -51,6 +52,7 @@ type recorder struct {
 	end     micros
 
 	calls, sessions atomic.Int64
+	scopes          atomic.Pointer[[]scope]
 	// shunned has, for each node, the time until which it is avoided for its silence.
 	shunned []atomic.Int64
 	mu      sync.Mutex
@@ -80,6 +82,9 @@ func (c *recordCommand) record(wall func() time.Time) (err error) {
 	if r.near == nil {
 		return fmt.Errorf("%s has no region %q", c.Cluster, r.region)
 	}
+	if _, err := r.readScopes(); err != nil {
+		return err
+	}
 	if r.pool.TLS, r.pool.Password, err = secure.Credentials(c.Keys, secure.ClientPasswordFile); err != nil {
 		return err
 	}
@@ -94,8 +99,7 @@ func (c *recordCommand) record(wall func() time.Time) (err error) {
 	if r.out, err = createRecord(c.Out); err != nil {
 		return err
 	}
-	r.run()
-	return r.out.close()
+	return errors.Join(r.run(), r.out.close())
 }
 
 // reachAny fails at once for wrong keys or addresses, which would fill a record with nothing.
@@ -113,7 +117,7 @@ func (r *recorder) reachAny() error {
 	return fmt.Errorf("no node of %s answers: %s", r.region, t.Outcome)
 }
 
-func (r *recorder) run() {
+func (r *recorder) run() error {
 	r.out.add(line{Header: &header{r.Index, len(r.Recorders), r.Start, r.cluster.Nodes}})
 	began := r.now()
 	ctx, stop := context.WithCancel(context.Background())
@@ -133,19 +137,36 @@ func (r *recorder) run() {
 	work.Go(func() { stalls = r.watchStalls() })
 	start(residents, func(s *session, _ int) { (&task{session: s}).run(r.relay.forResidents) })
 	start(travellers, func(s *session, i int) { (&task{session: s, travels: true, waits: i == 0}).run(r.relay.forTravellers) })
-	start(plainSessions, func(s *session, _ int) { s.feedPlainReader() })
-	start(1, func(s *session, _ int) { s.writeRounds() })
-	start(1, func(s *session, _ int) { s.listFreshKeys() })
 	start(1, func(s *session, _ int) { s.writeAtomicRow() })
 	work.Go(r.newSession().writePipelines)
 	work.Go(r.newSession().readPipelines)
-	work.Go(r.watchRounds)
+	if r.Scopes != "" {
+		start(scopedTasks, func(s *session, i int) {
+			(&task{session: s.roam(), travels: true, waits: i == 0}).run(r.relay.forRoamers)
+		})
+		start(1, func(s *session, _ int) { s.roam().writeChain() })
+	}
+	start(plainSessions, func(s *session, _ int) { s.feedPlainReader(everywhere) })
+	start(1, func(s *session, _ int) { s.listFreshKeys(everywhere) })
+	startRounds := func(sc scope) {
+		start(1, func(s *session, _ int) { s.writeRounds(sc) })
+		work.Go(func() { r.watchRounds(sc) })
+	}
+	startRounds(everywhere)
+	err := r.followScopes(func(sc scope) {
+		start(1, func(s *session, _ int) { s.roam().feedPlainReader(sc) })
+		start(1, func(s *session, _ int) { s.roam().listFreshKeys(sc) })
+		if sc.keptIn(r.region) {
+			startRounds(sc)
+		}
+	})
 	work.Wait()
 	// A recorder whose clock is behind is still writing.
 	r.sleepUntil(r.end + settle + r.relay.lead())
 	r.readBack(writers)
 	stop()
-	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps}})
+	r.out.add(line{Trailer: &trailer{span{began, r.now()}, stalls, r.relay.heard(), <-steps, r.knownScopes()[1:]}})
+	return err
 }
 
 func (r *recorder) now() micros         { return inMicros(time.Since(r.zero)) }

@@ -1,8 +1,11 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -16,13 +19,13 @@ import (
 
 // recordCluster records a secure cluster of two regions, and judges the records. The
 // second recorder's host has a clock that is so far behind. The first one's is set
-// back by an hour during the load.
+// back by an hour during the load. One scope is declared before that, and one during it.
 func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	t.Helper()
 	dir := t.TempDir()
 	base := recordCommand{
 		Cluster: filepath.Join(dir, clusterfile.Name), Keys: filepath.Join(dir, "keys"),
-		Duration: 3 * time.Second, Rate: 500, Delay: true, DropTokens: dropTokens,
+		Scopes: filepath.Join(dir, "scopes"), Duration: 3 * time.Second, Rate: 500, Delay: true, DropTokens: dropTokens,
 	}
 	if err := secure.Create(base.Keys); err != nil {
 		t.Fatal(err)
@@ -38,6 +41,9 @@ func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 		}
 		base.Recorders = append(base.Recorders, fmt.Sprint(region, "=localhost:", free.LocalAddr().(*net.UDPAddr).Port))
 		free.Close()
+	}
+	if err := declare(t, base, "one:", "us-east"); err != nil {
+		t.Fatal(err)
 	}
 	base.Start = time.Now().Unix() + 2
 	walls := []func() time.Time{
@@ -57,6 +63,10 @@ func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 		check.Records = append(check.Records, c.Out)
 		recorders.Go(func() error { return c.record(walls[i]) })
 	}
+	recorders.Go(func() error {
+		time.Sleep(time.Until(time.Unix(base.Start, 0)))
+		return declare(t, base, "late:", "us-west")
+	})
 	if err := recorders.Wait(); err != nil {
 		t.Fatal(err)
 	}
@@ -67,12 +77,25 @@ func recordCluster(t *testing.T, dropTokens bool, behind time.Duration) *run {
 	return r
 }
 
+// declare adds a scope, and tells the recorders.
+func declare(t *testing.T, c recordCommand, prefix, region string) error {
+	run := func(words ...string) ([]byte, error) {
+		words = append(words, "--cluster", c.Cluster, "--keys", c.Keys)
+		return exec.CommandContext(t.Context(), devtest.PlainBinary(t), words...).CombinedOutput()
+	}
+	if out, err := run("scope", "add", prefix, region); err != nil {
+		return fmt.Errorf("%w: %s", err, out)
+	}
+	list, err := run("scope", "list")
+	return errors.Join(err, os.WriteFile(c.Scopes+".new", list, 0o600), os.Rename(c.Scopes+".new", c.Scopes))
+}
+
 // requireRightAnswers leaves out the limits of time, since other tests share the machine.
 func requireRightAnswers(t *testing.T, r *run) {
 	t.Helper()
 	r.printClocks(t.Output())
 	r.print(t.Output())
-	for _, p := range []promise{durable, causal, snapshots, fresh, tokenSize, noAbort, agreed, oneOrder} {
+	for _, p := range []promise{durable, causal, snapshots, spanning, fresh, tokenSize, noAbort, agreed, oneOrder, confined} {
 		if f := r.verdict[p]; f.checked == 0 || f.broken > 0 {
 			t.Errorf("%q: %d checked, %d broken", wording[p][0], f.checked, f.broken)
 		}

@@ -5,6 +5,7 @@
 : "${PORT:=7001}"       # the first of 200 that a run may use
 : "${RATE:=1000}"       # calls a second by each region's recorder
 : "${BENCH_RATE:=3000}" # operations a second by "waypoint bench"
+: "${SCOPES:=yes}"      # or no
 set -euo pipefail
 mkdir "${1:?give a new directory}"
 dir=$(cd "$1" && pwd)
@@ -16,11 +17,24 @@ echo "SEED=$SEED"
 RANDOM=$SEED
 : >faults.txt
 
-# begin FLAG... starts a recorder for each region with the flags, and the bookings.
+# scope PREFIX REGIONS declares one, and tells the recorders.
 # shellcheck disable=SC2154 # the caller sets $cluster
+scope() {
+	./waypoint scope add --cluster "$cluster" "$@" >>scopes.log
+	./waypoint scope list --cluster "$cluster" >scopes.new
+	mv scopes.new scopes.txt
+}
+
+# begin FLAG... starts a recorder for each region with the flags, and the bookings. It
+# declares scopes before they start, and one more under their load.
 begin() {
 	local i recorders=()
 	mapfile -t regions < <(jq -r '[.nodes[].region] | unique[]' "$cluster")
+	if [[ $SCOPES == yes ]]; then
+		scope one: "${regions[0]}"
+		((${#regions[@]} < 3)) || scope two: "${regions[1]},${regions[2]}"
+		recorders+=(--scopes scopes.txt)
+	fi
 	start=$(($(date +%s) + 3)) loads=()
 	for i in "${!regions[@]}"; do recorders+=(--recorders "${regions[i]}=127.0.0.1:$((PORT + 190 + i))"); done
 	for i in "${!regions[@]}"; do
@@ -31,6 +45,7 @@ begin() {
 	./waypoint bench --dir "$(dirname "$cluster")" --duration "${DURATION}s" --rate "$BENCH_RATE" --timeout 30s --verify >bench.txt 2>bench.log &
 	bench=$!
 	sleep 6
+	[[ $SCOPES != yes ]] || scope late: "${regions[1]}"
 }
 
 # has_time says whether another fault would be undone well before the end.

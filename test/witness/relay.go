@@ -16,6 +16,8 @@ type baton struct {
 	Keys  []string
 	// Resident means that the token has never been in another region.
 	Resident bool
+	// Roams means that it is for a session that uses scopes.
+	Roams bool
 }
 
 // message is a baton or, without one, a ping.
@@ -34,9 +36,9 @@ type peer struct {
 // relay passes batons and pings between recorders. They go by UDP, so that a
 // partition loses them and holds nobody up.
 type relay struct {
-	conn                        *net.UDPConn
-	peers                       []peer
-	forResidents, forTravellers chan baton
+	conn                                    *net.UDPConn
+	peers                                   []peer
+	forResidents, forTravellers, forRoamers chan baton
 
 	run   int64
 	index int
@@ -47,7 +49,7 @@ type relay struct {
 
 func listen(recorders []string, index int, run int64, now func() micros) (*relay, error) {
 	r := &relay{
-		forResidents: make(chan baton), forTravellers: make(chan baton),
+		forResidents: make(chan baton), forTravellers: make(chan baton), forRoamers: make(chan baton),
 		run: run, index: index, now: now, pings: map[int][]ping{},
 	}
 	for _, text := range recorders {
@@ -124,6 +126,8 @@ func (r *relay) offer(b baton) {
 	inbox := r.forTravellers
 	if b.Resident {
 		inbox = r.forResidents
+	} else if b.Roams {
+		inbox = r.forRoamers
 	}
 	select {
 	case inbox <- b:

@@ -16,6 +16,8 @@ type event struct {
 	node, region string
 	// when holds the whole call, on recorder 0's clock.
 	when span
+	// far has the other regions that may have served it, for keys of their scopes.
+	far []string
 
 	resolving bool
 	// past holds the writes that the call's answer depends on, and a write itself.
@@ -23,8 +25,8 @@ type event struct {
 	// visited has the last time at which the call's token was in each region, on
 	// recorder 0's clock.
 	visited map[string]micros
-	// local is true if the call depends on nothing but writes of its own region.
-	local bool
+	// localTo is the region that made a write, if it depends on nothing but writes made there.
+	localTo string
 
 	// A write is number place, from 1, of its lane.
 	lane, place int
@@ -52,6 +54,7 @@ type run struct {
 	events  []*event // by when they began
 	byID    map[ref]*event
 	writes  map[string][]*event // by key
+	scopes  map[string]scope    // by prefix
 	clocks
 	verdict
 }
@@ -59,7 +62,7 @@ type run struct {
 func newRun(records []*record, skew micros) (*run, error) {
 	slices.SortFunc(records, func(a, b *record) int { return a.Index - b.Index })
 	first := records[0]
-	r := &run{start: first.Start, records: records, nodes: first.Nodes, byID: map[ref]*event{}, writes: map[string][]*event{}}
+	r := &run{start: first.Start, records: records, nodes: first.Nodes, byID: map[ref]*event{}, writes: map[string][]*event{}, scopes: map[string]scope{}}
 	seen := map[int]bool{}
 	for _, rec := range records {
 		sameNodes := slices.EqualFunc(rec.Nodes, r.nodes, func(a, b clusterfile.Node) bool { return a.Name == b.Name })
@@ -67,6 +70,9 @@ func newRun(records []*record, skew micros) (*run, error) {
 			return nil, fmt.Errorf("the record of recorder %d is given twice, or is of another run", rec.Index)
 		}
 		seen[rec.Index] = true
+		for _, sc := range rec.Scopes {
+			r.scopes[sc.Prefix] = sc
+		}
 		for _, c := range rec.calls {
 			n := r.nodes[c.last().Node]
 			e := &event{Call: c, from: rec, node: n.Name, region: n.Region}
@@ -79,12 +85,13 @@ func newRun(records []*record, skew micros) (*run, error) {
 	if len(records) != first.Recorders {
 		return nil, fmt.Errorf("the run had %d recorders, and %d records are given", first.Recorders, len(records))
 	}
+	r.verdict[confined].moot, r.verdict[spanning].moot = len(r.scopes) == 0, len(r.scopes) == 0
 	var err error
 	if r.clocks, err = newClocks(records, skew); err != nil {
 		return nil, err
 	}
 	for _, e := range r.events {
-		e.when = r.common(e.from.Index, span{e.began(), e.ended()})
+		e.when, e.far = r.common(e.from.Index, span{e.began(), e.ended()}), r.farRegions(e)
 		if slices.ContainsFunc(e.After, func(id ref) bool { return r.byID[id] == nil }) {
 			return nil, fmt.Errorf("no record has the call that came before %v", e)
 		}

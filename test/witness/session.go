@@ -37,6 +37,9 @@ type session struct {
 	wait     time.Duration
 	tries    int
 	deadline micros
+	// roams is true if it picks keys of scopes too. The others meet scopes only in
+	// the past of what they read, so no fault of a scope's regions excuses them.
+	roams bool
 	// hint is the last key that it wrote, and heard the hints in the values that
 	// it has just read: keys that must now be there.
 	hint  string
@@ -62,7 +65,10 @@ func (s *session) tokenToSend() string {
 }
 
 // name keeps the keys of different runs apart.
-func (r *recorder) name(key string) string { return fmt.Sprint("witness:", r.Start, ":", key) }
+func (r *recorder) name(key string) string {
+	prefix, rest := splitKey(key)
+	return fmt.Sprint(prefix, "witness:", r.Start, ":", rest)
+}
 
 func value(key string, id ref, hint string) string {
 	return fmt.Sprint(key, " ", id, " ", hint, " ", strings.Repeat(".", int(id%300)))
@@ -163,7 +169,7 @@ func (s *session) conclude(c *Call, elements int, reply resp.Value) []resp.Value
 		for i, key := range c.Keys {
 			id, hint := parse(key, rest[i])
 			c.Got = append(c.Got, id)
-			if hint != "" && hint != "-" {
+			if hint != "" && hint != "-" && (s.roams || !strings.Contains(hint, scopeMark)) {
 				s.heard = append(s.heard, hint)
 			}
 		}

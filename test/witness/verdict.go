@@ -12,6 +12,7 @@ const (
 	durable promise = iota
 	causal
 	snapshots
+	spanning
 	fresh
 	tokenSize
 	noAbort
@@ -20,6 +21,7 @@ const (
 	converged
 	agreed
 	oneOrder
+	confined
 	promises
 )
 
@@ -28,6 +30,7 @@ var wording = [promises][2]string{
 	durable:   {"1. no acknowledged write is lost", "values read back"},
 	causal:    {"2. a read reflects its token's past", "values"},
 	snapshots: {"2. MGET is one snapshot", "snapshots"},
+	spanning:  {"2. also across scopes", "snapshots"},
 	fresh:     {"2. plain reads are fresh", "values"},
 	tokenSize: {"2. a token is at most 128 bytes", "tokens"},
 	noAbort:   {"3. no call aborts", "calls"},
@@ -36,11 +39,13 @@ var wording = [promises][2]string{
 	converged: {"4. replicas converge within 1 s", "values"},
 	agreed:    {"4. all regions end the same", "values"},
 	oneOrder:  {"4. a key's writes have one order", "keys"},
+	confined:  {"a scope's keys stay in its regions", "keys"},
 }
 
 type finding struct {
 	checked, broken int
 	inconclusive    bool // too much was excused
+	moot            bool // the run had no scopes
 	remark          string
 	examples        []string
 }
@@ -84,6 +89,8 @@ func (v *verdict) print(out io.Writer) (held bool) {
 		switch {
 		case f.broken > 0:
 			word, held = "BROKEN", false
+		case f.moot:
+			continue
 		case f.inconclusive:
 			word, held = "INCONCLUSIVE", false
 		case f.checked == 0:

@@ -30,15 +30,21 @@ func anySharedKey() string {
 	return sharedKey(hotKeys + rand.IntN(warmKeys))
 }
 
-func someSharedKeys() (keys []string) {
+// sharedKey returns one of any scope that the session uses.
+func (s *session) sharedKey() string { return s.anyScope().key(anySharedKey()) }
+
+func (s *session) someSharedKeys() (keys []string) {
 	for range 2 + rand.IntN(4) {
-		keys = append(keys, anySharedKey())
+		keys = append(keys, s.sharedKey())
 	}
 	return keys
 }
 
-// ownKey returns a key that is new. No later write can hide the loss of its value.
-func (s *session) ownKey() string { return fmt.Sprint("o", s.next(&s.calls)) }
+// newKey returns a key that nobody has used. No later write can hide the loss of its value.
+func (r *recorder) newKey() string { return fmt.Sprint("o", r.next(&r.calls)) }
+
+// ownKey returns a new key of any scope that the session uses.
+func (s *session) ownKey() string { return s.anyScope().key(s.newKey()) }
 
 // task is a session that does a bit of everything, on another node each time.
 type task struct {
@@ -64,7 +70,7 @@ func (t *task) run(inbox <-chan baton) {
 func (t *task) step() {
 	switch n := rand.IntN(100); {
 	case n < 14:
-		t.read(get, anySharedKey())
+		t.read(get, t.sharedKey())
 		t.follow()
 	case n < 22:
 		t.read(get, t.someRowKeys()...)
@@ -72,10 +78,10 @@ func (t *task) step() {
 	case n < 27:
 		t.writeAtomically()
 	case n < 45:
-		t.read(get, someSharedKeys()...)
+		t.read(get, t.someSharedKeys()...)
 		t.follow()
 	case n < 70:
-		own, shared := t.ownKey(), anySharedKey()
+		own, shared := t.ownKey(), t.sharedKey()
 		t.write(set, own)
 		t.write(set, shared)
 		t.pass(own, shared)
@@ -91,7 +97,7 @@ func (t *task) step() {
 		t.read(get, key)
 	case n < 82:
 		// Most keys are never deleted, so that no delete can explain their misses.
-		key := sharedKey(4 * rand.IntN(hotKeys))
+		key := t.anyScope().key(sharedKey(4 * rand.IntN(hotKeys)))
 		t.write(del, key)
 		t.read(get, key)
 	case n < 88:
@@ -113,7 +119,7 @@ func (s *session) follow() {
 // pass hands the token to a session of any recorder.
 func (t *task) pass(keys ...string) {
 	to := pick(t.relay.peers)
-	b := baton{t.token, t.after, keys, !t.travels && to.region == t.region}
+	b := baton{t.token, t.after, keys, !t.travels && to.region == t.region, t.roams}
 	var delay time.Duration
 	if t.Delay {
 		delay = t.cluster.RTT(t.region, to.region) / 2
@@ -156,7 +162,7 @@ func (t *task) fill() {
 
 // copyLate sends a write again, after the one that replaced it.
 func (t *task) copyLate() {
-	key := pick([]string{t.ownKey(), anySharedKey()})
+	key := pick([]string{t.ownKey(), t.sharedKey()})
 	first, words := t.write(set, key)
 	t.write(set, key)
 	if t.now()-first.began() < idLife {
@@ -172,7 +178,7 @@ func (t *task) fanOut() {
 	branches := []session{*t.session, *t.session}
 	var work sync.WaitGroup
 	for i := range branches {
-		work.Go(func() { branches[i].read(get, anySharedKey()) })
+		work.Go(func() { branches[i].read(get, t.sharedKey()) })
 	}
 	t.write(set, t.ownKey())
 	work.Wait()
@@ -187,37 +193,38 @@ func (t *task) fanOut() {
 
 // feedPlainReader writes keys, and at once reads them by plain commands on another
 // connection. It never reads itself, so its writes wait for no other region.
-func (s *session) feedPlainReader() {
+func (s *session) feedPlainReader(sc scope) {
 	reader := s.newSession()
+	reader.roams, reader.wait = s.roams, s.wait
 	reader.onConnections(4, func() bool {
-		key := fmt.Sprint("p", s.region, rand.IntN(8))
+		key := sc.key(fmt.Sprint("p", s.region, rand.IntN(8)))
 		s.write(pick([]kind{set, set, set, del}), key)
 		return reader.plainStep(key)
 	})
 }
 
 func (s *session) plainStep(fresh string) (answered bool) {
-	if !s.read(get, fresh).answered() || !s.read(get, append(someSharedKeys(), fresh)...).answered() {
+	if !s.read(get, fresh).answered() || !s.read(get, append(s.someSharedKeys(), fresh)...).answered() {
 		return false
 	}
-	c, _ := s.write(set, pick([]string{s.ownKey(), anySharedKey()}))
+	c, _ := s.write(set, pick([]string{s.ownKey(), s.sharedKey()}))
 	return c.answered()
 }
 
-func (s *session) writeRounds() {
+func (s *session) writeRounds(sc scope) {
 	for n := s.now() / second; n*second < s.end; n = s.now()/second + 1 {
 		s.sleepUntil(n * second)
-		s.write(set, roundKey(n))
+		s.write(set, sc.key(roundKey(n)))
 	}
 }
 
-func (r *recorder) watchRounds() {
+func (r *recorder) watchRounds(sc scope) {
 	watcher := r.newSession()
 	watcher.tries = 1
 	for ; r.running(); time.Sleep(50 * time.Millisecond) {
 		var keys []string
 		for n := r.now() / second; n >= 0 && len(keys) < roundsWatched; n-- {
-			keys = append(keys, roundKey(n))
+			keys = append(keys, sc.key(roundKey(n)))
 		}
 		fresh := *watcher
 		fresh.read(watch, keys...)
@@ -264,4 +271,7 @@ func (r *recorder) someZones(region string) [][]int {
 	return sets[:min(len(sets), len(zones))]
 }
 
-func isRound(key string) bool { return strings.HasPrefix(key, roundPrefix) }
+func isRound(key string) bool {
+	_, rest := splitKey(key)
+	return strings.HasPrefix(rest, roundPrefix)
+}
