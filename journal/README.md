@@ -153,6 +153,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [nearest-on-shared-hosts](nearest-on-shared-hosts.md) | forwarding with many nodes on a machine | replaced by [one-link-for-a-machine](one-link-for-a-machine.md) |
 | [one-link-for-a-machine](one-link-for-a-machine.md) | the relay, and rounds of the machine | current |
 | [what-sets-the-tail](what-sets-the-tail.md) | priorities, rounds and moving clients, tried on full machines | open |
+| [one-node-on-a-machine](one-node-on-a-machine.md) | why a lone node that forwards fills first | open |
 | [hedging-only-round-silence](hedging-only-round-silence.md) | when a node hedges, and when it waits | current |
 | [a-sick-node](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
 | [refusing-at-once](refusing-at-once.md) | calls across a cut, or to a dead group | open |
