@@ -92,7 +92,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [compacted-backlogs](compacted-backlogs.md) | leaving replaced versions out of a backlog | current |
 | [gaps-below-the-cut](gaps-below-the-cut.md) | local sessions refused after a healing | current |
 | [healing-under-load](healing-under-load.md) | catching up beside clients | current |
-| [healing-small-values](healing-small-values.md) | copies that were made twice, and an index that left memory too soon | current |
+| [healing-small-values](healing-small-values.md) | copies that were made twice, and an index that left memory too soon | open |
 | [reads-during-a-repair](reads-during-a-repair.md) | local reads while a node repairs | current |
 | [repair-on-demand](repair-on-demand.md) | asking neighbours only when someone waits | current |
 | [pacing-copies](pacing-copies.md) | copies that follow the load | current, but its credits are replaced by [a-share-for-repair](a-share-for-repair.md) |

@@ -17,7 +17,7 @@ A cut of 10 s leaves about 30,000 new keys. The rest were tombstones. A copy fro
 | before, 11 minutes on each | 120 and 124 MiB |
 | after, 12 minutes on each | 104 and 105 MiB |
 
-**The index of [spilled entries](spilling.md) has a budget.** After a long cut the tombstones are really new, and each took 32 B of memory until the cut passed it, without bound. Beyond 8% of the limit, the offsets of the oldest now go to sorted runs on disk, by the code of the archive.
+**The index of [spilled entries](spilling.md) has a budget.** After a long cut the tombstones are really new, and each took 32 B of memory until the cut passed it, without bound. Beyond 8% of the limit, and [what it can borrow](healing-small-values.md), the offsets of the oldest now go to sorted runs on disk, by the code of the archive.
 
 | a million keys expire during a cut, limit 48 MiB, one run each | the most counted | until the cut had passed them |
 | --- | --- | --- |

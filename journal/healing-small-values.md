@@ -28,6 +28,8 @@ Each row adds to the one above.
 
 The last row also judges for each entry whether a node is crammed. That had been done every 12 ms, or later on a late tick. We did not measure it alone.
 
+With all of them, both sizes of value passed 40 runs of 40 on four cores, and 40 of 40 on three.
+
 In the simulator, `TestASalvageOutlastsTheSourceOfACopy` had been late in 8 of 160 timings, and is now in 1 of 320. In that one, a region takes 3 s of the story's 5 to start again, and then copies 2,000 entries one to a round trip. It agrees within a sixth second.
 
 ## Options not built
@@ -42,3 +44,11 @@ In the simulator, `TestASalvageOutlastsTheSourceOfACopy` had been late in 8 of 1
 
 - **That "link lost ... the peer is silent" in a failed run's log was a clue.** Every run has it: that is the cut.
 - **That the refused reads were the small ones.** Three of four refusals were the test's own reads of 1,024 keys.
+
+## What is left
+
+`TestLongBacklogs` has no refusal, but 30 to 41 of 13,500 reads take over 100 ms, with six nodes, the network and the load on six cores. Its backlogs come by streams, and none of the above applies. Three things were seen, and none was cured:
+
+- With one thread and 500 MB or more of heap, a collection marks for 245 to 680 ms. With `GOGC=off`, 16 reads were still late.
+- Some late reads met no long hold of the lock and no late tick, so they waited before the node read them.
+- One hold of 80 ms, among late reads, used 34 ms of processor time and was preempted 22 times.
