@@ -114,7 +114,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [a-replica-that-resumes-late](a-replica-that-resumes-late.md) | a third replica that returns after a restore | current |
 | [holes-in-recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open |
 | [asking-before-hiding](asking-before-hiding.md) | asking what depends on a loss before hiding values | open |
-| [commit-before-reply](commit-before-reply.md) | a commit that only a rolled-back peer knew of | open |
+| [commit-before-reply](commit-before-reply.md) | a write that only its coordinator kept through a restore | current |
+| [reading-through-a-reunion](reading-through-a-reunion.md) | a stale read and needless refusals as a restored region rejoins | current |
 
 ## Membership and operation
 

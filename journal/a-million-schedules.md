@@ -114,7 +114,7 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 
 ## Open
 
-No million schedules have passed yet. The last had no wrong answer: [18 needless refusals, of which one is not fixed](#the-million-at-0a2adec). Nor had the one before it. Most earlier ones found some, so more may remain at about one in a million.
+No million schedules have passed yet. The last had no wrong answer: [18 needless refusals, all fixed since](#the-million-at-0a2adec). Nor had the one before it. Most earlier ones found some, so more may remain at about one in a million.
 
 | commit | failed, of a million new seeds |
 | --- | --- |
@@ -179,12 +179,22 @@ Of 1,015,943 schedules of the promised faults, 18 failed: 12 with a needless `LO
 | seen as | seeds | cause | fix |
 | --- | --- | --- | --- |
 | needless `LOST`, or `TRYAGAIN` | 17, such as 5002015616 and 5005510062 | A node journals its watermark each time that has risen by 24 ms, and readers take the horizon, which trails by more. But a replica that loses its peers has a watermark that stands still, and the horizon catches up. If it then crashed, tokens had a time that no journal showed. | The watermark is also journalled when the horizon passes the last one that was. `TestATimeThatALoneReplicaGaveOutIsServedAfterARestart` fails without that. |
-| needless `LOST` | 5000516710 | A forged token claimed a time in another region's outage of 61 ms, and an honest reader of its write took that on. Readers are lifted past such a claim if the view leads the horizon by 150 ms. Here it led by 125. | **Open.** |
+| needless `LOST` | 5000516710 | A forged token claimed a time in another region's outage of 61 ms, and an honest reader of its write took that on. Readers were lifted past such a claim if the view led the horizon by 150 ms. Here it led by 125. | A reader is lifted to the earliest floor that covers the claim. `TestAClaimedTimeInAShortOutageHarmsNoReader` failed in 25 of 100 timings without that, and in none with it. |
 
 We kept the margin out, since with it a disk that is rolled back in place can show a replaced value. By reasoning, a margin of 24 ms would do the same for the writes in that time.
 
-For the open one, we tried lifting readers out of the times that their replica knows to be refused. It had not heard of this outage, so the seed failed as before. A lower threshold would only move the fault to shorter outages. Lifting every reader whose write depends on a time past the horizon should close it, but honest sessions would carry later times into third regions, and we have not measured what they would wait.
+For the forged one, we first tried lifting readers out of the times that their replica knows to be refused. It had not heard of this outage, so the seed failed as before. A lower threshold would only move the fault to shorter outages. Lifting every such reader to the view would keep sessions that share a hot key at the very edge of the cut. A replica already keeps its last two floors, 24 ms apart, so the lift is at most that, and never past the cut. A read of any fresh write from that region goes as far. We did not measure it on real processes.
 
 **A wrong guess:** that reads of several keys were at fault, since all 18 were such. The check that ends a run reads every key at once.
 
 The fix passed 30,965 new schedules, 2,368 of them disasters. It has not had the million that a change to recovery needs.
+
+## After that million
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| "awaits nodes" for good | 7003300 at eaa3dfc | A group on empty disks had named its restart, and then all nodes started again on wall clocks 8 hours slow. No replica had a ceiling, so cluster time went back, and the inquest waited for it to reach the name. | The clock starts no earlier than the journal's last name allows. Not waiting would have spread 8 hours of the future as destroyed. |
+| a false miss, with scopes | 1 of 10,000 | A new scope reached three former holders by their links, while the maps of their moves did not. Most nodes had agreed with the founder's map 170 ms earlier, so it founded a second group. | Agreements from before a replica was added do not count. |
+| a divergence, with scopes | 1 of 12,000 | The simulator was wrong. An `EXPIRE` had waited 1.2 s for an atomic write, and ended 5 ms before the check. | The check leaves half a second after the last call has ended. |
+
+The first two have stories, which fail in 20 of 20 timings without the fixes. For the second we first blamed a veto that expired before the agreements did. It lasts four times as long.
