@@ -90,8 +90,8 @@ func (a *Agent) report(vitals bool) Report {
 			default:
 				r.Waiting = append(r.Waiting, held.Shard)
 			}
-			if held.State == replica.AwaitsNodes || held.State == replica.AwaitsOperator {
-				r.Gathered = append(r.Gathered, held.Shard)
+			if held.Refounding {
+				r.Refounding = append(r.Refounding, held.Shard)
 			}
 		}
 		a.warnIfAwaitsOperator(status.Replicas)

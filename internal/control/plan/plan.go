@@ -34,8 +34,8 @@ type Replicas struct {
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
 	// Waiting lists the rest.
 	Waiting []keyspace.Shard `json:"waiting,omitempty"`
-	// Gathered lists those of them that the node could refound now, if it had the operator's word.
-	Gathered []keyspace.Shard `json:"gathered,omitempty"`
+	// Refounding lists those of them that the node is refounding, and that need at most the operator's word.
+	Refounding []keyspace.Shard `json:"refounding,omitempty"`
 	// UsedBytes is the memory that they take, and MaxBytes the most that more
 	// replicas may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`

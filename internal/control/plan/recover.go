@@ -32,7 +32,7 @@ func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]
 		allBack := !slices.ContainsFunc(g[:], func(s topology.Replica) bool { return nodes.byID[s.Holder.Node].Health != Alive })
 		// The word is enough for such a group. New Grants would stop it for good, should
 		// this Raft group be a restored one whose decisions give way to those of the lost history.
-		if allBack && slices.Contains(nodes.byID[g[0].Holder.Node].Gathered, keyspace.Shard(shard)) {
+		if allBack && slices.Contains(nodes.byID[g[0].Holder.Node].Refounding, keyspace.Shard(shard)) {
 			continue
 		}
 		for i, replica := range g {
