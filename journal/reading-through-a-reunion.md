@@ -12,7 +12,18 @@ On crowded cores, `TestRegionRestoredFromBackup` once gave a session a needless 
 | `LOST` in the other region, for 100 ms | 120 of 120, once the first was fixed | The founder's first report still listed the times that it had just gathered as refused. Its inquest had called the roll, so that refusal was final. | It works out the list before it reports. |
 | "awaits operator" | 4 of 40 | A shard had lost no write, and was found out only by a purge past its disks. One replica had already passed the other region, and given it a watermark of the later history. The founder could then not tell how far the earlier one was held. | A replica remembers the highest watermark that it has passed, and tells the founder. |
 
-None of 160 timings fails now. The third needs a lost history that is long enough for a purge, which is why only slow machines showed it.
+The third needs a lost history that is long enough for a purge, which is why only slow machines showed it.
+
+## What real processes added
+
+With those fixes the story passed 160 timings, and we took the test for steady. With seven clusters to a core, it still hung in 7 of 127 runs.
+
+| seen as | cause | fix |
+| --- | --- | --- |
+| "awaits operator" | The replica that remembered the watermark had ended its audit. A founder copied a peer from before the last purge only during its audit, so it passed over that one. | It copies any peer that has served since the purge. The story now heals the third node first. |
+| every group waits after healing | `recover` was run when only two of twelve groups had gathered, and gave the rest new grants. The restored map then [gave way](asking-before-hiding.md#a-restore-that-no-replica-can-show) to the lost history's, which lacked them. | A group that has data needs no grants from the moment that it sets out to refound, a second before it has gathered. |
+
+A `recover` that comes before the three replicas have heard each other still gives new grants.
 
 ## Other options
 

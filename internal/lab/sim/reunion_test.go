@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -78,7 +79,7 @@ func TestARestoreThatDestroysNothingLosesNoSession(t *testing.T) {
 				w.runFor(ran + w.between(0, second))
 				wrote := w.ask(w.issue(node.Op{Kind: node.Set}, fare, east[0], w.setSoon(east[0], fare).session, nil))
 				w.runFor(200 * ms)
-				mend := w.isolateRegion(0)
+				mend, mendThird := w.cutBetween(east[:2], w.regions[1]), w.cutBetween(east[2:], w.regions[1])
 				w.restoreWhole(east)
 				markCopied(east)
 				startAll(east[:2])
@@ -86,10 +87,30 @@ func TestARestoreThatDestroysNothingLosesNoSession(t *testing.T) {
 				startAll(east)
 				young := w.setSoon(east[0], cancelled)
 				w.runFor(second + w.between(0, second))
-				mend()
+				mendThird() // its audit may end before the others find the fork
+				w.after(pick(w.dice, 0, w.between(0, 600*ms)), mend)
 				w.readBack(wrote, 5*second, node.ErrTryAgain)
 				w.expectEverywhere(kept, wrote, young)
 			})
 		})
 	}
+}
+
+// New grants would stop the group for good, if its region's Raft group was restored too.
+func TestAGroupThatHasYetToGatherAsksForNoNewGrants(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		east := w.regions[0]
+		w.runFor(second)
+		backUp(east)
+		defer w.isolateRegion(0)()
+		w.restoreWhole(east)
+		for _, m := range east {
+			m.disk.whole = false
+			m.start()
+		}
+		founder := func() node.ReplicaStatus { return east[0].node.Status().Replicas[0] }
+		if !w.runUntil(w.now+recoverWithin, func() bool { return founder().Refounding }) || founder().State != replica.Waiting {
+			w.failf("the founder says %+v", founder())
+		}
+	})
 }
