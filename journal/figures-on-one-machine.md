@@ -24,6 +24,23 @@ Three turns on a machine like A, as operations per server CPU-second in thousand
 
 Nothing was changed for these. In a profile of three nodes, system calls and their wake-ups are 61%: the reply's write alone is 27%. A read's own work is 10%, and ticks are 3%. Reaching 1.2 times Valkey would take half of all that is not the kernel's.
 
+We later counted system calls for each operation, at 20,000 a second on two shared cores, in one run each:
+
+| | reads | writes | polls | all calls | context switches |
+| --- | --- | --- | --- | --- | --- |
+| three nodes | 1.20 | 1.23 | 1.27 | 3.75 | 0.58 |
+| nine nodes | 2.00 | 2.18 | 1.93 | 6.27 | 1.11 |
+| Valkey | 1.42 | 1.72 | 0.98 | 4.20 | 0.75 |
+
+So three nodes already make fewer of both than Valkey, and nine pay one more read, write and half a wake-up for forwarding. Timers and the runtime's monitor are 1 to 2% of the calls. Only waiting for more input cuts wake-ups, so we forced rounds of 0.25 ms. Three turns on a quiet machine, as above but with 300,000 keys:
+
+| | three nodes | nine nodes | Valkey |
+| --- | --- | --- | --- |
+| as it is | 20.5, 19.8, 21.7; p99 17, 17, 16 | 11.8, 12.0, 12.1; p99 47, 35, 37 | 23.0, 21.9, 22.6; p99 19, 19, 17 |
+| with rounds | 23.8, 22.7, 24.2; p99 36, 38, 38 | 16.3, 14.8, 15.9; p99 236, 122, 152 | |
+
+That buys 14% and 30% for twice and four times the p99, so it was left out.
+
 A survey on three shared cores covered values of 10 B to 1 MB, with and without TLS, through the Go, Node.js, Python and a stock client. Its worst gap was [pipelines of plain commands](plain-pipelines.md#every-plain-command-and-one-round-fewer). Two remained, of which the first has since been [traced](a-crowd-of-handshakes.md):
 
 - With TLS and 10,000 connections, one node on the idle machine answered 14,000, 18,800 and 8,700 `WP.GET`s a second, with a p99 of 1.6 to 2.8 s. In the last run 2,187 calls timed out, counting those that made their connections. Without TLS, on the shared cores, it was 31,000 and 0.5 s.

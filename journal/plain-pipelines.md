@@ -67,3 +67,9 @@ A trace of system calls shows where a run of 128 goes when nothing disturbs it: 
 | Answer at the commit, as `WP.ATOMIC` does | It would save about a fifth. But `DBSIZE` would miss keys that a plain client has been told are written. |
 | Send the marks with the first round, and start again if a key had a higher version | It saves one round trip of five, and needs rounds with two verbs. |
 | Put the values in the marks, and release them with one entry for each shard | This removes the second entry, and is what would pass Valkey's half by a clear margin. It changes the stored history of a key. |
+
+## A later profile
+
+In three turns on a quiet machine, with both sides' servers on three cores, one connection 128 deep did 50,500, 46,600 and 52,900 `SET`s a second. Valkey did 95,700, 88,300 and 93,000. That is 0.53 to 0.57, but only because Valkey was slower than before: nothing on this path had changed. At 16 deep it is 0.31 to 0.44.
+
+The entry node's profile is flat. The kernel has 29%, settling 19%, and all allocation 6%, in a dozen places. No function of ours has over 2.3%. So nothing small was built, and the last row above is still the way to a clear margin. A bulk fill's profile is as flat, but for 12% in clearing fresh pages.

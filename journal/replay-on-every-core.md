@@ -40,6 +40,34 @@ An arena wastes a few megabytes, and gets huge pages only from 48 MiB. So a node
 
 That is 1.8 s a GB, and 2.5 at worst, so **the target is missed** at this size of value. Four cores could do no better than 1.3 with that much CPU. Decoding into the same messages again then took off a few percent: 2.77 and 3.08 s against 2.91 and 3.67, on a busy machine.
 
+## A second attempt: entries that are only lent
+
+### The roofline
+
+A GB of such writes is 2.8 million of them. In a profile, clearing the arenas' pages takes 0.6 CPU-seconds, reading and checking the file twice 0.5, copying the values 0.2, and the tables' slots 0.6. That is about 2, or 0.5 s on four cores. The rest of the 5 to 6 was spent on entries that live for milliseconds: allocating and collecting them, their chains and queues, and fetching each into three cores' caches in turn.
+
+### The design
+
+A decoded entry now points into its stretch, and is marked as `Lent`. If the foreseen horizon has passed it, it goes straight to the table, with no chain or queue. If its log has dropped it too by the end of the stretch, the decoder uses it again. Every other entry gets its own copy then, so nothing is lent for longer. The simulator wipes each stretch once it is replayed. The serial part also prefetches its frames, and logs are trimmed in the parallel part.
+
+### Results
+
+Seconds for 973 MB of 300 B values, and for 1,014 MB of 1.5 KB, on four cores of a quiet machine. A semicolon divides two sittings, in each of which the builds took turns.
+
+| | 300 B | CPU-seconds | 1.5 KB |
+| --- | --- | --- | --- |
+| 6c62179 | 2.23, 2.11, 2.11; 1.95, 2.06, 1.79 | 5.0 to 6.5 | 1.13, 1.06, 1.16; 0.97, 1.09, 0.96 |
+| **lent entries** | 1.71, 1.75, 1.71; 1.85, 1.64, 1.69 | 4.5 to 5.3 | not run; 1.11, 1.03, 0.99 |
+| and each stretch decoded in three parts, beside the serial work | 1.67, 1.65, 1.70 | 5.1 to 5.2 | 1.00, 1.12, 1.06 |
+| or the leading reader on its own goroutine, with one copy fewer | 1.73, 1.63, 1.70 | 4.5 to 5.0 | 1.10, 1.09, 1.10 |
+| that, with stretches of 8 MiB | 1.69, 1.77, 1.68 | 4.7 to 5.1 | 1.06, 1.11, 1.04 |
+
+Only the first was kept. It gains a sixth with small values, and nothing with large ones. Its parts were not timed apart. On shared cores, stretches of 256 and 512 KiB were slower, and having the reader and the decoders yield to the arenas changed nothing.
+
+So a GB takes 1.7 to 1.9 s at 300 B, and **the target is still missed**. At 1.5 KB it takes 1.0 to 1.1 s.
+
 ## What is left
 
-Entries that a later point of the journal has settled still go through a log and a chain, at two allocations each. Putting them straight into the table would be the next large gain. Eight cores did no better than four in one run on the busy machine, where this journal earned only four arenas.
+Three cores of the four are busy. The serial part takes 0.55 s, and filling the arenas 1.1 s for about 2.2 CPU-seconds. We guessed that the reader or the decoders kept arenas waiting for a core, and the last three rows say otherwise. The cause is not known. Where the machine's host had to supply fresh pages, the system's time rose from 0.7 to 6 s, and the replay took twice as long.
+
+Giving each core whole replicas would remove the barrier and two of the three fetches. It needs the node-wide times that a replica's replay raises to be gathered apart and merged.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // Foresee must be shown each batch, in order, before Replay is. The further ahead
@@ -41,39 +43,43 @@ func (n *Node) Replay(batch []byte) error {
 	return nil
 }
 
-// ReplayFrames is Replay for some whole batches, after wire.DecodeData. While memory is
-// ample, it fills each arena on a goroutine of its own. It keeps nothing but entries.
-func (n *Node) ReplayFrames(frames []wire.Frame) (err error) {
-	size := 0
+// ReplayStretch is Replay for some whole batches that have been decoded. While memory is
+// ample, it fills each arena on a goroutine of its own. It keeps nothing but entries, and
+// gives back those that it is done with.
+func (n *Node) ReplayStretch(stretch *wire.Stretch) (err error) {
+	frames, size := stretch.Frames, 0
 	for i := range frames {
 		size += len(frames[i].Encoded)
 	}
 	n.env.PutsOff = n.hasAmpleRoom(size)
 	for i := 0; i < len(frames) && err == nil; i++ {
+		stretch.Expect(i)
 		if f := &frames[i]; f.Message == nil {
 			err = n.replayEncoded(f.Encoded)
 		} else if err = n.reader.Vet(f); err == nil {
 			err = n.replayMessage(f.Shard, f.Message)
 		}
 	}
-	n.catchUp()
+	stretch.Spent = append(stretch.Spent, n.catchUp()...)
 	n.env.PutsOff = false
 	n.reclaimInReplay(size)
 	return err
 }
 
-func (n *Node) catchUp() {
+func (n *Node) catchUp() []*mvcc.Entry {
 	var all sync.WaitGroup
+	spent := make([][]*mvcc.Entry, len(n.env.Arenas))
 	for arena := range n.env.Arenas {
 		all.Go(func() {
 			for _, s := range n.replicas {
 				if s.Arena() == arena {
-					s.CatchUp()
+					spent[arena] = s.CatchUp(spent[arena])
 				}
 			}
 		})
 	}
 	all.Wait()
+	return slices.Concat(spent...)
 }
 
 func (n *Node) replayEncoded(frames []byte) error {

@@ -4,7 +4,9 @@ import (
 	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 	"github.com/waypoint-cache/waypoint/internal/storage/pack"
+	"github.com/waypoint-cache/waypoint/internal/storage/prefetch"
 )
 
 // Frame is a frame of a journal, on its way to be replayed.
@@ -28,35 +30,78 @@ func (r *Reader) Vet(f *Frame) error {
 	return nil
 }
 
-// DecodeData appends the frames of a batch, with those decoded that carry entries or
-// records. They are most of a journal, and mean the same whatever came before, so batches
-// can be decoded in any order. The frames point into batch. It uses again the messages
-// that it left in what is now spare capacity.
-func DecodeData(frames []Frame, batch []byte) []Frame {
+// Stretch is some consecutive batches of a journal. It is used again and again, and so
+// are its messages and entries.
+type Stretch struct {
+	Frames []Frame
+	// Spent are zero entries that nothing else refers to, for Decode to use.
+	Spent []*mvcc.Entry
+}
+
+// Decode appends the frames of a batch, with those decoded that carry entries or records.
+// They are most of a journal, and mean the same whatever came before, so stretches can be
+// decoded in any order. The frames point into batch, and the entries of a Logged are Lent.
+func (s *Stretch) Decode(batch []byte) {
 	var r Reader
 	for len(batch) > 0 {
 		k, size, err := header(batch)
 		if err != nil {
-			return append(frames, Frame{Encoded: batch})
+			s.Frames = append(s.Frames, Frame{Encoded: batch})
+			return
 		}
 		f := Frame{Encoded: batch[:headerBytes+size]}
-		if len(frames) < cap(frames) {
-			f.spare = frames[:len(frames)+1][len(frames)].spare
+		if n := len(s.Frames); n < cap(s.Frames) {
+			f.spare = s.Frames[:n+1][n].spare
 		}
 		if k == kindLogged {
 			if f.spare == nil {
 				f.spare = new(Logged)
 			}
-			r.messages[k] = f.spare
+			r.messages[k], r.lender = f.spare, s
 		}
 		if k == kindLogged || k == kindState {
 			// After an error it stays encoded, and fails again when its turn comes.
 			f.Shard, f.Message, _, _ = r.Next(f.Encoded)
-			f.uses, r.c.uses, r.messages[k] = r.c.uses, nil, nil
+			f.uses, r.c.uses, r.messages[k], r.lender = r.c.uses, nil, nil, nil
 		}
-		frames, batch = append(frames, f), batch[len(f.Encoded):]
+		s.Frames, batch = append(s.Frames, f), batch[len(f.Encoded):]
 	}
-	return frames
+}
+
+// lend returns a zero entry that is Lent.
+func (s *Stretch) lend() *mvcc.Entry {
+	const ahead = 4
+	n := len(s.Spent)
+	if n == 0 {
+		return &mvcc.Entry{Lent: true}
+	}
+	prefetch.Value(s.Spent[max(n-ahead, 0)])
+	e := s.Spent[n-1]
+	s.Spent[n-1], s.Spent, e.Lent = nil, s.Spent[:n-1], true
+	return e
+}
+
+// Expect fetches what the frames after the ith will need, which another core has
+// written. Each step needs what the one before it has fetched.
+func (s *Stretch) Expect(i int) {
+	const step = 4
+	logged := func(steps int) *Logged {
+		m, _ := s.Frames[min(i+steps*step, len(s.Frames)-1)].Message.(*Logged)
+		return m
+	}
+	if m := logged(3); m != nil {
+		prefetch.Value(m)
+	}
+	if m := logged(2); m != nil {
+		prefetch.Slice(m.Run.Entries)
+	}
+	if m := logged(1); m != nil {
+		for _, e := range m.Run.Entries {
+			prefetch.Value(e)
+		}
+	} else if i+step < len(s.Frames) {
+		prefetch.Slice(s.Frames[i+step].Encoded[:1])
+	}
 }
 
 // AppendForeseen appends the sound frames of a batch at which SkipData stops.

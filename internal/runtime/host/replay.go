@@ -51,14 +51,15 @@ type stretch struct {
 	// later ones that the node is shown first.
 	bytes, foreseen []byte
 	ends            []int
-	frames          []wire.Frame
+	frames          wire.Stretch
 	decoded         sync.WaitGroup
 }
 
 func (s *stretch) decode() {
 	from := 0
 	for _, end := range s.ends {
-		s.frames, from = wire.DecodeData(s.frames, s.bytes[from:end:end]), end
+		s.frames.Decode(s.bytes[from:end:end])
+		from = end
 	}
 }
 
@@ -113,11 +114,11 @@ func (p *pipeline) feed(n *node.Node) {
 	for s := range p.full {
 		n.Foresee(s.foreseen)
 		s.decoded.Wait()
-		p.err = n.ReplayFrames(s.frames)
+		p.err = n.ReplayStretch(&s.frames)
 		if p.err != nil {
 			return
 		}
-		s.bytes, s.foreseen, s.ends, s.frames = s.bytes[:0], s.foreseen[:0], s.ends[:0], s.frames[:0]
+		s.bytes, s.foreseen, s.ends, s.frames.Frames = s.bytes[:0], s.foreseen[:0], s.ends[:0], s.frames.Frames[:0]
 		select {
 		case p.spare <- s:
 		default:
