@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -9,8 +10,9 @@ import (
 // is put on trial: it and a witness get PINGs at the same moments. If it keeps them waiting
 // far longer than the witness does, it is an outlier, and gets no calls until that has ended.
 //
-// The witness must have no queue of its own. Where every server has one, calls move only a
-// share at a time; see nearest.go and steer.go.
+// The witness is a server that could take those calls, so one of those always stays in use.
+// The longer its own queue, the more evidence it takes to move calls onto it.
+// See journal/a-sick-node.md.
 
 // trial is the watcher's notes on a server that may be an outlier.
 type trial struct {
@@ -27,7 +29,7 @@ type trial struct {
 
 // suspectAfter returns how long calls must take, or a connection be quiet, to start a trial.
 func (s *server) suspectAfter() time.Duration {
-	return 2*max(s.trial.acquitted, s.distance.Load()) + outlierMargin
+	return 2*max(s.trial.acquitted, s.distance.Load()) + minMargin
 }
 
 // suspect starts a trial if the server's calls, which have had no answer for so long, call for one.
@@ -36,21 +38,40 @@ func (s *server) suspect(quiet time.Duration, now instant) {
 	if t.witness != nil || max(quiet, trip) < s.suspectAfter() || s.down.Load() {
 		return
 	}
-	*t = trial{acquitted: trip, charge: s.suspectAfter(), witness: s.client.routes.Load().witnessFor(s), began: now, doubtAt: now}
+	// Both begin at the usual wait, so that one PING decides nothing where all have queues.
+	usual := max(t.acquitted-s.distance.Load(), 0)
+	*t = trial{
+		acquitted: trip, charge: s.suspectAfter(), witness: s.client.routes.Load().witnessFor(s),
+		began: now, doubtAt: now, lag: usual, witnessLag: usual,
+	}
 	if t.witness != nil {
 		s.probe(now)
 	}
 }
 
-// witnessFor returns another server of the region, or nil. One on another machine is best,
-// since the nodes of a machine are slow together.
-func (r *routes) witnessFor(s *server) (witness *server) {
+// standIns returns the server and those that could take its calls.
+func (r *routes) standIns(s *server) []*server {
+	for _, g := range r.groups {
+		if replicas := g.servers[:g.replicas]; slices.Contains(replicas, s) {
+			return replicas
+		}
+	}
 	if !slices.Contains(r.servers, s) {
 		return nil
 	}
-	for _, other := range r.servers {
+	return r.servers
+}
+
+// witnessFor returns a stand-in that is in use, or nil. One on another machine is best,
+// since the nodes of a machine are slow together.
+func (r *routes) witnessFor(s *server) (witness *server) {
+	for _, other := range r.standIns(s) {
 		switch c := other.lanes[mainLane].conn.Load(); {
-		case other == s || other.away.Load() || c == nil || !c.greeted.Load():
+		case other == s || other.away.Load():
+		case c == nil && witness == nil:
+			other.warm() // for the next trial
+			return nil
+		case c == nil || !c.greeted.Load():
 		case !other.sharesHost(s):
 			return other
 		case witness == nil:
@@ -67,35 +88,35 @@ func (s *server) probe(now instant) {
 	}
 }
 
+// gap returns the time between a trial's PINGs.
+func (t *trial) gap(now instant) time.Duration {
+	return max(minProbeGap, min((now-t.began)/probeShare, maxProbeGap), min(queuedGaps*(t.witnessLag-calmLag), maxQueuedGap))
+}
+
 // try takes a trial one step further, and returns when it is next due.
 func (s *server) try(inUse bool, now instant) (again time.Duration) {
 	t := &s.trial
-	gap := min(max((now-t.began)/probeShare, minProbeGap), maxProbeGap)
+	gap := t.gap(now)
 	if now-t.probedAt < gap {
 		return max(t.probedAt+gap-now, minTick)
 	}
-	t.lag += (s.pingLag(t.began, now) - t.lag) / lagSamples
+	latest := s.pingLag(t.began, now)
+	t.lag += (latest - t.lag) / lagSamples
 	t.witnessLag += (t.witness.pingLag(t.began, now) - t.witnessLag) / lagSamples
-	bar := 2*t.witnessLag + outlierMargin + max(t.witness.distance.Load()-s.distance.Load(), 0)
-	switch calm := t.witnessLag < calmLag; {
-	case t.lag > bar && (calm || s.outlier.Load()): // its calls may have given the witness a queue
-		t.doubtAt = now
-		s.eject()
-	case t.lag > (bar+t.witnessLag)/2 && calm:
-		t.doubtAt = now
-	}
-	probation := min(max(2*(t.doubtAt-t.began), minProbation), maxProbation)
 	if t.witness.away.Load() {
-		t.witness = s.client.routes.Load().witnessFor(s)
+		t.witness = cmp.Or(s.client.routes.Load().witnessFor(s), t.witness)
 	}
-	if now-t.doubtAt > probation || !inUse || t.witness == nil || s.unreachable.Load() {
-		acquitted := s.lanes[mainLane].trip.Load()
-		if t.witnessLag >= outlierMargin && !s.outlier.Load() {
-			// The witness queues too, and PINGs add to that. So the next trial needs twice the wait.
-			acquitted = max(acquitted, t.charge)
+	further := max(t.witness.distance.Load()-s.distance.Load(), 0)
+	margin := min(minMargin+2*t.witnessLag, maxMargin)
+	if min(latest, t.lag) > (3*t.witnessLag+minMargin+further)/2 {
+		t.doubtAt = now
+		if t.lag > 2*t.witnessLag+margin+further && !t.witness.away.Load() {
+			s.eject()
 		}
-		t.witness, t.acquitted = nil, acquitted
-		s.outlier.Store(false)
+	}
+	probation := min(max(2*(t.doubtAt-t.began), 2*gap, minProbation), maxProbation)
+	if now-t.doubtAt >= probation || !inUse || s.unreachable.Load() {
+		s.acquit()
 		return idleTick
 	}
 	s.probe(now)
@@ -103,14 +124,29 @@ func (s *server) try(inUse bool, now instant) (again time.Duration) {
 }
 
 // pingLag returns how long the server keeps PINGs waiting, by those of a trial that began then.
+// One that is still out counts with its age.
 func (s *server) pingLag(began, now instant) time.Duration {
-	return max(min(s.pingTrip(now), now-began)-s.distance.Load(), 0)
+	trip := s.pong.Load()
+	if at := s.lanes[mainLane].conn.Load().pingAt.Load(); at != 0 {
+		trip = max(trip, now-at)
+	}
+	return max(min(trip, now-began)-s.distance.Load(), 0)
 }
 
 // eject keeps new calls off an outlier.
 func (s *server) eject() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.outlier.Store(true)
+	s.outlierLag.Store(max(s.outlierLag.Load(), s.trial.lag))
 	s.away.Store(true)
+}
+
+func (s *server) acquit() {
+	t, trip := &s.trial, s.lanes[mainLane].trip.Load()
+	if t.witnessLag >= minMargin && s.outlierLag.Load() == 0 {
+		// The witness queues too, and PINGs add to that. So the next trial needs twice the wait.
+		trip = max(trip, t.charge)
+	}
+	t.witness, t.acquitted = nil, trip
+	s.outlierLag.Store(0)
 }

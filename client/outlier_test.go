@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,4 +65,26 @@ func TestNoOutlierIsLeftForAServerWithAQueue(t *testing.T) {
 			t.Errorf("n0 kept %.2f of its reads", share)
 		}
 	})
+}
+
+// n0 stutters. Its group's other replicas are slower than those of the next group, which cannot take their calls.
+func TestStutteringReplicaStaysOutThoughItsPeersAreSlowToo(t *testing.T) {
+	const span, stall = 3 * time.Second, 50 * time.Millisecond
+	for range 8 { // each client has an order of its own for the servers
+		scripted(t, client.Options{Routing: client.Direct}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+			f.lagAll(quick)
+			readsOver(ctx, t, c, time.Second, quick)
+			for at := time.Duration(0); at < span; at += 2 * stall {
+				time.AfterFunc(at, func() { time.AfterFunc(stall, f.pause("n0:1")) })
+			}
+			readsOver(ctx, t, c, span/3, quick)
+			f.lagOne("n1:1", 1900*time.Microsecond)
+			f.lagOne("n2:1", 1900*time.Microsecond)
+			f.with(func() { f.log = nil })
+			readsOver(ctx, t, c, span/2, quick)
+			if slices.ContainsFunc(f.received("WP.GET"), func(r request) bool { return r.addr == "n0:1" }) {
+				t.Error("reads went back to the replica that stutters")
+			}
+		})
+	}
 }

@@ -65,16 +65,19 @@ const (
 
 // Noticing silence.
 const (
-	// A server is an outlier if its PINGs take twice as long as another's, and outlierMargin
-	// more; see outlier.go. Half of that keeps its trial going.
-	outlierMargin = time.Millisecond
-	// calmLag is the most that a witness may keep a PING waiting.
-	calmLag = 3 * time.Millisecond
+	// A server is an outlier if its PINGs wait twice as long as its witness's, and a margin more,
+	// which grows with the witness's own wait; see outlier.go. Half as long again keeps its trial going.
+	minMargin, maxMargin = time.Millisecond, 10 * time.Millisecond
 	// lagSamples is how many PINGs the mean is over. They are as far apart as one part in
 	// probeShare of the trial so far, within these bounds.
 	lagSamples               = 4
 	probeShare               = 16
 	minProbeGap, maxProbeGap = time.Millisecond, 20 * time.Millisecond
+	// A witness that keeps them waiting beyond calmLag has a queue. They are then queuedGaps
+	// times that excess apart, up to maxQueuedGap, so that only lasting slowness moves calls.
+	calmLag      = 3 * time.Millisecond
+	queuedGaps   = 16
+	maxQueuedGap = 200 * time.Millisecond
 	// A trial outlasts its last doubt by twice as long as it had lasted, within these bounds.
 	// So one stall is soon forgotten, and a server that stalls again and again stays out.
 	minProbation, maxProbation = 8 * time.Millisecond, time.Second
@@ -172,17 +175,6 @@ const (
 	steerMargin = time.Millisecond
 	// returnAfter is when the first replica, which may be the nearest, gets another chance.
 	returnAfter = 20 * time.Second
-	// A client that is not direct moves its calls off a nearest server that stays far slower
-	// than the next, and back when it no longer is. They are compared by PINGs, which cost both
-	// the same. It moves a share at a time, since the next server has clients of its own.
-	compareEvery = 200 * time.Millisecond
-	// recheckAfter is how long the next server's last PING stands, if calls are not far slower.
-	recheckAfter = 2 * time.Second
-	// Far slower is twice as long, and slowMargin more.
-	slowMargin = 10 * time.Millisecond
-	// A share moves for each comparison, once so many in a row have agreed.
-	agreeing = 3
-	shares   = 4
 )
 
 // Rounds.
