@@ -86,3 +86,37 @@ func TestAReplicaThatStuttersIsAvoidedForLongerEachTime(t *testing.T) {
 		t.Errorf("after a sound second it was avoided for %v", got.Duration())
 	}
 }
+
+func TestAReplicaThatStuttersRelapsesOnPingsAlone(t *testing.T) {
+	n, op := linked(t)
+	sick := op.parts[0].to
+	n.suspect(sick)
+	// It runs in the first half of each 100 ms, and then answers a ping at once.
+	chosenAfter := func(span stamp.Time, stutters bool) (chosen bool) {
+		for at := stamp.Time(0); at < span; at += ms {
+			n.env.Mono += ms
+			if (!stutters || at%(100*ms) < 50*ms) && (sick.silent || sick.heardAt <= sick.pingedAt) {
+				n.hear(sick)
+			}
+			n.tickSuspects(true)
+			next, _ := n.choose(0, 0)
+			chosen = chosen || next == sick
+		}
+		return chosen
+	}
+	if chosenAfter(5*stamp.Second, true) {
+		t.Error("it was given calls while it stuttered")
+	}
+	for _, other := range n.routes[0] {
+		if other != sick {
+			other.trip = 5 * ms
+			n.shun(other)
+		}
+	}
+	if chosenAfter(shunFor/4, true) {
+		t.Error("it was preferred to replicas that are only slow")
+	}
+	if !chosenAfter(maxRest+ms, false) || len(n.suspects) > 0 {
+		t.Error("it was not taken back")
+	}
+}

@@ -103,6 +103,8 @@ const (
 	shunFor       = 100 * ms
 	relapseWithin = 250 * ms
 	maxRest       = 16 * shunFor
+	// restPing is how long such a node may be quiet, while it is avoided, before it gets a ping.
+	restPing = 12 * ms
 )
 
 // Ticks and rounds.
