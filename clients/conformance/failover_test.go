@@ -140,6 +140,44 @@ func (s *stage) wantReadsAt(reads *atomic.Int32, cache []string) {
 	})
 }
 
+// The first server takes several times as long as another, but never long enough to seem silent.
+// Its lag follows what a sound read takes just now, so a busy machine keeps the two as far apart.
+func slowServer(s *stage) {
+	const reads = 100
+	var lag, atFirst atomic.Int64
+	sound, _ := s.counted(otherMachine, s.east[0])
+	admit := func(words []string) bool {
+		if words[0] == "WP.GET" {
+			atFirst.Add(1)
+		}
+		time.Sleep(time.Duration(lag.Load()))
+		return true
+	}
+	read := func(cache []string) (each time.Duration) {
+		atFirst.Store(0)
+		began := time.Now()
+		s.want(strings.TrimSpace(strings.Repeat("nil ", reads)), cache, slices.Repeat([]step{s.get("k")}, reads)...)
+		return time.Since(began) / reads
+	}
+	var cache []string
+	keepsToFirst := func() bool { read(cache); return atFirst.Load() > reads/2 }
+	// Each try has a new client, which no stall of the machine has taught to expect long waits.
+	testutil.Eventually(s.T, "reads leave the first server", func() bool {
+		lag.Store(0)
+		cache = s.listen(&relay{server: s.east[0], region: sound, meddle: passOn, admit: admit})
+		read(cache)
+		time.Sleep(20 * time.Millisecond)
+		if !keepsToFirst() {
+			return false
+		}
+		lag.Store(int64(2*time.Millisecond + 5*read(sound)))
+		read(cache)
+		return !keepsToFirst()
+	})
+	lag.Store(0)
+	testutil.Eventually(s.T, "reads come back", keepsToFirst)
+}
+
 // The first server, listed by name, drops every read. Its map names many neighbours by address, and one other machine.
 func otherMachineFirst(s *stage) {
 	region, reads := s.counted(otherMachine, s.east[0])

@@ -71,6 +71,7 @@ var stories = []struct {
 	{"a session that is turned away is retried once", turnedAwayTwice},
 	{"a paused server is left", pausedServer},
 	{"a silent connection is left", silentConnection},
+	{"a slow server is left, and taken back", slowServer},
 	{"a call on its way gets its answer", lateAnswer},
 	{"a server with no room for a connection is left", fullServer},
 	{"a call that its region cannot serve goes to one that can", callGoesAbroad},

@@ -60,6 +60,8 @@ export class Connection {
   #greetings: number;
   #ping: Attempt | undefined;
   #pingAt = 0;
+  /** The PING that went ahead of a call; see lags.ts. */
+  #rider: Attempt | undefined;
   #quietSince = performance.now();
   /** Bytes that the server is not known to have read. */
   #unread = 0;
@@ -92,6 +94,7 @@ export class Connection {
       this.#socket.cork();
       process.nextTick(() => this.#socket.uncork());
     }
+    if (!this.bulk && this.endpoint.health.lags.takeTurn(performance.now()) && this.#greetings === 0) this.#rider ??= this.#write(["PING"]);
     const attempt = this.#write(words, wake);
     this.#waiting.add(attempt);
     this.#watch();
@@ -161,6 +164,7 @@ export class Connection {
 
   #fallSilent(): void {
     this.silent = true;
+    this.endpoint.health.lags.fellSilent(performance.now());
     this.endpoint.health.failed(new WaypointError("UNAVAILABLE", `${this.endpoint.addr}: it fell silent`));
     for (const attempt of this.#waiting) attempt.wake?.();
   }
@@ -201,6 +205,10 @@ export class Connection {
     const [isPing, tookMs] = [attempt === this.#ping, this.#quietSince - attempt.sent];
     health.answered();
     if (!this.bulk && this.#greetings === 0 && (tookMs < health.tripMs || isPing)) health.measured(tookMs);
+    if (attempt === this.#rider) {
+      this.#rider = undefined;
+      health.lags.note(tookMs, this.#quietSince);
+    }
     if (isPing) {
       this.#ping = undefined;
       this.#pingAt = this.#quietSince + PING_AFTER_MS;

@@ -1,4 +1,5 @@
 import type { WaypointError } from "./errors.js";
+import { Lags } from "./lags.js";
 
 const MAX_PAUSE_MS = 1000;
 const FIRST_REDIAL_MS = 2;
@@ -23,6 +24,7 @@ export class Health {
   failure: WaypointError | undefined;
   /** When it may next be dialled. */
   due = 0;
+  readonly lags = new Lags();
   #timed = false;
   #redials = 0;
   #restUntil = 0;

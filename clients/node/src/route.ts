@@ -9,8 +9,6 @@ const FALLBACKS = 3;
 const REFUSALS_AT_HOME = 2;
 const ATTEMPTS_AT_HOME = 3;
 const FIRST_PAUSE_MS = 25;
-/** A server is slow if its round trip is twice another's, and this. */
-const SLOW_MARGIN_MS = 10;
 
 const hostOf = (addr: string) => addr.slice(0, addr.lastIndexOf(":")).replace(/^\[|\]$/g, "");
 
@@ -18,6 +16,7 @@ const hostOf = (addr: string) => addr.slice(0, addr.lastIndexOf(":")).replace(/^
 export class Servers {
   home: readonly Server[];
   abroad: readonly Server[] = [];
+  mapped = false;
   readonly #listed: Server[];
   #learned: Server[] = [];
   /** The place of that first server. */
@@ -30,6 +29,7 @@ export class Servers {
   /** Takes a home server's map, and replaces the fallbacks that have failed or left. */
   learn(addrs: ReadonlySet<string>, source: Server): void {
     if (addrs.size === 0) return;
+    this.mapped = true;
     if (this.#listed.includes(source)) this.#source = Math.min(this.#source, this.#listed.indexOf(source));
     const before = this.#learned;
     const unused = [...addrs].filter((addr) => ![...this.#listed, ...before].some((server) => server.addr === addr));
@@ -64,6 +64,7 @@ export class Servers {
 export class Route {
   readonly #home: readonly Server[];
   readonly #abroad: readonly Server[];
+  readonly #mapped: boolean;
   readonly #tried: Server[] = [];
   readonly #refusers: Server[] = [];
   #busy = false;
@@ -71,6 +72,7 @@ export class Route {
 
   constructor(servers: Servers, mayTravel: boolean, private readonly start?: Server) {
     this.#home = servers.home;
+    this.#mapped = servers.mapped;
     this.#abroad = mayTravel ? servers.abroad : [];
   }
 
@@ -83,12 +85,20 @@ export class Route {
   best(now: number): Server | undefined {
     if (this.start && this.#tried.length === 0 && this.start.health.due <= now) return this.start;
     const leaving = this.#refusers.length >= REFUSALS_AT_HOME || this.#tried.length >= ATTEMPTS_AT_HOME;
-    return least(this.#choices, (server) => {
+    const best = least(this.#choices, (server) => {
       if (server.health.due > now) return Infinity;
       const abroad = this.#abroad.includes(server);
       const turns = (abroad ? this.#tried : this.#refusers).filter((other) => other === server).length;
       return 4 * turns + 2 * Number(abroad !== leaving) + Number(server.health.resting(now)); // each outweighs the rest
     });
+    if (!best || this.#tried.length > 0 || !best.health.lags.inDoubt(now)) return best;
+    const witness = this.#witnessFor(best, now);
+    return witness && best.health.lags.yieldsTo(witness.health.lags, now) ? witness : best;
+  }
+
+  /** The server that would take its calls. Without a map it may be far off, and so must seem quicker. */
+  #witnessFor({ health: suspect }: Server, now: number): Server | undefined {
+    return this.#home.find(({ health }) => health !== suspect && !health.failure && !health.resting(now) && (this.#mapped || health.tripMs < suspect.tripMs));
   }
 
   /** Whether another region answered what home is thought unable to. */
@@ -116,14 +126,12 @@ export class Route {
     return !this.#busy && (fresh || this.#tried.length === 1) ? 0 : backoff(FIRST_PAUSE_MS, this.#pauses++);
   }
 
-  /** Steers the next calls off a server that is slow, or that refused what its neighbour could answer. */
+  /** Steers the next calls off a server that refused what its neighbour could answer. */
   answered(server: Server): void {
     if (!this.#home.includes(server)) return;
     if (this.#refusers.at(-1) !== server && !this.#busy) {
       for (const refuser of this.#refusers) if (refuser !== server) refuser.health.rest();
     }
-    const tripMs = server.health.tripMs - SLOW_MARGIN_MS;
-    if (this.#home.some(({ health }) => tripMs > 2 * health.tripMs && !health.failure)) server.health.rest();
   }
 }
 

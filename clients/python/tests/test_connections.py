@@ -57,6 +57,7 @@ def test_pings_slow_down_only_while_every_command_has_been_passed(monkeypatch: p
     connection.opened()
     connection.received(b"+OK\r\n")
     connection.send([b"far"], bulk=False)
+    connection.received(b"+PONG\r\n")  # to the PING that rode with it
     now = connection.next_look
     assert now == pytest.approx(0.005)
     connection.look(now)

@@ -56,6 +56,7 @@ class Connection(ABC):
         self._token_wait = 0.0  # of the next reply
         self._ping: Attempt | None = self._line[-1]  # the greeting serves as the first
         self._ping_is_timed = True
+        self._rider: Attempt | None = None  # the PING that went ahead of a call; see _lags
         self._quiet_since = self._ping_at = time.monotonic()
         self._unread = self._unread_at_ping = 0  # bytes that the server is not known to have read
         self._write(b"".join(map(encode, greeting)))
@@ -75,6 +76,9 @@ class Connection(ABC):
             self._ping_at = self._quiet_since + _PING_AFTER
             self._unread = self._unread_at_ping = 0
         self._bulk, self._ping_at = bulk, min(self._ping_at, attempts[0].sent + _PING_AFTER)
+        if not bulk and self.health.lags.take_turn(attempts[0].sent) and not self._greetings and not self._rider:
+            self._rider, data = Attempt(self), _PING + data
+            self._line.append(self._rider)
         self._line += attempts
         self.waiting.update(attempts)
         self._unread += len(data)
@@ -96,6 +100,7 @@ class Connection(ABC):
             return
         if self._ping:
             self.silent = True
+            self.health.lags.fell_silent(polled)
             self.health.failed(self._unavailable("it fell silent"))
             for attempt in self.waiting:
                 if attempt.wake:
@@ -151,6 +156,9 @@ class Connection(ABC):
         is_ping, took = attempt is self._ping, self._quiet_since - attempt.sent
         if not self._bulk and not self._greetings and (took < self.health.trip or (is_ping and self._ping_is_timed)):
             self.health.measured(took)
+        if attempt is self._rider:
+            self._rider = None
+            self.health.lags.note(took, self._quiet_since)
         if is_ping:
             self._ping, self._ping_at = None, self._quiet_since + (_PING_AFTER if self._line else _PING_PASSED_AFTER)
             self._unread -= self._unread_at_ping

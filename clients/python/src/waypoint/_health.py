@@ -4,6 +4,7 @@ import math
 import random
 import time
 
+from ._lags import Lags
 from .errors import WaypointError
 
 _MAX_PAUSE = 1.0
@@ -33,6 +34,7 @@ class Health:
         """Why the server is down. It is up once it has answered anything."""
         self.due = -math.inf
         """When it may next be dialled."""
+        self.lags = Lags()
         self._timed = False
         self._redials = 0
         self._rest_until = -math.inf

@@ -10,7 +10,6 @@ from .errors import WaypointError
 _FALLBACKS = 3  # how many servers are learned from the cluster
 _REFUSALS_AT_HOME, _ATTEMPTS_AT_HOME = 2, 3  # after either, a call turns to other regions
 _FIRST_PAUSE = 0.025
-_SLOW_MARGIN = 0.01  # a server is slow if its round trip is twice another's, and this
 
 
 def _host_of(addr: str) -> str:
@@ -27,12 +26,13 @@ class Servers:
         self._source = len(addrs)  # the place of that first server
         self.home: list[Server] = self._listed
         self.abroad: list[Server] = []
-        self.closed = False
+        self.mapped = self.closed = False
 
     def learn(self, addrs: set[str], source: Server) -> None:
         """Takes a home server's map, and replaces the fallbacks that have failed or left."""
         if not addrs:
             return
+        self.mapped = True
         if source in self._listed:
             self._source = min(self._source, self._listed.index(source))
         before = self._learned
@@ -102,7 +102,20 @@ class Route:
             turns = (self._tried if abroad else self._refusers).count(server)
             return turns, abroad != leaving, server.health.resting(now)
 
-        return min((server for server in self._choices if server.health.due <= now), key=rank, default=None)
+        best = min((server for server in self._choices if server.health.due <= now), key=rank, default=None)
+        if best and not self._tried and best.health.lags.in_doubt(now):
+            witness = self._witness_for(best, now)
+            if witness and best.health.lags.yields_to(witness.health.lags, now):
+                return witness
+        return best
+
+    def _witness_for(self, suspect: Server, now: float) -> Server | None:
+        """The server that would take its calls. Without a map it may be far off, and so must seem quicker."""
+        for server in self._home:
+            usable = server is not suspect and not server.health.failure and not server.health.resting(now)
+            if usable and (self._servers.mapped or server.health.trip < suspect.health.trip):
+                return server
+        return None
 
     def is_detour(self, answerer: Server) -> bool:
         """Whether another region answered what home is thought unable to."""
@@ -130,13 +143,10 @@ class Route:
         return backoff(_FIRST_PAUSE, self._pauses - 1)
 
     def answered(self, server: Server) -> None:
-        """Steers the next calls off a server that is slow, or that refused what its neighbour could answer."""
+        """Steers the next calls off a server that refused what its neighbour could answer."""
         if server not in self._home:
             return
         if self._refusers and self._refusers[-1] is not server and not self._busy:
             for refuser in self._refusers:
                 if refuser is not server:
                     refuser.health.rest()
-        trip = server.health.trip - _SLOW_MARGIN
-        if trip > 0 and any(trip > 2 * other.health.trip and not other.health.failure for other in self._home):
-            server.health.rest()
