@@ -12,7 +12,7 @@ import (
 //
 // The witness is a server that could take those calls, so one of those always stays in use.
 // The longer its own queue, the more evidence it takes to move calls onto it.
-// See journal/a-sick-node.md.
+// See journal/the-right-witness.md.
 
 // trial is the watcher's notes on a server that may be an outlier.
 type trial struct {

@@ -157,6 +157,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [one-node-on-a-machine](one-node-on-a-machine.md) | why a lone node that forwards fills first | open |
 | [hedging-only-round-silence](hedging-only-round-silence.md) | when a node hedges, and when it waits | current |
 | [a-sick-node](a-sick-node.md) | leaving a node that stutters or crawls, in each of its three roles | open |
+| [the-right-witness](the-right-witness.md) | whom a slow server is compared with, in all three clients | open |
 | [refusing-at-once](refusing-at-once.md) | calls across a cut, or to a dead group | open |
 | [waiting-for-arrival](waiting-for-arrival.md) | sessions that crossed as a cut began, and could go on nowhere | current |
 | [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |

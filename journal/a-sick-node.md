@@ -59,7 +59,7 @@ Its ratios to the healthy figure met the goal on nine cores, but only because th
 | three cores, direct, 350,000 | before | 58 | 922 | 1,327 | 60 |
 | | now | 91, 50, 36 | 557, 395, 54 | 112, 95, 72 | 66, 41, 38 |
 
-So silence meets the goal, and the other two miss it. The direct client's bad stutters are single seconds of 250 to 700 ms among others of 55. They were not traced; a witness with a queue, which allows no verdict, would explain them. The Node.js and Python clients hold no trials.
+So silence meets the goal, and the other two miss it. The direct client's bad stutters are single seconds of 250 to 700 ms among others of 55. [A later entry](the-right-witness.md) traces them, and changes the witness.
 
 ## Wrong guesses
 

@@ -13,7 +13,7 @@ The client asked a quiet server for a `PING` on a side connection, so one dead c
 3. Only time that the watcher meant to sleep counts, so the client's own stall is no silence.
 4. A copy goes only to a server that answers, and each waits twice as long as the last. If all are silent, none is sent.
 5. A server that comes back rests for half its absence, or twice its last rest if it relapses, and gets `PING`s meanwhile. So one that stutters stays out of use. While calls queue for 10 ms, nobody rests for a brief silence or a `TRYAGAIN`.
-6. If three `PING`s in a row take twice as long at the nearest server as at the next, and 10 ms more, a quarter of the groups move, and another at each further one. They come back in the same way.
+6. If three `PING`s in a row take twice as long at the nearest server as at the next, and 10 ms more, a quarter of the groups move, and another at each further one. They come back in the same way. [Trials](the-right-witness.md) have since replaced this rule.
 7. Dials, retries, going abroad and large reads are as in the other clients.
 
 Unlike those, it asks after a server that is down in the background. A trial by real calls would put thousands of them on a paused node.
@@ -59,6 +59,6 @@ The tails cannot be told apart in that noise.
 
 ## What is left
 
-- Beside 20,000 stranded calls, a local session of eleven calls takes 0.9 to 1.4 times as long at the p99, in three runs on six cores. One of two calls takes 1.2 to 4 times: 4 to 8 ms, for 1 to 4. Its median rises by a third. The stranded callers' stacks set off collections of up to 58 ms in a process with a small heap, and a second client there suffers alike, but turning the collector off did not help in one run. Failing those calls early would abort bookings that a short cut spares.
+- Beside 20,000 stranded calls, a local session of eleven calls takes 0.9 to 1.4 times as long at the p99, in three runs on six cores. One of two calls takes 1.2 to 4 times: 4 to 8 ms, for 1 to 4. Its median rises by a third. The stranded callers' stacks set off collections of up to 58 ms in a process with a small heap, and a second client there suffers alike, and those take 1% of the time, which is just the p99. On three cores six runs took 1.0, 1.8, 1.9, 2.0, 2.2 and 4.0 times as long, and three with the collector off 1.3 to 1.5 times. Failing those calls early would abort bookings that a short cut spares.
 - A sudden overload still draws copies in its first second, before the trips have been learned.
 - The first read of a large value shares the main connection, since its size is not known.

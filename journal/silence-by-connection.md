@@ -10,7 +10,7 @@ Both clients asked a quiet server for a `PING` on *another* connection. That say
 
 1. A connection that has owed an answer for 5 ms gets a `PING`. After `WP.UNORDERED` that passes the calls that wait for a token. If no byte comes for 10 ms and three round trips, the connection is silent. In Python, once the server has said `+LATER` of every call on it, `PING`s are 40 ms apart.
 2. Only silence sends a second copy. The first stays in the race, so a false alarm loses nothing. Copies leave at ever longer gaps (each 1.5 times as long after the first), which bounds them with no budget.
-3. A server that fails, refuses what its neighbour answers, or has twice another's round trip and 10 ms more, is its region's last choice for 0.5 to 1 s. That is all that is done about slowness.
+3. A server that fails, refuses what its neighbour answers, or has twice another's round trip and 10 ms more, is its region's last choice for 0.5 to 1 s. [Trials](the-right-witness.md#nodejs-and-python) have since replaced the rule for slowness.
 4. Dials back off from 2 ms and retries from 25 ms, to 1 s, with jitter. The trial of a dead server is a real call, so Python still needs no thread.
 5. After two refusals or three attempts at home, a call tries the listed servers of other regions.
 6. A command of 32 KiB or more, and a read whose last reply was so large, take a second connection.
