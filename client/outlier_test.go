@@ -77,11 +77,13 @@ func TestStutteringReplicaStaysOutThoughItsPeersAreSlowToo(t *testing.T) {
 			for at := time.Duration(0); at < span; at += 2 * stall {
 				time.AfterFunc(at, func() { time.AfterFunc(stall, f.pause("n0:1")) })
 			}
-			readsOver(ctx, t, c, span/3, quick)
-			f.lagOne("n1:1", 1900*time.Microsecond)
-			f.lagOne("n2:1", 1900*time.Microsecond)
-			f.with(func() { f.log = nil })
-			readsOver(ctx, t, c, span/2, quick)
+			readsOver(ctx, t, c, span/4, quick)
+			for range 2 { // whichever has the reads slows down
+				inUse := lastRead(f).addr
+				f.lagOne(inUse, 1900*time.Microsecond)
+				f.with(func() { f.log = nil })
+				readsOver(ctx, t, c, span/4, quick)
+			}
 			if slices.ContainsFunc(f.received("WP.GET"), func(r request) bool { return r.addr == "n0:1" }) {
 				t.Error("reads went back to the replica that stutters")
 			}
