@@ -41,7 +41,7 @@ Nine nodes, 200,000 keys, three clusters at once on 32 cores and one disk. The p
 
 The host took processors away in the first runs, and grew calmer throughout, which favours the new side a little. Five more runs of the old direct client, at 350,000 and 380,000, gave 104 to 248 under a stutter.
 
-Each alone, on a noisier day: with only the client changed, direct stutters gave 98 and 103 against 112 and 91, and the slow machine 137 and 147 against 803 and 123. The pings alone could not be told from that noise. All together they about halve the nodes' hedges under a stutter, on seven cores: from 5,138, 5,430 and 2,881 to 2,781, 1,629 and 1,368.
+Each alone, on a noisier machine: with only the client changed, direct stutters gave 98 and 103 against 112 and 91, and the slow machine 137 and 147 against 803 and 123. The pings alone could not be told from that noise. All together they about halve the nodes' hedges under a stutter, on seven cores: from 5,138, 5,430 and 2,881 to 2,781, 1,629 and 1,368.
 
 ## What is left is the third replica
 
@@ -54,6 +54,16 @@ Three cores with nearest routing, six runs of 5 s each. Cells are the median, wi
 | unsafe, as a bound: a write does not wait for its third replica | 45 (36–56) | 51 (41–82) | 52 (41–112) |
 
 Sharing gained nothing clear, and was left out. The bound shows that nearly all that remains is the wait which lets a write survive a loss of power.
+
+The [earlier sync](a-sick-node.md#as-the-third-replica-tried-and-left-out) had been judged with the faulty client, so we tried it again, more warily. Only a third replica that was late three times in a row, within 250 ms of each other, had its heartbeat and 4 ms cut to 1 ms. Medians of six runs on another machine:
+
+| late means over | healthy | stutter | slow | healthy at 140,000 |
+| --- | --- | --- | --- | --- |
+| as it is | 57 | 109 | 96 | 98 |
+| a heartbeat, 4 ms and the queueing | 60 | 114 | 145 | 158 |
+| half of that heartbeat and 4 ms, and twice the queueing | 109 | 184 | 183 | 180 |
+
+It lost everywhere. It seems to feed itself: syncs take processors from the other nodes, which are then late. What is left to try is a third copy in another node's memory.
 
 ## Node.js and Python
 
