@@ -1,0 +1,45 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+func TestThinningBeginsWithoutAStall(t *testing.T) {
+	const kept, added = 2000, 10
+	s, _ := activeReplica()
+	s.env.LogBytes, s.env.ThinBytes = 1<<40, 1<<40
+	s.watermark[1], s.store.Horizon[1] = 0, stamp.Never
+	for _, j := range s.others() {
+		s.peers[j].progress.Watermark[1] = stamp.Never
+	}
+	l := &s.origins[1].logs[0]
+	takeBulk(s, kept)
+	s.trimLogs()
+	s.env.ThinBytes = 0
+	for step := range uint64(3) {
+		s.trimLogs()
+		if len(l.entries) != int(l.last) || l.thinAt != 4*added*step {
+			t.Fatalf("step %d has looked at %d of %d entries", step, l.thinAt, len(l.entries))
+		}
+		takeBulk(s, added)
+	}
+}
+
+func TestThinningCopiesAnEntryOnce(t *testing.T) {
+	var l log
+	for seq := range uint64(4) {
+		l.put(loggedAt(seq + 1).Run.Entries[0])
+	}
+	seen := map[*mvcc.Entry]bool{l.entries[3]: true}
+	for seq := range uint64(3) {
+		l.thinLast = 0
+		l.thin(func(*mvcc.Entry) bool { return true }, func(e *mvcc.Entry) bool { return e.Seq == seq+1 })
+		seen[l.entries[len(l.entries)-1]] = true
+	}
+	if len(l.entries) != 1 || len(seen) != 2 {
+		t.Errorf("%d entries are left, and the last was copied %d times", len(l.entries), len(seen)-1)
+	}
+}
