@@ -42,8 +42,7 @@ func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 	if s.env.Mono >= sub.standbyTill || !s.direct(sub) || s.carrier(sub) == s.id.Replica {
 		return false
 	}
-	// A receiver that is short of processors gains nothing by passing backlogs on.
-	if grant := s.env.Repair.Link(sub.node).Rate; grant != 0 && grant < coldLinkRate {
+	if !sub.standing && s.receiverIsTheLimit(sub.node) {
 		return false
 	}
 	// Its peers may be waiting for the very replica that has copied from here.
@@ -57,6 +56,21 @@ func (s *Replica) standsBy(sub *subscription, lacking *[topology.Replicas][]*mvc
 		}
 	}
 	return bytes > s.env.ShareBytes || bytes > 0 && sub.standing
+}
+
+// receiverIsTheLimit reports whether a backlog waits for its receiver's processors, rather
+// than for the link or for the sender's. Passing it on would then only give the receiver
+// more to do. A region that was cut off owes all the others a backlog, and is their limit.
+func (s *Replica) receiverIsTheLimit(to topology.NodeID) bool {
+	var owed int64
+	for r := range s.remotes {
+		if s.env.Map.Live(r) && s.watermark[s.home]-s.origins[r].reach > strainedAt {
+			owed++
+		}
+	}
+	grant, share := s.env.Repair.Link(to).Rate, s.env.Repair.Share.Rate
+	senderIsSlower := share != 0 && grant*owed > 2*share
+	return grant != 0 && grant < coldLinkRate && !senderIsSlower
 }
 
 // tellUnfed speaks for the counterparts that are absent when a partition heals. Their
