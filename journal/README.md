@@ -97,7 +97,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [repair-on-demand](repair-on-demand.md) | asking neighbours only when someone waits | current |
 | [pacing-copies](pacing-copies.md) | copies that follow the load | current, but its credits are replaced by [a-share-for-repair](a-share-for-repair.md) |
 | [a-share-for-repair](a-share-for-repair.md) | one queue and one share for backlogs and copies | open |
-| [spreading-a-rebuild](spreading-a-rebuild.md) | a dead machine's replicas, which one machine took | current |
+| [healing-on-sixty-machines](healing-on-sixty-machines.md) | refusals and time after a cut, at scale | open |
+| [spreading-a-rebuild](spreading-a-rebuild.md) | a dead machine's replicas, which one machine took | open |
 | [copy-handover](copy-handover.md) | ending a copy under steady writes | current |
 | [expired-keys-in-a-copy](expired-keys-in-a-copy.md) | a copy that overfilled a node | current |
 | [back-pressure](back-pressure.md) | holding writers to the pace of other regions | open |

@@ -22,7 +22,7 @@ It replaces the copier's and the source's credits, and two rotations that always
 | --- | --- |
 | The limit on a neighbour's unread bytes | A rate cannot tell that a peer has stopped reading. |
 | Slices of time in the host | A node with a machine to itself has a share above what one lock can do. |
-| Streams that stand by | They are what gets 8 MB over a cold link in a second. They are off when the grant is the limit. |
+| Streams that stand by | They are what gets 8 MB over a cold link in a second. They are off when the grant is the limit, [but not the sender's share](healing-on-sixty-machines.md). |
 | A lower rate for a restarted node's copy | It keeps the peers' traffic down. A rebuild now gets four times that. |
 
 ## A cut of 10 s, at 70%

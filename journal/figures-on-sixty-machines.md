@@ -47,7 +47,7 @@ These are of 636dee9 with `--timeout 30s`, and the last of 4c98a1f with the defa
 | a machine destroyed, 1.75 million | 34 of 38 replicas were rebuilt in 41 s, and four never. 2.8 million refusals, and **1,503 aborted bookings**. |
 | the same, on other machines | All 28 in 17 s. 112,000 refusals, and **52 aborted bookings**, within 8 s of the plan. |
 
-**The aborts are not traced.** The kill itself cost nothing either time: they began 2 to 4 s after the new placement. In the first run, one of the stricken group's two replicas was on the slowest machine, whose own generator was already shedding. It stood still a third of the time, its streams fell up to 33 s behind, and the retries of stuck sessions then kept both replicas full. We suspect the many handovers at once, and not the copies' rate, which on such a machine is under half of its ordinary traffic. Before [repair had a share](a-share-for-repair.md), a rebuild did not advance under load, and cost next to nothing.
+The aborts were [traced later](spreading-a-rebuild.md), to the placement, and so were [the cut's refusals](healing-on-sixty-machines.md). The kill itself cost nothing either time: they began 2 to 4 s after the new placement. In the first run, one of the stricken group's two replicas was on the slowest machine, whose own generator was already shedding. It stood still a third of the time, its streams fell up to 33 s behind, and the retries of stuck sessions then kept both replicas full. We suspected the many handovers at once, and not the copies' rate, which on such a machine is under half of its ordinary traffic. Before [repair had a share](a-share-for-repair.md), a rebuild did not advance under load, and cost next to nothing.
 
 ### The floor
 

@@ -23,8 +23,9 @@ Among nodes of equal cost, the planner takes one on the machine with the least m
 | --- | --- | --- | --- | --- |
 | before, four runs | 20 | 4,000 to 2.8 million | up to 1,503 | 13 to never |
 | after, two runs | 8 | 460, 445 | 0 | 10, 15 |
+| with [thinning mended](healing-on-sixty-machines.md) too, two runs on other machines | | 9,100, 290 | 0 | 12, 12 |
 
-The breaker's gain was not measured on machines, since no node stalled for long any more. In its unit test, it refuses over three quarters of the calls at once, where it refused none.
+The breaker's gain was not measured on machines, since no node stalled for over a second any more. In its unit test, it refuses over three quarters of the calls at once, where it refused none.
 
 ## Not chosen
 
@@ -35,3 +36,7 @@ The breaker's gain was not measured on machines, since no node stalled for long 
 
 - That handovers or catch-up streams were too many. Refusals began in the first second of copying, before any handover.
 - That waiting reads, which each report looks through again, made a node's work grow with the square of its lag. At most 530 waited at a replica.
+
+## What is left
+
+Most of the 9,100 refusals came while one source stood still for 0.8 s, in a collection. A replica keeps its logs for a dead peer until their cap, and trims none while it is being copied. So a source's heap grows by 10 MB a second into new memory, just when its group has no replica to spare. It could let go of those logs once the map gives the dead peer's place away. That was not tried: a newcomer follows the same logs between the end of its copy and its first report, and would need them kept some other way.
