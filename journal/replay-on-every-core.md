@@ -62,9 +62,11 @@ Seconds for 973 MB of 300 B values, and for 1,014 MB of 1.5 KB, on four cores of
 | or the leading reader on its own goroutine, with one copy fewer | 1.73, 1.63, 1.70 | 4.5 to 5.0 | 1.10, 1.09, 1.10 |
 | that, with stretches of 8 MiB | 1.69, 1.77, 1.68 | 4.7 to 5.1 | 1.06, 1.11, 1.04 |
 
-Only the first was kept. It gains a sixth with small values, and nothing with large ones. Its parts were not timed apart. On shared cores, stretches of 256 and 512 KiB were slower, and having the reader and the decoders yield to the arenas changed nothing.
+Only the first was kept. It gains a tenth to a fifth with small values, and nothing clear with large ones. Its parts were not timed apart. On shared cores, stretches of 256 and 512 KiB were slower, and having the reader and the decoders yield to the arenas changed nothing.
 
-So a GB takes 1.7 to 1.9 s at 300 B, and **the target is still missed**. At 1.5 KB it takes 1.0 to 1.1 s.
+With its peers running, as in `bench/cores.sh`, it took 1.83, 1.65 and 1.75 s against 1.88 and 1.89 at 300 B. At 1.5 KB it took 1.20, 1.13 and 1.10 against 2.51, 1.37 and 1.16. The old build's first turn was disturbed by the host, and did not finish.
+
+So a GB takes 1.7 to 1.9 s at 300 B, and **the target is still missed**. At 1.5 KB it takes 1.0 to 1.2 s.
 
 ## What is left
 
