@@ -21,6 +21,7 @@ With those fixes the story passed 160 timings, and we took the test for steady. 
 | seen as | cause | fix |
 | --- | --- | --- |
 | "awaits operator" | The replica that remembered the watermark had ended its audit. A founder copied a peer from before the last purge only during its audit, so it passed over that one. | It copies any peer that has served since the purge. The story now heals the third node first. |
+| the same, in 1 of the next 153 runs | The founder was that replica, and forgot the watermark as it dropped its data from before the purge. | It keeps it. We traced this in a failing run; the story did not reach it in 110 timings with the founder starting last. |
 | every group waits after healing | `recover` was run when only two of twelve groups had gathered, and gave the rest new grants. The restored map then [gave way](asking-before-hiding.md#a-restore-that-no-replica-can-show) to the lost history's, which lacked them. | A group that has data needs no grants from the moment that it sets out to refound, a second before it has gathered. |
 
 A `recover` that comes before the three replicas have heard each other still gives new grants.
