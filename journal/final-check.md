@@ -199,7 +199,7 @@ It followed compression, scopes, reads on several cores, parallel replay and the
 - **Threads and parallel replay are not, as the scripts stand.** Their load leaves a node on one thread, and their journals earn one arena. So the third run was built with `-overlay`, which set `spareLoad` to 0, `arenaJournalBytes` to 16 KiB, `arenaLimitBytes` to 16 MiB and `stretchBytes` to 64 KiB. Every node was killed and replayed its journal, and a region was cut off.
 - **The witness has no scopes.** `waypoint bench --verify --scoped --values json` ran 348,000 operations on 18 nodes through a pause, a kill, a wipe and a cut. It had no wrong answer, no aborted booking, and 0 bad keys of 14,715. All 98 refusals followed a change of region, in the cut. It does not check the two time limits.
 - `relays.sh` still excuses the machine of a paused relay, which the guarantees no longer do. Its record also passes without that excuse for the four faults that touched only a relay.
-- In the first run, a booking's median was 9 ms before the first cut, and 20 to 35 ms between later faults. The cause was not looked for.
+- In the first run, a booking's median was 9 ms before the first cut, and 20 to 35 ms between later faults. The likely cause was [rounds that never ended](rounds-that-never-ended.md).
 
 **On a crowded machine, promise 3's limits were missed.** The four runs were repeated, shorter, beside other work that took the load to 45 on 32 cores (`SEED` 9486, 10060 and 26329). In 506,552 calls and 27 faults nothing was wrong, lost or aborted, and keys agreed within 148 ms of healing. But 161 of 238,216 reads took over 100 ms, and up to 174, and one refusal had no excuse. The recorders stalled too. The load is the likely cause, but those reads were not traced.
 
