@@ -55,7 +55,7 @@ We had put these refusals down to reads that wait for a sync while a replica is 
 - **The rest were in the writers' region.** When the one live peer was busy for 40 ms, the entry server sent every large write to that same peer again. A write is now hedged from the node's own replica only if the node hears peers that the replica does not.
 - **One late read in 16 runs remained.** A flush held the lock for 53 ms, 48 of them in the kernel, over 220 page faults. We take that for a virtual machine's first touch of huge pages, and did not prove it.
 
-The test still fails on starved processors: in 5 of 8 runs on four cores beside four busy threads. The refusals all began as the 3 MB were written. In the worst two runs the node that took them stood still for 150 to 300 ms, and with the third frozen its groups had one replica left. We did not find where it spent that time. Syncs do count there: 45 replies waited over 40 ms for one, and up to 127 ms.
+The test still fails on starved processors: in 5 of 8 runs on four cores beside four busy threads. The refusals all began as the 3 MB were written. In the worst two runs the node that took them stood still for 150 to 300 ms, and with the third frozen its groups had one replica left. We did not find where it spent that time, but [later traces](first-touches.md) show first touches of new memory. Syncs do count there: 45 replies waited over 40 ms for one, and up to 127 ms.
 
 ## A refusal that left late
 

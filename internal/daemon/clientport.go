@@ -72,6 +72,7 @@ func (p *clientPort) close() { p.opened.Do(func() { p.socket.Close() }) }
 
 // takeClients opens the clients' port, if it is not open. The node stops if that fails.
 func (d *daemon) takeClients() {
+	d.finishTuning()
 	d.clientPort.opened.Do(func() {
 		l, err := d.clientPort.listen()
 		if err != nil {

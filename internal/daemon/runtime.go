@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 
 	"github.com/waypoint-cache/waypoint/internal/runtime/heap"
 	"github.com/waypoint-cache/waypoint/internal/shared/threads"
@@ -29,8 +30,10 @@ const (
 // ballast counts as live heap. It is never touched, so it takes no memory.
 var ballast []byte
 
-// TuneRuntime sets up the Go runtime for a process that is one node.
-func TuneRuntime(cfg Config) {
+// TuneRuntime sets up the Go runtime for a process that is one node. Some of that
+// goes on in the background, until finish returns.
+func TuneRuntime(cfg Config) (finish func()) {
+	var touched sync.WaitGroup
 	most := runtime.GOMAXPROCS(0)
 	if os.Getenv("GOMAXPROCS") == "" {
 		most = min(most, MaxProcs)
@@ -38,7 +41,7 @@ func TuneRuntime(cfg Config) {
 	threads.Govern(most)
 	limit := int64(cfg.MemoryLimit)
 	if limit >= eagerFromBytes {
-		ballast = heap.EagerBallast(minHeapBytes)
+		ballast = heap.EagerBallast(minHeapBytes, &touched)
 	} else {
 		ballast = heap.Ballast(int(min(minHeapBytes, limit/4)), 0)
 	}
@@ -48,4 +51,5 @@ func TuneRuntime(cfg Config) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(len(ballast)) + heapBytes + limit/100*heapPercent)
 	}
+	return touched.Wait
 }

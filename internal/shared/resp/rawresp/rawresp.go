@@ -20,8 +20,11 @@ type Conn struct {
 	Replies *resp.Reader
 }
 
+// bufferBytes is small, since one test may open thousands of connections at once.
+const bufferBytes = 4 << 10
+
 // Wrap takes over a connection.
-func Wrap(c net.Conn) *Conn { return &Conn{c, resp.NewReader(c)} }
+func Wrap(c net.Conn) *Conn { return &Conn{c, resp.NewReaderSize(c, bufferBytes)} }
 
 // Send writes the commands, and allows so long for that and for their replies.
 func (c *Conn) Send(wait time.Duration, commands ...[]string) error {
