@@ -86,7 +86,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [trunks](trunks.md) | moving a backlog within a second of healing | current |
 | [slack-after-healing](slack-after-healing.md) | where that second goes | current |
 | [pacing-a-trunk](pacing-a-trunk.md) | narrow links | current |
-| [forgotten-lanes](forgotten-lanes.md) | a firewall that has lost its table | open |
+| [forgotten-lanes](forgotten-lanes.md) | a firewall that has lost its table, and moving TLS to new connections | current |
 | [first-flight](first-flight.md) | fitting a recovery into a router's short queue | open |
 | [acknowledging-with-data](acknowledging-with-data.md) | fewer packets between regions, and what idle lanes cost | current |
 | [compacted-backlogs](compacted-backlogs.md) | leaving replaced versions out of a backlog | current |
@@ -144,6 +144,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [fewer-wake-ups](fewer-wake-ups.md) | why wake-ups were the main cost | current |
 | [how-links-batch](how-links-batch.md) | batching messages between nodes | current |
 | [rounds](rounds.md) | batching when CPU is short | current without a relay, which [sets its own](one-link-for-a-machine.md#rounds-of-the-machine) |
+| [rounds-that-never-ended](rounds-that-never-ended.md) | a busy moment that left nodes in rounds for good | open |
+| [first-touches](first-touches.md) | stalls on new memory, and a crowd on a new process | open |
 | [shorter-rounds](shorter-rounds.md) | rounds that end when they are full | open |
 | [one-thread-until-busy](one-thread-until-busy.md) | how many threads a node uses | current |
 | [reads-on-every-core](reads-on-every-core.md) | a shared lock, combined writes and spare connections, and why not partitions | open |

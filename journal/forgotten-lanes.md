@@ -43,4 +43,50 @@ Replacing a reserve takes each node some 300 handshakes in 0.9 s, 32 at a time. 
 | **in turns** | 25 ms | 34 ms | 0.85 and 1.58 s |
 | in turns, and 76 dialled in doubt for 19, on six cores | | 92 ms | 1.37 s |
 
-So more lanes still miss the second for 8 MB, and put promise 3 at risk. What could meet it, on paper, is to move the TLS sessions of the lanes that are held idle onto new TCP connections. Nothing is in flight on those, so both ends agree on their state. That saves a round trip and all the computing, and two flights would land by 0.93 s. It needs a way to name a session before it is authenticated, and was not built.
+So more lanes still miss the second for 8 MB, and put promise 3 at risk. What could meet it, on paper, is to move the TLS sessions of the lanes that are held idle onto new TCP connections. Nothing is in flight on those, so both ends agree on their state. That saves a round trip and all the computing, and two flights would land by 0.93 s. It needs a way to name a session before it is authenticated, and was built later, as follows.
+
+## Moving lanes
+
+The floor after a restart, at 225 ms, counted from the healing:
+
+| ms | with handshakes | with none |
+| --- | --- | --- |
+| 235 | a probe has connected, so more are dialled | the same |
+| 460 | they have connected, and the old lanes are known to be dead | the same |
+| 572 | | the dialler's first flight arrives |
+| 685 | TLS is done | the acceptor's first flight arrives |
+| 797 | the dialler's first flight arrives | its second arrives, which BBR spreads over 115 ms |
+
+A link must carry 3.1 MB, and a first flight is 13.5 KB. So handshakes would need 230 connections from each end, computed within one round trip.
+
+| option | why not |
+| --- | --- |
+| Dial in bulk all through the cut. | About 1,500 attempts a second on each link. |
+| TCP Fast Open | A server needs a system setting. |
+| Keys of our own for the trunk, above TCP | It would be a record layer of our own. |
+| Move lanes that are in use too, and send their ciphertext again. | Every socket would have to keep what it has sent. |
+| **Move the TLS of idle lanes.** | |
+
+A ticket from TLS's exporter names the session, and the usual hello follows within it. So the trunk sees only a new lane with a quick handshake. Each end moves every other held lane.
+
+The old rule for dead lanes leaned on the handshake's round trip. Now four lanes are pinged as the cut ends, and the connections are dialled behind the pings. If one is made and TCP has still heard nothing on all four, a thirty-second of a round trip later, they are dead. A busy or paused peer's system answers the pings, since a stall turns its delayed acknowledgements off. After an ordinary cut the connections are closed unused: up to 116 from each end, where there were 19.
+
+8 MB a side, with BBR. Six nodes, the clients and the delay shared eight cores of a busy machine, or four in the first row. Each row has the changes above it, unless they were dropped.
+
+| change | seconds | what the trace showed |
+| --- | --- | --- |
+| moves, at a limit of 1,024 files | 1.48 to 1.53 | Only 100 lanes are held. On some the peer had written a ping, so TLS failed. |
+| 152 held; lanes that are to be replaced are not pinged; the second flight waits for the peer's lanes | 1.08 | The hello left in a packet of its own. The eleventh packet then held up a whole TLS record. |
+| The moves are paced, and chunks share the hello's packets. | 1.01 to 1.07 | One end had 58 lanes to move, and the other 80. |
+| Ranks are odd and even in turn, and the wait for the pings is halved. | 1.00 to 1.04; 0.96 and 0.99 with CUBIC | The second flight came from 890 to 990 ms. |
+| 50 handshakes beside the moves (dropped) | 1.05 to 1.17 | They took until 980 ms, and delayed the rest. |
+| 236 held on the longest paths | 1.00, 1.00 and 1.11 | All had come by 860 ms, and the processors were full. |
+| No handshakes and no second copies beside moves | 0.89 to 0.97 in six runs | |
+
+The 84 more lanes exist only where the limit on open files has room for them. Nodes with 1,024 files still move their 100, and their 200 KB now take 0.64 s, where they took 0.87 to 0.99.
+
+Ordinary healings pay nothing that showed. None of 30 ends moved lanes in error. On four cores, old and new in turn, `TestLongLinkHealsThroughAShortQueue` converged in 0.73 to 1.06 s before and 0.73 to 0.95 s after. It failed 3 of 6 runs before and 1 of 6 after, mostly by one or two local reads of over 100 ms, which were not traced.
+
+The wrong guess was that two flights would do. On paper they land by 797 ms, but BBR paces the second, and a record is of no use until its last byte has come.
+
+With a firewall that restarts and then answers with resets, 8 MB took 1.33 s in one run, which was not traced. A firewall that forgets with no cut leaves no backlog, and is still met with handshakes. `TestFirewallRestartsOnABacklog` has too little slack for every machine, and runs with `-long`.

@@ -30,9 +30,11 @@ type distant struct {
 
 var distantRegions = []string{"ap-northeast", "eu-central"}
 
-func startDistant(t testing.TB, path netem.Path) *distant {
-	d := &distant{rig: newRouter(t), wan: netem.New(path), kill: map[string]func(){}}
-	t.Cleanup(d.wan.Close)
+func startDistant(t testing.TB, path netem.Path) *distant { return newRouter(t).startDistant(path) }
+
+func (r *rig) startDistant(path netem.Path) *distant {
+	d := &distant{rig: r, wan: netem.New(path), kill: map[string]func(){}}
+	r.t.Cleanup(d.wan.Close)
 	d.file.RTTms = map[string]map[string]float64{distantRegions[0]: {distantRegions[1]: float64(path.RTT.Milliseconds())}}
 	for side := range distantRegions {
 		d.file.Nodes = append(d.file.Nodes, d.addHosts(side, 0)...)
@@ -212,6 +214,19 @@ func TestFirewallRestartsOnALongLink(t *testing.T) {
 	}
 	d := startDistant(t, longPath)
 	d.convergesAfter(wanCut{length: 3 * time.Second, bytes: 2e5, forgotten: true})
+	d.residentsUnharmed()
+}
+
+// The whole backlog needs a whole second reserve, and so more open files.
+func TestFirewallRestartsOnABacklog(t *testing.T) {
+	needLong(t)
+	if !isolate(t) {
+		return
+	}
+	r := newRouter(t)
+	r.files = 8192
+	d := r.startDistant(longPath)
+	d.convergesAfter(wanCut{length: 5 * time.Second, bytes: 8e6, forgotten: true})
 	d.residentsUnharmed()
 }
 

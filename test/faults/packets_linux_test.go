@@ -77,7 +77,7 @@ func startRouted(t *testing.T) *rig {
 // serve runs a node in a namespace, with few descriptors, until the test ends or kill is called.
 func (r *rig) serve(n node, namespace string, flags ...string) (kill func()) {
 	args := append([]string{
-		"netns", "exec", namespace, "prlimit", "--nofile=1024", r.binary, "serve", "--name", n.Name, "--region", n.Region, "--zone", n.Zone,
+		"netns", "exec", namespace, "prlimit", fmt.Sprint("--nofile=", r.files), r.binary, "serve", "--name", n.Name, "--region", n.Region, "--zone", n.Zone,
 		"--dir", n.Dir, "--listen", n.Addr, "--peer-listen", n.Peer, "--http-listen", n.HTTP, "--keys", r.keysDir, "--shards", "12",
 	}, flags...)
 	if n != r.file.Nodes[0] {

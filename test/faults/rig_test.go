@@ -41,6 +41,8 @@ type rig struct {
 	// dev is nil for a cluster of "waypoint serve" in network namespaces.
 	dev     *dev.Cluster
 	options dev.Options
+	// files is the limit on open files of nodes in network namespaces.
+	files int
 	// expected lists the error prefixes, beyond the retryable, that the test allows.
 	expected []string
 	// mayCrash lets nodes end unasked.
@@ -51,7 +53,7 @@ var clusters atomic.Int32
 
 func newRig(t testing.TB) *rig {
 	// The race detector would slow the nodes beyond their time limits.
-	r := &rig{t: t, binary: devtest.PlainBinary(t), web: &http.Client{}}
+	r := &rig{t: t, binary: devtest.PlainBinary(t), web: &http.Client{}, files: 1024}
 	r.dir = filepath.Join(t.ArtifactDir(), fmt.Sprint("cluster-", clusters.Add(1)))
 	r.must(os.MkdirAll(filepath.Join(r.dir, "logs"), 0o755))
 	r.canary = startCanary(t.Context())

@@ -136,6 +136,11 @@ func (p *Port) listenTo(c *socket.Conn) (hello, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, c.Abort)()
+	if m := p.mesh.Load(); m != nil {
+		if err := m.far.trunks.Movables.Accept(c); err != nil {
+			return hello{}, err
+		}
+	}
 	if err := p.secure(ctx, c, tls.Server); err != nil {
 		return hello{}, err
 	}

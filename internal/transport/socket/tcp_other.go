@@ -15,3 +15,6 @@ func (c *Conn) Progress() Progress { return Progress{} }
 
 // hungUp cannot tell here.
 func (c *Conn) hungUp() bool { return false }
+
+// QuickAck does nothing here.
+func (*Conn) QuickAck() {}

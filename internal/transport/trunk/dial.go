@@ -90,8 +90,10 @@ func (t *Trunk) probe(probing context.Context, timeout, since time.Duration) {
 	case wasCut:
 		t.dials.notBefore = 0
 		t.resume()
+		if !t.prepareMoves(now) {
+			t.dialVolley()
+		}
 		t.transmit(now)
-		t.dialVolley()
 	case !t.dials.scouted:
 		// The very first probe got through. Either the partition was short, or
 		// the peer is paused, and its system answers for it.

@@ -21,6 +21,9 @@ func (t *Trunk) duplicate(now time.Duration) {
 	if t.session == nil || p.stalled || t.pacer.narrow || p.resumedAt == 0 || now-p.resumedAt >= recoveryWithin {
 		return
 	}
+	if p.overtaken { // after a move they would come too late, and only take the processors
+		return
+	}
 	// They follow the second flight. Within it they would double what a queue must hold.
 	if t.session.queue.ready() > 0 || now-p.resumedAt < p.rtt*5/4 {
 		return

@@ -163,7 +163,7 @@ func (t *Trunk) addLane(c *socket.Conn, rank int64) *lane {
 	t.path.sure = l.sure
 	at, _ := slices.BinarySearchFunc(t.lanes, l, byRank)
 	t.lanes, t.unflushed = slices.Insert(t.lanes, at, l), append(t.unflushed, l)
-	l.held = t.usableLanes() > t.wish()
+	l.held = t.usableLanes() > t.wish() && !t.path.moving(l.madeAt)
 	return l
 }
 
@@ -180,6 +180,7 @@ func (t *Trunk) serveAndUnlock(l *lane) {
 	t.resume()
 	t.transmit(now)
 	t.unlock()
+	defer t.group.Movables.Add(l.conn)()
 	err := l.conn.Serve(func(data []byte) (int, error) { return t.receive(l, data) })
 	t.mu.Lock()
 	defer t.unlock()

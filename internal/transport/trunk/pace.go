@@ -61,9 +61,10 @@ func (p *pacer) spend(now time.Duration, bytes int) {
 
 // mayOpen spreads out the reserve's first flight, and reports whether l may be given chunks
 // now. CUBIC sends a window at once, and all of them together would overflow a router's
-// queue. TCP's acknowledgements keep the later flights spread.
+// queue. TCP's acknowledgements keep the later flights spread. Lanes that move are spread out
+// already, and their chunks must share packets with their hellos to fit in the flight.
 func (t *Trunk) mayOpen(l *lane, now time.Duration) bool {
-	return !t.path.firstTrip(now) || len(l.flights) > 0 || t.session.idle() || t.takeTurn(now, openEvery)
+	return !t.path.firstTrip(now) || t.path.moving(now) || len(l.flights) > 0 || t.session.idle() || t.takeTurn(now, openEvery)
 }
 
 // takeTurn spaces out the writes that TCP would send at once. It reports whether one that

@@ -7,10 +7,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
 )
 
 // Group is the trunks of one node. They share a clock, descriptors and memory.
 type Group struct {
+	// Movables has every lane. The caller passes it each connection that it accepts.
+	Movables socket.Movables
+
 	born time.Time
 	// paused is how long the process has stood still, and tickedAt the time of the last tick.
 	paused, tickedAt atomic.Int64
@@ -95,10 +100,20 @@ type Allowance struct {
 // allow shares out total lanes. None is held before every wish has been met.
 func allow(total int, wishes []int) *Allowance {
 	left := total
-	for _, wish := range wishes {
+	held := make([]int, len(wishes))
+	for i, wish := range wishes {
 		left -= wish
+		held[i] = heldFor(wish)
 	}
-	return &Allowance{Lanes: max(fairShare(total, wishes), 1), Held: fairShare(max(left, 0), wishes)}
+	return &Allowance{Lanes: max(min(fairShare(total, wishes), mostLanes), 1), Held: fairShare(max(left, 0), held)}
+}
+
+// heldFor returns how many lanes a trunk would hold beside those that it wishes to use.
+func heldFor(wish int) int {
+	if wish == mostLanes {
+		return mostHeld
+	}
+	return wish
 }
 
 // fairShare returns the highest cap on each wish that keeps their sum within total.
@@ -110,7 +125,7 @@ func fairShare(total int, wishes []int) int {
 		}
 		total -= wish
 	}
-	return mostLanes
+	return mostHeld
 }
 
 func (g *Group) all() []*Trunk {
@@ -163,7 +178,7 @@ func (t *Trunk) target() int {
 	ours, theirs := t.group.allowance.Load(), t.peer.Allowance
 	lanes := min(t.wish(), ours.Lanes, theirs.Lanes)
 	if t.reserved {
-		lanes += min(t.wish(), ours.Held, theirs.Held)
+		lanes += min(heldFor(t.wish()), ours.Held, theirs.Held)
 	}
 	return lanes
 }

@@ -116,7 +116,7 @@ func (t *Trunk) writeAhead(now time.Duration) (grew bool) {
 	}
 	for _, l := range t.lanes {
 		switch {
-		case !l.usable() || l.window >= twoFlights:
+		case !l.usable() || l.window >= twoFlights || t.path.awaitsAhead(l, now):
 		case l.window+maxChunkBytes < twoFlights:
 			l.window, grew = l.window+maxChunkBytes, true
 		default: // a lane that is filled to the brim may need a third flight

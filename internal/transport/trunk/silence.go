@@ -40,7 +40,7 @@ func (t *Trunk) doubt(now time.Duration) {
 	if t.path.unproven() {
 		return
 	}
-	t.path.doubtedAt, t.path.confirmed = now, false
+	t.path.doubtedAt, t.path.confirmed, t.path.overtaken = now, false, false
 	t.dials.reached, t.dials.scouted, t.dials.notBefore = false, false, 0
 	t.dialVolley()
 }
@@ -73,7 +73,7 @@ func (t *Trunk) cannotWait(now time.Duration) bool {
 		return false
 	}
 	if p.doubtedAt == 0 {
-		return t.shortOfLanes(now)
+		return t.shortOfLanes(now) || p.moving(now)
 	}
 	l := t.first(func(l *lane) bool { return len(l.flights) > 0 })
 	p.confirmed = p.confirmed || l != nil && l.conn.Progress().Silence >= now-p.doubtedAt
@@ -88,7 +88,7 @@ func (t *Trunk) shortOfLanes(now time.Duration) bool {
 // and starts a recovery on the new ones.
 func (t *Trunk) dropForgottenLanes(now time.Duration) {
 	p := &t.path
-	if p.doubtedAt == 0 || !p.confirmed || now-p.resumedAt <= p.rtt+tickEvery { // an answer may be on its way
+	if p.doubtedAt == 0 || !p.confirmed || !p.overtaken && now-p.resumedAt <= p.rtt+tickEvery { // an answer may be on its way
 		return
 	}
 	if t.first(func(l *lane) bool { return !p.predates(l) }) == nil {

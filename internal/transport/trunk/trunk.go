@@ -56,7 +56,7 @@ type Hello struct {
 	Epoch uint32 `json:"epoch"`
 	// With is the Boot of the other end of that session, or zero if it has not begun.
 	With uint64 `json:"with,omitempty"`
-	// Rank, from the dialler, puts the lanes in the same order at both ends.
+	// Rank, from the dialler, puts the lanes in the same order at both ends. It is odd and even in turn.
 	Rank int64 `json:"rank"`
 	// Doubts says that the sender's other lanes have fallen silent.
 	Doubts bool `json:"doubts,omitempty"`
@@ -79,8 +79,9 @@ type Trunk struct {
 	mu sync.Mutex // guards the rest, and the lanes and sessions
 	// reserved says that the trunk keeps a reserve.
 	reserved bool
-	// peer is the last Hello heard.
-	peer Hello
+	// peer is the last Hello heard, and hellos counts those said.
+	peer   Hello
+	hellos int64
 	// peerCredit is the last that the peer granted.
 	peerCredit uint32
 	lanes      []*lane // by rank
@@ -169,7 +170,8 @@ func begin(c *socket.Conn, hello []byte) {
 }
 
 func (t *Trunk) hello() Hello {
-	h := Hello{Boot: t.boot, Epoch: t.epoch, Rank: time.Now().UnixNano(), Allowance: *t.group.allowance.Load()}
+	t.hellos++
+	h := Hello{Boot: t.boot, Epoch: t.epoch, Rank: time.Now().UnixNano()&^1 | t.hellos&1, Allowance: *t.group.allowance.Load()}
 	h.Doubts = t.path.doubtedAt != 0
 	if t.session == nil {
 		h.Epoch++

@@ -66,6 +66,9 @@ const (
 	// volleyShare says how many lanes are dialled in doubt: one for so many of the reserve.
 	// More would carry more in their first flight, but their handshakes would delay it.
 	volleyShare = 8
+	// A ping is lost once it is so small a part of a round trip behind a later connection.
+	// The two may have taken different routes.
+	overtakeShare = 32
 )
 
 // The reserve of idle connections, and second copies.
@@ -79,6 +82,9 @@ const (
 	// workingLanes carry the ordinary traffic. The others are the reserve.
 	workingLanes          = 4
 	leastLanes, mostLanes = 2 * workingLanes, 152
+	// On the longest paths, lanes that have moved get only one flight within the second. So
+	// mostHeld carry a node's third of an 8 MB backlog in that.
+	mostHeld = 236
 	// The reserve is sized to carry recoveryBytes within recoveryWithin of healing.
 	// That is twice a node's third of an 8 MB backlog, with its framing. So most of
 	// that third goes in the earlier flights, and is applied while the last one travels.
