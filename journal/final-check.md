@@ -1,6 +1,6 @@
 # Independent checks of the promises
 
-The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and more briefly at [8210bf8](#a-short-check-at-8210bf8) and [0a2adec](#a-short-check-at-0a2adec). No failure was run again for a pass, and no limit was widened.
+The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and more briefly at [8210bf8](#a-short-check-at-8210bf8), [0a2adec](#a-short-check-at-0a2adec) and [4960107](#a-short-check-at-4960107). No failure was run again for a pass, and no limit was widened.
 
 ## The last full check
 
@@ -222,3 +222,49 @@ No time limit or seed in `test/faults` or `test/witness` changed, nor any rule i
 | The browser's story | **Looser.** A cookie may live over 5 s. |
 | `TestASealBehindTheHorizonHangsNoSnapshot` | Stricter: it tolerates no violation. |
 | `TestDistantServerIsNotSilent` | The same limit. Its fake no longer charges `WP.WAITS` a trip. |
+
+## A short check at 4960107
+
+The witness now uses scopes. Each run had 16 quiet cores, and none was repeated.
+
+**Promises 1, 2 and 4 held, and no call aborted. Promise 3 was broken: 13 reads were refused with no fault to excuse them.** No read within its own region took over 92 ms, and no call was excused for a stall.
+
+| run | `SEED` | faults | calls | acknowledged writes | wrong or lost | refusals with no excuse | keys differed after healing, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `one-machine.sh`, 105 s | 18524 | 9 | 487,637 | 222,519 | 0 | **9** | 143 |
+| `relays.sh`, 105 s | 10643 | 17 | 503,118 | 218,187 | 0 | 0 | 70 |
+| six nodes of four threads, as above, 45 s | 17807 | 3 | 245,040 | 111,375 | 0 | **2** | 96 |
+| one node at a time loses power, 80 s | 26591 | 12 | 449,150 | 204,260 | 0 | **1** | no cut |
+| from one node to all nine do, with `--sync=always`, 80 s | 12337 | 11 | 319,150 | 138,118 | 0 | **1** | no cut |
+
+For the last two, each node had an ext4 image that was shut down without a flush, and `waypoint bench` used a stock client. In all five, and in a run of its own with `--scoped` and four faults, it had no wrong answer and no aborted booking.
+
+### Snapshots across scopes that starve
+
+Twelve of the refusals were of a `WP.MGET` with keys of a far scope, after the full 2 s. All read the witness's chain, whose keys are rewritten every few milliseconds, one time in four atomically. Six came 7 s or more after the first run's last fault:
+
+| `WP.MGET` with scoped keys, from 86 s on | calls | p50, ms | p99, ms | refused |
+| --- | --- | --- | --- | --- |
+| of a chain | 552 | 72 | 1,855 | 6 |
+| of other keys | 4,839 | 71 | 244 | 0 |
+
+The slow ones mostly took whole numbers of round trips, from 7 to 28, and `relays.sh`, whose regions are no distance apart, had no such refusal. A later trace showed why. A busy key's version may be ahead of the clock, so its shard asks for a later time. The snapshot then waits a trip for its far part, and begins again at a new view, which has another such version.
+
+### One plain read after another region's restart
+
+The thirteenth was a plain `MGET` in `us-east` of unscoped keys that `eu-west` writes. It was refused after 91 ms, half a second after all of `eu-west` had come back from a loss of power. It was not traced.
+
+**Not checked:** real links, large backlogs, one-way cuts, wrong clocks, TTLs, eviction, full memory, overload, destroyed groups, a whole region's old disks, messages' IDs and browsers.
+
+### Tests changed since 7cab15d
+
+These were read, and not run. No time limit, memory limit or seed in `test/faults` changed.
+
+| change | verdict |
+| --- | --- |
+| The witness's scopes | As strict for calls with no far key, in sessions that have had none. A far read may take 2.1 s, however near its scope, so only its refusal showed the starving above. |
+| The simulator's deadline for converging | **Looser** by up to 0.5 s, with cause, but wider than the cause: a late write moves it, and so does any late call or a node that is slow to be ready. |
+| Blocks of ports | As strict. |
+| The browser's stories | Stricter: they compare tokens, and bound headers. **Looser** in that a burst's cookies may take ten responses to merge, not one, and 150 overlapping writes must now end in a 400. Both follow the [design](cookies.md). |
+| `rawresp` reads 4 KiB at a time, not 64 | No assertion changed, but the test of thousands of connections has a lighter client, which is part of its gain. |
+| Restores, `MASTERDOWN`, a visitor's write, the fake's `WP.WAITS` | Stricter. |
