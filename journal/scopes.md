@@ -47,6 +47,12 @@ The simulator found each of these.
 
 We then broke the code in nine ways. Eight were caught, within 1,111 schedules. The ninth, sending a far write as if its session had never left, only delays it.
 
+## A snapshot that never ended
+
+The independent check saw 11 of 26,561 snapshots across scopes refused after 2 s, several with no fault under way. The refusal blamed the far shard, so we suspected a lost message. A trace of the rounds, on a dev cluster with no faults, showed a livelock instead: of 926 late refusals of a round, all came from *local* shards, and 924 asked only for a later time. A write's ID may be ahead of the clock, here by up to 13 ms, and a snapshot that shows it must be taken at that time or later. The entry server waited for the far part, and then picked a new view as well. A round trip later, a busy key had another such version. Within a region the next round follows too soon for that.
+
+A far snapshot now keeps its view when only its time was refused. The view's versions are fixed, so the time catches up. Its first retake still picks a new view, because the local shards have only then been asked to hold their horizons. Adding a margin to the time was not tried: it would expire keys early. Before, 12 calls in 40 s took over 1 s and two were refused. After, in 90 s, none was refused and the slowest took 847 ms. `TestAFarSnapshotOfABusyKeyEnds` tells the story.
+
 ## Left out
 
 Atomic writes across scopes are refused. Keys do not move into or out of a scope. Listings stay within a region, since a far one would take 256 round trips. Nothing relays between a scope's regions. A scope of one region has fewer witnesses, so a lost disk together with a loss of power can give `LOST` where another region would have vouched.

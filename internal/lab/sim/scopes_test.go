@@ -3,6 +3,9 @@ package sim
 import (
 	"runtime"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func TestSchedulesWithScopes(t *testing.T) {
@@ -24,4 +27,31 @@ func TestSchedulesWithScopes(t *testing.T) {
 			t.Errorf("%d schedules had no %q", seeds, what)
 		}
 	}
+}
+
+// Key 0 is kept 70 ms away. Key 1 is here, and its writer's clock is fast, so every fresh
+// view of it shows a version that is ahead of the snapshot's time.
+func TestAFarSnapshotOfABusyKeyEnds(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+		const lead, trip = 50 * ms, 140 * ms
+		here := w.regions[0]
+		w.runFor(second)
+		w.propose(0, 1<<2)
+		w.awaitScopes()
+		w.set(here[0], 0, newSession())
+		for i := range stamp.Time(150) {
+			w.after(i*10*ms, func() {
+				id := stamp.Version{Time: here[0].clock() + lead, Rand: w.Uint64()}
+				w.send(w.issue(node.Op{Kind: node.Set, ID: id}, 1, here[0], newSession(), nil), 0)
+			})
+		}
+		w.runFor(100 * ms)
+		asked := w.now
+		read := w.ask(&call{m: here[0], keys: []int{0, 1}, session: newSession()})
+		w.expect(nil, read)
+		if took := w.now - asked; took > 4*trip {
+			w.failf("%v took %v", read, took.Duration())
+		}
+		w.runFor(2 * second)
+	})
 }
