@@ -4,7 +4,28 @@
 
 The machines are those of the [setup](#setup) below, with a generator on every one and default settings. The load had `--seed 7 --preload 0 --feed-rate 10`, and 2 million keys unless a row says otherwise. Cells are the booking's p50 / p99 in ms. Each table is of its own set of machines.
 
-### In turn with the releases
+### At 4960107
+
+One set of machines, in this order. The older builds had longer to preload than below, and all but the last cd69611 finished. No run had a wrong answer or an aborted booking.
+
+| build, runs of 6 s | nearest, 500,000 | refusals | direct, 2 million | refusals | nodes' cores there |
+| --- | --- | --- | --- | --- | --- |
+| 4960107 | 204 / 440; 217 / 565; 215 / 483 | 0 | 373 / 856; 401 / 1,032; 387 / 893 | 0 to 8 | 1.08, and 0.14 for the relay |
+| 4eca8de | 489 / 1,065; 586 / 1,384; 537 / 1,327 | 2,200 to 5,400 | 369 / 922; 397 / 901; 356 / 831 | 0 to 2 | 0.97 |
+| cd69611 | 578 / 1,589; 561 / 1,491; 518 / 1,540 | 2,100 to 3,200 | 647 / 1,974; 643 / 1,835; 573 / 2,195 | 41,000 to 50,000 | 1.27 |
+
+With as many keys on both sides, direct routing takes 1 to 9% longer than at 4eca8de in the median, and from 7% less to 15% more in the p99.
+
+| nodes a machine, load, with nearest routing | booking | refusals |
+| --- | --- | --- |
+| 1, 1.5 million | 152 / 410 | 0 |
+| 3, 1.5 million | 215 / 477 | 0 |
+| 3, 3 million | 461 / 1,139 | 171 |
+| 10, 1.75 million for 40 s, and a machine destroyed | 457 / 1,221 | 2,185; all 40 replicas moved in 10 s |
+| 10, 2.5 million for 60 s, 20 million keys, with the preload's last seconds cut off | 518 / 1,221 | 127 |
+| 10, offered 5 million for 10 s | 3.67 million done, 1,294 / 9,437 | 1.3 million sessions turned away; 15 shoppers failed on `TRYAGAIN` |
+
+### In turn with the releases, at 0a2adec
 
 Runs of 6 s. The older builds often had not ended their preload by the start, so they held fewer keys. No run had a wrong answer or an aborted booking.
 
