@@ -29,3 +29,11 @@ Compaction doubles the skewed figure. The limit is one connection's 4 MiB a roun
 **Tried: a third of the backlog on each plane** (commit 7b8ff8f). Each plane starts with its own seat's log, and the receiving seats swap the rest locally. On paper that is nearly twice as fast. It took 0.87 s for 48,000 uniform writes and 3.5 s for 96,000 (with 145 ms of machine stalls), and sent 17 to 30% more bytes, so it was taken back. The sender learns what the receiver got from its peers only a round trip later, and relays through other regions were already sending a second copy.
 
 **Kept:** a seat does not ask its peers for entries while its own plane is delivering a backlog. That took the 48,000 case from 847 MB sent to 704.
+
+## When a backlog becomes a copy
+
+`TestABacklogOfOverwritesHeals` usually converges in 0.16 s, and once took 1.02. On four to six cores, 5 of 31 runs took over half a second. In those, a burst had pushed some shards' logs past their cap before they could be thinned, so the healing copied them. A copy was paced as after a restart, when nobody waits for it: at a few megabytes a second on a node with clients. Its steps waited 20 ms each, even empty ones.
+
+A replica that is current in its own region, and copies only for another's writes, now says so. Its copy has [the share of a backlog](a-share-for-repair.md). With thinning turned off, so that every shard is copied, eight runs each on four cores took 1.00 to 1.02 s before, and 0.26 to 0.33 s after.
+
+We first blamed the gentler start of thinning, which was new. Without it, 3 of 10 runs failed. We then blamed the link's window, since the steps seemed to carry no records and so to cost nothing. They did carry them, and the receiver had dropped those that it held before we counted.

@@ -54,7 +54,8 @@ func (h *heldCopy) due() bool {
 	if env.Mono-h.since >= holdAtMost {
 		return true
 	}
-	return env.Repair.Copies.ready(env.Mono) && env.hasShare(h.from) && env.roomForRepair(h.from, h.since) != 0
+	paced := !h.request.Backlog && !env.Repair.Copies.ready(env.Mono)
+	return !paced && env.hasShare(h.from) && env.roomForRepair(h.from, h.since) != 0
 }
 
 // send sends one step. If the link is down, the copier starts over when it is back.
@@ -66,9 +67,13 @@ func (h *heldCopy) send() {
 	}
 }
 
-// payForStep charges a step of a copy to the Scheduler.
-func (s *Replica) payForStep(copier topology.NodeID, cost int64) {
+// payForStep charges a step of a copy to the Scheduler. One that stands in for a backlog
+// has the whole share, as that would, since replicas must converge within a second.
+func (s *Replica) payForStep(copier topology.NodeID, request *wire.Copy, cost int64) {
 	s.env.spendShare(copier, cost)
+	if request.Backlog {
+		return
+	}
 	if s.urgent(copier) {
 		cost /= urgency
 	}

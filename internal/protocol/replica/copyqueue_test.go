@@ -142,23 +142,25 @@ func TestActiveReplicasTakeTurnsToCopyFromANeighbour(t *testing.T) {
 }
 
 func TestACopyKeepsToItsRate(t *testing.T) {
-	const rate, stepBytes = 1 << 20, 32 << 10
-	s, _ := activeReplica()
-	takeBulk(s, 500)
-	settleBulk(s, 500)
-	out := &narrowLink{room: 1}
-	s.env.Out, s.env.Repair.Copies.Rate = out, rate
-	s.Receive(topology.MakeID(1, 1), &wire.Copy{Step: 1, Origins: allOrigins, Bytes: stepBytes, Window: 100 * rate})
-	sent := 0
-	for range 1000 {
-		for s.env.RepairDue(nil) {
-			s.env.nextJob(nil).copy.send()
-			sent += out.bytes
-		}
-		s.env.Mono += ms
-	}
+	const rate, share, stepBytes = 1 << 19, 4 << 20, 32 << 10
 	// Its copier is in another region, and so is urgent.
-	if want := urgency * rate; sent < want*9/10 || sent > want*6/5 {
-		t.Errorf("sent %d bytes in a second, want about %d", sent, want)
+	for backlog, want := range map[bool]int{false: urgency * rate, true: share} {
+		s, _ := activeReplica()
+		takeBulk(s, 500)
+		settleBulk(s, 500)
+		out := &narrowLink{room: 1}
+		s.env.Out, s.env.Repair.Copies.Rate, s.env.Repair.Share.Rate = out, rate, share
+		s.Receive(topology.MakeID(1, 1), &wire.Copy{Step: 1, Origins: allOrigins, Bytes: stepBytes, Window: 100 * share, Backlog: backlog})
+		sent := 0
+		for range 1000 {
+			for s.env.RepairDue(nil) {
+				s.env.nextJob(nil).copy.send()
+				sent += out.bytes
+			}
+			s.env.Mono += ms
+		}
+		if sent < want*9/10 || sent > want*6/5 {
+			t.Errorf("with Backlog %v, sent %d bytes in a second, want about %d", backlog, sent, want)
+		}
 	}
 }
