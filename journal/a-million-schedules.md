@@ -114,7 +114,7 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 
 ## Open
 
-No million schedules have passed yet. The last had no wrong answer: [18 needless refusals, all fixed since](#the-million-at-0a2adec). Nor had the one before it. Most earlier ones found some, so more may remain at about one in a million.
+No million schedules have passed yet. The last had no wrong answer: [two needless refusals](#the-million-at-166a127). Nor had the two before it. Most earlier ones found some, so more may remain at about one in a million.
 
 | commit | failed, of a million new seeds |
 | --- | --- |
@@ -131,6 +131,7 @@ No million schedules have passed yet. The last had no wrong answer: [18 needless
 | 4b8f04d | 52 of 1,015,514 |
 | 6308654 | 4 of 1,015,940 |
 | 0a2adec | 18 of 1,015,943 |
+| 166a127 | 2 of 1,002,677 |
 
 These failures of the sweeps from 714e952 to 51f4400 are not fixed.
 
@@ -198,3 +199,13 @@ The fix passed 30,965 new schedules, 2,368 of them disasters. It has not had the
 | a divergence, with scopes | 1 of 12,000 | The simulator was wrong. An `EXPIRE` had waited 1.2 s for an atomic write, and ended 5 ms before the check. | The check leaves half a second after the last call has ended. |
 
 The first two have stories, which fail in 20 of 20 timings without the fixes. For the second we first blamed a veto that expired before the agreements did. It lasts four times as long.
+
+## The million at 166a127
+
+Of the seeds from 6000000000 to 6001124999, 1,002,677 have only the promised faults. Two of those failed, and so did one of 37,274 with `-scopes`, from 8000000000. All three were needless refusals, and none gave a wrong answer.
+
+| seen as | seed | cause | fix |
+| --- | --- | --- | --- |
+| `ERR` for an atomic write whose keys were in the same regions | 8000019363, with `-scopes` | A change of scope does not wait for nodes without replicas. One was paused throughout, and then judged a call by its old table before it had read its links. | Open. Such a node could answer `TRYAGAIN`. |
+| a delete got `TRYAGAIN`, as if its region did not hear another | 6000456901 | The direct link took 97 ms, and the way through the third region 7. That region's report, which comes every 100 ms, moved the frontier 84 ms ahead. It stood still until the direct stream caught up, so a sound region counted as late. The token's past arrived 8 ms before the end of this run's 88 ms wait, while the region still counted so. Copies of the call at the other two nodes succeeded. | Open. The direct stream's progress could count as hearing, but that changes how every cut is noticed. |
+| `TRYAGAIN` for good, after all of a group crashed | 6000307629 | A replica gave readers a stamp 33 ms past its last watermark, and 26 ms past all that its peers' journals showed. Alone, it stamped a write of its own 108 ms later. Replay takes the uptime to the watermark, and adds the 48 ms before the last stamp. So the readers' time fell in between, in what the peers took for an outage. | Open. Replay could count the last committed stamp too. |
