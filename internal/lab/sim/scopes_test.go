@@ -55,3 +55,38 @@ func TestAFarSnapshotOfABusyKeyEnds(t *testing.T) {
 		w.runFor(2 * second)
 	})
 }
+
+// The last node of the first region has no replicas, so the change goes on without it.
+func TestANodeThatMissedAChangeOfScopeRefusesNoAtomicWriteForGood(t *testing.T) {
+	for name, away := range map[string]func(*world, *machine){
+		"paused": func(w *world, m *machine) { w.pauseFor(m, 2*second) },
+		"cut off": func(w *world, m *machine) {
+			m.mapsFrom = w.now + 3*second
+			for _, p := range append(pipesBetween([]*machine{m}, w.machines), pipesBetween(w.machines, []*machine{m})...) {
+				w.after(3*second, p.cut())
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
+				entry := w.regions[0][3]
+				write := func(keys ...int) *call {
+					return w.ask(w.issueAtomic(node.Op{Kind: node.Atomic}, keys, entry, newSession()))
+				}
+				w.propose(0, 3)
+				w.awaitScopes()
+				w.runFor(second)
+				away(w, entry)
+				back := w.now + 2*second
+				w.propose(1, 3)
+				w.runFor(back - 10*ms - w.now)
+				if early := write(0, 1); early.op.Err != nil { // it may have read the new table first
+					w.expect(node.ErrTryAgain, early)
+				}
+				w.runFor(4 * second)
+				w.expect(nil, write(0, 1))
+				w.expect(node.ErrAcrossScopes, write(0, 2))
+			})
+		})
+	}
+}

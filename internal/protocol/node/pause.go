@@ -42,6 +42,9 @@ func (p *pauses) overtook(op *Op) bool {
 
 func (op *Op) lacksID() bool { return op.writes() && op.Kind != Fill && op.ID == stamp.Version{} }
 
+// justResumed reports whether the node may have yet to read what came during a pause.
+func (n *core) justResumed() bool { return n.env.Mono-n.pauses.endedAt < shunFor }
+
 // Pauses returns a number, never zero, that rises whenever the node has stood still.
 func (n *core) Pauses() uint32 { return n.pauses.count + 1 }
 

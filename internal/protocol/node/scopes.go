@@ -19,6 +19,8 @@ import (
 // ErrAcrossScopes refuses an atomic write whose commit record would take a value out of its regions.
 var ErrAcrossScopes = errors.New("ERR the keys of one atomic write must be kept in the same regions, and these are in different scopes; nothing was written")
 
+var errScopesUnsure = fmt.Errorf("%w the keys seem to be in different scopes, but this node may have missed a change; nothing was written", ErrTryAgain)
+
 // shardOf returns the shard that holds a key.
 func (n *core) shardOf(key []byte) keyspace.Shard {
 	shard := keyspace.ShardOf(key, n.env.Map.Shards)
@@ -111,6 +113,10 @@ func (n *entry) checkScope(op *Op, key []byte) error {
 	case table.Fences(key):
 		return fmt.Errorf("%w the scope of keys that begin with %q is being changed; nothing was done", ErrTryAgain, table.Change.Prefix)
 	case op.Kind == Atomic && set != table.Of(op.Keys[0]):
+		// A change does not wait for nodes without replicas, so this one's table may be old.
+		if n.justResumed() || n.CutOff() {
+			return errScopesUnsure
+		}
 		return ErrAcrossScopes
 	case !set.Has(n.home):
 		return n.checkFar(op, set)
