@@ -129,12 +129,17 @@ func (s *Replica) reached() stamp.Time {
 // replayUptime ends the uptime that the journal shows where its replica stopped.
 func (s *Replica) replayUptime() {
 	s.history.activeAt = s.env.Mono
+	committed := s.history.newest
 	// Its last entries may have been acknowledged before the journal noted that.
 	s.history.newest = max(s.history.newest, s.lastFrom)
 	s.env.replayedUp, s.env.replayedCeiling = s.reached(), max(s.env.replayedCeiling, s.ceiling)
 	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling(), s.reached())
 	s.history.attended = s.reached()
 	s.env.Uptime.Extend(stamp.Interval{From: s.env.Uptime.began(), To: s.watermark[s.home]})
+	// An entry that it stamped alone may be much later than the last that tokens can name.
+	if committed > s.watermark[s.home] {
+		s.env.Uptime.Extend(stamp.Interval{From: committed - uptimeStep, To: committed})
+	}
 	s.noteUptime()
 }
 
