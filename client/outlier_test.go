@@ -83,9 +83,9 @@ func TestStutteringReplicaStaysOutThoughItsPeersAreSlowToo(t *testing.T) {
 				f.lagOne(inUse, 1900*time.Microsecond)
 				f.with(func() { f.log = nil })
 				readsOver(ctx, t, c, span/4, quick)
-			}
-			if slices.ContainsFunc(f.received("WP.GET"), func(r request) bool { return r.addr == "n0:1" }) {
-				t.Error("reads went back to the replica that stutters")
+				if slices.ContainsFunc(f.received("WP.GET"), func(r request) bool { return r.addr == "n0:1" }) {
+					t.Error("reads went back to the replica that stutters")
+				}
 			}
 		})
 	}
