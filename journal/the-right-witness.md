@@ -85,6 +85,19 @@ About 3,000 reads in 7 s, with old and new clients side by side on one cluster, 
 | slow: mean read, ms | 4.0 → 1.6 | 3.9 → 0.85 | 4.4 → 0.69 |
 | stutter: reads over 10 ms | 45 → 11 | 14 → 10 | 37 → 17 |
 
+## A test whose clients parted
+
+`TestLargeReadsHoldUpNoSmallOne` compares a small read beside 200 readers of 1 MiB with one on a second client, and allows twice as long. On four cores the Go client often failed it. A throw-away build noted each call's server. In every failure the two clients had spent much of the run on different servers, so a busy server was compared with an idle one.
+
+| four cores | failures | ratio of the medians |
+| --- | --- | --- |
+| the clients know all three nodes | 5 of 20 | 0.26 to 5.25 |
+| the same, with no outliers: silence still moves them | 2 of 20 | 0.60 to 3.45 |
+| **both behind a balancer with one server** | 0 of 16 | 0.90 to 1.24 |
+| the same, with large reads on the main connection | 2 of 2 | 276 and 340 |
+
+The test now uses the balancer, with its load and limit as they were. What is left: a client whose own large reads saturate the cores moves from server to server, and takes that load along. Its small reads then had medians of up to 7.6 ms, against 0.6 to 1.5 where it stayed.
+
 ## Wrong guesses
 
 - That the spikes came from a witness with a queue, which allowed no verdict. There were too many verdicts.

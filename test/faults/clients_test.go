@@ -267,7 +267,8 @@ func TestClientsRedialWithBackOff(t *testing.T) {
 	})
 }
 
-// A second client in the same process shows a small read's time alone, on as busy a machine.
+// A second client in the same process shows a small read's time alone, on as busy a server.
+// The balancer keeps both there, since a client that knows an idle server may move to it.
 func TestLargeReadsHoldUpNoSmallOne(t *testing.T) {
 	cluster := start(t, 1, 3)
 	conn := cluster.connect(cluster.file.Nodes[0])
@@ -275,7 +276,7 @@ func TestLargeReadsHoldUpNoSmallOne(t *testing.T) {
 	_, err := conn.Do(patience, "SET", "large", strings.Repeat("v", 1<<20))
 	cluster.must(err)
 	forEachClient(t, cluster, func(r *rig, run func(...clientLoad) *clientRun) {
-		addrs := []string{r.file.Nodes[0].Addr}
+		addrs := []string{r.balance(r.file.Nodes[0].Addr).addr}
 		c := run(
 			clientLoad{Name: "large", Addrs: addrs, Callers: 200, Key: "large"},
 			clientLoad{Name: "beside", Addrs: addrs, Callers: 2, Key: "small", PauseMs: 5},
