@@ -248,7 +248,7 @@ Twelve of the refusals were of a `WP.MGET` with keys of a far scope, after the f
 | of a chain | 552 | 72 | 1,855 | 6 |
 | of other keys | 4,839 | 71 | 244 | 0 |
 
-The slow ones mostly took whole numbers of round trips, from 7 to 28, and `relays.sh`, whose regions are no distance apart, had no such refusal. A later trace showed why. A busy key's version may be ahead of the clock, so its shard asks for a later time. The snapshot then waits a trip for its far part, and begins again at a new view, which has another such version.
+The slow ones mostly took whole numbers of round trips, from 7 to 28, and `relays.sh`, whose regions are no distance apart, had no such refusal. A later trace showed why. A busy key's version may be ahead of the clock, so its shard asks for a later time. The snapshot then waits a trip for its far part, and begins again at a new view, which has another such version. That has since been [fixed](scopes.md#a-snapshot-that-never-ended).
 
 ### One plain read after another region's restart
 

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -89,4 +91,39 @@ func TestANodeThatMissedAChangeOfScopeRefusesNoAtomicWriteForGood(t *testing.T) 
 			})
 		})
 	}
+}
+
+// Key 0 is kept 70 ms away. A key that is here always has a mark, and the commit records are
+// spread over the shards. So every fresh view needs a shard that the last did not.
+func TestAFarSnapshotOfAMarkedKeyEnds(t *testing.T) {
+	direct(t, Chaos, []int{6, 3, 3}, func(p *plan) { p.shards = 16 }, func(w *world) {
+		const trip = 140 * ms
+		m, hot := w.regions[0][0], []byte("load:z")
+		submit := func(op *node.Op) { // of keys that the oracle knows nothing of
+			m.whenRunning(func() {
+				m.enter()
+				m.node.Submit(op)
+				m.leave()
+			})
+		}
+		w.runFor(second)
+		w.propose(0, 1<<2)
+		w.awaitScopes()
+		w.set(m, 0, newSession())
+		for i := range 6 * trip / (2 * ms) {
+			w.after(i*2*ms, func() {
+				changes := []node.Change{{Key: fmt.Appendf(nil, "load:%d", i), Value: hot}, {Key: hot, Value: hot}}
+				submit(&node.Op{Kind: node.Atomic, Changes: changes, Done: func(*node.Op) {}})
+			})
+		}
+		w.runFor(100 * ms)
+		done := false
+		read := &node.Op{Kind: node.Get, Keys: [][]byte{slices.Clone(w.keys[0].name), hot}, Done: func(*node.Op) { done = true }}
+		submit(read)
+		w.runFor(5 * trip)
+		if !done || read.Err != nil || !read.Results[0].Found || !read.Results[1].Found {
+			w.failf("done is %v, with %v and %+v", done, read.Err, read.Results)
+		}
+		w.runFor(trip)
+	})
 }
