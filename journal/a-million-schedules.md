@@ -114,7 +114,7 @@ The old row of 1621362 and 1199959 had been fixed by 8cda6d7, minutes after it w
 
 ## Open
 
-No million schedules have passed yet. The last had no wrong answer: [two needless refusals](#the-million-at-166a127). Nor had the two before it. Most earlier ones found some, so more may remain at about one in a million.
+No million schedules have passed yet. The last had no wrong answer: [three needless refusals](#the-million-at-658cfb8). Nor had the three before it. Most earlier ones found some, so more may remain at about one in a million.
 
 | commit | failed, of a million new seeds |
 | --- | --- |
@@ -132,6 +132,7 @@ No million schedules have passed yet. The last had no wrong answer: [two needles
 | 6308654 | 4 of 1,015,940 |
 | 0a2adec | 18 of 1,015,943 |
 | 166a127 | 2 of 1,002,677 |
+| 658cfb8 | 3 of 1,002,701 |
 
 These failures of the sweeps from 714e952 to 51f4400 are not fixed.
 
@@ -196,7 +197,7 @@ The fix passed 30,965 new schedules, 2,368 of them disasters. It has not had the
 | --- | --- | --- | --- |
 | "awaits nodes" for good | 7003300 at eaa3dfc | A group on empty disks had named its restart, and then all nodes started again on wall clocks 8 hours slow. No replica had a ceiling, so cluster time went back, and the inquest waited for it to reach the name. | The clock starts no earlier than the journal's last name allows. Not waiting would have spread 8 hours of the future as destroyed. |
 | a false miss, with scopes | 1 of 10,000 | A new scope reached three former holders by their links, while the maps of their moves did not. Most nodes had agreed with the founder's map 170 ms earlier, so it founded a second group. | Agreements from before a replica was added do not count. |
-| a divergence, with scopes | 1 of 12,000 | The simulator was wrong. An `EXPIRE` had waited 1.2 s for an atomic write, and ended 5 ms before the check. | The check leaves half a second after the last call has ended. |
+| a divergence, with scopes | 1 of 12,000 | The simulator was wrong. An `EXPIRE` had waited 1.2 s for an atomic write, and ended 5 ms before the check. | The check leaves half a second after the last write has ended. |
 
 The first two have stories, which fail in 20 of 20 timings without the fixes. For the second we first blamed a veto that expired before the agreements did. It lasts four times as long.
 
@@ -208,4 +209,14 @@ Of the seeds from 6000000000 to 6001124999, 1,002,677 have only the promised fau
 | --- | --- | --- | --- |
 | `ERR` for an atomic write whose keys were in the same regions | 8000019363, with `-scopes` | A change of scope does not wait for nodes without replicas. One was paused throughout, and then judged a call by its old table before it had read its links. | A node that has just resumed, or is cut off, answers `TRYAGAIN`. By reading, one can still give `ERR` in the first 1.25 s of a cut. |
 | a delete got `TRYAGAIN`, as if its region did not hear another | 6000456901 | The direct link took 97 ms, and the way through the third region 7. That region's report, which comes every 100 ms, moved the frontier 84 ms ahead. It stood still until the direct stream caught up, so a sound region counted as late. The token's past arrived 8 ms before the end of this run's 88 ms wait, while the region still counted so. Copies of the call at the other two nodes succeeded. | Open. The direct stream's progress could count as hearing, but that changes how every cut is noticed. |
-| `TRYAGAIN` for good, after all of a group crashed | 6000307629 | A replica gave readers a stamp 33 ms past its last watermark, and 26 ms past all that its peers' journals showed. Alone, it stamped a write of its own 108 ms later. Replay takes the uptime to the watermark, and adds the 48 ms before the last stamp. So the readers' time fell in between, in what the peers took for an outage. | Replay also adds the 48 ms before the last committed stamp, as it does when no write follows. By reading, an earlier stamp can still fall in a gap, if the watermark trailed by more. This has not had the million that a change to recovery needs. |
+| `TRYAGAIN` for good, after all of a group crashed | 6000307629 | A replica gave readers a stamp 33 ms past its last watermark, and 26 ms past all that its peers' journals showed. Alone, it stamped a write of its own 108 ms later. Replay takes the uptime to the watermark, and adds the 48 ms before the last stamp. So the readers' time fell in between, in what the peers took for an outage. | Replay also adds the 48 ms before the last committed stamp, as it does when no write follows. By reading, an earlier stamp can still fall in a gap, if the watermark trailed by more. |
+
+## The million at 658cfb8
+
+It had both fixes above, and seeds from 9000000000. Of 49,927 schedules with `-scopes`, from 9500000000, none failed. These three are open. Each fails without the change to replayed uptime too.
+
+| seen as | seed | what is known |
+| --- | --- | --- |
+| a needless `LOST` | 9000994564 | Two replicas of a group crashed together, as one of them was being moved. The token's time there is from just before. Untraced. |
+| a needless `LOST` | 9001118811 | Two of a region's replicas crashed 46 ms apart, and one then lost its disk. Untraced. |
+| `STALE` for a fill | 9000369719 | It was a second copy, 368 ms late, of a fill that had been acknowledged. Untraced. |

@@ -25,6 +25,13 @@ With as many keys on both sides, direct routing takes 1 to 9% longer than at 4ec
 | 10, 2.5 million for 60 s, 20 million keys, with the preload's last seconds cut off | 518 / 1,221 | 127 |
 | 10, offered 5 million for 10 s | 3.67 million done, 1,294 / 9,437 | 1.3 million sessions turned away; 15 shoppers failed on `TRYAGAIN` |
 
+The changes since 7cab15d, to trials of slow servers, trunks and repair, cost nothing that two turns on other machines could show:
+
+| nearest routing | 500,000 | 2.5 million |
+| --- | --- | --- |
+| f003cb9 | 200 / 424; 205 / 477 | 487 / 1,065; 479 / 1,245 |
+| 7cab15d | 212 / 473; 195 / 418 | 467 / 1,163; 461 / 1,270 |
+
 ### In turn with the releases, at 0a2adec
 
 Runs of 6 s. The older builds often had not ended their preload by the start, so they held fewer keys. No run had a wrong answer or an aborted booking.

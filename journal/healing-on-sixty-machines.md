@@ -36,6 +36,8 @@ In the first 8.0 s, the median node took 3.5. The share stays as it was: less of
 
 At 500,000 a second, the last node took 1.5 and 1.6 s, with 240 and 370 refusals at home. With 55% of the share it took 2.1 s, with 96.
 
+One run at 500,000 counted 27 wrong answers, all after its measured seconds. Those that we read were values of the next run, which had begun with the same seed. A later cut at that load, with no run beside it (f003cb9), had no wrong answer in 12.5 million operations, no abort, and 2,803 refusals, nearly all in the second of healing. Bookings that crossed the cut took up to 21 s a call there, which was the generators' own lag.
+
 ## Wrong guesses
 
 - **That the stalls before healing were the collector's.** Each came with a collection, but thinning's copies had brought that on.
