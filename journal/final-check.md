@@ -1,6 +1,6 @@
 # Independent checks of the promises
 
-The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and more briefly at [8210bf8](#a-short-check-at-8210bf8), [0a2adec](#a-short-check-at-0a2adec) and [4960107](#a-short-check-at-4960107). No failure was run again for a pass, and no limit was widened.
+The fault suite and the simulator were written with knowledge of the code, and some of their checks were changed after they failed. So the promises were checked three times from outside, and more briefly at [8210bf8](#a-short-check-at-8210bf8), [0a2adec](#a-short-check-at-0a2adec), [4960107](#a-short-check-at-4960107) and [658cfb8](#a-short-check-at-658cfb8). No failure was run again for a pass, and no limit was widened.
 
 ## The last full check
 
@@ -268,3 +268,24 @@ These were read, and not run. No time limit, memory limit or seed in `test/fault
 | The browser's stories | Stricter: they compare tokens, and bound headers. **Looser** in that a burst's cookies may take ten responses to merge, not one, and 150 overlapping writes must now end in a 400. Both follow the [design](cookies.md). |
 | `rawresp` reads 4 KiB at a time, not 64 | No assertion changed, but the test of thousands of connections has a lighter client, which is part of its gain. |
 | Restores, `MASTERDOWN`, a visitor's write, the fake's `WP.WAITS` | Stricter. |
+
+## A short check at 658cfb8
+
+Four of those runs were made once each, after the fixes for snapshots across scopes. **All four promises held:** nothing was wrong, lost or aborted, every refusal had its fault, and no call was excused for a stall.
+
+| run | `SEED` | faults | calls | acknowledged writes | slowest read in its region, ms | slowest with far keys, ms | keys differed after healing, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `one-machine.sh`, 105 s | 23724 | 11 | 513,756 | 234,434 | 89 | 848 | 134 |
+| `relays.sh`, 105 s | 10574 | 17 | 541,946 | 243,195 | 89 | 122 | 0 |
+| six nodes of four threads, 45 s | 13288 | 3 | 269,665 | 127,936 | 89 | 394 | 87 |
+| losses of power with `--sync=always`, 80 s | 12337 | 12 | 339,089 | 145,963 | 92 | 629 | no cut |
+
+The benchmark had no wrong answer and no aborted booking, beside these or with `--scoped`. The last run had the seed of the [refused plain read](#one-plain-read-after-another-regions-restart). That did not recur, but its cause is still unknown. Loss of power with the default `--sync` was not checked, nor anything that the last check left out.
+
+Changes to tests since 4960107 were read, and not run:
+
+| change | verdict |
+| --- | --- |
+| `TestLargeReadsHoldUpNoSmallOne` | The same load and limit, and a fair comparison now. **Narrower:** its balancer hides the map, so no client routes directly or changes servers. That hop is also in both medians, so twice as long allows a little more. |
+| The simulator's deadline for converging; the test of a stuttering replica | Stricter. Only a late write moves the deadline, and both slowdowns are checked. |
+| `TestACopyKeepsToItsRate` | As strict: the same tolerance at half the rate, and a second case. It sets `Backlog` by hand, and no test asserts when a replica sets it. |
