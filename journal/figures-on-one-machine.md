@@ -407,3 +407,12 @@ When a node has been cut off for 1.25 s, clients in cluster mode move their plai
 | node-redis | `CLUSTERDOWN`, and it hangs up until the cut ends | 7.0 s |
 
 The times are from `go test -tags node ./test/compat -v -run CutOff`, with six nodes on one machine.
+
+## 658cfb8 in turn with cd69611
+
+`bench/compare.sh --keys 300000 --client-cores 20-31 --rate 400000 --sides waypoint tail`, three turns on a quiet 32-core machine. Cells are the booking's p99 in ms.
+
+| | healthy | a node paused | a node killed |
+| --- | --- | --- | --- |
+| cd69611 | 56, 36, 42 | 92, 69, 67 | 69, 60, 65 |
+| 658cfb8 | 33, 34, 33 | 45, 66, 91 | 54, 71, 53 |
