@@ -6,12 +6,17 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 )
 
-func TestLogsBorrowOnlyFreeMemory(t *testing.T) {
-	const limit, replicas = 800 << 20, 4
+func withLimit(limit int64, replicas int) *Node {
 	n := assemble()
 	n.replicas = make([]*replica.Replica, replicas)
 	n.env.Tuning = DefaultTuning()
 	n.setLimit(limit, false)
+	return n
+}
+
+func TestLogsBorrowOnlyFreeMemory(t *testing.T) {
+	const limit, replicas = 800 << 20, 4
+	n := withLimit(limit, replicas)
 	least := n.env.LogBytes
 
 	const room = 400 << 20
@@ -29,10 +34,7 @@ func TestLogsBorrowOnlyFreeMemory(t *testing.T) {
 
 func TestTheSpillIndexBorrowsOnlyFreeMemory(t *testing.T) {
 	const limit, replicas = 800 << 20, 4
-	n := assemble()
-	n.replicas = make([]*replica.Replica, replicas)
-	n.env.Tuning = DefaultTuning()
-	n.setLimit(limit, false)
+	n := withLimit(limit, replicas)
 	least := n.env.IndexBytes
 
 	const room = limit / 5
