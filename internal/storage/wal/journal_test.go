@@ -218,21 +218,22 @@ func TestCompaction(t *testing.T) {
 	r.expect(whole, 0)
 }
 
-// brokenFile takes a few more bytes, then acts as a full or failing disk.
+// brokenFile takes a few more bytes and then fails with cause, as does every sync.
 type brokenFile struct {
 	file
-	room int
+	room  int
+	cause error
 }
 
 func (f *brokenFile) Write(b []byte) (int, error) {
 	n, err := f.file.Write(b[:min(len(b), f.room)])
 	if f.room -= n; err == nil && n < len(b) {
-		err = syscall.ENOSPC
+		err = f.cause
 	}
 	return n, err
 }
 
-func (f *brokenFile) Sync() error { return syscall.EIO }
+func (f *brokenFile) Sync() error { return f.cause }
 
 func TestDiskErrors(t *testing.T) {
 	large := strings.Repeat("x", tailBytes) // it passes the tail by
@@ -242,21 +243,25 @@ func TestDiskErrors(t *testing.T) {
 		last    string
 		batches int
 	}{
-		{syscall.ENOSPC, 0, large, 2}, {syscall.ENOSPC, 10, large, 2},
-		{syscall.ENOSPC, 0, "last", 3}, {syscall.ENOSPC, 10, "last", 3}, {syscall.EIO, 1000, "last", 3},
+		{syscall.EIO, 0, large, 2}, {syscall.EIO, 10, large, 2},
+		{syscall.EIO, 0, "last", 3}, {syscall.EIO, 10, "last", 3}, {syscall.EIO, 1000, "last", 3},
+		// On these full disks a sync fails too.
+		{syscall.ENOSPC, 0, "last", 3}, {syscall.ENOSPC, 10, "last", 3}, {syscall.ENOSPC, 1000, "last", 3},
 	} {
 		for _, lose := range []string{"the witness", "the mark on the disk"} {
 			r := newRig(t)
 			r.add(2)
 			r.must(r.SetAlwaysSynced(true))
 			unmarked, healthy := r.read(r.journal)[manifestName], r.current
-			r.current = &brokenFile{healthy, c.room}
+			r.current = &brokenFile{healthy, c.room, c.cause}
 			r.batches = append(r.batches, c.last)
 			err := r.Append([]byte(c.last))
 			if err == nil {
 				err = r.Sync()
 			}
-			r.current = healthy
+			if errors.Is(c.cause, syscall.EIO) {
+				r.current = healthy
+			}
 			_, rotateErr := r.Rotate()
 			for _, err := range []error{err, rotateErr, r.Append(nil), r.Sync(), r.DropBefore(1), r.SetAlwaysSynced(true), r.Close()} {
 				if !errors.Is(err, ErrFailed) || !errors.Is(err, c.cause) {

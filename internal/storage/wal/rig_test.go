@@ -68,8 +68,16 @@ func (r *rig) kill() {
 
 func (r *rig) reboot() { r.kill(); r.boot++ }
 
-// reopen opens the journal, which must replay a prefix of what was appended.
+// reopen starts as a caller does that syncs in the background.
 func (r *rig) reopen() Recovery {
+	r.Helper()
+	recovery := r.begin()
+	r.must(r.SetAlwaysSynced(false))
+	return recovery
+}
+
+// begin opens the journal, which must replay a prefix of what was appended.
+func (r *rig) begin() Recovery {
 	r.Helper()
 	r.kill()
 	var foreseen, got []string
