@@ -14,9 +14,6 @@ import (
 // replaced for rivals.
 func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, rd *Reading) (ready bool) {
 	reply := &rd.reply
-	if req.Load != nil && len(req.Keys) == 1 {
-		s.recall(keyspace.Hash(req.Keys[0]))
-	}
 	ready = s.showKeys(req, view, now, rd)
 	if !ready || req.Load == nil || len(reply.Values) != 1 {
 		return ready
@@ -102,8 +99,7 @@ func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
 // its miss had seen so little that some replica may have purged a rival's tombstone.
 func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
 	hash := keyspace.Hash(key)
-	s.recall(hash)
-	top, _ := s.store.Find(hash, key, &mvcc.Everything)
+	top, _ := s.findHeld(hash, key, &mvcc.Everything)
 	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
 	return beaten || s.beatsOldMark(hash, key, &top, fill) || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
 }

@@ -92,7 +92,7 @@ func (x *index) moveToDisk(space *scratch.Space, places []place, end int64) {
 		items[i] = archive.Item{Key: keyOf(p.hash), Record: table.Record{Version: stamp.Version{Time: stamp.Time(p.at)}}}
 	}
 	if len(items) > 0 {
-		err := x.shed.Add(space, items, 0)
+		err := x.shed.Add(space, items, archive.Bounds{})
 		if err != nil {
 			return
 		}

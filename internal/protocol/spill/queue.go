@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -14,6 +15,7 @@ import (
 // queue holds one origin's entries, in the order in which they came. Those whose
 // keys share a hash are linked, newest first.
 type queue struct {
+	origin  stamp.Region
 	tape    tape
 	buffers *Buffers
 	// head is the offset of the oldest entry.
@@ -25,6 +27,8 @@ type queue struct {
 	// recalled gives, for a hash, the offset up to which its entries have been
 	// taken out of turn.
 	recalled map[uint64]int64
+	// picked has the offsets of those that were taken out of turn while others of their hash stayed.
+	picked map[int64]bool
 	// lows rise in both fields, and the first applies at head.
 	lows []low
 	// headDue is what the horizon must cover for the oldest entry, once that has been read.
@@ -51,7 +55,7 @@ type header struct {
 	older int64
 	// shows is the least time of its origin that a view needs to show the entry.
 	shows stamp.Time
-	// peak is at least the version of this entry, and of all the older in its list.
+	// peak is at least the rank of this entry, and of all the older in its list.
 	peak stamp.Version
 }
 
@@ -89,7 +93,7 @@ func (q *queue) entry(at int64, h *header) *mvcc.Entry {
 func (q *queue) empty() bool { return q.head == q.tape.end() }
 
 func (q *queue) push(e *mvcc.Entry) {
-	h := header{older: noEntry, shows: max(e.From, e.Deps[e.Origin]), peak: e.Version}
+	h := header{older: noEntry, shows: max(e.From, e.Deps[e.Origin]), peak: e.Rank()}
 	for at, older := range q.list(e.Hash) {
 		h.older = at
 		if h.peak.Less(older.peak) {
@@ -175,12 +179,54 @@ func (q *queue) list(hash uint64) func(yield func(int64, *header) bool) {
 		}
 		for at := q.index.newest(hash); at >= from; {
 			h := q.header(at, lookupAhead)
-			if !yield(at, &h) {
+			if !q.picked[at] && !yield(at, &h) {
 				return
 			}
 			at = h.older
 		}
 	}
+}
+
+// has reports whether a hash has any entry.
+func (q *queue) has(hash uint64) bool {
+	for range q.list(hash) {
+		return true
+	}
+	return false
+}
+
+// recall takes out the entries of a hash that view admits and whose ranks are from a
+// version on. It appends them to entries, oldest first.
+func (q *queue) recall(entries []*mvcc.Entry, hash uint64, view *stamp.Vector, from stamp.Version) []*mvcc.Entry {
+	var offsets []int64
+	all := true
+	for at, h := range q.list(hash) {
+		if h.peak.Less(from) {
+			all = false
+			break
+		}
+		if h.shows > view[q.origin] {
+			all = false
+		} else if e := q.entry(at, h); view.Covers(&e.Deps) && !e.Rank().Less(from) {
+			entries, offsets = append(entries, e), append(offsets, at)
+		} else {
+			all = false
+		}
+	}
+	if len(offsets) == 0 {
+		return entries
+	}
+	slices.Reverse(entries[len(entries)-len(offsets):])
+	q.entries, q.headDue = q.entries-len(offsets), stamp.Vector{}
+	if all {
+		q.recalled[hash] = offsets[0]
+		delete(q.index.recent, hash)
+		return entries
+	}
+	for _, at := range offsets {
+		q.picked[at] = true
+	}
+	return entries
 }
 
 // appendKeys appends the keys of a hash's entries, leaving out most repeats.
@@ -200,23 +246,24 @@ func (q *queue) pop(horizon *stamp.Vector) *mvcc.Entry {
 		at := q.head
 		h := q.header(at, passAhead)
 		e := q.entry(at, &h)
-		if through, ok := q.recalled[e.Hash]; ok && at <= through {
-			if at == through {
-				delete(q.recalled, e.Hash)
-			}
-			q.advance(&h)
-			continue
-		}
+		through, recalled := q.recalled[e.Hash]
+		taken := q.picked[at] || recalled && at <= through
 		q.headDue = Due(e)
-		if !horizon.Covers(&q.headDue) {
+		if !taken && !horizon.Covers(&q.headDue) {
 			break
+		}
+		delete(q.picked, at)
+		if at == through {
+			delete(q.recalled, e.Hash)
 		}
 		if q.index.recent[e.Hash] == at {
 			delete(q.index.recent, e.Hash)
 		}
-		q.entries--
 		q.advance(&h)
-		return e
+		if !taken {
+			q.entries--
+			return e
+		}
 	}
 	return nil
 }

@@ -56,7 +56,8 @@ func (s *Store) Empty() bool { return s.entries == 0 }
 func (s *Store) Add(e *mvcc.Entry) {
 	if s.queues[e.Origin] == nil {
 		s.queues[e.Origin] = &queue{
-			tape: tape{space: s.space}, buffers: s.buffers, index: newIndex(), recalled: map[uint64]int64{},
+			origin: e.Origin, tape: tape{space: s.space}, buffers: s.buffers, index: newIndex(),
+			recalled: map[uint64]int64{}, picked: map[int64]bool{},
 		}
 	}
 	s.queues[e.Origin].push(e)
@@ -178,23 +179,20 @@ func (s *Store) Pop(horizon *stamp.Vector) *mvcc.Entry {
 	return nil
 }
 
-// Recall takes out every entry whose key has this hash, each origin's oldest first.
-func (s *Store) Recall(hash uint64) (entries []*mvcc.Entry) {
-	for _, q := range &s.queues {
-		before, newest := len(entries), int64(noEntry)
-		for at, h := range q.list(hash) {
-			entries, newest = append(entries, q.entry(at, h)), max(newest, at)
+// Recall takes out the entries whose keys have this hash, that view admits, and whose ranks
+// are from a version on. Each origin's oldest comes first.
+func (s *Store) Recall(hash uint64, view *stamp.Vector, from stamp.Version) (entries []*mvcc.Entry) {
+	left := false
+	for r, q := range &s.queues {
+		if view[r] >= q.low() {
+			entries = q.recall(entries, hash, view, from)
 		}
-		if len(entries) > before {
-			slices.Reverse(entries[before:])
-			q.recalled[hash] = newest
-			q.entries -= len(entries) - before
-			q.headDue = stamp.Vector{}
-			delete(q.index.recent, hash)
-		}
+		left = left || s.amended[hash] && q.has(hash)
 	}
 	s.entries -= len(entries)
-	delete(s.amended, hash)
+	if !left {
+		delete(s.amended, hash)
+	}
 	return entries
 }
 
@@ -243,7 +241,7 @@ func (s *Store) Clear() {
 func (s *Store) Bytes() (memory, disk int64) {
 	for r := 0; r < len(s.queues) && !s.Empty(); r++ {
 		if q := s.queues[r]; q != nil {
-			memory += int64(indexBytes*(len(q.index.recent)+len(q.recalled)) + cap(q.tape.tail))
+			memory += int64(indexBytes*(len(q.index.recent)+len(q.recalled)+len(q.picked)) + cap(q.tape.tail))
 			disk += q.tape.end() - q.head
 		}
 	}

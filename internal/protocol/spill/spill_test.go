@@ -82,6 +82,21 @@ func (m *model) read() {
 	}
 }
 
+func (m *model) recall(view stamp.Vector, from stamp.Version) {
+	hash := keyspace.Hash(m.key())
+	wanted := func(e *mvcc.Entry) bool {
+		return e.Hash == hash && e.From <= view[e.Origin] && view.Covers(&e.Deps) && !e.Version.Less(from)
+	}
+	for _, e := range m.store.Recall(hash, &view, from) {
+		if m.remove(&m.held, e); !wanted(e) {
+			m.t.Fatalf("%s at %v came back for the view %v, from %v", e.Key, e.Version, view, from)
+		}
+	}
+	if slices.ContainsFunc(m.held, wanted) {
+		m.t.Fatalf("an entry stayed that the view %v shows, from %v", view, from)
+	}
+}
+
 func (m *model) popAll(horizon stamp.Vector) {
 	for e := m.store.Pop(&horizon); e != nil; e = m.store.Pop(&horizon) {
 		if due := Due(e); !horizon.Covers(&due) {
@@ -103,9 +118,9 @@ func TestStoreAgreesWithAList(t *testing.T) {
 			case n < 94:
 				m.read()
 			case n < 96:
-				for _, e := range m.store.Recall(keyspace.Hash(m.key())) {
-					m.remove(&m.held, e)
-				}
+				m.recall(mvcc.Everything.At, stamp.Version{})
+			case n < 98:
+				m.recall(m.vector(300), stamp.Version{Time: m.now - stamp.Time(m.IntN(1000))})
 			default:
 				m.popAll(m.vector(300))
 				m.store.Trim()

@@ -59,16 +59,16 @@ func (a *Archive) Bytes() (bytes int64) {
 	return bytes
 }
 
-// Add writes tombstones, whose stamps are at most settled, as a new run. It sorts them
-// in place. After an error none of them is in the archive. Every call must give
+// Add writes tombstones as a new run. Bounds need not cover their versions or lapses. It
+// sorts them in place. After an error none of them is in the archive. Every call must give
 // the same space.
-func (a *Archive) Add(space *scratch.Space, items []Item, settled stamp.Time) error {
+func (a *Archive) Add(space *scratch.Space, items []Item, bounds Bounds) error {
 	a.space = space
 	for i := range items {
 		items[i].at = positionOf(a.rules.Hash(items[i].Key))
 	}
 	slices.SortFunc(items, compareItems)
-	r := &run{Bounds: Bounds{Settled: settled}}
+	r := &run{Bounds: bounds}
 	for i := range items {
 		r.merge(&Bounds{Version: items[i].Version, Lapse: a.rules.Lapse(&items[i].Record)})
 	}

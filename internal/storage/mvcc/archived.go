@@ -10,10 +10,10 @@ import (
 
 // Tombstones that take too much memory move to an archive on disk. A read finds
 // their keys absent, which is the same miss. A write or a fill that one of them
-// may beat first brings it back.
+// may beat, spoil or dispute first brings it back.
 //
 // Invariant: a key's record or entries in memory are never below its archived
-// tombstones, unless the table has those too.
+// tombstones, nor disputed by them, unless the table has those too.
 
 // tombstoneRules is archive.Rules.
 type tombstoneRules struct{}
@@ -59,13 +59,15 @@ func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, 
 	}
 	*buffer = tombstones
 	var items []archive.Item
+	bounds := archive.Bounds{Settled: s.Horizon.Max()}
 	for key, r := range table.Records(tombstones) {
 		if Lapse(&r) >= s.Limits.Purge {
 			items = append(items, archive.Item{Key: key, Record: r})
+			bounds.Told = max(bounds.Told, historyOf(&r).lastTold())
 		}
 	}
 	if len(items) > 0 {
-		err = s.archive.Add(space, items, s.Horizon.Max())
+		err = s.archive.Add(space, items, bounds)
 	}
 	if err != nil {
 		for key, r := range table.Records(tombstones) {
@@ -78,29 +80,29 @@ func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, 
 	return before - s.deadBytes, nil
 }
 
-// recall brings back the archived tombstones that may beat or spoil r. It moves no other
-// key's record, since a read that adds spilled entries may be holding some.
-func (s *Store) recall(hash uint64, key []byte, r *Record) {
-	if s.archive.Empty() {
-		return
-	}
+// recall brings back the archived tombstones that may beat, spoil or dispute r, whose history is h.
+func (s *Store) recall(hash uint64, key []byte, r *Record, h *history) {
 	matters := func(b *archive.Bounds) bool {
-		if b.Version.Less(r.Version) {
+		switch {
+		case len(h.revisions) > 0:
+			return true // whatever a minute has left may count against a revision
+		case r.Flags == Filled:
+			return b.Settled > h.miss.Through // its version is above all that its miss saw
+		case b.Told > h.firstSign():
+			return true
+		case b.Version.Less(r.Version):
 			return false
 		}
 		_, inTable := s.settled.Get(hash, key)
 		return !inTable
 	}
-	if r.Flags == Filled {
-		// A fill's version is above all that its miss saw, but its revision may not be.
-		fill := historyOf(r)
-		after := fill.miss.Through
-		if fill.revision != 0 {
-			after = fill.miss.Floor - 1
-		}
-		matters = func(b *archive.Bounds) bool { return b.Settled > after }
-	}
-	if tombstone := s.archived(hash, key, matters); tombstone.Flags != 0 {
+	s.restore(hash, key, s.archived(hash, key, matters))
+}
+
+// restore puts an archived tombstone, unless it is a zero Record, in the table. It moves no other
+// key's record, since a read that adds spilled entries may be holding some.
+func (s *Store) restore(hash uint64, key []byte, tombstone Record) {
+	if tombstone.Flags != 0 {
 		s.settled.Arena().Pin()
 		s.put(hash, key, &tombstone, historyOf(&tombstone))
 		s.settled.Arena().Unpin()
@@ -114,10 +116,14 @@ func (s *Store) archived(hash uint64, key []byte, matters func(*archive.Bounds) 
 	return joined
 }
 
-// ArchiveBeats reports whether a tombstone on disk beats a version of key.
-func (s *Store) ArchiveBeats(hash uint64, key []byte, version stamp.Version) bool {
+// RecallAbove brings back a tombstone that beats a version of key, and reports whether the disk had one.
+func (s *Store) RecallAbove(hash uint64, key []byte, version stamp.Version) bool {
 	tombstone := s.archived(hash, key, func(b *archive.Bounds) bool { return !b.Version.Less(version) })
-	return !tombstone.Version.Less(version)
+	if tombstone.Version.Less(version) {
+		return false
+	}
+	s.restore(hash, key, tombstone)
+	return true
 }
 
 func always(*archive.Bounds) bool { return true }
