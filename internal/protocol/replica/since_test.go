@@ -51,3 +51,26 @@ func TestOldValuesAreLeftOutOnlyWhileEveryReplicaMustHaveThem(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyIsAskedForTheOldValuesThatTheReplicaMayLack(t *testing.T) {
+	const written = start / 2
+	for name, c := range map[string]struct {
+		happen func(*Replica)
+		wanted bool
+	}{
+		"nothing":                    {func(*Replica) {}, false},
+		"a copy that was broken off": {func(s *Replica) { s.watermark[1] = 0 }, true},
+		"an atomic write's mark": {func(s *Replica) {
+			s.store.Put([]byte("fare"), mvcc.Mark{Version: stamp.Version{Time: written}}.Record())
+		}, true},
+	} {
+		s, _ := activeReplica()
+		s.env.Map.Regions[1] = &topology.Region{}
+		s.purged, s.watermark[1] = start, start
+		c.happen(s)
+		s.copyFor(topology.MakeID(1, 1), &wire.Append{Origin: 1, Epoch: firstEpoch, Gone: true, Runs: [3]wire.Run{{Prev: 9, Last: 9}}})
+		if wanted := s.request.Since <= written; s.source == 0 || wanted != c.wanted {
+			t.Errorf("after %s, node %d was asked for an old value: %v", name, s.source, wanted)
+		}
+	}
+}
