@@ -13,11 +13,10 @@ func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 	key := req.Keys[0]
 	hash, view := keyspace.Hash(key), mvcc.View{At: req.Cut}
 	view.At.Merge(&s.store.Horizon)
-	s.recall(hash)
-	record, e := s.store.Find(hash, key, &view)
+	record, e := s.findHeld(hash, key, &view)
 	if record.Version.Less(req.Record.Version) {
 		// The read found it in a commit record, and it may have been applied since.
-		record, e = s.store.Find(hash, key, &mvcc.Everything)
+		record, e = s.findHeld(hash, key, &mvcc.Everything)
 	}
 	if record.Version != req.Record.Version || record.Flags&mvcc.Dead != 0 {
 		return mvcc.Record{}, false
