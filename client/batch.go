@@ -31,7 +31,7 @@ func (r *reply) copyFrom(o *reply) {
 // connections; the first outcome settles it.
 type call struct {
 	batch   *batch
-	name    string   // the command's, for Options.Trace
+	name    string   // the command's, if it has a token
 	key     string   // the first
 	options [][]byte // those of a write that its delete must keep too
 	text    []byte   // the encoded command; constant once sent

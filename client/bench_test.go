@@ -75,6 +75,8 @@ func answerCanned(socket net.Conn) {
 				out = resp.AppendCommand(out, token, value)
 			case "TIME":
 				out = resp.AppendCommand(out, "1", "0")
+			case "PING":
+				out = resp.AppendSimple(out, "PONG")
 			default:
 				out = resp.AppendBulk(out, token)
 			}

@@ -82,7 +82,7 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 			old.id.time += stamp.Span(lead)
 		}
 		cmd := again.add(old.lane, old.route, old.values)
-		cmd.text, cmd.avoid = append(cmd.text, old.text...), old.from
+		cmd.name, cmd.text, cmd.avoid = old.name, append(cmd.text, old.text...), old.from
 		switch {
 		case old.id.lapsed:
 			cmd.writeDel(old.key, b.token, old.options)

@@ -69,6 +69,7 @@ var stories = []struct {
 	{"a slow reading of the clock is not trusted", slowClock},
 	{"refusals are retried or reported", refusals},
 	{"a session that is turned away is retried once", turnedAwayTwice},
+	{"a reply of the wrong shape is not taken", misshapenReplies},
 	{"a paused server is left", pausedServer},
 	{"a silent connection is left", silentConnection},
 	{"a slow server is left, and taken back", slowServer},

@@ -3,6 +3,7 @@ import { type ConnectionOptions, connect as connectSecurely } from "node:tls";
 import { WaypointError } from "./errors.js";
 import type { Health } from "./health.js";
 import { type Argument, Decoder, encode, type Reply } from "./resp.js";
+import { type Shape, shapeOf } from "./shape.js";
 
 const PING_AFTER_MS = 5;
 /** And three round trips. */
@@ -29,7 +30,7 @@ export class Attempt {
   tokenWaitMs = 0;
 
   /** @param wake Called when it is done, or its connection falls silent. */
-  constructor(readonly connection: Connection, readonly wake?: () => void) {}
+  constructor(readonly connection: Connection, readonly fits: Shape, readonly wake?: () => void) {}
 }
 
 /**
@@ -114,7 +115,7 @@ export class Connection {
   }
 
   #write(words: readonly Argument[], wake?: () => void): Attempt {
-    const [command, attempt] = [encode(words), new Attempt(this, wake)];
+    const [command, attempt] = [encode(words), new Attempt(this, shapeOf(words), wake)];
     this.#line.set(this.#first + this.#line.size, attempt);
     this.#unread += command.length;
     this.#socket.write(command);
@@ -194,6 +195,7 @@ export class Connection {
 
   #take(reply: Reply): void {
     const attempt = this.#next ?? remove(this.#line, this.#first++);
+    if (!(reply instanceof WaypointError) && !attempt.fits(reply)) throw new Error("it sent a reply of the wrong shape");
     attempt.tokenWaitMs = this.#tokenWaitMs;
     this.#next = undefined;
     this.#tokenWaitMs = 0;

@@ -17,6 +17,7 @@ from waypoint import AsyncClient, Client, WaypointError
 from waypoint._connection import Connection
 from waypoint._health import Health
 from waypoint._resp import Decoder, Status
+from waypoint._shape import command
 
 pytestmark = pytest.mark.usefixtures("session")
 
@@ -56,14 +57,14 @@ def test_pings_slow_down_only_while_every_command_has_been_passed(monkeypatch: p
     connection = Unplugged(Health("cache:1"), [["WP.UNORDERED"]])
     connection.opened()
     connection.received(b"+OK\r\n")
-    connection.send([b"far"], bulk=False)
+    connection.send([command(["WP.GET", "far", "new"])], bulk=False)
     connection.received(b"+PONG\r\n")  # to the PING that rode with it
     now = connection.next_look
     assert now == pytest.approx(0.005)
     connection.look(now)
     connection.received(b"+LATER\r\n+PONG\r\n")
     assert connection.next_look == pytest.approx(now + 0.04)
-    connection.send([b"near"], bulk=False)
+    connection.send([command(["WP.GET", "near", "new"])], bulk=False)
     assert connection.next_look == pytest.approx(now + 0.005)
 
 

@@ -127,7 +127,7 @@ def test_late_copy_of_a_save_undoes_nothing(cache: Any, monkeypatch: pytest.Monk
             sent.append(words)
         return encode(words)
 
-    monkeypatch.setattr("waypoint._delivery.encode", record)
+    monkeypatch.setattr("waypoint._shape.encode", record)
     for cart in (1, 2):
         store["cart"] = cart
         store.save()

@@ -2,17 +2,23 @@
 
 import asyncio
 import math
+import os
 import time
 from collections.abc import Callable, Sequence
 from contextvars import Context
 from functools import partial
 from typing import cast
 
-from ._connection import Attempt, Connection
+from ._connection import Attempt, Connection, step
 from ._io import Endpoint, Pool
+from ._shape import Command
 
 _Lane = tuple[asyncio.AbstractEventLoop, bool]  # the second says whether it is for bulk
 _READ_BYTES = 64 << 10  # in one turn of the loop; a small call takes several turns, and waits for this in each
+# The buffer begins with this unless it holds bytes yet to be taken. An exception may come between the loop's read and
+# its call of `buffer_updated`, and only the buffer then shows that replies were lost.
+_TAKEN = b"\xff" + os.urandom(15)
+_TIMER_LOST_AFTER = 1.0  # an exception may also end a timer's callback before it begins
 
 
 class _Connection(Connection, asyncio.BufferedProtocol):
@@ -22,7 +28,7 @@ class _Connection(Connection, asyncio.BufferedProtocol):
         self.loop, self._on_close = asyncio.get_running_loop(), on_close
         self._transport: asyncio.Transport | None = None
         self._unsent: list[bytes] = []
-        self._buffer = memoryview(bytearray(_READ_BYTES))
+        self._buffer = memoryview(bytearray(_TAKEN.ljust(_READ_BYTES)))
         self._timer: asyncio.TimerHandle | None = None
         self._timer_at = math.inf
         super().__init__(endpoint.health, endpoint.greeting)
@@ -38,6 +44,7 @@ class _Connection(Connection, asyncio.BufferedProtocol):
         finally:
             self.close()
 
+    @step
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         if self.closed:
@@ -50,22 +57,30 @@ class _Connection(Connection, asyncio.BufferedProtocol):
         self.watch()
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        if self._buffer[: len(_TAKEN)] != _TAKEN:
+            self.close()
         return self._buffer
 
+    @step
     def buffer_updated(self, nbytes: int) -> None:
         self.received(self._buffer[:nbytes])
+        self._buffer[: len(_TAKEN)] = _TAKEN
         self.watch()
 
     def connection_lost(self, error: Exception | None) -> None:
         self.broke(error or "it closed the connection")
 
+    @step
     def watch(self) -> None:
         """Makes sure of a look by the time that one is due."""
+        if self._timer_at < time.monotonic() - _TIMER_LOST_AFTER:
+            self._timer_at = math.inf
         if (at := self.next_look) < self._timer_at:
             if self._timer:
                 self._timer.cancel()
             self._timer, self._timer_at = self.loop.call_later(at - time.monotonic(), self._on_timer), at
 
+    @step
     def _on_timer(self) -> None:
         polled, self._timer_at = self._timer_at, math.inf  # a loop reads its sockets before it runs its timers
         self.look(polled)
@@ -93,10 +108,10 @@ class _Pool:
         self._lanes: dict[_Lane, _Connection] = {}
         self._closed = False
 
-    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
+    def send(self, commands: Sequence[Command], bulk: bool) -> list[Attempt]:
         lane = (asyncio.get_running_loop(), bulk)
         connection = self._lanes.get(lane)
-        if not connection or connection.silent:
+        if not connection or connection.silent or not connection.sound:
             self._drop(lambda other: other is connection or other.loop.is_closed())
             self._endpoint.health.dialled()
             connection = self._lanes[lane] = _Connection(self._endpoint, partial(self._forget, lane))

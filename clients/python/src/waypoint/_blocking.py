@@ -11,8 +11,9 @@ from contextlib import suppress
 from selectors import EVENT_READ, EVENT_WRITE
 from typing import cast
 
-from ._connection import Attempt, Connection
+from ._connection import Attempt, Connection, step
 from ._io import Endpoint, Pool, join_addr
+from ._shape import Command
 from .errors import WaypointError
 
 _MAX_IDLE = 64
@@ -36,6 +37,7 @@ class _Connection(Connection):
     def __del__(self) -> None:
         self._hang_up()
 
+    @step
     def advance(self) -> None:
         """Does what the socket allows without blocking."""
         try:
@@ -122,7 +124,7 @@ class _Pool:
         self._turn = 0  # which of a name's addresses is dialled first, since a silent one never refuses
         self._closed = False
 
-    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
+    def send(self, commands: Sequence[Command], bulk: bool) -> list[Attempt]:
         if self._endpoint.health.failure:
             self._idle.clear()  # what became of one connection has likely become of all
             self._turn += 1
@@ -136,7 +138,7 @@ class _Pool:
     def release(self, attempts: Sequence[Attempt]) -> None:
         connection, reply = cast(_Connection, attempts[0].connection), attempts[0].reply
         lost = isinstance(reply, WaypointError) and reply.code == "LOST"  # plain commands' session is the connection
-        if connection.closed or connection.waiting or lost or self._closed or len(self._idle) >= _MAX_IDLE:
+        if not connection.sound or connection.waiting or lost or self._closed or len(self._idle) >= _MAX_IDLE:
             connection.close()
         else:
             self._idle.append(connection)

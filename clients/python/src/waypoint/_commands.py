@@ -117,9 +117,11 @@ class Commands:
         await self.compact(session)
         return await Warmer(self.backend, session, px_option(ttl_millis(ttl)), progress).run(rows, age)
 
-    async def call_quickly(self, before: Sequence[Word], after: Sequence[Word] = ()) -> list[bytes | None]:
+    async def call_quickly(
+        self, before: Sequence[Word], after: Sequence[Word] = (), session: Session | None = None
+    ) -> list[bytes | None]:
         """For a call that can turn to the database, and so soon gives up on a cache that is out of reach."""
-        return await self._call(before, after, quick=True)
+        return await self._call(before, after, quick=True, session=session)
 
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]:
         """Pipelines calls like call_quickly's. An error takes its reply's place."""
@@ -175,10 +177,15 @@ class Commands:
             self._trace(Call(str(words[0]), start_ns, wait.seconds, failure, waited, wait.attempts))
 
     async def _call(
-        self, before: Sequence[Word], after: Sequence[Word] = (), write: Write | None = None, quick: bool = False
+        self,
+        before: Sequence[Word],
+        after: Sequence[Word] = (),
+        write: Write | None = None,
+        quick: bool = False,
+        session: Session | None = None,
     ) -> list[bytes | None]:
-        """Runs "before... token after..." in the current session."""
-        session = Session.current()
+        """Runs "before... token after...", by default in the current session."""
+        session = session or Session.current()
         await self.compact(session, quick)
         sent = session._branches()
         return await self._exchange(session, sent, [*before, join(sent), *after], write, quick)

@@ -9,10 +9,12 @@ import time
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Sequence
-from typing import Any
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from ._health import Health
 from ._resp import Decoder, Status, Word, encode
+from ._shape import Command, Shape, is_status
 from .errors import WaypointError
 
 _PING_AFTER = 0.005
@@ -22,14 +24,39 @@ _SEND_RATE = 64 << 20  # bytes a second; a PING cannot pass what was written bef
 _MAX_SEND_TIME = 0.064
 _PING = encode(["PING"])
 
+_C = TypeVar("_C", bound="Connection")
+_P = ParamSpec("_P")
+_T = TypeVar("_T")
+
+
+def step(method: Callable[Concatenate[_C, _P], _T]) -> Callable[Concatenate[_C, _P], _T]:
+    """Marks a method that must end, or the connection is never used again.
+
+    A signal's handler may raise at any point, as Celery's soft time limit does. The line of commands may then differ
+    from what the socket has carried, and each reply would go to another's command.
+    """
+
+    @wraps(method)
+    def run(connection: _C, /, *args: _P.args, **kwargs: _P.kwargs) -> _T:
+        outer, connection._in_step = connection._in_step, True
+        try:
+            result = method(connection, *args, **kwargs)
+        except BaseException:
+            connection.close()
+            raise
+        connection._in_step = outer
+        return result
+
+    return run
+
 
 class Attempt:
     """One copy of a command."""
 
-    __slots__ = ("connection", "done", "reply", "sent", "token_wait", "wake")
+    __slots__ = ("connection", "done", "fits", "reply", "sent", "token_wait", "wake")
 
-    def __init__(self, connection: "Connection") -> None:
-        self.connection, self.sent = connection, time.monotonic()
+    def __init__(self, connection: "Connection", fits: Shape = is_status) -> None:
+        self.connection, self.fits, self.sent = connection, fits, time.monotonic()
         self.done = False
         self.reply: Any = None
         """A WaypointError if it was refused, or the connection broke."""
@@ -45,6 +72,7 @@ class Connection(ABC):
         self.health = health
         self._bulk = False  # whether large values stretch its round trips, which then say nothing of the server
         self.silent = self.closed = self.open = False
+        self._in_step = False
         self.waiting: set[Attempt] = set()
         """The attempts that are neither done nor abandoned."""
         self._decoder = Decoder()
@@ -68,8 +96,15 @@ class Connection(ABC):
     @abstractmethod
     def _hang_up(self) -> None: ...
 
-    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
-        attempts, data = [Attempt(self) for _ in commands], b"".join(commands)
+    @property
+    def sound(self) -> bool:
+        """Whether it may take more commands."""
+        return not self.closed and not self._in_step
+
+    @step
+    def send(self, commands: Sequence[Command], bulk: bool) -> list[Attempt]:
+        attempts = [Attempt(self, command.fits) for command in commands]
+        data = b"".join(command.data for command in commands)
         if not self.waiting and self.open:
             # Nobody may have read the socket meanwhile, so that time says nothing of the server.
             self._quiet_since, self._ping_is_timed = attempts[0].sent, False
@@ -94,6 +129,7 @@ class Connection(ABC):
         allowed = _SILENT_AFTER + 3 * self.health.trip + min(self._unread / _SEND_RATE, _MAX_SEND_TIME)
         return self._quiet_since + (allowed if self.open else 2 * allowed)
 
+    @step
     def look(self, polled: float) -> None:
         """Takes the time up to which the socket has been read, so that a stall of this process is no silence."""
         if polled < self.next_look:
@@ -117,6 +153,7 @@ class Connection(ABC):
             if attempt is self._ping:
                 attempt.sent = self._quiet_since
 
+    @step
     def received(self, data: bytes | memoryview) -> None:
         self.silent, self._quiet_since = False, time.monotonic()
         try:
@@ -138,14 +175,16 @@ class Connection(ABC):
         if not self.closed:
             self.closed = True
             self._hang_up()
-            for attempt in list(self.waiting):  # each gets its own error, since raising one adds to it
-                cause = failure or self._unavailable("the connection was closed")
-                self._settle(attempt, WaypointError(cause.code, cause.detail))
+        for attempt in list(self.waiting):  # each gets its own error, since raising one adds to it
+            cause = failure or self._unavailable("the connection was closed")
+            self._settle(attempt, WaypointError(cause.code, cause.detail))
 
     def _take(self, reply: Any) -> None:
         if isinstance(reply, Status) and self._take_notice(reply):
             return
         attempt, self._next = self._next or self._line.popleft(), None
+        if not isinstance(reply, WaypointError) and not attempt.fits(reply):
+            raise ValueError("it sent a reply of the wrong shape")
         attempt.token_wait, self._token_wait = self._token_wait, 0.0
         if self._greetings:
             self._greetings -= 1
@@ -187,10 +226,10 @@ class Connection(ABC):
 
     def _settle(self, attempt: Attempt, reply: Any) -> None:
         if attempt in self.waiting:
-            self.waiting.remove(attempt)
-            attempt.done, attempt.reply = True, reply
+            attempt.reply, attempt.done = reply, True
             if attempt.wake:
                 attempt.wake()
+            self.waiting.remove(attempt)
 
     def _unavailable(self, reason: object) -> WaypointError:
         return WaypointError("UNAVAILABLE", f"{self.health.addr}: {reason}")

@@ -9,9 +9,9 @@ from typing import Any
 from ._clock import Clock, WriteId
 from ._connection import Attempt
 from ._io import IO, Word
-from ._resp import encode
 from ._route import Route
 from ._server import Server, Wait
+from ._shape import command
 from ._sizes import LARGE
 from .errors import WaypointError
 
@@ -88,8 +88,8 @@ class Delivery:
         if write and self._id:
             words = [*(write.lapsed if self._id.lapsed else words), "ID", self._id.for_next_copy()]
             self._id.may_land |= bool(self._copies)
-        command = encode(words)
-        [attempt] = server.pool.send([command], self._request.bulk or len(command) >= LARGE)
+        copy = command(words)
+        [attempt] = server.pool.send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._copies[attempt] = server
         self._route.sent(server)
         self._wait.attempts += 1

@@ -12,6 +12,7 @@ from typing import Any, Protocol, TypeVar
 from ._connection import Attempt
 from ._health import Health
 from ._resp import Word as Word
+from ._shape import Command
 
 T = TypeVar("T")
 
@@ -34,7 +35,7 @@ def join_addr(host: str, port: int) -> str:
 class Pool(Protocol):
     """The connections to one server."""
 
-    def send(self, commands: Sequence[bytes], bulk: bool) -> list[Attempt]:
+    def send(self, commands: Sequence[Command], bulk: bool) -> list[Attempt]:
         """Sends on one connection that is not silent, dialled if need be. Bulk commands hold up no others."""
 
     def release(self, attempts: Sequence[Attempt]) -> None:

@@ -38,7 +38,9 @@ class Cache(Protocol):
     backend: Backend
     fallbacks: Fallbacks
 
-    async def call_quickly(self, before: Sequence[Word], after: Sequence[Word] = ()) -> list[bytes | None]: ...
+    async def call_quickly(
+        self, before: Sequence[Word], after: Sequence[Word] = (), session: Session | None = None
+    ) -> list[bytes | None]: ...
 
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]: ...
 
@@ -187,11 +189,11 @@ class Filler:
             self._give_uncached(slot, cause)
 
     async def _load_under_lease(self, leased: _Slot) -> None:
-        session = Session.current().fork()
+        session = Session.current().fork()  # never made current, since an exception could leave it so
 
         async def tend(verb: str) -> None:
-            with session, suppress(WaypointError):  # the lease then soon lapses
-                await self._cache.call_quickly(*leased.look_up(verb, self._id))
+            with suppress(WaypointError):  # the lease then soon lapses
+                await self._cache.call_quickly(*leased.look_up(verb, self._id), session)
 
         stop = self._renewer(lambda: tend("RENEW"))
         try:

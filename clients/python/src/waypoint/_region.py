@@ -12,9 +12,9 @@ from ._delivery import Delivery, Request
 from ._delivery import Write as Write
 from ._detours import Detours
 from ._io import IO, Word, join_addr
-from ._resp import encode
 from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
+from ._shape import command
 from ._sizes import LARGE, LargeReads
 from .errors import WaypointError
 
@@ -149,8 +149,8 @@ class Region:
 
     async def _pipeline(self, commands: Sequence[Sequence[Word]], server: Server, patience: float) -> list[Any]:
         """Sends commands once, and waits for as long as the connection is not silent."""
-        encoded = [encode(words) for words in commands]
-        bulk = sum(map(len, encoded)) >= LARGE or any(map(self._large.expects, commands))
+        encoded = [command(words) for words in commands]
+        bulk = sum(len(each.data) for each in encoded) >= LARGE or any(map(self._large.expects, commands))
         attempts, deadline = server.pool.send(encoded, bulk), time.monotonic() + patience
         unanswered = WaypointError("UNAVAILABLE", f"{server.addr}: it did not answer in time")
         try:

@@ -75,8 +75,9 @@ class Session:
         parts = SEPARATOR.split(token)
         if not all(_TOKEN.fullmatch(part) for part in parts):
             raise WaypointError("BADTOKEN", f"the token {token[:100]!r} is empty or damaged")
+        added = dict.fromkeys(part for part in parts if part not in (NEW, BROKEN))
         with self._lock:
-            self._tokens.update((part, None) for part in parts if part not in (NEW, BROKEN))
+            self._tokens.update(added)
             self._broken |= BROKEN in parts
 
     def _joined_to(self, other: "Session") -> "Session":
@@ -101,11 +102,16 @@ class Session:
             return list(self._tokens)
 
     def _advance(self, sent: Sequence[str], reply: str) -> None:
-        """Replaces the tokens that a command was sent with by that of its reply."""
+        """Replaces the tokens that a command was sent with by that of its reply.
+
+        It adds before it removes, so that an exception at any point leaves the session no less past.
+        """
+        added = dict.fromkeys(part for part in reply.split(".") if part != NEW)
         with self._lock:
+            self._tokens.update(added)
             for token in sent:
-                self._tokens.pop(token, None)
-            self._tokens.update((part, None) for part in reply.split(".") if part != NEW)
+                if token not in added:
+                    self._tokens.pop(token, None)
 
 
 class _Joined(Session):

@@ -5,6 +5,9 @@ writes with IDs, so that a copy which a paused node makes late undoes nothing. U
 reports an outage instead of logging the user out.
 """
 
+from collections.abc import Callable
+from contextvars import copy_context
+from functools import partial
 from typing import Any
 
 from django.conf import settings
@@ -68,8 +71,7 @@ class SessionStore(SessionBase):
         session_key = session_key or self.session_key
         if session_key and self.exists(session_key):
             key, mark = self._keys(session_key)
-            with Session():
-                self._cache.client.set(mark, b"", settings.SESSION_COOKIE_AGE)
+            _write(Session(), partial(self._cache.client.set, mark, b"", settings.SESSION_COOKIE_AGE))
             self._remove(key)
 
     @classmethod
@@ -96,12 +98,22 @@ class SessionStore(SessionBase):
     # write again for as long as they lose to the value that was there before, or go to another region.
 
     def _replace(self, key: str, before: bytes | None, value: bytes, ttl: float) -> None:
-        with Session():
-            self._cache.client.set(key, value, ttl)
-            while before != value and self._latest(key) == [before]:
-                self._cache.client.set(key, value, ttl)
+        session, store = Session(), partial(self._cache.client.set, key, value, ttl)
+        _write(session, store)
+        while before != value and self._latest(key) == [before]:
+            _write(session, store)
 
     def _remove(self, key: str) -> None:
-        with Session():
-            while self._latest(key) != [None]:
-                self._cache.client.delete(key)
+        session = Session()
+        while self._latest(key) != [None]:
+            _write(session, partial(self._cache.client.delete, key))
+
+
+def _write(session: Session, write: Callable[[], None]) -> None:
+    """Enters the session in a copy of the context, so that no exception can leave it in place of the request's."""
+
+    def entered() -> None:
+        with session:
+            write()
+
+    copy_context().run(entered)

@@ -1,0 +1,138 @@
+"""A signal's handler may raise between any two lines. These tests raise at each line of a call in turn."""
+
+import asyncio
+import itertools
+import linecache
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from types import FrameType
+from typing import Any
+
+import pytest
+from conftest import Cluster
+
+from waypoint import AsyncClient, Client, Session, _asyncio, _blocking, _connection, _resp, _scope
+from waypoint import session as sessions
+from waypoint.testing import Fake
+
+pytestmark = pytest.mark.filterwarnings("ignore")  # of coroutines that never began
+
+KEYS = [f"interrupted:{i}" for i in range(3)]
+VALUES = [key.encode() for key in KEYS]
+
+
+class TimeIsUp(Exception):
+    pass
+
+
+class Limit:
+    """Raises at the nth line that some modules run."""
+
+    def __init__(self, line: int, *modules: Any) -> None:
+        self._left, self._names = line, {module.__name__ for module in modules}
+
+    @property
+    def reached(self) -> bool:
+        return self._left < 0
+
+    @contextmanager
+    def set(self) -> Iterator[None]:
+        sys.settrace(self._trace)
+        try:
+            with suppress(TimeIsUp):
+                yield
+        finally:
+            sys.settrace(None)
+
+    def _trace(self, frame: FrameType, event: str, _: object) -> Callable[..., Any] | None:
+        if frame.f_globals.get("__name__") not in self._names:
+            return None
+        # The interpreter runs no handler between a `with` statement's body and the release of its lock.
+        if event == "line" and not _is_at_a_lock(frame):
+            self._left -= 1
+            if self.reached:
+                raise TimeIsUp
+        return self._trace
+
+
+def _is_at_a_lock(frame: FrameType) -> bool:
+    return "with self._lock" in linecache.getline(frame.f_code.co_filename, frame.f_lineno)
+
+
+def limits(*modules: Any) -> Iterator[Limit]:
+    for line in itertools.count():
+        yield (limit := Limit(line, *modules))
+        if not limit.reached:
+            assert line > 10
+            return
+
+
+def store_keys(cluster: Cluster) -> Session:
+    with Client(cluster.addrs) as cache, Session() as session:
+        for key in KEYS:
+            cache.set(key, key)
+    return session
+
+
+def test_session_keeps_its_past_and_its_place() -> None:
+    def fail() -> str:
+        raise LookupError
+
+    for limit in limits(sessions, _scope):
+        cache = Fake().client
+        with Session() as session:
+            cache.set("fare", "399")
+            with limit.set(), suppress(LookupError):
+                cache.get("seats")
+                cache.get_or_load("seat", fail)
+            assert Session.current() is session
+            assert cache.get("fare") == b"399"
+
+
+def test_client_stays_in_step(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(_connection, "_PING_AFTER", 0)  # so that a PONG follows each reply
+    with Client(cluster.addrs) as cache, store_keys(cluster):
+        for limit in limits(_blocking, _connection, _resp):
+            cache.get(KEYS[0])
+            with limit.set():
+                cache.get(KEYS[0])
+            assert [cache.get(key) for key in KEYS] == VALUES
+
+
+def test_async_client_stays_in_step(cluster: Cluster) -> None:
+    async def read() -> list[Any]:
+        return await asyncio.gather(*map(cache.get, KEYS), return_exceptions=True)
+
+    cache = AsyncClient(cluster.addrs)
+    with closing(asyncio.new_event_loop()) as loop, store_keys(cluster):
+        loop.set_exception_handler(lambda *_: None)
+        for limit in limits(_asyncio, _connection):
+            with limit.set():
+                got = loop.run_until_complete(read())
+            assert all(value == own or isinstance(value, TimeIsUp) for value, own in zip(got, VALUES, strict=True))
+            assert loop.run_until_complete(read()) == VALUES
+        loop.run_until_complete(cache.close())
+
+
+def test_async_client_notices_a_read_that_the_loop_dropped(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def read() -> None:
+        async with AsyncClient(cluster.addrs) as cache:
+            await cache.get(KEYS[0])
+            take = _asyncio._Connection.buffer_updated
+
+            def drop_first_reply(connection: _asyncio._Connection, nbytes: int) -> None:
+                if VALUES[0] in bytes(connection._buffer[:nbytes]):
+                    monkeypatch.undo()
+                    dropped.set()
+                else:
+                    take(connection, nbytes)
+
+            dropped = asyncio.Event()
+            monkeypatch.setattr(_asyncio._Connection, "buffer_updated", drop_first_reply)
+            first = asyncio.create_task(cache.get(KEYS[0]))
+            await dropped.wait()
+            assert [await cache.get(KEYS[1]), await first] == [VALUES[1], VALUES[0]]
+
+    with store_keys(cluster):
+        asyncio.run(read())
