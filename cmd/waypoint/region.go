@@ -8,7 +8,7 @@ import (
 )
 
 type regionCmd struct {
-	Add    regionAddCmd    `cmd:"" help:"Let a new region's nodes join, and wait until it serves."`
+	Add    regionAddCmd    `cmd:"" help:"Let a new region's nodes join, or open a closed one again, and wait until it has every write."`
 	Retire regionRetireCmd `cmd:"" help:"End a region for good, so that nothing is kept for it."`
 }
 
@@ -29,7 +29,7 @@ type regionRetireCmd struct {
 }
 
 func (*regionRetireCmd) Help() string {
-	return `Move clients away first. This waits until the region takes no writes, closes it to clients, and waits until the others hold its last ones; its nodes then exit. It cannot be undone.`
+	return `Move clients away first. This waits until the region takes no writes, closes it to clients, and waits until the others hold its last ones; its nodes then exit. Every other region must answer, and every node of this one that has replicas. Until the nodes exit, "waypoint region add" opens the region again; after that it cannot be undone.`
 }
 
 func (c *regionRetireCmd) Run(ctx context.Context) error {

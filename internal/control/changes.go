@@ -9,7 +9,8 @@ import (
 
 // sameAs reports whether a draft has no change.
 func (s *State) sameAs(o *State) bool {
-	return !s.Scopes.Newer(o.Scopes) && s.Founding == o.Founding && s.Closed == o.Closed && slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
+	return !s.Scopes.Newer(o.Scopes) && s.Founding == o.Founding && s.Closed == o.Closed && s.WoundDown == o.WoundDown &&
+		slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
 		slices.Equal(s.Target, o.Target) && slices.Equal(s.Draining, o.Draining) && slices.Equal(s.Voters, o.Voters) &&
 		slices.Equal(s.Invited, o.Invited) && slices.EqualFunc(s.Charters, o.Charters, func(p, q packet) bool { return p.Index == q.Index })
 }
@@ -48,6 +49,9 @@ func logChanges(log *slog.Logger, old, next *State) {
 	}
 	if next.Scopes.Newer(old.Scopes) {
 		log.Info("the scopes changed", "step", next.Scopes.Version.Step, "scopes", len(next.Scopes.List), "changing", next.Scopes.Change.Prefix)
+	}
+	if old.Closed != next.Closed {
+		log.Warn("the region was closed or opened to clients", "closed", next.Closed)
 	}
 	if old.Founding && !next.Founding {
 		log.Info("every group serves")

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -56,9 +58,13 @@ type member struct {
 	view   *topology.Map
 	claims map[[2]int]time.Time // when each shard and grant was first seen
 	// empty makes claims of the first Grant wait for ever, as wiped groups do.
-	empty  bool
-	starts int
-	err    error
+	empty bool
+	// starved has a bit for each region whose writes its replicas lack, though the cut has passed them.
+	starved uint8
+	// unheard is that of each of its replicas.
+	unheard uint8
+	starts  int
+	err     error
 }
 
 func simulate(t *testing.T, story func(c *cluster)) {
@@ -202,18 +208,23 @@ func (m *member) SetMap(view *topology.Map) {
 func (m *member) Status() node.Status {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	status := node.Status{Ready: m.view != nil}
+	status := node.Status{Ready: m.view != nil, Now: stamp.Of(time.Now())}
 	if m.view == nil {
 		return status
 	}
+	var holds stamp.Vector
 	for r := range status.Cut {
 		status.Cut[r] = stamp.Never
+		if m.starved&(1<<r) == 0 {
+			holds[r] = stamp.Never
+		}
 	}
+	status.Scopes = node.ScopesStatus{Table: m.view.Scopes, Version: m.view.Scopes.Current().Version, Vacancy: replica.Vacant}
 	for shard, g := range m.view.Regions[m.id.Region()].Groups {
 		if _, claim, ok := g.Find(m.id); ok {
 			serving := time.Since(m.claims[[2]int{shard, int(claim.Grant)}]) >= copyTime && (!m.empty || claim.Grant > 1)
 			status.Ready = status.Ready && serving
-			status.Replicas = append(status.Replicas, node.ReplicaStatus{Shard: keyspace.Shard(shard), Grant: claim.Grant, Serving: serving})
+			status.Replicas = append(status.Replicas, node.ReplicaStatus{Shard: keyspace.Shard(shard), Grant: claim.Grant, Serving: serving, Holds: holds, Unheard: m.unheard})
 		}
 	}
 	return status
@@ -341,5 +352,45 @@ func (c *cluster) expect(what string, got, want any) {
 	c.Helper()
 	if !reflect.DeepEqual(got, want) {
 		c.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+// cut puts nodes on a side of the network. Side zero is that of all the rest.
+func (c *cluster) cut(side int, list ...*member) {
+	for _, m := range list {
+		c.net.part(side, m.cfg.Self.PeerAddr)
+	}
+}
+
+// procedure is an operator's command that runs beside the story.
+type procedure struct {
+	*cluster
+	interrupt context.CancelFunc
+	done      chan error
+}
+
+func (c *cluster) begin(run func(context.Context) error) procedure {
+	ctx, interrupt := context.WithCancel(c.Context())
+	p := procedure{c, interrupt, make(chan error, 1)}
+	go func() { p.done <- run(ctx) }()
+	return p
+}
+
+// waits checks that the procedure goes on for a minute.
+func (p procedure) waits() {
+	p.Helper()
+	select {
+	case err := <-p.done:
+		p.Fatalf("the command did not wait, and returned %v", err)
+	case <-time.After(time.Minute):
+	}
+}
+
+func (p procedure) result() error { return <-p.done }
+
+func (c *cluster) refused(err error, want string) {
+	c.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		c.Fatalf("got %v, want an error with %q", err, want)
 	}
 }

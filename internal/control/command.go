@@ -35,7 +35,9 @@ const (
 	// DoInvite lets the nodes of a new Region found it.
 	DoInvite Verb = "invite"
 	// DoClose has a Region refuse all clients, so that it can be retired with no loss.
+	// DoOpen takes that back.
 	DoClose Verb = "close"
+	DoOpen  Verb = "open"
 	// DoRetire ends a Region for good.
 	DoRetire Verb = "retire"
 	// These take the steps of a change of Scope, if the table is still as Seen.
@@ -43,7 +45,8 @@ const (
 	DoAdvanceScope  Verb = "advance-scope"
 	DoWithdrawScope Verb = "withdraw-scope"
 
-	doCharter Verb = "charter"
+	doCharter  Verb = "charter"
+	doWindDown Verb = "wind-down"
 )
 
 // Command is a request to the control plane.
@@ -56,10 +59,11 @@ type Command struct {
 
 	Scope topology.Scope         `json:"scope,omitzero"`
 	Seen  topology.ScopesVersion `json:"seen,omitzero"`
-	// WoundDown says that the other regions have all the writes of the one to retire.
-	// AbandonScopes lets it be the last of a scope.
-	WoundDown     bool `json:"wound_down,omitempty"`
-	AbandonScopes bool `json:"abandon_scopes,omitempty"`
+	// WoundDown says that the other regions have all the writes of the one to retire, since
+	// the closing that ClosedBy names. AbandonScopes lets it be the last of a scope.
+	WoundDown     bool   `json:"wound_down,omitempty"`
+	ClosedBy      uint64 `json:"closed_by,omitempty"`
+	AbandonScopes bool   `json:"abandon_scopes,omitempty"`
 }
 
 // Outcome is the answer to a Command.
@@ -106,18 +110,18 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	case s == nil:
 		return nil, RefusedError(fmt.Sprintf("there is no region %q", c.Region))
 	}
-	if (c.Do == DoClose || c.Do == DoRetire) && !c.AbandonScopes {
-		if err := CheckRetirement(all.toMap(), s.Index); err != nil {
+	if c.Do == DoClose || c.Do == DoRetire {
+		if err := CheckRetirement(all.toMap(), s.Index, c.AbandonScopes); err != nil {
 			return nil, err
 		}
 	}
 	switch c.Do {
 	case DoSurvey:
 		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
-	case DoDrain, DoUndrain, DoRecover, DoClose:
+	case DoDrain, DoUndrain, DoRecover, DoClose, DoOpen:
 		return nil, a.toLeader(ctx, s, c)
 	case DoRetire:
-		return nil, a.retire(ctx, s, c.WoundDown)
+		return nil, a.retire(ctx, s, c)
 	case DoCheck, DoRestart, DoBootstrap:
 		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
 			if slices.Contains(c.Nodes, r.Name) {
@@ -128,21 +132,6 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return nil, fmt.Errorf("%q does not answer", c.Nodes)
 	}
 	return nil, RefusedError(fmt.Sprintf("this release has no command %q", c.Do))
-}
-
-// retire needs no Raft group: the region may have none, and since nothing follows
-// a retirement there is nothing to disagree about.
-func (a *Agent) retire(ctx context.Context, s *State, woundDown bool) error {
-	if s.Name == a.cfg.Region {
-		return RefusedError(fmt.Sprintf("this node is in region %q itself; ask a node of a region that stays", s.Name))
-	}
-	a.publish(&State{
-		Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true, WoundDown: woundDown},
-		Cluster: s.Cluster, Shards: s.Shards, Index: s.Index, Scopes: a.newestScopes(),
-	})
-	a.cfg.Log.Warn("retired a region", "retired", s.Name)
-	a.tell(ctx, s.addresses())
-	return nil
 }
 
 // obey carries out a Command that another node has passed to this one.
@@ -191,22 +180,27 @@ func (a *Agent) checkSuccessor(ctx context.Context) error {
 func (t *tenure) execute(c Command) (err error) {
 	all, _ := t.agent.watch()
 	home := all[t.index]
-	next := home.draft()
+	next, present := home.draft(), t.look(home).present
+	// The rest of the region may have a Raft group of its own by now. Only the operator's
+	// word on the absent nodes is taken without them.
+	if c.Do != DoDrain && c.Do != DoUndrain && c.Do != DoRecover && !home.hasMajority(present.has) {
+		return fmt.Errorf("the leader of region %q does not hear from over half of the nodes with replicas", home.Name)
+	}
 	switch c.Do {
 	case DoDrain, DoUndrain:
-		err = next.setDraining(c.Nodes, c.Do == DoDrain, t.look(home).present)
+		err = next.setDraining(c.Nodes, c.Do == DoDrain, present)
 	case DoRecover:
 		if time.Since(t.started) < home.silentAfter() {
 			return errors.New("the leader is new, and has yet to hear from all nodes")
 		}
-		err = next.recoverGroups(t.look(home).present, c.Nodes)
+		err = next.recoverGroups(present, c.Nodes)
 	case DoInvite:
 		if all.named(c.Region) == nil && !slices.Contains(next.Invited, c.Region) {
 			next.Invited = append(next.Invited, c.Region)
 			_, err = all.freeIndex()
 		}
-	case DoClose:
-		next.Closed = true
+	case DoClose, DoOpen, doWindDown:
+		err = next.stepRetirement(c)
 	case DoProposeScope, DoAdvanceScope, DoWithdrawScope:
 		err = t.stepScopes(all, next, c)
 	case doCharter:

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -243,5 +244,21 @@ func TestChurn(t *testing.T) {
 			}
 		}
 		c.settle(30 * time.Second)
+	})
+}
+
+func TestTheNodeThatLinksTwoOthersStays(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(4, "a")
+		a, before := list[0].admin(), list[0].state().Groups
+		c.locked(func() { list[1].unheard, list[2].unheard = 1<<2, 1<<1 })
+		c.refused(a.SafeToStop(c.Context(), []string{"a01"}), "do not hear each other")
+		c.must(a.SafeToStop(c.Context(), []string{"a02"}))
+		time.Sleep(2 * time.Second)
+		drain := c.begin(func(ctx context.Context) error { return a.Drain(ctx, []string{"a01"}) })
+		drain.waits()
+		c.expect("groups", list[0].state().Groups, before)
+		c.locked(func() { list[1].unheard, list[2].unheard = 0, 0 })
+		c.must(drain.result())
 	})
 }

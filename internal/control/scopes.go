@@ -2,7 +2,6 @@ package control
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -56,21 +55,13 @@ func (t *tenure) stepScopes(all states, next *State, c Command) (err error) {
 	default:
 		table = table.Withdraw()
 	}
-	table.Version.Term = uint64(next.Index)<<termShift | uint64(t.term)
+	table.Version.Term = next.ScopesTerm()
 	next.Scopes = table
 	return nil
 }
 
-// CheckRetirement refuses to retire the last region of a scope.
-func CheckRetirement(m *topology.Map, r stamp.Region) error {
-	for _, scope := range m.Scopes.Current().List {
-		if slices.Equal(slices.Collect(m.LiveIn(scope.Regions)), []stamp.Region{r}) {
-			return RefusedError(fmt.Sprintf(`region %q is the last of the scope %q, whose keys would go with it; run "waypoint scope remove" first, or if the region is gone for good, add --gone --abandon-scopes`,
-				m.Regions[r].Name, scope.Prefix))
-		}
-	}
-	return nil
-}
+// ScopesTerm is the Term of the tables that the region's present Raft group makes.
+func (s *State) ScopesTerm() uint64 { return uint64(s.Index)<<termShift | uint64(s.term()) }
 
 // Map returns the cluster as the node that answered knows it.
 func (o Outcome) Map() *topology.Map {

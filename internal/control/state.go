@@ -30,6 +30,9 @@ type State struct {
 	// Voters includes everyone in the Raft configuration.
 	Voters []Voter `json:"voters,omitempty"`
 
+	// ClosedBy is the Version of the decision that last closed the region; see retire.go.
+	ClosedBy uint64 `json:"closed_by,omitempty"`
+
 	// Invited and Charters are kept by the registrar; see found.go.
 	Invited  []string `json:"invited,omitempty"`
 	Charters []packet `json:"charters,omitempty"`

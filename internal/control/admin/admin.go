@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
@@ -76,6 +77,8 @@ type region struct {
 	*control.State
 	present control.Present
 	nodes   plan.Nodes
+	// cluster is the map of the node that was asked, once they had answered.
+	cluster *topology.Map
 }
 
 func (a *Admin) survey(ctx context.Context, name string) (region, error) {
@@ -87,7 +90,7 @@ func (a *Admin) survey(ctx context.Context, name string) (region, error) {
 	if s == nil {
 		return region{}, fmt.Errorf("the node's answer lacks region %q", name)
 	}
-	return region{s, out.Present, plan.Index(s.Planned(out.Present))}, nil
+	return region{s, out.Present, plan.Index(s.Planned(out.Present)), out.Map()}, nil
 }
 
 // watch surveys a region until step is done.
@@ -172,10 +175,10 @@ func (r region) obstacle() string {
 	if r.leader() == "" {
 		return "; the region has no leader"
 	}
+	if silent := r.silentHolder(); silent != "" {
+		return "; " + silent
+	}
 	for _, n := range r.Nodes {
-		if r.present[n.Name] == nil && r.Replicas(n.ID) > 0 {
-			return fmt.Sprintf("; %q does not answer", n.Name)
-		}
 		for shard, g := range r.Groups {
 			if _, _, has := g.Find(n.ID); !has && slices.Contains(r.Target[shard][:], n.ID) && !r.nodes.HasRoom(n.ID, g, 1) {
 				return fmt.Sprintf("; %q has no memory for more replicas", n.Name)

@@ -3,14 +3,15 @@ package admin
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
-	"github.com/waypoint-cache/waypoint/internal/control/plan"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// AddRegion lets a new region's nodes found it, and waits until it serves.
+// AddRegion lets a new region's nodes found it, or opens one that a retirement has closed.
+// It waits until the region serves, with all that the others had written by then.
 func (a *Admin) AddRegion(ctx context.Context, name string) error {
 	if _, err := a.live(ctx); err != nil {
 		return err
@@ -29,115 +30,94 @@ func (a *Admin) AddRegion(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if err := a.open(ctx, name); err != nil {
+		return err
+	}
 	return a.awaitServing(ctx, name)
 }
 
-func (a *Admin) awaitServing(ctx context.Context, name string) error {
-	return a.watch(ctx, name, func(r region) (bool, error) {
-		a.say("%s: %d of %d groups have three replicas serving", name, r.Shards-r.short(), r.Shards)
-		return r.short() == 0 && !r.Founding, nil
-	})
-}
-
-const (
-	// quietFor is how long a region must have taken no write before it is closed.
-	quietFor = 2 * time.Second
-	// lastStampWithin bounds how far a closed region's tokens can be ahead of the
-	// clocks at its closing, with time for other regions to journal their watermarks.
-	lastStampWithin = 2 * stamp.Second
-)
-
-// RetireRegion ends a region for good. One that runs must first be out of use,
-// and its last writes must have reached the others. Gone is the operator's word
-// that it will not be back, and that what only it holds may be lost.
-func (a *Admin) RetireRegion(ctx context.Context, name string, gone bool) error {
-	return a.retire(ctx, control.Command{Do: control.DoRetire, Region: name, WoundDown: !gone})
-}
-
-// AbandonRegion retires a region that is gone, though it was the last of some scope.
-func (a *Admin) AbandonRegion(ctx context.Context, name string) error {
-	return a.retire(ctx, control.Command{Do: control.DoRetire, Region: name, AbandonScopes: true})
-}
-
-func (a *Admin) retire(ctx context.Context, c control.Command) error {
-	name := c.Region
-	out, err := a.do(ctx, control.Command{Do: control.DoList})
-	s := named(out.Regions, name)
-	switch {
-	case err != nil:
+// open takes back a region's closing, if there is one.
+func (a *Admin) open(ctx context.Context, name string) error {
+	r, err := a.survey(ctx, name)
+	if err != nil || !r.Closed {
 		return err
-	case s == nil:
-		return fmt.Errorf("there is no region %q", name)
-	case out.Region == name:
-		return fmt.Errorf("the node asked is in region %q itself; ask a node of a region that stays", name)
-	case !s.Retired && c.WoundDown:
-		if err := control.CheckRetirement(out.Map(), s.Index); err != nil {
-			return err
-		}
-		if err := a.windDown(ctx, s); err != nil {
-			return err
-		}
 	}
-	if _, err := a.do(ctx, c); err != nil {
+	if _, err := a.do(ctx, control.Command{Do: control.DoOpen, Region: name}); err != nil {
 		return err
 	}
 	// A survey brings the news to each node that it calls.
-	err = a.everyOther(ctx, name, func(region) bool { return true })
-	if err == nil {
-		a.say("%s: retired", name)
+	if _, err = a.survey(ctx, name); err == nil {
+		a.say("%s: open to clients again", name)
 	}
 	return err
 }
 
-// windDown closes a region that is out of use, and waits until the other regions
-// cover every token that it gave.
-func (a *Admin) windDown(ctx context.Context, s *control.State) error {
-	if !s.Closed {
-		if err := a.awaitQuiet(ctx, s.Name); err != nil {
-			return err
-		}
-		if _, err := a.do(ctx, control.Command{Do: control.DoClose, Region: s.Name}); err != nil {
-			return err
-		}
-	}
-	var closedAt stamp.Time
-	err := a.watch(ctx, s.Name, func(r region) (bool, error) {
-		for _, report := range r.present {
-			closedAt = max(closedAt, report.Vitals.Now)
-		}
-		return r.Closed && !r.any(func(node *control.Report) bool { return node.Versions[r.Index] < r.Version }), r.checkServing()
-	})
-	if err != nil {
-		return err
-	}
-	a.say("%s: closed to clients; waiting until the other regions hold its last writes", s.Name)
-	return a.everyOther(ctx, s.Name, func(r region) bool {
-		// The cut does not wait for a group that is out.
-		return r.checkServing() == nil && r.any(func(node *control.Report) bool { return node.Vitals.Cut[s.Index] >= closedAt+lastStampWithin })
-	})
-}
-
-func (a *Admin) awaitQuiet(ctx context.Context, name string) error {
-	var writes uint64
-	var since time.Time
+func (a *Admin) awaitServing(ctx context.Context, name string) error {
+	var servedAt stamp.Time
 	return a.watch(ctx, name, func(r region) (bool, error) {
-		var sum uint64
-		for _, report := range r.present {
-			sum += report.Vitals.Writes
+		if r.short() > 0 || r.Founding {
+			a.say("%s: %d of %d groups have three replicas serving", name, r.Shards-r.short(), r.Shards)
+			return false, nil
 		}
-		if sum != writes || since.IsZero() {
-			writes, since = sum, time.Now()
-			a.say("%s: waiting until clients have stopped writing there", name)
+		if servedAt == 0 {
+			servedAt = r.now()
 		}
-		return time.Since(since) >= quietFor, r.checkServing()
+		for origin, from := range r.cluster.Regions {
+			if from != nil && from.Name != name && !r.holds(stamp.Region(origin), servedAt, topology.Replicas) {
+				a.say("%s: waiting for the writes of %q%s", name, from.Name, ifGone(from))
+				return false, nil
+			}
+		}
+		a.say("%s: all %d groups have three replicas serving, with the other regions' writes", name, r.Shards)
+		return true, nil
 	})
 }
 
-func (r region) checkServing() error {
-	if len(plan.Down(r.Groups, r.nodes)) > 0 {
-		return fmt.Errorf("region %q has groups that do not serve, so its last writes may be nowhere else; if it is gone for good, add --gone", r.Name)
+// ifGone ends a sentence about a region that is waited for.
+func ifGone(r *topology.Region) string {
+	if r.Retired {
+		return ", which is retired"
 	}
-	return nil
+	return "; if that region is gone for good, retire it with --gone"
+}
+
+// now returns the latest cluster time of the nodes that answer.
+func (r region) now() (now stamp.Time) {
+	for _, report := range r.present {
+		now = max(now, report.Vitals.Now)
+	}
+	return now
+}
+
+// holds reports whether so many replicas of every shard, of any scope too, say that they
+// have origin's writes up to t, or all of them if it is retired. The regional cut is no
+// proof of that, since it passes a group that is out or starved. It has to have come as
+// far too, or the writes would not be shown.
+func (r region) holds(origin stamp.Region, t stamp.Time, copies int) bool {
+	if !r.cluster.Live(origin) {
+		t = stamp.Never
+	} else if !r.any(func(node *control.Report) bool { return node.Vitals.Cut[origin] >= t }) {
+		return false
+	}
+	byID := map[topology.NodeID]*control.Report{}
+	for _, n := range r.Nodes {
+		byID[n.ID] = r.present[n.Name]
+	}
+	for shard, g := range r.Groups {
+		has := func(c topology.Claim) bool {
+			return r.nodes.Serves(shard, c) && byID[c.Node].Vitals.Holds[keyspace.Shard(shard)][origin] >= t
+		}
+		count := 0
+		for _, replica := range g {
+			if has(replica.Holder) || has(replica.Next) {
+				count++
+			}
+		}
+		if count < copies {
+			return false
+		}
+	}
+	return true
 }
 
 // any reports whether ok holds for one of the region's nodes that answer.
@@ -150,19 +130,12 @@ func (r region) any(ok func(*control.Report) bool) bool {
 	return false
 }
 
-// everyOther waits until ok holds for each region but one.
-func (a *Admin) everyOther(ctx context.Context, name string, ok func(region) bool) error {
-	regions, err := a.live(ctx)
-	for _, s := range regions {
-		if err != nil || s.Name == name {
-			continue
+// silentHolder says that a node with replicas does not answer, if there is one.
+func (r region) silentHolder() string {
+	for _, n := range r.Nodes {
+		if r.present[n.Name] == nil && r.Replicas(n.ID) > 0 {
+			return fmt.Sprintf("%q does not answer", n.Name)
 		}
-		err = a.watch(ctx, s.Name, func(r region) (bool, error) {
-			if len(r.present) == 0 {
-				a.say("%s: skipping region %q, which does not answer", name, s.Name)
-			}
-			return len(r.present) == 0 || ok(r), nil
-		})
 	}
-	return err
+	return ""
 }

@@ -48,6 +48,8 @@ func (r region) safeToStop(names []string) error {
 		}
 		if copies := r.nodes.Copies(shard, rest); touched && copies < topology.Replicas-1 {
 			return fmt.Errorf("shard %d in %s would have only %d of its 3 replicas serving", shard, r.Name, copies)
+		} else if touched && r.nodes.Parted(shard, rest) {
+			return fmt.Errorf("the other two replicas of shard %d in %s do not hear each other", shard, r.Name)
 		} else if touched && moving {
 			return fmt.Errorf("another replica of shard %d in %s is moving", shard, r.Name)
 		}

@@ -105,6 +105,9 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 			a.say("keys that begin with %q are kept in %s", change.Prefix, where(m, change.Regions))
 			return true, nil
 		case reached, table.Change == change && !m.Open(change.Regions):
+			if may, err := a.mayWithdraw(ctx, m); !may {
+				return false, err
+			}
 			step.Do = control.DoWithdrawScope
 		case table.Change == change:
 			found, region, err := a.vacancy(ctx, m)
@@ -123,6 +126,28 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 		}
 		return false, refusal
 	})
+}
+
+// mayWithdraw reports whether the change cannot have been committed. An earlier Raft group
+// may have done that unseen behind its fence, so then every node with replicas must say no.
+func (a *Admin) mayWithdraw(ctx context.Context, m *topology.Map) (bool, error) {
+	if !m.Scopes.Fenced {
+		return true, nil
+	}
+	regions, err := a.surveyOthers(ctx, "")
+	if err != nil || regions[0].ScopesTerm() == m.Scopes.Version.Term {
+		return err == nil, err
+	}
+	for _, r := range regions {
+		if silent := r.silentHolder(); silent != "" {
+			a.say("%q gets TRYAGAIN meanwhile: the change may have been finished, and %s", m.Scopes.Change.Prefix, silent)
+			return false, nil
+		}
+		if r.any(func(node *control.Report) bool { return node.Vitals.Scopes.Version.After(m.Scopes.Version) }) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // vacancy returns what the holders of all replicas have found, and in which region. It

@@ -32,6 +32,8 @@ const (
 type Replicas struct {
 	Serving    map[keyspace.Shard]uint16 `json:"serving,omitempty"`
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
+	// Unheard has, for a shard that is served, a bit for each other replica that is silent.
+	Unheard map[keyspace.Shard]uint8 `json:"unheard,omitempty"`
 	// Waiting lists the rest.
 	Waiting []keyspace.Shard `json:"waiting,omitempty"`
 	// Refounding lists those of them that the node is refounding, and that need at most the operator's word.
@@ -174,4 +176,17 @@ func (ns Nodes) Copies(shard int, g topology.Group) (copies int) {
 		}
 	}
 	return copies
+}
+
+// Parted reports whether some replica of a group is served by a node that does not hear
+// another. Such two serve only for as long as the third links them. Zero replicas do not count.
+func (ns Nodes) Parted(shard int, g topology.Group) bool {
+	var present, unheard uint8
+	for i, replica := range g {
+		if replica.Holder.Node != 0 {
+			present |= 1 << i
+			unheard |= ns.byID[replica.Holder.Node].Unheard[keyspace.Shard(shard)] | ns.byID[replica.Next.Node].Unheard[keyspace.Shard(shard)]
+		}
+	}
+	return present&unheard != 0
 }

@@ -103,7 +103,7 @@ func (m *mover) rebalance(shard int) {
 func (m *mover) othersServe(shard, i int) bool {
 	g := m.groups[shard]
 	g[i] = topology.Replica{}
-	return m.Copies(shard, g) == topology.Replicas-1
+	return m.Copies(shard, g) == topology.Replicas-1 && !m.Parted(shard, g)
 }
 
 // advance starts to move a replica to a node of the target, if one can take it now.

@@ -65,6 +65,16 @@ func (m *Map) LiveIn(set RegionSet) func(yield func(stamp.Region) bool) {
 	}
 }
 
+// OpenBeside reports whether a set has a region other than r that takes clients.
+func (m *Map) OpenBeside(set RegionSet, r stamp.Region) bool {
+	for other := range m.LiveIn(set) {
+		if other != r && !m.Regions[other].Closed {
+			return true
+		}
+	}
+	return false
+}
+
 // Open reports whether a scope may be given a set: none of its regions is being retired, or has been.
 func (m *Map) Open(set RegionSet) bool {
 	for r := range m.LiveIn(set) {

@@ -50,12 +50,16 @@ type Scopes struct {
 	Fenced bool  `json:"fenced,omitempty"`
 }
 
-// ScopesVersion orders tables. Step counts the changes, and Term tells those of a Raft group
+// ScopesVersion orders tables. Step rises with each change, and Term tells those of a Raft group
 // from one that an earlier Raft group made and lost.
 type ScopesVersion struct {
 	Step uint64 `json:"step"`
 	Term uint64 `json:"term"`
 }
+
+// stride has a multiple for each Advance, which takes the word of every replica. Proposals
+// and withdrawals take nobody's, so no run of those may outrank a table that has advanced.
+const stride = 1_000_000
 
 // The limits of a table. Every key is compared with every prefix, and every set gives the
 // nodes of its regions as many replicas again.
@@ -74,9 +78,11 @@ func (s *Scopes) Current() Scopes {
 }
 
 // Newer reports whether s replaces old.
-func (s *Scopes) Newer(old *Scopes) bool {
-	a, b := s.Current().Version, old.Current().Version
-	return cmp.Or(cmp.Compare(a.Step, b.Step), cmp.Compare(a.Term, b.Term)) > 0
+func (s *Scopes) Newer(old *Scopes) bool { return s.Current().Version.After(old.Current().Version) }
+
+// After reports whether v is of a newer table than old.
+func (v ScopesVersion) After(old ScopesVersion) bool {
+	return cmp.Or(cmp.Compare(v.Step, old.Step), cmp.Compare(v.Term, old.Term)) > 0
 }
 
 // Of returns the regions that hold a key.
@@ -186,6 +192,7 @@ const maxShardsAtOnce = 1 << 15
 // Advance takes the next step of the change.
 func (s *Scopes) Advance() *Scopes {
 	next, set := s.next(), s.Change.Regions
+	next.Version.Step = (s.Version.Step/stride + 1) * stride
 	if !s.Fenced {
 		next.Fenced = true
 		if set != Everywhere && !slices.Contains(s.Sets, set) {

@@ -78,7 +78,8 @@ type Region struct {
 	Closed bool `json:"closed,omitempty"`
 	// Retired marks a region that is gone for good. Its index is never reused.
 	Retired bool `json:"retired,omitempty"`
-	// WoundDown says that it was retired only once the others had all of its writes.
+	// WoundDown says that the others had all of its writes while it was closed. It cannot
+	// be opened again then, and is retired next.
 	WoundDown bool `json:"wound_down,omitempty"`
 }
 

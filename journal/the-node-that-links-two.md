@@ -1,0 +1,23 @@
+# Stopping the node that linked two others
+
+Found by an independent test of the operator's tools, by a model.
+
+## How it showed
+
+The link between two zones was cut, and all three replicas served through the third. `safe-to-stop` agreed to stop that third node, `restart` stopped it, and the region refused every call.
+
+## The cause
+
+Both counted the replicas that served, and never asked whether the two that stay hear each other. The planner began moves by the same count.
+
+## The fix
+
+A node reports which of each group's replicas it has not heard lately. `safe-to-stop`, `restart` and the planner need the two that stay to hear each other. A count of peers would not do: it also forbids stopping a node at the end of the broken link, which may be how the link gets mended.
+
+## The test
+
+`TestTheNodeThatLinksTwoOthersStays`.
+
+## The cost
+
+Reports have one more field, which is empty while all is well.

@@ -1,0 +1,29 @@
+# Two retirements that left no open region
+
+Found by an independent test of membership changes, by a model.
+
+## How it showed
+
+`region retire` was interrupted after it had closed a region. Retiring the other region of a scope, or of the cluster, was then accepted. The scope's keys, or all keys, got `TRYAGAIN` for good, and no command opened a region again. Two commands at once did the same.
+
+## The cause
+
+The check counted a closed region as one that stays, looked only at scopes, and went by one node's map.
+
+## The fix
+
+The check counts open regions, of the cluster and of each scope. A closing can be taken back, by `region add`. That also gives a way on when the other region dies during a retirement.
+
+Two closings can still happen together, but two retirements cannot. Each command waits until all nodes of its region know of its closing, and only then asks every other region. So at least one sees the other's closing, opens its own region again, and fails. A change of scopes that names the region is ruled out in the same way.
+
+Opening again brought a race of its own: a retirement that had finished waiting could end a region that had taken writes since. So the region's Raft group marks it as wound down, only if the closing is still the one that was waited on, and refuses to open it after that.
+
+Deciding all closings in the registrar's Raft group was the other option. The registrar may be the region that goes, so its record would have had to be handed over, with the same race.
+
+## The test
+
+`TestAClosedRegionIsNoHeir`, `TestTwoRetirementsAtOnceLeaveARegionOpen` and `TestARegionThatWasOpenMeanwhileIsNotRetired`.
+
+## The cost
+
+A region's state has one more field, which older directories read as zero. Two retirements that exclude each other may both fail.
