@@ -111,6 +111,23 @@ func (r *replies) grant(first int) {
 	r.claims = r.claims[:first+len(left)]
 }
 
+// reserve waits for room for a reply that the connection's goroutine is about to build in out.
+func (c *pipeline) reserve(bytes int) error {
+	if bytes == 0 {
+		return nil
+	}
+	c.submit() // the client may have to read earlier replies to make room
+	return c.server.unread.reserve(bytes, &c.unread, c.server.abandon)
+}
+
+// release ends such a reservation, once the reply counts as unread.
+func (c *pipeline) release(bytes int) {
+	if bytes > 0 {
+		c.submit()
+		c.server.unread.release(int64(bytes))
+	}
+}
+
 // countUnread records how many bytes the connection's client has yet to read.
 func (c *pipeline) countUnread(bytes int) {
 	if n := int64(bytes); n != c.unread.Load() {

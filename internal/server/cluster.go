@@ -142,8 +142,12 @@ func (r *region) infoText(nodes []topology.Node) string {
 func (c *conn) clusterSlots(r *region) {
 	c.out = resp.AppendArray(c.out, len(r.ranges))
 	for _, s := range r.ranges {
-		c.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(c.out, 2+len(s.replicas)), int64(s.first)), int64(s.last))
-		for _, id := range s.replicas {
+		replicas := s.replicas[:]
+		if c.library == heedsHangUp {
+			replicas = replicas[:1] // node-redis drops a node that it meets in two roles
+		}
+		c.out = resp.AppendInt(resp.AppendInt(resp.AppendArray(c.out, 2+len(replicas)), int64(s.first)), int64(s.last))
+		for _, id := range replicas {
 			host, port := r.address(id)
 			c.out = resp.AppendInt(resp.AppendBulk(resp.AppendArray(c.out, 4), host), int64(port))
 			n, _ := r.Node(id)

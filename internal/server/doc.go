@@ -18,6 +18,6 @@
 //	commands without keys    handshake, cluster, info, describe, slowlog
 //	to the host and back     request, submit, deliver
 //	who may do what          access
-//	limits and overload      budget, input, large, overload, watch
+//	limits and overload      budget, input, large, overload, watch, workspace
 //	writes without an ID     arrival, resend
 package server

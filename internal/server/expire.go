@@ -134,5 +134,16 @@ func (c *plainSession) getEx(args [][]byte) error {
 	if err != nil {
 		return err
 	}
+	// A large value waits for its room before anything is changed.
+	r, err := c.read(args[1:2], smallBytes)
+	if err != nil {
+		return err
+	}
+	bytes := r.Withheld
+	r.free()
+	if err := c.reserve(bytes); err != nil {
+		return err
+	}
+	defer c.release(bytes)
 	return c.retime(args[1], life, 0, func(r *node.Result) { c.out = appendValues(c.out, c.version, []node.Result{*r}) })
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
@@ -99,6 +100,11 @@ func (c *plainSession) runReads(keys [][]byte) {
 	switch {
 	case err != nil && len(keys) > 1 && errors.Is(err, node.ErrTryAgain):
 		c.runReadsAround(keys, r.Unanswered(), err)
+		return
+	case err != nil && len(keys) > 1 && strings.HasPrefix(err.Error(), "ERR "): // one key may be to blame
+		for key := range slices.Chunk(keys, 1) {
+			c.runReads(key)
+		}
 		return
 	case err != nil:
 	case len(keys) > 1 && totalSize(r.Results) > stretchBytes:

@@ -17,6 +17,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/version"
+	"github.com/waypoint-cache/waypoint/internal/transport/relay"
 )
 
 // info answers INFO, with Redis's names for what Redis also has.
@@ -40,10 +41,11 @@ func (c *conn) info(args [][]byte) error {
 	var status node.Status
 	var limit int64
 	var traffic survey.Traffic
+	var relayed relay.Use
 	var visibility, replication stamp.Time
 	if c.host != nil {
 		status, limit = c.host.Status(), c.host.MemoryLimit()
-		traffic = c.server.observer.Traffic()
+		traffic, relayed = c.server.observer.Traffic(), c.host.RelayUse()
 		visibility, replication = status.WorstLags(c.host.Map())
 	}
 	keys, expiring := 0, 0
@@ -71,8 +73,7 @@ func (c *conn) info(args [][]byte) error {
 		"visibility_lag_ms", int64(visibility/stamp.Millisecond), "replication_lag_ms", int64(replication/stamp.Millisecond),
 		"repairs", status.Counters.Repairs, "copies", status.Counters.Copies,
 		"peer_messages_sent", status.Counters.MessagesSent, "peer_sent_bytes", status.Counters.BytesSent)
-	relay := c.host.RelayUse()
-	section("Relay", "relay_attached", bit(relay.Attached), "relayed_links", relay.Links, "relay_fallbacks", relay.Fallbacks)
+	section("Relay", "relay_attached", bit(relayed.Attached), "relayed_links", relayed.Links, "relay_fallbacks", relayed.Fallbacks)
 	section("CPU", "used_cpu_sys", seconds(usage.Stime), "used_cpu_user", seconds(usage.Utime))
 	section("Commandstats", commandStats(&traffic)...)
 	section("Latencystats", latencyStats(&traffic)...)

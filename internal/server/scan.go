@@ -23,9 +23,19 @@ type listing struct {
 	matches       func(key []byte) bool
 	seen, matched int
 	text          []byte // the matches as RESP
+	// most is about how long text may grow, and reserved what it has of the budget for replies.
+	most, reserved int
 }
 
+// list takes a step. A listing that turns out large first waits for room, for its
+// text and one copy. The caller must call endListing.
 func (c *plainSession) list(l *listing) error {
+	if len(l.text) > smallBytes && l.reserved == 0 {
+		if err := c.reserve(2 * l.most); err != nil {
+			return err
+		}
+		l.reserved = 2 * l.most
+	}
 	r := plain(node.Scan)
 	r.Cursor = l.cursor
 	readable := c.user.Load().Read
@@ -41,8 +51,11 @@ func (c *plainSession) list(l *listing) error {
 	}, r)
 }
 
+func (c *plainSession) endListing(l *listing) { c.release(l.reserved) }
+
 func (c *plainSession) scan(args [][]byte) (err error) {
-	var l listing
+	l := listing{most: maxPageBytes}
+	defer c.endListing(&l)
 	if l.cursor, err = strconv.ParseUint(string(args[1]), 10, 64); err != nil {
 		return errors.New("ERR invalid cursor")
 	}
@@ -89,13 +102,14 @@ func (c *plainSession) keys(args [][]byte) error {
 	}
 	// A scan may meet a key twice.
 	listed := map[string]bool{}
-	l := listing{matches: func(key []byte) bool {
+	l := listing{most: maxListedBytes, matches: func(key []byte) bool {
 		first := !listed[string(key)] && glob(key)
 		if first {
 			listed[string(key)] = true
 		}
 		return first
 	}}
+	defer c.endListing(&l)
 	for more := true; more; more = l.cursor != 0 {
 		if err := c.list(&l); err != nil {
 			return err

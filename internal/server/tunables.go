@@ -81,6 +81,8 @@ const (
 	// A run of plain reads has at most maxHeld. Any run has at most maxHeldKeys keys, unless it is one command.
 	maxHeld     = 128
 	maxHeldKeys = 512
+	// maxHoldBack is how long replies wait for those of the commands that came with theirs.
+	maxHoldBack = 10 * time.Millisecond
 	// stretchBytes is the most that several GETs are answered with at once.
 	stretchBytes = 2 << 20
 	// minTogether is the fewest plain writes that take more rounds in turn than as one atomic write.

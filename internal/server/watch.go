@@ -44,8 +44,12 @@ func (s *Server) watch() {
 			if c.authenticated() {
 				c.anonymous = 0
 			}
-			notReading := c.readStall.tooLong(c.sock.Queued() > 0, c.sock.Written())
-			notSending := c.sendStall.tooLong(c.unparsed.bytes.Load() > 0 && c.sock.Queued() == 0, c.commands.Load())
+			owed, moved := c.sock.Queued() > 0, uint64(0)
+			if owed {
+				moved = c.sock.Moved()
+			}
+			notReading := c.readStall.tooLong(owed, moved)
+			notSending := c.sendStall.tooLong(c.unparsed.bytes.Load() > 0 && !owed && !c.working.Load(), c.commands.Load())
 			if notReading || notSending || c.anonymous > authWithin {
 				go s.cfg.Log.Info("closed a stalled client", "addr", c.addr, "unread_replies", notReading, "unfinished_command", notSending)
 				c.sock.Abort()
