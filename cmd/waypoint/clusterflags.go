@@ -26,10 +26,14 @@ func (f clusterFlags) path() string {
 	return cmp.Or(f.Cluster, filepath.Join(cmp.Or(f.Dir, devDir), clusterfile.Name))
 }
 
+func (f clusterFlags) nodeAddr() string {
+	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(f.Addr, "https://"), "http://"), "/")
+}
+
 // addrs returns the HTTP addresses of nodes, those of one region last.
 func (f clusterFlags) addrs(last string) ([]string, error) {
 	if f.Addr != "" {
-		return []string{strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(f.Addr, "https://"), "http://"), "/")}, nil
+		return []string{f.nodeAddr()}, nil
 	}
 	file, err := clusterfile.Read(f.path())
 	if err != nil {
@@ -58,11 +62,6 @@ func (f clusterFlags) connect(ctx context.Context) (survey.Asker, *topology.Map,
 	}
 	m, err := asker.FindMap(ctx, addrs)
 	return asker, m, err
-}
-
-func (f clusterFlags) findMap(ctx context.Context) (*topology.Map, error) {
-	_, m, err := f.connect(ctx)
-	return m, err
 }
 
 func (f clusterFlags) survey(ctx context.Context) (*survey.Survey, error) {

@@ -12,7 +12,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -23,8 +22,8 @@ type sourceFlags struct {
 	Match string `default:"*" placeholder:"GLOB" help:"Read only the server's keys that match, and the keys of their groups."`
 }
 
-func (f sourceFlags) fromRedis(ctx context.Context, sink transfer.Sink) error {
-	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, sink, func(warning string) {
+func (f sourceFlags) fromRedis(ctx context.Context, now transfer.Clock, sink transfer.Sink) error {
+	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, now, sink, func(warning string) {
 		fmt.Fprintln(os.Stderr, "warning:", warning)
 	})
 }
@@ -32,7 +31,7 @@ func (f sourceFlags) fromRedis(ctx context.Context, sink transfer.Sink) error {
 type exportCmd struct {
 	File string `arg:"" optional:"" help:"The file to write, which is replaced only by a whole export (default: the standard output)."`
 	clusterFlags
-	Region string `help:"The region to read (default: the first)."`
+	Region string `help:"The region to read (default: that of --addr, or else the first)."`
 	sourceFlags
 }
 
@@ -87,17 +86,17 @@ func exported(rows int) (int, string) { return rows, fmt.Sprintf("%d exported", 
 
 func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
 	if c.From != "" {
-		return c.fromRedis(ctx, sink)
+		return c.fromRedis(ctx, nil, sink)
 	}
-	opts, m, err := c.clientOptions(ctx, c.Region)
+	opts, m, r, err := c.clientOptions(ctx, c.Region)
 	if err != nil {
 		return err
 	}
-	r := openRegion(m, c.Region)
+	fmt.Fprintln(os.Stderr, "reading", m.Regions[r].Name)
 	for _, scope := range m.Scopes.Current().List {
-		if !scope.Regions.Has(stamp.Region(r)) {
+		if !scope.Regions.Has(r) {
 			fmt.Fprintf(os.Stderr, "warning: keys that begin with %q are left out; export them with --region, from one of %s\n", scope.Prefix, m.Names(scope.Regions))
 		}
 	}
-	return transfer.FromWaypoint(ctx, opts, m, stamp.Region(r), c.Match, sink)
+	return transfer.FromWaypoint(ctx, opts, m, r, c.Match, sink)
 }

@@ -5,19 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
-	"github.com/waypoint-cache/waypoint/internal/auth/secure"
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 type fillCmd struct {
 	clusterFlags
-	Region string         `help:"The region to write in (default: the first). The others get every row too."`
+	Region string         `help:"The region to write in (default: that of --addr, or else the first). The others get every row too."`
 	TTL    time.Duration  `help:"How long each value lives (default: for ever)."`
 	Age    *time.Duration `help:"How far the rows may be behind the primary database as this starts (default: as far as a standby may be, so that rows which changed in the last minute are skipped)."`
 }
@@ -37,7 +34,7 @@ func (c *fillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.load(ctx, c.Region, func(cache *client.Client, progress func(client.Warmed)) (client.Warmed, error) {
+	return c.load(ctx, c.Region, func(cache *client.Client, _ client.Options, progress func(client.Warmed)) (client.Warmed, error) {
 		opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: progress}
 		if c.Age == nil && opts.Age < time.Minute { // older rows are refused
 			opts.Age, opts.From = 0, client.AnyCopy
@@ -47,9 +44,9 @@ func (c *fillCmd) Run(ctx context.Context) error {
 }
 
 // load runs a bulk fill of a region, while the cluster retains deletes, and shows its progress.
-func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, func(client.Warmed)) (client.Warmed, error)) error {
+func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, client.Options, func(client.Warmed)) (client.Warmed, error)) error {
 	progress := newProgress(time.Now())
-	opts, _, err := f.clientOptions(ctx, region)
+	opts, _, _, err := f.clientOptions(ctx, region)
 	if err != nil {
 		return err
 	}
@@ -60,7 +57,7 @@ func (f clusterFlags) load(ctx context.Context, region string, fill func(*client
 	defer cache.Close()
 	stop := transfer.RetainDeletes(ctx, opts)
 	defer stop()
-	done, err := fill(cache, func(done client.Warmed) { progress.show(warmed(done)) })
+	done, err := fill(cache, opts, func(done client.Warmed) { progress.show(warmed(done)) })
 	fmt.Println(progress.line(warmed(done)))
 	if errors.Is(err, client.ErrBadID) {
 		return fmt.Errorf("the remaining rows could undo deletes that servers have forgotten, since they were a minute old "+
@@ -90,38 +87,4 @@ func warmed(done client.Warmed) (rows int, text string) {
 		text += fmt.Sprintf(", %d expired", done.Expired)
 	}
 	return done.Cached + done.Skipped + done.Expired, text
-}
-
-// clientOptions says how to reach a region's client ports, by the map that it returns too.
-func (f clusterFlags) clientOptions(ctx context.Context, region string) (opts client.Options, m *topology.Map, err error) {
-	m, err = f.findMap(ctx)
-	if err != nil {
-		return opts, m, err
-	}
-	opts = client.Options{Routing: client.Direct, Addrs: clientAddrs(m, region)}
-	if len(opts.Addrs) == 0 {
-		return opts, m, fmt.Errorf("the cluster has no open region %q", region)
-	}
-	opts.TLS, opts.Password, err = secure.Credentials(f.Keys, secure.ClientPasswordFile)
-	if err != nil {
-		return opts, m, fmt.Errorf("--keys: %w", err)
-	}
-	return opts, m, nil
-}
-
-// clientAddrs returns the addresses of a region's nodes, or with no name the first's.
-func clientAddrs(m *topology.Map, name string) (addrs []string) {
-	if r := openRegion(m, name); r >= 0 {
-		for _, node := range m.Regions[r].Nodes {
-			addrs = append(addrs, node.Addr)
-		}
-	}
-	return addrs
-}
-
-// openRegion returns the index of a region that takes clients, or with no name the first's, or -1.
-func openRegion(m *topology.Map, name string) int {
-	return slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool {
-		return r != nil && !r.Closed && !r.Retired && (name == "" || name == r.Name)
-	})
 }

@@ -13,7 +13,7 @@ import (
 type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
 	clusterFlags
-	Region string `help:"The region to write in (default: the first). The others get every row too."`
+	Region string `help:"The region to write in (default: that of --addr, or else the first). The others get every row too."`
 	sourceFlags
 }
 
@@ -42,11 +42,15 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
-	rows := jsonrows.ReadExport(input)
-	if c.From != "" {
-		rows = transfer.Rows(func(sink transfer.Sink) error { return c.fromRedis(ctx, sink) })
-	}
-	return c.load(ctx, c.Region, func(cache *client.Client, progress func(client.Warmed)) (client.Warmed, error) {
+	return c.load(ctx, c.Region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+		rows := jsonrows.ReadExport(input)
+		if c.From != "" {
+			now, err := transfer.ClusterClock(ctx, opts)
+			if err != nil {
+				return client.Warmed{}, err
+			}
+			rows = transfer.Rows(func(sink transfer.Sink) error { return c.fromRedis(ctx, now, sink) })
+		}
 		return transfer.Import(ctx, cache, rows, progress)
 	})
 }

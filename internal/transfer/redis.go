@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,7 +21,10 @@ import (
 // FromRedis reads the keys that match a glob from a running Redis or Valkey, or from
 // every primary of its cluster. It changes nothing there. A password in the URL comes first.
 // Warn is told of signs that this is not the source that was meant.
-func FromRedis(ctx context.Context, address, password, match string, sink Sink, warn func(string)) error {
+//
+// TTLs become deadlines by now. If that is nil, the rows are for a cluster that is not at
+// hand. They then go by this machine's clock, which the source's must bear out.
+func FromRedis(ctx context.Context, address, password, match string, now Clock, sink Sink, warn func(string)) error {
 	if _, err := url.Parse(address); err != nil || !strings.Contains(address, "://") {
 		// The parser's own error would show the password.
 		return errors.New("the source is not a URL such as redis://host:6379/0")
@@ -35,8 +39,11 @@ func FromRedis(ctx context.Context, address, password, match string, sink Sink, 
 		return fmt.Errorf("the source: %w", err)
 	}
 	defer servers.Close()
-	w := &walk{database: fmt.Sprint("db", opts.SelectDB), match: match, sink: sink, warn: warn}
-	if servers.Mode() == valkey.ClientModeCluster {
+	w := &walk{database: fmt.Sprint("db", opts.SelectDB), match: match, now: now, sink: sink, warn: warn}
+	if now == nil {
+		w.now, w.doubtsClock = time.Now, true
+	}
+	if w.inCluster = servers.Mode() == valkey.ClientModeCluster; w.inCluster {
 		err = w.cluster(ctx, servers.Nodes())
 	} else {
 		w.server = servers
@@ -57,9 +64,12 @@ type walk struct {
 	// database is named as in INFO.
 	database string
 	match    string
-	sink     Sink
-	warn     func(string)
-	leftOut  LeftOutError
+	now      Clock
+	// inCluster says that every primary is walked, and doubtsClock that now is this machine's own.
+	inCluster, doubtsClock bool
+	sink                   Sink
+	warn                   func(string)
+	leftOut                LeftOutError
 }
 
 // do runs commands without counting as a use of their keys, by which the source evicts.
@@ -138,11 +148,12 @@ func (w *walk) info(ctx context.Context) (map[string]string, error) {
 
 // all walks the server. A cursor means nothing to one that has restarted.
 func (w *walk) all(ctx context.Context) error {
+	asked := w.now()
 	before, err := w.info(ctx)
 	if err != nil {
 		return err
 	}
-	if err := w.vet(before); err != nil {
+	if err := cmp.Or(w.vet(before), w.vetClock(before, asked)); err != nil {
 		return err
 	}
 	if err := w.scan(ctx); err != nil {
@@ -161,6 +172,8 @@ func (w *walk) vet(info map[string]string) error {
 	switch {
 	case info["server_name"] == "waypoint":
 		return errors.New("this is Waypoint; pipe its export into the import")
+	case info["cluster_enabled"] == "1" && !w.inCluster: // the library takes a refusal to list them for a lone server
+		return errors.New("it is part of a cluster, and does not list the other servers; its user needs CLUSTER SLOTS and CLUSTER SHARDS")
 	case unlinked && info[w.database] == "":
 		return errors.New("this replica is empty and out of touch with its primary; read the primary, or wait until it has synced")
 	case unlinked:
@@ -170,6 +183,19 @@ func (w *walk) vet(info map[string]string) error {
 		if number, ok := strings.CutPrefix(name, "db"); ok && name != w.database && strings.HasPrefix(info[name], "keys=") {
 			w.warn(fmt.Sprintf("database %q of the source has keys too, which are not read; to read them, end the URL with its number", number))
 		}
+	}
+	return nil
+}
+
+// vetClock compares this machine's clock with the one in an INFO that has just been answered.
+func (w *walk) vetClock(info map[string]string, asked time.Time) error {
+	micros, err := strconv.ParseInt(info["server_time_usec"], 10, 64)
+	if !w.doubtsClock || err != nil {
+		return nil //nolint:nilerr // Redis before 6.2 does not tell its time
+	}
+	theirs := time.UnixMicro(micros)
+	if off := max(asked.Sub(theirs), theirs.Sub(w.now())); off > maxClockError {
+		return fmt.Errorf("its clock and this machine's differ by %v, which could move every deadline; set them right, or use import --from", off.Round(time.Millisecond))
 	}
 	return nil
 }
@@ -223,7 +249,7 @@ func (w *walk) fetch(ctx context.Context, keys []string) error {
 		b := w.server.B()
 		commands = append(commands, b.Multi().Build(), b.Get().Key(key).Build(), b.Pttl().Key(key).Build(), b.Exec().Build())
 	}
-	asked := time.Now() // so a deadline comes out early, if anything
+	asked := w.now() // so a deadline comes out early, if anything
 	replies := w.do(ctx, commands...)
 	page := make([]client.Row, 0, len(keys))
 	for i, key := range keys {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
@@ -89,7 +90,7 @@ func startCluster(t *testing.T) (servers []*source) {
 // keysOf reads a source, and calls meanwhile with each key.
 func keysOf(t *testing.T, url string, meanwhile func(key string)) (map[string]bool, error) {
 	keys := map[string]bool{}
-	err := FromRedis(t.Context(), url, "", "*", func(page []client.Row) error {
+	err := FromRedis(t.Context(), url, "", "*", nil, func(page []client.Row) error {
 		for _, row := range page {
 			keys[row.Key] = true
 			meanwhile(row.Key)
@@ -134,6 +135,25 @@ func TestAClusterIsReadWholeOrNotAtAll(t *testing.T) {
 	fails("with a dead shard")
 }
 
+func TestAClusterThatHidesItsServersIsRefused(t *testing.T) {
+	t.Parallel()
+	s := startCluster(t)[0]
+	s.Expect("ACL SETUSER default -cluster|slots -cluster|shards", "+OK")
+	if keys, err := keysOf(t, s.url, func(string) {}); err == nil || !strings.Contains(err.Error(), "CLUSTER SLOTS") {
+		t.Errorf("got %v, %v", keys, err)
+	}
+}
+
+func TestAnExportDoubtsAClockThatTheSourceContradicts(t *testing.T) {
+	w := &walk{now: time.Now, doubtsClock: true}
+	for _, off := range []time.Duration{-time.Hour, 0, time.Hour} {
+		asked := time.Now()
+		if err := w.vetClock(map[string]string{"server_time_usec": fmt.Sprint(asked.Add(off).UnixMicro())}, asked); (err == nil) != (off == 0) {
+			t.Errorf("with clocks %v apart: %v", off, err)
+		}
+	}
+}
+
 func TestReadingLeavesIdleTimesAlone(t *testing.T) {
 	t.Parallel()
 	s := startSource(t)
@@ -164,7 +184,7 @@ func TestADoubtfulSourceIsReported(t *testing.T) {
 	expect := func(url, want string) {
 		t.Helper()
 		var said string
-		err := FromRedis(t.Context(), url, "", "*", func([]client.Row) error { return nil }, func(warning string) { said += "warning: " + warning })
+		err := FromRedis(t.Context(), url, "", "*", nil, func([]client.Row) error { return nil }, func(warning string) { said += "warning: " + warning })
 		if said += fmt.Sprint(err); !strings.HasPrefix(said, want) {
 			t.Errorf("got %q; want %q", said, want)
 		}

@@ -22,12 +22,12 @@ const maxLineBytes = 7 * keyspace.MaxValueBytes
 // line is a row as it is written. A value that is not a string is stored as its JSON.
 // A key or value that is not UTF-8 is written in base64 instead.
 type line struct {
-	Key         *string         `json:"key,omitempty"`
+	Key         *text           `json:"key,omitempty"`
 	KeyBase64   []byte          `json:"key_base64,omitempty"`
 	Value       json.RawMessage `json:"value,omitempty"`
 	ValueBase64 []byte          `json:"value_base64,omitempty"`
 	Rev         int64           `json:"rev,omitempty"`
-	Group       string          `json:"group,omitempty"`
+	Group       text            `json:"group,omitempty"`
 	ExpiresMs   *int64          `json:"expires_unix_ms,omitempty"`
 	// CRC32, if present, is the row's checksum.
 	CRC32 *uint32 `json:"crc32,omitempty"`
@@ -111,9 +111,9 @@ func (l *line) row() (row client.Row, err error) {
 	if (l.Key == nil) == (l.KeyBase64 == nil) || (l.Value == nil) == (l.ValueBase64 == nil) || string(l.Value) == "null" {
 		return row, errors.New(`a row needs a "key" and a "value"`)
 	}
-	row = client.Row{Key: string(l.KeyBase64), Value: l.Value, Revision: l.Rev, Group: l.Group}
+	row = client.Row{Key: string(l.KeyBase64), Value: l.Value, Revision: l.Rev, Group: string(l.Group)}
 	if l.Key != nil {
-		row.Key = *l.Key
+		row.Key = string(*l.Key)
 	}
 	if l.ExpiresMs != nil {
 		row.Expires = time.UnixMilli(max(*l.ExpiresMs, 0))
@@ -121,13 +121,8 @@ func (l *line) row() (row client.Row, err error) {
 	switch {
 	case l.Value == nil:
 		row.Value = l.ValueBase64
-	case l.Value[0] != '"':
-	case bytes.IndexByte(l.Value, '\\') < 0:
-		row.Value = l.Value[1 : len(l.Value)-1]
-	default:
-		var value string
-		err = json.Unmarshal(l.Value, &value)
-		row.Value = []byte(value)
+	case l.Value[0] == '"':
+		row.Value, err = unquote(l.Value)
 	}
 	if err == nil && l.CRC32 != nil && *l.CRC32 != checksum(&row) {
 		err = errDamaged

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// clientOptions says how to reach the client ports of region r of the cluster m. With no name,
+// that is the region of the node that the flags name, or if they name none, the first that takes clients.
+func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts client.Options, m *topology.Map, r stamp.Region, err error) {
+	asker, m, err := f.connect(ctx)
+	if err == nil && name == "" && f.Addr != "" {
+		name, err = asker.RegionAt(ctx, f.nodeAddr(), m)
+	}
+	if err != nil {
+		return opts, m, r, err
+	}
+	i := slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool {
+		return r != nil && !r.Closed && !r.Retired && len(r.Nodes) > 0 && (name == "" || name == r.Name)
+	})
+	if i < 0 {
+		return opts, m, r, fmt.Errorf("the cluster has no open region %q", name)
+	}
+	opts.Routing = client.Direct
+	for _, node := range m.Regions[i].Nodes {
+		opts.Addrs = append(opts.Addrs, node.Addr)
+	}
+	if opts.TLS, opts.Password, err = secure.Credentials(f.Keys, secure.ClientPasswordFile); err != nil {
+		err = fmt.Errorf("--keys: %w", err)
+	}
+	return opts, m, stamp.Region(i), err
+}
