@@ -17,16 +17,23 @@ type fallbackLog struct {
 
 // giveUncached gives a slot its loaded row. It tells the operator, and the session, for
 // which the cache may hold an older one.
-func (c *Client) giveUncached(ctx context.Context, s *slot, cause error) error {
+func (c *Client) giveUncached(ctx context.Context, s *slot, cause error) {
 	s.value = s.row.Value
 	if keyspace.OfGroup([]byte(s.key)) {
-		return nil
+		return
 	}
+	markBypassed(ctx, s.key)
 	f := &c.counters.fallbacks
 	total, now := f.count.Add(1), c.clock.now()
 	if due := f.nextWarn.Load(); int64(now) >= due && f.nextWarn.CompareAndSwap(due, int64(now+warnEvery)) {
 		slog.WarnContext(ctx, "waypoint: rows are coming from the database without being cached", "total", total, "cause", cause)
 	}
-	session, _ := SessionFrom(ctx)
-	return session.Merge(token.BypassOf([]byte(s.key)))
+}
+
+// markBypassed tells the session that it has the database's word on a key, be that a row or
+// the lack of one, which the cache does not have.
+func markBypassed(ctx context.Context, key string) {
+	if session, err := SessionFrom(ctx); err == nil && !keyspace.OfGroup([]byte(key)) {
+		_ = session.Merge(token.BypassOf([]byte(key))) // it fails only if the session's own token is damaged
+	}
 }

@@ -177,11 +177,18 @@ func (f *filler) query(ctx context.Context) (present, absent []*slot, err error)
 	}
 	rows, err := f.loader.loadRows(ctx, f.from, keys)
 	if err != nil {
+		// An error is how the loader of one row says that there is none.
+		if len(keys) == 1 {
+			markBypassed(ctx, keys[0])
+		}
 		return nil, nil, err
 	}
 	for _, s := range f.missing {
 		row, exists := rows[s.key]
 		if !exists {
+			if f.from == Primary {
+				markBypassed(ctx, s.key)
+			}
 			absent = append(absent, s)
 			continue
 		}
@@ -204,7 +211,7 @@ func (f *filler) fallBack(ctx context.Context, cause error) error {
 	f.from = Primary
 	present, _, err := f.query(ctx)
 	for _, s := range present {
-		err = errors.Join(err, f.client.giveUncached(ctx, s, cause))
+		f.client.giveUncached(ctx, s, cause)
 	}
 	return err
 }
@@ -232,19 +239,16 @@ func (f *filler) loadAndFill(ctx context.Context) error {
 		f.fill(ctx, present)
 		for _, s := range present {
 			stale := errors.Is(s.verdict, ErrStale)
-			unjudged := Retryable(s.verdict) || errors.Is(s.verdict, ErrBadID) || errors.Is(s.verdict, ErrNoPerm)
+			unjudged := Retryable(s.verdict) || errors.Is(s.verdict, ErrBadID) || errors.Is(s.verdict, ErrNoPerm) || errors.Is(s.verdict, ErrOOM)
 			switch {
 			case s.verdict == nil:
 				s.value = s.row.Value
 			case stale && !again, unjudged && f.from != Primary:
 				s.known, f.missing = knownRevision(s.verdict), append(f.missing, s)
-			case stale || unjudged || errors.Is(s.verdict, ErrOOM):
-				err = f.client.giveUncached(ctx, s, s.verdict)
+			case stale || unjudged:
+				f.client.giveUncached(ctx, s, s.verdict)
 			default:
-				err = s.verdict
-			}
-			if err != nil {
-				return err
+				return s.verdict
 			}
 		}
 	}
@@ -263,9 +267,6 @@ func (f *filler) fill(ctx context.Context, slots []*slot) {
 
 func (f *filler) fillTogether(ctx context.Context, slots []*slot) {
 	verdicts, err := f.sendFills(ctx, slots)
-	if errors.Is(err, ErrOOM) && len(slots) > 1 { // the other rows' verdicts are unknown
-		err = fmt.Errorf("%w: %w", ErrTryAgain, err)
-	}
 	for i, s := range slots {
 		s.verdict = err
 		if err == nil {

@@ -69,7 +69,8 @@ type RowOptions struct {
 // wait. An error from load is returned as it is, and nothing is cached. If the cache is
 // full, unreachable or not the user's to write, or load takes over a minute, its value is
 // returned without being cached. Stats counts that, and the default slog.Logger is warned.
-// Either way, no later read-through gives the session an older row.
+// Either way, no later read-through gives the session an older row. An error may say that
+// there is no row, so the session's next read-through of that key asks the primary too.
 func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
 	f := filler{client: c, opts: RowOptions{TTL: ttl}, from: Primary, loader: valueLoader(load)}
 	return f.getOne(ctx, key)
@@ -86,7 +87,8 @@ func (c *Client) GetOrLoadRow(ctx context.Context, key string, opts RowOptions, 
 
 // GetOrLoadRows is GetOrLoadRow for a page of keys. It reads them in one round trip, and
 // calls load once for all the misses. The rows that a standby lacks, or has too old, take
-// a second call with Primary. The value of a key with no row is nil, and is not cached.
+// a second call with Primary. The value of a key with no row is nil, and is not cached; no
+// later read-through gives the session a row from before it was deleted.
 func (c *Client) GetOrLoadRows(ctx context.Context, keys []string, opts RowOptions, load RowsLoader) ([][]byte, error) {
 	f := filler{client: c, opts: opts, revised: true, loader: load}
 	slots := make(map[string]*slot, len(keys))

@@ -39,7 +39,8 @@ type step struct {
 	//
 	//	atomic  sets Keys to Value and deletes Key, in one write
 	//	load    a safe fill, whose loader gets URL with a plain HTTP client
-	//	row     one by revision, in Group if set, whose loader gets "value revision" from URL/any or URL/primary
+	//	row     one by revision, in Group if set, whose loader gets "value revision" from URL/any or URL/primary,
+	//	        and fails with NOROW if that gives nothing
 	//	page    reads Keys through, each in the group that follows a "@" in its name; its loader posts the missing keys
 	//	        to URL/any or URL/primary, and gets a line "key value revision" for each row
 	//	fallbacks  gives the client's count of them
@@ -236,7 +237,9 @@ func (s step) loadRows(ctx context.Context, from client.Source, keys []string) (
 
 func (s step) loadRow(ctx context.Context, from client.Source) (value []byte, revision int64, err error) {
 	body, err := fetch(ctx, http.DefaultClient, http.MethodGet, s.URL+sourcePaths[from], "")
-	if err == nil {
+	if err == nil && len(body) == 0 {
+		err = errors.New("NOROW")
+	} else if err == nil {
 		_, err = fmt.Sscan(string(body), &value, &revision)
 	}
 	return value, revision, err

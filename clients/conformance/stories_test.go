@@ -37,6 +37,8 @@ var stories = []struct {
 	{"a write that races a load takes no session back", writeRacesLoad},
 	{"a write of a lower revision takes no session back", writeComesLate},
 	{"a row that the cache did not take is not followed by an older one", bypassedRow},
+	{"a row that the database lacked does not come back", absentRow},
+	{"a full cache gives the primary's row", fullCache},
 	{"warming allows for a standby unless it is told otherwise", warmingFromAStandby},
 	{"warming replaces an invalidated row", warmingAgain},
 	{"a page takes one read and one query", pageOfRows},

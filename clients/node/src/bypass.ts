@@ -2,9 +2,10 @@ import { createHash } from "node:crypto";
 import { GROUP_PREFIX } from "./group.js";
 import { Session } from "./session.js";
 
-// A session that was given a row which the cache did not take must not then be given an older one from the cache.
-// So its token gains a part, "db-" and 16 hex digits, with a bit for each such key. A server takes that into the token,
-// which then begins with "d" too, and answers WP.LOAD of those keys with a miss until it has a newer row.
+// A session that has the database's word on a key, which the cache lacks, must not then get an older row from the cache.
+// That word may be a row that the cache did not take, or that there is no row. So the token gains a part, "db-" and
+// 16 hex digits, with a bit for each such key. A server takes that into the token, which then begins with "d" too, and
+// answers WP.LOAD of those keys with a miss until it has a newer row.
 
 /** An outage makes a fallback of every read. */
 const WARN_EVERY_MS = 10_000;
@@ -17,7 +18,7 @@ export class Fallbacks {
   /** Tells the operator, and the current session. */
   note(key: string, cause: unknown): void {
     if (key.startsWith(GROUP_PREFIX)) return;
-    mark(Session.current(), key);
+    mark(key);
     this.count++;
     if (performance.now() < this.#warnAt) return;
     this.#warnAt = performance.now() + WARN_EVERY_MS;
@@ -25,7 +26,9 @@ export class Fallbacks {
   }
 }
 
-function mark(session: Session, key: string): void {
+export function mark(key: string): void {
+  if (key.startsWith(GROUP_PREFIX)) return;
+  const session = Session.current();
   const parts = session.tokens().filter((token) => /^db-[\da-f]{16}$/.test(token));
   const bit = 1n << BigInt(createHash("sha256").update(key).digest().readUInt8(0) % 64);
   const keys = parts.reduce((all, part) => all | BigInt(`0x${part.slice(3)}`), bit);

@@ -1,6 +1,6 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { type Fallbacks, isMarked } from "./bypass.js";
+import { type Fallbacks, isMarked, mark } from "./bypass.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
@@ -171,7 +171,11 @@ export class Filler {
 
   /** Loads the missing keys. Returns those that have rows, and the others. */
   async #query(): Promise<[present: Slot[], absent: Slot[]]> {
-    const rows = await this.load(this.from, this.#missing.map((slot) => slot.key));
+    const keys = this.#missing.map((slot) => slot.key);
+    const rows = await this.load(this.from, keys).catch((error: unknown) => {
+      if (keys.length === 1) mark(keys[0]!); // an error is how the loader of one row says that there is none
+      throw error;
+    });
     const present = this.#missing.filter((slot) => rows.has(slot.key));
     for (const slot of present) {
       const { value, revision } = rows.get(slot.key)!;
@@ -180,7 +184,9 @@ export class Filler {
         throw new WaypointError("STALE", `the primary gave revision ${revision} of ${slot.key}, and the cache knows of ${slot.known}`);
       }
     }
-    return [present, this.#missing.filter((slot) => !rows.has(slot.key))];
+    const absent = this.#missing.filter((slot) => !rows.has(slot.key));
+    if (this.from === "primary") for (const slot of absent) mark(slot.key);
+    return [present, absent];
   }
 
   #giveUncached(slot: Slot, cause: unknown): void {
@@ -233,8 +239,8 @@ export class Filler {
       slot.value = slot.row;
       return true;
     } catch (error) {
-      const unjudged = outOfReach(error) || hasCode(error, "BADID", "NOPERM");
-      if (!unjudged && !hasCode(error, "STALE", "OOM")) throw error;
+      const unjudged = outOfReach(error) || hasCode(error, "BADID", "NOPERM", "OOM");
+      if (!unjudged && !hasCode(error, "STALE")) throw error;
       if (unjudged ? this.from !== "primary" : hasCode(error, "STALE") && !again) {
         slot.known = BigInt(/known revision (\d+)$/.exec(String(error))?.[1] ?? 0);
         this.#missing.push(slot);

@@ -23,6 +23,7 @@ const show = (...values: (Buffer | null)[]) => values.map((value) => value?.toSt
 
 async function row(url: string) {
   const [value = "", revision] = (await (await fetch(url)).text()).split(" ");
+  if (!value) throw new WaypointError("NOROW", "the database has no such row");
   return { value, revision: Number(revision) };
 }
 

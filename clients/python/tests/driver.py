@@ -37,7 +37,9 @@ def write_id(step: Step) -> MessageId | None:
 
 
 def row(step: Step, source: Source) -> tuple[str, int]:
-    value, revision = requests.get(f"{step['url']}/{source}").text.split()
+    value, _, revision = requests.get(f"{step['url']}/{source}").text.partition(" ")
+    if not value:
+        raise WaypointError("NOROW", "the database has no such row")
     return value, int(revision)
 
 

@@ -1,7 +1,8 @@
-"""A session that was given a row which the cache did not take must not then be given an older one from the cache.
+"""A session that has the database's word on a key, which the cache lacks, must not get an older row from the cache.
 
-So its token gains a part, "db-" and 16 hex digits, with a bit for each such key. A server takes that into the token,
-which then begins with "d" too, and answers WP.LOAD of those keys with a miss until it has a newer row.
+That word may be a row that the cache did not take, or that there is no row. So the token gains a part, "db-" and 16 hex
+digits, with a bit for each such key. A server takes that into the token, which then begins with "d" too, and answers
+WP.LOAD of those keys with a miss until it has a newer row.
 """
 
 import hashlib
@@ -31,7 +32,7 @@ class Fallbacks:
         """Tells the operator, and the current session."""
         if key.startswith(GROUP_PREFIX.encode()):
             return
-        _mark(Session.current(), key)
+        mark(key)
         with self._lock:
             self.count += 1
             if time.monotonic() < self._warn_at:
@@ -42,7 +43,10 @@ class Fallbacks:
         )
 
 
-def _mark(session: Session, key: bytes) -> None:
+def mark(key: bytes) -> None:
+    if key.startswith(GROUP_PREFIX.encode()):
+        return
+    session = Session.current()
     keys, parts = 1 << hashlib.sha256(key).digest()[0] % 64, []
     for found in filter(None, map(_PART.fullmatch, session._branches())):
         keys |= int(found[1], 16)

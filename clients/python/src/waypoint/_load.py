@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal, Protocol
 
-from ._bypass import Fallbacks, is_marked
+from ._bypass import Fallbacks, is_marked, mark
 from ._group import GROUP_PREFIX, began, group_key, new_generation, prefix_option
 from ._io import Word
 from ._lease import PATIENCE, RENEW_EVERY, Renewer
@@ -168,7 +168,12 @@ class Filler:
 
     async def _query(self) -> tuple[list[_Slot], list[_Slot]]:
         """Loads the missing keys. Returns those that have rows, and the others."""
-        rows = await self._load(self._source, [slot.name for slot in self._missing])
+        try:
+            rows = await self._load(self._source, [slot.name for slot in self._missing])
+        except Exception:
+            if len(self._missing) == 1:  # an error is how the loader of one row says that there is none
+                mark(self._missing[0].key)
+            raise
         present = [slot for slot in self._missing if slot.name in rows]
         for slot in present:
             value, slot.revision = rows[slot.name]
@@ -176,7 +181,11 @@ class Filler:
             if revision_option(slot.revision) and (slot.revision or 0) < slot.known:
                 detail = f"the primary gave revision {slot.revision}, and the cache knows of {slot.known}"
                 raise WaypointError("STALE", detail)
-        return present, [slot for slot in self._missing if slot.name not in rows]
+        absent = [slot for slot in self._missing if slot.name not in rows]
+        if self._source == "primary":
+            for slot in absent:
+                mark(slot.key)
+        return present, absent
 
     def _give_uncached(self, slot: _Slot, cause: WaypointError) -> None:
         slot.value = slot.row
@@ -223,11 +232,11 @@ class Filler:
         if refusal is None:
             slot.value = slot.row
             return
-        unjudged, stale = refusal.retryable or refusal.code in ("BADID", "NOPERM"), refusal.code == "STALE"
+        unjudged, stale = refusal.retryable or refusal.code in ("BADID", "NOPERM", "OOM"), refusal.code == "STALE"
         if (unjudged and self._source != "primary") or (stale and not again):
             slot.known = int(refusal.detail.partition("known revision ")[2] or 0)
             self._missing.append(slot)
-        elif unjudged or stale or refusal.code == "OOM":
+        elif unjudged or stale:
             self._give_uncached(slot, refusal)
         else:
             raise refusal
