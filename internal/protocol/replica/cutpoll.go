@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -29,13 +30,13 @@ type CutPoll struct {
 func (p *CutPoll) End(next stamp.Time) { p.until, p.next = 0, next }
 
 // awaitsPoll reports whether a fresh read is to wait for a poll, which it may begin.
-func (s *Replica) awaitsPoll(keys [][]byte, view *mvcc.View, waited stamp.Time) bool {
+func (s *Replica) awaitsPoll(req *wire.Request, view *mvcc.View, waited stamp.Time) bool {
 	p, patience := &s.env.CutPoll, s.env.Tuning.Stream
 	arrived := s.arrivals()
 	arrived[s.home] = 0
 	open := s.env.Mono < p.until
 	mayBegin := waited < patience && s.env.Mono >= p.next && !p.asked.Covers(&arrived)
-	if !open && !mayBegin || !s.cutHides(keys, view) {
+	if !open && !mayBegin || !s.cutHides(req.Keys, view) {
 		return false
 	}
 	if !open {
