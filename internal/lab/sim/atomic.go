@@ -18,7 +18,7 @@ func (c *client) writeAtomically() bool {
 		return false
 	}
 	op := node.Op{Kind: node.Atomic, Plain: w.percent(w.plain)}
-	w.chooseID(&op)
+	c.chooseID(&op)
 	keys := w.ofOneScope(w.Perm(len(w.keys))[:2+w.IntN(min(len(w.keys), 4)-1)])
 	if len(keys) == 0 {
 		return false

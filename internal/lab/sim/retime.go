@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -23,6 +26,9 @@ func (c *client) retime(key int) bool {
 	change.then = func(*call) {
 		retiming := w.history.Retimings[number]
 		retiming.Writes = len(w.writes)
+		if late := slices.IndexFunc(w.writes, func(wr *write) bool { return wr.issuedAt > change.start+w.targetWithin(change) }); late >= 0 && change.m.disturbed <= change.start {
+			retiming.Writes = late
+		}
 		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) {
 			w.count("TTLs changed")
 			retiming.Target = change.got[0]
@@ -34,6 +40,38 @@ func (c *client) retime(key int) bool {
 	w.send(change, w.between(0, 100))
 	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)
 	return true
+}
+
+func (w *world) writeWait() stamp.Time {
+	if w.syncAlways {
+		return max(w.tuning.WriteWait, replica.SyncWait)
+	}
+	return w.tuning.WriteWait
+}
+
+// targetWithin returns how soon an Expire must have read the value that it changes.
+func (w *world) targetWithin(c *call) stamp.Time {
+	within := readWithin + w.writeWait()
+	if c.op.Far {
+		within += node.FarLimit
+	}
+	if w.strained {
+		within += queueWithin
+	}
+	return within
+}
+
+// overdue reports whether a read or an Expire that has just ended took too long. Once the
+// change has been sent it touches nothing else, and may queue as any write does.
+func (w *world) overdue(c *call) bool {
+	if c.op.Kind != node.Expire {
+		return c.late(w.now)
+	}
+	within := w.targetWithin(c) + w.writeWait()
+	if c.op.MayHaveWritten() {
+		within += writeQueueWithin
+	}
+	return w.now-c.start > within
 }
 
 // knownRetimings returns the changes of TTL that a session's reads must reflect.

@@ -1,20 +1,35 @@
 package node
 
 import (
+	"bytes"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // An Expire reads its key, and then retimes the version that it found; see package
-// mvcc. A copy that arrives late therefore touches no later value.
+// mvcc. It may have to read again, but its first read fixes its target, its ID and its
+// deadline. So however late it is made, it touches no later value and undoes no later change.
 
 // longAgo is the expiry of a value that is ended at once, on any clock.
 const longAgo stamp.Time = 1
 
+// retiming is what an Expire keeps from its first read.
+type retiming struct {
+	id     stamp.Version
+	target Result
+	// applied says that the target was only in a commit record, and has been sent to its key.
+	applied bool
+}
+
 // readForRetiming starts an Expire.
 func (n *entry) readForRetiming(op *Op) {
 	op.request.Versions = true
+	if op.unapplied != nil && !op.retiming.applied {
+		op.request.MaxValue = 0
+	}
+	op.unapplied = nil
 	if op.Plain {
 		n.startRound(op, wire.Fresh)
 	} else {
@@ -22,18 +37,26 @@ func (n *entry) readForRetiming(op *Op) {
 	}
 }
 
-// retimeIfRoom follows the read. The change repeats the value, and so is as large a write.
-func (n *entry) retimeIfRoom(op *Op) {
+// retimeFound follows the read.
+func (n *entry) retimeFound(op *Op) {
 	found := &op.Results[0]
-	if bytes := len(found.Value) + found.Withheld; bytes > largeBytes {
-		op.Transfer = bytes
-	}
-	if n.admitLarge(op) {
+	switch {
+	case !found.Found, op.retiming == nil && found.Expires == 0 && op.TTL == 0 && op.Deadline == 0:
+		n.finishRead(op)
+	case op.retiming == nil:
+		// The change repeats the value, and so is as large a write.
+		if size := len(found.Value) + found.Withheld; size > largeBytes {
+			op.Transfer = size
+		}
 		n.startWrite(op, 0)
-		return
+	case found.Version == op.retiming.target.Version:
+		*found = op.retiming.target
+		op.prepareToWrite()
+		n.startRetime(op)
+	default: // it counts as made just before the write that has replaced its target
+		*found = op.retiming.target
+		n.finishRead(op)
 	}
-	op.deadline = max(op.deadline, op.since+n.writeWait(op))
-	n.retimeAgain(op, errLargeWrites)
 }
 
 // retimeAgain holds an Expire, to begin again at the next tick. It lacks room, or else a
@@ -44,14 +67,14 @@ func (n *entry) retimeAgain(op *Op, why error) {
 	op.parts, op.keys, op.order = op.parts[:0], op.keys[:0], op.order[:0]
 }
 
-// changesNothing reports whether an Expire whose read has ended need not write.
-func (op *Op) changesNothing() bool {
-	found := &op.Results[0]
-	return !found.Found || found.Expires == 0 && op.TTL == 0 && op.Deadline == 0
-}
-
-func (n *entry) startRetime(op *Op, id stamp.Version) {
-	expires := op.Deadline
+func (n *entry) startRetime(op *Op) {
+	if !n.admitLarge(op) {
+		op.unapplied = nil
+		n.retimeAgain(op, errLargeWrites)
+		return
+	}
+	n.applyTarget(op)
+	id, expires := op.retiming.id, op.Deadline
 	if op.TTL != 0 {
 		expires = id.Time + op.TTL
 	}
@@ -59,6 +82,18 @@ func (n *entry) startRetime(op *Op, id stamp.Version) {
 		expires = longAgo
 	}
 	op.request.Step, op.request.Retiming = wire.RetimeStep, id
-	op.request.Record = mvcc.Record{Version: op.Results[0].Version, Expires: expires}
+	op.request.Record = mvcc.Record{Version: op.retiming.target.Version, Expires: expires}
 	n.startRound(op, wire.Write)
+}
+
+// applyTarget gives the key a value that is only in a commit record. The atomic write's
+// entry server may be paused, and a finisher would come later than an Expire may wait.
+func (n *entry) applyTarget(op *Op) {
+	a := op.unapplied
+	if a == nil || op.retiming.applied || a.changes[0].Withheld != 0 {
+		return
+	}
+	change := &a.changes[0]
+	change.Key, change.Value, op.retiming.applied = bytes.Clone(change.Key), bytes.Clone(change.Value), true
+	n.apply(a, op.Token)
 }

@@ -10,19 +10,20 @@ import (
 
 // How the entry server fixes the version of a write.
 
-// startWrite fixes the version, above floor, before any copy of the write is sent.
+// startWrite fixes the version before any copy of the write is sent. That of a write with
+// an ID depends only on what its client sent. Any other lies above floor.
 func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	if n.pauses.overtook(op) {
 		n.env.Counters.Refusals++
 		n.finish(op, errPaused)
 		return
 	}
-	version := stamp.Version{Time: max(op.ID.Time, op.Token.Now+1, floor+1), Rand: op.ID.Rand}
+	version := stamp.Version{Time: max(op.ID.Time, op.sentNow+1), Rand: op.ID.Rand}
 	if op.FixedVersion {
 		version = op.ID
 	}
 	if op.ID == (stamp.Version{}) {
-		version = n.chosenIDs.next(max(version.Time, n.env.Now))
+		version = n.chosenIDs.next(max(op.Token.Now+1, floor+1, n.env.Now))
 	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
 		n.finish(op, err)
 		return
@@ -35,18 +36,24 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, errSuperseded)
 		return
 	}
-	op.forgetCommits()
-	op.request.Cut = op.Token.Past()
+	op.prepareToWrite()
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
 	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
 	switch op.Kind {
 	case Atomic:
 		n.startAtomic(op, version)
 	case Expire:
-		n.startRetime(op, version)
+		op.retiming = &retiming{id: version, target: op.Results[0]}
+		n.startRetime(op)
 	default:
 		n.startSingle(op, version)
 	}
+}
+
+// prepareToWrite leaves the rounds of reading behind.
+func (op *Op) prepareToWrite() {
+	op.forgetCommits()
+	op.request.Cut = op.Token.Past()
 }
 
 func (n *entry) startSingle(op *Op, version stamp.Version) {
