@@ -37,6 +37,7 @@ type call struct {
 	text    []byte   // the encoded command; constant once sent
 	idAt    int      // where in text the write ID starts; 0 if there is none
 	id      writeID  // the latest, which a retry may have put in place of that in text
+	mayLand bool     // whether some copy of a write was not refused outright
 	values  int      // how many values follow the token in a good reply
 	lane    lane
 	route   *route
@@ -47,6 +48,7 @@ type call struct {
 	copiedTo *conn
 	copyAt   instant
 	copies   atomic.Int32 // those that it has sent
+	refused  atomic.Int32 // the copies of a write, the first among them, that surely did nothing
 	settled  atomic.Bool
 	reply    // written by whoever settles it
 }
@@ -82,10 +84,10 @@ func (c *call) addID(id writeID) {
 	c.text = id.appendBulk(c.text)
 }
 
-// settle gives the call its outcome, unless it has one. The caller must not
-// touch the call afterwards, since its batch may be reused at once.
+// settle gives the call the outcome of a copy, unless it has one or must wait. The caller must
+// not touch the call afterwards, since its batch may be reused at once.
 func (c *call) settle(r *reply) {
-	if !c.settled.CompareAndSwap(false, true) {
+	if c.awaitsOthers(r.err) || !c.settled.CompareAndSwap(false, true) {
 		return
 	}
 	c.copyFrom(r)

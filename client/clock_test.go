@@ -94,16 +94,26 @@ func TestSuspendedClientAsksTheTimeBeforeItWrites(t *testing.T) {
 	})
 }
 
-// A virtual machine's wall clock may stand still too. Its connections have usually broken.
-func TestWriteOutlastsASuspensionThatNoLocalClockShows(t *testing.T) {
+// A virtual machine's wall clock may stand still too. A copy that went unanswered may then
+// have landed before the suspension, so its write must not be made again under another ID.
+func TestWriteAfterASuspensionThatNoLocalClockShows(t *testing.T) {
 	for away, ttl := range map[time.Duration]time.Duration{time.Hour: 0, 30 * time.Second: 10 * time.Second} {
-		scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
-			f.with(func() { f.skew = away })
-			f.answerWith(func(r request) string { return judgeID(r, away) })
-			f.pause("n0:1")
-			must(t, c.Set(ctx, "k", nil, ttl))
-			wantFreshID(ctx, t, f, c, away)
-		})
+		for _, unanswered := range []bool{false, true} {
+			scripted(t, client.Options{}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+				f.with(func() { f.skew = away })
+				f.answerWith(func(r request) string { return judgeID(r, away) })
+				if unanswered {
+					f.pause("n0:1")
+					wantError(t, c.Set(ctx, "k", nil, ttl), client.ErrBadID)
+					sets := slices.CompactFunc(f.received("WP.SET"), func(a, b request) bool { return slices.Equal(a.words, b.words) })
+					if dels := f.received("WP.DEL"); len(sets) != 1 || len(dels) != 0 {
+						t.Errorf("it sent %v and %v", sets, dels)
+					}
+				}
+				must(t, c.Set(ctx, "k", nil, ttl))
+				wantFreshID(ctx, t, f, c, away)
+			})
+		}
 	}
 }
 

@@ -9,6 +9,9 @@ import (
 )
 
 // Errors that a server answers with. Test for them with errors.Is.
+//
+// A write may be sent more than once. If one copy is refused while another may have taken
+// effect, the error is ErrTryAgain or plain ErrBusy, whatever the refusal was.
 var (
 	// ErrTryAgain means that a partition allowed no right answer for as long as
 	// the call retried. A write may or may not have taken effect.
@@ -17,11 +20,12 @@ var (
 	// call retried. A write may or may not have taken effect.
 	ErrBusy = errors.New("waypoint: BUSY")
 	// ErrTurnedAway is the ErrBusy of a session's first call, which overload refuses
-	// at once so that sessions under way can finish. Fail the task rather than retry.
+	// at once so that sessions under way can finish. No write was made. Fail the task
+	// rather than retry, although Retryable reports true.
 	ErrTurnedAway = fmt.Errorf("%w %s", ErrBusy, overload.Reason)
-	// ErrBadID means that servers kept refusing a write's ID, although the
-	// client follows their time, or that the ID of a message has run out. The write
-	// may or may not have taken effect.
+	// ErrBadID means that servers kept refusing a write's ID, although the client
+	// follows their time, or that the ID has run out: that of a message, or one that
+	// was in use while the machine was suspended. The write may or may not have taken effect.
 	ErrBadID = errors.New("waypoint: BADID")
 	// ErrBadToken means that a token is empty, damaged or
 	// from the far future. Import and Merge return it too. Retrying cannot help.
@@ -34,6 +38,7 @@ var (
 	ErrOOM = errors.New("waypoint: OOM")
 	// ErrStale means that a Loader's row from the primary was below a revision that
 	// the cache knows of. Either it read a standby, or the key's revisions went down.
+	// For a write made WithMessageID, it means that its key has a later write.
 	ErrStale = errors.New("waypoint: STALE")
 	// ErrAuth means that the password is missing or wrong.
 	ErrAuth = errors.New("waypoint: authentication failed")
@@ -100,7 +105,8 @@ func (e *ServerError) Unwrap() error {
 }
 
 // Retryable reports whether the same call may succeed later: err is
-// ErrTryAgain, ErrBusy or ErrUnavailable.
+// ErrTryAgain, ErrBusy or ErrUnavailable. The Client has already retried it, until its
+// timeout or, after ErrTurnedAway, once. Test for that first: retrying it adds to the overload.
 func Retryable(err error) bool {
 	return errors.Is(err, ErrTryAgain) || errors.Is(err, ErrBusy) || errors.Is(err, ErrUnavailable)
 }

@@ -32,6 +32,7 @@ func (b *batch) run(ctx context.Context) error {
 		return err
 	}
 	defer b.endRetries()
+	b.calls[0].noteCopies(&b.calls[0]) // a write is alone in its batch
 	for round := 0; ; round++ {
 		var failed []*call
 		for i := range b.calls {
@@ -45,7 +46,7 @@ func (b *batch) run(ctx context.Context) error {
 			return nil
 		}
 		if err := b.retry(ctx, failed, round); err != nil {
-			return err
+			return b.calls[0].inDoubt(ctx, err)
 		}
 	}
 }
@@ -59,7 +60,10 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 			return err
 		}
 	}
-	renewals := b.planRenewals(failed)
+	renewals, err := b.planRenewals(failed)
+	if err != nil {
+		return err
+	}
 	via, pause := b.nextVia(round+1, cause), time.Duration(0)
 	if via == nil || errors.Is(cause, ErrBadID) {
 		pause = b.pause(round, failed[0])
@@ -94,8 +98,9 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		}
 	}
 	c.counters.retries.Add(uint64(len(failed)))
-	err := again.attempt(ctx, c.clock.now())
+	err = again.attempt(ctx, c.clock.now())
 	b.count(again, err)
+	failed[0].noteCopies(&again.calls[0])
 	if err != nil {
 		return fmt.Errorf("%w, after: %w", err, cause)
 	}
@@ -112,22 +117,14 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 			old.from.refused(refusal)
 		}
 		old.copyFrom(&cmd.reply)
-		old.copies.Store(cmd.copies.Load())
 	}
 	return nil
 }
 
 // finalError takes note of a call's failure, and returns an error unless a retry may cure it.
 func (b *batch) finalError(cmd *call) error {
-	if cmd.idAt != 0 {
-		badID, full := errors.Is(cmd.err, ErrBadID), errors.Is(cmd.err, ErrOOM)
-		cmd.id.mayLand = cmd.id.mayLand || cmd.copies.Load() > 0 || !badID && !full
-		if badID {
-			return nil
-		}
-		if full && cmd.id.mayLand { // ErrOOM would promise that nothing was written
-			return fmt.Errorf("%w: one copy of the write may have taken effect, and another was refused: %s", ErrTryAgain, cmd.err.Error())
-		}
+	if cmd.idAt != 0 && errors.Is(cmd.err, ErrBadID) {
+		return nil
 	}
 	if !Retryable(cmd.err) {
 		return cmd.err
@@ -140,8 +137,9 @@ func (b *batch) finalError(cmd *call) error {
 
 // planRenewals corrects the clock by each BADID. It returns the writes that get a new
 // ID, and how far ahead to date each: a TTL shorter than the way to the server would
-// otherwise run out every time. An expired write that may have landed lapses instead.
-func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
+// otherwise run out every time. An expired write that may have landed lapses instead,
+// since it would happen twice under a new ID.
+func (b *batch) planRenewals(failed []*call) (map[*call]time.Duration, error) {
 	clock, leads := &b.client.clock, map[*call]time.Duration{}
 	for _, cmd := range failed {
 		refusal, refused := errors.AsType[*ServerError](cmd.err)
@@ -152,16 +150,18 @@ func (b *batch) planRenewals(failed []*call) map[*call]time.Duration {
 		if told {
 			clock.follow(server, b.sentAt)
 		}
-		switch spent, expired := cmd.id.spent(server), cmd.id.expired(server); {
-		case spent && expired:
+		switch expired := cmd.id.expired(server); {
+		case !cmd.mayLand && expired:
 			leads[cmd] = min(2*(clock.now()-b.sentAt), maxIDLead)
-		case spent:
+		case !cmd.mayLand:
 			leads[cmd] = 0
+		case cmd.id.beyondHelp(server):
+			return nil, refusal
 		case expired:
 			cmd.id.lapse()
 		}
 	}
-	return leads
+	return leads, nil
 }
 
 // pause returns how long to wait before a retry. The first goes elsewhere at once, unless

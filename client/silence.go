@@ -128,6 +128,9 @@ func (c *conn) rescue(now instant) (again time.Duration) {
 	}
 	again = min(max((now-q.silentAt)/8, minTick), idleTick)
 	q.rescueAt = now + again
+	if now-q.silentAt >= copyPatience {
+		c.endWaitsForCopies()
+	}
 	// A call is this connection's to rescue unless a later copy is on one that may answer.
 	for _, cmd := range c.outstanding(func(cmd *call) bool {
 		return now >= cmd.copyAt && (cmd.copiedTo == nil || cmd.copiedTo == c)
@@ -145,10 +148,12 @@ func (c *conn) rescue(now instant) (again time.Duration) {
 // as long for the next, so that a region that stalls gets few.
 func (c *conn) sendCopy(cmd *call, now instant) {
 	copies := cmd.copies.Add(1)
-	// A call settled by now may have had its ID judged the only copy.
+	// A call settled by now may have been judged by the copies that it had.
 	if !cmd.settled.Load() && c.send(cmd, now) {
 		cmd.copiedTo = c
 		c.server.client.counters.hedges.Add(1)
+	} else if cmd.copies.Add(-1) < cmd.refused.Load() { // a refusal was waiting for this copy
+		cmd.settle(&reply{err: errUnanswered, from: c.server})
 	}
 	cmd.copyAt = now + minQuiet<<min(copies, 10)
 }

@@ -100,6 +100,8 @@ const (
 	maxRelapseRest = time.Second
 	restPing       = 20 * time.Millisecond
 
+	// copyPatience is how long a refused write waits for a copy on a silent connection.
+	copyPatience = 500 * time.Millisecond
 	// minQuiet is the least wait before a PING, and for its answer; see silence.go.
 	minQuiet = 2 * time.Millisecond
 	// queueingTrips is how many times the mean queueing of all calls any server is allowed.

@@ -17,8 +17,6 @@ type writeID struct {
 	random uint64
 	madeAt time.Time
 	ttl    time.Duration // the write's, which counts from the ID's time; zero for none
-	// mayLand says that some copy was not refused outright.
-	mayLand bool
 	// lapsed says that the TTL ran out during retries, and this is the ID of the
 	// delete that stands in for the write.
 	lapsed bool
@@ -40,18 +38,15 @@ func (id *writeID) expired(server stamp.Time) bool {
 	return id.ttl > 0 && id.time+stamp.Span(id.ttl) <= server
 }
 
-// spent reports, of an ID that got BADID at a server's time, whether no copy of it
-// can ever have shown a value. Only then may the write take a new ID, since it
-// would otherwise happen twice.
-func (id *writeID) spent(server stamp.Time) bool {
+// beyondHelp reports, of an ID that may have landed and then got BADID at a server's time,
+// whether its write must fail. It must once servers take the ID no more, or if its TTL ran out
+// in time that no local clock showed, as in a suspension. Had that come before the ID was made,
+// a lapse would drop a write that never lived. Had it come after, a new ID would make it twice.
+func (id *writeID) beyondHelp(server stamp.Time) bool {
 	// The monotonic clock leaves out a suspension, and the wall clock may be set back.
 	age := max(time.Since(id.madeAt), time.Since(id.madeAt.Round(0)))
-	life := idLife
-	if age < id.ttl {
-		life = min(life, id.ttl)
-	}
-	tooOldWhenMade := id.time+stamp.Span(life+age) < server
-	return !id.mayLand || tooOldWhenMade && !id.lapsed
+	unseen := id.time+stamp.Span(age+maxDoubt) < server
+	return id.time+stamp.Span(idLife) < server || unseen && !id.lapsed && id.expired(server)
 }
 
 // lapse makes this the ID of a delete that does what the expired write would have

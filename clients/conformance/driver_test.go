@@ -33,7 +33,7 @@ type program struct {
 }
 
 // step is one call. Its result is text: a value, "nil" for a miss, or "ok". A failure
-// gives "!" and the error's code, and ends the program.
+// gives "!" and the error's code, or TURNEDAWAY, and ends the program.
 type step struct {
 	// Op is get, mget (whose values are joined with commas), set, del (with Revision, if set), invalidate, or one of:
 	//
@@ -281,6 +281,9 @@ func show(values ...[]byte) string {
 }
 
 func codeOf(err error) string {
+	if errors.Is(err, client.ErrTurnedAway) {
+		return "TURNEDAWAY"
+	}
 	for code, sentinel := range map[string]error{
 		"NOTOKEN": client.ErrNoToken, "BADTOKEN": client.ErrBadToken, "INVALID": client.ErrInvalid,
 		"TRYAGAIN": client.ErrTryAgain, "OOM": client.ErrOOM, "LOST": client.ErrLost, "STALE": client.ErrStale, "BUSY": client.ErrBusy,

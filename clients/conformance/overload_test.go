@@ -24,7 +24,7 @@ func turnedAwayTwice(s *stage) {
 	const reads, plenty = 40, 1000
 	refusals.Store(plenty)
 	for range reads {
-		s.want("!BUSY", cache, s.get("k"))
+		s.want("!TURNEDAWAY", cache, s.get("k"))
 	}
 	if sent := plenty - refusals.Load(); sent > reads*5/2 { // a busy machine makes the client send some copies
 		s.Errorf("%d reads were sent %d times, want twice each", reads, sent)

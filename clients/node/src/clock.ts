@@ -45,8 +45,6 @@ export class Clock {
 
 /** Makes all the copies of a write one write. */
 export class WriteId {
-  /** Whether some copy was not refused outright. */
-  mayLand = false;
   /** Whether the TTL ran out during retries, and this is the ID of the delete that stands in for the write. */
   lapsed = false;
   readonly #random = randomUUID();
@@ -64,21 +62,24 @@ export class WriteId {
   }
 
   /**
-   * Takes the BADID that answered a copy sent at `sent`, and returns what makes the ID for the next. That is a
-   * new ID only if no copy of this one can ever have shown a value, since the write would otherwise happen twice.
+   * Takes the BADID that answered a copy sent at `sent`, and returns what makes the ID for the next, unless the write
+   * must fail. That is a new ID only if no copy of this one may land, since the write would otherwise happen twice.
+   * If one may, the write lapses once it has expired, unless that was in time which no local clock showed, as in a
+   * suspension: had that come before the ID was made, the lapse would drop a write that never lived.
    */
-  refused(message: string, sent: number): () => WriteId {
+  refused(message: string, sent: number, mayLand: boolean): (() => WriteId) | undefined {
     const server = Number(/server time (\d+)$/.exec(message)?.[1] ?? 0) / 1000;
     if (server > 0) this.clock.follow(server, sent);
-    const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
-    const tooOldWhenMade = this.#time + Math.min(ID_LIFE_MS, age < this.ttlMs ? this.ttlMs : Infinity) + age < server;
     const expired = this.#time + this.ttlMs <= server;
-    if (this.lapsed || (this.mayLand && !tooOldWhenMade)) {
-      this.lapsed ||= expired;
-      return () => this;
+    if (!mayLand) {
+      // Without a lead, a TTL shorter than the way to the server would run out every time.
+      const leadMs = expired ? Math.min(2 * (performance.now() - sent), MAX_LEAD_MS) : 0;
+      return () => new WriteId(this.clock, this.ttlMs, leadMs);
     }
-    // Without a lead, a TTL shorter than the way to the server would run out every time.
-    const leadMs = expired ? Math.min(2 * (performance.now() - sent), MAX_LEAD_MS) : 0;
-    return () => new WriteId(this.clock, this.ttlMs, leadMs);
+    const age = Math.max(performance.now() - this.#made.monotonic, Date.now() - this.#made.wall);
+    const unseen = this.#time + age + MAX_DOUBT_MS < server;
+    if (this.#time + ID_LIFE_MS < server || (unseen && expired && !this.lapsed)) return undefined;
+    this.lapsed ||= expired;
+    return () => this;
   }
 }

@@ -59,6 +59,8 @@ export class Connection {
   /** That of the next reply. */
   #tokenWaitMs = 0;
   #greetings: number;
+  /** Commands that wait for AUTH's answer. A server without users refuses an unknown one, and yet runs what follows. */
+  #held: (string | Buffer)[] | undefined;
   #ping: Attempt | undefined;
   #pingAt = 0;
   /** The PING that went ahead of a call; see lags.ts. */
@@ -82,6 +84,12 @@ export class Connection {
     this.#socket.cork(); // until the server has proved who it is
     this.#greetings = greeting.length;
     for (const words of greeting) this.#ping = this.#write(words); // the last serves as the first PING
+    if (greeting[0]?.[0] === "AUTH") this.#held = [];
+  }
+
+  /** Whether commands may have left. */
+  get spoke(): boolean {
+    return this.#open && !this.#held;
   }
 
   send(words: readonly Argument[], wake: () => void): Attempt {
@@ -118,7 +126,8 @@ export class Connection {
     const [command, attempt] = [encode(words), new Attempt(this, shapeOf(words), wake)];
     this.#line.set(this.#first + this.#line.size, attempt);
     this.#unread += command.length;
-    this.#socket.write(command);
+    if (this.#held) this.#held.push(command);
+    else this.#socket.write(command);
     return attempt;
   }
 
@@ -202,6 +211,8 @@ export class Connection {
     if (this.#greetings > 0) {
       this.#greetings--;
       if (reply instanceof WaypointError) return this.#turnedDown(reply);
+      for (const command of this.#held ?? []) this.#socket.write(command);
+      this.#held = undefined;
     }
     const { health } = this.endpoint;
     const [isPing, tookMs] = [attempt === this.#ping, this.#quietSince - attempt.sent];

@@ -1,5 +1,6 @@
 import { type Clock, WriteId } from "./clock.js";
 import type { Attempt } from "./connection.js";
+import { COPY_PATIENCE_MS, deniesWrite, didNothing, inDoubt, WRITES } from "./doubt.js";
 import { WaypointError } from "./errors.js";
 import type { Argument, Reply } from "./resp.js";
 import type { Route } from "./route.js";
@@ -56,11 +57,17 @@ export class Delivery {
   #nextAt = 0;
   #error: WaypointError | undefined;
   #turnedAway = false;
+  #deadline: number;
+  /** Whether some copy that has ended was not refused outright. */
+  #mayLand = false;
+  /** It ends the write, once the other copies have. */
+  #denial: WaypointError | undefined;
   #cancelled: WaypointError | undefined;
   #wake = () => {};
 
   constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly stats: Stats) {
     const { write, wait } = request;
+    this.#deadline = request.deadline;
     this.#wait = wait ?? { tokenWaitMs: 0, attempts: 0, tripMs: 0 };
     this.#nextId = () => write && new WriteId(clock, write.ttlMs && Math.ceil(write.ttlMs));
   }
@@ -72,8 +79,11 @@ export class Delivery {
         const answer = this.#collect();
         if (answer) return answer;
         if (this.#cancelled) throw this.#cancelled;
-        if (performance.now() >= this.request.deadline) throw this.#failure();
+        if (performance.now() >= this.#deadline || (this.#denial && this.#copies.size === 0)) throw this.#failure();
       }
+    } catch (error) {
+      const unsure = WRITES.has(this.request.name) && (this.#mayLand || this.#copies.size > 0);
+      throw unsure && error instanceof WaypointError && deniesWrite(error) ? inDoubt(error) : error;
     } finally {
       this.#abandon();
     }
@@ -98,7 +108,8 @@ export class Delivery {
 
   /** Returns when to think again, if no copy has news before. */
   #sendIfDue(): number {
-    const [now, { deadline, quick }] = [performance.now(), this.request];
+    const [now, deadline, { quick }] = [performance.now(), this.#deadline, this.request];
+    if (this.#denial) return deadline;
     for (const attempt of this.#copies.keys()) if (!attempt.connection.silent) return deadline;
     if (now >= this.#nextAt) {
       const server = this.route.best(now);
@@ -115,7 +126,6 @@ export class Delivery {
   #send(server: Server): void {
     const id = (this.#id = this.#nextId());
     this.#nextId = () => id;
-    if (id) id.mayLand ||= this.#copies.size > 0;
     const [name, args] = (id?.lapsed && this.request.write?.lapsed) || [this.request.name, this.request.args];
     const words = id ? [name, ...args, "ID", id.text] : [name, ...args];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
@@ -144,16 +154,18 @@ export class Delivery {
   #failed(attempt: Attempt, error: WaypointError, server: Server): void {
     this.#release(attempt);
     this.stats.failures[error.code] = (this.stats.failures[error.code] ?? 0) + 1;
+    this.#mayLand ||= attempt.connection.spoke && !didNothing(error);
     if (this.#id && error.code === "BADID") {
-      this.#abandon(); // their refusals must not be taken for those of a new ID
-      this.#nextId = this.#id.refused(error.message, attempt.sent);
-    } else if (this.#id?.mayLand && error.code === "OOM") {
-      // OOM would promise that nothing was written.
-      throw new WaypointError("TRYAGAIN", `one copy of the write may have taken effect, and another was refused: ${error.message}`);
+      this.#mayLand ||= this.#copies.size > 0;
+      this.#abandon(); // their refusals must not be taken for those of the next copy
+      const nextId = this.#id.refused(error.message, attempt.sent, this.#mayLand);
+      if (!nextId) throw error;
+      this.#nextId = nextId;
     } else if (!error.retryable || (error.turnedAway && this.#turnedAway)) {
-      throw error;
-    } else if (this.#id) {
-      this.#id.mayLand = true;
+      if (!WRITES.has(this.request.name) || this.#copies.size === 0 || !deniesWrite(error)) throw error;
+      this.#denial = error;
+      this.#deadline = Math.min(this.#deadline, performance.now() + COPY_PATIENCE_MS);
+      return;
     }
     this.#turnedAway ||= error.turnedAway;
     // A refusal says more than a server that is out of reach.
@@ -164,7 +176,7 @@ export class Delivery {
 
   #failure(): WaypointError {
     const [server] = this.#copies.values();
-    const known = this.#error ?? (server ? undefined : this.route.soonest.health.failure);
+    const known = this.#denial ?? this.#error ?? (server ? undefined : this.route.soonest.health.failure);
     return known ?? new WaypointError("UNAVAILABLE", `${server?.addr ?? "the cache"} did not answer in time`);
   }
 

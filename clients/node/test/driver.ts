@@ -90,7 +90,7 @@ const server = createServer((request, response) =>
       caches.set(addrs.join(), cache);
       for (const step of steps) results.push((await run(cache, step)) ?? "ok");
     } catch (error) {
-      results.push(`!${error instanceof WaypointError ? error.code : error}`);
+      results.push(`!${error instanceof WaypointError ? (error.turnedAway ? "TURNEDAWAY" : error.code) : error}`);
     }
     response.end(results.join(" "));
   }),

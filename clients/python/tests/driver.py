@@ -32,6 +32,10 @@ def show(*values: bytes | None) -> str:
     return ",".join("nil" if value is None else value.decode() for value in values)
 
 
+def failure(error: WaypointError) -> str:
+    return "!TURNEDAWAY" if error.turned_away else f"!{error.code}"
+
+
 def write_id(step: Step) -> MessageId | None:
     return MessageId(step["headers"], step["sentMs"] / 1000, step["step"]) if step["sentMs"] else None
 
@@ -181,7 +185,7 @@ def serve_wsgi(listener: socket.socket) -> None:
             for step in body["steps"]:
                 results.append(run(*blocking(*body["cache"]), step))
         except WaypointError as error:
-            results.append(f"!{error.code}")
+            results.append(failure(error))
         return " ".join(results)
 
     logging.getLogger("werkzeug").setLevel(logging.WARNING)
@@ -200,7 +204,7 @@ def serve_asgi(listener: socket.socket) -> None:
             for step in body["steps"]:
                 results.append(await run_async(*asynchronous(*body["cache"]), step))
         except WaypointError as error:
-            results.append(f"!{error.code}")
+            results.append(failure(error))
         return fastapi.Response(" ".join(results))
 
     uvicorn.Server(uvicorn.Config(app, log_level="warning")).run([listener])

@@ -11,9 +11,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, fails
 
-from waypoint import AsyncClient, Client, WaypointError
+from waypoint import HEADER, AsyncClient, Client, MessageId, WaypointError
 from waypoint._connection import Connection
 from waypoint._health import Health
 from waypoint._resp import Decoder, Status
@@ -110,3 +110,11 @@ def test_async_client_keeps_no_closed_loop(cluster: Cluster) -> None:
         assert asyncio.run(read()) == [None] * 50
     gc.collect()
     assert not loops
+
+
+def test_nothing_follows_a_refused_password_to_a_server_without_users(cluster: Cluster) -> None:
+    with Client(cluster.addrs, username="nobody", password="wrong") as stranger, fails("WRONGPASS"):
+        stranger.set("stranger", "v", write_id=MessageId({HEADER: "new"}, time.time(), 0))
+    time.sleep(0.3)
+    with Client(cluster.addrs) as cache:
+        assert cache.get("stranger") is None

@@ -54,8 +54,6 @@ class WriteId:
 
     def _renew(self, lead: float) -> None:
         self._lead = None
-        self.may_land = False
-        """Whether some copy was not refused outright."""
         self._time = self._clock.now() + lead
         self._random = secrets.randbits(63) << 1
         self._made = (time.monotonic(), time.time())
@@ -67,21 +65,25 @@ class WriteId:
         # A lapsed ID is the very next, so its delete beats the write's copies and what they replace, and nothing later.
         return f"{int(self._time * 1e6)}-{self._random | self.lapsed:016x}"
 
-    def refused(self, message: str, sent: float) -> None:
-        """Takes the BADID that answered a copy sent at `sent`.
+    def refused(self, message: str, sent: float, may_land: bool) -> bool:
+        """Takes the BADID that answered a copy sent at `sent`, and returns whether the write can go on.
 
-        The ID is replaced only if no copy of it can ever have shown a value, or the write would happen twice.
+        The ID is replaced only if no copy of it may land, or the write would happen twice. Otherwise the write lapses
+        once it has expired, unless that was in time which no local clock showed, as in a suspension: had that come
+        before the ID was made, the lapse would drop a write that never lived.
         """
         told = re.search(r"server time (\d+)$", message)
         server = int(told[1]) / 1e6 if told else 0
         if told:
             self._clock.follow(server, sent)
-        age = max(time.monotonic() - self._made[0], time.time() - self._made[1])
-        life = min(_ID_LIFE, self._ttl) if age < self._ttl else _ID_LIFE
-        too_old_when_made = self._time + life + age < server
         expired = self._time + self._ttl <= server
-        if self.lapsed or (self.may_land and not too_old_when_made):
-            self.lapsed |= expired
-        else:
+        if not may_land:
             # Without a lead, a TTL shorter than the way to the server would run out every time.
             self._lead = min(2 * (time.monotonic() - sent), _MAX_LEAD) if expired else 0
+            return True
+        age = max(time.monotonic() - self._made[0], time.time() - self._made[1])
+        unseen = self._time + age + MAX_DOUBT < server
+        if self._time + _ID_LIFE < server or (unseen and expired and not self.lapsed):
+            return False
+        self.lapsed |= expired
+        return True

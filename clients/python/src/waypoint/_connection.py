@@ -87,6 +87,8 @@ class Connection(ABC):
         self._rider: Attempt | None = None  # the PING that went ahead of a call; see _lags
         self._quiet_since = self._ping_at = time.monotonic()
         self._unread = self._unread_at_ping = 0  # bytes that the server is not known to have read
+        # A server without users refuses an unknown one, and yet runs what follows. So commands wait for its answer.
+        self._held: list[bytes] | None = [] if greeting[0][0] == "AUTH" else None
         self._write(b"".join(map(encode, greeting)))
 
     @abstractmethod
@@ -100,6 +102,11 @@ class Connection(ABC):
     def sound(self) -> bool:
         """Whether it may take more commands."""
         return not self.closed and not self._in_step
+
+    @property
+    def spoke(self) -> bool:
+        """Whether commands may have left."""
+        return self.open and self._held is None
 
     @step
     def send(self, commands: Sequence[Command], bulk: bool) -> list[Attempt]:
@@ -117,7 +124,10 @@ class Connection(ABC):
         self._line += attempts
         self.waiting.update(attempts)
         self._unread += len(data)
-        self._write(data)
+        if self._held is None:
+            self._write(data)
+        else:
+            self._held.append(data)
         return attempts
 
     @property
@@ -191,6 +201,9 @@ class Connection(ABC):
             if isinstance(reply, WaypointError):
                 self._turned_down(reply)
                 return
+            if self._held is not None:
+                held, self._held = self._held, None
+                self._write(b"".join(held))
         self.health.answered()
         is_ping, took = attempt is self._ping, self._quiet_since - attempt.sent
         if not self._bulk and not self._greetings and (took < self.health.trip or (is_ping and self._ping_is_timed)):

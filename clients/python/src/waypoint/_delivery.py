@@ -8,6 +8,7 @@ from typing import Any
 
 from ._clock import Clock, WriteId
 from ._connection import Attempt
+from ._doubt import COPY_PATIENCE, WRITES, denies_write, did_nothing, in_doubt
 from ._io import IO, Word
 from ._route import Route
 from ._server import Server, Wait
@@ -48,6 +49,10 @@ class Delivery:
         self._next_at = -math.inf
         self._error: WaypointError | None = None
         self._turned_away = False
+        self._deadline = request.deadline
+        self._writes = request.words[0] in WRITES
+        self._may_land = False  # some copy that has ended was not refused outright
+        self._denial: WaypointError | None = None  # it ends the write, once the other copies have
 
     async def run(self) -> tuple[Any, Server]:
         """Returns the reply, and who gave it."""
@@ -63,15 +68,19 @@ class Delivery:
                             self._wait.trip = server.health.trip
                             return attempt.reply, server
                         self._failed(attempt, server)
-                if time.monotonic() >= self._request.deadline:
+                if time.monotonic() >= self._deadline or (self._denial and not self._copies):
                     raise self._failure()
+        except WaypointError as error:
+            if self._writes and (self._may_land or self._copies) and denies_write(error):
+                raise in_doubt(error) from None
+            raise
         finally:
             self._abandon()
 
     def _send_if_due(self) -> float:
         """Returns when to think again, if no copy has news before."""
-        now, deadline = time.monotonic(), self._request.deadline
-        if not all(attempt.connection.silent for attempt in self._copies):
+        now, deadline = time.monotonic(), self._deadline
+        if self._denial or not all(attempt.connection.silent for attempt in self._copies):
             return deadline
         if now >= self._next_at:
             if server := self._route.best(now):
@@ -87,7 +96,6 @@ class Delivery:
         words, write = self._request.words, self._request.write
         if write and self._id:
             words = [*(write.lapsed if self._id.lapsed else words), "ID", self._id.for_next_copy()]
-            self._id.may_land |= bool(self._copies)
         copy = command(words)
         [attempt] = server.pool.send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._copies[attempt] = server
@@ -99,15 +107,17 @@ class Delivery:
     def _failed(self, attempt: Attempt, server: Server) -> None:
         """Returns only if a retry may cure the failure."""
         error: WaypointError = attempt.reply
+        self._may_land |= attempt.connection.spoke and not did_nothing(error)
         if self._id and error.code == "BADID":
-            self._abandon()  # their refusals must not be taken for those of a new ID
-            self._id.refused(error.detail, attempt.sent)
-        elif self._id and self._id.may_land and error.code == "OOM":  # OOM would promise that nothing was written
-            raise WaypointError("TRYAGAIN", f"one copy of the write may have taken effect, and another got: {error}")
+            self._may_land |= bool(self._copies)
+            self._abandon()  # their refusals must not be taken for those of the next copy
+            if not self._id.refused(error.detail, attempt.sent, self._may_land):
+                raise error
         elif not error.retryable or (error.turned_away and self._turned_away):
-            raise error
-        elif self._id:
-            self._id.may_land = True
+            if not self._writes or not self._copies or not denies_write(error):
+                raise error
+            self._denial, self._deadline = error, min(self._deadline, time.monotonic() + COPY_PATIENCE)
+            return
         self._turned_away |= error.turned_away
         if error.code != "UNAVAILABLE" or not self._error or self._error.code == "UNAVAILABLE":
             self._error = error  # a refusal says more than a server that is out of reach
@@ -115,8 +125,8 @@ class Delivery:
         self._next_at = now + self._route.failed(server, error, now)
 
     def _failure(self) -> WaypointError:
-        if self._error:
-            return self._error
+        if error := self._denial or self._error:
+            return error
         if self._copies:
             return WaypointError("UNAVAILABLE", f"{next(iter(self._copies.values())).addr}: it did not answer in time")
         known = self._route.soonest().health.failure

@@ -1,0 +1,104 @@
+//go:build node
+
+package conformance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+)
+
+const turnedAway = "BUSY " + overload.Reason
+
+// The first copy lands and its reply is lost, and every other is refused.
+func refusalsAfterACopy(s *stage) {
+	fromMessage := s.set("k", "v")
+	fromMessage.Headers = map[string]string{"waypoint-token": "new"}
+	for refusal, want := range map[string]string{
+		turnedAway: "!BUSY", "NOPERM": "!TRYAGAIN", "NOAUTH": "!TRYAGAIN", "ERR": "!TRYAGAIN", "BADTOKEN": "!TRYAGAIN", "OOM": "!TRYAGAIN",
+	} {
+		fromMessage.SentMs = time.Now().UnixMilli()
+		for _, write := range []step{s.set("k", "v"), s.del("k"), {Op: "atomic", Key: s.key("k"), Keys: []string{}}, fromMessage} {
+			var copies atomic.Int32
+			cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+				switch {
+				case !slices.Contains(words, "ID"):
+					return pass()
+				case copies.Add(1) > 1:
+					return resp.AppendError(nil, refusal+" as the story has it")
+				}
+				pass()
+				return nil
+			})
+			s.token = "new"
+			s.want(want, cache, write)
+		}
+	}
+}
+
+// The first copy is slow, and the second is refused before it is answered.
+func refusalBesideACopy(s *stage) {
+	for _, c := range []struct {
+		first   string
+		answers []string // the second is right too, if the machine stalls
+	}{{"", []string{"ok", "!TRYAGAIN"}}, {"NOPERM", []string{"!NOPERM", "!TRYAGAIN"}}} {
+		seen := false
+		for try := 0; try < 5 && !seen; try++ {
+			var copies atomic.Int32
+			var first atomic.Bool
+			refused := make(chan struct{}, 64)
+			cache := s.listen(&relay{server: s.east[0], admit: func(words []string) bool {
+				if words[0] == "WP.SET" && copies.Add(1) == 1 {
+					select {
+					case <-refused:
+					case <-s.Context().Done():
+					}
+					time.Sleep(20 * time.Millisecond)
+					first.Store(true)
+				}
+				return true
+			}, meddle: func(words []string, pass func() []byte) []byte {
+				if words[0] != "WP.SET" || first.Swap(false) && c.first == "" {
+					return pass()
+				}
+				refused <- struct{}{}
+				return resp.AppendError(nil, "NOPERM as the story has it")
+			}})
+			_, got, _ := s.post("/run", []string{"new"}, encode(cache, s.set("k", "v")))
+			if !slices.Contains(c.answers, got) {
+				s.Fatalf("got %q, want %q", got, c.answers[0])
+			}
+			seen = got == c.answers[0]
+		}
+		if !seen {
+			s.Errorf("it never got %q", c.answers[0])
+		}
+	}
+}
+
+// The first copy lands. Its reply is lost as the machine is suspended, and no local clock shows that.
+func unseenSuspension(s *stage) {
+	for away, ttlMs := range map[time.Duration]int{time.Hour: 0, 30 * time.Second: 10_000} {
+		var first string
+		cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+			text := strings.Join(words, " ")
+			switch {
+			case !slices.Contains(words, "ID"):
+				return pass()
+			case first == "":
+				first = text
+				pass()
+				return nil
+			case text != first:
+				s.Errorf("%s was sent again as %s", first, text)
+			}
+			return fmt.Appendf(nil, "-BADID the ID is too old; server time %d\r\n", time.Now().Add(away).UnixMicro())
+		})
+		s.want("!BADID", cache, s.setFor("k", "v", ttlMs))
+	}
+}
