@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,17 +27,22 @@ type intake struct {
 	earliest time.Duration
 	// backloggedAt is when a read first left input in the socket, or zero if the last left none.
 	backloggedAt time.Duration
+	// crowdedAt is the same, among the reads since the last that began no session. A stream that begins
+	// none is one caller's work, whose backlog is of its own making, whoever else is turned away.
+	crowdedAt time.Duration
+	// beginsSession says that the input in hand does.
+	beginsSession bool
 }
 
 // begin takes a read at now, and whether that left input in the socket.
 func (in *intake) begin(now time.Duration, leftInput bool) {
-	since := in.backloggedAt
-	if since == 0 {
-		since = now
+	since, crowded := cmp.Or(in.backloggedAt, now), now
+	if in.beginsSession {
+		crowded = cmp.Or(in.crowdedAt, now)
 	}
-	*in = intake{arrived: now - (now-since)/unseenShare, earliest: since}
+	*in = intake{arrived: now - (now-crowded)/unseenShare, earliest: since}
 	if leftInput {
-		in.backloggedAt = since
+		in.backloggedAt, in.crowdedAt = since, crowded
 	}
 }
 
@@ -45,7 +51,19 @@ func (in *intake) waited(now time.Duration) time.Duration { return min(now-in.ea
 
 // turnsAway reports whether a command with this token is refused for overload.
 func (c *pipeline) turnsAway(tokenText []byte) bool {
-	return string(tokenText) == token.New && c.server.gate.Shut(c.stopwatch.lap)
+	if string(tokenText) != token.New {
+		return false
+	}
+	c.intake.beginsSession = true
+	return c.server.gate.Shut(c.stopwatch.lap)
+}
+
+// tellGate passes on calls that have been answered, unless their client is behind with
+// reading. They have then waited for that client, and not for the node.
+func (c *pipeline) tellGate(now time.Duration, calls overload.Calls) {
+	if c.unread.Load() == 0 {
+		c.server.gate.Note(now, calls)
+	}
 }
 
 // failure returns the reply to a WP.* command that failed. A timeout behind a standing
@@ -90,5 +108,5 @@ func (c *pipeline) noteLocalReads(reads []localRead) {
 	}
 	now := c.stopwatch.lap
 	calls.Waited = time.Duration(calls.Later) * (now - c.intake.arrived)
-	c.server.gate.Note(now, calls)
+	c.tellGate(now, calls)
 }

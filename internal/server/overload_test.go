@@ -2,7 +2,9 @@ package server
 
 import (
 	"testing"
+	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/overload"
 	"github.com/waypoint-cache/waypoint/internal/shared/overload/overloadtest"
 )
 
@@ -25,5 +27,31 @@ func TestOverloadTurnsAwayOnlyFirstCalls(t *testing.T) {
 	c.Expect("WP.FILL row v new "+ticket, "$")
 	if got := afterToken(c.Do("WP.GET", "k", begun)); got != "*[$v]" {
 		t.Errorf("a session under way read %s", got)
+	}
+}
+
+func TestOnlyAStreamOfSessionsCountsItsBacklog(t *testing.T) {
+	for tokenText, counts := range map[string]bool{"new": true, "begun": false} {
+		c, now := &pipeline{server: new(Server)}, time.Second
+		for ; now < time.Minute; now += time.Millisecond {
+			c.intake.begin(now, true)
+			c.turnsAway([]byte(tokenText))
+		}
+		if wait := now - c.intake.arrived; (wait > time.Second) != counts {
+			t.Errorf("after a minute's stream with the token %q, calls have waited %v", tokenText, wait)
+		}
+	}
+}
+
+func TestASlowReaderOverloadsNobody(t *testing.T) {
+	for unread, shuts := range map[int64]bool{0: true, maxUnreadBytes: false} {
+		c, now := &pipeline{server: new(Server)}, time.Second
+		c.unread.Store(unread)
+		for ; now < 10*time.Second; now += 10 * time.Millisecond {
+			c.tellGate(now, overload.Calls{First: 10, Later: 100, Waited: 100 * time.Second})
+		}
+		if c.server.gate.Shut(now) != shuts {
+			t.Errorf("with %d bytes unread, the gate is shut: %t", unread, !shuts)
+		}
 	}
 }
