@@ -180,3 +180,10 @@ func TestLargeRepliesOfKeysAndGetExWaitForRoom(t *testing.T) {
 		hosttest.Eventually(t, "the room is given back", func() bool { return r.unread.Load() == 0 })
 	}
 }
+
+func TestASmallNodeTakesFewerClients(t *testing.T) {
+	s := &Server{cfg: Config{MaxClients: 20_000, MemoryLimit: 64 << 20}}
+	if most := s.MaxClients(); most*connectionBytes > 64<<20 {
+		t.Errorf("a node of 64 MiB takes %d clients", most)
+	}
+}

@@ -28,6 +28,10 @@ const (
 	// minSpareFiles is the least of the file descriptors that clients may not have. It
 	// is for the journal, links, HTTP connections and clients being turned away.
 	minSpareFiles = 512
+	// An idle connection takes connectionBytes, or secureConnectionBytes. Together they may take
+	// connectionsBytes and a share of the memory limit, out of what a process may occupy beyond that.
+	connectionBytes, secureConnectionBytes = 8 << 10, 16 << 10
+	connectionsBytes, connectionsShare     = 48 << 20, 8
 	// maxReservedFiles bounds the table of descriptors that is made at the start, to 512 KiB.
 	maxReservedFiles = 1 << 16
 	// maxNameBytes bounds a connection's name, and that of its library.
