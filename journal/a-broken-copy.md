@@ -23,8 +23,6 @@ The second rule matters most after `recover`. A wiped region whose source was aw
 
 The mark in the third came from reading. An atomic write's value keeps its version however late it is applied, so a copy could skip it and leave the asker with the mark alone.
 
-`HoldsThrough` tells the operator's commands how far a replica has every other region's writes. The regional cut cannot, since a seal raises it.
-
 **Not chosen:** to clear every founder, whose disk may be the last copy after a loss of power; or to delay the horizon, without which settled records show too early.
 
 **A wrong guess:** that resets of a link would leave the same hole. The founder still has a recent answer then, and asks again. The story for that passes without the fix, and stays as a guard.

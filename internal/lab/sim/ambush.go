@@ -12,6 +12,12 @@ import (
 func (w *world) ambush(m *machine) {
 	m.mapsFrom = w.now + w.length
 	w.moveReplicas(m)
+	// A newcomer sends fences only if the old holder does not answer it.
+	for _, g := range w.groups(m.region) {
+		if i, _, ok := g.Find(m.id); ok && g[i].Next.Node != 0 && g[i].Next.Node != m.id {
+			w.cutPipes(w.between(0, second), m.pipes[w.machine(g[i].Next.Node).index])
+		}
+	}
 	for _, other := range w.regions[m.region] {
 		other.ambushed = other != m && !other.damaged
 	}

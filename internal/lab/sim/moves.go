@@ -7,6 +7,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // drain has the planner move m's replicas to others, until the run heals.
@@ -14,6 +15,22 @@ func (w *world) drain(m *machine) {
 	w.strike("drain", m)
 	w.control.draining = m
 	w.planMoves(m.region)
+}
+
+// loseDiskDuringMove strikes m at some moment of the moves that have just begun. A move is
+// no fault, unless it gives a node its own replica again, which stops that.
+func (w *world) loseDiskDuringMove(m *machine, d stamp.Time) {
+	for _, g := range w.groups(m.region) {
+		if slices.ContainsFunc(g[:], func(s topology.Replica) bool { return s.Next.Node == s.Holder.Node }) {
+			return
+		}
+	}
+	w.after(w.between(0, 150*ms), func() {
+		if !w.healed {
+			m.damage()
+			w.restartAfter(m, d)
+		}
+	})
 }
 
 // planMoves takes one step of the real planner in a region that has moves to make.

@@ -9,8 +9,9 @@ import (
 // joining is how a replica becomes active, after a restart or on a new node.
 // It keeps asking the other two how they stand, and then does one of these:
 //
-//   - Both are active: it catches up, has both fence its last incarnation,
-//     closes above what they had closed, and copies all that they then held.
+//   - Both are active: it catches up. If its last incarnation still runs on another
+//     node, it succeeds that. Otherwise it has both fence that, closes above what they
+//     had closed, and copies all that they then held.
 //   - It and another have provably complete copies, and nobody knows better: it resumes.
 //   - Another has just founded an epoch that names it: it copies and starts.
 //   - None of those can happen: the three refound the group.
@@ -37,6 +38,7 @@ type joining struct {
 	fenced bool
 	goal   wire.Marks
 
+	succession
 	refounding
 }
 
@@ -123,7 +125,7 @@ func (s *Replica) decide() {
 	replaced := func(x *answer) bool {
 		return x != nil && x.Complete && x.Members[s.id.Replica].Inc>>grantShift > uint64(s.grant)
 	}
-	s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil)
+	s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil) || s.awaitsHeir()
 	if s.superseded {
 		s.phase, s.fenced = wire.Waiting, false
 		return

@@ -136,23 +136,6 @@ func (s *Replica) ended(r stamp.Region, watermark stamp.Time) bool {
 // holdsAll reports whether the replica has all that is left of region r's history.
 func (s *Replica) holdsAll(r stamp.Region) bool { return s.ended(r, s.watermark[r]) && !s.endsInGap(r) }
 
-// HoldsThrough returns the time up to which the replica has every write of the shard's other
-// regions. It is zero while the replica is inactive, or lacks some of a retired region's.
-func (s *Replica) HoldsThrough() stamp.Time {
-	if s.phase != wire.Active {
-		return 0
-	}
-	through := stamp.Never
-	for r := range s.remotes {
-		if s.env.Retired&(1<<r) == 0 {
-			through = min(through, s.watermark[r])
-		} else if !s.holdsAll(r) {
-			return 0
-		}
-	}
-	return through
-}
-
 // pollRetired begins a round for each retired region that has not ended here.
 func (s *Replica) pollRetired() {
 	for r := range regionsIn(s.env.Retired) {

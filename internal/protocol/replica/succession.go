@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// succession is how a replica moves from a node that still serves it. A takeover needs both
+// peers to fence the old holder, and if one crashes in between, the other is left alone.
+//
+// So the old holder fences itself. It stops for good, and gives one heir all that it holds and
+// has promised. The heir goes on as the same copy, as if that had been paused, and each peer
+// takes it on without a word from the other. Only a holder that is silent is fenced by its peers.
+type succession struct {
+	// predecessor is who both peers take to be the replica, if that is on another node.
+	predecessor wire.Member
+	// expectedAt is when that was learnt, or it last answered that it is active. It is zero
+	// once it has answered otherwise.
+	expectedAt stamp.Time
+	// givenUpAt is since when the replica has been ready to fence it.
+	givenUpAt stamp.Time
+	// succeeding says that the replica has caught up, and asks for its place.
+	succeeding bool
+	// bequeathed says that this replica has just handed itself over.
+	bequeathed bool
+}
+
+func (s *Replica) notePredecessor(a, b *answer) {
+	known := a.Members[s.id.Replica]
+	if known.Node != b.Members[s.id.Replica].Node || known.Node == s.env.Self {
+		known = wire.Member{}
+	}
+	if known != s.predecessor {
+		s.succession = succession{predecessor: known, expectedAt: s.env.Mono}
+	}
+}
+
+func (s *Replica) expectsBequest() bool {
+	return s.predecessor.Node != 0 && s.expectedAt != 0 && s.env.Mono-s.expectedAt <= answerLife
+}
+
+// askPredecessor asks how it stands, and for its place once the replica has caught up.
+func (s *Replica) askPredecessor() {
+	if s.phase != wire.Waiting || s.predecessor.Node == 0 {
+		return
+	}
+	purpose := wire.Inquire
+	if s.succeeding {
+		purpose = wire.Succeed
+	}
+	s.send(s.predecessor.Node, s.newProbe(purpose, s.predecessor.Inc))
+}
+
+func (s *Replica) hearPredecessor(from topology.NodeID, m *wire.Answer) {
+	if from != s.predecessor.Node {
+		return
+	}
+	s.expectedAt = 0
+	if m.Phase == wire.Active && m.Members[m.Replica].Inc == s.predecessor.Inc {
+		s.expectedAt, s.givenUpAt = s.env.Mono, 0
+	}
+}
+
+// mayFence reports whether a replica that has caught up has no predecessor to wait for. If it
+// has given one up, both peers must have answered since, or one may be dead already.
+func (s *Replica) mayFence(a, b *answer) bool {
+	if s.expectsBequest() {
+		return false
+	}
+	if s.predecessor.Node == 0 {
+		return true
+	}
+	s.givenUpAt = earliest(s.givenUpAt, s.env.Mono)
+	return min(a.askedAt, b.askedAt) >= s.givenUpAt
+}
+
+// bequeath hands the replica over to a later claim, unless that has yet to be sent some of
+// what is committed. It reports whether it did.
+func (s *Replica) bequeath(heir topology.NodeID, m *wire.Probe) bool {
+	inc := m.Members[m.Replica].Inc
+	if s.phase != wire.Active || m.Target != s.inc() || inc>>grantShift <= uint64(s.grant) || !s.shipAll(heir, s.home) {
+		return false
+	}
+	for r := range s.remotes {
+		if !s.shipAll(heir, r) {
+			return false
+		}
+	}
+	bequest := &wire.Bequest{Heir: inc, Answer: *s.describe(m.Round), Uncommitted: runOf(s.own().after(s.own().firm))}
+	bequest.Closed, bequest.Lineages = max(s.closed, s.lastFrom), s.local().lineages()
+	s.send(heir, bequest) // it leaves only once the journal has what follows
+	s.stepDown()
+	s.bequeathed, s.superseded = true, true
+	return true
+}
+
+// shipAll sends a subscriber what it lacks of region r, and reports whether that is all.
+func (s *Replica) shipAll(node topology.NodeID, r stamp.Region) bool {
+	i := slices.IndexFunc(s.subs, func(sub subscription) bool { return sub.node == node && sub.origin == r })
+	if i < 0 {
+		return false
+	}
+	sub := &s.subs[i]
+	s.ship(sub, stepsAtOnce*s.env.Tuning.BacklogStep)
+	return sub.sent.Covers(s.origins[r].held()) && sub.vouched >= s.watermark[r]
+}
+
+// awaitsHeir reports whether peers may have yet to hear of the replica's heir. To take the
+// place back meanwhile would fence that off.
+func (s *Replica) awaitsHeir() bool { return s.bequeathed && s.env.Mono-s.since < takingPatience }
+
+func (s *Replica) onBequest(from topology.NodeID, m *wire.Bequest) {
+	if s.phase != wire.Waiting || from != s.predecessor.Node || m.Heir != s.inc() || m.Replica != s.id.Replica {
+		return
+	}
+	s.expectedAt, s.source = 0, 0
+	run, own := &m.Uncommitted, s.own()
+	if !s.holds(&m.Marks) || s.local().forked || !s.followBranches(s.home, s.id.Replica, run, m.Lineages[m.Replica].Over(run)) {
+		return
+	}
+	own.dropUncommitted()
+	s.saveMeta()
+	for _, e := range run.Entries {
+		if e.Seq == own.last+1 { // a peer may have passed on the first ones
+			own.put(e)
+			s.noteLogged(e)
+		}
+	}
+	s.journalEntries(s.id.Replica, own.after(own.firm))
+	s.endAudit()
+	s.inheritDoubts()
+	s.lastFrom = max(s.lastFrom, m.Closed)
+	s.raiseClosed(max(m.Closed, s.watermark[s.home]))
+	s.id = m.Identity
+	s.id.Earlier = slices.Clone(m.Earlier)
+	s.reincarnate(m.Heir)
+	s.activate(s.closed)
+}
