@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 )
@@ -18,6 +20,20 @@ const (
 
 func refusal(what, why string) error { return fmt.Errorf("ERR %s is not supported: %s", what, why) }
 
+// djangoIncrement is in the script of django-redis's incr and decr.
+const djangoIncrement = "redis.call('INCRBY', KEYS[1], ARGV[1])"
+
+var errNoIncrement = errors.New("LOADING django-redis's incr and decr are not supported: " + readsThenWrites)
+
+// withoutFallback returns the refusal of a command. django-redis meets an ordinary error with GET and
+// SET, which loses updates unseen. It passes on LOADING, which redis-py counts as the connection's failure.
+func withoutFallback(refusal error, args [][]byte) error {
+	if is(args[0], "EVAL") && len(args) > 1 && bytes.Contains(args[1], []byte(djangoIncrement)) {
+		return errNoIncrement
+	}
+	return refusal
+}
+
 func refusedCommands() (table []*command) {
 	for _, group := range []struct {
 		why     string
@@ -34,7 +50,7 @@ func refusedCommands() (table []*command) {
 	} {
 		for name := range strings.FieldsSeq(group.names) {
 			err := refusal(strings.ToUpper(name), group.why)
-			table = append(table, &command{name, func(*conn, [][]byte) error { return err }, -1, noNode | unsupported, group.lastKey, anyone, nil})
+			table = append(table, &command{name, func(_ *conn, args [][]byte) error { return withoutFallback(err, args) }, -1, noNode | unsupported, group.lastKey, anyone, nil})
 		}
 	}
 	return table
