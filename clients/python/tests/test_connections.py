@@ -7,13 +7,15 @@ import socket
 import ssl
 import time
 import weakref
+from contextlib import closing
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 from conftest import Cluster, fails
 
-from waypoint import HEADER, AsyncClient, Client, MessageId, WaypointError
+from waypoint import HEADER, AsyncClient, Client, MessageId, WaypointError, _asyncio
 from waypoint._connection import Connection
 from waypoint._health import Health
 from waypoint._resp import Decoder, Status
@@ -118,3 +120,40 @@ def test_nothing_follows_a_refused_password_to_a_server_without_users(cluster: C
     time.sleep(0.3)
     with Client(cluster.addrs) as cache:
         assert cache.get("stranger") is None
+
+
+@pytest.mark.filterwarnings("ignore::DeprecationWarning")  # of a fork beside threads
+def test_forked_async_client_leaves_its_parents_connection_alone(cluster: Cluster) -> None:
+    async def local_ports() -> set[int]:
+        assert await cache.get("never set") is None
+        return {port for port, connection in made.items() if connection.sound}
+
+    def note(connection: _asyncio._Connection, transport: asyncio.BaseTransport) -> None:
+        made[transport.get_extra_info("sockname")[1]] = connection
+        opened(connection, transport)
+
+    made: dict[int, _asyncio._Connection] = {}
+    cache, opened = AsyncClient(cluster.addrs), _asyncio._Connection.connection_made
+    with closing(asyncio.new_event_loop()) as loop, mock.patch.object(_asyncio._Connection, "connection_made", note):
+        parents = loop.run_until_complete(local_ports())
+        if not (child := os.fork()):
+            status = 2
+            try:
+                own = loop.run_until_complete(local_ports())
+                status = 0 if own and own.isdisjoint(parents) else 1
+            finally:
+                os._exit(status)
+        assert os.waitpid(child, 0)[1] == 0
+        loop.run_until_complete(local_ports())
+        loop.run_until_complete(cache.close())
+
+
+def test_socket_that_takes_nothing_is_not_spun_on(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    def take_nothing(sock: socket.socket, data: bytes) -> int:
+        assert time.monotonic() < give_up_at, "the call outlasted its timeout"
+        return 0
+
+    give_up_at = time.monotonic() + 10
+    monkeypatch.setattr(socket.socket, "send", take_nothing)
+    with Client(cluster.addrs, timeout=0.2) as cache, fails("UNAVAILABLE"):
+        cache.get("never set")

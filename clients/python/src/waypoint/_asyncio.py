@@ -57,6 +57,8 @@ class _Connection(Connection, asyncio.BufferedProtocol):
         self.watch()
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        if self._inherited:
+            raise ConnectionAbortedError("it is the parent process's")  # which keeps the loop from reading
         if self._buffer[: len(_TAKEN)] != _TAKEN:
             self.close()
         return self._buffer

@@ -27,7 +27,6 @@ class _Connection(Connection):
     sock: socket.socket | None = None
 
     def __init__(self, endpoint: Endpoint, turn: int) -> None:
-        self.pid = os.getpid()
         self.events = 0
         """What the socket must be ready for before the next `advance`."""
         self._unsent = bytearray()
@@ -90,8 +89,8 @@ class _Connection(Connection):
         if not self.open or not self.sock:
             return
         try:
-            while self._unsent:
-                del self._unsent[: self.sock.send(self._unsent)]
+            while self._unsent and (sent := self.sock.send(self._unsent)):  # gevent's full TLS socket sends none
+                del self._unsent[:sent]
         except _NOT_READY:
             pass
         except OSError as error:
@@ -129,8 +128,8 @@ class _Pool:
             self._idle.clear()  # what became of one connection has likely become of all
             self._turn += 1
         with suppress(IndexError):
-            while (connection := self._idle.pop()).pid != os.getpid():
-                pass  # a forked worker must not share its parent's sockets
+            while not (connection := self._idle.pop()).sound:
+                pass
             return connection.send(commands, bulk)
         self._endpoint.health.dialled()
         return _Connection(self._endpoint, self._turn).send(commands, bulk)

@@ -5,6 +5,7 @@ dead, or its server is, whatever other connections to the same address may say.
 """
 
 import math
+import os
 import time
 from abc import ABC, abstractmethod
 from collections import deque
@@ -69,7 +70,7 @@ class Connection(ABC):
     """Its transport calls `opened`, `received` and `broke`, and `look` at each `next_look`."""
 
     def __init__(self, health: Health, greeting: Sequence[Sequence[Word]]) -> None:
-        self.health = health
+        self.health, self._pid = health, os.getpid()
         self._bulk = False  # whether large values stretch its round trips, which then say nothing of the server
         self.silent = self.closed = self.open = False
         self._in_step = False
@@ -101,7 +102,12 @@ class Connection(ABC):
     @property
     def sound(self) -> bool:
         """Whether it may take more commands."""
-        return not self.closed and not self._in_step
+        return not self.closed and not self._in_step and not self._inherited
+
+    @property
+    def _inherited(self) -> bool:
+        """A forked worker must not use its parent's sockets: each would read the other's replies."""
+        return self._pid != os.getpid()
 
     @property
     def spoke(self) -> bool:
