@@ -9,6 +9,11 @@ const MAX_LEAD_MS = 100;
 
 const wallLead = () => Date.now() - performance.now();
 
+let latestOffset: number | undefined;
+
+/** Cluster time by the last clock that a server has told it, or else the wall clock's. */
+export const clusterNow = () => (latestOffset === undefined ? Date.now() : latestOffset + performance.now());
+
 /** Follows cluster time, in milliseconds, on the monotonic clock. The wall clock only tells it when to ask again. */
 export class Clock {
   #offset = 0;
@@ -40,6 +45,7 @@ export class Clock {
    */
   follow(server: number, sent: number): void {
     this.#offset = Math.min(Math.max(this.#offset, server - performance.now()), server - sent);
+    latestOffset = this.#offset;
   }
 }
 

@@ -4,6 +4,7 @@ import math
 import re
 import secrets
 import time
+from typing import ClassVar
 
 MAX_DOUBT = 0.05
 """The longest round trip that tells the time well enough, and the largest jump of the wall clock that is ignored."""
@@ -19,6 +20,9 @@ def _wall_lead() -> float:
 
 class Clock:
     """Follows cluster time on the monotonic clock. The wall clock only tells it when to ask again."""
+
+    latest: ClassVar["Clock | None"] = None
+    """The last that a server has told the time."""
 
     def __init__(self) -> None:
         self._offset = -math.inf
@@ -41,6 +45,12 @@ class Clock:
         The clock moves only as far as that proves it wrong, so a reply that sat out a stall does no harm.
         """
         self._offset = min(max(self._offset, server - time.monotonic()), server - sent)
+        Clock.latest = self
+
+
+def cluster_now() -> float:
+    """Cluster time for those who have no client, or else the wall clock's."""
+    return Clock.latest.now() if Clock.latest else time.time()
 
 
 class WriteId:

@@ -29,6 +29,7 @@ class Session:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tokens: dict[str, None] = {}  # an ordered set
+        self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
         self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
         self._in_cookies = False  # a browser is to keep its tokens, each of which then takes a cookie
         self._streaming = False  # its response has left with the token, and has yet to end
@@ -144,9 +145,16 @@ def join(tokens: Sequence[str]) -> str:
 
 def token_in(headers: Headers) -> str | None:
     """Joins every copy of the header. A message that was copied for a retry may have an older one beside the newest."""
-    pairs = headers.items() if isinstance(headers, Mapping) else headers
-    copies = [_text(value) for name, value in pairs if _text(name).lower() == HEADER and value is not None]
+    copies = copies_of(HEADER, pairs_of(headers))
     return ".".join(copies) if copies else None
+
+
+def pairs_of(headers: Headers) -> list[tuple[str | bytes, object]]:
+    return list(headers.items() if isinstance(headers, Mapping) else headers)
+
+
+def copies_of(header: str, pairs: Iterable[tuple[str | bytes, object]]) -> list[str]:
+    return [_text(value) for name, value in pairs if _text(name).lower() == header and value is not None]
 
 
 def _text(field: object) -> str:

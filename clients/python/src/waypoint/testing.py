@@ -58,7 +58,7 @@ class _Model:
         self.elapsed = 0.0
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
-        self._messages: dict[int, tuple[int, str]] = {}  # those of such writes, by their places
+        self._messages: dict[int, tuple[int, str, str]] = {}  # those of such writes, by their places
         self._lock = threading.Lock()
 
     async def close(self) -> None:
@@ -100,7 +100,7 @@ class _Model:
         return _token(_past(words[token_at]) | _past(self._delivered[write].decode()))
 
     def _refuse_if_superseded(self, keys: Sequence[Word], past: int, write_id: str) -> None:
-        sent, senders = message = _message(write_id)
+        sent, senders, _ = message = _message(write_id)
         for place, write in enumerate(self.writes):
             known = (past & ~_past(senders)) >> place & 1
             if known and write.key in keys and write.made_at * 1e6 > sent and self._messages.get(place) != message:
@@ -174,9 +174,10 @@ def _written_keys(words: Sequence[Word]) -> list[Word]:
     return [change[1] for change in _changes(words[2:])] if words[0] == "WP.ATOMIC" else [words[1]]
 
 
-def _message(write_id: str) -> tuple[int, str]:
-    """When it was sent, and its token."""
-    return int(write_id.partition("+")[0]), write_id.partition("@")[2]
+def _message(write_id: str) -> tuple[int, str, str]:
+    """When it was sent, its token, and its stamp."""
+    when, _, token = write_id.partition("@")
+    return int(when.partition("+")[0]), token, when.partition(":")[2]
 
 
 def _option(options: Sequence[Word], name: str, default: object) -> Any:
