@@ -37,9 +37,13 @@ func (h *hang) look(position uint32, behind bool, round, span time.Duration, now
 	return h.hung != was
 }
 
-// watchRelay leaves a relay that hangs, and takes it back once it reads again.
+// watchRelay leaves a relay that is stopping or hangs, and takes back one that reads again.
 func (l *Links) watchRelay() {
-	if l.relay == nil {
+	if l.relay == nil || l.left {
+		return
+	}
+	if l.left = l.board.leaving.Load(); l.left {
+		l.offerAll()
 		return
 	}
 	position, behind := l.relay.out.Behind()

@@ -1,0 +1,25 @@
+# Relays slowed the way back from a forgetful firewall
+
+Found by an independent test of guards and transport, by a model.
+
+## How it showed
+
+With relays and 225 ms between regions, one write took 1.7 to 3 s to cross after a firewall forgot its connections. Without relays it takes 0.8 s.
+
+## The cause
+
+There were two. The node's own connections were idle, so it began to doubt them only after it had given up on the relay. And it gave up after 400 ms and a "trip", which was the length of the path's trial. That included the relays' own handshake, and came to nearly a second.
+
+## The fix
+
+A relayed path to another region sends a header on its own connection every 100 ms, so both waits overlap. The trip is the least that an acknowledgement has taken.
+
+The first change alone gave 2.37, 2.5 and 1.44 s. With both, six tries gave 0.88, 0.96, 0.96, 0.99, 1.01 and 1.55 s. **So the second is still missed at times.** The 1.55 s followed resets, and is untraced. Leaving the relay a trip sooner is the next thing to try; it needs a saturated fleet to show that paths do not then leave sound relays.
+
+## Tests
+
+`TestARelayedPathToAnotherRegionKeepsItsOwnConnectionInUse` and `TestASlowTrialDoesNotLengthenTheWaitForAStalledRelay`.
+
+## Cost
+
+Ten small packets a second from a node to each counterpart.
