@@ -21,7 +21,7 @@ type regionalCut struct {
 	aggregator *cut.Aggregator
 	listeners  []*peer
 	cutShards
-	// poll is set while one is under way.
+	// poll is set from the first one on.
 	poll *cut.Poll
 	// cutDue says that a report has come since the cut was last computed.
 	cutDue                  bool

@@ -55,7 +55,7 @@ func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) (risen bool) {
 		n.sendCut(from, false)
 	}
 	if m.Poll {
-		n.answerPoll(func(answer *wire.Reach) { n.send(n.peer(from), 0, answer) })
+		n.answerPoll(m.Asked, func(answer *wire.Reach) { n.send(n.peer(from), 0, answer) })
 	}
 	n.env.Cut.Merge(&m.Cut)
 	risen = n.cutQuery.open && n.env.Cut != n.cutQuery.short

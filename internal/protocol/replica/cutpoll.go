@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -11,50 +12,63 @@ import (
 
 // A fresh read must show a local write once its dependencies have arrived in the
 // region. It may not sooner, or its session would wait for them at another shard. The
-// regional cut says what has arrived, but is a little old. So a read for which that
-// matters has the node poll the region, and goes by the answer. It never waits for
-// the dependencies themselves, which anyone can make up.
+// regional cut says what has arrived, but is a little old, and leaves out what only one
+// replica of some shard has, though a client may have read it there. So a read for which
+// that matters has the node poll the region, and goes by the answers to a poll that is
+// later than itself. It does not wait for the dependencies themselves, which anyone can
+// make up, unless it Insists.
 
 // CutPoll is how the replicas ask the node for a poll.
 type CutPoll struct {
-	// Due says that the node is to send one.
-	Due bool
-	// Reads wait for it up to the monotonic time until, and next is when another may begin.
-	until, next stamp.Time
-	// asked has the watermarks that have been polled for. To ask again would tell
-	// little, and would go on for as long as a partition did.
-	asked stamp.Vector
+	// Due says that the node is to send one, and AskedAt is the monotonic time of the last.
+	Due     bool
+	AskedAt stamp.Time
+	Found   cut.Finding
 }
 
-// End lets the reads go on, and allows another poll at the monotonic time next.
-func (p *CutPoll) End(next stamp.Time) { p.until, p.next = 0, next }
-
-// awaitsPoll reports whether a fresh read is to wait for a poll, which it may begin.
+// awaitsPoll reports whether a fresh read is to wait, and may ask for a poll. It raises view
+// if the read needs what a poll has found.
 func (s *Replica) awaitsPoll(req *wire.Request, view *mvcc.View, waited stamp.Time) bool {
-	p, patience := &s.env.CutPoll, s.env.Tuning.Stream
-	arrived := s.arrivals()
-	arrived[s.home] = 0
-	open := s.env.Mono < p.until
-	mayBegin := waited < patience && s.env.Mono >= p.next && !p.asked.Covers(&arrived)
-	if !open && !mayBegin || !s.cutHides(req.Keys, view) {
+	p, came, coming := &s.env.CutPoll, s.env.Mono-waited, s.mayArrive(req, view)
+	if !s.hidesWithin(req.Keys, view, &coming) {
 		return false
 	}
-	if !open {
-		p.Due, p.until, p.next = true, s.env.Mono+patience, s.env.Mono+2*patience
-		p.asked.Merge(&arrived)
+	arrived := view.At
+	arrived.Merge(&p.Found.Arrived)
+	arrived.Limit(&coming)
+	if p.Found.Most >= came-ReadWait && !s.gap.Open() && s.hidesWithin(req.Keys, view, &arrived) {
+		if view.At = arrived; !s.hidesWithin(req.Keys, view, &coming) {
+			return false
+		}
+	}
+	// A paused node is not waited for as long as a group that is silent.
+	if p.Found.All >= came || p.Found.Most >= came && waited >= s.env.Tuning.Stream || waited >= ReadWait/2 {
+		return req.Insists
+	}
+	if p.AskedAt < came {
+		p.Due = true
 		s.wake()
 	}
 	return true
 }
 
-// cutHides reports whether view hides a local write of one of the keys, though its
-// dependencies have reached this replica.
-func (s *Replica) cutHides(keys [][]byte, view *mvcc.View) bool {
-	arrived := s.arrived(view)
-	if arrived == view.At {
-		return false
+// mayArrive returns the furthest that a read's view might come by waiting. The cut is
+// exact for a region that is cut off, once the horizon has caught up with it.
+func (s *Replica) mayArrive(req *wire.Request, view *mvcc.View) stamp.Vector {
+	coming := view.At
+	for r := range s.otherRegions {
+		if req.Insists || s.env.Cut[r] != s.store.Horizon[r] || s.env.Listen(nil, r) != Unheard {
+			coming[r] = stamp.Never
+		}
 	}
-	return slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, &arrived) })
+	s.env.Clamp(&coming)
+	return coming
+}
+
+// hidesWithin reports whether view hides a local write of one of the keys, whose
+// dependencies are within deps.
+func (s *Replica) hidesWithin(keys [][]byte, view *mvcc.View, deps *stamp.Vector) bool {
+	return *deps != view.At && slices.ContainsFunc(keys, func(key []byte) bool { return s.store.Hides(keyspace.Hash(key), key, view, deps) })
 }
 
 // arrived returns how far the view will reach once the cut has caught up. A cut that
