@@ -4,9 +4,13 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/alecthomas/kong"
 
@@ -53,12 +57,26 @@ func main() {
 	if len(os.Args) == 1 {
 		os.Args = append(os.Args, "--help")
 	}
-	command := kong.Parse(&cli{},
+	parser := kong.Must(&cli{},
 		kong.Name("waypoint"),
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": "waypoint " + version.String(), "dev_dir": devDir},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
+	parser.FatalIfErrorf(checkText(os.Args[1:], os.Environ()))
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
 	command.FatalIfErrorf(command.Run())
+}
+
+// checkText refuses what the parser would silently turn into other text.
+func checkText(args, environment []string) error {
+	own := slices.DeleteFunc(environment, func(setting string) bool { return !strings.HasPrefix(setting, "WAYPOINT_") })
+	for _, text := range slices.Concat(args, own) {
+		if !utf8.ValidString(text) {
+			return fmt.Errorf("%q is not valid UTF-8", text)
+		}
+	}
+	return nil
 }
