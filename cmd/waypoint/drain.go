@@ -12,7 +12,7 @@ type drainCmd struct {
 }
 
 func (*drainCmd) Help() string {
-	return `A drained node leaves the cluster once it is stopped. The replicas of a node that is down are rebuilt at once. The drain goes on if this command is interrupted; "waypoint add" takes it back.`
+	return `A drained node leaves the cluster once it is stopped, and is still drained if it comes back. The replicas of a node that is down are rebuilt at once. The drain goes on if this command is interrupted; "waypoint add" takes it back.`
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {

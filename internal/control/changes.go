@@ -11,7 +11,7 @@ import (
 func (s *State) sameAs(o *State) bool {
 	return !s.Scopes.Newer(o.Scopes) && s.Founding == o.Founding && s.Closed == o.Closed && s.WoundDown == o.WoundDown &&
 		slices.Equal(s.Nodes, o.Nodes) && slices.Equal(s.Groups, o.Groups) &&
-		slices.Equal(s.Target, o.Target) && slices.Equal(s.Draining, o.Draining) && slices.Equal(s.Voters, o.Voters) &&
+		slices.Equal(s.Target, o.Target) && slices.Equal(s.Draining, o.Draining) && slices.Equal(s.Voters, o.Voters) && slices.Equal(s.Forgotten, o.Forgotten) &&
 		slices.Equal(s.Invited, o.Invited) && slices.EqualFunc(s.Charters, o.Charters, func(p, q packet) bool { return p.Index == q.Index })
 }
 
@@ -29,7 +29,7 @@ func (s *State) Replicas(id topology.NodeID) (count int) {
 func logChanges(log *slog.Logger, old, next *State) {
 	for _, n := range next.Nodes {
 		if was, ok := old.Member(n.Name); !ok {
-			log.Info("admitted a node", "member", n.Name, "zone", n.Zone, "addr", n.PeerAddr)
+			log.Info("admitted a node", "member", n.Name, "zone", n.Zone, "addr", n.PeerAddr, "drained", slices.Contains(next.Draining, n.ID))
 		} else if was != n {
 			log.Info("a node has new addresses", "member", n.Name, "addr", n.PeerAddr)
 		}

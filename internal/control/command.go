@@ -217,6 +217,9 @@ func (t *tenure) execute(c Command) (err error) {
 
 func (s *State) setDraining(names []string, drain bool, present Present) error {
 	for _, name := range names {
+		if !drain {
+			s.Forgotten = slices.DeleteFunc(s.Forgotten, func(forgotten string) bool { return forgotten == name })
+		}
 		m, ok := s.Member(name)
 		if i := slices.Index(s.Draining, m.ID); ok && drain && i < 0 {
 			s.Draining = append(s.Draining, m.ID)

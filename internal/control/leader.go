@@ -9,7 +9,6 @@ import (
 	"github.com/hashicorp/raft"
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -209,7 +208,7 @@ func (t *tenure) govern() (calm bool, err error) {
 	}
 	next.Charters = slices.DeleteFunc(next.Charters, func(first packet) bool { return all[first.Index].Version > first.Version })
 	next.Invited = slices.DeleteFunc(next.Invited, func(region string) bool { return all.named(region) != nil })
-	if home.hasMajority(v.present.has) {
+	if home.mayMove(v.present) {
 		t.place(next, v)
 	} else {
 		t.since = time.Now()
@@ -246,8 +245,7 @@ func (t *tenure) place(next *State, v view) {
 	next.Founding = next.Founding && len(plan.Down(next.Groups, nodes)) > 0
 	for _, n := range list {
 		if n.Health == plan.Dead && n.Draining && next.Replicas(n.ID) == 0 && !next.Votes(n.Name) && next.Target.Load()[n.ID] == 0 {
-			next.Nodes = slices.DeleteFunc(next.Nodes, func(m topology.Node) bool { return m.ID == n.ID })
-			next.Draining = slices.DeleteFunc(next.Draining, func(id topology.NodeID) bool { return id == n.ID })
+			next.forget(n.Node)
 		}
 	}
 }

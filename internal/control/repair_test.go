@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -260,5 +261,65 @@ func TestTheNodeThatLinksTwoOthersStays(t *testing.T) {
 		c.expect("groups", list[0].state().Groups, before)
 		c.locked(func() { list[1].unheard, list[2].unheard = 0, 0 })
 		c.must(drain.result())
+	})
+}
+
+func TestADrainOutlastsSilence(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(6, "a")
+		a, leaving := list[0].admin(), []string{"a04", "a05", "a06"}
+		c.must(a.Drain(c.Context(), leaving))
+		c.cut(1, list[3], list[4])
+		list[5].kill()
+		time.Sleep(deadAfter)
+		c.expect("members", len(list[0].state().Nodes), 3)
+		c.must(a.Drain(c.Context(), leaving))
+		c.must(a.SafeToStop(c.Context(), leaving))
+		c.refused(a.Drain(c.Context(), []string{"a07"}), "no node named")
+
+		c.cut(0, list...)
+		start(list[5])
+		time.Sleep(3 * deadAfter)
+		c.expect("members", len(list[0].state().Nodes), 6)
+		c.expect("replicas of a node that stays", list[0].replicas(), shards)
+		c.must(a.Add(c.Context(), leaving))
+		c.expect("replicas once the drain is taken back", list[0].replicas(), shards/2)
+	})
+}
+
+func TestAZoneWithMostOfTheHoldersIsReplaced(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(9, "a")
+		a := list[1].admin()
+		c.must(a.Drain(c.Context(), []string{"a05", "a06", "a08", "a09"}))
+		c.settle(5 * time.Second)
+		for _, m := range slices.Concat(list[:1], list[3:]) {
+			m.kill()
+		}
+		added := c.define("a", 10, 10, 3)[0]
+		added.cfg.Self.Zone = "new"
+		start(added)
+		before := list[1].state().Groups
+		time.Sleep(12 * deadAfter)
+		c.expect("groups without the operator's word", list[1].state().Groups, before)
+		c.must(a.Drain(c.Context(), []string{"a01", "a04", "a07"}))
+		c.expect("replicas", added.replicas(), shards)
+	})
+}
+
+func TestRestartLeavesNoNodeOutUnsaid(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(4, "a", "b")
+		a, spare := list[0].admin(), list[3]
+		c.cut(1, spare)
+		time.AfterFunc(5*time.Second, func() { c.cut(0, spare) })
+		c.must(a.Restart(c.Context(), []string{"a04"}, "", false))
+		c.expect("starts", spare.snapshot().starts, 2)
+
+		c.cut(1, spare)
+		c.refused(a.Restart(c.Context(), []string{"a04"}, "", false), "did not answer")
+		c.refused(a.Restart(c.Context(), nil, "a", false), "did not answer")
+		c.expect("starts of another", list[1].snapshot().starts, 2)
+		c.refused(a.Restart(c.Context(), []string{"a01", "b01"}, "a", false), `"b01" is in region "b"`)
 	})
 }

@@ -53,7 +53,7 @@ type Vitals struct {
 	Writes     uint64        `json:"writes"`
 	// Keys counts those of each shard that the node has a replica of.
 	Keys map[keyspace.Shard]int `json:"keys,omitempty"`
-	// Holds has the replica.Status.Holds of each shard that the node serves.
+	// Holds has the replica.Status.Holds of each of those shards.
 	Holds  map[keyspace.Shard]stamp.Vector `json:"holds,omitempty"`
 	Scopes node.ScopesStatus               `json:"scopes,omitzero"`
 }
@@ -77,27 +77,13 @@ func (a *Agent) report(vitals bool) Report {
 	if host != nil {
 		status := host.Status()
 		r.Ready = status.Ready
-		r.Replicas = plan.Replicas{Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{}, Unheard: map[keyspace.Shard]uint8{}}
+		r.Replicas = plan.Describe(status.Replicas)
 		if step := a.cfg.MemoryLimit / memorySteps; step > 0 {
 			r.UsedBytes, r.MaxBytes = (status.MemoryBytes-status.LogBytes)/step*step, a.cfg.MemoryLimit/100*fullPercent
 		}
 		v.Keys, v.Holds = map[keyspace.Shard]int{}, map[keyspace.Shard]stamp.Vector{}
 		for _, held := range status.Replicas {
-			v.Keys[held.Shard] = held.Keys
-			switch {
-			case held.Serving:
-				r.Serving[held.Shard], v.Holds[held.Shard] = held.Grant, held.Holds
-				if held.Unheard != 0 {
-					r.Unheard[held.Shard] = held.Unheard
-				}
-			case held.State == replica.Superseded:
-				r.Superseded[held.Shard] = held.Grant
-			default:
-				r.Waiting = append(r.Waiting, held.Shard)
-			}
-			if held.Refounding {
-				r.Refounding = append(r.Refounding, held.Shard)
-			}
+			v.Keys[held.Shard], v.Holds[held.Shard] = held.Keys, held.Holds
 		}
 		a.warnIfAwaitsOperator(status.Replicas)
 		v.Now, v.Cut, v.Writes, v.Scopes = status.Now, status.Cut, status.Counters.Writes, status.Scopes

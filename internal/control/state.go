@@ -24,7 +24,10 @@ type State struct {
 	// Issued counts the NodeIDs given out.
 	Issued   int               `json:"issued"`
 	Draining []topology.NodeID `json:"draining,omitempty"`
-	Target   plan.Target       `json:"target"`
+	// Forgotten names the latest nodes that were drained, fell silent and left the list.
+	// One that comes back is still drained, since its operator may stop it at any time.
+	Forgotten []string    `json:"forgotten,omitempty"`
+	Target    plan.Target `json:"target"`
 	// GrantFloor is below every Grant yet to be given.
 	GrantFloor uint16 `json:"grant_floor,omitempty"`
 	// Voters includes everyone in the Raft configuration.
@@ -82,7 +85,7 @@ func (s *State) Votes(name string) bool {
 func (s *State) draft() *State {
 	d := *s
 	d.Nodes, d.Draining, d.Voters = slices.Clone(s.Nodes), slices.Clone(s.Draining), slices.Clone(s.Voters)
-	d.Invited, d.Charters = slices.Clone(s.Invited), slices.Clone(s.Charters)
+	d.Invited, d.Charters, d.Forgotten = slices.Clone(s.Invited), slices.Clone(s.Charters), slices.Clone(s.Forgotten)
 	return &d
 }
 
@@ -101,17 +104,44 @@ func (s *State) admit(n topology.Node) {
 		n.ID = topology.MakeID(s.Index, s.Issued)
 	}
 	s.Nodes = append(s.Nodes, n)
+	if i := slices.Index(s.Forgotten, n.Name); i >= 0 {
+		s.Forgotten, s.Draining = slices.Delete(s.Forgotten, i, i+1), append(s.Draining, n.ID)
+	}
+}
+
+// forget takes a drained node out of a draft.
+func (s *State) forget(n topology.Node) {
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(m topology.Node) bool { return m.ID == n.ID })
+	s.Draining = slices.DeleteFunc(s.Draining, func(id topology.NodeID) bool { return id == n.ID })
+	s.Forgotten = append(s.Forgotten[max(len(s.Forgotten)+1-maxForgotten, 0):], n.Name)
 }
 
 // hasMajority reports whether over half of the nodes with replicas are present.
 func (s *State) hasMajority(present func(name string) bool) bool {
-	load, count := plan.TargetOf(s.Groups).Load(), 0
+	return s.hasMajorityWithout(present, nil)
+}
+
+// hasMajorityWithout does not count the absence of some nodes.
+func (s *State) hasMajorityWithout(present func(name string) bool, excused []topology.NodeID) bool {
+	load, lead := plan.TargetOf(s.Groups).Load(), 0
 	for _, n := range s.Nodes {
-		if load[n.ID] > 0 && present(n.Name) {
-			count++
+		switch {
+		case load[n.ID] == 0:
+		case present(n.Name):
+			lead++
+		case !slices.Contains(excused, n.ID):
+			lead--
 		}
 	}
-	return 2*count > len(load)
+	return lead > 0
+}
+
+// mayMove reports whether a leader that hears from these nodes may move replicas. Draining
+// a silent node is the operator's word that it is dead. Should that be wrong, no other Raft
+// group can move a replica either, as long as every group has two replicas here.
+func (s *State) mayMove(present Present) bool {
+	return s.hasMajority(present.has) ||
+		s.hasMajorityWithout(present.has, s.Draining) && len(plan.Down(s.Groups, plan.Index(s.Planned(present)))) == 0
 }
 
 // check refuses a State that would make its readers index out of range.

@@ -45,10 +45,8 @@ func Check(cfg Config) (Summary, error) {
 	if err := cfg.complete(hostname); err != nil {
 		return Summary{}, err
 	}
-	for _, p := range cfg.ports() {
-		if _, _, err := cfg.resolve(p); err != nil {
-			return Summary{}, err
-		}
+	if err := cfg.checkListeners(); err != nil {
+		return Summary{}, err
 	}
 	if cfg.Keys != "" {
 		if _, err := secure.Open(cfg.Keys, cfg.TLSName, slog.New(slog.DiscardHandler)); err != nil {
@@ -61,6 +59,26 @@ func Check(cfg Config) (Summary, error) {
 		Listen: [3]string{cfg.Listen, cfg.PeerListen, cfg.HTTPListen},
 	}, nil
 }
+
+// checkListeners refuses two listeners on one port, however their hosts are spelt.
+func (c *Config) checkListeners() error {
+	var taken []*net.TCPAddr
+	for _, p := range c.ports() {
+		local, _, err := c.resolve(p)
+		if err != nil {
+			return err
+		}
+		if local.Port != 0 && slices.ContainsFunc(taken, func(other *net.TCPAddr) bool {
+			return other.Port == local.Port && (other.IP.Equal(local.IP) || everyHost(other) || everyHost(local))
+		}) {
+			return fmt.Errorf("--%s: the port of %s is given twice", p.flag, p.addr)
+		}
+		taken = append(taken, local)
+	}
+	return nil
+}
+
+func everyHost(addr *net.TCPAddr) bool { return addr.IP == nil || addr.IP.IsUnspecified() }
 
 // Binary returns what is now at the name by which this process was started. The
 // system's own record of the executable would follow a file that was renamed.
@@ -116,9 +134,6 @@ func (d *daemon) checkPorts(next *Summary) error {
 	for i, p := range d.cfg.ports() {
 		addr := next.Listen[i]
 		host, port, _ := net.SplitHostPort(addr)
-		if port != "0" && slices.Contains(next.Listen[:i], addr) {
-			return fmt.Errorf("--%s: %s is given twice", p.flag, addr)
-		}
 		if slices.Contains(own, port) {
 			addr = net.JoinHostPort(host, "0")
 		}

@@ -123,15 +123,16 @@ type batch struct {
 	names  []string
 }
 
-// locate sorts names by region, and returns apart those that no region has.
+// locate sorts names by region, and returns apart those that no region has. A region still
+// has a node that was drained and has left.
 func (a *Admin) locate(ctx context.Context, names []string) (batches []batch, unknown []string, err error) {
 	regions, err := a.live(ctx)
 	unknown = slices.Clone(names)
 	for _, s := range regions {
 		b := batch{region: s.Name}
-		for _, n := range s.Nodes {
-			if slices.Contains(names, n.Name) {
-				b.names = append(b.names, n.Name)
+		for _, name := range names {
+			if _, member := s.Member(name); member || slices.Contains(s.Forgotten, name) && !anyHas(regions, name) {
+				b.names = append(b.names, name)
 			}
 		}
 		unknown = slices.DeleteFunc(unknown, func(name string) bool { return slices.Contains(b.names, name) })
@@ -140,6 +141,13 @@ func (a *Admin) locate(ctx context.Context, names []string) (batches []batch, un
 		}
 	}
 	return batches, unknown, err
+}
+
+func anyHas(regions []*control.State, name string) bool {
+	return slices.ContainsFunc(regions, func(s *control.State) bool {
+		_, member := s.Member(name)
+		return member
+	})
 }
 
 // members is locate for names that must all be known.
@@ -175,10 +183,18 @@ func (r region) obstacle() string {
 	if r.leader() == "" {
 		return "; the region has no leader"
 	}
+	for _, n := range r.Nodes {
+		if r.present[n.Name] == nil && r.nodes.Irreplaceable(n.ID, r.Groups) {
+			return fmt.Sprintf("; %q does not answer, and no node can take its place: start it, or another in zone %q or a new one", n.Name, n.Zone)
+		}
+	}
 	if silent := r.silentHolder(); silent != "" {
 		return "; " + silent
 	}
 	for _, n := range r.Nodes {
+		if slices.Contains(r.Draining, n.ID) && r.Target.Load()[n.ID] > 0 && r.nodes.Irreplaceable(n.ID, r.Groups) {
+			return fmt.Sprintf("; no node can take the place of %q: start one in zone %q or a new one", n.Name, n.Zone)
+		}
 		for shard, g := range r.Groups {
 			if _, _, has := g.Find(n.ID); !has && slices.Contains(r.Target[shard][:], n.ID) && !r.nodes.HasRoom(n.ID, g, 1) {
 				return fmt.Sprintf("; %q has no memory for more replicas", n.Name)

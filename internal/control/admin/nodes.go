@@ -36,7 +36,7 @@ func (a *Admin) Add(ctx context.Context, names []string) error {
 
 func (a *Admin) balanced(r region, names []string) bool {
 	for _, name := range names {
-		if m, _ := r.Member(name); r.present[name] == nil || slices.Contains(r.Draining, m.ID) {
+		if m, member := r.Member(name); !member || r.present[name] == nil || slices.Contains(r.Draining, m.ID) {
 			a.say("%s: waiting for %q to report", r.Name, name)
 			return false
 		}
@@ -57,7 +57,7 @@ func (a *Admin) balanced(r region, names []string) bool {
 }
 
 // Drain moves every replica and vote off the named nodes. Once stopped, they leave
-// the map.
+// the map. One that comes back gets no replica until Add names it.
 func (a *Admin) Drain(ctx context.Context, names []string) error {
 	batches, err := a.members(ctx, names)
 	if err != nil {

@@ -11,6 +11,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
+// rollCall is how long Restart waits for a silent node, before it goes on without.
+const rollCall = 10 * time.Second
+
 // SafeToStop returns nil if the named nodes can all be stopped now, and leave
 // each of their groups with two replicas serving.
 func (a *Admin) SafeToStop(ctx context.Context, names []string) error {
@@ -71,7 +74,7 @@ func (r region) safeToStop(names []string) error {
 
 // Restart restarts nodes in turn, each when that is safe: the named ones, or
 // else all of one region, or else all. Those that have run longest go first, so
-// a second run begins where an interrupted one ended.
+// a second run begins where an interrupted one ended. It fails in the end if some did not answer.
 func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone bool) error {
 	batches, err := a.members(ctx, names)
 	if err != nil {
@@ -86,25 +89,22 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 			batches = append(batches, batch{region: s.Name})
 		}
 	}
-	batches = slices.DeleteFunc(batches, func(b batch) bool { return only != "" && b.region != only })
+	elsewhere := func(b batch) bool { return only != "" && b.region != only }
+	if i := slices.IndexFunc(batches, elsewhere); i >= 0 && len(names) > 0 {
+		return fmt.Errorf("%q is in region %q, not in %q; no node was restarted", batches[i].names[0], batches[i].region, only)
+	}
+	batches = slices.DeleteFunc(batches, elsewhere)
 	if len(batches) == 0 {
 		return fmt.Errorf("there is nothing to restart in a region %q", only)
 	}
 	var due []*control.Report
+	var skipped []string
 	for _, b := range batches {
-		r, err := a.survey(ctx, b.region)
+		reports, silent, err := a.callRoll(ctx, b)
 		if err != nil {
 			return err
 		}
-		for _, n := range r.Nodes {
-			if report := r.present[n.Name]; b.names != nil && !slices.Contains(b.names, n.Name) {
-				continue
-			} else if report == nil {
-				a.say("%s: skipping %q, which does not answer", r.Name, n.Name)
-			} else {
-				due = append(due, report)
-			}
-		}
+		due, skipped = append(due, reports...), append(skipped, silent...)
 	}
 	// Each node checks again in its turn. Asking all first keeps a mistake from leaving half of them changed.
 	for _, r := range due {
@@ -127,7 +127,37 @@ func (a *Admin) Restart(ctx context.Context, names []string, only string, byZone
 			return err
 		}
 	}
+	if len(skipped) > 0 {
+		return fmt.Errorf("%q did not answer, and may still run as before; restart them by name, or drain them", skipped)
+	}
 	return nil
+}
+
+// callRoll returns the reports of a batch's nodes, or of all its region's if it names none,
+// and the names of those that stay silent.
+func (a *Admin) callRoll(ctx context.Context, b batch) (reports []*control.Report, silent []string, err error) {
+	began := time.Now()
+	err = a.watch(ctx, b.region, func(r region) (bool, error) {
+		names := b.names
+		if names == nil {
+			for _, n := range r.Nodes {
+				names = append(names, n.Name)
+			}
+		}
+		reports, silent = nil, nil
+		for _, name := range names {
+			if report := r.present[name]; report != nil {
+				reports = append(reports, report)
+			} else {
+				silent = append(silent, name)
+			}
+		}
+		if len(silent) > 0 {
+			a.say("%s: waiting a little for %q to answer", r.Name, silent)
+		}
+		return len(silent) == 0 || time.Since(began) > rollCall, nil
+	})
+	return reports, silent, err
 }
 
 func (a *Admin) restartTogether(ctx context.Context, turn []*control.Report, progress string) error {

@@ -11,6 +11,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 )
@@ -34,7 +35,9 @@ type Replicas struct {
 	Superseded map[keyspace.Shard]uint16 `json:"superseded,omitempty"`
 	// Unheard has, for a shard that is served, a bit for each other replica that is silent.
 	Unheard map[keyspace.Shard]uint8 `json:"unheard,omitempty"`
-	// Waiting lists the rest.
+	// Partly has those of the other shards that are served for some sets of regions.
+	Partly map[keyspace.Shard]Part `json:"partly,omitempty"`
+	// Waiting lists those that are neither Serving nor Superseded.
 	Waiting []keyspace.Shard `json:"waiting,omitempty"`
 	// Refounding lists those of them that the node is refounding, and that need at most the operator's word.
 	Refounding []keyspace.Shard `json:"refounding,omitempty"`
@@ -42,6 +45,40 @@ type Replicas struct {
 	// replicas may bring it to, or zero for no limit.
 	UsedBytes int64 `json:"used_bytes,omitempty"`
 	MaxBytes  int64 `json:"max_bytes,omitempty"`
+}
+
+// Part is the sets for which a shard is served, and under which Grant.
+type Part struct {
+	Grant uint16           `json:"grant"`
+	Sets  topology.SetMask `json:"sets"`
+}
+
+// Describe sums up a node's replicas, one for each range of slots.
+func Describe(replicas []replica.Status) Replicas {
+	r := Replicas{
+		Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{},
+		Unheard: map[keyspace.Shard]uint8{}, Partly: map[keyspace.Shard]Part{},
+	}
+	for _, held := range replicas {
+		switch {
+		case held.Serving:
+			r.Serving[held.Shard] = held.Grant
+		case held.State == replica.Superseded:
+			r.Superseded[held.Shard] = held.Grant
+		default:
+			r.Waiting = append(r.Waiting, held.Shard)
+		}
+		if held.Partly != 0 {
+			r.Partly[held.Shard] = Part{held.Grant, held.Partly}
+		}
+		if held.Unheard != 0 {
+			r.Unheard[held.Shard] = held.Unheard
+		}
+		if held.Refounding {
+			r.Refounding = append(r.Refounding, held.Shard)
+		}
+	}
+	return r
 }
 
 // Node is a member as the planner sees it.
@@ -86,8 +123,8 @@ func (t ReplicaSet) without(i int) pair {
 }
 
 func holders(g topology.Group) (t ReplicaSet) {
-	for i, replica := range g {
-		t[i] = replica.Holder.Node
+	for i, place := range g {
+		t[i] = place.Holder.Node
 	}
 	return t
 }
@@ -118,8 +155,8 @@ func (t Target) Load() map[topology.NodeID]int {
 // Remaining counts the replicas that have yet to move for groups to meet t.
 func (t Target) Remaining(groups []topology.Group) (replicas int) {
 	for s, g := range groups {
-		for _, replica := range g {
-			if replica.Next.Node != 0 || !t[s].has(replica.Holder.Node) {
+		for _, place := range g {
+			if place.Next.Node != 0 || !t[s].has(place.Holder.Node) {
 				replicas++
 			}
 		}
@@ -159,8 +196,8 @@ func (ns Nodes) Serves(shard int, c topology.Claim) bool {
 // rebuild that filled it would turn a lost copy into OOM for every writer.
 func (ns Nodes) HasRoom(id topology.NodeID, g topology.Group, replicas int) bool {
 	var replicaBytes int64
-	for _, replica := range g {
-		if holder := ns.byID[replica.Holder.Node]; len(holder.Serving) > 0 {
+	for _, place := range g {
+		if holder := ns.byID[place.Holder.Node]; len(holder.Serving) > 0 {
 			replicaBytes = max(replicaBytes, holder.UsedBytes/int64(len(holder.Serving)))
 		}
 	}
@@ -168,24 +205,34 @@ func (ns Nodes) HasRoom(id topology.NodeID, g topology.Group, replicas int) bool
 	return n.MaxBytes == 0 || n.UsedBytes+int64(replicas)*replicaBytes <= n.MaxBytes
 }
 
-// Copies counts the replicas of a group that are being served.
-func (ns Nodes) Copies(shard int, g topology.Group) (copies int) {
-	for _, replica := range g {
-		if ns.Serves(shard, replica.Holder) || ns.Serves(shard, replica.Next) {
-			copies++
-		}
+// served returns the sets for which a claim on a shard is being served.
+func (ns Nodes) served(shard int, c topology.Claim) topology.SetMask {
+	if ns.Serves(shard, c) {
+		return topology.AllSets
 	}
-	return copies
+	if n := ns.byID[c.Node]; n.Health == Alive && n.Partly[keyspace.Shard(shard)].Grant == c.Grant {
+		return n.Partly[keyspace.Shard(shard)].Sets
+	}
+	return 0
+}
+
+// Copies counts the replicas of a group that are being served, by either node of a move.
+func (ns Nodes) Copies(shard int, g topology.Group) int {
+	var served [topology.Replicas]topology.SetMask
+	for i, place := range g {
+		served[i] = ns.served(shard, place.Holder) | ns.served(shard, place.Next)
+	}
+	return topology.Copies(served)
 }
 
 // Parted reports whether some replica of a group is served by a node that does not hear
 // another. Such two serve only for as long as the third links them. Zero replicas do not count.
 func (ns Nodes) Parted(shard int, g topology.Group) bool {
 	var present, unheard uint8
-	for i, replica := range g {
-		if replica.Holder.Node != 0 {
+	for i, place := range g {
+		if place.Holder.Node != 0 {
 			present |= 1 << i
-			unheard |= ns.byID[replica.Holder.Node].Unheard[keyspace.Shard(shard)] | ns.byID[replica.Next.Node].Unheard[keyspace.Shard(shard)]
+			unheard |= ns.byID[place.Holder.Node].Unheard[keyspace.Shard(shard)] | ns.byID[place.Next.Node].Unheard[keyspace.Shard(shard)]
 		}
 	}
 	return present&unheard != 0

@@ -98,6 +98,10 @@ func (w *world) step() (changed bool) {
 					w.Fatalf("shard %d: %v does not outrank %v", shard, replica, earlier)
 				}
 			}
+			// A move that waits may be turned back to its holder's zone. It then waits on.
+			if to, from := ns.byID[replica.Next.Node], ns.byID[replica.Holder.Node]; was.Next.Node != 0 && to.ID != from.ID && to.Zone == from.Zone && ns.Serves(shard, replica.Holder) {
+				continue
+			}
 			for j, other := range g {
 				if j != i && (!ns.Serves(shard, other.Holder) || other.Next.Node != 0 && ns.Serves(shard, replica.Holder)) {
 					w.Fatalf("shard %d moves replica %d while another is out or moving: %v", shard, i, g)

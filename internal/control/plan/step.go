@@ -82,9 +82,53 @@ func (m *mover) repair(shard int) {
 		case m.byID[replica.Holder.Node].Health == Alive:
 			m.start(shard, i, replica.Holder.Node)
 		default:
-			m.advance(shard, i)
+			m.replace(shard, i)
 		}
 	}
+}
+
+// replace finds a node for a dead one's replica. While another replica is moving between
+// zones, the group takes up three without it, and these may be all that its target has.
+// Then any node that fits will do for now. If there is none, the move is given to a node in
+// the zone that it began in, which frees the other.
+func (m *mover) replace(shard, i int) {
+	g := m.groups[shard]
+	if slices.ContainsFunc(m.target[shard][:], func(id topology.NodeID) bool { return m.joins(id, g, i) }) {
+		m.advance(shard, i, m.target[shard][:])
+		return
+	}
+	if anyone := m.fitting(g, i); len(anyone) > 0 {
+		m.advance(shard, i, anyone)
+		return
+	}
+	for j, moving := range g {
+		// Once the newcomer serves any set, its holder does not, and there is no way back.
+		if j != i && moving.Next.Node != 0 && m.Serves(shard, moving.Holder) {
+			from, to := m.byID[moving.Holder.Node], m.byID[moving.Next.Node]
+			m.advance(shard, j, slices.DeleteFunc(m.fitting(g, j), func(id topology.NodeID) bool {
+				return id == from.ID || m.byID[id].Zone != from.Zone || to.Zone == from.Zone
+			}))
+		}
+	}
+}
+
+// fitting returns the open nodes that could be replica i of g, the least loaded first.
+func (ns Nodes) fitting(g topology.Group, i int) (ids []topology.NodeID) {
+	for _, n := range ns.list {
+		if n.open() && ns.joins(n.ID, g, i) {
+			ids = append(ids, n.ID)
+		}
+	}
+	slices.SortStableFunc(ids, func(a, b topology.NodeID) int { return len(ns.byID[a].Serving) - len(ns.byID[b].Serving) })
+	return ids
+}
+
+// Irreplaceable reports whether a node has a replica that no open node's zone would fit.
+func (ns Nodes) Irreplaceable(id topology.NodeID, groups []topology.Group) bool {
+	return slices.ContainsFunc(groups, func(g topology.Group) bool {
+		i, _, has := g.Find(id)
+		return has && len(ns.fitting(g, i)) == 0
+	})
 }
 
 func (m *mover) rebalance(shard int) {
@@ -94,7 +138,7 @@ func (m *mover) rebalance(shard int) {
 		}
 	}
 	for i, replica := range m.groups[shard] {
-		if !m.target[shard].has(replica.Holder.Node) && m.othersServe(shard, i) && m.advance(shard, i) {
+		if !m.target[shard].has(replica.Holder.Node) && m.othersServe(shard, i) && m.advance(shard, i, m.target[shard][:]) {
 			return
 		}
 	}
@@ -106,10 +150,10 @@ func (m *mover) othersServe(shard, i int) bool {
 	return m.Copies(shard, g) == topology.Replicas-1 && !m.Parted(shard, g)
 }
 
-// advance starts to move a replica to a node of the target, if one can take it now.
-func (m *mover) advance(shard, i int) bool {
+// advance starts to move a replica to the first of some nodes that can take it now.
+func (m *mover) advance(shard, i int, to []topology.NodeID) bool {
 	g := m.groups[shard]
-	for _, id := range m.target[shard] {
+	for _, id := range to {
 		if m.byID[id].open() && m.copying[id] < CopiesPerNode && m.joins(id, g, i) && m.HasRoom(id, g, m.copying[id]+1) {
 			m.start(shard, i, id)
 			return true

@@ -172,7 +172,7 @@ func (s *Survey) region(r stamp.Region, region *topology.Region) Region {
 		if group.Serving == topology.Replicas {
 			out.Whole++
 		}
-		if last := len(out.Groups) - 1; last >= 0 && out.Groups[last].Replicas == group.Replicas {
+		if last := len(out.Groups) - 1; last >= 0 && out.Groups[last].Replicas == group.Replicas && out.Groups[last].Serving == group.Serving {
 			out.Groups[last].LastShard = shard
 		} else {
 			out.Groups = append(out.Groups, group)
@@ -183,12 +183,14 @@ func (s *Survey) region(r stamp.Region, region *topology.Region) Region {
 
 func (s *Survey) group(shard int, replicas topology.Group) (group Group, keys int) {
 	group.FirstShard, group.LastShard = shard, shard
+	var served [topology.Replicas]topology.SetMask
 	for i, place := range replicas {
 		out := Replica{Node: s.name(place.Holder.Node), State: "silent", MovingTo: s.name(place.Next.Node)}
 		for _, id := range []topology.NodeID{place.Holder.Node, place.Next.Node} {
 			status, ok := s.replica(id, shard)
+			served[i] |= status.Served()
 			switch {
-			case ok && status.Serving:
+			case served[i] == topology.AllSets:
 				out.State = Serving
 			case ok && id == place.Holder.Node && status.State == replica.Active:
 				out.State = "catching up"
@@ -197,11 +199,9 @@ func (s *Survey) group(shard int, replicas topology.Group) (group Group, keys in
 			}
 			keys = max(keys, status.Keys)
 		}
-		if out.State == Serving {
-			group.Serving++
-		}
 		group.Replicas[i] = out
 	}
+	group.Serving = topology.Copies(served)
 	return group, keys
 }
 

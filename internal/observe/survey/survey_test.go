@@ -105,6 +105,17 @@ func TestProblemsNameTheirCause(t *testing.T) {
 				report.Cut[0] = now - 5*stamp.Second
 			}
 		}, []string{"99 links between us-east and us-west", "us-west is 5.0 s behind on writes from us-east"}},
+		"a closed region": {func(s *Survey) { s.Map.Regions[1].Closed = true },
+			[]string{"us-west is being retired, and refuses every client"}},
+		"a move that has passed on one set, beside a dead node": {func(s *Survey) {
+			held, spare := &s.Reports[west].Replicas[0], topology.MakeID(1, 100)
+			held.Serving, held.Partly = false, ^topology.SetMask(1)
+			s.Reports[spare].Replicas = []node.ReplicaStatus{{Shard: held.Shard, Partly: ^topology.SetMask(2)}}
+			group := &s.Map.Regions[1].Groups[held.Shard]
+			i, _, _ := group.Find(west)
+			group[i].Next.Node = spare
+			s.silence(topology.MakeID(1, 42), syscall.ECONNREFUSED)
+		}, []string{"no answer from us-west-42: down"}},
 		"rebooted behind a cut": {func(s *Survey) { s.Reports[west].Stranded = true },
 			[]string{"until other regions answer: us-west-41; to go on without them"}},
 		"refusing writes": {func(s *Survey) {

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -21,6 +22,22 @@ const Everywhere RegionSet = 0
 
 // Has reports whether region r is in the set.
 func (set RegionSet) Has(r stamp.Region) bool { return set == Everywhere || set&(1<<r) != 0 }
+
+// SetMask has a bit for Everywhere, and one for each of a table's Sets in turn. It says for
+// which of them a node serves a range of slots, since a move takes them over one by one.
+type SetMask uint32
+
+// AllSets has the bits of the sets that are yet to be made, too.
+const AllSets = ^SetMask(0)
+
+// Mask returns the bit of a set.
+func (s *Scopes) Mask(set RegionSet) SetMask { return 1 << (1 + slices.Index(s.Current().Sets, set)) }
+
+// Copies counts the replicas of a range of slots that serve, for the set that has fewest.
+func Copies(served [Replicas]SetMask) int {
+	a, b, c := served[0], served[1], served[2]
+	return Replicas - slices.Index([]SetMask{a & b & c, a&b | a&c | b&c, a | b | c, AllSets}, AllSets)
+}
 
 // ShardIn returns the shard of a set that has the slots of s.
 func (m *Map) ShardIn(set RegionSet, s keyspace.Shard) keyspace.Shard {
