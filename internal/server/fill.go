@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -86,8 +87,24 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	return c.start(r, node.Fill, args[1:2], args[3])
 }
 
-func (c *conn) wpRetain([][]byte) error {
-	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, plain(node.Retain))
+func (c *conn) wpRetain(args [][]byte) error {
+	r := plain(node.Retain)
+	r.Ticket.Lagging = forStandby(args)
+	if len(args) > 1 && !r.Ticket.Lagging {
+		r.free()
+		return badOption(args[len(args)-1])
+	}
+	return c.run(func(*request) { c.out = resp.AppendOK(c.out) }, r)
+}
+
+func forStandby(args [][]byte) bool { return len(args) == 2 && is(args[1], "STANDBY") }
+
+// mayRetain lets any writer keep tombstones for a standby's rows, since that is bounded.
+func mayRetain(user *access.User, cmd *command, args [][]byte) error {
+	if len(user.Write) == 0 || !forStandby(args) {
+		return nobody(user, cmd, args)
+	}
+	return nil
 }
 
 func parseRevision(text []byte) (mvcc.Revision, error) {

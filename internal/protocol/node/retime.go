@@ -41,6 +41,8 @@ func (n *entry) readForRetiming(op *Op) {
 func (n *entry) retimeFound(op *Op) {
 	found := &op.Results[0]
 	switch {
+	case found.retained && op.retiming == nil:
+		n.startWrite(op, 0) // an import may bring the value, with its old deadline; see mvcc.Touch
 	case !found.Found, op.retiming == nil && found.Expires == 0 && op.TTL == 0 && op.Deadline == 0:
 		n.finishRead(op)
 	case op.retiming == nil:
@@ -83,6 +85,9 @@ func (n *entry) startRetime(op *Op) {
 	}
 	op.request.Step, op.request.Retiming = wire.RetimeStep, id
 	op.request.Record = mvcc.Record{Version: op.retiming.target.Version, Expires: expires}
+	if !op.retiming.target.Found {
+		op.request.Record = mvcc.Touch(id)
+	}
 	n.startRound(op, wire.Write)
 }
 

@@ -56,7 +56,7 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, rd *R
 	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.outranked(hash, key, view), s.env.Mono) {
 		s.dateMiss(&miss, view)
 		if load.Probe {
-			miss.Floor = s.remembersSince()
+			miss.Floor = s.vouchesSince()
 		}
 		reply.Miss = &miss
 	}

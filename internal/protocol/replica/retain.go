@@ -12,19 +12,42 @@ import (
 // A renewal is an ordinary write of LeaseKey, and so outlives restarts and reaches every
 // region. A replica purges up to a time only once it has every write from before that
 // time, so none can purge past a renewal that it has not seen.
+//
+// Rows from a standby must lose to the deletes of the StandbyLag before they were read, too.
+// A lease of StandbyLeaseKey keeps tombstones just so much longer, however often it is renewed.
 
-// LeaseKey is the key, in every shard, whose version is the last renewal.
-var LeaseKey = []byte(keyspace.ReservedPrefix + "retain")
+// The version of each of these keys, in every shard, is its lease's last renewal.
+var (
+	LeaseKey        = []byte(keyspace.ReservedPrefix + "retain")
+	StandbyLeaseKey = []byte(keyspace.ReservedPrefix + "standby")
+)
 
-// retains reports whether the retention lease runs until a time.
-func (s *Replica) retains(at stamp.Time) bool {
-	lease, _ := s.store.Find(keyspace.Hash(LeaseKey), LeaseKey, &mvcc.Everything)
+// leased reports whether a key's lease runs until a time.
+func (s *Replica) leased(key []byte, at stamp.Time) bool {
+	lease, _ := s.store.Find(keyspace.Hash(key), key, &mvcc.Everything)
 	return lease.Version.Time != 0 && at <= lease.Version.Time+s.env.Tuning.Grace
 }
 
-// remembersSince returns the time from which the replica vouches that it has forgotten
-// no write. Without a lease that is Grace ago, even if the purge happens to lag.
-func (s *Replica) remembersSince() stamp.Time {
+// retains reports whether the retention lease runs until a time.
+func (s *Replica) retains(at stamp.Time) bool { return s.leased(LeaseKey, at) }
+
+// purgeable returns how far the leases let the purge go towards a time.
+func (s *Replica) purgeable(to stamp.Time) stamp.Time {
+	switch {
+	case s.retains(to):
+		return 0
+	case s.leased(StandbyLeaseKey, to):
+		return to - mvcc.StandbyLag
+	}
+	return to
+}
+
+// remembersSince returns the time after which the replica has forgotten no write, and lost none.
+func (s *Replica) remembersSince() stamp.Time { return max(s.purgeLine(), s.lastLoss()) }
+
+// vouchesSince returns how long ago a bulk fill's row may have been read. Without the
+// retention lease that is Grace ago, even if the purge happens to lag.
+func (s *Replica) vouchesSince() stamp.Time {
 	if s.retains(s.env.Now) {
 		return s.purgeLine()
 	}

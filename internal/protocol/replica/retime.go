@@ -10,6 +10,9 @@ import (
 // if this replica still has its value. Whatever replaced that version has then not
 // settled here, so its tombstone will outlast the change wherever that goes.
 func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
+	if req.Record.Flags&mvcc.Dead != 0 { // it found none; see mvcc.Touch
+		return req.Record, true
+	}
 	key := req.Keys[0]
 	hash, view := keyspace.Hash(key), mvcc.View{At: req.Cut}
 	view.At.Merge(&s.store.Horizon)
