@@ -36,7 +36,7 @@ func (n *admission) requestFor(t *token.Token, keys [][]byte, req *wire.Request)
 
 // floor is a view that every shard has probably reached.
 func (n *admission) floor() stamp.Vector {
-	floor := n.env.Cut
+	floor := n.env.Floor()
 	n.env.Clamp(&floor)
 	if len(n.replicas) > 0 && n.replicas[0].LocalFloor() > n.env.Now-2*replica.IdleBeat {
 		floor[n.home] = n.replicas[0].LocalFloor()
