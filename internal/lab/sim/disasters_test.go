@@ -215,7 +215,8 @@ func TestASessionThatOnlyWritesIsToldOfItsLoss(t *testing.T) {
 }
 
 // A write that depends on a lost one may be on a sound shard before anything fails.
-// It stays, and so does a session that never needs the lost shard.
+// It stays, and a session that never needs the lost shard still reads. That may not
+// write, since its token has the same times as one with a lost write in its past.
 func TestADisasterTakesNothingFromOtherShards(t *testing.T) {
 	direct(t, Disaster, []int{6}, func(p *plan) { p.shards = 2 }, func(w *world) {
 		const spared, doomed = 0, 1
@@ -227,7 +228,8 @@ func TestADisasterTakesNothingFromOtherShards(t *testing.T) {
 		w.giveUpAndRecover(doomed, victims)
 		w.runFor(second)
 		w.expect(node.ErrLost, w.get(others[0], doomed, writer))
-		w.set(others[1], spared+2, bystander)
+		w.shows(w.get(others[1], spared+2, bystander), dependent+1)
+		w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, spared, others[0], writer, nil)))
 		if read := w.get(others[2], spared, newSession()); !slices.Equal(read.got, []int{dependent}) {
 			w.failf("%v got w%v, not w%d", read, read.got, dependent)
 		}

@@ -51,21 +51,26 @@ func (s *Replica) awaitsInquest(a, b *answer) bool {
 	if !s.env.spreadSince(s.lackedUntil(a, b)) {
 		return true
 	}
-	// A replica that is out of reach may hold what seems to be lacking. A restored group that
-	// goes on without it hides nothing yet, and so must spread the times all the same.
-	if !s.heardEveryFarReplica() && (!s.mayHide() || !s.local().forked || s.lossIsProvisional()) {
-		return !s.mayHide()
+	// A replica that is out of reach may hold what seems to be lacking.
+	heardAll := s.heardEveryFarReplica()
+	if !heardAll && !s.mayHide() {
+		return true
 	}
+	// Whether or not the group hides its values, other shards must take no further dependent.
 	lacked := s.lackedTimes(a, b)
-	// A list that has forgotten the restart has forgotten what depends on it.
-	if s.env.Restarts.hiddenBy(s.home, lacked) != 0 || s.env.Restarts.Restarts.Forgot(lacked.To) {
-		s.verdict = AwaitsOperator
-		return !s.mayHide()
-	}
 	if lacked != s.announced {
 		s.announceDestroyed(lacked)
 		s.announced = lacked
 		s.roll.restart(s.env)
+	}
+	// A restored group that goes on without that replica hides nothing yet, and so needs the roll.
+	if !heardAll && (!s.local().forked || s.lossIsProvisional()) {
+		return false
+	}
+	// A list that has forgotten the restart has forgotten what depends on it.
+	if s.env.Restarts.hiddenBy(s.home, lacked) != 0 || s.env.Restarts.Restarts.Forgot(lacked.To) {
+		s.verdict = AwaitsOperator
+		return !s.mayHide()
 	}
 	s.cleared = s.roll.complete(s.env)
 	return !s.cleared && (!s.mayHide() || !s.roll.overdue(s.env))
