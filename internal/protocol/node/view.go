@@ -14,6 +14,10 @@ import (
 // that are about to be read, and starts req from it.
 func (n *admission) requestFor(t *token.Token, keys [][]byte, req *wire.Request) {
 	t.Visited |= 1 << n.home
+	req.Restart = 0
+	if known := n.env.Restarts.Restarts; known.Knows(t.Restart) && !known.Forgot(t.Restart) {
+		req.Restart = t.Restart
+	}
 	req.Before = n.crossRestart(t)
 	if len(t.Recent()) > 0 {
 		floor := n.floor()
