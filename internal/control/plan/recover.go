@@ -30,8 +30,7 @@ func Recover(old []topology.Group, target Target, nodes Nodes, floor uint16) ([]
 		g := &groups[shard]
 		p.assign(shard, holders(*g).sorted())
 		allBack := !slices.ContainsFunc(g[:], func(s topology.Replica) bool { return nodes.byID[s.Holder.Node].Health != Alive })
-		// The word is enough for such a group. New Grants would stop it for good, should
-		// this Raft group be a restored one whose decisions give way to those of the lost history.
+		// The word is enough for such a group, and new Grants would make it start over.
 		if allBack && slices.Contains(nodes.byID[g[0].Holder.Node].Refounding, keyspace.Shard(shard)) {
 			continue
 		}

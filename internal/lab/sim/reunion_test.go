@@ -72,28 +72,50 @@ func TestARestoreThatDestroysNothingLosesNoSession(t *testing.T) {
 	for _, ran := range []stamp.Time{200 * ms, 1200 * ms} {
 		t.Run(fmt.Sprint(ran.Duration()), func(t *testing.T) {
 			direct(t, Disaster, []int{3, 3}, func(p *plan) { p.shards, p.syncAlways = 2, true }, func(w *world) {
-				east := w.regions[0]
-				kept := w.setSoon(east[0], hold)
-				w.takeBackup(east)
-				w.awaitReady()
-				w.runFor(ran + w.between(0, second))
-				wrote := w.ask(w.issue(node.Op{Kind: node.Set}, fare, east[0], w.setSoon(east[0], fare).session, nil))
-				w.runFor(200 * ms)
-				mend, mendThird := w.cutBetween(east[:2], w.regions[1]), w.cutBetween(east[2:], w.regions[1])
-				w.restoreWhole(east)
-				markCopied(east)
-				startAll(east[:2])
-				w.runFor(3 * second)
-				startAll(east)
-				young := w.setSoon(east[0], cancelled)
-				w.runFor(second + w.between(0, second))
+				writes, mend, mendThird := w.restoreBehindACut(ran)
 				mendThird() // its audit may end before the others find the fork
 				w.after(pick(w.dice, 0, w.between(0, 600*ms)), mend)
-				w.readBack(wrote, 5*second, node.ErrTryAgain)
-				w.expectEverywhere(kept, wrote, young)
+				w.readBack(writes[1], 5*second, node.ErrTryAgain)
+				w.expectEverywhere(writes...)
 			})
 		})
 	}
+}
+
+// restoreBehindACut returns a write from before the backup, one of the history that ran after it,
+// and one of the new. The third node's link to the other region is mended apart.
+func (w *world) restoreBehindACut(ran stamp.Time) (writes []*call, mend, mendThird func()) {
+	east := w.regions[0]
+	kept := w.setSoon(east[0], hold)
+	w.takeBackup(east)
+	w.awaitReady()
+	w.runFor(ran + w.between(0, second))
+	wrote := w.ask(w.issue(node.Op{Kind: node.Set}, fare, east[0], w.setSoon(east[0], fare).session, nil))
+	w.runFor(200 * ms)
+	mend, mendThird = w.cutBetween(east[:2], w.regions[1]), w.cutBetween(east[2:], w.regions[1])
+	w.restoreWhole(east)
+	markCopied(east)
+	startAll(east[:2])
+	w.runFor(3 * second)
+	startAll(east)
+	young := w.setSoon(east[0], cancelled)
+	w.runFor(second + w.between(0, second))
+	return []*call{kept, wrote, young}, mend, mendThird
+}
+
+// Only the third replica knows how much of the earlier history the other region had.
+func TestARestartBeforeAReunionNeedsNoOperator(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, func(p *plan) { p.shards, p.syncAlways = 2, true }, func(w *world) {
+		w.control.away = true
+		writes, mend, mendThird := w.restoreBehindACut(1200 * ms)
+		mendThird()
+		w.runFor(w.between(300*ms, 600*ms))
+		mend()
+		w.runFor(w.between(0, 300*ms))
+		w.crashFor(w.regions[0][2], 10*ms)
+		w.runFor(5 * second)
+		w.expectEverywhere(writes...)
+	})
 }
 
 // New grants would stop the group for good, if its region's Raft group was restored too.

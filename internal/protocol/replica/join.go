@@ -61,7 +61,7 @@ func (s *Replica) Start(whole bool) {
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
 	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {
 		// It has promised nothing, and a founder may have named it.
-		s.grant = claim.Grant
+		s.grant, s.rank = claim.Grant, claim.Grant
 		s.deactivate()
 		return
 	}
@@ -69,18 +69,19 @@ func (s *Replica) Start(whole bool) {
 	if s.id.Complete && !s.doubts.Copied {
 		s.stoppedUnder = s.ceiling
 	}
-	s.grant = 0
+	s.rank = 0
 	s.Reclaim()
 }
 
 // Reclaim starts over if the map has changed this node's claim to the replica.
 func (s *Replica) Reclaim() {
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
+	s.grant = claim.Grant
 	if index == s.id.Replica {
 		// The map may be old, or may have dropped a later claim that this node
 		// had made as the holder. The replica is its own until it is fenced.
 		claim.Grant = max(claim.Grant, uint16(s.inc()>>grantShift))
-		if claim.Grant == s.grant {
+		if claim.Grant == s.rank {
 			return
 		}
 	}
@@ -89,7 +90,7 @@ func (s *Replica) Reclaim() {
 		s.own().dropUncommitted()
 		s.id = wire.Identity{Replica: index}
 	}
-	s.grant = claim.Grant
+	s.rank = claim.Grant
 	s.reincarnate(0)
 }
 
@@ -123,7 +124,7 @@ func (s *Replica) decide() {
 	a, b := s.heard(others[0]), s.heard(others[1])
 	// A holder is needed again if the group is refounded before the move ends.
 	replaced := func(x *answer) bool {
-		return x != nil && x.Complete && x.Members[s.id.Replica].Inc>>grantShift > uint64(s.grant)
+		return x != nil && x.Complete && x.Members[s.id.Replica].Inc>>grantShift > uint64(s.rank)
 	}
 	s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil) || s.awaitsHeir()
 	if s.superseded {

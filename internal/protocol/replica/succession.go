@@ -81,7 +81,7 @@ func (s *Replica) mayFence(a, b *answer) bool {
 // what is committed. It reports whether it did.
 func (s *Replica) bequeath(heir topology.NodeID, m *wire.Probe) bool {
 	inc := m.Members[m.Replica].Inc
-	if s.phase != wire.Active || m.Target != s.inc() || inc>>grantShift <= uint64(s.grant) || !s.shipAll(heir, s.home) {
+	if s.phase != wire.Active || m.Target != s.inc() || inc>>grantShift < uint64(s.rank) || !s.shipAll(heir, s.home) {
 		return false
 	}
 	for r := range s.remotes {
@@ -92,6 +92,7 @@ func (s *Replica) bequeath(heir topology.NodeID, m *wire.Probe) bool {
 	bequest := &wire.Bequest{Heir: inc, Answer: *s.describe(m.Round), Uncommitted: runOf(s.own().after(s.own().firm))}
 	bequest.Closed, bequest.Lineages = max(s.closed, s.lastFrom), s.local().lineages()
 	s.send(heir, bequest) // it leaves only once the journal has what follows
+	s.hearOf(s.id.Replica, m.Members[m.Replica])
 	s.stepDown()
 	s.bequeathed, s.superseded = true, true
 	return true

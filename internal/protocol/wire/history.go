@@ -180,14 +180,28 @@ type History struct {
 	Ceiling stamp.Time
 	// Uptime is the node's.
 	Uptime stamp.Intervals
+	// Audited is as in an Answer.
+	Audited stamp.Time
 }
 
 func (m *History) walk(c *codec) {
 	for r := range m.Lineages {
 		c.lineages(&m.Lineages[r])
 	}
-	small(c, &m.Forked, 1<<stamp.MaxRegions)
+	// Released journals have no Audited, so a bit above those of Forked says that it follows.
+	const audited = 1 << stamp.MaxRegions
+	word := uint16(m.Forked)
+	if m.Audited != 0 {
+		word |= audited
+	}
+	small(c, &word, 2*audited)
+	if c.reading {
+		m.Forked, m.Audited = uint8(word), 0
+	}
 	c.doubts(&m.Doubts)
 	c.time(&m.Ceiling)
 	c.intervals(&m.Uptime)
+	if word&audited != 0 {
+		c.time(&m.Audited)
+	}
 }
