@@ -1,5 +1,5 @@
 import { AsyncResource } from "node:async_hooks";
-import type { IncomingMessage, ServerResponse } from "node:http";
+import { type IncomingMessage, ServerResponse } from "node:http";
 import { Browser, MAX_HEADER_CHARS } from "./cookie.js";
 import { WaypointError } from "./errors.js";
 import { HEADER, Session } from "./session.js";
@@ -65,38 +65,52 @@ type Fields = Readonly<Record<string, unknown>> | readonly unknown[];
 
 const isFields = (arg: unknown): arg is Fields => typeof arg === "object" && arg !== null;
 
-/** Divides fields into the values of those with a name, and the others. */
-function split(fields: Fields, wanted: string): [values: string[], others: Fields] {
-  const values: string[] = [];
-  const isOther = ([name, value]: readonly unknown[]) => {
-    if (String(name).toLowerCase() !== wanted) return true;
-    values.push(...valuesOf(value));
-    return false;
-  };
-  if (!Array.isArray(fields)) return [values, Object.fromEntries(Object.entries(fields).filter(isOther))];
-  if (Array.isArray(fields[0])) return [values, fields.filter(isOther)];
-  return [values, fields.flatMap((name, i) => (i % 2 === 0 && isOther([name, fields[i + 1]]) ? [name, fields[i + 1]] : []))];
+type Field = readonly [name: string, value: unknown];
+
+function pairsOf(fields: Fields): Field[] {
+  if (!Array.isArray(fields)) return Object.entries(fields);
+  const pairs: unknown[][] = Array.isArray(fields[0]) ? fields : fields.flatMap((name, i) => (i % 2 === 0 ? [[name, fields[i + 1]]] : []));
+  return pairs.map(([name, value]) => [String(name), value]);
 }
 
 const valuesOf = (value: unknown) => (value === undefined ? [] : [value].flat().map(String));
 
 /** Moves the tokens among the fields, as a proxy relays them, into the session, and returns the other fields. */
-function takeTokens(fields: Fields, session: Session): Fields {
-  const [tokens, others] = split(fields, HEADER);
-  for (const token of tokens) session.relay(token);
-  return others;
+function takeTokens(fields: Fields, session: Session): Field[] {
+  const isToken = ([name]: Field) => name.toLowerCase() === HEADER;
+  for (const [, value] of pairsOf(fields).filter(isToken)) for (const token of valuesOf(value)) session.relay(token);
+  return pairsOf(fields).filter((field) => !isToken(field));
 }
 
-/** Adds the browser's cookies to the application's, and returns the arguments for `writeHead`, whose fields would replace them. */
-function setCookies(response: ServerResponse, args: unknown[], browser: Browser): unknown[] {
-  const header = (name: string) => {
-    const [given] = split(args.find(isFields) ?? {}, name);
-    return given.length > 0 ? given : valuesOf(response.getHeader(name));
-  };
+/** Gives the response the fields of a `writeHead`. Node would keep only the last of a repeated one, once any header is set. */
+function setFields(response: ServerResponse, fields: readonly Field[]): void {
+  const seen = new Set<string>();
+  for (const [name, value] of fields) {
+    if (name === "") continue;
+    response.setHeader(name, seen.has(name.toLowerCase()) ? [...valuesOf(response.getHeader(name)), ...valuesOf(value)] : (value as string));
+    seen.add(name.toLowerCase());
+  }
+}
+
+function setCookies(response: ServerResponse, browser: Browser): void {
+  const header = (name: string) => valuesOf(response.getHeader(name));
   const cookies = browser.cookies(header("cache-control").join());
-  if (cookies.length === 0) return args;
-  response.setHeader("set-cookie", [...header("set-cookie"), ...cookies]);
-  return args.map((arg) => (isFields(arg) ? split(arg, "set-cookie")[1] : arg));
+  if (cookies.length > 0) response.setHeader("set-cookie", [...header("set-cookie"), ...cookies]);
+}
+
+/** Throws what `writeHead` would, by calling it on a response that goes nowhere. Later, nobody could catch that. */
+function rehearse(response: ServerResponse, args: readonly unknown[]): void {
+  if (!(response instanceof ServerResponse)) return; // HTTP/2 has other rules
+  const trial = new ServerResponse(response.req);
+  setFields(trial, Object.entries(response.getHeaders()));
+  trial.statusMessage = response.statusMessage;
+  trial.writeHead(...(args as [number]));
+}
+
+/** The arguments of a `writeHead`: the status and its text, and the fields but for tokens. */
+interface Head {
+  line: unknown[];
+  fields: Field[];
 }
 
 /**
@@ -106,35 +120,42 @@ function setCookies(response: ServerResponse, args: unknown[], browser: Browser)
 function answerWithToken(response: ServerResponse, session: Session, browser?: Browser): void {
   const writeHead = response.writeHead.bind(response) as (...args: unknown[]) => ServerResponse;
   const addTrailers = response.addTrailers.bind(response) as (fields: Fields) => void;
-  let held: unknown[] | undefined;
+  let held: Head | undefined;
   let sending = false;
   let sentToken: string | undefined;
-  let trailers: Fields = {};
+  let trailers: Field[] = [];
 
-  const sendHead = (args: unknown[]) => {
+  const sendHead = ({ line, fields }: Head) => {
+    held = undefined;
+    setFields(response, fields);
     const relayed = response.getHeader(HEADER);
     if (relayed !== undefined) session.relay(String(relayed));
-    sentToken = session.exportToCaller();
-    if (browser && sentToken.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
-    else response.setHeader(HEADER, sentToken);
-    writeHead(...(browser ? setCookies(response, args, browser) : args));
+    const token = session.exportToCaller();
+    if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
+    else response.setHeader(HEADER, token);
+    if (browser) setCookies(response, browser);
+    writeHead(...line);
+    sentToken = token;
   };
 
-  response.writeHead = (status: number, ...rest: unknown[]) => {
-    const args = [status, ...rest.map((arg) => (isFields(arg) ? takeTokens(arg, session) : arg))];
+  response.writeHead = (...args: unknown[]) => {
     if (sentToken !== undefined) return writeHead(...args); // Node reports the mistake
+    if (held) return response;
+    const head = { line: args.filter((arg) => !isFields(arg)), fields: takeTokens(args.find(isFields) ?? {}, session) };
     if (sending) {
-      sendHead(args); // Node sends implicit headers through writeHead too
-    } else if (!held) {
-      held = args;
-      response.statusCode = status;
+      sendHead(head); // Node sends implicit headers through writeHead too
+    } else {
+      rehearse(response, args);
+      held = head;
+      response.statusCode = args[0] as number;
     }
     return response;
   };
   Object.defineProperty(response, "headersSent", { configurable: true, get: () => held !== undefined || sentToken !== undefined });
 
   response.addTrailers = (fields) => {
-    trailers = takeTokens(fields, session);
+    // In a list of pairs, Node takes one value for each.
+    trailers = takeTokens(fields, session).flatMap(([name, value]) => valuesOf(value).map((one): Field => [name, one]));
     addTrailers(trailers);
   };
 
@@ -142,10 +163,9 @@ function answerWithToken(response: ServerResponse, session: Session, browser?: B
     const send = response[method].bind(response) as (...args: unknown[]) => never;
     response[method] = (...args: unknown[]) => {
       sending = true;
-      if (held && sentToken === undefined) sendHead(held);
+      if (held) sendHead(held);
       if (method === "end" && sentToken !== undefined && sentToken !== session.exportToCaller()) {
-        const token = session.exportToCaller();
-        addTrailers(Array.isArray(trailers) ? [...trailers, [HEADER, token]] : { ...trailers, [HEADER]: token });
+        addTrailers([...trailers, [HEADER, session.exportToCaller()]]);
       }
       return send(...args);
     };

@@ -183,3 +183,31 @@ inSession("a signal still ends a request after a redirect", async (t) => {
   const url = await serve(t, (request, response) => (request.url === "/" ? response.writeHead(303, { location: "/hang" }).end() : controller.abort()));
   await assert.rejects(call(new Request(url, { signal: controller.signal })), { name: "AbortError" });
 });
+
+const badHeads: Record<string, (response: ServerResponse) => unknown> = {
+  value: (response) => response.writeHead(200, { "content-disposition": "attachment; filename=билет.pdf" }),
+  name: (response) => response.writeHead(200, ["a b", "c"]),
+  status: (response) => response.writeHead(20),
+  trailer: (response) => response.writeHead(200, { trailer: "sum", "content-length": 2 }),
+};
+
+for (const [what, writeHead] of Object.entries(badHeads)) {
+  inSession(`a bad ${what} is thrown by writeHead, and leaves the response to be sent`, async (t) => {
+    const url = await serve(t, carry((_, response) => {
+      try {
+        writeHead(response);
+        response.destroy();
+      } catch {
+        response.writeHead(response.headersSent ? 502 : 500).end();
+      }
+    }));
+    assert.equal((await call(url)).status, 500);
+  });
+}
+
+for (const fields of [["set-cookie", "a=1", "Set-Cookie", "b=2"], [["set-cookie", "a=1"], ["set-cookie", "b=2"]]]) {
+  inSession(`the repeated fields of ${JSON.stringify(fields)} are all sent`, async (t) => {
+    const response = await call(await serve(t, carry((_, response) => response.writeHead(200, fields as string[]).end())));
+    assert.deepEqual(response.headers.getSetCookie(), ["a=1", "b=2"]);
+  });
+}
