@@ -27,8 +27,8 @@ var (
 	// follows their time, or that the ID has run out: that of a message, or one that
 	// was in use while the machine was suspended. The write may or may not have taken effect.
 	ErrBadID = errors.New("waypoint: BADID")
-	// ErrBadToken means that a token is empty, damaged or
-	// from the far future. Import and Merge return it too. Retrying cannot help.
+	// ErrBadToken means that a token is empty, damaged, from the far future, or from another
+	// cluster without Options.SeveralClusters. Import and Merge return it too. Retrying cannot help.
 	ErrBadToken = errors.New("waypoint: BADTOKEN")
 	// ErrLost means that the session may depend on writes destroyed by failures
 	// beyond the promise. Only the application can decide to start a new one.

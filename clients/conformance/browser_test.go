@@ -258,12 +258,18 @@ func forgedCookies(s *stage) {
 		b := s.browser()
 		b.forge(value)
 		b.forge(s.token)
-		b.send(http.MethodGet, "v", s.west, s.get("k"))
+		cache := s.west
+		if value == foreign.String() {
+			cache = []string{"several", s.west[0]}
+		}
+		b.send(http.MethodGet, "v", cache, s.get("k"))
 	}
-	b := s.browser()
-	b.forge(future.String())
-	b.send(http.MethodGet, "!BADTOKEN", s.east, s.get("never"))()
-	b.send(http.MethodGet, "nil", s.east, s.get("never"))
+	for _, refused := range []token.Token{future, foreign} {
+		b := s.browser()
+		b.forge(refused.String())
+		b.send(http.MethodGet, "!BADTOKEN", s.east, s.get("never"))()
+		b.send(http.MethodGet, "nil", s.east, s.get("never"))
+	}
 }
 
 func browserAfterLost(s *stage) {

@@ -28,7 +28,9 @@ import (
 
 // program is a request to a driver. The path /enter is an entry point, and no other is.
 type program struct {
-	Cache []string `json:"cache"` // the client's addresses; a driver keeps one client for each list
+	// Cache is the client's addresses, after the word "several" for a client of one of several
+	// clusters. A driver keeps one client for each list.
+	Cache []string `json:"cache"`
 	Steps []step   `json:"steps"`
 }
 
@@ -135,7 +137,11 @@ func (d *goDriver) cache(ctx context.Context, addrs []string) (*client.Client, e
 	if cache, ok := d.caches[name]; ok {
 		return cache, nil
 	}
-	cache, err := client.Dial(ctx, client.Options{Addrs: addrs})
+	opts := client.Options{Addrs: addrs}
+	if addrs[0] == "several" {
+		opts = client.Options{Addrs: addrs[1:], SeveralClusters: true}
+	}
+	cache, err := client.Dial(ctx, opts)
 	if err != nil {
 		return nil, err
 	}

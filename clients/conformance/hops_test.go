@@ -46,7 +46,8 @@ func failedMerge(s *stage) {
 }
 
 func twoClusters(s *stage) {
-	east, west := []string{s.second.Node("us-east-2").Addr}, []string{s.second.Node("us-west-2").Addr}
+	east, west := []string{"several", s.second.Node("us-east-2").Addr}, []string{"several", s.second.Node("us-west-2").Addr}
+	s.east, s.west = []string{"several", s.east[0]}, []string{"several", s.west[0]}
 	for _, fare := range []string{"480", "399"} {
 		s.want("ok", s.east, s.set("k", fare))
 		s.want("ok", east, s.set("k", "aisle"+fare))

@@ -46,6 +46,7 @@ var stories = []struct {
 	{"a slow loader keeps its lease and its TTL", slowLoader},
 	{"a user that may only read gets the row", readOnlyUser},
 	{"a task uses two clusters through one header", twoClusters},
+	{"the token of another cluster is refused", wrongCluster},
 	{"a redelivered message makes the same writes", redelivery},
 	{"a message's write beats what its sender knew", messageFollowsItsSender},
 	{"a message's write does not lose silently to one that its session has read", supersededMessage},

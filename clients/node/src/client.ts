@@ -56,7 +56,7 @@ const STORES = new Set(["WP.SET", "WP.FILL"]);
 const FEW_TOKENS = 8;
 const MAX_JOINED = 64;
 
-/** Talks to the servers of one region. Every call uses `Session.current()`. */
+/** Talks to the servers of the nearest region that can serve a call. Every call uses `Session.current()`. */
 export class Client {
   readonly #compacting = new WeakMap<Session, Promise<number>>();
   readonly #quick: Cache = {
@@ -65,7 +65,7 @@ export class Client {
     call: (name, before, after) => this.#call(name, before, after, { quick: true }),
   };
 
-  protected constructor(private readonly region: Backend, private readonly trace?: Options["trace"]) {}
+  protected constructor(private readonly region: Backend, private readonly options: Pick<Options, "trace" | "severalClusters"> = {}) {}
 
   /** Connects, and resolves once a server has answered. */
   static async connect(options: Options): Promise<Client> {
@@ -76,7 +76,7 @@ export class Client {
       region.close();
       throw error;
     }
-    return new Client(region, options.trace);
+    return new Client(region, { trace: options.trace, severalClusters: options.severalClusters });
   }
 
   close(): void {
@@ -103,7 +103,7 @@ export class Client {
     return keys.length === 0 ? [] : this.#call("WP.MGET", keys);
   }
 
-  /** Stores a value, and resolves once two replicas hold it. */
+  /** Stores a value, and resolves once that is acknowledged. */
   async set(key: string, value: string | Buffer, options: WriteOptions & RevisionOptions & IdOptions = {}): Promise<void> {
     await this.#call("WP.SET", [key, value], [...expiry(options), ...revisionOption(options.revision)], { write: options });
   }
@@ -176,7 +176,7 @@ export class Client {
       await this.compactAfterCall(session);
     };
     await this.compact(session);
-    return new Warmer({ region: this.region, token: forServer(session.tokens()), expiry: expiry(options), merge }, options).run(rows);
+    return new Warmer({ region: this.region, token: this.#join(session.tokens()), expiry: expiry(options), merge }, options).run(rows);
   }
 
   /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
@@ -208,7 +208,7 @@ export class Client {
   /** Returns how many tokens they have become: one for each cluster. */
   async #mergeSome(session: Session, quick: boolean): Promise<number> {
     const sent = session.tokens().slice(0, MAX_JOINED);
-    const merged = String(await this.region.run("WP.MERGE", [forServer(sent)], undefined, quick).catch(failIn(session)));
+    const merged = String(await this.region.run("WP.MERGE", [this.#join(sent)], undefined, quick).catch(failIn(session)));
     session.advance(sent, merged);
     return merged.split(".").length;
   }
@@ -219,7 +219,7 @@ export class Client {
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
     await this.compact(session, quick);
     const sent = session.tokens();
-    const asSent = forServer(sent);
+    const asSent = this.#join(sent);
     const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     const args = [...before, asSent, ...after];
     // A write with a message's ID is complete, and is sent again just as it is.
@@ -231,9 +231,13 @@ export class Client {
     return values;
   }
 
+  #join(tokens: readonly string[]): string {
+    return forServer(tokens, this.options.severalClusters === true);
+  }
+
   async #run(command: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown> {
-    if (!this.trace) return this.region.run(command, args, write, quick);
-    return traced(this.trace, command, (wait) => this.region.run(command, args, write, quick, wait));
+    if (!this.options.trace) return this.region.run(command, args, write, quick);
+    return traced(this.options.trace, command, (wait) => this.region.run(command, args, write, quick, wait));
   }
 }
 

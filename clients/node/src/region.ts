@@ -15,6 +15,12 @@ export interface Options extends Credentials {
    * take only the calls that its region cannot serve.
    */
   addrs: readonly string[];
+  /**
+   * Lets sessions bring the past of other clusters, up to four in all. Set it in every client that such a session
+   * reaches. Without it, another cluster's token fails with BADTOKEN, since a service that is pointed at the wrong
+   * cluster would read with no past.
+   */
+  severalClusters?: boolean;
   /** Bounds a call, retries included. The default is 5,000. */
   timeoutMs?: number;
   /** Told of each call as it ends, in the caller's async context. `spans` makes one for OpenTelemetry. */

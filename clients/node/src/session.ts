@@ -15,7 +15,7 @@ const current = new AsyncLocalStorage<Session>();
  *
  * Tokens are opaque here. The session keeps one for each branch that no later
  * reply covers, and a server merges them at the next call. It may be used with
- * up to four clusters.
+ * up to four clusters, by clients with `severalClusters`.
  */
 export class Session {
   readonly #tokens = new Set<string>();
@@ -48,7 +48,7 @@ export class Session {
     return current.run(this, task);
   }
 
-  /** The token, as URL-safe text that never expires. */
+  /** The token, as URL-safe text with no time limit. */
   export(): string {
     return this.tokens().join(".") || NEW;
   }

@@ -16,9 +16,9 @@ export function isWhole(text: string): boolean {
   return text.split(SEPARATOR).every((part) => part === NEW || part === BROKEN || BYPASS.test(part) || unseal(part));
 }
 
-/** Joins tokens for a command. The start tells a server that some may be other clusters', which it is to return. */
-export function forServer(tokens: readonly string[]): string {
-  return [NEW, ...tokens].join(".");
+/** Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return. */
+export function forServer(tokens: readonly string[], among = true): string {
+  return (among || tokens.length === 0 ? [NEW, ...tokens] : tokens).join(".");
 }
 
 export function seal(body: Buffer): string {

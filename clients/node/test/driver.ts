@@ -86,7 +86,7 @@ const server = createServer((request, response) =>
     const { cache: addrs, steps } = (await json(request)) as { cache: string[]; steps: Step[] };
     const results: string[] = [];
     try {
-      const cache = caches.get(addrs.join()) ?? (await Client.connect({ addrs }));
+      const cache = caches.get(addrs.join()) ?? (await Client.connect(addrs[0] === "several" ? { addrs: addrs.slice(1), severalClusters: true } : { addrs }));
       caches.set(addrs.join(), cache);
       for (const step of steps) results.push((await run(cache, step)) ?? "ok");
     } catch (error) {

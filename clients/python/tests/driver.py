@@ -65,9 +65,13 @@ def rows(step: Step) -> Iterator[Row]:
     yield from (Row(key, value, group=step["group"]) for key in step["keys"])
 
 
+def options(addrs: tuple[str, ...]) -> dict[str, Any]:
+    return {"addrs": addrs[1:], "several_clusters": True} if addrs[0] == "several" else {"addrs": addrs}
+
+
 @cache
 def blocking(*addrs: str) -> tuple[Client, requests.Session]:
-    client = Client(addrs)
+    client = Client(**options(addrs))
     return client, waypoint.requests.session(client)
 
 
@@ -118,7 +122,7 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
 
 @cache
 def asynchronous(*addrs: str) -> tuple[AsyncClient, httpx.AsyncClient]:
-    client = AsyncClient(addrs)
+    client = AsyncClient(**options(addrs))
     return client, httpx.AsyncClient(transport=waypoint.httpx.AsyncTransport(client), follow_redirects=True)
 
 

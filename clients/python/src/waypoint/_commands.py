@@ -68,8 +68,10 @@ class Commands:
         session = _writing_session()
         await self.compact(session)
         sent = session._branches()
-        write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", key_word(key), join(sent), *options])
-        words: list[Word] = ["WP.SET", key_word(key), value_word(value), join(sent), *px_option(millis), *options]
+        write = Write(
+            millis / 1000 if millis else math.inf, lapsed=["WP.DEL", key_word(key), self._join(sent), *options]
+        )
+        words: list[Word] = ["WP.SET", key_word(key), value_word(value), self._join(sent), *px_option(millis), *options]
         await self._exchange(session, sent, *_identified(words, write, write_id))
 
     async def delete(self, key: str, revision: int | None = None, write_id: MessageId | None = None) -> None:
@@ -131,7 +133,7 @@ class Commands:
             session = Session.current()
             sent = session._branches()
             replies = await self.backend.run_all(
-                [[*before, join(sent), *after] for before, after in commands], quick=True
+                [[*before, self._join(sent), *after] for before, after in commands], quick=True
             )
         except WaypointError as error:
             return [error] * len(commands)
@@ -149,7 +151,7 @@ class Commands:
         while len(branches := session._branches()) > most:
             sent = branches[:_MAX_JOINED]
             try:
-                merged = (await self.backend.run(["WP.MERGE", join(sent)], None, quick)).decode()
+                merged = (await self.backend.run(["WP.MERGE", self._join(sent)], None, quick)).decode()
             except WaypointError as error:
                 if error.retryable:
                     return
@@ -176,6 +178,9 @@ class Commands:
             waited = max(time.monotonic() - start - wait.trip, wait.seconds)
             self._trace(Call(str(words[0]), start_ns, wait.seconds, failure, waited, wait.attempts))
 
+    def _join(self, tokens: Sequence[str]) -> str:
+        return join(tokens, self.backend.several_clusters)
+
     async def _call(
         self,
         before: Sequence[Word],
@@ -188,7 +193,7 @@ class Commands:
         session = session or Session.current()
         await self.compact(session, quick)
         sent = session._branches()
-        return await self._exchange(session, sent, [*before, join(sent), *after], write, quick)
+        return await self._exchange(session, sent, [*before, self._join(sent), *after], write, quick)
 
     async def _exchange(
         self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None, quick: bool = False

@@ -26,6 +26,9 @@ _MAX_PIPELINES = 3  # after so many, what is left of a batch goes one command at
 class Backend(Protocol):
     """What a client sends its commands to: a region, or a fake."""
 
+    several_clusters: bool
+    """Whether sessions may bring other clusters' tokens."""
+
     async def run(
         self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
     ) -> Any:
@@ -46,13 +49,19 @@ class Region:
     """It needs no thread of its own, so it survives a fork. Calls refresh the time and the map as they go."""
 
     def __init__(
-        self, addrs: Sequence[str], credentials: Credentials, timeout: float, io: IO, tells_waits: bool
+        self,
+        addrs: Sequence[str],
+        credentials: Credentials,
+        timeout: float,
+        io: IO,
+        tells_waits: bool,
+        several_clusters: bool,
     ) -> None:
         if isinstance(addrs, str) or not addrs:
             raise WaypointError("INVALID", 'give a list of at least one server, such as ["10.0.0.7:7001"]')
         if not 0 < timeout < math.inf:
             raise WaypointError("INVALID", f"the timeout is {timeout}; it must be a positive number of seconds")
-        self._timeout, self._io = timeout, io
+        self._timeout, self._io, self.several_clusters = timeout, io, several_clusters
         self._servers = Servers(addrs, partial(Server, credentials=credentials, io=io, tells_waits=tells_waits))
         self._map_due = -math.inf
         self._clock = Clock()

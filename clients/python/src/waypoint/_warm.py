@@ -36,7 +36,8 @@ Progress = Callable[[Warmed], None]
 class Warmer:
     def __init__(self, backend: Backend, session: Session, expiry: Sequence[Word], progress: Progress | None) -> None:
         self._backend, self._session, self._expiry, self._progress = backend, session, expiry, progress
-        self._start = join(session._branches())  # it goes with every row, so that none waits for another
+        # It goes with every row, so that none waits for another.
+        self._start = join(session._branches(), backend.several_clusters)
         self._end = self._start  # it covers the rows so far
         self._read_at, self._ticket = 0.0, ""  # when the rows were current, and that as servers are told it
         self._generations: dict[str, bytes | None] = {}

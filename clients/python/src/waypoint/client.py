@@ -29,6 +29,7 @@ class _Base:
         tls: ssl.SSLContext | None = None,
         timeout: float = 5.0,
         trace: Callable[[Call], None] | None = None,
+        several_clusters: bool = False,
     ) -> None:
         """Connects at the first call, so it may be made at import, before a fork or an event loop.
 
@@ -37,8 +38,12 @@ class _Base:
                 other regions take only the calls that its region cannot serve.
             timeout: Bounds a call, retries included, in seconds.
             trace: Told of each call as it ends. `waypoint.otel.spans` makes one for OpenTelemetry.
+            several_clusters: Lets sessions bring the past of other clusters, up to four in all. Set it in every client
+                that such a session reaches. Without it, another cluster's token fails with BADTOKEN, since a service
+                that is pointed at the wrong cluster would read with no past.
         """
-        region = Region(addrs, Credentials(username, password, tls), timeout, type(self)._io(), trace is not None)
+        credentials = Credentials(username, password, tls)
+        region = Region(addrs, credentials, timeout, type(self)._io(), trace is not None, several_clusters)
         self._commands = Commands(region, trace)
 
     @property
@@ -48,7 +53,7 @@ class _Base:
 
 
 class Client(_Base):
-    """Talks to the servers of one region. Threads may share it."""
+    """Talks to the servers of the nearest region that can serve a call. Threads may share it."""
 
     _io = BlockingIO
 
@@ -63,7 +68,7 @@ class Client(_Base):
     def set(
         self, key: str, value: Value, ttl: TTL = None, *, revision: int | None = None, write_id: MessageId | None = None
     ) -> None:
-        """Stores a value for `ttl` seconds, and returns once two replicas hold it. For `revision`, see `delete`."""
+        """Stores a value for `ttl` seconds, and returns once that is acknowledged. For `revision`, see `delete`."""
         finish(self._commands.set(key, value, ttl, revision, write_id))
 
     def delete(self, key: str, *, revision: int | None = None, write_id: MessageId | None = None) -> None:

@@ -23,7 +23,7 @@ class Session:
     Cache calls inside `with session:` use it. An asyncio task inherits it, but a thread does not.
 
     Tokens are opaque here. The session keeps one for each branch that no later reply covers, and a server merges
-    them at the next call. It may be used with up to four clusters.
+    them at the next call. It may be used with up to four clusters, by clients with `several_clusters`.
     """
 
     def __init__(self) -> None:
@@ -62,7 +62,7 @@ class Session:
         _scope.leave(self)
 
     def export(self) -> str:
-        """The token, as URL-safe text that never expires."""
+        """The token, as URL-safe text with no time limit."""
         return ".".join(self._branches()) or NEW
 
     def fork(self) -> "Session":
@@ -138,9 +138,9 @@ class _Joined(Session):
             session._advance(sent, reply)
 
 
-def join(tokens: Sequence[str]) -> str:
-    """Joins tokens for a command. The start tells a server that some may be other clusters', which it is to return."""
-    return ".".join([NEW, *tokens])
+def join(tokens: Sequence[str], among: bool = True) -> str:
+    """Joins tokens for a command. `among` tells a server that some may be other clusters', which it is to return."""
+    return ".".join([NEW, *tokens] if among or not tokens else tokens)
 
 
 def token_in(headers: Headers) -> str | None:

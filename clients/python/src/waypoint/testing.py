@@ -52,6 +52,8 @@ _FAKE = b"\xff" + bytes(11)  # the header of a token in a format that no release
 class _Model:
     """Answers a client's commands. A past is a set of writes, with a bit for each, and a token spells one out."""
 
+    several_clusters = False
+
     def __init__(self) -> None:
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
