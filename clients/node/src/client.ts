@@ -9,7 +9,7 @@ import { Session } from "./session.js";
 import { forServer } from "./token.js";
 import { traced } from "./trace.js";
 import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
-import { checkChanges, checkKey, checkKeys, checkValue, expiry } from "./words.js";
+import { checkChanges, checkedTtl, checkKey, checkKeys, checkValue, expiry } from "./words.js";
 
 export type { Options, Stats };
 
@@ -132,7 +132,7 @@ export class Client {
    * that, and the process gets a WaypointWarning. Either way, no later read-through gives the session an older row.
    */
   async getOrLoad(key: string, load: () => Promise<string | Buffer>, options: WriteOptions = {}): Promise<Buffer> {
-    return new Filler(this.#quick, checkedTtl(options), async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);
+    return new Filler(this.#quick, ttlOf(options), async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);
   }
 
   /**
@@ -152,10 +152,11 @@ export class Client {
   async getOrLoadRows(keys: readonly string[], load: (from: Source, keys: string[]) => Promise<ReadonlyMap<string, Loaded>>, options: PageOptions = {}): Promise<Value[]> {
     const checked = async (from: Source, missing: string[]) => {
       const rows = await load(from, missing);
-      for (const [key, row] of rows) if (row.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
+      if (typeof rows?.has !== "function") throw new WaypointError("INVALID", "the loader must return a Map from keys to rows");
+      for (const [key, row] of rows) if (row?.revision === undefined) throw new WaypointError("INVALID", `the row of ${key} has no revision`);
       return rows;
     };
-    return new Filler(this.#quick, checkedTtl(options), checked, "any").get(keys, options.group);
+    return new Filler(this.#quick, ttlOf(options), checked, "any").get(keys, options.group);
   }
 
   /** Drops every row of a group in one write, which beats loads that are under way. Call it once the database has committed. */
@@ -249,7 +250,6 @@ function failIn(session: Session): (error: unknown) => never {
   };
 }
 
-function checkedTtl(options: WriteOptions): number | undefined {
-  expiry(options);
-  return options.ttlMs;
+function ttlOf({ ttlMs }: WriteOptions): number | undefined {
+  return ttlMs === undefined ? undefined : checkedTtl(ttlMs);
 }

@@ -5,7 +5,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
-import { MAX_KEYS } from "./words.js";
+import { checkKeys, checkValue, MAX_KEYS } from "./words.js";
 
 /** Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary. */
 export type Source = "any" | "primary";
@@ -89,6 +89,7 @@ export class Filler {
   ) {}
 
   async get(keys: readonly string[], group?: Group): Promise<(Buffer | null)[]> {
+    checkKeys(Array.isArray(keys) ? [...new Set(keys)] : keys);
     const slots = new Map(keys.map((key) => [key, new Slot(key, typeof group === "function" ? group(key) : group)]));
     this.#missing = [...slots.values()];
     let refusal: unknown;
@@ -179,6 +180,7 @@ export class Filler {
     const present = this.#missing.filter((slot) => rows.has(slot.key));
     for (const slot of present) {
       const { value, revision } = rows.get(slot.key)!;
+      checkValue(value);
       [slot.row, slot.revision] = [Buffer.from(value), revisionOption(revision)];
       if ((revision ?? 0) < slot.known) {
         throw new WaypointError("STALE", `the primary gave revision ${revision} of ${slot.key}, and the cache knows of ${slot.known}`);

@@ -8,8 +8,13 @@ export const MAX_KEYS = 4096;
 /** A thousand years. */
 const MAX_TTL_MS = 1000 * 366 * 86_400_000;
 
-export const checkKey = (key: unknown): number => sizeOf("key", key, MAX_KEY_BYTES);
 export const checkValue = (value: unknown): number => sizeOf("value", value, MAX_VALUE_BYTES);
+
+export function checkKey(key: unknown): number {
+  // UTF-8 has no form for half of a surrogate pair, so keys that differ only in that would be one key.
+  if (typeof key === "string" && /\p{Surrogate}/u.test(key)) throw new WaypointError("INVALID", "a key has half of a surrogate pair, as when a string is cut through an emoji");
+  return sizeOf("key", key, MAX_KEY_BYTES);
+}
 
 export function checkKeys(keys: readonly unknown[]): void {
   if (!Array.isArray(keys) || keys.length > MAX_KEYS) throw new WaypointError("INVALID", `a call takes a list of up to ${MAX_KEYS} keys`);
@@ -28,10 +33,16 @@ export function checkChanges(changes: readonly { key: unknown; value: unknown }[
 
 export function expiry({ ttlMs }: { ttlMs?: number }): Argument[] {
   if (ttlMs === undefined) return [];
-  if (!(ttlMs > 0 && ttlMs <= MAX_TTL_MS)) {
-    throw new WaypointError("INVALID", `ttlMs is ${ttlMs}; it must be positive and at most 1,000 years, or left out for no expiry`);
+  return ["PX", Math.ceil(checkedTtl(ttlMs))];
+}
+
+/** A number in a string, as from the environment, counts as that number. */
+export function checkedTtl(ttlMs: unknown): number {
+  const ms = typeof ttlMs === "string" ? Number(ttlMs) : ttlMs;
+  if (typeof ms !== "number" || !(ms > 0 && ms <= MAX_TTL_MS)) {
+    throw new WaypointError("INVALID", `ttlMs is ${String(ttlMs)}; it must be a positive number, at most 1,000 years, or left out for no expiry`);
   }
-  return ["PX", Math.ceil(ttlMs)];
+  return ms;
 }
 
 function sizeOf(what: string, text: unknown, limit: number): number {

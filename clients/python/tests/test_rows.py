@@ -2,8 +2,10 @@
 
 import socket
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
+from conftest import fails
 
 from waypoint import Client, Row, Session, Source, Warmed, WaypointError
 from waypoint.testing import Fake
@@ -44,3 +46,12 @@ def test_a_fallback_is_counted_and_logged_once(caplog: pytest.LogCaptureFixture)
             assert [cache.get_or_load_row(key, load) for key in "abc"] == [b"new"] * 3
             assert cache.fallbacks == 3
     assert [record.name for record in caplog.records if "UNAVAILABLE" in record.getMessage()] == ["waypoint"]
+
+
+def test_text_that_is_no_ttl_or_no_key_is_invalid(fake: Fake) -> None:
+    ttl: Any = "2"
+    with Session():
+        with fails("INVALID"):
+            fake.client.get_or_load("k", lambda: "v", ttl)
+        with fails("INVALID"):
+            fake.client.get("cut:\ud83c")

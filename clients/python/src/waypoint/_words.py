@@ -24,7 +24,10 @@ def value_word(value: Value) -> bytes:
 
 
 def _bytes(what: str, text: object, limit: int) -> bytes:
-    data = text.encode() if isinstance(text, str) else text
+    try:
+        data = text.encode() if isinstance(text, str) else text
+    except UnicodeEncodeError:
+        raise WaypointError("INVALID", f"a {what} has half of a surrogate pair, which UTF-8 cannot hold") from None
     if not isinstance(data, bytes):
         raise WaypointError("INVALID", f"a {what} must be str or bytes, not {type(text).__name__}")
     if len(data) > limit:
@@ -45,8 +48,10 @@ def ttl_millis(ttl: TTL) -> int | None:
     if ttl is None:
         return None
     seconds = ttl.total_seconds() if isinstance(ttl, timedelta) else ttl
-    if not 0 < seconds <= _MAX_TTL:
-        raise WaypointError("INVALID", f"the TTL is {ttl}; it must be positive and at most 1,000 years, or None")
+    if isinstance(seconds, str | bytes) or not 0 < seconds <= _MAX_TTL:
+        raise WaypointError(
+            "INVALID", f"the TTL is {ttl!r}; it must be a positive number, at most 1,000 years, or None"
+        )
     return math.ceil(seconds * 1000)
 
 
