@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 
@@ -26,6 +27,9 @@ func (c *Client) giveUncached(ctx context.Context, s *slot, cause error) {
 	f := &c.counters.fallbacks
 	total, now := f.count.Add(1), c.clock.now()
 	if due := f.nextWarn.Load(); int64(now) >= due && f.nextWarn.CompareAndSwap(due, int64(now+warnEvery)) {
+		if errors.Is(cause, ErrNoPerm) {
+			cause = ErrNoPerm // the server's text quotes the key
+		}
 		slog.WarnContext(ctx, "waypoint: rows are coming from the database without being cached", "total", total, "cause", cause)
 	}
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"log"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,4 +33,26 @@ func TestFallbacksAreCountedAndSeldomLogged(t *testing.T) {
 			t.Errorf("counted %d of 6 fallbacks, and want two warnings with their cause in:\n%s", got, &logged)
 		}
 	})
+}
+
+func TestRefusedKeyIsNamedInNoWarningOrFailure(t *testing.T) {
+	var told strings.Builder
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&told)
+	var failures []string
+	trace := func(_ context.Context, call client.Call) {
+		if call.Err != nil {
+			failures = append(failures, call.Failure())
+		}
+	}
+	scripted(t, client.Options{Trace: trace}, func(ctx context.Context, t *testing.T, f *fakeRegion, c *client.Client) {
+		f.answerWith(func(r request) string {
+			return map[bool]string{true: "-NOPERM no permissions to write the 'absent' key\r\n"}[slices.Contains(r.words, "LEASE")]
+		})
+		_, err := c.GetOrLoad(ctx, "absent", 0, func(context.Context) ([]byte, error) { return []byte("399"), nil })
+		must(t, err)
+	})
+	if text := told.String(); !strings.Contains(text, "NOPERM") || strings.Contains(text, "absent") || !slices.Equal(failures, []string{"NOPERM"}) {
+		t.Errorf("the failures were %q, and the log has %s", failures, text)
+	}
 }

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
+	"strings"
 	"time"
 )
 
-// Call describes a call that has ended, for Options.Trace. It names no key, since
-// keys often hold session IDs.
+// Call describes a call that has ended, for Options.Trace. Keys often hold session IDs,
+// so it names none, unless in the text of Err.
 type Call struct {
 	Command string // such as WP.GET
 	Start   time.Time
@@ -20,6 +22,22 @@ type Call struct {
 	// Attempts is how often the call was sent, with retries and second copies.
 	Attempts int
 	Err      error
+}
+
+// Failure names the kind of Err, without the text that may quote a key. It is empty if Err is nil.
+func (c Call) Failure() string {
+	if c.Err == nil {
+		return ""
+	}
+	if refusal, ok := errors.AsType[*ServerError](c.Err); ok {
+		return refusal.Prefix
+	}
+	for _, kind := range []error{context.Canceled, context.DeadlineExceeded, ErrUnavailable, ErrClosed, ErrTryAgain, ErrBusy, ErrBadToken} {
+		if errors.Is(c.Err, kind) {
+			return strings.TrimPrefix(kind.Error(), "waypoint: ")
+		}
+	}
+	return "failed"
 }
 
 // count adds an attempt to the batch's sums. Its error says that the caller left early,

@@ -26,7 +26,7 @@ func Spans(provider trace.TracerProvider) func(context.Context, client.Call) {
 				attribute.Int("waypoint.attempts", call.Attempts),
 			))
 		if call.Err != nil {
-			span.SetStatus(codes.Error, call.Err.Error())
+			span.SetStatus(codes.Error, call.Failure())
 		}
 		span.End()
 	}

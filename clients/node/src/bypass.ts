@@ -1,4 +1,5 @@
 import { createHash } from "node:crypto";
+import { hasCode } from "./errors.js";
 import { GROUP_PREFIX } from "./group.js";
 import { Session } from "./session.js";
 
@@ -22,7 +23,8 @@ export class Fallbacks {
     this.count++;
     if (performance.now() < this.#warnAt) return;
     this.#warnAt = performance.now() + WARN_EVERY_MS;
-    process.emitWarning(`rows are coming from the database without being cached (${this.count} so far): ${cause}`, "WaypointWarning");
+    const told = hasCode(cause, "NOPERM") ? cause.code : cause; // that text quotes the key
+    process.emitWarning(`rows are coming from the database without being cached (${this.count} so far): ${told}`, "WaypointWarning");
   }
 }
 

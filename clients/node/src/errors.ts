@@ -24,3 +24,6 @@ export class WaypointError extends Error {
 export function hasCode(error: unknown, ...codes: string[]): error is WaypointError {
   return error instanceof WaypointError && codes.includes(error.code);
 }
+
+/** What may be said of a failure where no key may be named. An error's text can quote one. */
+export const codeOf = (error: unknown): string => (error instanceof WaypointError ? error.code : error instanceof Error ? error.name : typeof error);

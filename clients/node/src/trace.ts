@@ -1,4 +1,6 @@
-/** A call that has ended. It names no key, since keys often hold session IDs. */
+import { codeOf } from "./errors.js";
+
+/** A call that has ended. Keys often hold session IDs, so it names none, unless in the text of its error. */
 export interface Call {
   /** Such as WP.GET. */
   command: string;
@@ -55,7 +57,7 @@ export function spans(tracer: Tracer): (call: Call) => void {
       "waypoint.attempts": attempts,
     };
     const span = tracer.startSpan(command, { kind: SPAN_KIND_CLIENT, startTime: start, attributes });
-    if (error !== undefined) span.setStatus({ code: STATUS_ERROR, message: String(error) });
+    if (error !== undefined) span.setStatus({ code: STATUS_ERROR, message: codeOf(error) });
     span.end();
   };
 }

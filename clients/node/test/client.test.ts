@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { BasicTracerProvider, InMemorySpanExporter, SimpleSpanProcessor } from "@opentelemetry/sdk-trace-base";
 import { Client, HEADER, middleware, Session, sessionFetch, spans } from "../src/index.js";
@@ -183,4 +184,50 @@ inSession("fallbacks are counted, and logged once with their cause", async (t) =
   for (const key of ["a", "b", "c"]) assert.equal(String(await client.getOrLoad(`fallback:${key}`, async () => "399")), "399");
   assert.equal(client.fallbacks, 3);
   assert.deepEqual(warn.mock.calls.map((call) => /as the test has it/.test(String(call.arguments[0]))), [true]);
+});
+
+inSession("a read-through checks what a write checks", async (t) => {
+  const sent: string[] = [];
+  const client = await Client.connect({ addrs: setup.east, trace: ({ command }) => sent.push(command) });
+  t.after(() => client.close());
+  await client.getOrLoad("checked:ttl", async () => "399", { ttlMs: "200" as never });
+  await sleep(1000);
+  assert.equal(await client.get("checked:ttl"), null);
+  sent.length = 0;
+  for (const value of [[{ fare: 399 }], 399, null, undefined] as never[]) {
+    await assert.rejects(client.getOrLoad("checked:value", async () => value), { code: "INVALID" });
+    await assert.rejects(client.getOrLoadRow("checked:row", async () => ({ value, revision: 1 })), { code: "INVALID" });
+    await assert.rejects(client.getOrLoadRows(["checked:page"], async () => value), { code: "INVALID" });
+  }
+  for (const ttlMs of [true, [200], "soon"] as never[]) await assert.rejects(client.getOrLoad("checked:value", async () => "399", { ttlMs }), { code: "INVALID" });
+  assert.ok(!sent.includes("WP.FILL"));
+});
+
+inSession("a key that is cut through an emoji is refused", async () => {
+  const key = "cut:🌍".slice(0, -1);
+  const row = async () => ({ value: "v", revision: 1 });
+  await east.set("cut:🌍", "whole");
+  for (const call of [
+    east.get(key),
+    east.mget([key]),
+    east.set(key, "v"),
+    east.del(key),
+    east.atomic([{ key, value: "v" }]),
+    east.invalidate(key),
+    east.getOrLoadRow(key, row),
+    east.getOrLoadRow("cut:whole", row, { group: key }),
+  ].map((call) => assert.rejects(call, { code: "INVALID" }))) {
+    await call;
+  }
+});
+
+inSession("neither a span nor a warning names a key that was refused", async (t) => {
+  const addr = await relayTo(t, setup.west, (name) => (name === "WP.FILL" ? "-NOPERM User web has no permissions to write the 'login:5ecre7' key\r\n" : undefined));
+  const exporter = new InMemorySpanExporter();
+  const client = await Client.connect({ addrs: [addr], trace: spans(new BasicTracerProvider({ spanProcessors: [new SimpleSpanProcessor(exporter)] }).getTracer("test")) });
+  t.after(() => client.close());
+  const warn = t.mock.method(process, "emitWarning", () => {});
+  await client.getOrLoad("login:5ecre7", async () => "ada");
+  assert.deepEqual(exporter.getFinishedSpans().flatMap((span) => span.status.message ?? []), ["NOPERM"]);
+  assert.match(String(warn.mock.calls[0]?.arguments[0]), /: NOPERM$/);
 });

@@ -209,4 +209,4 @@ def test_each_call_has_a_span(cluster: Cluster) -> None:
     read, failed, _ = exporter.get_finished_spans()
     assert (read.name, read.parent, read.status.is_ok) == ("WP.GET", booking.get_span_context(), True)
     assert read.attributes and isinstance(read.attributes["waypoint.token_wait_ms"], float)
-    assert (failed.name, failed.status.is_ok) == ("WP.DEL", False)
+    assert (failed.name, failed.status.is_ok, failed.status.description) == ("WP.DEL", False, "BADTOKEN")

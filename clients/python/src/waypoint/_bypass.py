@@ -38,8 +38,9 @@ class Fallbacks:
             if time.monotonic() < self._warn_at:
                 return
             self._warn_at = time.monotonic() + _WARN_EVERY
+        told = cause.code if cause.code == "NOPERM" else cause  # that text quotes the key
         logging.getLogger("waypoint").warning(
-            "rows are coming from the database without being cached (%d so far): %s", self.count, cause
+            "rows are coming from the database without being cached (%d so far): %s", self.count, told
         )
 
 

@@ -26,7 +26,7 @@ _MAX_JOINED = 64  # how many go in one WP.MERGE
 
 @dataclass(frozen=True)
 class Call:
-    """A call that has ended. It names no key, since keys often hold session IDs."""
+    """A call that has ended. Keys often hold session IDs, so it names none, unless in the text of its error."""
 
     command: str
     start_ns: int

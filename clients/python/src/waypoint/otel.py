@@ -5,6 +5,7 @@ from collections.abc import Callable
 from opentelemetry.trace import SpanKind, StatusCode, TracerProvider, get_tracer
 
 from ._commands import Call
+from .errors import WaypointError
 
 
 def spans(provider: TracerProvider | None = None) -> Callable[[Call], None]:
@@ -23,7 +24,9 @@ def spans(provider: TracerProvider | None = None) -> Callable[[Call], None]:
             }
         )
         if call.error:
-            span.set_status(StatusCode.ERROR, str(call.error))
+            # An error's text can quote a key.
+            code = call.error.code if isinstance(call.error, WaypointError) else type(call.error).__name__
+            span.set_status(StatusCode.ERROR, code)
         span.end()
 
     return record
