@@ -4,8 +4,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
@@ -29,20 +27,6 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 	source.admit(entry(1, wroteAt, mvcc.Record{Version: stamp.Version{Time: wroteAt}, Value: []byte("455")}))
 	settle(source, stamp.Vector{deleted.Time, wroteAt})
 
-	copyTo := func(s *Replica, scope int) {
-		from := topology.MakeID(0, 2)
-		s.beginCopy(from, scope)
-		state := source.newState()
-		state.Step, state.Life = s.request.Step, 1
-		source.scanInto(state, 0, math.MaxInt, 0)
-		var w wire.Writer
-		w.Put(0, state)
-		_, m, _, err := new(wire.Reader).Next(w.Take())
-		if err != nil {
-			t.Fatal(err)
-		}
-		s.Receive(from, m)
-	}
 	for name, c := range map[string]struct {
 		seen                   stamp.Time
 		early, settled, spoilt bool
@@ -64,7 +48,7 @@ func TestACopyBringsWhatSpoilsAFill(t *testing.T) {
 			if c.settled {
 				settle(s, stamp.Vector{start})
 			}
-			if copyTo(s, scope); !c.early {
+			if copySettled(t, s, source, scope); !c.early {
 				s.admit(fill)
 			}
 			settle(s, stamp.Vector{start, start})

@@ -1,11 +1,45 @@
 package mvcc
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
+
+// An evicted value leaves a tombstone, so that older values still lose to it. That says when
+// it was made, and so can be told from any other. It never beats its own version's value,
+// which a replica with more room may hold.
+
+// Evicted reports whether r is such a tombstone.
+func Evicted(r *Record) bool { return r.Flags&Dead != 0 && len(r.History) > 0 && historyOf(r).evicted != 0 }
+
+// evict puts a value's tombstone in its place.
+func (s *Store) evict(hash uint64, key []byte, tombstone Record) {
+	h := historyOf(&tombstone)
+	h.forget(s.joiner.forgotten)
+	h.evicted = max(s.Limits.Expired-1, 1) // so that it may move to disk at once
+	s.joiner.buffer = h.appendTo(s.joiner.buffer[:0], &tombstone)
+	tombstone.History = s.joiner.buffer
+	var at slot
+	at.had = s.settled.Seek(&at.place, hash, key, &at.old)
+	s.replace(&at, hash, key, &tombstone)
+}
+
+// spared returns an entry that the view shows, and that has the value which an eviction took.
+func (c *chain) spared(key []byte, view *View, evicted *Record) *Entry {
+	for _, list := range c.lists() {
+		links := list.links
+		for i := upTo(links, view.At[list.lane.origin]) - 1; i >= 0 && !links[i].peak.Less(evicted.Version); i-- {
+			e := links[i].entry
+			if e.Flags&Dead == 0 && e.Version == evicted.Version && retimingOf(&e.Record) == retimingOf(evicted) && view.shows(e) && bytes.Equal(e.Key, key) {
+				return e
+			}
+		}
+	}
+	return nil
+}
 
 // evictor drops a node's coldest values. A hand goes round the hashes of all its
 // stores at once, so that each sample is fair to every shard. Of a sample, the
@@ -50,7 +84,7 @@ func (ev *evictor) evict(stores []*Store, keys int, bytes int64, budget int) (ev
 			}
 			c := &ev.sample[rank%(1<<rankIndexBits)]
 			key, tombstone := table.First(ev.tombstones[c.at:])
-			c.store.put(c.hash, key, &tombstone, historyOf(&tombstone))
+			c.store.evict(c.hash, key, tombstone)
 			bytes -= int64(c.bytes)
 			evicted++
 		}
