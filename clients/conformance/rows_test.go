@@ -255,9 +255,12 @@ func writeComesLate(s *stage) {
 	s.want("399", s.east, s.row("k", "", "399 2", "399 2"))
 	setRow("480", 1)
 	s.want("480 399", s.west, s.get("k"), s.row("k", "", "480 1", "399 2"))
+	setRow("410", 3)
+	s.want("410", s.west, s.row("k", "", "loaded 3", "loaded 3"))
 	s.want("ok 420", s.east, s.set("k", "420"), s.row("k", "", "loaded 3", "loaded 3"))
+	// The row of that Set may have had any revision.
 	setRow("455", 5)
-	s.want("455", s.west, s.row("k", "", "loaded 5", "loaded 5"))
+	s.want("455 primary", s.west, s.get("k"), s.row("k", "", "standby 5", "primary 5"))
 	setRow("440", 4)
 	s.want("455", s.east, s.row("k", "", "440 4", "455 5"))
 }

@@ -7,9 +7,15 @@ import (
 )
 
 // wpDump is MGET with each value's deadline, from the same read. The reply has all
-// the deadlines, as PEXPIRETIME gives them, and then all the values.
+// the deadlines, as PEXPIRETIME gives them, and then all the values. It leaves out
+// disputed values: an import would make fills of them, which read-through calls trust.
 func (c *plainSession) wpDump(args [][]byte) error {
-	r, err := c.read(args[1:], 0)
+	r := plain(node.Get, args[1:]...)
+	r.ReadsThrough = true
+	err := checkKeys(args[1:])
+	if err == nil {
+		err = c.step(r)
+	}
 	if err != nil {
 		return err
 	}

@@ -88,7 +88,7 @@ func TestCausalCommands(t *testing.T) {
 	}
 	session, ticket := string(miss.Elems[0].Text), string(miss.Elems[2].Text)
 	c.Expect("WP.FILL b row "+session+" "+ticket, "-ERR the ticket is damaged, or is for another key")
-	c.Expect("WP.FILL a row "+session+" "+ticket[1:], "-ERR the ticket is damaged")
+	c.Expect("WP.FILL a row "+session+" "+ticket[2:], "-ERR the ticket is damaged")
 	check(c.Do("WP.LOAD", "a", string(c.Do("WP.FILL", "a", "row", session, ticket, "EX", "100").Text)), "*[$row _]")
 }
 

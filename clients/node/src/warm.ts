@@ -17,7 +17,7 @@ export interface Row {
 export interface Warmed {
   /** Rows that were filled, or whose keys had values already. */
   cached: number;
-  /** Rows that may be outdated by a write, an invalidation or a revision. */
+  /** Rows that may be outdated by a write, an invalidation or a revision, or that repeat a key. */
   skipped: number;
 }
 
@@ -62,26 +62,33 @@ export class Warmer {
   async run(rows: Iterable<Row> | AsyncIterable<Row>): Promise<Warmed> {
     const { ageMs } = this.options;
     if (ageMs !== undefined && !(ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must not be negative`);
-    // The pause keeps the writes that came before the call from counting against it.
-    if (ageMs === 0) await sleep(CLOCK_DOUBT_MS);
+    // A shard that misses this refuses the rows that it cannot judge.
+    if (ageMs === undefined) await this.target.region.run("WP.RETAIN", ["STANDBY"]).catch(() => {});
+    // The pause keeps what was written or forgotten before the call from counting against it.
+    if (!ageMs) await sleep(CLOCK_DOUBT_MS);
     this.#readAtMs = this.target.region.now - (ageMs ?? 0);
     this.#ticket = `${ageMs === undefined ? "~" : "@"}${Math.floor(1000 * this.#readAtMs)}`;
     if (ageMs === undefined) this.#readAtMs -= STANDBY_LAG_MS;
-    const sending: Promise<void>[] = [];
+    const sending: { byKey: Map<string, Row>; sent: Promise<void> }[] = [];
     try {
       for await (const batch of batches(rows)) {
-        const sent = this.#send(await this.#commands(batch));
+        // Two rows of a key that raced would cancel each other.
+        const byKey = newestRows(batch);
+        this.#totals.skipped += batch.length - byKey.size;
+        const earlier = sending.filter((other) => batch.some(({ key }) => other.byKey.has(key)));
+        const commands = await this.#commands(byKey.values());
+        const sent = Promise.all(earlier.map((other) => other.sent)).then(() => this.#send(commands));
         sent.catch(() => {}); // it is awaited in its turn
-        if (sending.push(sent) === BATCHES) await sending.shift();
+        if (sending.push({ byKey, sent }) === BATCHES) await sending.shift()?.sent;
       }
-      await Promise.all(sending);
+      await Promise.all(sending.map(({ sent }) => sent));
     } finally {
-      await Promise.allSettled(sending);
+      await Promise.allSettled(sending.map(({ sent }) => sent));
     }
     return this.#totals;
   }
 
-  async #commands(batch: Row[]): Promise<Argument[][]> {
+  async #commands(batch: Iterable<Row>): Promise<Argument[][]> {
     const commands: Argument[][] = [];
     for (const { key, value, revision = 0, group } of batch) {
       const generation = group ? await this.#generationOf(group) : undefined;
@@ -129,6 +136,16 @@ export class Warmer {
     this.#generations.set(group, generation);
     return generation;
   }
+}
+
+/** Each key's row with the highest revision, or else its first. */
+function newestRows(rows: Row[]): Map<string, Row> {
+  const byKey = new Map<string, Row>();
+  for (const row of rows) {
+    const other = byKey.get(row.key);
+    if (!other || (other.revision ?? 0) < (row.revision ?? 0)) byKey.set(row.key, row);
+  }
+  return byKey;
 }
 
 async function* batches(rows: Iterable<Row> | AsyncIterable<Row>): AsyncGenerator<Row[]> {

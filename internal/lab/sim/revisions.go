@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -48,6 +49,7 @@ func (w *world) judgeFill(c *call) {
 	}
 	if c.op.Ticket.Miss != nil {
 		past.Filled.Add(c.write.number)
+		w.readThroughSoon(c.write.Key, c.session)
 	}
 }
 
@@ -63,10 +65,9 @@ func (w *world) rightlyStale(c *call) bool {
 	if c.repeat && c.op.Ticket.Miss == nil && c.op.TTL != 0 && c.op.Ticket.At+c.op.TTL <= w.highest {
 		return true
 	}
-	for _, wr := range w.writes {
-		if c.op.Ticket.Miss == nil && wr.Key == c.write.Key && wr.Fill == nil {
-			return true
-		}
+	if c.op.Ticket.Miss != nil {
+		return false
 	}
-	return false
+	return slices.ContainsFunc(w.writes, func(wr *write) bool { return wr.Key == c.write.Key && wr.Fill == nil }) ||
+		slices.ContainsFunc(w.history.Retimings, func(r *oracle.Retiming) bool { return r.Key == c.write.Key })
 }

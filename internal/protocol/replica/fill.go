@@ -49,14 +49,14 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, rd *R
 	since := s.env.Now - wire.StandbyLag - MaxLead
 	var miss mvcc.Miss
 	if load.Probe {
-		miss = s.store.Probed(hash, key, view, since, value.Found)
+		miss = s.store.Probed(hash, key, view, since, now, value.Found)
 	} else {
 		miss = s.store.Missed(hash, key, view, since)
 	}
 	if load.Loader == 0 || value.Found || s.leases.acquire(hash, load.Loader, miss.Version, s.outranked(hash, key, view), s.env.Mono) {
 		s.dateMiss(&miss, view)
 		if load.Probe {
-			miss.Floor = s.vouchesSince()
+			miss.Floor, miss.Window.Remembered = s.vouchesSince(), s.remembersSince()
 		}
 		reply.Miss = &miss
 	}

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+	"encoding/hex"
 	"math"
 	"testing"
 
@@ -25,6 +27,11 @@ func TestAWriteIsDisputedOnlyIfARowMayBeNewer(t *testing.T) {
 	}{
 		"a fill after it began":          {set(east, 0, 2*ms, 0), fill(west, ms, "399", 0), true},
 		"a fill before its leading ID":   {set(east, 9*ms, 0, 0), fill(east+1, ms, "399", 0), true},
+		"the same in another region":     {set(east, 9*ms, 0, 0), fill(west, ms, "399", 0), true},
+		"an earlier fill with none":      {set(east, ms, ms, 1), fill(east, 0, "399", 0), true},
+		"an earlier write with none":     {set(east, ms, ms, 1), set(west, 0, 0, 0), true},
+		"one with none long ago":         {set(east, ms, ms, 1), set(west, -StandbyLag, -StandbyLag, 0), false},
+		"none after a revision":          {set(east, ms, ms, 0), set(west, 0, 0, 2), false},
 		"a fill of the same row":         {set(east, 0, 0, 2), fill(west, ms, "480", 2), false},
 		"an earlier fill":                {set(east, ms, ms, 2), fill(east, 0, "399", 1), false},
 		"an earlier, higher fill":        {set(east, ms, ms, 1), fill(east, 0, "399", 2), true},
@@ -48,7 +55,7 @@ func TestAWriteIsDisputedOnlyIfARowMayBeNewer(t *testing.T) {
 					}
 					s.Settle(math.MaxInt)
 					s.joiner.forgotten = 2 * longAgo
-					s.Put(fare, fill(west+1, -ms, "480", 0).Original())
+					s.Put(fare, fill(west+1, -2*StandbyLag, "480", 0).Original())
 				}
 			}
 		}
@@ -66,21 +73,67 @@ func TestALateFillOfTheSameRowEndsNoDispute(t *testing.T) {
 	SetRevision(&write, 1)
 	entries := []*Entry{stamped(0, longAgo, write), fill(3, ms, "399", 2), fill(6, 2*ms, "480", 1)}
 	for settled := range 1 << len(entries) {
-		s, hash := New(slab.NewOnHeap()), keyspace.Hash(fare)
-		s.Horizon = Everything.At
-		for _, early := range []bool{true, false} {
-			for i, e := range entries {
-				if settled>>i&1 != 0 == early {
-					s.Add(stamped(e.log(), e.From, e.Record))
-				}
-			}
-			if early {
-				s.Settle(math.MaxInt)
+		if !disputedWith(entries, settled) {
+			t.Errorf("with entries %03b settled, the write is not disputed", settled)
+		}
+	}
+}
+
+// The write's ID leads, and its last dot comes after the fill too.
+func TestAnEarlierCopyOrMarkTellsWhenAWriteBegan(t *testing.T) {
+	const ms = stamp.Millisecond
+	write := Record{Version: stamp.Version{Time: longAgo + 9*ms}, Value: []byte("480")}
+	fill := NewFill(Miss{Version: stamp.Version{Time: 1}}, longAgo, []byte("399"), 0, 0)
+	for _, first := range []Record{write, Mark{Version: write.Version}.Record()} {
+		entries := []*Entry{stamped(0, longAgo, first), stamped(3, longAgo+ms, fill), stamped(0, longAgo+2*ms, write)}
+		for settled := range 1 << len(entries) {
+			if !disputedWith(entries, settled) {
+				t.Errorf("after %+v, with entries %03b settled, the write is not disputed", first, settled)
 			}
 		}
-		shown, e := s.Find(hash, fare, &Everything)
-		if !s.Disputed(hash, fare, &shown, e, &Everything, func(r Record) []byte { return r.Value }) {
-			t.Errorf("with entries %03b settled, %s is not disputed", settled, shown.Value)
+	}
+}
+
+// disputedWith judges the highest of some entries, once those that have a bit in settled have settled.
+func disputedWith(entries []*Entry, settled int) bool {
+	s, hash := New(slab.NewOnHeap()), keyspace.Hash(fare)
+	s.Horizon = Everything.At
+	for _, early := range []bool{true, false} {
+		for i, e := range entries {
+			if settled>>i&1 != 0 == early {
+				s.Add(stamped(e.log(), e.From, e.Record))
+			}
 		}
+		if early {
+			s.Settle(math.MaxInt)
+		}
+	}
+	shown, e := s.Find(hash, fare, &Everything)
+	return s.Disputed(hash, fare, &shown, e, &Everything, asWritten)
+}
+
+// The two rows have the same 32 bits at the top of their xxHash.
+func TestRowsWithOneShortHashAreRivals(t *testing.T) {
+	s := New(slab.NewOnHeap())
+	for i, row := range []string{`{"fare":399,"at":112383}`, `{"fare":455,"at":316375}`} {
+		s.Add(stamped(stamp.Log(i), longAgo, NewFill(Miss{Version: stamp.Version{Time: 1}}, longAgo, []byte(row), 0, 0)))
+	}
+	if shown, _ := s.Find(keyspace.Hash(fare), fare, &Everything); shown.Flags&Dead == 0 {
+		t.Errorf("a read finds %s", shown.Value)
+	}
+}
+
+func TestAFillWithAShortDigestStillShows(t *testing.T) {
+	fill := Record{Version: stamp.Version{Time: longAgo, Rand: 14332627133668}, Flags: Filled, Value: []byte("399")}
+	var err error
+	// As 7bc46f7 stored it once it had settled.
+	if fill.History, err = hex.DecodeString("cd0a0355bd254cbd53bd254cbd4c03c80949cac893b1b2a2c206"); err != nil {
+		t.Fatal(err)
+	}
+	s := New(slab.NewOnHeap())
+	s.Put(fare, fill)
+	shown, _ := s.Find(keyspace.Hash(fare), fare, &Everything)
+	if shown.Flags != Filled || !bytes.Equal(shown.History, fill.History) {
+		t.Errorf("the fill has become %+v", shown)
 	}
 }

@@ -13,7 +13,9 @@ import (
 // which a replica with more room may hold.
 
 // Evicted reports whether r is such a tombstone.
-func Evicted(r *Record) bool { return r.Flags&Dead != 0 && len(r.History) > 0 && historyOf(r).evicted != 0 }
+func Evicted(r *Record) bool {
+	return r.Flags&Dead != 0 && len(r.History) > 0 && historyOf(r).evicted != 0
+}
 
 // evict puts a value's tombstone in its place.
 func (s *Store) evict(hash uint64, key []byte, tombstone Record) {

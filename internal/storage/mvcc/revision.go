@@ -89,6 +89,15 @@ func (rs revisions) outdo(others revisions) bool {
 	return true
 }
 
+// lastUnrevised returns when the key was last written or filled with no revision. Its row
+// may then have had any. Without revisions, every dot is of such a write or fill.
+func (h *history) lastUnrevised() stamp.Time {
+	if len(h.revisions) > 0 {
+		return h.unrevised
+	}
+	return h.lastDot()
+}
+
 // SetRevision gives a new set or delete its revision, if it has one.
 func SetRevision(write *Record, revision Revision) {
 	if revision != 0 {

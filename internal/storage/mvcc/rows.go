@@ -2,9 +2,9 @@ package mvcc
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -13,14 +13,22 @@ import (
 // was given one row must not then be shown the other, so a fill with another value is a
 // rival too, unless the miss saw it. Fills of the same value leave each other alone.
 
-// digest stands for a fill's value. A fill with none is nobody's rival, and has no fill for one.
-type digest uint32
+// digest stands for a fill's value: it is the first 96 bits of the SHA-256. Earlier releases stored
+// only a tail, of another hash. Such a digest equals none that is made now, which costs a load at worst.
+type digest struct {
+	head uint64
+	tail uint32
+}
 
-const digestBytes = 4
+const digestTailBytes = 4
 
-func digestOf(value []byte) digest { return digestOfSum(xxhash.Sum64(value)) }
+// A fill with noDigest is nobody's rival, and has no fill for one.
+var noDigest digest
 
-func digestOfSum(sum uint64) digest { return max(digest(sum>>32), 1) }
+func digestOf(value []byte) digest {
+	sum := sha256.Sum256(value)
+	return digest{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint32(sum[8:])}
+}
 
 // row is the dot of a fill, with the digest of its value.
 type row struct {
@@ -34,7 +42,7 @@ type row struct {
 type rows []row
 
 func compareRows(a, b row) int {
-	return cmp.Or(cmp.Compare(a.log, b.log), cmp.Compare(b.at, a.at), cmp.Compare(a.digest, b.digest))
+	return cmp.Or(cmp.Compare(a.log, b.log), cmp.Compare(b.at, a.at), cmp.Compare(a.digest.head, b.digest.head), cmp.Compare(a.digest.tail, b.digest.tail))
 }
 
 // with returns the rows that also cover r. It may change the elements of rs.
@@ -79,13 +87,13 @@ func (rs rows) without(t stamp.Time) rows {
 
 // clashesWith reports whether the fill whose history is h has a rival among rs.
 func (h *history) clashesWith(rs rows) bool {
-	return h.digest != 0 && slices.ContainsFunc(rs, func(r row) bool { return r.digest != h.digest && r.at > h.miss.saw(r.log) })
+	return h.digest != noDigest && slices.ContainsFunc(rs, func(r row) bool { return r.digest != h.digest && r.at > h.miss.saw(r.log) })
 }
 
 // SetInterchangeable says of a new fill that any other of its key would do as well.
 func SetInterchangeable(fill *Record) {
 	h := historyOf(fill)
-	h.digest = 0
+	h.digest = noDigest
 	fill.History = h.appendTo(nil, fill)
 }
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from ._group import group_key, new_generation, prefix_option
@@ -27,10 +28,15 @@ class Warmed(NamedTuple):
     cached: int = 0
     """Rows that were filled, or whose keys had values already."""
     skipped: int = 0
-    """Rows that may be outdated by a write, an invalidation or a revision."""
+    """Rows that may be outdated by a write, an invalidation or a revision, or that repeat a key."""
 
 
 Progress = Callable[[Warmed], None]
+
+
+class _Fill(NamedTuple):
+    revision: int
+    words: list[Word]
 
 
 class Warmer:
@@ -46,13 +52,16 @@ class Warmer:
     async def run(self, rows: AsyncIterator[Row], age: float | None) -> Warmed:
         if age is not None and not 0 <= age < math.inf:
             raise WaypointError("INVALID", f"the age is {age}; it must be zero or more seconds")
-        if age == 0:  # the pause keeps the writes that came before the call from counting against it
+        if age is None:
+            with suppress(WaypointError):  # a shard that missed it refuses the rows that it cannot judge
+                await self._backend.run(["WP.RETAIN", "STANDBY"])
+        if not age:  # the pause keeps what was written or forgotten before the call from counting against it
             await self._backend.sleep(_CLOCK_DOUBT)
         self._read_at = await self._backend.now() - (age or 0)
         self._ticket = f"{'~' if age is None else '@'}{math.floor(self._read_at * 1e6)}"
         if age is None:
             self._read_at -= STANDBY_LAG
-        batch: list[list[Word]] = []
+        batch: dict[bytes, _Fill] = {}  # two rows of a key that raced would cancel each other
         size = 0
         try:
             async for row in rows:
@@ -62,11 +71,13 @@ class Warmer:
                     continue
                 value = value_word(generation + value_word(row.value))
                 options = [*prefix_option(generation), *self._expiry, *revision_option(row.revision)]
-                batch.append([*self._fill(key_word(row.key), value, self._start), *options])
+                key = key_word(row.key)
+                if key not in batch or batch[key].revision < row.revision:
+                    batch[key] = _Fill(row.revision, [*self._fill(key, value, self._start), *options])
                 size += len(value)
                 if len(batch) == _BATCH_ROWS or size >= _BATCH_BYTES:
                     await self._flush(batch)
-                    batch, size = [], 0
+                    batch, size = {}, 0
             return await self._flush(batch)
         finally:
             self._session.merge(self._end)
@@ -74,8 +85,8 @@ class Warmer:
     def _fill(self, key: bytes, value: bytes, token: str) -> list[Word]:
         return ["WP.FILL", key, value, token, self._ticket]
 
-    async def _flush(self, batch: Sequence[Sequence[Word]]) -> Warmed:
-        self._cached += await self._send(batch)
+    async def _flush(self, batch: dict[bytes, _Fill]) -> Warmed:
+        self._cached += await self._send([fill.words for fill in batch.values()])
         totals = Warmed(self._cached, self._rows - self._cached)
         if self._progress:
             self._progress(totals)

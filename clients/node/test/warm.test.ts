@@ -1,0 +1,30 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import type { Backend } from "../src/region.js";
+import { type Row, Warmer } from "../src/warm.js";
+
+test("warming has deletes kept, and lets no two rows of a key race", async () => {
+  const events: string[] = [];
+  const region: Backend = {
+    now: Date.now(),
+    stats: { retries: 0, failures: {} },
+    close() {},
+    async run(name, [key, value]) {
+      if (name === "WP.RETAIN") events.push(`retain ${key}`);
+      if (key !== "fare") return "token";
+      events.push(`send ${value}`);
+      await sleep(5);
+      events.push(`answer ${value}`);
+      return "token";
+    },
+  };
+  function* rows(): Generator<Row> {
+    const fare = (revision: number) => ({ key: "fare", value: String(revision), revision });
+    events.push("read");
+    yield* [fare(1), fare(3), fare(2), { key: "fills the batch", value: Buffer.alloc(1 << 20) }, fare(4)];
+  }
+  const totals = await new Warmer({ region, token: "new", expiry: [], merge: async () => {} }, {}).run(rows());
+  assert.deepEqual(totals, { cached: 3, skipped: 2 });
+  assert.deepEqual(events, ["retain STANDBY", "read", "send 3", "answer 3", "send 4", "answer 4"]);
+});

@@ -1,0 +1,15 @@
+# A write whose ID led took a row back
+
+**Found by** an independent check of recorded calls against the promises, by a model.
+
+**How it showed.** A `Set` had an ID that led cluster time by 30 ms. Within that lead, a newer row was loaded and filled in another region. That session was then given the `Set`'s row, for 27 of 30 keys.
+
+**Cause.** A write is disputed by a fill that was logged after it began. Within a region its stamp told when that was, but between regions only its version did.
+
+**Fix.** The earliest of the version and of every stamp counts, in any region. A history keeps only each log's last copy of a write, and an atomic write's value is stamped after its marks. So either could have hidden the early stamp. The history now keeps that too, if it lies before the version. `DisputedMark` goes by the mark's stamp in the same way.
+
+**What is left.** Stamps of two regions are compared by cluster time. If the writer's region is ahead of the filler's by more than a commit and a load take, the write still passes for the later one. Closing that needs each write to record which fills its replica had seen. Treating every recent foreign fill as a dispute would make "load, hop, `Set`, load" miss what was set.
+
+**Tests.** `TestAWriteIsDisputedOnlyIfARowMayBeNewer` and `TestAnEarlierCopyOrMarkTellsWhenAWriteBegan`.
+
+**Cost.** A few bytes in the history of a write that led and was marked or sent twice.
