@@ -12,6 +12,6 @@ That alone would give `TIMEOUT` to a healthy node's clients for as long as the a
 
 Two more ways to a late version went with it. A write without an ID had its deadline renewed while its token was ahead of the clock. And one that came just after a pause of its node was given the whole pause as extra time, which the stricter simulator found.
 
-**Tests.** `TestAnExpireThatReadsAgainTouchesNoLaterValue` and `TestAnExpireDoesNotWaitForAnAtomicWriteToBeFinished`. The simulator had exempted these calls from its time limit. It now bounds them, and lets none touch a write that was issued after the time for its read. Our first bound failed sound schedules, since it left out that a write may wait for a second with `sync = "always"`, and may queue for as long once it has its version.
+**Tests.** `TestAnExpireThatReadsAgainTouchesNoLaterValue` and `TestAnExpireDoesNotWaitForAnAtomicWriteToBeFinished`. The simulator had exempted these calls from its time limit. It now bounds them, and lets none touch a write that was issued after the time for its read. Our first bound failed sound schedules, since it left out that a write may wait for a second with `sync = "always"`, and once it has its version may queue for as long, and be paced by each replica in turn.
 
 **Cost.** Such a call reads the whole value once, and may store it uncompressed.

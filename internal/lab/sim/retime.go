@@ -6,6 +6,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -61,17 +62,13 @@ func (w *world) targetWithin(c *call) stamp.Time {
 	return within
 }
 
-// overdue reports whether a read or an Expire that has just ended took too long. Once the
-// change has been sent it touches nothing else, and may queue as any write does.
+// overdue reports whether a read or an Expire that has just ended took too long. Once that
+// has its target it touches nothing else, and may queue or be paced by each replica.
 func (w *world) overdue(c *call) bool {
 	if c.op.Kind != node.Expire {
 		return c.late(w.now)
 	}
-	within := w.targetWithin(c) + w.writeWait()
-	if c.op.MayHaveWritten() {
-		within += writeQueueWithin
-	}
-	return w.now-c.start > within
+	return w.now-c.start > w.targetWithin(c)+w.writeWait()+writeQueueWithin+topology.Replicas*replica.MaxHold
 }
 
 // knownRetimings returns the changes of TTL that a session's reads must reflect.
