@@ -28,7 +28,7 @@ func ExampleInject() {
 	// The producer puts its task's token in the message.
 	ctx := client.WithSession(context.Background(), client.NewSession())
 	headers := client.MapCarrier{}
-	fmt.Println(client.Inject(ctx, headers), headers)
+	fmt.Println(client.Inject(ctx, headers), headers[client.Header])
 
 	// The consumer continues the task, or learns that the token was dropped.
 	_, err := client.Extract(context.Background(), headers)
@@ -36,7 +36,7 @@ func ExampleInject() {
 	_, err = client.Extract(context.Background(), client.MapCarrier{})
 	fmt.Println(err)
 	// Output:
-	// <nil> map[waypoint-token:new]
+	// <nil> new
 	// <nil>
 	// waypoint: the waypoint-token header is missing
 }

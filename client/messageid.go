@@ -3,12 +3,56 @@ package client
 import (
 	"context"
 	"fmt"
+	"regexp"
+	"sync"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-const maxStep = 999
+// MessageHeader names the stamp that Inject gives a message.
+const MessageHeader = "waypoint-message"
+
+const (
+	maxStep = 999
+	// recountAfter is half of the counts that servers tell apart.
+	recountAfter = 64
+)
+
+// stamps makes those of a session's messages: <unix microseconds>-<count>. The time orders
+// them, unless their token is ahead of it. The count then does, among those of one token.
+type stamps struct {
+	mu    sync.Mutex
+	at    stamp.Time
+	count int
+	token string
+}
+
+func (s *stamps) next(token string) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.count >= recountAfter && token != s.token {
+		s.count = 0
+	}
+	s.at, s.count, s.token = max(s.at+1, clusterNow()), s.count+1, token
+	return fmt.Sprintf("%d-%d", s.at, s.count)
+}
+
+var stampForm = regexp.MustCompile(`^[1-9][0-9]{0,17}-[0-9]{1,18}$`)
+
+// stampOf returns what a message's stamp adds to its ID. Of several copies the last counts.
+func stampOf(message Carrier) (string, error) {
+	copies := HeaderValues(message, MessageHeader)
+	if len(copies) == 0 {
+		return "", nil
+	}
+	last := copies[len(copies)-1]
+	if !stampForm.MatchString(last) {
+		return "", fmt.Errorf("%w: the %s header is damaged", ErrInvalid, MessageHeader)
+	}
+	return ":" + last, nil
+}
 
 // WithMessageID returns a context whose Set, Del, Atomic and the like take their ID from
 // a queue's message, so that a redelivery makes the same write and undoes nothing.
@@ -19,7 +63,11 @@ const maxStep = 999
 // message makes to a key: the highest wins.
 //
 // It never loses silently to a write that the session knows of: it fails with ErrStale and
-// writes nothing. Only a later step of the same message makes it a no-op that succeeds.
+// changes no value. Only a later step of the same message makes it a no-op that succeeds.
+//
+// Send the message with both of the headers that Inject sets. Without its stamp, a time in
+// whole milliseconds may be another message's too. A later step that the session knows of
+// then gives ErrStale as well, and a redelivered delete drops what was filled since.
 //
 // The ID is good for 60 s after sent, and the write's TTL counts from then. Once either
 // has run out, the write fails with ErrBadID.
@@ -31,7 +79,11 @@ func WithMessageID(ctx context.Context, message Carrier, sent time.Time, step in
 	if err := sender.MergeHeader(HeaderValues(message, Header)); err != nil {
 		return nil, err
 	}
-	return context.WithValue(ctx, messageIDKey{}, fmt.Sprintf("%d+%d@%s", sent.UnixMicro(), step, sender.Export())), nil
+	stamped, err := stampOf(message)
+	if err != nil {
+		return nil, err
+	}
+	return context.WithValue(ctx, messageIDKey{}, fmt.Sprintf("%d+%d%s@%s", sent.UnixMicro(), step, stamped, sender.Export())), nil
 }
 
 type messageIDKey struct{}

@@ -5,6 +5,7 @@ package conformance
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -71,6 +72,12 @@ type message struct {
 }
 
 func (s *stage) publish() message {
+	m := s.publishUnstamped()
+	m.headers[client.MessageHeader] = fmt.Sprintf("%d-1", m.sent.UnixMicro())
+	return m
+}
+
+func (s *stage) publishUnstamped() message {
 	return message{map[string]string{client.Header: s.token}, time.Now()}
 }
 
@@ -109,6 +116,28 @@ func redelivery(s *stage) {
 	s.token = set(s.east, "east") + "." + set(s.west, "west")
 	_, note, _ := s.post("/run", []string{s.token}, encode(s.east, s.get("note")))
 	s.want(note, s.west, s.get("note"))
+}
+
+// Two messages have one timestamp and one token.
+func messagesOfOneMillisecond(s *stage) {
+	s.want("ok", s.east, s.set("booking", "open"))
+	first, second := s.publish(), s.publish()
+	second.sent = first.sent
+	second.headers[client.MessageHeader] = fmt.Sprintf("%d-2", first.sent.UnixMicro()+1)
+	s.want("ok ok free", s.east, first.identify(1, s.set("seat", "held")), second.identify(0, s.set("seat", "free")), s.get("seat"))
+	s.want("!STALE", s.east, first.identify(1, s.set("seat", "held")))
+	// Without stamps, the second cannot be told from a redelivery of the first.
+	m := s.publishUnstamped()
+	s.want("ok", s.east, m.identify(1, s.set("seat", "held")))
+	s.want("!STALE", s.east, m.identify(0, s.set("seat", "free")))
+	m.headers[client.MessageHeader] = "1@new"
+	s.want("!INVALID", s.east, m.identify(2, s.set("seat", "free")))
+}
+
+func messageFromAFastClock(s *stage) {
+	m := s.publishUnstamped()
+	m.sent = m.sent.Add(time.Second)
+	s.want("ok paid", s.east, m.identify(0, s.set("status", "paid")), s.get("status"))
 }
 
 // The sender writes again at once, and the worker has read that.

@@ -59,7 +59,7 @@ class Model implements Backend {
 
   async run(name: string, args: Argument[]): Promise<unknown> {
     const tokenAt = ["WP.ATOMIC", "WP.DEL", "WP.SET"].indexOf(name);
-    if (tokenAt < 0 || args.at(-2) !== "ID" || !/^\d+\+\d+@/.test(String(args.at(-1)))) return this.#answer(name, args);
+    if (tokenAt < 0 || args.at(-2) !== "ID" || !/^\d+\+\d+[:@]/.test(String(args.at(-1)))) return this.#answer(name, args);
     // A redelivered message's write only adds the first one to its session.
     const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
     const [words, message] = [args.slice(0, -2), String(args.at(-1)).replace(/\+\d+/, "")];
@@ -76,7 +76,7 @@ class Model implements Backend {
   #refuseIfSuperseded(keys: string[], past: bigint, message: string): void {
     const [sent, senders] = message.split("@");
     const known = past & ~pastOf(senders);
-    const later = (w: Write) => keys.includes(w.key) && 1000 * w.madeAt > Number(sent) && w.message !== message;
+    const later = (w: Write) => keys.includes(w.key) && 1000 * w.madeAt > Number.parseInt(String(sent), 10) && w.message !== message;
     if (this.writes.some((w, i) => ((known >> BigInt(i)) & 1n) === 1n && later(w))) {
       throw new WaypointError("STALE", "a key has a write from after the message was sent");
     }

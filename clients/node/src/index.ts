@@ -3,7 +3,7 @@ export { WaypointError } from "./errors.js";
 export { FakeClient } from "./fake.js";
 export { sessionFetch } from "./fetch.js";
 export type { Group, Loaded, Revision, Source } from "./load.js";
-export { MessageId } from "./message.js";
+export { MESSAGE_HEADER, MessageId, messageHeaders } from "./message.js";
 export { middleware, type MiddlewareOptions } from "./middleware.js";
 export { HEADER, type MessageHeaders, Session } from "./session.js";
 export { type Call, spans, type Tracer } from "./trace.js";

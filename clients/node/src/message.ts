@@ -1,7 +1,27 @@
+import { clusterNow } from "./clock.js";
 import { WaypointError } from "./errors.js";
-import { type MessageHeaders, Session } from "./session.js";
+import { copiesOf, fieldsOf, HEADER, type MessageHeaders, Session } from "./session.js";
+
+/** The name of the stamp that `messageHeaders` gives a message. */
+export const MESSAGE_HEADER = "waypoint-message";
 
 const MAX_STEP = 999;
+/** Half of the counts that servers tell apart. */
+const RECOUNT_AFTER = 64;
+
+/** A stamp's time orders messages, unless their token is ahead of it. Their session's count then does, among those of one token. */
+const counts = new WeakMap<Session, { count: number; token: string }>();
+let stampedAt = 0;
+
+/** The headers for an outgoing message: the session's token, and a stamp that tells the message from its others. Call it for each message. */
+export function messageHeaders(session: Session = Session.current()): Record<string, string> {
+  const token = session.export();
+  const last = counts.get(session) ?? { count: 0, token };
+  const count = last.count >= RECOUNT_AFTER && token !== last.token ? 1 : last.count + 1;
+  stampedAt = Math.max(stampedAt + 1, Math.floor(1000 * clusterNow()));
+  counts.set(session, { count, token });
+  return { [HEADER]: token, [MESSAGE_HEADER]: `${stampedAt}-${count}` };
+}
 
 /**
  * A write's ID that comes from a queue's message, so that a redelivery makes the same write and undoes nothing.
@@ -10,8 +30,11 @@ const MAX_STEP = 999;
  * every later write of its key. The ID is good for 60 s after `sent`, and the write's TTL counts from then. Once
  * either has run out, the write fails with BADID.
  *
- * It never loses silently to a write that the session knows of: it fails with STALE and writes nothing. Only a later
+ * It never loses silently to a write that the session knows of: it fails with STALE and changes no value. Only a later
  * step of the same message makes it a no-op that succeeds.
+ *
+ * Send the message with `messageHeaders`. Without its stamp, a time in whole milliseconds may be another message's too.
+ * A later step that the session knows of then gives STALE as well, and a redelivered delete drops what was filled since.
  */
 export class MessageId {
   readonly text: string;
@@ -25,6 +48,9 @@ export class MessageId {
     if (!Number.isSafeInteger(micros) || micros <= 0 || !Number.isInteger(step) || step < 0 || step > MAX_STEP) {
       throw new WaypointError("INVALID", `a message's ID needs its time, and a step from 0 to ${MAX_STEP}; got ${sent} and ${step}`);
     }
-    this.text = `${micros}+${step}@${Session.fromHeaders(headers).export()}`;
+    const fields = fieldsOf(headers);
+    const stamp = copiesOf(MESSAGE_HEADER, fields).sort().at(-1);
+    if (stamp !== undefined && !/^[1-9]\d{0,17}-\d{1,18}$/.test(stamp)) throw new WaypointError("INVALID", `the ${MESSAGE_HEADER} header is damaged`);
+    this.text = `${micros}+${step}${stamp ? `:${stamp}` : ""}@${Session.fromHeaders(fields).export()}`;
   }
 }

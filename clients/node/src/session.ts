@@ -8,6 +8,15 @@ export const HEADER = "waypoint-token";
 /** A message's headers, as an object or as pairs. A value is a string, a Buffer or a list of them. */
 export type MessageHeaders = Readonly<Record<string, unknown>> | Iterable<readonly [string, unknown]>;
 
+type Field = readonly [string, unknown];
+
+/** @internal */
+export const fieldsOf = (headers: MessageHeaders): Field[] => (Symbol.iterator in headers ? [...(headers as Iterable<Field>)] : Object.entries(headers));
+
+/** Every copy of a header, however its name is spelled. @internal */
+export const copiesOf = (header: string, fields: Field[]): string[] =>
+  fields.filter(([name, value]) => name.toLowerCase() === header && value != null).flatMap(([, value]) => value).map(String);
+
 const current = new AsyncLocalStorage<Session>();
 
 /**
@@ -31,8 +40,7 @@ export class Session {
 
   /** Continues the task that sent a message. Every copy of the header counts, however its name is spelled. */
   static fromHeaders(headers: MessageHeaders): Session {
-    const fields = Symbol.iterator in headers ? [...(headers as Iterable<readonly [string, unknown]>)] : Object.entries(headers);
-    const copies = fields.filter(([name, value]) => name.toLowerCase() === HEADER && value != null).flatMap(([, value]) => value);
+    const copies = copiesOf(HEADER, fieldsOf(headers));
     return Session.import(copies.length > 0 ? copies.join(".") : undefined);
   }
 

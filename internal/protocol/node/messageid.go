@@ -2,35 +2,126 @@ package node
 
 import (
 	"fmt"
-	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
-// A write whose ID is a queue message's has a fixed version, which may lie below one in its
-// session's past. An acknowledgement would then promise the session a value that it will
-// never read. So such a write first asks for its keys' versions, and is refused if one is
-// later. Only the message's own later steps are excused: their handler made this write first.
+// A write whose ID is a queue message's has a fixed version, whatever its session has seen
+// since. Its time is that of the sending, or just above the sender's token. Whatever the
+// sender writes next lies above that; see aboveToken. All else is in Rand, from the top:
+//
+//	rank     orders the messages that one sender's token dates
+//	step     orders a message's writes
+//	a gap    for the fills that follow a step
+//	name     tells apart the messages of one time and rank
+//	content  is a hash of the write, since two handlers may write different values
 
-// contentMask covers the part of a fixed version's Rand that depends on what is written.
-// The rest names the message.
-const contentMask = 1<<40 - 1
+// MaxStep is the last step of a message.
+const MaxStep = 999
 
-var errSuperseded = fmt.Errorf("%w a key has a write from after the message was sent; nothing was written now, though an earlier delivery may have been", ErrStale)
+const (
+	contentBits, nameBits, stepBits = 35, 11, 10
 
-// MessageRand returns the Rand of a fixed version, given hashes of its message and its content.
-func MessageRand(message, content uint64) uint64 { return message&^contentMask | content&contentMask }
+	stepShift = contentBits + nameBits + 1
+	rankShift = stepShift + stepBits
 
-// mayBeSuperseded reports whether the Op's session may know of a write that beats it.
-func (op *Op) mayBeSuperseded() bool { return op.FixedVersion && op.Token.Now >= op.ID.Time }
+	contentMask = 1<<contentBits - 1
+	stepMask    = (1<<stepBits - 1) << stepShift
+	maxName     = 1<<nameBits - 1
+	maxRank     = 1<<(64-rankShift) - 1
 
-// superseded reports whether such a write was found.
-func (op *Op) superseded() bool {
-	return slices.ContainsFunc(op.Results, func(r Result) bool {
-		return op.ID.Less(r.Version) && !ofOneMessage(op.ID, r.Version)
-	})
+	// deleteBit is set in the content of an ambiguous message's delete, and of no other write of it.
+	deleteBit = 1 << (contentBits - 1)
+
+	// The gap holds several fills, each above the last one's tombstone.
+	_ uint64 = 1<<(stepShift-1) - 4*mvcc.MaxFillStep
+)
+
+// aboveToken is how far an ordinary write's version lies above its token's time. The
+// microsecond in between is for the messages that were sent with that token.
+const aboveToken = 2
+
+// Message is what a write's ID tells of a queue's message.
+type Message struct {
+	// Sent is the queue's timestamp, and SenderNow the time of the message's token.
+	Sent, SenderNow stamp.Time
+	// Stamped, unless zero, is when its sender's client stamped it, and Count how many
+	// messages that session had sent just before.
+	Stamped stamp.Time
+	Count   uint64
+	Step    int
 }
 
-func ofOneMessage(earlier, later stamp.Version) bool {
-	return later.Time-earlier.Time < ms && (earlier.Rand^later.Rand)&^contentMask == 0
+// time prefers the stamp, which is finer than a queue's timestamp and is by the cluster's clock.
+// One that is far from that is of an earlier sending of the same headers.
+func (m *Message) time() stamp.Time {
+	if max(m.Stamped-m.Sent, m.Sent-m.Stamped) <= stamp.Second {
+		return m.Stamped
+	}
+	return m.Sent
+}
+
+// SetMessage gives a write the ID of a message's step.
+func (op *Op) SetMessage(m Message) {
+	at := max(m.time(), m.SenderNow+1)
+	hash := keyspace.Hash(fmt.Appendf(nil, "%d:%d-%d@%d", m.Sent, m.Stamped, m.Count, m.SenderNow))
+	rank, name := uint64(maxRank), hash&maxName
+	if m.Stamped != 0 {
+		rank = min(m.Count, maxRank)
+	} else if behind := uint64(at - m.Sent); behind > maxRank<<nameBits {
+		rank = 0
+	} else if behind > 0 {
+		place := maxRank<<nameBits - behind
+		rank, name = place>>nameBits, place&maxName
+	}
+	op.ID = stamp.Version{Time: at, Rand: rank<<rankShift | uint64(m.Step)<<stepShift | name<<contentBits | hash>>(64-contentBits)}
+	op.FixedVersion, op.ambiguous = true, m.Stamped == 0 && m.Sent%ms == 0
+}
+
+// messageVersion completes the ID of a message's write by what it writes.
+//
+// An ambiguous message's delete may be that of a second change, and must then end what was
+// filled after the first. So each of its copies is another write.
+func (op *Op) messageVersion(now stamp.Time) stamp.Version {
+	content := op.ID.Rand + keyspace.Hash(op.Value)
+	if op.atomic != nil {
+		content += keyspace.Hash(op.atomic.commit)
+	}
+	for _, field := range []uint64{uint64(op.Kind), uint64(op.TTL), uint64(op.Revision)} {
+		content = (content + field) * 0x9e3779b97f4a7c15
+		content ^= content >> 32
+	}
+	switch {
+	case op.ambiguous && op.Kind == Del:
+		content = deleteBit | uint64(now+idLead-op.ID.Time)
+	case op.ambiguous:
+		content &^= deleteBit
+	}
+	return stamp.Version{Time: op.ID.Time, Rand: op.ID.Rand&^contentMask | content&contentMask}
+}
+
+// ofOneMessage reports whether two versions differ in no more than step and content.
+func ofOneMessage(a, b stamp.Version) bool {
+	return a.Time == b.Time && (a.Rand^b.Rand)&^(stepMask|contentMask) == 0
+}
+
+func ofLaterStep(later, earlier stamp.Version) bool {
+	return ofOneMessage(later, earlier) && later.Rand&stepMask > earlier.Rand&stepMask
+}
+
+// awaitsClock reports whether a message's write must wait for the clock to pass its session's
+// past. Its readers must be lifted above that, and since its version is lower, its stamp does so.
+func (n *admission) awaitsClock(op *Op) bool {
+	return op.FixedVersion && op.sentNow > max(op.ID.Time, n.env.Present())
+}
+
+var errEarly = fmt.Errorf("%w the message's time is ahead of this server's clock; nothing was written", ErrTryAgain)
+
+// isEarly reports whether a message's ID is from the near future. No client can correct
+// that as it does its own, but the same ID will soon be good.
+func (n *admission) isEarly(op *Op) bool {
+	lead := op.ID.Time - n.env.Now
+	return op.FixedVersion && lead > idLead && lead <= farFuture
 }

@@ -1,29 +1,43 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // How the entry server fixes the version of a write.
 
-// startWrite fixes the version before any copy of the write is sent. That of a write with
-// an ID depends only on what its client sent. Any other lies above floor.
+// versionByID returns the version of a write with an ID, and zero for any other. It depends
+// only on what the client sent.
+func (op *Op) versionByID(now stamp.Time) stamp.Version {
+	switch {
+	case op.Kind == Fill || op.ID == stamp.Version{}:
+		return stamp.Version{}
+	case op.FixedVersion:
+		return op.messageVersion(now)
+	}
+	version := stamp.Version{Time: max(op.ID.Time, op.sentNow+aboveToken), Rand: op.ID.Rand}
+	if op.atomic != nil { // writes that were given one ID must not share a commit record
+		version.Rand += keyspace.Hash(op.atomic.commit)
+	}
+	return version
+}
+
+// startWrite sends a write's first copy. One without an ID gets its version now, above floor.
 func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	if n.pauses.overtook(op) {
 		n.env.Counters.Refusals++
 		n.finish(op, errPaused)
 		return
 	}
-	version := stamp.Version{Time: max(op.ID.Time, op.sentNow+1), Rand: op.ID.Rand}
-	if op.FixedVersion {
-		version = op.ID
-	}
+	version := op.version
 	if op.ID == (stamp.Version{}) {
-		version = n.chosenIDs.next(max(op.Token.Now+1, floor+1, n.env.Now))
+		version = n.chosenIDs.next(max(op.Token.Now+aboveToken, floor+1, n.env.Now))
 	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
 		n.finish(op, err)
 		return
@@ -32,11 +46,13 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, n.badID("ID or ticket is too old"))
 		return
 	}
-	if op.FixedVersion && op.superseded() {
-		n.finish(op, errSuperseded)
+	if op.readsVersions() && n.settleByVersions(op) {
 		return
 	}
 	op.prepareToWrite()
+	if op.sentNow > version.Time {
+		op.request.Above = op.sentNow // see awaitsClock
+	}
 	// Time spent held, or in a plain write's first round, is not the replicas' to lose.
 	op.deadline = max(op.deadline, n.env.Mono+n.writeWait(op))
 	switch op.Kind {
@@ -59,17 +75,21 @@ func (op *Op) prepareToWrite() {
 func (n *entry) startSingle(op *Op, version stamp.Version) {
 	change := Change{Value: op.Value, Packed: n.vetPacked(op, op.Keys[0], op.Value, op.packed), TTL: op.TTL, Delete: op.Kind == Del}
 	record := change.Record(version)
-	if record.Expires != 0 && record.Expires <= n.env.Now {
-		n.finish(op, n.expiredID())
-		return
+	if record.Expires != 0 {
+		record.Expires -= op.ttlSpent(version)
+		if record.Expires <= n.env.Now {
+			n.finish(op, n.badID("ID is so old that the write has already expired"))
+			return
+		}
 	}
 	mvcc.SetRevision(&record, op.Revision)
 	op.request.Record = record
 	n.startRound(op, wire.Write)
 }
 
-func (n *admission) expiredID() error {
-	return n.badID("ID is so old that the write has already expired")
+// ttlSpent returns how much of a TTL has passed by the write's version, since it counts from the ID.
+func (op *Op) ttlSpent(version stamp.Version) stamp.Time {
+	return version.Time - cmp.Or(op.ID.Time, version.Time)
 }
 
 func (n *admission) checkAge(what string, at stamp.Time) error {

@@ -6,7 +6,7 @@ requests, httpx and celery carry the session from one service to the next.
 
 from ._commands import Call, Change
 from ._load import Source
-from ._message import MessageId
+from ._message import MESSAGE_HEADER, MessageId, message_headers
 from ._warm import Row, Warmed
 from .client import AsyncClient, Client
 from .errors import WaypointError
@@ -14,6 +14,7 @@ from .session import HEADER, Session
 
 __all__ = [
     "HEADER",
+    "MESSAGE_HEADER",
     "AsyncClient",
     "Call",
     "Change",
@@ -24,4 +25,5 @@ __all__ = [
     "Source",
     "Warmed",
     "WaypointError",
+    "message_headers",
 ]

@@ -47,6 +47,8 @@ type Write struct {
 	// Revision is that of its row, or zero.
 	Revision uint64
 	Past     Past
+	// OfMessage says that it may lose to its Past, unless it is acknowledged.
+	OfMessage bool
 	// Earliest and Latest bound the time of its version.
 	Earliest, Latest stamp.Time
 
@@ -97,7 +99,9 @@ func (h *History) Issue(w *Write, mustBeat Set) int {
 		h.fills[w.Key].Add(n)
 		return n
 	}
-	mustBeat = mustBeat.Or(w.Past.Writes)
+	if !w.OfMessage {
+		mustBeat = mustBeat.Or(w.Past.Writes)
+	}
 	for i := range h.ordered[w.Key].All() {
 		if other := h.Writes[i]; mustBeat.Has(i) || other.Latest < w.Earliest {
 			w.beats = w.beats.Or(other.beats)
@@ -106,6 +110,14 @@ func (h *History) Issue(w *Write, mustBeat Set) int {
 	}
 	h.ordered[w.Key].Add(n)
 	return n
+}
+
+// Acknowledge records that write n beats its past, but for writes that may be destroyed.
+func (h *History) Acknowledge(n int, excused Set) error {
+	if w := h.Writes[n]; w.OfMessage {
+		return h.order(n, w.Past.Writes.And(h.ordered[w.Key]).Without(excused))
+	}
+	return nil
 }
 
 // Follow adds write n and its past to p.

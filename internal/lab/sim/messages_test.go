@@ -1,0 +1,308 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
+)
+
+// deliveryOf is a call that writes key 0, or keys 0 and 1, with a step of a message.
+func (w *world) deliveryOf(kind node.Kind, m *message, step int, s session) *call {
+	op, sent := node.Op{Kind: kind}, m.Message
+	sent.Step, s.handling = step, m
+	op.SetMessage(sent)
+	return w.issueOf(op, w.machines[0], s)
+}
+
+// made makes a write that must succeed.
+func (w *world) made(c *call) *call {
+	w.expect(nil, w.ask(c))
+	return c
+}
+
+// ledSession returns one whose token leads the clock, having written key.
+func (w *world) ledSession(key int) session {
+	return w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(200 * ms)}, key, w.machines[0], newSession(), nil)).session
+}
+
+// unjudged runs an Op that the oracle knows nothing of, on a key of its own unless it names others.
+func (w *world) unjudged(op *node.Op, t token.Token) {
+	m, answered := w.machines[0], false
+	op.Token, op.Done = t, func(*node.Op) { answered = true }
+	if op.Keys == nil {
+		op.Keys = [][]byte{[]byte("unjudged")}
+	}
+	m.enter()
+	m.node.Submit(op)
+	m.leave()
+	if !w.runUntil(w.now+second, func() bool { return answered }) {
+		w.failf("never answered")
+	}
+}
+
+// handler makes unjudged calls in one session.
+type handler struct {
+	*world
+	token token.Token
+}
+
+func (h *handler) do(op *node.Op, want error) *node.Op {
+	if h.unjudged(op, h.token); op.Err == nil {
+		h.token = op.Token
+	}
+	h.expect(want, &call{m: h.machines[0], op: node.Op{Kind: op.Kind, Err: op.Err}})
+	return op
+}
+
+// write sets a value, or deletes if that is empty.
+func (h *handler) write(m node.Message, step int, value string, want error) {
+	op := &node.Op{Kind: node.Del}
+	if value != "" {
+		op.Kind, op.Value = node.Set, []byte(value)
+	}
+	m.Step = step
+	op.SetMessage(m)
+	h.do(op, want)
+}
+
+func (h *handler) reads(want string) {
+	if got := h.do(&node.Op{ReadsThrough: true}, nil).Results[0].Value; string(got) != want {
+		h.failf("a read gave %q, not %q", got, want)
+	}
+}
+
+func (h *handler) fill(value string) {
+	miss := h.do(&node.Op{Load: new(wire.LoadOptions)}, nil)
+	h.do(&node.Op{Kind: node.Fill, Ticket: miss.Results[0].Ticket, Value: []byte(value)}, nil)
+	h.runFor(100 * ms)
+	h.reads(value)
+}
+
+func (h *handler) stamped(count uint64) node.Message {
+	now := h.now + h.offset
+	return node.Message{Sent: now - now%second, Stamped: now, Count: count, SenderNow: h.token.Now}
+}
+
+// unstamped returns a message that only its millisecond names.
+func (h *handler) unstamped() node.Message {
+	now := h.now + h.offset
+	return node.Message{Sent: now - now%ms}
+}
+
+func handle(t *testing.T, script func(*handler)) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		script(&handler{world: w})
+	})
+}
+
+func TestAReaderOfAMessagesWriteWritesAboveItsPast(t *testing.T) {
+	forSetAndAtomic(t, []int{3}, func(w *world, kind node.Kind) {
+		m, sent := w.machines[0], w.newMessage(new(newSession()))
+		flag := w.made(w.deliveryOf(kind, sent, 0, w.ledSession(2)))
+		w.runFor(20 * ms)
+		reader := w.get(m, 0, newSession())
+		w.shows(reader, flag.write.number)
+		later := w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(-100 * ms)}, 2, m, reader.session, nil))
+		w.shows(w.get(m, 2, later.session), later.write.number)
+	})
+}
+
+func TestAMessageLosesToItsSendersNextWrite(t *testing.T) {
+	for _, step := range []int{0, 1, node.MaxStep} {
+		t.Run(fmt.Sprint("step ", step), func(t *testing.T) {
+			forSetAndAtomic(t, []int{3}, func(w *world, kind node.Kind) {
+				m, sender := w.machines[0], w.ledSession(2)
+				sent := w.newMessage(&sender)
+				later := w.made(w.issue(node.Op{Kind: node.Set, ID: stamp.Version{Time: w.now + w.offset}}, 0, m, sender, nil))
+				w.made(w.deliveryOf(kind, sent, step, sender))
+				w.runFor(200 * ms)
+				w.shows(w.get(m, 0, later.session), later.write.number)
+			})
+		})
+	}
+}
+
+func TestMessagesWithOneTimestampAndTokenKeepTheirOrder(t *testing.T) {
+	for _, lead := range []stamp.Time{0, 200 * ms} {
+		t.Run(fmt.Sprint("a lead of ", lead.Duration()), func(t *testing.T) {
+			handle(t, func(h *handler) {
+				h.do(&node.Op{Kind: node.Del, ID: h.idAt(lead)}, nil)
+				queue := slices.Repeat([]node.Message{h.stamped(0)}, 8)
+				for i := range queue {
+					queue[i].Stamped, queue[i].Count = queue[i].Stamped+stamp.Time(i), uint64(i)
+				}
+				for i, m := range queue {
+					h.write(m, 3-i/2, fmt.Sprint(i), nil)
+					h.reads(fmt.Sprint(i))
+				}
+				h.write(queue[0], 3, "0", node.ErrStale)
+				h.reads("7")
+			})
+		})
+	}
+}
+
+func TestUnstampedMessagesOfOneMillisecondNeverLoseInSilence(t *testing.T) {
+	handle(t, func(h *handler) {
+		m, kept := h.unstamped(), ""
+		for i := range 8 {
+			op := &node.Op{Kind: node.Set, Value: fmt.Append(nil, i)}
+			op.SetMessage(m)
+			// Every other handler has seen nothing.
+			if h.unjudged(op, []token.Token{{}, h.token}[i%2]); op.Err == nil {
+				h.token, kept = op.Token, fmt.Sprint(i)
+			}
+			h.reads(kept)
+		}
+		h.write(m, 1, "paid", nil)
+		h.write(m, 0, "refunded", node.ErrStale)
+	})
+}
+
+func TestASecondDeleteMessageEndsTheFillAfterTheFirst(t *testing.T) {
+	for name, send := range map[string]func(*handler, uint64) node.Message{
+		"stamped": (*handler).stamped,
+		"unstamped": func(h *handler, _ uint64) node.Message {
+			return node.Message{Sent: h.stamped(0).Sent}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			handle(t, func(h *handler) {
+				h.runFor(second - (h.now+h.offset)%second + ms)
+				for i := range uint64(2) {
+					m := send(h, i)
+					m.SenderNow = 0
+					h.write(m, 0, "", nil)
+					h.reads("")
+					h.fill(fmt.Sprint(i))
+				}
+			})
+		})
+	}
+}
+
+func TestARedeliveryLeavesALaterFill(t *testing.T) {
+	for name, deliver := range map[string]func(*handler, node.Message){
+		"steps": func(h *handler, m node.Message) {
+			h.write(m, 0, "repricing", nil)
+			h.write(m, 1, "", nil)
+		},
+		"atomic": func(h *handler, m node.Message) {
+			op := &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
+			op.SetMessage(m)
+			h.do(op, nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			handle(t, func(h *handler) {
+				m := h.stamped(0)
+				deliver(h, m)
+				h.runFor(200 * ms)
+				h.fill("399")
+				deliver(&handler{world: h.world}, m)
+				deliver(h, m)
+				h.runFor(200 * ms)
+				h.reads("399")
+			})
+		})
+	}
+}
+
+func TestAStaleDeleteStillGivesItsRevision(t *testing.T) {
+	handle(t, func(h *handler) {
+		del := &node.Op{Kind: node.Del, Revision: 6}
+		del.SetMessage(h.stamped(0))
+		h.runFor(20 * ms)
+		h.do(&node.Op{Kind: node.Set, Value: []byte("old"), Revision: 5}, nil)
+		h.do(del, node.ErrStale)
+		h.runFor(100 * ms)
+		h.reads("")
+		if got := h.do(&node.Op{}, nil).Results[0].Value; string(got) != "old" {
+			h.failf("the stale delete changed the value to %q", got)
+		}
+	})
+}
+
+func TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale(t *testing.T) {
+	direct(t, Chaos, []int{3}, func(p *plan) { p.tuning.TombstoneBytes = 0 }, func(w *world) {
+		w.runFor(second)
+		h, m := &handler{world: w}, w.machines[0]
+		sent, unstarted := h.stamped(0), w.newMessage(new(newSession()))
+		w.runFor(20 * ms)
+		h.do(&node.Op{Kind: node.Del}, nil)
+		w.runFor(5 * second)
+		first := w.made(w.deliveryOf(node.Set, unstarted, 0, w.set(m, 2, newSession())))
+		w.shows(w.get(m, 0, first.session), first.write.number)
+		h.write(sent, 0, "paid", node.ErrStale)
+	})
+}
+
+func TestAnAtomicWriteThatFailedMakesNoMessageStale(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		w.runFor(second)
+		m, sent := w.machine(w.groups(0)[0][0].Holder.Node), w.newMessage(new(newSession()))
+		entry := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m.holds(0) })
+		w.get(entry[0], 0, newSession()) // opens its links
+		for _, p := range pipesBetween(w.machines, entry) {
+			defer p.cut()()
+		}
+		w.expect(node.ErrTryAgain, w.ask(w.issueOf(node.Op{Kind: node.Atomic, ID: w.idAt(0)}, entry[0], newSession())))
+		first := w.deliveryOf(node.Set, sent, 0, w.set(m, 2, newSession()))
+		first.m = m
+		w.shows(w.get(m, 0, w.made(first).session), first.write.number)
+	})
+}
+
+func TestAMessageFromAFastClockCanBeSentAgain(t *testing.T) {
+	handle(t, func(h *handler) {
+		m := node.Message{Sent: h.now + h.offset + second}
+		h.write(m, 0, "paid", node.ErrTryAgain)
+		h.runFor(second)
+		h.write(m, 0, "paid", nil)
+		h.write(node.Message{Sent: m.Sent + hour}, 0, "paid", node.ErrBadID)
+	})
+}
+
+func TestATTLCountsFromTheIDAndNotTheToken(t *testing.T) {
+	handle(t, func(h *handler) {
+		h.do(&node.Op{Kind: node.Set, Value: []byte("free")}, nil)
+		id := h.idAt(-30 * second)
+		h.do(&node.Op{Kind: node.Set, Value: []byte("held"), TTL: 5 * second, ID: id}, node.ErrBadID)
+		for _, op := range []*node.Op{
+			{Kind: node.Set, Value: []byte("held"), TTL: hour, ID: id},
+			{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Value: []byte("held"), TTL: hour}}, ID: id},
+		} {
+			h.do(op, nil)
+			if got := h.do(&node.Op{}, nil).Results[0].Expires; got != id.Time+hour {
+				h.failf("the value expires %v late", (got - id.Time - hour).Duration())
+			}
+		}
+	})
+}
+
+func TestAnAtomicWriteIsMadeThoughOneOfItsTTLsHasEnded(t *testing.T) {
+	for name, wrote := range map[string]bool{"with an old token": false, "with a new token": true} {
+		t.Run(name, func(t *testing.T) {
+			handle(t, func(h *handler) {
+				h.do(&node.Op{Kind: node.Set, Value: []byte("free"), ID: h.idAt(-3 * second)}, nil)
+				if !wrote {
+					h.token = token.Token{}
+				}
+				record := []byte("record")
+				h.do(&node.Op{Kind: node.Atomic, ID: h.idAt(-2 * second), Changes: []node.Change{
+					{Key: []byte("unjudged"), Value: []byte("held"), TTL: second}, {Key: record, Value: record},
+				}}, nil)
+				h.reads("")
+				if !h.do(&node.Op{Keys: [][]byte{record}}, nil).Results[0].Found {
+					h.failf("the value without a TTL was not written")
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# `STALE` for a write that nobody made
+
+**Found by** independent tests of the commands and of the Go client, by models.
+
+**How it showed.** Once a busy node had moved tombstones to disk, the first delivery of a message got `STALE` for a key that had never existed. So did one whose key had been named in a transaction that was refused. Workers are told to ignore `STALE`, so the writes were dropped. And a delete that was rightly stale took its revision with it, which left an older row cached.
+
+**Cause.** The write asked for the version that a plain write must beat. That is an upper bound: it covers every tombstone on disk, and every mark of an atomic write, committed or not.
+
+**Fix.** It makes a real read. That looks the key up on disk, and looks up the commit record of each mark above the write's version. Plain writes keep the bound.
+
+A stale delete, or a stale write with a revision, is now logged all the same, and depends on the write that beats it. So it changes no value, but fills and read-through calls learn that the row has changed. An atomic write is still refused whole, since its other keys would show.
+
+**Tests.** `TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale`, `TestAnAtomicWriteThatFailedMakesNoMessageStale` and `TestAStaleDeleteStillGivesItsRevision`. Random schedules fail on a `STALE` whose keys had no later write.
+
+**Cost.** The read may touch the disk, and brings that tombstone back to memory. It gets `TRYAGAIN` while the shard that decides a later mark is out. `STALE` returns no token, so the worker's own session learns of the revision as any other does, within a few heartbeats.
