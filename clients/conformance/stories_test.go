@@ -48,6 +48,8 @@ var stories = []struct {
 	{"a task uses two clusters through one header", twoClusters},
 	{"the token of another cluster is refused", wrongCluster},
 	{"a redelivered message makes the same writes", redelivery},
+	{"two messages of one millisecond are two", messagesOfOneMillisecond},
+	{"a message from a fast clock is waited for", messageFromAFastClock},
 	{"a message's write beats what its sender knew", messageFollowsItsSender},
 	{"a message's write does not lose silently to one that its session has read", supersededMessage},
 	{"a message's ID is refused once it has run out", oldMessage},
