@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -89,6 +90,13 @@ func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
 		return c.fromRedis(ctx, nil, sink)
 	}
 	opts, m, r, err := c.clientOptions(ctx, c.Region)
+	if err != nil {
+		return err
+	}
+	asker, err := survey.WithKeys(c.Keys)
+	if err == nil {
+		m, err = asker.MapInForce(ctx, m, r)
+	}
 	if err != nil {
 		return err
 	}

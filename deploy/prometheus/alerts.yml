@@ -86,7 +86,7 @@ groups:
           summary: "A service in {{ $labels.region }} drops or damages tokens."
 
       - alert: WaypointMemoryNearLimit
-        expr: waypoint_memory_bytes / (waypoint_memory_limit_bytes > 0) > 0.75
+        expr: waypoint_memory_bytes / (waypoint_memory_limit_bytes > 0) > 0.75 unless waypoint_evicts == 1
         for: 5m
         labels: {severity: warning}
         annotations:

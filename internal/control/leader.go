@@ -224,7 +224,7 @@ func (t *tenure) govern() (calm bool, err error) {
 func (t *tenure) place(next *State, v view) {
 	list := next.Planned(v.present)
 	load := plan.TargetOf(next.Groups).Load()
-	deadAfter, silent := t.agent.cfg.DeadAfter, 0
+	deadAfter, silent := min(t.agent.cfg.DeadAfter, asGoodAsNever), 0
 	for _, n := range list {
 		if n.Health != plan.Alive && load[n.ID] > 0 {
 			silent++

@@ -76,6 +76,8 @@ const (
 	stampedeNodes    = 2
 	stampedeShare    = 5
 	stampedePatience = 10
+	// asGoodAsNever bounds DeadAfter, so that neither that multiple nor a sum overflows.
+	asGoodAsNever = 20 * 365 * 24 * time.Hour
 	// maxForgotten bounds the names of drained nodes that a region keeps.
 	maxForgotten = 1024
 	// Every node hears of every decision, so larger regions make fewer, larger ones.

@@ -125,6 +125,7 @@ func TestProblemsNameTheirCause(t *testing.T) {
 			s.Reports[west].MemoryBytes = 760
 			s.Reports[west].Wall = s.Reports[west].Wall.Add(8 * time.Hour)
 		}, []string{"near the memory limit: us-west-41 (76%)", "us-west-41 (8h0m0s)"}},
+		"a full node that evicts": {func(s *Survey) { s.Reports[west].MemoryBytes, s.Reports[west].Evicts = 960, true }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := healthy(t)
