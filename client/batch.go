@@ -103,6 +103,7 @@ type batch struct {
 	session  *Session
 	token    string // the session's token as sent
 	calls    []call
+	began    instant // when the call did, from which its timeout counts; zero for as it is run
 	sentAt   instant // when the last attempt began
 	deadline instant
 	// pauses counts those before its retries, and turnedAway the attempts that overload refused.

@@ -40,7 +40,7 @@ func (c *Client) giveWay(ctx context.Context) {
 	if err != nil || session.writes.Add(1) <= taskWrites {
 		return
 	}
-	for range feedPauses {
+	for range min(feedPauses, c.opts.Timeout/4/feedPause) {
 		if !c.gate.Shut(c.clock.now()) || !ctxtime.Sleep(ctx, feedPause) {
 			return
 		}

@@ -85,7 +85,9 @@ func (c *Client) newID(ctx context.Context, ttl time.Duration) writeID {
 	c.giveWay(ctx)
 	now := time.Now()
 	if c.clock.jumped(now) {
-		_ = c.readTime(ctx) // the write reports an outage itself
+		asking, cancel := context.WithTimeout(ctx, c.opts.Timeout/2) // the rest is the write's
+		_ = c.readTime(asking)                                       // it reports an outage itself
+		cancel()
 		now = time.Now()
 	}
 	return newWriteID(&c.clock, now, ttl)

@@ -23,7 +23,7 @@ func (b *batch) run(ctx context.Context) error {
 	if err := b.admit(now); err != nil {
 		return err
 	}
-	b.deadline = now + cmp.Or(b.timeout, c.opts.Timeout)
+	b.deadline = cmp.Or(b.began, now) + cmp.Or(b.timeout, c.opts.Timeout)
 	c.counters.commands.Add(uint64(len(b.calls)))
 	b.follow(now)
 	err := b.attempt(ctx, now)

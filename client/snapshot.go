@@ -13,12 +13,13 @@ import (
 // they would have stayed the same. If that covers the past of every value, the
 // values are one snapshot. Otherwise it returns none. Spread is false if the keys
 // are all in one group, and nothing was asked.
-func (c *Client) joinViews(ctx context.Context, keys []string) (values [][]byte, spread bool, err error) {
+func (c *Client) joinViews(ctx context.Context, keys []string, began instant) (values [][]byte, spread bool, err error) {
 	b, err := c.begin(ctx, keys...)
 	if err != nil {
 		return nil, false, err
 	}
 	defer b.release()
+	b.began = began
 	routeOf, groups := make([]*route, 0, 16), make([]*route, 0, 16)
 	for _, key := range keys {
 		route := b.routes.of(key)

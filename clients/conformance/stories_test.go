@@ -43,6 +43,7 @@ var stories = []struct {
 	{"warming replaces an invalidated row", warmingAgain},
 	{"a page takes one read and one query", pageOfRows},
 	{"callers that miss a page together share a query", pageIsShared},
+	{"an outage during a page leaves the token short", outageInAPage},
 	{"a slow loader keeps its lease and its TTL", slowLoader},
 	{"a user that may only read gets the row", readOnlyUser},
 	{"a task uses two clusters through one header", twoClusters},

@@ -1,13 +1,14 @@
 import { Fallbacks } from "./bypass.js";
-import { hasCode, WaypointError } from "./errors.js";
+import { WaypointError } from "./errors.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
+import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
 import type { MessageId } from "./message.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
 import { forServer } from "./token.js";
-import { traced } from "./trace.js";
+import { traced, type Wait } from "./trace.js";
 import { type Row, type Warmed, Warmer, type WarmOptions } from "./warm.js";
 import { checkChanges, checkedTtl, checkKey, checkKeys, checkValue, expiry } from "./words.js";
 
@@ -52,20 +53,20 @@ type Value = Buffer | null;
 
 /** The commands whose second argument is a value. */
 const STORES = new Set(["WP.SET", "WP.FILL"]);
-/** How many tokens a session may hold before they are merged, and how many go in one WP.MERGE. */
-const FEW_TOKENS = 8;
-const MAX_JOINED = 64;
 
 /** Talks to the servers of the nearest region that can serve a call. Every call uses `Session.current()`. */
 export class Client {
-  readonly #compacting = new WeakMap<Session, Promise<number>>();
+  readonly #merger: Merger;
   readonly #quick: Cache = {
     fallbacks: new Fallbacks(),
     now: () => this.region.now,
     call: (name, before, after) => this.#call(name, before, after, { quick: true }),
+    together: (calls) => this.#together(calls),
   };
 
-  protected constructor(private readonly region: Backend, private readonly options: Pick<Options, "trace" | "severalClusters"> = {}) {}
+  protected constructor(private readonly region: Backend, private readonly options: Pick<Options, "trace" | "severalClusters"> = {}) {
+    this.#merger = new Merger(region, options.severalClusters === true);
+  }
 
   /** Connects, and resolves once a server has answered. */
   static async connect(options: Options): Promise<Client> {
@@ -174,80 +175,60 @@ export class Client {
     const session = Session.current();
     const merge = async (token: string) => {
       session.merge(token);
-      await this.compactAfterCall(session);
+      await this.#merger.afterCall(session, this.#merger.patience(false));
     };
-    await this.compact(session);
-    return new Warmer({ region: this.region, token: this.#join(session.tokens()), expiry: expiry(options), merge }, options).run(rows);
+    const token = this.#merger.join(await this.#merger.beforeCall(session, this.#merger.patience(false)));
+    return new Warmer({ region: this.region, token, expiry: expiry(options), merge }, options).run(rows);
   }
 
-  /** Keeps a session's token short after a wide fan-out. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
-  compact(session: Session, quick = false): Promise<void> {
-    return this.#mergeDownTo(FEW_TOKENS, session, quick);
+  /** Shortens a token that is about to leave for another service. Calls and `sessionFetch` do this themselves. In an outage it stays long, which is still right. */
+  async compact(session: Session): Promise<void> {
+    await this.#merger.downTo(FEW_TOKENS, session, this.#merger.patienceOfAHop(session)).catch((error: unknown) => {
+      if (!(error instanceof WaypointError && error.retryable)) throw error;
+    });
   }
 
-  /** `compact` for when a call has succeeded, so that a bad branch is left for the next to report. It leaves a browser one token. @internal */
+  /** `compact` for a token that has come back, so that a bad branch is left for the next call to report. It leaves a browser one token. @internal */
   compactAfterCall(session: Session, quick = false): Promise<void> {
-    return this.#mergeDownTo(session.inCookies ? 1 : FEW_TOKENS, session, quick).catch(() => {});
+    return this.#merger.afterCall(session, quick ? this.#merger.patience(true) : this.#merger.patienceOfAHop(session));
   }
 
-  async #mergeDownTo(most: number, session: Session, quick: boolean): Promise<void> {
-    while (session.tokens().length > most) {
-      let merging = this.#compacting.get(session);
-      if (!merging) {
-        merging = this.#mergeSome(session, quick).finally(() => this.#compacting.delete(session));
-        this.#compacting.set(session, merging);
-      }
-      try {
-        most = Math.max(most, await merging);
-      } catch (error) {
-        if (error instanceof WaypointError && error.retryable) return;
-        throw error;
-      }
-    }
-  }
-
-  /** Returns how many tokens they have become: one for each cluster. */
-  async #mergeSome(session: Session, quick: boolean): Promise<number> {
-    const sent = session.tokens().slice(0, MAX_JOINED);
-    const merged = String(await this.region.run("WP.MERGE", [this.#join(sent)], undefined, quick).catch(failIn(session)));
-    session.advance(sent, merged);
-    return merged.split(".").length;
+  /** See `Cache.together`. */
+  async #together<T>(calls: (() => Promise<T>)[]): Promise<T[]> {
+    if (calls.length < 2) return Promise.all(calls.map((call) => call()));
+    const session = Session.current();
+    const sent = await this.#merger.beforeCall(session, this.#merger.patience(true));
+    const page = Session.import(forServer(sent));
+    const results = await page.run(() => Promise.all(calls.map((call) => call()))).finally(() => (session.broken ||= page.broken));
+    const patience = this.#merger.patience(true);
+    await this.#merger.downTo(FEW_TOKENS, page, patience);
+    session.advance(sent, page.export());
+    await this.#merger.afterCall(session, patience);
+    return results;
   }
 
   /** Runs "name before... token after...", and returns what follows the token in the reply. */
-  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick }: CallOptions = {}): Promise<Value[]> {
+  async #call(name: string, before: readonly (string | Buffer)[], after: Argument[] = [], { write, quick = false }: CallOptions = {}): Promise<Value[]> {
     const session = Session.current();
     before.forEach((word, i) => (i === 1 && STORES.has(name) ? checkValue(word) : checkKey(word)));
-    await this.compact(session, quick);
-    const sent = session.tokens();
-    const asSent = this.#join(sent);
+    const patience = this.#merger.patience(quick);
+    const sent = await this.#merger.beforeCall(session, patience);
+    const asSent = this.#merger.join(sent);
     const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     const args = [...before, asSent, ...after];
     // A write with a message's ID is complete, and is sent again just as it is.
-    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text]) : this.#run(name, args, write && { ...write, lapsed }, quick);
+    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed });
     const reply = await running.catch(failIn(session));
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));
-    await this.compactAfterCall(session, quick);
+    await this.#merger.afterCall(session, patience);
     return values;
   }
 
-  #join(tokens: readonly string[]): string {
-    return forServer(tokens, this.options.severalClusters === true);
+  async #run(command: string, args: Argument[], { deadline, quick }: Patience, write?: Write): Promise<unknown> {
+    const run = (wait?: Wait) => this.region.run(command, args, write, quick, wait, deadline);
+    return this.options.trace ? traced(this.options.trace, command, run) : run();
   }
-
-  async #run(command: string, args: Argument[], write?: Write, quick?: boolean): Promise<unknown> {
-    if (!this.options.trace) return this.region.run(command, args, write, quick);
-    return traced(this.options.trace, command, (wait) => this.region.run(command, args, write, quick, wait));
-  }
-}
-
-/** Returns what takes note of a command's error in its session, and throws it on. */
-function failIn(session: Session): (error: unknown) => never {
-  return (error) => {
-    session.broken ||= hasCode(error, "LOST", "BADTOKEN");
-    throw error;
-  };
 }
 
 function ttlOf({ ttlMs }: WriteOptions): number | undefined {

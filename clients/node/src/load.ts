@@ -28,6 +28,11 @@ export interface Cache {
   now(): number;
   /** Runs "name before... token after..." in the current session, and soon gives up on a cache that is out of reach. */
   call(name: string, before: (string | Buffer)[], after?: Argument[]): Promise<(Buffer | null)[]>;
+  /**
+   * Makes calls in parallel. Each reply has a token. If they cannot be merged, this fails and the session gains none, or
+   * an outage would leave it with more than a header can hold.
+   */
+  together<T>(calls: (() => Promise<T>)[]): Promise<T[]>;
 }
 
 /** How long servers remember a revision, and so how far a standby may lag. */
@@ -121,8 +126,11 @@ export class Filler {
     const slots = withValues ? this.#missing : [];
     const keys = [...slots.map((slot) => slot.key), ...groups.map(groupKey)];
     const values = keys.length ? await this.cache.call("WP.ROWS", keys) : [];
-    const generations = await Promise.all(groups.map((group, i) => values[slots.length + i] ?? this.#startGeneration(groupKey(group))));
-    for (const slot of this.#missing) if (slot.group) slot.generation = generations[groups.indexOf(slot.group)]!;
+    const generations = new Map(groups.map((group, i) => [group, values[slots.length + i]]));
+    const unstarted = groups.filter((group) => !generations.get(group));
+    const started = await this.cache.together(unstarted.map((group) => () => this.#startGeneration(groupKey(group))));
+    unstarted.forEach((group, i) => generations.set(group, started[i]));
+    for (const slot of this.#missing) if (slot.group) slot.generation = generations.get(slot.group)!;
     slots.forEach((slot, i) => slot.take(values[i]));
     this.#dropFound();
   }
@@ -142,7 +150,7 @@ export class Filler {
       this.#began = performance.now();
       const rest = this.#missing.slice(1);
       // No reply is taken unless all are, or a late one would give a value to a key that has fallen back.
-      (await Promise.all(rest.map((slot) => this.#lookUp(slot)))).forEach((reply, i) => rest[i]!.take(...reply));
+      (await this.cache.together(rest.map((slot) => () => this.#lookUp(slot)))).forEach((reply, i) => rest[i]!.take(...reply));
       this.#dropFound();
       if (!leased.value) return refusal;
     }
@@ -227,29 +235,34 @@ export class Filler {
       const [present, absent] = await this.#query();
       this.#missing = this.from === "primary" ? [] : absent;
       // The leased key goes last, so that whoever waits for it finds the rest too.
-      await Promise.all(present.filter((slot) => slot !== leased).map((slot) => this.#fill(slot, again)));
-      if (present.includes(leased)) this.#filled = await this.#fill(leased, again);
+      for (const slots of [present.filter((slot) => slot !== leased), present.filter((slot) => slot === leased)]) {
+        const refusals = await this.cache.together(slots.map((slot) => () => this.#fill(slot))).catch((error: unknown) => slots.map(() => error));
+        slots.forEach((slot, i) => this.#judge(slot, refusals[i], again));
+        this.#filled ||= slots[0] === leased && !refusals[0];
+      }
     }
   }
 
-  /** Whether the cache took the row. If not, the row is given uncached, or is missing again. */
-  async #fill(slot: Slot, again: boolean): Promise<boolean> {
+  /** Returns why the cache did not take the row, if it did not. */
+  #fill(slot: Slot): Promise<unknown> {
     const took = performance.now() - this.#began; // servers count a TTL from the miss
     const expiry = this.ttlMs === undefined ? [] : ["PX", Math.ceil(this.ttlMs + (took > RENEW_MS ? took : 0))];
-    try {
-      await this.cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
+    const filling = this.cache.call("WP.FILL", [slot.key, Buffer.concat([slot.generation, slot.row])], [slot.ticket ?? "", ...expiry, ...slot.revision]);
+    return filling.then(() => undefined, (error: unknown) => error);
+  }
+
+  /** A row that was refused is given uncached, or is missing again. */
+  #judge(slot: Slot, refusal: unknown, again: boolean): void {
+    const unjudged = outOfReach(refusal) || hasCode(refusal, "BADID", "NOPERM", "OOM");
+    if (!refusal) {
       slot.value = slot.row;
-      return true;
-    } catch (error) {
-      const unjudged = outOfReach(error) || hasCode(error, "BADID", "NOPERM", "OOM");
-      if (!unjudged && !hasCode(error, "STALE")) throw error;
-      if (unjudged ? this.from !== "primary" : hasCode(error, "STALE") && !again) {
-        slot.known = BigInt(/known revision (\d+)$/.exec(String(error))?.[1] ?? 0);
-        this.#missing.push(slot);
-      } else {
-        this.#giveUncached(slot, error);
-      }
-      return false;
+    } else if (!unjudged && !hasCode(refusal, "STALE")) {
+      throw refusal;
+    } else if (unjudged ? this.from !== "primary" : !again) {
+      slot.known = BigInt(/known revision (\d+)$/.exec(String(refusal))?.[1] ?? 0);
+      this.#missing.push(slot);
+    } else {
+      this.#giveUncached(slot, refusal);
     }
   }
 }

@@ -32,8 +32,10 @@ export interface Backend {
   readonly stats: Stats;
   /** Cluster time in milliseconds. */
   readonly now: number;
-  /** A `quick` call can turn to the database, and so soon gives up. */
-  run(name: string, args: Argument[], write?: Write, quick?: boolean, wait?: Wait): Promise<unknown>;
+  /** When a call that begins now gives up, if ever. A `quick` call can turn to the database, and so soon does. */
+  deadline?(quick: boolean): number;
+  /** A command that is part of a call under way is given that call's deadline. */
+  run(name: string, args: Argument[], write?: Write, quick?: boolean, wait?: Wait, deadline?: number): Promise<unknown>;
   close(): void;
 }
 
@@ -64,7 +66,7 @@ export class Region implements Backend {
 
   /** Fails as soon as every server has. */
   async connect(): Promise<void> {
-    await this.#deliver({ name: "PING", args: [], deadline: this.#deadline, quick: true }, new Route(this.#servers, true)).catch((error: unknown) => {
+    await this.#deliver({ name: "PING", args: [], deadline: this.deadline(), quick: true }, new Route(this.#servers, true)).catch((error: unknown) => {
       if (!hasCode(error, "TRYAGAIN", "LOADING")) throw error; // a server that is starting is waited for
     });
     await this.#refresh();
@@ -84,9 +86,8 @@ export class Region implements Backend {
   }
 
   /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
-  async run(name: string, args: Argument[], write?: Write, quick = false, wait?: Wait): Promise<unknown> {
-    const deadline = Math.min(this.#deadline, quick ? performance.now() + QUICK_MS : Infinity);
-    if (write && this.#clock.jumped) await this.#readTime().catch(() => {}); // the write reports an outage itself
+  async run(name: string, args: Argument[], write?: Write, quick = false, wait?: Wait, deadline = this.deadline(quick)): Promise<unknown> {
+    if (write && this.#clock.jumped) await this.#readTime(deadline).catch(() => {}); // the write reports an outage itself
     const detour = this.#detours.of(name, args);
     const route = new Route(this.#servers, true, detour?.server);
     const { reply, server } = await this.#deliver({ name, args, deadline, write, quick, wait, bulk: this.#large.expects(name, args) }, route);
@@ -95,8 +96,8 @@ export class Region implements Backend {
     return reply;
   }
 
-  get #deadline(): number {
-    return performance.now() + this.#timeoutMs;
+  deadline(quick = false): number {
+    return performance.now() + Math.min(this.#timeoutMs, quick ? QUICK_MS : Infinity);
   }
 
   async #deliver(request: Request, route: Route): Promise<Answer> {
@@ -110,15 +111,15 @@ export class Region implements Backend {
     }
   }
 
-  #readTime(): Promise<void> {
+  #readTime(deadline?: number): Promise<void> {
     return this.#clock.read(async () => {
-      const [seconds, micros] = (await this.run("TIME", [])) as Buffer[];
+      const [seconds, micros] = (await this.run("TIME", [], undefined, false, undefined, deadline)) as Buffer[];
       return Number(String(seconds)) * 1000 + Number(String(micros)) / 1000;
     });
   }
 
   async #readMap(): Promise<void> {
-    const request = { name: "CLUSTER", args: ["SLOTS"], deadline: this.#deadline, quick: true };
+    const request = { name: "CLUSTER", args: ["SLOTS"], deadline: this.deadline(), quick: true };
     const { reply, server } = await this.#deliver(request, new Route(this.#servers, false));
     const seats = (reply as SlotRange[]).flatMap(([, , ...seats]) => seats).filter(([host]) => host?.length);
     const addrs = seats.map(([host, port]) => (host?.includes(":") ? `[${host}]:${port}` : `${host}:${port}`));

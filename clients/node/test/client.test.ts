@@ -231,3 +231,29 @@ inSession("neither a span nor a warning names a key that was refused", async (t)
   assert.deepEqual(exporter.getFinishedSpans().flatMap((span) => span.status.message ?? []), ["NOPERM"]);
   assert.match(String(warn.mock.calls[0]?.arguments[0]), /: NOPERM$/);
 });
+
+inSession("parallel calls of one session do not each go through all its tokens", async (t) => {
+  const [session, keys] = [Session.current(), Array.from({ length: 2000 }, (_, i) => `wide:${i}`)];
+  const tokens = session.tokens.bind(session);
+  let copied = 0;
+  session.tokens = () => {
+    const all = tokens();
+    copied += all.length;
+    return all;
+  };
+  const patient = await Client.connect({ addrs: setup.east, timeoutMs: 30_000 });
+  t.after(() => patient.close());
+  await Promise.all(keys.map((key) => patient.set(key, "v")));
+  assert.ok(copied < 20 * keys.length && tokens().length <= 8, `${copied} tokens were copied, and ${tokens().length} are left`);
+  assert.ok((await patient.mget(keys)).every((value) => String(value) === "v"));
+});
+
+test("a merge counts against its call's timeout", async (t) => {
+  // These stand aside and are never answered, so the connection does not fall silent.
+  const addr = await relayTo(t, setup.west, (name) => (["WP.MERGE", "WP.GET"].includes(name) ? "+LATER\r\n" : undefined));
+  const client = await Client.connect({ addrs: [addr], timeoutMs: 2000 });
+  t.after(() => client.close());
+  const [branches, began] = [Session.import(Array.from({ length: 9 }, (_, i) => `branch${i}`).join(".")), performance.now()];
+  await assert.rejects(branches.run(() => client.get("k")), { code: "UNAVAILABLE" });
+  assert.ok(performance.now() - began < 3800);
+});

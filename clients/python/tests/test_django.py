@@ -1,4 +1,5 @@
 import asyncio
+import time
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -10,7 +11,7 @@ from django.contrib.sessions.backends.base import UpdateError
 from django.core.cache import caches
 from django.test import override_settings
 
-from waypoint import Session, WaypointError
+from waypoint import Client, Session, WaypointError
 from waypoint._clock import Clock
 from waypoint._io import finish
 from waypoint._region import Region
@@ -150,3 +151,42 @@ def test_outage_is_an_error_and_no_logout(cluster: Cluster) -> None:
     wrong = {"BACKEND": BACKEND, "LOCATION": cluster.secured, "OPTIONS": {"timeout": 0.2}}
     with override_settings(CACHES={"default": wrong}), pytest.raises(WaypointError):
         SessionStore("a" * 32).load()
+
+
+def test_save_that_never_shows_here_ends(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    def lose(*_: object) -> None:
+        assert time.monotonic() < give_up_at, "the save goes on and on"
+
+    quick = {"BACKEND": BACKEND, "LOCATION": cluster.addrs, "OPTIONS": {"timeout": 2}}
+    with override_settings(CACHES={"default": quick}):
+        store, give_up_at = logged_in(), time.monotonic() + 15
+        monkeypatch.setattr(Client, "set", lose)
+        store["cart"] = 1
+        with fails("TRYAGAIN"):
+            store.save()
+
+
+def test_session_is_not_saved_as_a_task_that_overload_turns_away(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def record(words: Sequence[Word]) -> bytes:
+        if words[0] in ("WP.SET", "WP.DEL"):
+            writes.append(words)
+        return encode(words)
+
+    writes: list[Sequence[Word]] = []
+    monkeypatch.setattr("waypoint._shape.encode", record)
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "LOCATION": cluster.addrs}}):
+        logged_in().flush()
+    assert len(writes) >= 3 and not any("new" in words for words in writes)
+
+
+def test_full_cache_lets_a_user_log_out(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    def refuse(*_: object) -> None:
+        raise WaypointError("OOM", "the cache is full")
+
+    store = logged_in()
+    key = store.session_key
+    monkeypatch.setattr(Client, "set", refuse)
+    store.flush()
+    assert not SessionStore().exists(key)

@@ -7,12 +7,14 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from selectors import EVENT_READ, EVENT_WRITE
 from typing import cast
 
 from ._connection import Attempt, Connection, step
 from ._io import Endpoint, Pool, join_addr
+from ._resolver import Addresses, Resolver
 from ._shape import Command
 from .errors import WaypointError
 
@@ -26,11 +28,11 @@ _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 class _Connection(Connection):
     sock: socket.socket | None = None
 
-    def __init__(self, endpoint: Endpoint, turn: int) -> None:
+    def __init__(self, endpoint: Endpoint, lookup: Future[Addresses], turn: int) -> None:
         self.events = 0
         """What the socket must be ready for before the next `advance`."""
         self._unsent = bytearray()
-        self._dialling = self._dial(endpoint, turn)
+        self._dialling = self._dial(endpoint, lookup, turn)
         super().__init__(endpoint.health, endpoint.greeting)
 
     def __del__(self) -> None:
@@ -48,8 +50,12 @@ class _Connection(Connection):
             self.broke(error)
         self._write(b"")
 
-    def _dial(self, endpoint: Endpoint, turn: int) -> Iterator[int]:
-        code, addresses = 0, deque(socket.getaddrinfo(endpoint.host, endpoint.port, 0, socket.SOCK_STREAM))
+    def _dial(self, endpoint: Endpoint, lookup: Future[Addresses], turn: int) -> Iterator[int]:
+        if not lookup.done():
+            self.sock, bell = socket.socketpair()
+            lookup.add_done_callback(lambda _: _ring(bell))
+            yield EVENT_READ
+        code, addresses = 0, deque(lookup.result())
         self.health.resolved = [join_addr(str(address[0]), endpoint.port) for *_, address in addresses]
         addresses.rotate(-turn)
         for family, kind, protocol, _, address in addresses:
@@ -103,6 +109,11 @@ class _Connection(Connection):
             self.sock = None
 
 
+def _ring(bell: socket.socket) -> None:
+    with bell, suppress(OSError):  # nobody may be waiting any more
+        bell.send(b".")
+
+
 def _shake_hands(sock: ssl.SSLSocket) -> Iterator[int]:
     while True:
         try:
@@ -119,6 +130,7 @@ class _Pool:
 
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
+        self._resolver = Resolver(endpoint.host, endpoint.port)
         self._idle: deque[_Connection] = deque()
         self._turn = 0  # which of a name's addresses is dialled first, since a silent one never refuses
         self._closed = False
@@ -132,7 +144,7 @@ class _Pool:
                 pass
             return connection.send(commands, bulk)
         self._endpoint.health.dialled()
-        return _Connection(self._endpoint, self._turn).send(commands, bulk)
+        return _Connection(self._endpoint, self._resolver.look_up(), self._turn).send(commands, bulk)
 
     def release(self, attempts: Sequence[Attempt]) -> None:
         connection, reply = cast(_Connection, attempts[0].connection), attempts[0].reply

@@ -3,7 +3,6 @@
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -12,16 +11,15 @@ from ._group import group_key
 from ._io import Word
 from ._lease import Renewer
 from ._load import Command, Filler, Group, Loader, Source
+from ._merge import FEW_TOKENS, Merger, Patience
 from ._message import MessageId
 from ._region import Backend, Write
 from ._server import Wait
+from ._token import NEW
 from ._warm import Progress, Row, Warmed, Warmer
 from ._words import MAX_KEYS, TTL, Value, check_atomic, key_word, px_option, revision_option, ttl_millis, value_word
 from .errors import WaypointError
-from .session import Session, join
-
-_FEW_TOKENS = 8  # how many a session may hold before they are merged
-_MAX_JOINED = 64  # how many go in one WP.MERGE
+from .session import Session
 
 
 @dataclass(frozen=True)
@@ -52,6 +50,7 @@ class Commands:
     def __init__(self, backend: Backend, trace: Callable[[Call], None] | None) -> None:
         self.backend, self._trace = backend, trace
         self.fallbacks = Fallbacks()
+        self._merger = Merger(backend)
 
     async def get(self, key: str) -> bytes | None:
         return (await self._call(["WP.GET", key_word(key)]))[0]
@@ -65,14 +64,13 @@ class Commands:
         self, key: str, value: Value, ttl: TTL, revision: int | None = None, write_id: MessageId | None = None
     ) -> None:
         millis, options = ttl_millis(ttl), revision_option(revision)
-        session = _writing_session()
-        await self.compact(session)
-        sent = session._branches()
-        write = Write(
-            millis / 1000 if millis else math.inf, lapsed=["WP.DEL", key_word(key), self._join(sent), *options]
-        )
-        words: list[Word] = ["WP.SET", key_word(key), value_word(value), self._join(sent), *px_option(millis), *options]
-        await self._exchange(session, sent, *_identified(words, write, write_id))
+        stored: list[Word] = ["WP.SET", key_word(key), value_word(value)]
+        session, patience = _writing_session(), self._merger.patience(quick=False)
+        sent = await self._merger.before_call(session, patience)
+        token = self._merger.join(sent)
+        write = Write(millis / 1000 if millis else math.inf, lapsed=["WP.DEL", stored[1], token, *options])
+        words = [*stored, token, *px_option(millis), *options]
+        await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
     async def delete(self, key: str, revision: int | None = None, write_id: MessageId | None = None) -> None:
         _writing_session()
@@ -116,7 +114,7 @@ class Commands:
 
     async def warm(self, rows: AsyncIterator[Row], ttl: TTL, age: float | None, progress: Progress | None) -> Warmed:
         session = Session.current()
-        await self.compact(session)
+        await self._merger.before_call(session, self._merger.patience(quick=False))
         return await Warmer(self.backend, session, px_option(ttl_millis(ttl)), progress).run(rows, age)
 
     async def call_quickly(
@@ -126,60 +124,62 @@ class Commands:
         return await self._call(before, after, quick=True, session=session)
 
     async def call_all(self, commands: Sequence[Command]) -> list[list[bytes | None] | WaypointError]:
-        """Pipelines calls like call_quickly's. An error takes its reply's place."""
+        """Pipelines calls like call_quickly's. An error takes its reply's place.
+
+        Each reply has a token. If they cannot be merged, all count as failed, or an outage would leave the session with
+        more than a header can hold.
+        """
         try:
             if len(commands) < 2:
                 return [await self.call_quickly(*command) for command in commands]
-            session = Session.current()
-            sent = session._branches()
-            replies = await self.backend.run_all(
-                [[*before, self._join(sent), *after] for before, after in commands], quick=True
-            )
+            session, page = Session.current(), Session()
+            sent = await self._merger.before_call(session, self._merger.patience(quick=True))
+            token = self._merger.join(sent)
+            replies = await self.backend.run_all([[*before, token, *after] for before, after in commands], quick=True)
+            for i, reply in enumerate(replies):
+                if isinstance(reply, WaypointError):
+                    session._note_failure(reply)
+                else:
+                    own, *replies[i] = reply if isinstance(reply, list) else [reply]
+                    page._advance((), own.decode())
+            patience = self._merger.patience(quick=True)
+            await self._merger.down_to(FEW_TOKENS, page, patience)
         except WaypointError as error:
             return [error] * len(commands)
-        for i, reply in enumerate(replies):
-            if isinstance(reply, WaypointError):
-                session._note_failure(reply)
-            else:
-                token, *replies[i] = reply if isinstance(reply, list) else [reply]
-                session._advance(sent, token.decode())
-        await self.compact_after_call(session, quick=True)
+        if page._count():
+            session._advance(sent, page.export())
+        await self._merger.after_call(session, patience)
         return replies
 
-    async def compact(self, session: Session, quick: bool = False, most: int = _FEW_TOKENS) -> None:
-        """Keeps a session's token short after a wide fan-out. In an outage it stays long, which is still right."""
-        while len(branches := session._branches()) > most:
-            sent = branches[:_MAX_JOINED]
-            try:
-                merged = (await self.backend.run(["WP.MERGE", self._join(sent)], None, quick)).decode()
-            except WaypointError as error:
-                if error.retryable:
-                    return
-                session._note_failure(error)
+    async def begin(self) -> Session:
+        """A new session that overload does not turn away, for work that is part of a task under way."""
+        return Session.from_token((await self.backend.run(["WP.MERGE", NEW])).decode())
+
+    async def compact(self, session: Session) -> None:
+        """Shortens a token that is about to leave for another service. In an outage it stays long."""
+        try:
+            await self._merger.down_to(FEW_TOKENS, session, self._merger.patience_of_a_hop(session))
+        except WaypointError as error:
+            if not error.retryable:
                 raise
-            session._advance(sent, merged)
-            most = max(most, len(merged.split(".")))  # one for each cluster
 
     async def compact_after_call(self, session: Session, quick: bool) -> None:
-        """Leaves a browser one token. The call has succeeded, so a bad branch is left for the next to report."""
-        with suppress(WaypointError):
-            await self.compact(session, quick, 1 if session._in_cookies else _FEW_TOKENS)
+        """The same for one that has come back."""
+        await self._merger.after_call(session, self._merger.patience(quick))
 
-    async def run(self, words: Sequence[Word], write: Write | None = None, quick: bool = False) -> Any:
+    async def run(self, words: Sequence[Word], write: Write | None = None, patience: Patience | None = None) -> Any:
+        deadline, quick = patience or (None, False)
         if self._trace is None:
-            return await self.backend.run(words, write, quick)
+            return await self.backend.run(words, write, quick, None, deadline)
         start_ns, start, wait, failure = time.time_ns(), time.monotonic(), Wait(), None
         try:
-            return await self.backend.run(words, write, quick, wait)
+            return await self.backend.run(words, write, quick, wait, deadline)
         except BaseException as error:
             failure = error
             raise
         finally:
             waited = max(time.monotonic() - start - wait.trip, wait.seconds)
             self._trace(Call(str(words[0]), start_ns, wait.seconds, failure, waited, wait.attempts))
-
-    def _join(self, tokens: Sequence[str]) -> str:
-        return join(tokens, self.backend.several_clusters)
 
     async def _call(
         self,
@@ -190,23 +190,22 @@ class Commands:
         session: Session | None = None,
     ) -> list[bytes | None]:
         """Runs "before... token after...", by default in the current session."""
-        session = session or Session.current()
-        await self.compact(session, quick)
-        sent = session._branches()
-        return await self._exchange(session, sent, [*before, self._join(sent), *after], write, quick)
+        session, patience = session or Session.current(), self._merger.patience(quick)
+        sent = await self._merger.before_call(session, patience)
+        return await self._exchange(session, sent, [*before, self._merger.join(sent), *after], write, patience)
 
     async def _exchange(
-        self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None, quick: bool = False
+        self, session: Session, sent: Sequence[str], words: Sequence[Word], write: Write | None, patience: Patience
     ) -> list[bytes | None]:
         """Moves the session past the reply, and returns what follows its token."""
         try:
-            reply = await self.run(words, write, quick)
+            reply = await self.run(words, write, patience)
         except WaypointError as error:
             session._note_failure(error)
             raise
         token, *values = reply if isinstance(reply, list) else [reply]
         session._advance(sent, token.decode())
-        await self.compact_after_call(session, quick)
+        await self._merger.after_call(session, patience)
         return values
 
 

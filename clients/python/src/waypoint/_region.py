@@ -29,10 +29,18 @@ class Backend(Protocol):
     several_clusters: bool
     """Whether sessions may bring other clusters' tokens."""
 
+    def deadline(self, quick: bool) -> float:
+        """When a call that begins now gives up, by the monotonic clock. A quick call soon does."""
+
     async def run(
-        self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
+        self,
+        words: Sequence[Word],
+        write: Write | None = None,
+        quick: bool = False,
+        wait: Wait | None = None,
+        deadline: float | None = None,
     ) -> Any:
-        """A quick call soon gives up."""
+        """A command that is part of a call under way is given that call's deadline."""
 
     async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
         """Pipelines commands that may be sent twice. A refusal that is final takes its reply's place."""
@@ -71,11 +79,19 @@ class Region:
     async def close(self) -> None:
         self._servers.close()
 
+    def deadline(self, quick: bool) -> float:
+        return time.monotonic() + min(self._timeout, _QUICK if quick else math.inf)
+
     async def run(
-        self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
+        self,
+        words: Sequence[Word],
+        write: Write | None = None,
+        quick: bool = False,
+        wait: Wait | None = None,
+        deadline: float | None = None,
     ) -> Any:
-        deadline = time.monotonic() + self._patience(quick)
-        reply, _ = await self._run(Request(words, deadline, write, quick, self._large.expects(words)), wait)
+        request = Request(words, deadline or self.deadline(quick), write, quick, self._large.expects(words))
+        reply, _ = await self._run(request, wait)
         return reply
 
     async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
@@ -87,7 +103,7 @@ class Region:
         while rest:
             if server and pipelines < _MAX_PIPELINES:
                 pipelines += 1
-                answers = await self._pipeline([commands[i] for i in rest], server, self._patience(quick))
+                answers = await self._pipeline([commands[i] for i in rest], server, self.deadline(quick))
                 for i, reply in zip(rest, answers, strict=True):
                     replies[i] = reply
                     self._large.note(commands[i], reply)
@@ -95,7 +111,7 @@ class Region:
                         self._detours.note(reply, server, detour)
                 rest = [i for i in rest if isinstance(replies[i], WaypointError) and replies[i].retryable]
             if rest:
-                i, deadline = rest.pop(0), time.monotonic() + self._patience(quick)
+                i, deadline = rest.pop(0), self.deadline(quick)
                 try:
                     replies[i], server = await self._run(Request(commands[i], deadline, quick=quick))
                 except WaypointError as error:
@@ -111,9 +127,6 @@ class Region:
 
     async def sleep(self, seconds: float) -> None:
         await self._io.sleep(seconds)
-
-    def _patience(self, quick: bool) -> float:
-        return min(self._timeout, _QUICK if quick else math.inf)
 
     async def _run(self, request: Request, wait: Wait | None = None) -> tuple[Any, Server]:
         if time.monotonic() >= self._map_due:
@@ -156,11 +169,11 @@ class Region:
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
         return await Delivery(request, route, self._io, self._clock, wait or Wait()).run()
 
-    async def _pipeline(self, commands: Sequence[Sequence[Word]], server: Server, patience: float) -> list[Any]:
+    async def _pipeline(self, commands: Sequence[Sequence[Word]], server: Server, deadline: float) -> list[Any]:
         """Sends commands once, and waits for as long as the connection is not silent."""
         encoded = [command(words) for words in commands]
         bulk = sum(len(each.data) for each in encoded) >= LARGE or any(map(self._large.expects, commands))
-        attempts, deadline = server.pool.send(encoded, bulk), time.monotonic() + patience
+        attempts = server.pool.send(encoded, bulk)
         unanswered = WaypointError("UNAVAILABLE", f"{server.addr}: it did not answer in time")
         try:
             for attempt in reversed(attempts):

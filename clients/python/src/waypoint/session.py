@@ -102,6 +102,9 @@ class Session:
         with self._lock:
             return list(self._tokens)
 
+    def _count(self) -> int:
+        return len(self._tokens)
+
     def _advance(self, sent: Sequence[str], reply: str) -> None:
         """Replaces the tokens that a command was sent with by that of its reply.
 
@@ -132,6 +135,9 @@ class _Joined(Session):
 
     def _branches(self) -> list[str]:
         return list(dict.fromkeys(token for session in self._sessions for token in session._branches()))
+
+    def _count(self) -> int:
+        return len(self._branches())
 
     def _advance(self, sent: Sequence[str], reply: str) -> None:
         for session in self._sessions:

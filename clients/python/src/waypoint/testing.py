@@ -66,8 +66,16 @@ class _Model:
     async def close(self) -> None:
         pass
 
+    def deadline(self, quick: bool) -> float:
+        return math.inf
+
     async def run(
-        self, words: Sequence[Word], write: Write | None = None, quick: bool = False, wait: Wait | None = None
+        self,
+        words: Sequence[Word],
+        write: Write | None = None,
+        quick: bool = False,
+        wait: Wait | None = None,
+        deadline: float | None = None,
     ) -> Any:
         with self._lock:
             match words:
@@ -89,6 +97,7 @@ class _Model:
 
     async def sleep(self, seconds: float) -> None:
         self._slept += seconds
+        time.sleep(0)  # noqa: ASYNC251 - the caller may be waiting for another thread
 
     def _answer_once(self, words: Sequence[Word], write_id: str) -> bytes:
         """A redelivered message's write only adds the first one to its session."""

@@ -5,9 +5,11 @@ writes with IDs, so that a copy which a paused node makes late undoes nothing. U
 reports an outage instead of logging the user out.
 """
 
+import time
 from collections.abc import Callable
 from contextvars import copy_context
 from functools import partial
+from itertools import count
 from typing import Any
 
 from django.conf import settings
@@ -15,10 +17,13 @@ from django.contrib.sessions.backends.base import CreateError, SessionBase, Upda
 from django.core.cache import caches
 from django.core.exceptions import ImproperlyConfigured
 
+from .._health import backoff
 from .._io import finish
 from .._words import key_word
-from ..session import Session
+from ..errors import WaypointError
 from .cache import WaypointCache
+
+_FIRST_PAUSE = 0.002
 
 
 class SessionStore(SessionBase):
@@ -71,8 +76,13 @@ class SessionStore(SessionBase):
         session_key = session_key or self.session_key
         if session_key and self.exists(session_key):
             key, mark = self._keys(session_key)
-            _write(Session(), partial(self._cache.client.set, mark, b"", settings.SESSION_COOKIE_AGE))
-            self._remove(key)
+            try:
+                self._write(partial(self._cache.client.set, mark, b"", settings.SESSION_COOKIE_AGE))
+            except WaypointError as error:
+                if error.code != "OOM":  # a full cache still takes deletes, and refuses the saves that the mark is for
+                    raise
+            finally:
+                self._remove(key)
 
     @classmethod
     def clear_expired(cls) -> None:
@@ -98,22 +108,33 @@ class SessionStore(SessionBase):
     # write again for as long as they lose to the value that was there before, or go to another region.
 
     def _replace(self, key: str, before: bytes | None, value: bytes, ttl: float) -> None:
-        session, store = Session(), partial(self._cache.client.set, key, value, ttl)
-        _write(session, store)
-        while before != value and self._latest(key) == [before]:
-            _write(session, store)
+        store = partial(self._cache.client.set, key, value, ttl)
+        self._write_until(store, lambda: before == value or self._latest(key) != [before])
 
     def _remove(self, key: str) -> None:
-        session = Session()
-        while self._latest(key) != [None]:
-            _write(session, partial(self._cache.client.delete, key))
+        if self._latest(key) != [None]:
+            self._write_until(partial(self._cache.client.delete, key), lambda: self._latest(key) == [None])
 
+    def _write_until(self, write: Callable[[], None], shows: Callable[[], bool]) -> None:
+        backend = self._cache.client._commands.backend
+        deadline = backend.deadline(quick=False)
+        for tries in count():
+            self._write(write)
+            if shows():
+                return
+            pause = backoff(_FIRST_PAUSE, tries)
+            if time.monotonic() + pause >= deadline:
+                raise WaypointError("TRYAGAIN", "the session's change has yet to show in this region")
+            finish(backend.sleep(pause))
 
-def _write(session: Session, write: Callable[[], None]) -> None:
-    """Enters the session in a copy of the context, so that no exception can leave it in place of the request's."""
+    def _write(self, write: Callable[[], None]) -> None:
+        """Each write has a session of its own, since one that had gone to another region would keep the next there.
 
-    def entered() -> None:
-        with session:
-            write()
+        That is entered in a copy of the context, so that no exception can leave it in place of the request's.
+        """
 
-    copy_context().run(entered)
+        def entered() -> None:
+            with finish(self._cache.client._commands.begin()):
+                write()
+
+        copy_context().run(entered)

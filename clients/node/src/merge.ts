@@ -1,0 +1,93 @@
+// Keeps a session's token short after a wide fan-out, by having a server merge its branches. One merge at a time takes
+// them all. A call waits for one that began after it came, and no longer.
+import { hasCode, WaypointError } from "./errors.js";
+import type { Backend } from "./region.js";
+import type { Session } from "./session.js";
+import { forServer } from "./token.js";
+
+/** How many tokens a session may hold before they are merged. */
+export const FEW_TOKENS = 8;
+/** So many still pass most proxies. */
+const TOKENS_IN_A_HEADER = 64;
+/** How many go in one command. Servers take 1,024. */
+const MAX_JOINED = 512;
+
+/** That of a whole call, with the merges before and after it. */
+export interface Patience {
+  deadline: number;
+  quick: boolean;
+}
+
+export class Merger {
+  readonly #underWay = new WeakMap<Session, Promise<void>>();
+
+  constructor(private readonly region: Backend, private readonly severalClusters: boolean) {}
+
+  join(tokens: readonly string[]): string {
+    return forServer(tokens, this.severalClusters);
+  }
+
+  patience(quick: boolean): Patience {
+    return { deadline: this.region.deadline?.(quick) ?? Infinity, quick };
+  }
+
+  /** A call to another service needs no cache, unless the token is too long for a header. */
+  patienceOfAHop(session: Session): Patience {
+    return this.patience(session.tokens().length <= TOKENS_IN_A_HEADER);
+  }
+
+  /** Returns the tokens to send. In an outage they stay many, which is still right if a server would take them. */
+  async beforeCall(session: Session, patience: Patience): Promise<string[]> {
+    for (;;) {
+      await this.downTo(FEW_TOKENS, session, patience).catch((error: unknown) => {
+        if (!(error instanceof WaypointError && error.retryable) || session.tokens().length > MAX_JOINED) throw error;
+      });
+      const tokens = session.tokens();
+      if (tokens.length <= MAX_JOINED) return tokens;
+    }
+  }
+
+  /** Leaves a browser one token. The call has succeeded, so a bad branch is left for the next to report. */
+  afterCall(session: Session, patience: Patience): Promise<void> {
+    return this.downTo(session.inCookies ? 1 : FEW_TOKENS, session, patience).catch(() => {});
+  }
+
+  async downTo(most: number, session: Session, { deadline, quick }: Patience): Promise<void> {
+    const earlier = this.#underWay.get(session);
+    if (earlier) await by(deadline, earlier.catch(() => {}));
+    let merge = this.#underWay.get(session);
+    if (!merge && session.tokens().length > most) {
+      merge = this.#merge(session, quick).finally(() => this.#underWay.delete(session));
+      this.#underWay.set(session, merge);
+    }
+    if (merge) await by(deadline, merge);
+  }
+
+  /** It has a deadline of its own, since it serves other calls too. */
+  async #merge(session: Session, quick: boolean): Promise<void> {
+    const [tokens, { deadline }] = [session.tokens(), this.patience(quick)];
+    for (let at = 0, merged: string[] = []; at < tokens.length; at += MAX_JOINED) {
+      const sent = [...merged, ...tokens.slice(at, at + MAX_JOINED)];
+      const reply = String(await this.region.run("WP.MERGE", [this.join(sent)], undefined, quick, undefined, deadline).catch(failIn(session)));
+      session.advance(sent, reply);
+      merged = reply.split(".");
+    }
+  }
+}
+
+/** Returns what takes note of a command's error in its session, and throws it on. */
+export function failIn(session: Session): (error: unknown) => never {
+  return (error) => {
+    session.broken ||= hasCode(error, "LOST", "BADTOKEN");
+    throw error;
+  };
+}
+
+/** Waits for a merge, but not past a deadline. */
+function by(deadline: number, merge: Promise<void>): Promise<void> {
+  return new Promise((resolve, reject) => {
+    const giveUp = () => reject(new WaypointError("UNAVAILABLE", "the session's tokens were not merged in time"));
+    const timer = setTimeout(giveUp, Math.min(Math.ceil(deadline - performance.now()), 2 ** 30));
+    merge.then(resolve, reject).finally(() => clearTimeout(timer));
+  });
+}
