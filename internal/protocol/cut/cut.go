@@ -17,12 +17,17 @@ const (
 	// maxStep is the most that the wait for one report counts for. An aggregator that
 	// was paused or cut off must not take everyone else for silent.
 	maxStep = 100 * stamp.Millisecond
+	// maxHold is the furthest that the floor is held behind the cut. It allows for the way
+	// round through the farthest region.
+	maxHold = 400 * stamp.Millisecond
 )
 
 // Aggregator gathers the shards' reports. A shard not yet heard counts as zero.
 type Aggregator struct {
 	shards []shard
 	gap    wire.Gap
+	// stepped is the end of the gaps that the cut has stepped over.
+	stepped stamp.Vector
 	// listened is for how long reports have been coming, and lastAt is the
 	// monotonic time of the latest.
 	listened, lastAt stamp.Time
@@ -118,6 +123,7 @@ func (a *Aggregator) Cut(home stamp.Region, retired, sealed uint8, last *stamp.V
 		}
 	}
 	if cut.Covers(&a.gap.High) {
+		a.stepped.Merge(&a.gap.High)
 		a.gap = wire.Gap{}
 	}
 	for r, low := range a.gap.Low {
@@ -126,4 +132,17 @@ func (a *Aggregator) Cut(home stamp.Region, retired, sealed uint8, last *stamp.V
 		}
 	}
 	return cut
+}
+
+// Hold returns how far the floor may go, given the cut and how far it should for other
+// regions' sake. Regions that are far behind are out or cut off themselves, and are not
+// waited for. Like the cut, it never stops inside a gap.
+func (a *Aggregator) Hold(cut, wanted *stamp.Vector) stamp.Vector {
+	hold := *cut
+	for r, t := range wanted {
+		if t >= cut[r]-maxHold {
+			hold[r] = min(cut[r], max(t, a.stepped[r]))
+		}
+	}
+	return hold
 }

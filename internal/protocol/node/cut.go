@@ -21,11 +21,12 @@ type regionalCut struct {
 	aggregator *cut.Aggregator
 	listeners  []*peer
 	cutShards
+	cutHold
 	// poll is set from the first one on.
 	poll *cut.Poll
 	// cutDue says that a report has come since the cut was last computed.
 	cutDue                  bool
-	published               stamp.Vector
+	published               wire.Cut
 	publishedAt, reportedAt stamp.Time
 	reach                   wire.Reach
 	cutMessage              wire.Cut
@@ -44,7 +45,7 @@ func (n *regionalCut) reportReach() {
 	if regions < 2 || m.Regions[n.home] == nil {
 		return
 	}
-	n.cutMessage.Cut = n.env.Cut
+	n.cutMessage = n.describeCut()
 	for _, p := range n.partners {
 		n.send(p, 0, &n.cutMessage)
 	}
@@ -122,11 +123,13 @@ func (n *regionalCut) onReach(from *peer, m *wire.Reach) {
 	if m.Listen && from != n.self {
 		if from.listenedAt == 0 {
 			n.listeners = append(n.listeners, from)
-			n.published = stamp.Vector{}
+			n.published = wire.Cut{}
 		}
 		from.listenedAt = n.env.Mono
 	}
 }
+
+func (n *regionalCut) describeCut() wire.Cut { return wire.Cut{Cut: n.env.Cut, Hold: n.env.Hold.At} }
 
 // publishCut sends the cut to the listeners once a round of reports has raised it.
 func (n *regionalCut) publishCut() {
@@ -136,11 +139,14 @@ func (n *regionalCut) publishCut() {
 	n.cutDue = false
 	latest := n.aggregator.Cut(n.home, n.env.Retired, n.env.Sealed, &n.env.Cut, n.env.Now)
 	n.env.Cut.Merge(&latest)
+	n.raiseHold()
+	n.cutMessage = n.describeCut()
 	since := n.env.Mono - n.publishedAt
-	if since < n.env.Tuning.Stream/2 || n.env.Cut == n.published && since < shunFor {
+	if since < n.env.Tuning.Stream/2 || n.cutMessage == n.published && since < shunFor {
 		return
 	}
-	n.published, n.publishedAt, n.cutMessage.Cut = n.env.Cut, n.env.Mono, n.env.Cut
+	n.published, n.publishedAt = n.cutMessage, n.env.Mono
+	n.tellOutsiders()
 	n.listeners = slices.DeleteFunc(n.listeners, func(p *peer) bool {
 		if n.env.Mono-p.listenedAt > stamp.Second {
 			p.listenedAt = 0

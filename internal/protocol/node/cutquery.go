@@ -49,6 +49,7 @@ func (n *regionalCut) sendCut(to topology.NodeID, query bool) {
 // onCut reports whether writes that are held for the cut should try again.
 func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) (risen bool) {
 	if from.Region() != n.home {
+		n.abroad[from.Region()].Merge(&m.Cut)
 		return false
 	}
 	if m.Query && !m.Cut.Covers(&n.env.Cut) {
@@ -58,6 +59,7 @@ func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) (risen bool) {
 		n.answerPoll(m.Asked, func(answer *wire.Reach) { n.send(n.peer(from), 0, answer) })
 	}
 	n.env.Cut.Merge(&m.Cut)
+	n.env.Hold.At.Merge(&m.Hold)
 	risen = n.cutQuery.open && n.env.Cut != n.cutQuery.short
 	if risen {
 		n.cutQuery.open = false

@@ -25,6 +25,7 @@ func (n *regionalCut) chooseCutShards() {
 	if !slices.Equal(sets, n.sets) {
 		n.sets, n.aggregator, n.poll, n.cutDue = sets, nil, nil, false
 	}
+	n.chooseHolds()
 }
 
 func (n *regionalCut) inCut(s *replica.Replica) bool { return slices.Contains(n.sets, s.Regions()) }

@@ -34,9 +34,12 @@ func (s *Replica) awaitsPoll(req *wire.Request, view *mvcc.View, waited stamp.Ti
 		return false
 	}
 	arrived := view.At
-	arrived.Merge(&p.Found.Arrived)
+	arrived.Merge(&s.env.Cut) // the floor may be held behind it
+	if p.Found.Most >= came-ReadWait && !s.gap.Open() {
+		arrived.Merge(&p.Found.Arrived)
+	}
 	arrived.Limit(&coming)
-	if p.Found.Most >= came-ReadWait && !s.gap.Open() && s.hidesWithin(req.Keys, view, &arrived) {
+	if s.hidesWithin(req.Keys, view, &arrived) {
 		if view.At = arrived; !s.hidesWithin(req.Keys, view, &coming) {
 			return false
 		}

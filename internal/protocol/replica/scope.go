@@ -101,7 +101,7 @@ func (s *Replica) horizonStep() stamp.Time {
 // servedFrom. The shard's own horizon is too far behind for that. They stay within the view
 // if they can, or the parts of a snapshot that a client joins would seldom agree.
 func (s *Replica) servedTimes(r stamp.Region, view *mvcc.View) (served, later stamp.Time) {
-	served, later = s.env.horizon[r], s.env.Cut[r]
+	served, later = s.env.horizon[r], s.env.Floor()[r]
 	if view.Guessed&(1<<r) != 0 {
 		return served, later
 	}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// cutHold is the node's part in holding the floor back; see replica.Hold. The aggregators
+// of a scope's regions tell their cut to those of the regions outside it.
+type cutHold struct {
+	// outside has the sets of several regions that this one is not in.
+	outside []topology.RegionSet
+	// outsiders has a bit for each region that is not in some such set that this one is in.
+	outsiders uint8
+	// abroad has the cuts of other regions.
+	abroad [stamp.MaxRegions]stamp.Vector
+}
+
+// chooseHolds follows the table of scopes.
+func (n *regionalCut) chooseHolds() {
+	n.outside, n.outsiders, n.env.Hold.Regions = nil, 0, 0
+	for _, set := range n.env.Scopes.InUse()[1:] {
+		switch {
+		case bits.OnesCount8(uint8(set)) == 1:
+		case set.Has(n.home):
+			n.outsiders |= ^uint8(set)
+		default:
+			n.outside, n.env.Hold.Regions = append(n.outside, set), n.env.Hold.Regions|uint8(set)
+		}
+	}
+}
+
+// raiseHold follows the aggregator's cut as far as the scopes' regions have each other's writes.
+func (n *regionalCut) raiseHold() {
+	if len(n.outside) == 0 {
+		return
+	}
+	wanted := n.env.Cut
+	for _, set := range n.outside {
+		for r := range stamp.Region(stamp.MaxRegions) {
+			others := set &^ (1 << r)
+			if others == set || n.env.Map.Abandoned(others) {
+				continue
+			}
+			var held stamp.Time
+			for q := range n.env.Map.LiveIn(others) { // they pass it on among themselves
+				held = max(held, n.abroad[q][r])
+			}
+			// An aggregator that has just started goes by the others' until it hears.
+			wanted[r] = min(wanted[r], cmp.Or(held, n.env.Hold.At[r]))
+		}
+	}
+	hold := n.aggregator.Hold(&n.env.Cut, &wanted)
+	n.env.Hold.At.Merge(&hold)
+}
+
+func (n *regionalCut) tellOutsiders() {
+	for r := range n.env.Map.LiveIn(topology.Everywhere) {
+		if n.outsiders&(1<<r) == 0 {
+			continue
+		}
+		for _, aggregator := range n.env.Map.Group(r, 0) {
+			if id := aggregator.Holder.Node; id != 0 {
+				n.send(n.peer(id), 0, &wire.Cut{Cut: n.env.Cut})
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+# A scope's dead region stalled the healthy ones
+
+Found by an independent test of scopes, by a model.
+
+## How it showed
+
+A scope was kept in us-west and eu-west, and eu-west was cut off. For the whole outage, us-west showed nothing new from us-east, of any key, and sessions that never left us-east were refused the scope's keys.
+
+## The cause
+
+us-east is nearer to eu-west, and heard it for 25 ms longer. Its sessions took on that time from their floor, so all their writes depended on it. us-east could pass those 25 ms on to us-west for every shard but the scope's, which it does not hold. So the cut in us-west never got there.
+
+## The fix
+
+No session may take on, unasked, a time that a scope's shards can never reach. The aggregators of a scope's regions tell their cut to those outside. There, the floor for each of the scope's regions is held back to what the scope's other regions have of it. When one dies, every floor stops at the same time, whatever it was writing.
+
+A region that is over 400 ms behind is not waited for. It is out itself, or parted from the other, and would otherwise stall everyone.
+
+| other option | why not |
+| --- | --- |
+| Hold the cut itself | Writes are admitted by the cut, so a visitor's would be refused in a healthy cluster. |
+| Hold only the horizon | It delays nothing. But whoever read one of the last writes would take its time on, and pass it to every reader of its own. |
+| Let the cut pass the scope's shards | Every session in us-west would then be refused the scope's keys. |
+
+## What is left
+
+If only the link between a scope's two regions is cut, both go on, and the stall stays while the scope has writes that cannot cross. So it does if one is still heard outside for over 400 ms after the other has lost it. A plain read must show a visitor's write once its past has arrived, so it can still pass the floor.
+
+## The test
+
+`TestAScopesDeadRegionStallsNoOther` writes the scope until the cut, and restarts each node of the outside region during it. The simulator used to excuse the stall whenever a scope's region was cut off, and now does only if that region is still heard.
+
+## The cost
+
+A region outside a scope of several regions shows those regions' writes later to sessions that do not have them in their past, for all keys. By arithmetic, the delay is the way round through the scope's other region, and one more report; we did not measure it. When that other region fails, they stand still once for up to 400 ms. The cut's message has one more vector, which is a byte where no such scope exists.
