@@ -32,6 +32,8 @@ Plain calls stay with the first region, and get `TRYAGAIN`, until it is retired.
 | Let every fresh read wait for the cut | A forged token could then delay local reads, which `FuzzForgedTokens` forbids. |
 | Show a far read whatever depends on its own region | It leaves the write hidden behind a third region, or the scope's other one. |
 
+Our first version refused far reads of any key with a mark or a retiming, since those outrank the value that is shown, and so passed for hidden. That had only ever cost a poll. The simulator found it in 4 of 5,919 partitions; `TestAPlainReadFromOutsideAScopeWaitsForNoMark` tells it.
+
 ## The tests
 
 `TestAPlainReadShowsAWriteWhosePastOneReplicaHas`, `TestAPlainReadFromOutsideAScopeMissesNoWrite` and `TestPlainCallsStayWithAScopesFirstRegionUntilItIsRetired`. The first story's first draft used random timings, and passed without the fix. The simulator now owes a far plain read every acknowledged write.

@@ -87,3 +87,18 @@ func TestPlainCallsStayWithAScopesFirstRegionUntilItIsRetired(t *testing.T) {
 		w.expectShows(readWithin, plainRead(m, 0), wrote)
 	})
 }
+
+// The atomic write comes from far away, so its mark waits long for its commit record.
+func TestAPlainReadFromOutsideAScopeWaitsForNoMark(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		w.propose(0, 1<<1)
+		w.awaitScopes()
+		w.runFor(second)
+		w.send(w.issueAtomic(node.Op{Kind: node.Atomic}, []int{0}, w.regions[2][0], newSession()), 0)
+		for range 8 {
+			w.askWithin(readWithin, plainRead(w.regions[0][0], 0))
+		}
+		w.runFor(second)
+	})
+}
