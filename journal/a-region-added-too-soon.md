@@ -21,3 +21,7 @@ It notes the time at which all groups serve, and waits until all three replicas 
 ## The cost
 
 The command waits while another region is out, and says so.
+
+## An invitation that was lost
+
+A later independent test, by a model, retired the first region while `region add` waited for its nodes, and the command waited for ever. The invitation is kept by the registrar, and had gone with it. The command now repeats it until the region exists. `TestAnInvitationOutlastsTheRegistrar` shows it.

@@ -12,7 +12,7 @@ The check counted a closed region as one that stays, looked only at scopes, and 
 
 ## The fix
 
-The check counts open regions, of the cluster and of each scope. A closing can be taken back, by `region add`. That also gives a way on when the other region dies during a retirement.
+The check counts open regions, of the cluster and of each scope. A closing can be taken back, by `region add`. That also gives a way on when the other region dies during a retirement. Our first version sent an invitation first, and so needed the registrar, which may be that other region.
 
 Two closings can still happen together, but two retirements cannot. Each command waits until all nodes of its region know of its closing, and only then asks every other region. So at least one sees the other's closing, opens its own region again, and fails. A change of scopes that names the region is ruled out in the same way.
 
@@ -22,7 +22,7 @@ Deciding all closings in the registrar's Raft group was the other option. The re
 
 ## The test
 
-`TestAClosedRegionIsNoHeir`, `TestTwoRetirementsAtOnceLeaveARegionOpen` and `TestARegionThatWasOpenMeanwhileIsNotRetired`.
+`TestAClosedRegionIsNoHeir`, `TestTwoRetirementsAtOnceLeaveARegionOpen`, `TestAClosedRegionOutlivesItsHeir` and `TestARegionThatWasOpenMeanwhileIsNotRetired`.
 
 ## The cost
 

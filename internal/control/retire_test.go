@@ -104,6 +104,25 @@ func TestAddingARegionWaitsForItsCopies(t *testing.T) {
 	})
 }
 
+func TestAnInvitationOutlastsTheRegistrar(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(3, "a", "b")
+		registrar, asked := list[0], list[3]
+		if asked.state().Index == 0 {
+			registrar, asked = asked, registrar
+		}
+		addition := c.begin(func(ctx context.Context) error { return asked.admin().AddRegion(ctx, "c") })
+		addition.waits()
+		c.must(asked.retires(registrar.cfg.Region).result())
+		c.seeds = []string{asked.cfg.Self.PeerAddr}
+		for _, m := range c.define("c", 1, 3, 3) {
+			m.cfg.Init = false
+			start(m)
+		}
+		c.must(addition.result())
+	})
+}
+
 func TestAClosedRegionIsNoHeir(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b", "c")
@@ -140,6 +159,24 @@ func TestTwoRetirementsAtOnceLeaveARegionOpen(t *testing.T) {
 			}
 		}
 		c.Error("no region is open")
+	})
+}
+
+func TestAClosedRegionOutlivesItsHeir(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(3, "a", "b")
+		registrar, closed := list[:3], list[3]
+		if closed.state().Index == 0 {
+			registrar, closed = list[3:], list[0]
+		}
+		closed.closes(closed.cfg.Region)
+		for _, m := range registrar {
+			m.kill()
+		}
+		a, gone := closed.admin(), registrar[0].cfg.Region
+		c.refused(a.RetireRegion(c.Context(), gone, true), "takes clients")
+		c.must(a.AddRegion(c.Context(), closed.cfg.Region))
+		c.must(a.RetireRegion(c.Context(), gone, true))
 	})
 }
 

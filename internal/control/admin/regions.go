@@ -10,46 +10,52 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// AddRegion lets a new region's nodes found it, or opens one that a retirement has closed.
-// It waits until the region serves, with all that the others had written by then.
+// AddRegion lets a new region's nodes found it, and waits until it serves, with all that the
+// others had written by then. A region that a retirement has closed is opened again, which
+// needs no other.
 func (a *Admin) AddRegion(ctx context.Context, name string) error {
-	if _, err := a.live(ctx); err != nil {
-		return err
-	}
-	if _, err := a.do(ctx, control.Command{Do: control.DoInvite, Region: name}); err != nil {
-		return err
-	}
-	err := poll(ctx, func() (bool, error) {
-		regions, err := a.live(ctx)
-		if err == nil && named(regions, name) == nil {
-			a.say("%s: waiting for nodes in three zones; start each with \"waypoint serve --region %s --join\"", name, name)
-			return false, nil
-		}
-		return true, err
-	})
+	regions, err := a.live(ctx)
 	if err != nil {
 		return err
 	}
-	if err := a.open(ctx, name); err != nil {
+	if named(regions, name) != nil {
+		if opened, err := a.open(ctx, name); opened || err != nil {
+			return err
+		}
+	}
+	err = poll(ctx, func() (bool, error) {
+		regions, err := a.live(ctx)
+		if err != nil || named(regions, name) != nil {
+			return true, err
+		}
+		// The invitation goes with its registrar, should that be retired meanwhile.
+		if _, err := a.do(ctx, control.Command{Do: control.DoInvite, Region: name}); err != nil {
+			return true, err
+		}
+		a.say("%s: waiting for nodes in three zones; start each with \"waypoint serve --region %s --join\"", name, name)
+		return false, nil
+	})
+	if err != nil {
 		return err
 	}
 	return a.awaitServing(ctx, name)
 }
 
 // open takes back a region's closing, if there is one.
-func (a *Admin) open(ctx context.Context, name string) error {
+func (a *Admin) open(ctx context.Context, name string) (opened bool, err error) {
 	r, err := a.survey(ctx, name)
 	if err != nil || !r.Closed {
-		return err
+		return false, err
 	}
 	if _, err := a.do(ctx, control.Command{Do: control.DoOpen, Region: name}); err != nil {
-		return err
+		return false, err
 	}
 	// A survey brings the news to each node that it calls.
-	if _, err = a.survey(ctx, name); err == nil {
-		a.say("%s: open to clients again", name)
+	if _, err := a.survey(ctx, name); err != nil {
+		return false, err
 	}
-	return err
+	a.say("%s: open to clients again", name)
+	return true, nil
 }
 
 func (a *Admin) awaitServing(ctx context.Context, name string) error {

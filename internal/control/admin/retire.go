@@ -101,7 +101,8 @@ func (a *Admin) windDown(ctx context.Context, s *control.State) (closedBy uint64
 	a.say("%s: closed to clients; waiting until the other regions hold its last writes", s.Name)
 	err = a.awaitHeirs(ctx, s, closedAt+lastStampWithin)
 	if _, refused := errors.AsType[control.RefusedError](err); refused {
-		err = errors.Join(err, a.open(ctx, s.Name))
+		_, opening := a.open(ctx, s.Name)
+		err = errors.Join(err, opening)
 	}
 	return closedBy, err
 }

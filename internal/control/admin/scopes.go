@@ -188,7 +188,7 @@ func (r region) vacancyAt(n topology.Node, version topology.ScopesVersion) (_ re
 	case report.Vitals.Scopes.Vacancy == replica.Vacated:
 		return replica.Vacated, "waiting until its deleted keys are forgotten, which takes a minute"
 	case r.short() > 0:
-		return replica.Looking, fmt.Sprintf("waiting until every group in %s has three replicas serving", r.Name)
+		return replica.Looking, fmt.Sprintf("waiting until every group in %s has three replicas serving%s", r.Name, r.obstacle())
 	}
 	return replica.Vacant, ""
 }
