@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	planner "github.com/waypoint-cache/waypoint/internal/control/plan"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -71,26 +69,11 @@ func (w *world) reports(r int) planner.Nodes {
 		m := w.machine(member.ID)
 		n := planner.Node{Node: member, Draining: m == w.control.draining}
 		if m.running() {
-			n.Health, n.Replicas = planner.Alive, m.report()
+			n.Health, n.Replicas = planner.Alive, planner.Describe(m.node.Status().BySlots(w.shards))
 		}
 		list = append(list, n)
 	}
 	return planner.Index(list)
-}
-
-func (m *machine) report() planner.Replicas {
-	report := planner.Replicas{Serving: map[keyspace.Shard]uint16{}, Superseded: map[keyspace.Shard]uint16{}}
-	for _, held := range m.node.Status().BySlots(m.w.shards) {
-		switch {
-		case held.Serving:
-			report.Serving[held.Shard] = held.Grant
-		case held.State == replica.Superseded:
-			report.Superseded[held.Shard] = held.Grant
-		default:
-			report.Waiting = append(report.Waiting, held.Shard)
-		}
-	}
-	return report
 }
 
 // moveReplicas gives some of m's replicas, or replicas that m is taking, to others. If a

@@ -29,7 +29,7 @@
 //	atomic writes             atomic, marks, finisher
 //	other commands            fill, lease, retime, retain, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
-//	the regional cut          cut, cutshards, cutpoll, watermarks
+//	the regional cut          cut, cutshards, cutpoll, cuthold, watermarks
 //	time and load             tick, pings, spacing, copyrate, repairshare
 //	memory and disk           memory, reclaim, largewrites, packing, journal, syncs
 //	recovery                  era, restarts, roll, witness, quorum, retired, lost
