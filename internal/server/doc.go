@@ -19,5 +19,5 @@
 //	to the host and back     request, submit, deliver
 //	who may do what          access
 //	limits and overload      budget, input, large, overload, watch, workspace
-//	writes without an ID     arrival, resend
+//	writes without an ID     arrival, resend, writeorder
 package server

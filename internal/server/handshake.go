@@ -61,7 +61,7 @@ func (c *conn) quit([][]byte) error {
 
 func (c *conn) reset([][]byte) error {
 	c.version, c.name, c.session = resp.V2, "", token.Token{}
-	c.multi = nil
+	c.multi, c.order.wroteUpTo = nil, 0
 	c.logOut()
 	c.relist()
 	c.out = resp.AppendSimple(c.out, "RESET")

@@ -14,6 +14,14 @@ import (
 
 var errSuperseded = fmt.Errorf("%w a key has a write from after the message was sent; no value was changed now, though an earlier delivery may have", ErrStale)
 
+var errOvertaken = fmt.Errorf("%w a key was written while this write waited behind others on its connection; nothing was written", ErrTryAgain)
+
+// overtaken reports whether the first round of a plain write has found one that was made while
+// it waited. That may be its own client's, which has given up on it.
+func (n *entry) overtaken(op *Op) bool {
+	return op.Queued != 0 && op.top > max(op.Follows, n.env.Now-(n.env.Mono-op.since)-op.Queued)
+}
+
 // standing is how a write compares with what its keys hold. That of several is the highest.
 type standing uint8
 

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+func TestAWriteWithAnIDDoesNotLoseInSilenceToAPlainOneAheadOfIt(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	id := fmt.Sprintf("%d-00112233445566ff", r.replicaSet.Hosts[0].Now()-stamp.Second)
+	c.Expect("SET fare 399", "+OK")
+	c.Expect("WP.SET fare 455 new ID "+id, "-BADID the ID is older than a plain write")
+	c.Expect("WP.ATOMIC new ID "+id+" SET tax 20 DEL fare", "-BADID the ID is older than a plain write")
+	c.Expect("WP.SET seat 12A new ID "+id, "$A")
+	// On another connection the two are concurrent.
+	r.dial().Expect("WP.SET fare 455 new ID "+id, "$A")
+	c.Expect("MGET fare tax seat", "*[$399 _ $12A]")
+}
+
+func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
+	r := start(t)
+	for name, writes := range map[string]string{"alone": "SET fare 399\n", "in a run": "SET fare 399\nSET tax 20\n"} {
+		t.Run(name, func(t *testing.T) {
+			other := r.dial()
+			// Each try has twice the reads, until the write has surely waited.
+			for reads := 2000; ; reads *= 2 {
+				c, began := r.dial(), time.Now()
+				sent := make(chan struct{})
+				go func() {
+					defer close(sent)
+					_, _ = c.Write([]byte(strings.Repeat("GETRANGE k 0 0\n", reads) + writes))
+				}()
+				for range reads / 2 {
+					c.Reply()
+				}
+				other.Expect("SET fare 455", "+OK")
+				firstHalf, wroteAt := time.Since(began), time.Now()
+				for range reads / 2 {
+					c.Reply()
+				}
+				reply := c.Reply()
+				<-sent
+				if resptest.Retryable(reply) && strings.Contains(resptest.Text(reply), "nothing was written") {
+					other.Expect("GET fare", "$455")
+					return
+				}
+				if min(firstHalf, time.Since(wroteAt)) > 20*maxStall {
+					t.Fatalf("after %v, the write got %s", time.Since(began), resptest.Text(reply))
+				}
+			}
+		})
+	}
+}
