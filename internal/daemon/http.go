@@ -26,6 +26,7 @@ func (d *daemon) attach(h *host.Host) *observe.Observer {
 	source := observe.Source{
 		Name: d.cfg.Name, Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
 		HotKeyLabels: d.cfg.HotKeyLabels,
+		StandsIn:     func() bool { return h.Map().Regions[h.ID().Region()].StandsIn(h.ID(), h.Absent()) },
 	}
 	if d.keys != nil {
 		source.Asker = survey.Asker{Transport: d.keys, Scheme: "https"}

@@ -39,6 +39,8 @@ type Source struct {
 	// zero for time.Now and survey.Plain.
 	WallClock func() time.Time
 	Asker     survey.Asker
+	// StandsIn, unless nil, is as in a topology.Region.
+	StandsIn func() bool
 	// HotKeyLabels names hot keys in metrics. Keys may be secrets, such as session IDs.
 	HotKeyLabels bool
 }
@@ -97,6 +99,10 @@ func (o *Observer) Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+survey.ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
 		if !o.source.Status().Ready {
 			http.Error(w, "not ready: the node is still calling its region, the clock is not agreed, or a replica does not serve yet", http.StatusServiceUnavailable)
+			return
+		}
+		if o.source.StandsIn != nil && o.source.StandsIn() {
+			http.Error(w, "not ready: a node that holds replicas is out of reach, and this one has not taken its place", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")
