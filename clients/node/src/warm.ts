@@ -61,7 +61,7 @@ export class Warmer {
 
   async run(rows: Iterable<Row> | AsyncIterable<Row>): Promise<Warmed> {
     const { ageMs } = this.options;
-    if (ageMs !== undefined && !(ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must not be negative`);
+    if (ageMs !== undefined && !(Number.isFinite(ageMs) && ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must be a number, and not negative`);
     // A shard that misses this refuses the rows that it cannot judge.
     if (ageMs === undefined) await this.target.region.run("WP.RETAIN", ["STANDBY"]).catch(() => {});
     // The pause keeps what was written or forgotten before the call from counting against it.
@@ -96,6 +96,7 @@ export class Warmer {
         this.#totals.skipped++;
         continue;
       }
+      checkValue(value);
       const stored = generation ? Buffer.concat([generation, Buffer.from(value)]) : value;
       checkKey(key);
       checkValue(stored);

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { FakeClient, Session } from "../src/index.js";
 import type { Backend } from "../src/region.js";
 import { type Row, Warmer } from "../src/warm.js";
 
@@ -27,4 +28,12 @@ test("warming has deletes kept, and lets no two rows of a key race", async () =>
   const totals = await new Warmer({ region, token: "new", expiry: [], merge: async () => {} }, {}).run(rows());
   assert.deepEqual(totals, { cached: 3, skipped: 2 });
   assert.deepEqual(events, ["retain STANDBY", "read", "send 3", "answer 3", "send 4", "answer 4"]);
+});
+
+test("warming checks its age, and a grouped row's own value", async () => {
+  const cache = new FakeClient();
+  await new Session().run(async () => {
+    await assert.rejects(cache.warm([], { ageMs: "5" as unknown as number }), { code: "INVALID" });
+    await assert.rejects(cache.warm([{ key: "fare", value: ["399"] as unknown as string, group: "g" }], { ageMs: 1 }), { code: "INVALID" });
+  });
 });
