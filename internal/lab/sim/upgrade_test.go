@@ -4,12 +4,19 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // poisonJournal makes m's journal like one of the first release, whose every write had
 // a token with a time for a region that does not exist.
 func (m *machine) poisonJournal() {
+	m.asFirstRelease(func(e *mvcc.Entry) { e.Deps[5] = e.From - 1 })
+}
+
+// asFirstRelease takes from m's journal what the first release did not write, and changes its logged entries.
+func (m *machine) asFirstRelease(change func(*mvcc.Entry)) {
 	var reader wire.Reader
 	var writer wire.Writer
 	for i, batch := range m.disk.batches {
@@ -19,12 +26,16 @@ func (m *machine) poisonJournal() {
 				m.w.failf("%v", err)
 			}
 			switch frame := frame.(type) {
-			case *wire.ClockOffsets:
+			case *wire.ClockOffsets, *wire.History:
 				continue
 			case *wire.Logged:
 				frame.Run.Encoded = nil
 				for _, e := range frame.Run.Entries {
-					e.Deps[5] = e.From - 1
+					change(e)
+				}
+			case *wire.State:
+				for i := range frame.Records {
+					frame.Records[i].History = nil
 				}
 			}
 			writer.Put(shard, frame)
@@ -46,6 +57,30 @@ func TestAStoredWriteThatDependsOnNoRegionBecomesReadable(t *testing.T) {
 		w.runFor(second)
 		for _, m := range w.machines {
 			w.expect(nil, w.get(m, 0, wrote))
+		}
+	})
+}
+
+// One replica has the old write as a settled record, and its peers as an entry of a log.
+func TestReplicasAgreeOnAFillAfterAnUpgrade(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		compacted := w.machines[1]
+		wrote := w.set(w.machines[0], 0, newSession())
+		w.runFor(second)
+		compacted.checkpoint()
+		w.runFor(second)
+		stopAll(w.machines)
+		for _, m := range w.machines {
+			m.asFirstRelease(func(*mvcc.Entry) {})
+		}
+		startAll(w.machines)
+		w.awaitReady()
+		fill := w.missAndFill(compacted, w.ask(w.issue(node.Op{Kind: node.Del}, 0, compacted, wrote, nil)))
+		w.runFor(second)
+		for _, m := range w.machines {
+			if got := w.get(m, 0, fill.session).got[0]; got != fill.write.number {
+				w.failf("%v gave w%d and not the fill", m, got)
+			}
 		}
 	})
 }

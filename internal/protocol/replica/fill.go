@@ -93,6 +93,31 @@ func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
 	}
 	// A region that has just been added is yet to be heard, and made no earlier write.
 	miss.Through = max(miss.Through, s.stable)
+	if min(miss.Through, s.env.Now-s.env.Tuning.Grace) <= s.env.Restart && s.hasUnnamedEntries() {
+		s.seeFirstRelease(miss, view)
+	}
+}
+
+// hasUnnamedEntries reports whether a log goes back to the first release.
+func (s *Replica) hasUnnamedEntries() bool {
+	for r := range s.origins {
+		for j := range s.origins[r].logs {
+			if l := &s.origins[r].logs[j]; l.firm > 0 && l.lineage.NameAt(1) == wire.Unnamed {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// seeFirstRelease has a miss see every dot from before the last restart that its view covers.
+// The first release kept no dots in settled records, so one of its writes may have a dot at
+// some replicas and none at this one. They must still agree on the fill.
+func (s *Replica) seeFirstRelease(miss *mvcc.Miss, view *mvcc.View) {
+	for log := range stamp.Log(stamp.MaxLogs) {
+		r := log / stamp.LogsPerRegion
+		miss.Seen.Raise(log, min(view.At[r], s.watermark[r], s.env.Restart))
+	}
 }
 
 // fillHasLost reports whether a fill can never be shown. Either a write beats it, or
