@@ -10,11 +10,6 @@ import (
 // reclaim runs after the replicas' ticks, and between the batches of a replay. It
 // reports whether work is left.
 func (n *memory) reclaim() (more bool) {
-	stores := n.stores[:0]
-	for _, s := range n.replicas {
-		stores = append(stores, s.Store())
-	}
-	n.stores = stores
 	goal := mvcc.Goal{TombstoneBytes: min(n.limit*tombstoneShare/100, n.env.Tuning.TombstoneBytes)}
 	if n.evicts {
 		// A burst takes its memory before eviction can answer, so room is kept for the next.
@@ -22,12 +17,28 @@ func (n *memory) reclaim() (more bool) {
 		goal.Excess = n.env.Arenas.LiveBytes() + others - n.limit*evictShare/100
 	}
 	// A disk that takes no more tombstones soon stops the journal, and so the node.
-	out := n.env.Reclaimer.Reclaim(stores, goal)
+	out := n.env.Reclaimer.Reclaim(n.allStores(), goal)
+	n.expiring = out.Expiring
 	if out.Evicted > 0 {
 		n.env.Counters.Evictions += uint64(out.Evicted)
 		n.measureMemory()
 	}
 	return out.More && out.Err == nil
+}
+
+// expireMore takes a further step between ticks, since one for each tick frees
+// only some 170,000 values a second.
+func (n *memory) expireMore() {
+	n.expiring = n.env.Reclaimer.Expire(n.allStores())
+}
+
+// allStores returns the replicas' stores, which are good until the next call.
+func (n *memory) allStores() []*mvcc.Store {
+	n.stores = n.stores[:0]
+	for _, s := range n.replicas {
+		n.stores = append(n.stores, s.Store())
+	}
+	return n.stores
 }
 
 // evictToLimit goes on reclaiming while a node that evicts is over its limit. A tick's

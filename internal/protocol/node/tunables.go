@@ -220,6 +220,14 @@ const (
 	// writes are refused from diskShare.
 	overflowShare, indexShare, diskShare = 200, 10, 400
 
+	// The disk to allow is diskLimits times the memory limit, and diskSlackBytes.
+	diskLimits, diskSlackBytes = 3, 200 << 20
+	// tombstoneCopies counts a tombstone in two checkpoints, and in two runs of the archive as they are merged.
+	tombstoneCopies = 4
+
+	// expiryStep is how often a node with no call under way takes a step of freeing expired values.
+	expiryStep = ms / 4
+
 	// peakWindow is how long a peak in memory is remembered at least, and half the most.
 	peakWindow = stamp.Second
 

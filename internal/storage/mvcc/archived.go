@@ -45,7 +45,7 @@ func (s *Store) archivableBytes() int64 {
 }
 
 // archiveSome moves tombstones to disk, and returns the bytes of memory that frees.
-func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, err error) {
+func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte, recent *recentBytes) (freed int64, err error) {
 	// A pass that was under way is finished, and followed by a whole one.
 	tombstones, passes := (*buffer)[:0], 0
 	for passes < 2 && len(tombstones) < maxRunBytes && s.lapses.anyBefore(s.Limits.Expired) {
@@ -74,6 +74,9 @@ func (s *Store) archiveSome(space *scratch.Space, buffer *[]byte) (freed int64, 
 			s.lapses.note(keyspace.Hash(key), Lapse(&r), s.settled.Len())
 		}
 		return 0, err
+	}
+	for i := range items {
+		recent.add(items[i].Key, &items[i].Record)
 	}
 	before := s.deadBytes
 	s.dropAll(tombstones)

@@ -18,6 +18,7 @@ type Reclaimer struct {
 	turn    int
 	buffer  []byte
 	evictor *evictor
+	recent  recentBytes
 }
 
 // NewReclaimer returns a Reclaimer that archives in space. Only one that evicts
@@ -59,6 +60,8 @@ type Outcome struct {
 	Evicted int
 	// More says that it ran out of time, and should be called again soon.
 	More bool
+	// Expiring says that it did so while it expired and purged.
+	Expiring bool
 	// Err says that the disk took no more, so that tombstones stay in memory.
 	Err error
 }
@@ -77,6 +80,7 @@ func arenaBytes(stores []*Store) int64 {
 // Reclaim takes one step towards the goal.
 func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 	out.More = !r.inTurn(stores, func(s *Store, budget int) int { return s.purge(s.expire(budget, &r.buffer, &r.Expirations), &r.buffer) })
+	out.Expiring = out.More
 	keys, dead := sizesOf(stores)
 	if r.evictor != nil && keys > 0 {
 		r.evictor.frequency.fit(keys, arenaBytes(stores))
@@ -96,7 +100,7 @@ func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 		if dead > goal.TombstoneBytes && s.archivableBytes() >= mean && out.Err == nil {
 			before := s.dead
 			var freed int64
-			freed, out.Err = s.archiveSome(r.space, &r.buffer)
+			freed, out.Err = s.archiveSome(r.space, &r.buffer, &r.recent)
 			dead, budget = dead-freed, budget-changeCost*(before-s.dead)
 		}
 		if out.Err == nil {
@@ -108,6 +112,11 @@ func (r *Reclaimer) Reclaim(stores []*Store, goal Goal) (out Outcome) {
 	})
 	out.More = out.More || !done
 	return out
+}
+
+// Expire takes one step of freeing expired values alone, and reports whether more are due.
+func (r *Reclaimer) Expire(stores []*Store) (more bool) {
+	return !r.inTurn(stores, func(s *Store, budget int) int { return s.expire(budget, &r.buffer, &r.Expirations) })
 }
 
 // inTurn has each store spend from one budget, and reports whether that sufficed.

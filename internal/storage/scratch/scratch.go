@@ -57,6 +57,9 @@ func (s *Space) Close() error { return s.file.Close() }
 // Bytes returns the size of the pages that are in use.
 func (s *Space) Bytes() int64 { return int64(int(s.end)-len(s.free)) * PageBytes }
 
+// FileBytes returns the disk that the Space takes, with its free pages.
+func (s *Space) FileBytes() int64 { return offset(s.end) }
+
 // BytesRead returns how much has been read so far.
 func (s *Space) BytesRead() int64 { return s.bytesRead }
 

@@ -1,0 +1,45 @@
+package node
+
+import "math"
+
+// The node keeps within the disk that the manual says to allow: diskLimits times its memory
+// limit and diskSlackBytes, and as many times what waits for another node or region.
+//
+// A compaction has the state in the journal twice, and tombstones are in the scratch file too.
+// So writes are refused while a minute's tombstones would not fit, and they are paced during
+// a compaction that they would otherwise outrun.
+
+// tombstonesFillDisk reports whether those of the last minute have used up their part. A node
+// that evicts refuses no write, so its tombstones count as waiting.
+func (n *memory) tombstonesFillDisk() bool {
+	return 2*n.env.Arenas.Bytes()+tombstoneCopies*n.boundedTombstones() > diskLimits*n.limit+diskSlackBytes*3/4
+}
+
+func (n *memory) boundedTombstones() int64 {
+	if n.evicts {
+		return 0
+	}
+	return n.env.Reclaimer.RecentlyArchived(n.env.Now)
+}
+
+// JournalBudget returns the disk that the journal may take at the end of a compaction.
+func (n *memory) JournalBudget() int64 {
+	if n.env.Scratch == nil {
+		return math.MaxInt64
+	}
+	waiting := max(n.env.Scratch.Bytes()-n.boundedTombstones(), 0)
+	return diskLimits*(n.limit+waiting) + diskSlackBytes - n.env.Scratch.FileBytes()
+}
+
+// WrittenBytes returns about how much the journal has taken of new writes. It leaves out
+// backlogs and copies, which no writer could slow.
+func (n *memory) WrittenBytes() int64 { return n.env.WrittenBytes }
+
+// PaceWriters has writers, in every region, wait once WrittenBytes has reached a mark. Zero ends that.
+func (n *memory) PaceWriters(mark int64) { n.writtenMark = mark }
+
+func (n *memory) limitHeadroomByDisk() {
+	if n.writtenMark != 0 {
+		n.env.Headroom = min(n.env.Headroom, max(n.writtenMark-n.env.WrittenBytes, 0))
+	}
+}

@@ -1,0 +1,41 @@
+package mvcc
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/table"
+)
+
+// recentBytes sums the archived tombstones of short-lived keys by the second of their Lapse. Those of the last
+// minute are on disk because of the rate of writes, and older ones because a purge waits.
+type recentBytes [recentSeconds]struct {
+	second stamp.Time
+	bytes  int64
+}
+
+// add leaves out the delete of a key that was absent or old. Those have their own allowance,
+// or free more than they take, and must not keep writes out.
+func (r *recentBytes) add(key []byte, tombstone *Record) {
+	if h := historyOf(tombstone); tombstone.Expires <= h.own.Max() && h.beaten.Empty() && len(h.rows) == 0 {
+		return
+	}
+	second := Lapse(tombstone) / stamp.Second
+	slot := &r[second%recentSeconds]
+	if slot.second < second {
+		slot.second, slot.bytes = second, 0
+	}
+	if slot.second == second {
+		slot.bytes += int64(table.Size(key, tombstone))
+	}
+}
+
+func (r *recentBytes) sum(now stamp.Time) (bytes int64) {
+	for _, slot := range r {
+		if slot.second > now/stamp.Second-recentSeconds {
+			bytes += slot.bytes
+		}
+	}
+	return bytes
+}
+
+// RecentlyArchived returns the bytes of the tombstones of short-lived keys that are on disk, and about a minute old or less.
+func (r *Reclaimer) RecentlyArchived(now stamp.Time) int64 { return r.recent.sum(now) }

@@ -1,0 +1,17 @@
+# Short-lived keys outgrew the documented disk
+
+**Found by** an independent test of storage, by a model.
+
+**How it showed.** 15,000 writes a second of 200-byte keys with a TTL of half a second took 445 MiB of disk, where the manual allows 296.
+
+**Cause.** Each expiry leaves a tombstone for a minute, in the scratch file and in every checkpoint. No budget counted them.
+
+**Fix.** A node sums the tombstones of short-lived keys that it has archived in the last minute. While four times that, and twice its data, would pass the bound, its shards refuse writes with `OOM`. Older tombstones are there because a purge waits for a node or a region, so they count as waiting writes do, and a cut causes no refusal.
+
+**Wrong guesses.** Counting the archive's whole size would refuse writes for a minute after a long cut had healed. Counting every delete would let deletes of absent keys keep writes out, and keep a full cache full after it had been emptied.
+
+**What is left.** A node that evicts promises to refuse no write, and its tombstones grow with the rate of writes without limit. Both promises cannot hold, and it keeps the first. To keep both, the minute for which old IDs are taken would have to shrink under pressure, by agreement of every region. Deletes of absent keys have their own allowance, of at least 256 MiB.
+
+**Test.** `TestWritesAreRefusedOnceTombstonesFillTheirPartOfTheDisk`.
+
+**Cost.** Availability: the run above now has more than half of its writes refused, even on a disk with room. A larger `memory-limit` raises the allowance.
