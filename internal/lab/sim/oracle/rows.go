@@ -1,6 +1,10 @@
 package oracle
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 // Every fill has a value of its own, so any two of a key may be rivals.
 
@@ -16,10 +20,15 @@ func (h *History) Clashing(n, issued int) bool {
 }
 
 // checkRow judges fill n, which was shown to a session that had been given the rows of
-// some fills. Any that was sent after n's miss may have read the database later.
+// some fills. Any that was sent after n's miss may have read the database later, unless
+// n is a bulk fill and their revisions say otherwise.
 func (h *History) checkRow(n int, given Set) error {
 	fill := h.Writes[n]
 	for other := range given.And(h.fills[fill.Key]).All() {
+		revision := h.Writes[other].Revision
+		if fill.Fill.Clock == stamp.Never && revision != 0 && revision < fill.Revision {
+			continue
+		}
 		if other != n && other >= fill.Fill.Writes && !h.ForgetsRevisions {
 			return fmt.Errorf("went back: got w%d, whose miss did not see the row of w%d", n, other)
 		}
