@@ -69,6 +69,7 @@ func (m *machine) checkpoint() {
 		w.logf("%v ends its checkpoint", m)
 		w.count("checkpoints completed")
 		d.batches, d.checkpointing, d.unsynced = d.batches[old:], false, 0
+		m.node.CheckpointKept()
 	}
 	w.after(gap, func() { m.whenRunning(step) })
 }

@@ -83,10 +83,13 @@ func (m *machine) submit(op *node.Op) {
 	}
 }
 
-// tendMemory packs the arena, as a host does between ticks. It fails the run if settled
-// values have gone past the limit by more than the last one, and what tombstones take.
+// tendMemory packs the arena and begins a checkpoint that is wanted, as a host does between ticks.
+// It fails the run if settled values have gone past the limit by more than the last one, and what tombstones take.
 func (m *machine) tendMemory() {
 	m.arenas.Groom(fillerBytes * 16)
+	if m.node.CheckpointWanted() && !m.disk.checkpointing {
+		m.w.after(0, m.checkpoint)
+	}
 	if w := m.w; w.squeezes && m.arenas.LiveBytes() > w.memory*9/8 {
 		w.failf("out of memory: %v stores %d bytes, with a limit of %d", m, m.arenas.LiveBytes(), w.memory)
 	}

@@ -1,6 +1,11 @@
 package node
 
-import "math"
+import (
+	"math"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+)
 
 // The node keeps within the disk that the manual says to allow: diskLimits times its memory
 // limit and diskSlackBytes, and as many times what waits for another node or region.
@@ -41,5 +46,17 @@ func (n *memory) PaceWriters(mark int64) { n.writtenMark = mark }
 func (n *memory) limitHeadroomByDisk() {
 	if n.writtenMark != 0 {
 		n.env.Headroom = min(n.env.Headroom, max(n.writtenMark-n.env.WrittenBytes, 0))
+	}
+}
+
+// CheckpointWanted reports whether a change of scope waits for a checkpoint.
+func (n *memory) CheckpointWanted() bool {
+	return slices.ContainsFunc(n.replicas, (*replica.Replica).WantsCheckpoint)
+}
+
+// CheckpointKept must be called once the segments before a checkpoint have gone.
+func (n *memory) CheckpointKept() {
+	for _, s := range n.replicas {
+		s.CheckpointKept()
 	}
 }

@@ -37,6 +37,10 @@ type vacancy struct {
 	ended, occupied bool
 	// lapsed is the latest time at which a key of the prefix was written or expired.
 	lapsed stamp.Time
+	// unsaved says that the journal may have values of the prefix that were evicted. No eviction is
+	// journalled, so a replay would bring them back to a shard that no later write reaches.
+	// Saving says that the checkpoint under way began after the pass, and so has none of them.
+	unsaved, saving bool
 }
 
 // Vacancy returns the replica's finding for the change that is under way.
@@ -53,9 +57,17 @@ func (s *Replica) Vacancy() Vacancy {
 		return Occupied
 	case v.lapsed != 0 && v.lapsed >= s.purgeLine():
 		return Vacated
+	case v.unsaved:
+		return Looking
 	}
 	return Vacant
 }
+
+// WantsCheckpoint reports whether the replica cannot be Vacant before another.
+func (s *Replica) WantsCheckpoint() bool { return s.vacancy.unsaved && !s.vacancy.occupied }
+
+// CheckpointKept says that the journal has dropped all that came before the last checkpoint.
+func (s *Replica) CheckpointKept() { s.vacancy.unsaved = s.vacancy.unsaved && !s.vacancy.saving }
 
 // SeekKeys goes on with the pass for about so many keys, and returns how many it did not use.
 func (s *Replica) SeekKeys(budget int) (left int) {
@@ -87,6 +99,7 @@ func (s *Replica) SeekKeys(budget int) (left int) {
 			budget--
 		})
 		v.ended = v.cursor == 0 || v.occupied
+		v.unsaved = v.ended && s.env.Counters.Evictions > 0
 	}
 	return budget
 }
