@@ -61,7 +61,7 @@ func (f clusterFlags) load(ctx context.Context, region string, fill func(*client
 	fmt.Println(progress.line(warmed(done)))
 	if errors.Is(err, client.ErrBadID) {
 		return fmt.Errorf("the remaining rows could undo deletes that servers have forgotten, since they were a minute old "+
-			"at the start, or this command was out of touch for a minute: %w", err)
+			"at the start, a shard lost writes under a minute before, or this command was out of touch for a minute; run it again: %w", err)
 	}
 	return err
 }
