@@ -146,6 +146,9 @@ func (s *Replica) pollRetired() {
 		*p = poll{at: s.env.Mono, mine: s.holding(r), awaited: slices.Collect(s.witnesses), sealed: s.env.Sealed&(1<<r) != 0}
 		p.mine.Ask, p.mine.Round = true, s.env.Rand.Uint64()
 		p.shard = p.mine.Extent
+		for to := range s.remotes {
+			s.passOnTidings(r, to) // so they arrive before the shard can be drained
+		}
 		for _, node := range p.awaited {
 			s.send(node, &p.mine)
 		}

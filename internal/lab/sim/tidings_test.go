@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// The first region is outside the scope of key 0, and hears the last for longer than the second does.
+func nearerOutsider(p *plan) {
+	p.wan = [maxRegions][maxRegions]stamp.Time{{0, 30 * ms, 5 * ms}, {30 * ms, 0, 70 * ms}, {5 * ms, 70 * ms, 0}}
+}
+
+// scopeBeyondOutsider returns a session that has written every key in the second region.
+func (w *world) scopeBeyondOutsider() (resident session, wrote []int) {
+	w.runFor(second)
+	w.propose(0, 1<<1|1<<2)
+	w.awaitScopes()
+	w.set(w.regions[2][0], 0, newSession())
+	w.runFor(second)
+	resident, wrote = w.writeAll(w.regions[1][0])
+	for _, m := range w.regions[2] {
+		w.load(m, 20, 5*ms)
+	}
+	w.runFor(second + w.between(0, 100*ms))
+	return resident, wrote
+}
+
+func TestAGoneRegionCostsAScopeNothingThatItHadSent(t *testing.T) {
+	for name, wait := range map[string]stamp.Time{"retired at once": 0, "retired later": 3 * second} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+				resident, wrote := w.scopeBeyondOutsider()
+				w.cutBetween(w.regions[2], w.machines[:6])
+				w.runFor(wait)
+				w.keepsItsOwn(resident, wrote)
+			})
+		})
+	}
+}
+
+// The outsider shows what depends on the write, so the scope must not show what that replaced.
+func TestAScopeThatMissedAGoneRegionsWriteShowsNoOlderValue(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		resident, _ := w.scopeBeyondOutsider()
+		w.cutBetween(w.regions[2], w.regions[1])
+		w.set(w.regions[2][0], 1, w.set(w.regions[2][0], 0, newSession()))
+		w.runFor(500 * ms)
+		w.lostRegion = 1 << 2
+		w.retire()
+		w.runFor(sealWithin)
+		w.expect(node.ErrLost, w.get(w.regions[1][0], 0, resident))
+		w.shows(w.get(w.regions[1][0], 0, newSession()), -1)
+	})
+}
+
+func TestARegionOfAScopeThatIsOutStallsNoOther(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider, insider := w.regions[0][0], w.regions[1][0]
+		_, wrote := w.scopeBeyondOutsider()
+		defer w.isolateRegion(2)()
+		w.runFor(2 * second)
+		writer := w.set(outsider, 1, w.get(outsider, 1, newSession()).session)
+		w.runFor(second)
+		w.shows(w.get(insider, 1, newSession()), w.lastWrite())
+		w.shows(w.get(outsider, 0, writer), wrote[0])
+	})
+}
