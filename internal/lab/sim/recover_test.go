@@ -5,9 +5,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // A write on the spared shard depends on the lost one, so the group hides its values.
@@ -36,6 +38,35 @@ func TestALossThatHidesValuesEndsItsWritersSession(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The other region has yet to hear of the loss when it takes a write whose ID is from before that.
+func TestALossHidesNothingThatWasWrittenWhileItsGroupWasDown(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		east, west := w.regions[0], w.regions[1][0]
+		w.set(east[0], 0, newSession())
+		w.runFor(second)
+		mend := w.isolateRegion(0)
+		w.control.away = true
+		for _, m := range east {
+			m.stop(ms)
+			m.disk.whole = false
+		}
+		w.rebuiltFrom = w.now
+		w.destroyed(0, w.groups(0)[0])
+		startAll(east)
+		w.runFor(4 * second)
+		id := stamp.Version{Time: west.clock(), Rand: 1}
+		w.set(west, 1, newSession())
+		w.runFor(second)
+		w.giveUp(0, w.groups(0)[0], nil)
+		w.runFor(2 * second)
+		w.expectState(east[0], replica.Active)
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, 2, west, newSession(), nil)))
+		mend()
+		w.runFor(5 * second)
+		w.expectValues(w.machines, []int{oracle.Miss, w.lastWrite() - 1, w.lastWrite(), oracle.Miss})
+	})
 }
 
 // The operator's word reaches a restored Raft group, whose map then gives way to the lost history's.

@@ -43,9 +43,17 @@ func (s *Replica) tickDating() {
 // checkDate takes the word of a replica that still follows an earlier epoch. That is
 // what tells, if the clock was put right while the whole group was down.
 func (s *Replica) checkDate(epoch uint64, watermark stamp.Time) {
-	if o := s.local(); epoch != 0 && epoch != o.epoch && o.loss.Hides != 0 && watermark > o.loss.At && epoch < uint64(o.loss.At) {
+	if o := s.local(); epoch != 0 && epoch != o.epoch && o.loss.Hides != 0 && watermark > datedAt(&o.loss) && epoch < uint64(o.loss.At) {
 		s.misdated()
 	}
+}
+
+// datedAt returns a time that the history before a loss is taken not to have reached.
+func datedAt(loss *wire.Loss) stamp.Time {
+	if loss.Hides == loss.At {
+		return loss.HidesBelow()
+	}
+	return loss.At
 }
 
 func (s *Replica) misdated() {
@@ -66,6 +74,7 @@ func (s *Replica) redate(loss wire.Loss) wire.Loss {
 	}
 	if s.dating.wrong || s.dating.unchecked && loss.Hides != 0 && !s.heardEveryFarReplica() {
 		loss.Hides, loss.Recovered, loss.Until = loss.At, min(loss.Recovered, s.local().loss.Recovered), 0
+		loss.Spares = 0
 	}
 	return loss
 }

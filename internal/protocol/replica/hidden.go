@@ -18,7 +18,7 @@ type hiddenSweep struct {
 // have freed such values, and older sessions must get LOST for them, not a miss.
 func (s *Replica) hearLosses(marks *wire.Marks) {
 	for r := range s.remotes {
-		if loss := marks[r].Loss; loss.Hides > s.lastLoss() && loss.At > s.origins[r].loss.At {
+		if loss := marks[r].Loss; loss.HidesBelow() > s.lastLoss() && loss.At > s.origins[r].loss.At {
 			s.noteLoss(r, loss)
 			s.saveMeta()
 		}

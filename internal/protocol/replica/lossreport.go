@@ -48,7 +48,7 @@ func Date(t stamp.Time) string { return time.UnixMicro(int64(t)).UTC().Format(ti
 
 func (s *Replica) lossOf(r stamp.Region) Loss {
 	loss := &s.origins[r].loss
-	return Loss{Origin: r, At: loss.At, From: loss.Recovered, Until: loss.Until, DroppedAt: loss.Hides}
+	return Loss{Origin: r, At: loss.At, From: loss.Recovered, Until: loss.Until, DroppedAt: loss.HidesBelow()}
 }
 
 // losses returns the latest of each region that has had one.
