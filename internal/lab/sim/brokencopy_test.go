@@ -14,14 +14,19 @@ func slowCopies(p *plan) { shortGrace(p); p.tuning.CopyBytes = 1 }
 // lastRegionAbsent has it join at some time in a run so long that a story must add it.
 func lastRegionAbsent(p *plan) { slowCopies(p); p.lateRegion, p.length = true, 1e6*hour }
 
+// submitSet writes a key that the oracle knows nothing of.
+func (w *world) submitSet(m *machine, key [][]byte) {
+	m.enter()
+	m.node.Submit(&node.Op{Kind: node.Set, Keys: key, Value: []byte("x"), Done: func(*node.Op) {}})
+	m.leave()
+}
+
 // writeOldValues has the first region write each key and many others, and waits until the
 // purge line has passed them.
 func (w *world) writeOldValues() (resident session, wrote []int) {
 	resident, wrote = w.writeAll(w.machines[0])
 	for i := range 200 {
-		w.machines[0].enter()
-		w.machines[0].node.Submit(&node.Op{Kind: node.Set, Keys: numberedKey(i), Value: []byte("x"), Done: func(*node.Op) {}})
-		w.machines[0].leave()
+		w.submitSet(w.machines[0], numberedKey(i))
 	}
 	w.runFor(5 * second)
 	return resident, wrote

@@ -97,7 +97,7 @@ func (s *Replica) lackedTimes(a, b *answer) stamp.Interval {
 	}
 	from := max(s.watermark[s.home], s.gatheredThrough(a, b))
 	if s.keptAllShown(a, b) {
-		from = max(from, s.reached(), a.Reached, b.Reached)
+		from = max(from, s.servedUntil(a, b))
 	}
 	// During an audit, the watermark vouches only for the later of two histories.
 	s.inheritDoubts()

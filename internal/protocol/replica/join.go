@@ -52,6 +52,7 @@ func (s *Replica) Start(whole bool) {
 		s.distrust()
 		whole = false
 	}
+	s.history.end.Whole, s.history.unsaved = s.history.end.Whole && whole, true
 	s.replayJournalEnd()
 	s.exact = whole && s.id.Complete && !s.env.Syncs.Always
 	if !s.exact {
@@ -113,6 +114,7 @@ func (s *Replica) holds(marks *wire.Marks) bool {
 }
 
 func (s *Replica) tickJoin() {
+	s.noteEnd()
 	if s.env.Mono-s.probedAt >= probeEvery {
 		s.ask()
 	}

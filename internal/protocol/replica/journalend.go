@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
@@ -30,7 +31,8 @@ func (s *Replica) journalEnd() stamp.Time { return min(s.env.loggedPast, s.ceili
 // replayJournalEnd works out wire.Answer.Coordinated. Only a replica that was active
 // has what its predecessors coordinated, and a refounding drops what is uncommitted.
 func (s *Replica) replayJournalEnd() {
-	if !s.id.Complete {
+	if s.history.end != (wire.End{}) || !s.id.Complete {
+		s.coordinated = s.history.end.Coordinated
 		return
 	}
 	s.coordinated = s.journalEnd()

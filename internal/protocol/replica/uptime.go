@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
@@ -123,7 +124,19 @@ func (s *Replica) attend() {
 
 // reached returns the last time at which the replica is known to have been serving.
 func (s *Replica) reached() stamp.Time {
-	return max(s.env.replayedUp, s.watermark[s.home], s.history.newest)
+	return max(s.diskEnd(), s.watermark[s.home], s.history.newest)
+}
+
+// diskEnd returns how far the journal shows the node serving while it had this replica active.
+func (s *Replica) diskEnd() stamp.Time { return cmp.Or(s.history.end.Reached, s.env.replayedUp) }
+
+// noteEnd journals where a replica stopped being active. The journal's own end tells that only
+// until other replicas of the node go on, and a further restart must not take theirs for it.
+func (s *Replica) noteEnd() {
+	if h := &s.history; h.end == (wire.End{}) && s.local().epoch != 0 && s.reached() != 0 {
+		h.end, h.unsaved = wire.End{Reached: s.reached(), Attended: h.attended, Coordinated: s.coordinated, Whole: s.id.Complete}, true
+		s.renewMeta()
+	}
 }
 
 // replayUptime ends the uptime that the journal shows where its replica stopped.
@@ -132,9 +145,9 @@ func (s *Replica) replayUptime() {
 	committed := s.history.newest
 	// Its last entries may have been acknowledged before the journal noted that.
 	s.history.newest = max(s.history.newest, s.lastFrom)
-	s.env.replayedUp, s.env.replayedCeiling = s.reached(), max(s.env.replayedCeiling, s.ceiling)
+	s.env.replayedUp, s.env.replayedCeiling = max(s.env.replayedUp, s.reached()), max(s.env.replayedCeiling, s.ceiling)
 	s.env.Restarts.ceiling = max(s.env.Restarts.ceiling, s.Ceiling(), s.reached())
-	s.history.attended = s.reached()
+	s.history.attended = cmp.Or(s.history.end.Attended, s.reached())
 	s.env.Uptime.Extend(stamp.Interval{From: s.env.Uptime.began(), To: s.watermark[s.home]})
 	// An entry that it stamped alone may be much later than the last that tokens can name.
 	if committed > s.watermark[s.home] {

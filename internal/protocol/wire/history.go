@@ -182,26 +182,44 @@ type History struct {
 	Uptime stamp.Intervals
 	// Audited is as in an Answer.
 	Audited stamp.Time
+	// End is set while the replica is inactive.
+	End End
+}
+
+// End is what a replica's Answer said when it had just stopped being active, or started.
+type End struct {
+	Reached, Attended, Coordinated stamp.Time
+	// Whole says that it was complete then, and that its journal has lost nothing since.
+	Whole bool
 }
 
 func (m *History) walk(c *codec) {
 	for r := range m.Lineages {
 		c.lineages(&m.Lineages[r])
 	}
-	// Released journals have no Audited, so a bit above those of Forked says that it follows.
-	const audited = 1 << stamp.MaxRegions
+	// Released journals end with the uptime, so bits above those of Forked say what follows it.
+	const audited, ended = 1 << stamp.MaxRegions, 2 << stamp.MaxRegions
 	word := uint16(m.Forked)
 	if m.Audited != 0 {
 		word |= audited
 	}
-	small(c, &word, 2*audited)
+	if m.End != (End{}) {
+		word |= ended
+	}
+	small(c, &word, 2*ended)
 	if c.reading {
-		m.Forked, m.Audited = uint8(word), 0
+		m.Forked, m.Audited, m.End = uint8(word), 0, End{}
 	}
 	c.doubts(&m.Doubts)
 	c.time(&m.Ceiling)
 	c.intervals(&m.Uptime)
 	if word&audited != 0 {
 		c.time(&m.Audited)
+	}
+	if word&ended != 0 {
+		c.time(&m.End.Reached)
+		c.time(&m.End.Attended)
+		c.time(&m.End.Coordinated)
+		c.flags(&m.End.Whole)
 	}
 }
