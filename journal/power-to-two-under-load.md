@@ -4,19 +4,20 @@
 
 **How it showed.** Two of three nodes lost power, and the third ran throughout. That must lose nothing, yet up to 58% of 60,000 old keys became misses. Earlier tests had so little data that all shards were refounded at once.
 
-A group that cannot show that it lost nothing holds an inquest. The first writes of shards that were quicker then pass for dependents of lost ones, and the slower shards hide their values. There were three ways to lose that proof.
+A group that cannot show that it lost nothing holds an inquest. The first writes of shards that were quicker then pass for dependents of lost ones, and the slower shards hide their values. There were four ways to lose that proof.
 
 | trigger | cause | fix |
 | --- | --- | --- |
 | The survivor had unconfirmed writes. | It commits them as it stands aside, at the present time. That made the group seem to have served long after the survivor was last in touch. | A replica notes where it ended before that, and the founder judges by those ends. |
 | A node restarts between two refoundings. | A replica took the end of the node's journal for its own, and that now had the other shards' new times. | The end is journalled with the replica, until it is active again. |
 | The founder loses power again while its peers copy. | The three disks were of two epochs, which counted as lost disks. | A replica that never joined the last epoch has kept its disk. If it is whole, and no disk has a committed write of that epoch, the epoch showed nothing. |
+| A sync takes long, on a busy disk. Found by reading. | A disk that ends over a second before its replica was last heard counts as a backup. | While a sync is that late, the replica tells its peers where its disk ends. |
 
 **Wrong guesses.** Our first stories passed without the fixes: they made one dependent write too late to count. They also took every unsynced batch, which in the simulator is seconds' worth, so the disks rightly looked old. And the third rule first counted uncommitted entries, which a founder's salvage makes, and failed at a third loss of power.
 
 ## Tests
 
-`TestASurvivorsUnconfirmedWriteIsNoSignOfALoss` fails in every timing without the fix. `TestARestartBetweenTwoRefoundingsHidesNothing` and `TestASecondLossOfPowerWhilePeersCopyHidesNothing` fail in about a third.
+`TestASurvivorsUnconfirmedWriteIsNoSignOfALoss` and `TestSlowDisksThatLosePowerAreNoBackups` fail in every timing without the fix. `TestARestartBetweenTwoRefoundingsHidesNothing` and `TestASecondLossOfPowerWhilePeersCopyHidesNothing` fail in about a third.
 
 ## Cost
 

@@ -185,6 +185,32 @@ func TestASurvivorsUnconfirmedWriteIsNoSignOfALoss(t *testing.T) {
 	})
 }
 
+// The two had been waiting for their disks for seconds, so those end long before they stopped.
+func TestSlowDisksThatLosePowerAreNoBackups(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, asItIs, func(w *world) {
+		pair := w.machines[:2]
+		w.control.away = true
+		w.runFor(second)
+		_, wrote := w.writeAll(w.machines[2])
+		for _, m := range pair {
+			m.disk.slowTill, m.disk.slowSync = w.now+hour, hour
+			m.beginSync()
+		}
+		w.runFor(3 * second)
+		mend := w.isolateRegion(1)
+		for _, m := range pair {
+			m.disk.slowTill = 0
+			m.cutPower(0)
+		}
+		w.cutPowerTo(pair)
+		startAll(pair)
+		w.runFor(5 * second)
+		w.expectState(pair[0], replica.Active)
+		mend()
+		w.expectNothingDropped(wrote)
+	})
+}
+
 // The third machine keeps its power, and is still copying when the founder, or the other, loses power again.
 func TestASecondLossOfPowerWhilePeersCopyHidesNothing(t *testing.T) {
 	for victim, role := range []string{"the founder", "a peer"} {
