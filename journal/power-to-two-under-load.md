@@ -13,7 +13,7 @@ A group that cannot show that it lost nothing holds an inquest. The first writes
 | The founder loses power again while its peers copy. | The three disks were of two epochs, which counted as lost disks. | A replica that never joined the last epoch has kept its disk. If it is whole, and no disk has a committed write of that epoch, the epoch showed nothing. |
 | A sync takes long, on a busy disk. Found by reading. | A disk that ends over a second before its replica was last heard counts as a backup. | While a sync is that late, the replica tells its peers where its disk ends. |
 
-**Wrong guesses.** Our first stories passed without the fixes: they made one dependent write too late to count. They also took every unsynced batch, which in the simulator is seconds' worth, so the disks rightly looked old. And the third rule first counted uncommitted entries, which a founder's salvage makes, and failed at a third loss of power.
+**Wrong guesses.** Our first stories passed without the fixes: they made one dependent write too late to count. They also took every unsynced batch, which in the simulator is seconds' worth, so the disks rightly looked old. The end was first dropped with the data of a founder whose disk predated a purge, which only real processes showed. And the third rule first counted uncommitted entries, which a founder's salvage makes, and failed at a third loss of power.
 
 ## Tests
 
