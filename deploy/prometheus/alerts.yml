@@ -65,7 +65,7 @@ groups:
 
       - alert: WaypointRefusing
         expr: >-
-          sum by (region) (rate(waypoint_errors_total{prefix=~"TRYAGAIN|TIMEOUT|BUSY"}[2m]))
+          sum by (region) (rate(waypoint_errors_total{prefix=~"TRYAGAIN|TIMEOUT|BUSY|CLUSTERDOWN|MASTERDOWN|READONLY"}[2m]))
           > 0.001 * sum by (region) (rate(waypoint_reads_total[2m]) + rate(waypoint_writes_total[2m]))
         for: 2m
         labels: {severity: critical}

@@ -50,7 +50,9 @@ func (c *conn) info(args [][]byte) error {
 	}
 	keys, expiring := 0, 0
 	for _, replica := range status.Replicas {
-		keys, expiring = keys+replica.Keys, expiring+replica.Expiring
+		if mayCountKeys(c.user.Load()) {
+			keys, expiring = keys+replica.Keys, expiring+replica.Expiring
+		}
 	}
 	s := c.server
 	s.mu.Lock()

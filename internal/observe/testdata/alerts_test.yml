@@ -24,3 +24,16 @@ tests:
           - exp_labels: {severity: warning, region: r, peer: a}
             exp_annotations:
               summary: a takes 100ms to answer its peers.
+  # A node that is cut off refuses plain commands with other words.
+  - interval: 10s
+    input_series:
+      - {series: 'waypoint_errors_total{region="r", prefix="CLUSTERDOWN"}', values: 0+100x40}
+      - {series: 'waypoint_reads_total{region="r"}', values: 0+1000x40}
+      - {series: 'waypoint_writes_total{region="r"}', values: 0+100x40}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: WaypointRefusing
+        exp_alerts:
+          - exp_labels: {severity: critical, region: r}
+            exp_annotations:
+              summary: r refuses over 0.1% of operations.
