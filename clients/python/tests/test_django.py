@@ -190,3 +190,13 @@ def test_full_cache_lets_a_user_log_out(cache: Any, monkeypatch: pytest.MonkeyPa
     monkeypatch.setattr(Client, "set", refuse)
     store.flush()
     assert not SessionStore().exists(key)
+
+
+def test_callable_default_replaces_no_write(cache: Any) -> None:
+    def load() -> list[str]:
+        cache.set("cart", ["12A"])
+        return []
+
+    assert (cache.get_or_set("cart", load), cache.get_or_set("cart", list)) == ([], ["12A"])
+    Session.current().merge("db-" + "f" * 16)  # as after many fallbacks
+    assert cache.get_or_set("cart", list) == cache.get("cart") == ["12A"]

@@ -9,6 +9,8 @@ from typing import Any, NoReturn
 from asgiref.sync import sync_to_async
 from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
 
+from .._io import finish
+from .._words import key_word
 from ..client import Client
 from ..errors import WaypointError
 
@@ -26,6 +28,13 @@ def _shared_client(addrs: tuple[str, ...], options: tuple[tuple[str, Any], ...])
 
 def _refuse(method: str, reason: str) -> NoReturn:
     raise WaypointError("UNSUPPORTED", f"cache.{method} cannot be right: {reason}")
+
+
+class _Answered(Exception):
+    """Ends a `get_or_set` that must fill nothing."""
+
+    def __init__(self, data: bytes) -> None:
+        self.data = data
 
 
 class WaypointCache(BaseCache):
@@ -60,17 +69,40 @@ class WaypointCache(BaseCache):
             self.client.set(self.make_key(key, version), pickle.dumps(value), ttl)
 
     def get_or_set(self, key: str, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
-        """A safe fill. Pass a callable, so that the database is read after the miss."""
+        """A safe fill that, as in Django, gives any stored value and replaces none.
+
+        Pass a callable, so that the database is read after the miss. `client.get_or_load` promises more of a database's
+        rows, by loading again over a value that may be older than one which the session was given.
+        """
+        name, commands = self.make_key(key, version), self.client._commands
+
+        def make() -> bytes:
+            return pickle.dumps(default() if callable(default) else default)
+
+        def check() -> None:
+            try:
+                [stored] = finish(commands.call_quickly(["WP.GET", key_word(name)]))
+            except WaypointError as error:
+                if not error.retryable:
+                    raise
+                stored = make()
+                commands.fallbacks.note(key_word(name), error)
+            if stored is not None:
+                raise _Answered(stored)
 
         def load() -> bytes:
-            return pickle.dumps(default() if callable(default) else default)
+            check()  # the read-through's miss may have passed over a value that has come since
+            return make()
 
         ttl = self._ttl(timeout)
         if ttl is not None and ttl <= 0:
-            return pickle.loads(self.client.get(self.make_key(key, version)) or load())
-        # A read-through loads again over a write that raced it, which a constant must not do.
-        found = None if callable(default) else self.client.get(self.make_key(key, version))
-        return pickle.loads(found or self.client.get_or_load(self.make_key(key, version), load, ttl))
+            return pickle.loads(self.client.get(name) or make())
+        try:
+            check()
+            data = self.client.get_or_load(name, load, ttl)
+        except _Answered as answered:
+            data = answered.data
+        return pickle.loads(data)
 
     def delete(self, key: str, version: int | None = None) -> bool:
         """Returns whether this session saw a value. Concurrent deletes may each return True."""

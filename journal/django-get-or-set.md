@@ -1,0 +1,21 @@
+# Django's `get_or_set` replaced a saved value
+
+**Found by** a second independent test of the clients, by a model: once `get_or_set("cart", list)` had overlapped a `set`, a later one emptied the cart, for 141 of 200 carts.
+
+## Cause
+
+With a callable, it was a read-through call, which loads again over a write that raced a fill, and over any value whose key the session has marked. That is right for a database's row. Django promises that `get_or_set` replaces nothing, and a callable need not read a database.
+
+## Fix
+
+It reads plainly first, whatever the default, and again between the read-through's miss and the load. So it fills only where the miss saw no value. If the cache is out of reach, it falls back as before.
+
+The back end cannot tell `list` from a query, so it cannot keep both promises. It keeps Django's, since the other way loses an acknowledged write. `cache.client.get_or_load` keeps the other.
+
+## Test
+
+`test_callable_default_replaces_no_write`.
+
+## Cost
+
+A miss takes two more reads. After a fallback or a racing `set`, `get_or_set` may give a session an older row than it gave before, as `get` would.
