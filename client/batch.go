@@ -45,7 +45,7 @@ type call struct {
 	conn    *conn   // where the caller is about to queue it
 
 	// The watcher owns these: where it last sent a copy, and when it may send another.
-	copiedTo *conn
+	copiedTo atomic.Pointer[conn]
 	copyAt   instant
 	copies   atomic.Int32 // those that it has sent
 	refused  atomic.Int32 // the copies of a write, the first among them, that surely did nothing

@@ -133,12 +133,17 @@ func (c *conn) rescue(now instant) (again time.Duration) {
 	}
 	// A call is this connection's to rescue unless a later copy is on one that may answer.
 	for _, cmd := range c.outstanding(func(cmd *call) bool {
-		return now >= cmd.copyAt && (cmd.copiedTo == nil || cmd.copiedTo == c)
+		copiedTo := cmd.copiedTo.Load()
+		return now >= cmd.copyAt && (copiedTo == nil || copiedTo == c)
 	}) {
 		s := cmd.way().pick(c.server)
 		// Asking for the connection redials a server that is down.
-		if other := s.conn(cmd.lane); !s.down.Load() && other != c {
+		switch other := s.conn(cmd.lane); {
+		case s.down.Load() || other == c:
+		case c.server.client.ration.take(cmd, now):
 			other.sendCopy(cmd, now)
+		default:
+			again, q.rescueAt = minTick, now+minTick
 		}
 	}
 	return again
@@ -150,7 +155,7 @@ func (c *conn) sendCopy(cmd *call, now instant) {
 	copies := cmd.copies.Add(1)
 	// A call settled by now may have been judged by the copies that it had.
 	if !cmd.settled.Load() && c.send(cmd, now) {
-		cmd.copiedTo = c
+		cmd.copiedTo.Store(c)
 		c.server.client.counters.hedges.Add(1)
 	} else if cmd.copies.Add(-1) < cmd.refused.Load() { // a refusal was waiting for this copy
 		cmd.settle(&reply{err: errUnanswered, from: c.server})

@@ -111,8 +111,11 @@ const (
 	dialQuiet     = 8 * time.Millisecond
 	strangerQuiet = 100 * time.Millisecond
 	// Large values, which a PING cannot pass, add byteQuiet a byte, up to maxBulkQuiet.
-	byteQuiet    = 50 * time.Nanosecond
-	maxBulkQuiet = 50 * time.Millisecond
+	byteQuiet    = 120 * time.Nanosecond
+	maxBulkQuiet = 500 * time.Millisecond
+	// Their copies use up byteShare a byte of the ration, which may be drawn on rationAhead in advance.
+	byteShare   = time.Microsecond
+	rationAhead = 250 * time.Millisecond
 
 	// The watcher looks twice in the usual trip of the quickest connection in use, within
 	// minTick and maxTick, and every idleTick while none is.

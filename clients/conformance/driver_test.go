@@ -48,7 +48,7 @@ type step struct {
 	//	fallbacks  gives the client's count of them
 	//	warm    fills Keys, in Group if set, with what URL gives at the first pull; its result is "cached/skipped".
 	//	        If Value is "primary" it says that the rows are current, and otherwise nothing of their age
-	//	spread  sets each of Keys to its own name, in parallel
+	//	spread  sets each of Keys to its own name and Value, in parallel
 	//	call    posts Value to URL with the token, and gives the response's body
 	//	consume runs Steps in the session of a message with these Headers, and gives their results
 	//
@@ -206,7 +206,7 @@ func (d *goDriver) run(ctx context.Context, addrs []string, s step) (string, err
 	case "spread":
 		var all errgroup.Group
 		for _, key := range s.Keys {
-			all.Go(func() error { return cache.Set(ctx, key, []byte(key), 0) })
+			all.Go(func() error { return cache.Set(ctx, key, []byte(key+s.Value), 0) })
 		}
 		return "ok", all.Wait()
 	case "call":

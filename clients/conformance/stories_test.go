@@ -81,6 +81,8 @@ var stories = []struct {
 	{"a reply of the wrong shape is not taken", misshapenReplies},
 	{"a paused server is left", pausedServer},
 	{"a silent connection is left", silentConnection},
+	{"copies of large writes do not choke a slow link", slowLink},
+	{"large writes leave a silent server", largeWritesLeave},
 	{"a slow server is left, and taken back", slowServer},
 	{"a call on its way gets its answer", lateAnswer},
 	{"a server with no room for a connection is left", fullServer},

@@ -11,6 +11,8 @@ const SILENT_AFTER_MS = 10;
 /** A PING cannot pass what was written before it, so that gets time to arrive. */
 const SEND_BYTES_PER_MS = 64 << 10;
 const MAX_SEND_MS = 64;
+const BULK_BYTES_PER_MS = 8 << 10;
+const MAX_BULK_SEND_MS = 500;
 
 /** How to connect to a server. */
 export interface Endpoint {
@@ -93,7 +95,8 @@ export class Connection {
   }
 
   send(words: readonly Argument[], wake: () => void): Attempt {
-    if (this.#waiting.size === 0 && this.#open) {
+    // What the server owes to callers who have left counts as silence too.
+    if (this.#waiting.size === 0 && this.#line.size === 0 && this.#open) {
       this.#quietSince = performance.now();
       this.#pingAt = this.#quietSince + PING_AFTER_MS;
       this.#unread = this.#unreadAtPing = 0;
@@ -143,8 +146,9 @@ export class Connection {
   get #nextLook(): number {
     if (this.silent || this.#waiting.size === 0) return Infinity;
     if (!this.#ping) return this.#pingAt;
-    const allowed = SILENT_AFTER_MS + 3 * this.endpoint.health.tripMs + Math.min(this.#unread / SEND_BYTES_PER_MS, MAX_SEND_MS);
-    return this.#quietSince + (this.#open ? allowed : 2 * allowed);
+    const allowed = SILENT_AFTER_MS + 3 * this.endpoint.health.tripMs;
+    const sendMs = this.bulk ? Math.min(this.#unread / BULK_BYTES_PER_MS, MAX_BULK_SEND_MS) : Math.min(this.#unread / SEND_BYTES_PER_MS, MAX_SEND_MS);
+    return this.#quietSince + (this.#open ? allowed + sendMs : 2 * allowed);
   }
 
   /** Makes sure of a look by the time that one is due. */

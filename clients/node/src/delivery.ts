@@ -2,10 +2,11 @@ import { type Clock, WriteId } from "./clock.js";
 import type { Attempt } from "./connection.js";
 import { COPY_PATIENCE_MS, deniesWrite, didNothing, inDoubt, WRITES } from "./doubt.js";
 import { WaypointError } from "./errors.js";
+import { ASK_AGAIN_MS, type Ration } from "./ration.js";
 import type { Argument, Reply } from "./resp.js";
 import type { Route } from "./route.js";
 import type { Server } from "./server.js";
-import { isLarge } from "./sizes.js";
+import { bytesOf, isLarge } from "./sizes.js";
 import type { Wait } from "./trace.js";
 
 /** Each copy leaves this many times as long after the oldest as the last did. */
@@ -50,6 +51,7 @@ export interface Answer {
 export class Delivery {
   /** Those on their way, the oldest first. */
   readonly #copies = new Map<Attempt, Server>();
+  #rationed: Set<Attempt> | undefined;
   readonly #wait: Wait;
   #id: WriteId | undefined;
   /** A new ID is made only as its copy leaves, since a pause would come out of its TTL. */
@@ -65,7 +67,7 @@ export class Delivery {
   #cancelled: WaypointError | undefined;
   #wake = () => {};
 
-  constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly stats: Stats) {
+  constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly ration: Ration, private readonly stats: Stats) {
     const { write, wait } = request;
     this.#deadline = request.deadline;
     this.#wait = wait ?? { tokenWaitMs: 0, attempts: 0, tripMs: 0 };
@@ -111,6 +113,7 @@ export class Delivery {
     const [now, deadline, { quick }] = [performance.now(), this.#deadline, this.request];
     if (this.#denial) return deadline;
     for (const attempt of this.#copies.keys()) if (!attempt.connection.silent) return deadline;
+    if (this.#needsRation && !this.ration.hasRoom(now)) return Math.min(now + ASK_AGAIN_MS, deadline);
     if (now >= this.#nextAt) {
       const server = this.route.best(now);
       if (server) {
@@ -123,12 +126,20 @@ export class Delivery {
     return Math.min(this.#nextAt, deadline);
   }
 
+  get #needsRation(): boolean {
+    return this.#copies.size > 0 && isLarge(this.request.args);
+  }
+
   #send(server: Server): void {
     const id = (this.#id = this.#nextId());
     this.#nextId = () => id;
     const [name, args] = (id?.lapsed && this.request.write?.lapsed) || [this.request.name, this.request.args];
     const words = id ? [name, ...args, "ID", id.text] : [name, ...args];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
+    if (this.#needsRation) {
+      this.ration.take(bytesOf(this.request.args), attempt.sent);
+      (this.#rationed ??= new Set()).add(attempt);
+    }
     this.#copies.set(attempt, server);
     this.route.sent(server);
     if (this.#wait.attempts++ > 0) this.stats.retries++;
@@ -183,6 +194,7 @@ export class Delivery {
   #release(attempt: Attempt): void {
     this.#copies.delete(attempt);
     this.#wait.tokenWaitMs += attempt.tokenWaitMs;
+    if (attempt.reply !== undefined && this.#rationed?.has(attempt)) this.ration.giveBack(bytesOf(this.request.args));
     attempt.connection.release(attempt);
   }
 

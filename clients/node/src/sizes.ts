@@ -3,12 +3,15 @@ import type { Argument, Reply } from "./resp.js";
 const LARGE_BYTES = 32 << 10;
 const REMEMBERED = 4096;
 
-/** Whether a command's words, or a reply's values, would hold up others. */
-export function isLarge(parts: readonly (Argument | Reply)[]): boolean {
+/** About how many bytes a command's words, or a reply's values, take. */
+export function bytesOf(parts: readonly (Argument | Reply)[]): number {
   let bytes = 0;
   for (const part of parts) if (typeof part === "string" || Buffer.isBuffer(part)) bytes += part.length;
-  return bytes >= LARGE_BYTES;
+  return bytes;
 }
+
+/** Whether they would hold up others. */
+export const isLarge = (parts: readonly (Argument | Reply)[]): boolean => bytesOf(parts) >= LARGE_BYTES;
 
 /** Remembers which reads have large replies, since a read's size is not known before it is sent. */
 export class LargeReads {

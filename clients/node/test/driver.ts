@@ -70,7 +70,7 @@ async function run(cache: Client, { op, key, keys, value, ttlMs, url, group, rev
         return results.join(" ");
       });
     case "spread":
-      return void (await Promise.all(keys.map((key) => cache.set(key, key))));
+      return void (await Promise.all(keys.map((key) => cache.set(key, key + value))));
     case "call":
       return (await sessionFetch(cache)(url, { method: "POST", body: value })).text();
     default:

@@ -80,7 +80,7 @@ def run(client: Client, services: requests.Session, step: Step) -> str:
 
     def set_in_thread(key: str) -> None:
         with session:
-            client.set(key, key)
+            client.set(key, key + step["value"])
 
     match step["op"]:
         case "get":
@@ -171,7 +171,7 @@ async def run_async(client: AsyncClient, services: httpx.AsyncClient, step: Step
             with Session.from_headers(step["headers"]):
                 return " ".join([await run_async(client, services, each) for each in step["steps"]])
         case "spread":
-            await asyncio.gather(*(client.set(key, key) for key in step["keys"]))
+            await asyncio.gather(*(client.set(key, key + step["value"]) for key in step["keys"]))
         case "call":
             return (await services.post(step["url"], content=step["value"])).text
         case other:

@@ -48,17 +48,23 @@ def test_what_is_not_resp_is_refused_before_any_reply(text: bytes) -> None:
         next(Decoder().feed(text), None)
 
 
-def test_pings_slow_down_only_while_every_command_has_been_passed(monkeypatch: pytest.MonkeyPatch) -> None:
-    class Unplugged(Connection):
-        def _write(self, data: bytes) -> None: ...
+class Unplugged(Connection):
+    def _write(self, data: bytes) -> None: ...
 
-        def _hang_up(self) -> None: ...
+    def _hang_up(self) -> None: ...
 
-    now = 0.0
-    monkeypatch.setattr(time, "monotonic", lambda: now)
+
+def greeted() -> Connection:
     connection = Unplugged(Health("cache:1"), [["WP.UNORDERED"]])
     connection.opened()
     connection.received(b"+OK\r\n")
+    return connection
+
+
+def test_pings_slow_down_only_while_every_command_has_been_passed(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    connection = greeted()
     connection.send([command(["WP.GET", "far", "new"])], bulk=False)
     connection.received(b"+PONG\r\n")  # to the PING that rode with it
     now = connection.next_look
@@ -157,3 +163,15 @@ def test_socket_that_takes_nothing_is_not_spun_on(cluster: Cluster, monkeypatch:
     monkeypatch.setattr(socket.socket, "send", take_nothing)
     with Client(cluster.addrs, timeout=0.2) as cache, fails("UNAVAILABLE"):
         cache.get("never set")
+
+
+def test_silence_adds_up_over_callers_who_leave(monkeypatch: pytest.MonkeyPatch) -> None:
+    now = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    connection = greeted()
+    for _ in range(100):
+        attempts = connection.send([command(["WP.GET", "k", "new"])], bulk=False)
+        now += 0.003
+        connection.look(now)
+        connection.waiting.difference_update(attempts)
+    assert connection.silent

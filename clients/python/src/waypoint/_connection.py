@@ -21,8 +21,9 @@ from .errors import WaypointError
 _PING_AFTER = 0.005
 _PING_PASSED_AFTER = 0.04  # when the server has said "+LATER" of every command, so that the quiet is expected
 _SILENT_AFTER = 0.01  # and three round trips
-_SEND_RATE = 64 << 20  # bytes a second; a PING cannot pass what was written before it
-_MAX_SEND_TIME = 0.064
+# A PING cannot pass what was written before it, so that gets time to arrive: at so many bytes a second, to a limit.
+_SEND_RATE, _MAX_SEND_TIME = 64 << 20, 0.064
+_BULK_SEND_RATE, _MAX_BULK_SEND_TIME = 8 << 20, 0.5
 _PING = encode(["PING"])
 
 _C = TypeVar("_C", bound="Connection")
@@ -119,10 +120,10 @@ class Connection(ABC):
         attempts = [Attempt(self, command.fits) for command in commands]
         data = b"".join(command.data for command in commands)
         if not self.waiting and self.open:
-            # Nobody may have read the socket meanwhile, so that time says nothing of the server.
-            self._quiet_since, self._ping_is_timed = attempts[0].sent, False
-            self._ping_at = self._quiet_since + _PING_AFTER
-            self._unread = self._unread_at_ping = 0
+            self._ping_is_timed = False  # nobody may have read the socket meanwhile
+            if not self._line:  # what the server owes to callers who have left counts as silence too
+                self._quiet_since, self._ping_at = attempts[0].sent, attempts[0].sent + _PING_AFTER
+                self._unread = self._unread_at_ping = 0
         self._bulk, self._ping_at = bulk, min(self._ping_at, attempts[0].sent + _PING_AFTER)
         if not bulk and self.health.lags.take_turn(attempts[0].sent) and not self._greetings and not self._rider:
             self._rider, data = Attempt(self), _PING + data
@@ -142,8 +143,9 @@ class Connection(ABC):
             return math.inf
         if not self._ping:
             return self._ping_at
-        allowed = _SILENT_AFTER + 3 * self.health.trip + min(self._unread / _SEND_RATE, _MAX_SEND_TIME)
-        return self._quiet_since + (allowed if self.open else 2 * allowed)
+        rate, most = (_BULK_SEND_RATE, _MAX_BULK_SEND_TIME) if self._bulk else (_SEND_RATE, _MAX_SEND_TIME)
+        allowed = _SILENT_AFTER + 3 * self.health.trip
+        return self._quiet_since + allowed + (min(self._unread / rate, most) if self.open else allowed)
 
     @step
     def look(self, polled: float) -> None:
