@@ -1,5 +1,5 @@
-import { AsyncLocalStorage } from "node:async_hooks";
 import { WaypointError } from "./errors.js";
+import { currentSession, runIn } from "./scope.js";
 import { BROKEN, NEW, SEPARATOR } from "./token.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
@@ -16,8 +16,6 @@ export const fieldsOf = (headers: MessageHeaders): Field[] => (Symbol.iterator i
 /** Every copy of a header, however its name is spelled. @internal */
 export const copiesOf = (header: string, fields: Field[]): string[] =>
   fields.filter(([name, value]) => name.toLowerCase() === header && value != null).flatMap(([, value]) => value).map(String);
-
-const current = new AsyncLocalStorage<Session>();
 
 /**
  * The causal past of one task, such as a booking. Parallel calls may share it.
@@ -46,14 +44,12 @@ export class Session {
 
   /** The session of the enclosing `run`. */
   static current(): Session {
-    const session = current.getStore();
-    if (!session) throw new WaypointError("NOSESSION", "there is no session here; call this inside session.run()");
-    return session;
+    return currentSession();
   }
 
   /** Calls `task`. Cache calls made by it, or by anything that it awaits, use this session. */
   run<T>(task: () => T): T {
-    return current.run(this, task);
+    return runIn(this, task);
   }
 
   /** The token, as URL-safe text with no time limit. */
