@@ -55,6 +55,12 @@ func (n *regionalCut) raiseHold() {
 		}
 	}
 	hold := n.aggregator.Hold(&n.env.Cut, &wanted)
+	// A retired region's final time rests on the floor, so that must not jump while it is being found.
+	for r := range hold {
+		if n.env.Retired&(1<<r) != 0 {
+			hold[r] = min(hold[r], wanted[r])
+		}
+	}
 	n.env.Hold.At.Merge(&hold)
 }
 
