@@ -19,9 +19,12 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 	keys := s.newCensus(view, s.findHeld)
 	add := func(hash uint64, key []byte) {
 		record, first := keys.find(hash, key)
-		// A key that is marked may have a value, in a commit record.
-		if first && !keyspace.Reserved(key) && (mvcc.Live(&record, now) || len(s.store.Marks(hash, key, &keys.soon, record.Version)) > 0) {
-			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key})
+		if !first || keyspace.Reserved(key) {
+			return
+		}
+		// A commit record may set or delete a key that is marked.
+		if marked := len(s.store.Marks(hash, key, &keys.soon, record.Version)) > 0; marked || mvcc.Live(&record, now) {
+			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Disputed: marked})
 		}
 	}
 	end := cursor
@@ -40,6 +43,24 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 		}
 	}
 	reply.Cursor = end
+}
+
+// answerCount answers a wire.Count.
+func (s *Replica) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
+	if upTo == 0 {
+		reply.Cursor = uint64(s.count(view))
+		return
+	}
+	records := s.newCensus(view, s.store.Find)
+	for mark, at := range s.store.CommitRecords() {
+		if at > upTo {
+			continue
+		}
+		key := mark.CommitKey()
+		if record := records.show(keyspace.Hash(key), key); record.Flags&mvcc.Dead == 0 {
+			reply.Safe = max(reply.Safe, at, mark.Version.Time)
+		}
+	}
 }
 
 // count returns the number of keys that have a value, expired or not. It takes no
@@ -90,10 +111,14 @@ func (c *census) find(hash uint64, key []byte) (record mvcc.Record, first bool) 
 		return record, false
 	}
 	c.met[string(key)] = true
+	return c.show(hash, key), true
+}
+
+func (c *census) show(hash uint64, key []byte) mvcc.Record {
 	view := &c.view
 	if c.store.Hides(hash, key, view, &c.soon.At) {
 		view = &c.soon
 	}
-	record, _ = c.lookUp(hash, key, view)
-	return record, true
+	record, _ := c.lookUp(hash, key, view)
+	return record
 }
