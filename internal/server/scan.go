@@ -1,9 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -39,16 +41,46 @@ func (c *plainSession) list(l *listing) error {
 	r := plain(node.Scan)
 	r.Cursor = l.cursor
 	readable := c.user.Load().Read
-	return c.run(func(r *request) {
+	var marked [][]byte
+	err := c.run(func(r *request) {
 		l.cursor = r.Cursor
 		l.seen += len(r.Results)
 		for i := range r.Results {
-			if key := r.Results[i].Value; readable.Cover(key) && (l.matches == nil || l.matches(key)) {
-				l.matched++
-				l.text = resp.AppendBulk(l.text, key)
+			switch key := r.Results[i].Value; {
+			case !readable.Cover(key) || l.matches != nil && !l.matches(key):
+			case r.Results[i].Found:
+				l.add(key)
+			default:
+				marked = append(marked, bytes.Clone(key))
 			}
 		}
 	}, r)
+	if err != nil {
+		return err
+	}
+	return c.listIfFound(l, marked)
+}
+
+// listIfFound reads keys that have atomic writes open, and lists those with values.
+func (c *plainSession) listIfFound(l *listing, marked [][]byte) error {
+	for keys := range slices.Chunk(marked, maxHeldKeys) {
+		r, err := c.read(keys, 1)
+		if err != nil {
+			return err
+		}
+		for i, key := range keys {
+			if r.Results[i].Found {
+				l.add(key)
+			}
+		}
+		r.free()
+	}
+	return nil
+}
+
+func (l *listing) add(key []byte) {
+	l.matched++
+	l.text = resp.AppendBulk(l.text, key)
 }
 
 func (c *plainSession) endListing(l *listing) { c.release(l.reserved) }

@@ -27,7 +27,7 @@
 //	whether a call may begin  admission, arrival, cutquery, pause
 //	reaching a replica        forward, brief, route, hedge, trips, deadline, outage, far
 //	atomic writes             atomic, marks, finisher
-//	other commands            fill, lease, retime, retain, messageid, superseded
+//	other commands            count, fill, lease, retime, retain, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
 //	the regional cut          cut, cutshards, cutpoll, cuthold, watermarks
 //	time and load             tick, pings, spacing, copyrate, repairshare
