@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import ssl
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -54,6 +55,11 @@ def test_far_server_stands_for_no_first_that_the_cluster_knows(cluster: Cluster,
     first, second, west = (addr.replace("127.0.0.1", host) for addr in [*cluster.addrs[:2], cluster.west])
     os.kill(cluster.pid, signal.SIGSTOP)
     try:
+        # The signal takes a moment on a busy machine, and one answer would tell the client of the server's neighbours.
+        while any(
+            task.read_text().rpartition(") ")[2][0] != "T" for task in Path(f"/proc/{cluster.pid}/task").glob("*/stat")
+        ):
+            time.sleep(0.001)
         with Client([first, west], timeout=1) as cache, fails("UNAVAILABLE"):
             read_plainly(cache)
         with Client([first, west, second]) as cache:
