@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import { Client } from "./client.js";
 import { WaypointError } from "./errors.js";
 import { STANDBY_LAG_MS } from "./load.js";
@@ -8,6 +9,7 @@ import { NEW, seal, unseal } from "./token.js";
 /**
  * A cache for unit tests, which needs no cluster. It is as stale as Waypoint is allowed to be: a session sees
  * a write only if its token covers it, or after `settle`. So code that drops a token reads the old value every time.
+ * Each fake is a cluster, and a session may use several.
  */
 export class FakeClient extends Client {
   readonly #model: Model;
@@ -44,6 +46,7 @@ interface Write {
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
 class Model implements Backend {
   readonly stats = { retries: 0, failures: {} };
+  readonly #header = Buffer.concat([FAKE, randomBytes(8)]);
   readonly writes: Write[] = [];
   /** So many of the first writes are visible to all. */
   settled = 0;
@@ -57,25 +60,33 @@ class Model implements Backend {
 
   close(): void {}
 
+  /** Other fakes' parts of the token come back. */
   async run(name: string, args: Argument[]): Promise<unknown> {
+    const others = bodiesOf(args.at(TOKEN_AT[name] ?? -1)).filter((body) => !begins(body, this.#header));
+    const withOthers = (token: unknown) => [token, ...others.map(seal)].join(".");
+    const reply = this.#answerOnce(name, args);
+    return Array.isArray(reply) ? [withOthers(reply[0]), ...reply.slice(1)] : withOthers(reply);
+  }
+
+  #answerOnce(name: string, args: Argument[]): unknown {
     const tokenAt = ["WP.ATOMIC", "WP.DEL", "WP.SET"].indexOf(name);
     if (tokenAt < 0 || args.at(-2) !== "ID" || !/^\d+\+\d+[:@]/.test(String(args.at(-1)))) return this.#answer(name, args);
     // A redelivered message's write only adds the first one to its session.
     const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
     const [words, message] = [args.slice(0, -2), String(args.at(-1)).replace(/\+\d+/, "")];
     const keys = name === "WP.ATOMIC" ? [...changes(words.slice(1))].map(([, key]) => String(key)) : [String(words[0])];
-    this.#refuseIfSuperseded(keys, pastOf(args[tokenAt]), message);
+    this.#refuseIfSuperseded(keys, this.#pastOf(args[tokenAt]), message);
     if (!this.#delivered.has(write)) {
       const first = this.writes.length;
       this.#delivered.set(write, String(this.#answer(name, words)));
       for (const made of this.writes.slice(first)) made.message = message;
     }
-    return tokenOf(pastOf(args[tokenAt]) | pastOf(this.#delivered.get(write)));
+    return this.#tokenOf(this.#pastOf(args[tokenAt]) | this.#pastOf(this.#delivered.get(write)));
   }
 
   #refuseIfSuperseded(keys: string[], past: bigint, message: string): void {
     const [sent, senders] = message.split("@");
-    const known = past & ~pastOf(senders);
+    const known = past & ~this.#pastOf(senders);
     const later = (w: Write) => keys.includes(w.key) && 1000 * w.madeAt > Number.parseInt(String(sent), 10) && w.message !== message;
     if (this.writes.some((w, i) => ((known >> BigInt(i)) & 1n) === 1n && later(w))) {
       throw new WaypointError("STALE", "a key has a write from after the message was sent");
@@ -88,15 +99,15 @@ class Model implements Backend {
       case "WP.GET":
       case "WP.ROWS":
       case "WP.MGET": {
-        const past = pastOf(args.at(-1));
-        return [tokenOf(past), ...args.slice(0, -1).map((key) => this.#value(this.#newest(String(key), past)))];
+        const past = this.#pastOf(args.at(-1));
+        return [this.#tokenOf(past), ...args.slice(0, -1).map((key) => this.#value(this.#newest(String(key), past)))];
       }
       case "WP.LOAD": {
-        const past = pastOf(args[1]);
+        const past = this.#pastOf(args[1]);
         const seen = this.#newest(key, past);
         const value = this.#value(seen);
         const hit = value !== null && String(value).startsWith(String(option(args.slice(2), "PREFIX") ?? ""));
-        return hit ? [tokenOf(past), value, null] : [tokenOf(past), null, Buffer.from(String(seen))]; // the ticket is the write that it saw
+        return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from(String(seen))]; // the ticket is the write that it saw
       }
       case "WP.SET":
         return this.#write(args[2], this.#newWrite(key, args[1], args.slice(3)));
@@ -107,7 +118,7 @@ class Model implements Backend {
       case "WP.FILL":
         return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]), String(option(args.slice(4), "PREFIX") ?? ""));
       case "WP.MERGE":
-        return tokenOf(pastOf(args[0]));
+        return this.#tokenOf(this.#pastOf(args[0]));
       default:
         throw new WaypointError("ERR", `the fake has no ${name}`);
     }
@@ -139,17 +150,26 @@ class Model implements Backend {
     if (dated && earlier.some((w) => w.madeAt >= readAt)) throw new WaypointError("STALE", "the key was written after the row was read");
     const last = this.#newest(fill.key, EVERY_WRITE);
     const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
-    return lost ? tokenOf(pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
+    return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
   }
 
   #write(token: Argument | undefined, write: Write): string {
-    const past = pastOf(token);
-    return tokenOf(past | (1n << BigInt(this.writes.push(write) - 1)));
+    const past = this.#pastOf(token);
+    return this.#tokenOf(past | (1n << BigInt(this.writes.push(write) - 1)));
   }
 
   /** The place of the last visible write of a key, or -1. */
   #newest(key: string, past: bigint): number {
     return this.writes.map((w, i) => w.key === key && (i < this.settled || ((past >> BigInt(i)) & 1n) === 1n)).lastIndexOf(true);
+  }
+
+  #tokenOf(past: bigint): string {
+    return seal(Buffer.concat([this.#header, Buffer.from(past.toString(16), "latin1")]));
+  }
+
+  #pastOf(tokens: Argument | undefined): bigint {
+    const own = bodiesOf(tokens).filter((body) => begins(body, this.#header));
+    return own.reduce((past, body) => past | BigInt(`0x0${body.subarray(this.#header.length)}`), 0n);
   }
 
   #value(place: number): Buffer | null {
@@ -167,17 +187,18 @@ const option = (options: Argument[], name: string) => options.find((_, i) => i %
 
 const EVERY_WRITE = -1n;
 
-/** The header of a token in a format that no release will use. */
-const FAKE = Buffer.concat([Buffer.of(0xff), Buffer.alloc(11)]);
+/** Begins a token in a format that no release will use. The fake's name follows. */
+const FAKE = Buffer.of(0xff, 0, 0, 0);
+/** Where a command has its token, if not at the end. */
+const TOKEN_AT: Record<string, number> = { "WP.ATOMIC": 0, "WP.DEL": 1, "WP.LOAD": 1, "WP.SET": 2, "WP.FILL": 2 };
 
-const tokenOf = (past: bigint) => seal(Buffer.concat([FAKE, Buffer.from(past.toString(16), "latin1")]));
+const begins = (body: Buffer, start: Buffer) => body.subarray(0, start.length).equals(start);
 
-function pastOf(tokens: Argument | undefined): bigint {
-  let past = 0n;
-  for (const token of String(tokens).split(".")) {
-    const body = token === NEW || token.startsWith("db-") ? FAKE : unseal(token);
-    if (!body?.subarray(0, FAKE.length).equals(FAKE)) throw new WaypointError("BADTOKEN", "the token is not from a fake");
-    past |= BigInt(`0x0${body.subarray(FAKE.length)}`);
-  }
-  return past;
+/** The bodies of the joined tokens that have a past. */
+function bodiesOf(tokens: Argument | undefined): Buffer[] {
+  const sealed = String(tokens).split(".").filter((token) => token !== NEW && !token.startsWith("db-"));
+  return sealed.map(unseal).map((body) => {
+    if (!body || !begins(body, FAKE)) throw new WaypointError("BADTOKEN", "the token is not from a fake");
+    return body;
+  });
 }

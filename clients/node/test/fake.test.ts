@@ -75,3 +75,21 @@ inSession("a TTL without end, or a missing value, is refused", async () => {
   for (const ttlMs of [Infinity, NaN, 1e21]) await assert.rejects(cache.set("k", "v", { ttlMs }), { code: "INVALID" });
   await assert.rejects(cache.atomic([{ key: "k", value: undefined as never }]), { code: "INVALID" });
 });
+
+inSession("two fakes keep their pasts apart", async () => {
+  const [fares, profiles] = [new FakeClient(), new FakeClient()];
+  await new Session().run(async () => {
+    await fares.set("fare", "399");
+    await profiles.set("name", "Ada");
+    assert.deepEqual([String(await fares.get("fare")), String(await profiles.get("name"))], ["399", "Ada"]);
+  });
+  await new Session().run(async () => {
+    await fares.set("fare", "480");
+    assert.equal(await profiles.get("name"), null);
+    await profiles.set("last seen", "today");
+  });
+  await new Session().run(async () => {
+    await fares.set("seat", "12A");
+    assert.equal(await profiles.get("last seen"), null);
+  });
+});

@@ -55,3 +55,18 @@ def test_text_that_is_no_ttl_or_no_key_is_invalid(fake: Fake) -> None:
             fake.client.get_or_load("k", lambda: "v", ttl)
         with fails("INVALID"):
             fake.client.get("cut:\ud83c")
+
+
+def test_two_fakes_keep_their_pasts_apart() -> None:
+    fares, profiles = Fake().client, Fake().client
+    with Session():
+        fares.set("fare", "399")
+        profiles.set("name", "Ada")
+        assert (fares.get("fare"), profiles.get("name")) == (b"399", b"Ada")
+    with Session():
+        profiles.set("last seen", "today")
+        profiles.set("seat", "aisle")
+        assert fares.get("fare") is None
+    with Session():
+        fares.set("fare", "480")
+        assert profiles.get("last seen") is None

@@ -1,6 +1,7 @@
 """A fake cache for unit tests, which needs no cluster."""
 
 import math
+import os
 import threading
 import time
 from collections.abc import Iterator, Sequence
@@ -20,7 +21,8 @@ class Fake:
     """A cache that is as stale as Waypoint is allowed to be.
 
     A session sees a write only if its token covers it, or after `settle`. So code that drops a token reads the old
-    value every time, where a real cluster would show it now and then.
+    value every time, where a real cluster would show it now and then. Each fake is a cluster, and a session may use
+    several.
     """
 
     def __init__(self) -> None:
@@ -46,7 +48,7 @@ class _Write(NamedTuple):
 
 
 _EVERY_WRITE = -1
-_FAKE = b"\xff" + bytes(11)  # the header of a token in a format that no release will use
+_FAKE = b"\xff" + bytes(3)  # begins a token in a format that no release will use; the fake's name follows
 
 
 class _Model:
@@ -55,6 +57,7 @@ class _Model:
     several_clusters = False
 
     def __init__(self) -> None:
+        self._header = _FAKE + os.urandom(8)
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
         self.elapsed = 0.0
@@ -80,8 +83,14 @@ class _Model:
         with self._lock:
             match words:
                 case ["WP.SET" | "WP.DEL" | "WP.ATOMIC", *_, "ID", str(write_id)]:
-                    return self._answer_once(words[:-2], write_id)
-            return self._answer(words)
+                    reply: Any = self._answer_once(words[:-2], write_id)
+                case _:
+                    reply = self._answer(words)
+        # Keys and values are bytes, so the token is the first text. Other fakes' parts of it come back.
+        for token in [word for word in words[1:] if isinstance(word, str)][:1]:
+            others = "".join(f".{part}" for part, body in _bodies(token) if not body.startswith(self._header)).encode()
+            reply = [reply[0] + others, *reply[1:]] if isinstance(reply, list) else reply + others
+        return reply
 
     async def run_all(self, commands: Sequence[Sequence[Word]], quick: bool = False) -> list[Any]:
         replies: list[Any] = []
@@ -103,44 +112,47 @@ class _Model:
         """A redelivered message's write only adds the first one to its session."""
         token_at = {"WP.SET": 3, "WP.DEL": 2}.get(str(words[0]), 1)
         write = (write_id, *words[:token_at], *words[token_at + 1 :])
-        self._refuse_if_superseded(_written_keys(words), _past(words[token_at]), write_id)
+        self._refuse_if_superseded(_written_keys(words), self._past(words[token_at]), write_id)
         if write not in self._delivered:
             first = len(self.writes)
             self._delivered[write] = self._answer(words)
             self._messages.update(dict.fromkeys(range(first, len(self.writes)), _message(write_id)))
-        return _token(_past(words[token_at]) | _past(self._delivered[write].decode()))
+        return self._token(self._past(words[token_at]) | self._past(self._delivered[write].decode()))
 
     def _refuse_if_superseded(self, keys: Sequence[Word], past: int, write_id: str) -> None:
         sent, senders, _ = message = _message(write_id)
         for place, write in enumerate(self.writes):
-            known = (past & ~_past(senders)) >> place & 1
+            known = (past & ~self._past(senders)) >> place & 1
             if known and write.key in keys and write.made_at * 1e6 > sent and self._messages.get(place) != message:
                 raise WaypointError("STALE", "a key has a write from after the message was sent")
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
             case ["WP.GET" | "WP.MGET" | "WP.ROWS", *keys, token]:
-                return [_token(_past(token)), *(self._value(self._newest(key, _past(token))) for key in keys)]
+                return [
+                    self._token(self._past(token)),
+                    *(self._value(self._newest(key, self._past(token))) for key in keys),
+                ]
             case ["WP.LOAD", key, token, *options]:
-                seen = self._newest(key, _past(token))
+                seen = self._newest(key, self._past(token))
                 cached: Any = self._value(seen)
                 if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
-                    return [_token(_past(token)), cached, None]
-                return [_token(_past(token)), None, b"%d" % seen]  # the ticket is the write that it saw
+                    return [self._token(self._past(token)), cached, None]
+                return [self._token(self._past(token)), None, b"%d" % seen]  # the ticket is the write that it saw
             case ["WP.SET", key, value, token, *options]:
-                return _token(_past(token) | self._store(key, value, options))
+                return self._token(self._past(token) | self._store(key, value, options))
             case ["WP.DEL", key, token, *options]:
-                return _token(_past(token) | self._store(key, None, options))
+                return self._token(self._past(token) | self._store(key, None, options))
             case ["WP.ATOMIC", token, *ops]:
-                past = _past(token)
+                past = self._past(token)
                 for _, key, *rest in _changes(ops):
                     past |= self._store(key, rest[0] if rest else None, rest[1:])
-                return _token(past)
+                return self._token(past)
             case ["WP.FILL", key, value, token, ticket, *options]:
                 lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
-                return _token(_past(token) | (0 if lost else self._store(key, value, options, fill=True)))
+                return self._token(self._past(token) | (0 if lost else self._store(key, value, options, fill=True)))
             case ["WP.MERGE", token]:
-                return _token(_past(token))
+                return self._token(self._past(token))
             case ["MGET", *keys]:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
@@ -170,6 +182,16 @@ class _Model:
         visible = past | self.settled
         return max((i for i, write in enumerate(self.writes) if write.key == key and visible >> i & 1), default=-1)
 
+    def _token(self, past: int) -> bytes:
+        return seal(self._header + past.to_bytes((past.bit_length() + 7) // 8)).encode()
+
+    def _past(self, tokens: Word) -> int:
+        past = 0
+        for _, body in _bodies(tokens):
+            if body.startswith(self._header):
+                past |= int.from_bytes(body.removeprefix(self._header))
+        return past
+
     def _value(self, place: int) -> Word | None:
         return self.writes[place].value if place >= 0 and self.writes[place].expires > self.elapsed else None
 
@@ -195,15 +217,10 @@ def _option(options: Sequence[Word], name: str, default: object) -> Any:
     return dict(zip(options[::2], options[1::2], strict=False)).get(name, default)
 
 
-def _token(past: int) -> bytes:
-    return seal(_FAKE + past.to_bytes((past.bit_length() + 7) // 8)).encode()
-
-
-def _past(tokens: Word) -> int:
-    past = 0
+def _bodies(tokens: Word) -> Iterator[tuple[str, bytes]]:
+    """Each of the joined tokens that has a past, with its body."""
     for token in str(tokens).split("."):
-        body = _FAKE if token == NEW or token.startswith("db-") else unseal(token)
-        if not body or not body.startswith(_FAKE):
-            raise WaypointError("BADTOKEN", "the token is not from a fake")
-        past |= int.from_bytes(body.removeprefix(_FAKE))
-    return past
+        if token != NEW and not token.startswith("db-"):
+            if not (body := unseal(token)) or not body.startswith(_FAKE):
+                raise WaypointError("BADTOKEN", "the token is not from a fake")
+            yield token, body
