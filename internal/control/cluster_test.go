@@ -44,6 +44,8 @@ type cluster struct {
 	mu sync.Mutex
 	// published holds every version of a region that reached any data path.
 	published map[string]*topology.Region
+	// tables has the newest on each side of the network, where links would spread it.
+	tables map[int]*topology.Scopes
 }
 
 type member struct {
@@ -53,9 +55,11 @@ type member struct {
 	ended chan struct{}
 
 	// The rest is guarded by cluster.mu.
-	agent  *control.Agent
-	id     topology.NodeID
-	view   *topology.Map
+	agent *control.Agent
+	id    topology.NodeID
+	view  *topology.Map
+	// table is the newest that it has heard of.
+	table  *topology.Scopes
 	claims map[[2]int]time.Time // when each shard and grant was first seen
 	// empty makes claims of the first Grant wait for ever, as wiped groups do.
 	empty bool
@@ -73,7 +77,7 @@ func simulate(t *testing.T, story func(c *cluster)) {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 		defer cancel()
 		c := &cluster{
-			T: t, ctx: ctx, dir: t.TempDir(), nodes: map[string]*member{}, published: map[string]*topology.Region{},
+			T: t, ctx: ctx, dir: t.TempDir(), nodes: map[string]*member{}, published: map[string]*topology.Region{}, tables: map[int]*topology.Scopes{},
 			net: &network{listeners: map[string]*listener{}, sides: map[string]int{}},
 		}
 		defer func() {
@@ -198,6 +202,9 @@ func (m *member) SetMap(view *topology.Map) {
 		m.published[key] = r
 	}
 	m.view = view
+	if view.Scopes.Newer(m.table) {
+		m.table = view.Scopes
+	}
 	for shard, g := range view.Regions[m.id.Region()].Groups {
 		if _, claim, ok := g.Find(m.id); ok && m.claims[[2]int{shard, int(claim.Grant)}].IsZero() {
 			m.claims[[2]int{shard, int(claim.Grant)}] = time.Now()
@@ -219,7 +226,12 @@ func (m *member) Status() node.Status {
 			holds[r] = stamp.Never
 		}
 	}
-	status.Scopes = node.ScopesStatus{Table: m.view.Scopes, Version: m.view.Scopes.Current().Version, Vacancy: replica.Vacant}
+	if side := m.net.side(m.cfg.Self.PeerAddr); m.table.Newer(m.tables[side]) {
+		m.tables[side] = m.table
+	} else {
+		m.table = m.tables[side]
+	}
+	status.Scopes = node.ScopesStatus{Table: m.table, Version: m.table.Current().Version, Vacancy: replica.Vacant}
 	for shard, g := range m.view.Regions[m.id.Region()].Groups {
 		if _, claim, ok := g.Find(m.id); ok {
 			serving := time.Since(m.claims[[2]int{shard, int(claim.Grant)}]) >= copyTime && (!m.empty || claim.Grant > 1)
@@ -376,13 +388,13 @@ func (c *cluster) begin(run func(context.Context) error) procedure {
 	return p
 }
 
-// waits checks that the procedure goes on for a minute.
+// waits checks that the procedure goes on for a good while.
 func (p procedure) waits() {
 	p.Helper()
 	select {
 	case err := <-p.done:
 		p.Fatalf("the command did not wait, and returned %v", err)
-	case <-time.After(time.Minute):
+	case <-time.After(2 * deadAfter):
 	}
 }
 

@@ -29,6 +29,12 @@ func (n *network) part(side int, addrs ...string) {
 	}
 }
 
+func (n *network) side(addr string) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.sides[addr]
+}
+
 // await returns once traffic can pass, or false if done is closed first.
 func (n *network) await(from, to string, done <-chan struct{}) bool {
 	for {

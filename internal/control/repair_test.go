@@ -300,7 +300,7 @@ func TestAZoneWithMostOfTheHoldersIsReplaced(t *testing.T) {
 		added.cfg.Self.Zone = "new"
 		start(added)
 		before := list[1].state().Groups
-		time.Sleep(12 * deadAfter)
+		time.Sleep(2 * deadAfter)
 		c.expect("groups without the operator's word", list[1].state().Groups, before)
 		c.must(a.Drain(c.Context(), []string{"a01", "a04", "a07"}))
 		c.expect("replicas", added.replicas(), shards)

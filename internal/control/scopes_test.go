@@ -9,7 +9,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
-func (m *member) scopes() topology.Scopes { return m.snapshot().view.Scopes.Current() }
+func (m *member) scopes() topology.Scopes { return m.snapshot().table.Current() }
 
 // step asks for one step of a change of "eu:".
 func (m *member) step(verb control.Verb) error {
