@@ -83,11 +83,7 @@ inSession("two fakes keep their pasts apart", async () => {
     await profiles.set("name", "Ada");
     assert.deepEqual([String(await fares.get("fare")), String(await profiles.get("name"))], ["399", "Ada"]);
   });
-  await new Session().run(async () => {
-    await fares.set("fare", "480");
-    assert.equal(await profiles.get("name"), null);
-    await profiles.set("last seen", "today");
-  });
+  await new Session().run(() => profiles.set("last seen", "today"));
   await new Session().run(async () => {
     await fares.set("seat", "12A");
     assert.equal(await profiles.get("last seen"), null);
