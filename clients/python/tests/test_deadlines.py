@@ -5,12 +5,14 @@ import socket
 import threading
 import time
 from collections.abc import Sequence
+from queue import SimpleQueue
 from typing import Any
 
 import pytest
 from conftest import Cluster, fails
 
 from waypoint import Client, Session
+from waypoint._resolver import Resolver
 from waypoint._resp import Word
 from waypoint.testing import Fake
 
@@ -63,3 +65,19 @@ def test_silent_name_server_holds_up_no_call(cluster: Cluster, monkeypatch: pyte
             cache.get("never set")
     finally:
         ended.set()
+
+
+def test_only_a_server_that_has_failed_waits_for_its_name(monkeypatch: pytest.MonkeyPatch) -> None:
+    def answer_in_turn(*_: object) -> Any:
+        return answers.get()
+
+    answers: SimpleQueue[Any] = SimpleQueue()
+    monkeypatch.setattr(socket, "getaddrinfo", answer_in_turn)
+    resolver: Any = Resolver("cache.test", 1)
+    answers.put(["old"])
+    assert resolver.look_up(moved=False).result(10) == ["old"]
+    fresh = resolver.look_up(moved=True)
+    assert not fresh.done() and resolver.look_up(moved=True).result(0) == ["old"]
+    answers.put(["new"])
+    assert fresh.result(10) == resolver.look_up(moved=False).result(0) == ["new"]
+    answers.put(["new"])

@@ -144,7 +144,8 @@ class _Pool:
                 pass
             return connection.send(commands, bulk)
         self._endpoint.health.dialled()
-        return _Connection(self._endpoint, self._resolver.look_up(), self._turn).send(commands, bulk)
+        lookup = self._resolver.look_up(moved=self._endpoint.health.failure is not None)
+        return _Connection(self._endpoint, lookup, self._turn).send(commands, bulk)
 
     def release(self, attempts: Sequence[Attempt]) -> None:
         connection, reply = cast(_Connection, attempts[0].connection), attempts[0].reply

@@ -19,8 +19,11 @@ class Resolver:
         self._under_way: tuple[int, Future[Addresses]] | None = None  # with the process whose thread makes it
         self._last: Future[Addresses] | None = None  # the last that succeeded
 
-    def look_up(self) -> Future[Addresses]:
-        """While an earlier lookup is under way, the name server may be silent, so the last answer stands."""
+    def look_up(self, moved: bool) -> Future[Addresses]:
+        """The last answer stands while a new one is sought, unless the server may have moved.
+
+        It stands then too if an earlier lookup is still under way, since the name server may be silent.
+        """
         pid, lookup = self._under_way or (0, None)
         if lookup and pid == os.getpid() and not lookup.done():
             return self._last or lookup
@@ -30,7 +33,7 @@ class Resolver:
         else:
             threading.Thread(target=self._resolve, args=[lookup], name="waypoint-resolver", daemon=True).start()
             self._under_way = (os.getpid(), lookup)
-        return lookup
+        return lookup if moved else self._last or lookup
 
     def _resolve(self, lookup: Future[Addresses]) -> None:
         try:
@@ -38,8 +41,10 @@ class Resolver:
         except (OSError, UnicodeError) as error:  # the second is for a malformed name
             lookup.set_exception(error)
         else:
+            last: Future[Addresses] = Future()
+            last.set_result(addresses)
+            self._last = last
             lookup.set_result(addresses)
-            self._last = lookup
 
 
 def _is_address(host: str) -> bool:
