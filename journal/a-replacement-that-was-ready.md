@@ -12,7 +12,7 @@ Readiness counted only the replicas that a node holds. A spare holds none, and a
 
 ## The fix
 
-`/readyz` is 503 on a node that is copying the replica of an absent holder, and on a spare while any holder is absent. Counting every copy would take all the receivers of a planned move out of their Service. `WP.READY`, by which clients choose a server, is unchanged, since such a node forwards calls well.
+`/readyz` is 503 on a spare while any holder is absent, and stays so while that node copies such a holder's replicas. Counting every copy would take all the receivers of a planned move out of their Service. The first version counted every *rebuild*, and an independent test of it, by a model, killed two of six nodes in six zones: all four survivors were unready, so the Service had no endpoint. A node knows that it was a spare only while its process lives. `WP.READY`, by which clients choose a server, is unchanged, since such a node forwards calls well.
 
 ## Tests
 
@@ -20,4 +20,4 @@ Readiness counted only the replicas that a node holds. A spare holds none, and a
 
 ## Cost
 
-While a node is down, spares and the nodes that rebuild its replicas get no new connections through a Kubernetes Service. A probe also dials the nodes that have no link.
+While a node is down, spares get no new connections through a Kubernetes Service. A probe also dials the nodes that have no link.

@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/access"
 	"github.com/waypoint-cache/waypoint/internal/observe"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host"
 )
 
@@ -26,7 +28,7 @@ func (d *daemon) attach(h *host.Host) *observe.Observer {
 	source := observe.Source{
 		Name: d.cfg.Name, Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
 		HotKeyLabels: d.cfg.HotKeyLabels,
-		StandsIn:     func() bool { return h.Map().Regions[h.ID().Region()].StandsIn(h.ID(), h.Absent()) },
+		StandsIn:     followStandIn(h),
 	}
 	if d.keys != nil {
 		source.Asker = survey.Asker{Transport: d.keys, Scheme: "https"}
@@ -35,6 +37,19 @@ func (d *daemon) attach(h *host.Host) *observe.Observer {
 	observer.Mount(&d.mux)
 	d.server.Attach(h, observer)
 	return observer
+}
+
+// followStandIn looks once now, so that a node that joins as a spare is known for a newcomer.
+func followStandIn(h *host.Host) func() bool {
+	var mu sync.Mutex
+	var standIn topology.StandIn
+	look := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return standIn.Look(h.Map().Regions[h.ID().Region()], h.ID(), h.Absent())
+	}
+	standIn.Look(h.Map().Regions[h.ID().Region()], h.ID(), nil)
+	return look
 }
 
 func (d *daemon) serveHTTP() *http.Server {

@@ -39,7 +39,7 @@ type Source struct {
 	// zero for time.Now and survey.Plain.
 	WallClock func() time.Time
 	Asker     survey.Asker
-	// StandsIn, unless nil, is as in a topology.Region.
+	// StandsIn, unless nil, is what a topology.StandIn finds.
 	StandsIn func() bool
 	// HotKeyLabels names hot keys in metrics. Keys may be secrets, such as session IDs.
 	HotKeyLabels bool
