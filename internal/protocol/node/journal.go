@@ -132,6 +132,8 @@ func (n *Node) replayOwn(m wire.Message) {
 		n.numberShards(m.Table)
 	case *wire.Restarted:
 		n.env.ReplayRestarts(m)
+	case *wire.OldRestarts:
+		n.env.ReplayOldRestarts(m)
 	case *wire.Proposed:
 		n.env.ReplayProposed(m)
 	case *wire.Destroyed:
@@ -150,7 +152,7 @@ func (n *Node) journalledReplica(shard keyspace.Shard, m wire.Message) (*replica
 		return nil, fmt.Errorf("the journal has shard %d, and the cluster only %d shards", shard, len(n.replicaOf))
 	}
 	switch m.(type) {
-	case *wire.ClockOffsets, *wire.Scopes, *wire.Restarted, *wire.Proposed, *wire.Destroyed, *wire.Witnessed, *wire.Dictionary:
+	case *wire.ClockOffsets, *wire.Scopes, *wire.Restarted, *wire.OldRestarts, *wire.Proposed, *wire.Destroyed, *wire.Witnessed, *wire.Dictionary:
 		return nil, nil
 	}
 	s := n.replicaOf[shard]
@@ -200,6 +202,7 @@ func (n *Node) BeginCheckpoint() {
 		n.env.Journal.Put(0, &wire.Scopes{Table: n.env.Scopes})
 	}
 	n.env.Journal.Put(0, &n.env.Restarts.Restarted)
+	n.env.Journal.Put(0, n.env.OldRestarts())
 	n.env.Journal.Put(0, n.env.Proposed())
 	n.env.Journal.Put(0, n.env.Destroyed())
 	// The node is its own witness for the replicas that the checkpoint has no word of.

@@ -15,6 +15,8 @@ import (
 // gave out before the next one. That holds whatever the clocks say.
 type Restarts struct {
 	wire.Restarted
+	// old are in order of their names; see oldrestarts.go.
+	old       wire.Restarts
 	destroyed destroyed
 	proposals proposals
 	// Changes counts the changes to these.
@@ -51,7 +53,7 @@ func (e *Env) HearRestarts(theirs wire.Restarts) {
 			r.Depended.Merge(&own.Depended)
 			own.newsAt = e.Mono
 		}
-		changed = own.Restarts.Merge(r) || changed
+		changed = own.mergeRestart(r) || changed
 	}
 	if changed {
 		own.Changes++
@@ -68,7 +70,7 @@ func (e *Env) HearRestarts(theirs wire.Restarts) {
 // ReplayRestarts applies a frame of the journal.
 func (e *Env) ReplayRestarts(m *wire.Restarted) {
 	for _, r := range m.Restarts {
-		e.Restarts.Restarts.Merge(r)
+		e.Restarts.mergeRestart(r)
 	}
 	e.Restarts.Depended.Merge(&m.Depended)
 	e.Restarts.dropNeedless()

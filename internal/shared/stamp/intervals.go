@@ -1,22 +1,25 @@
 package stamp
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Interval holds the times after From, up to and including To.
 type Interval struct{ From, To Time }
 
-// MaxIntervals bounds the size of an Intervals.
-const MaxIntervals = 16
+// MaxIntervals bounds the size of an Intervals, and MaxRecent that of one which every ping carries.
+const MaxIntervals, MaxRecent = 1024, 16
 
 // Intervals is a set of times, as disjoint intervals in order. Its methods never
 // change an array that a copy of the slice may share, except Extend.
 type Intervals []Interval
 
-// Has reports whether t is in the set.
+// Has reports whether t is in the set. It is quickest for recent times.
 func (set Intervals) Has(t Time) bool {
-	for _, in := range set {
-		if in.From < t && t <= in.To {
-			return true
+	for i := len(set) - 1; i >= 0; i-- {
+		if set[i].From < t {
+			return t <= set[i].To
 		}
 	}
 	return false
@@ -24,11 +27,14 @@ func (set Intervals) Has(t Time) bool {
 
 // Meets reports whether some time is in both sets.
 func (set Intervals) Meets(other Intervals) bool {
-	for _, a := range set {
-		for _, b := range other {
-			if a.From < b.To && b.From < a.To {
-				return true
-			}
+	for i, j := len(set)-1, len(other)-1; i >= 0 && j >= 0; {
+		switch {
+		case set[i].From >= other[j].To:
+			i--
+		case other[j].From >= set[i].To:
+			j--
+		default:
+			return true
 		}
 	}
 	return false
@@ -37,23 +43,34 @@ func (set Intervals) Meets(other Intervals) bool {
 // Union returns the times that are in the set or in more. If that takes over
 // MaxIntervals, the oldest gaps are filled in.
 func (set Intervals) Union(more ...Interval) Intervals {
-	return set.union(more, func(set Intervals) Intervals { return set.fill(0) })
+	set = set.join(more...)
+	for len(set) > MaxIntervals {
+		set = set.fill(0)
+	}
+	return set
 }
 
 // briefGap is the longest gap that Recent fills in.
 const briefGap = 400 * Millisecond
 
-// Recent is Union for a set that must keep its long gaps. It makes room by filling in
-// the oldest brief one, or else by dropping the oldest interval.
+// Recent is Union for a set of at most MaxRecent that must keep its long gaps. It makes
+// room by filling in the oldest brief one, or else by dropping the oldest interval.
 func (set Intervals) Recent(more ...Interval) Intervals {
-	return set.union(more, func(set Intervals) Intervals {
-		for i := range len(set) - 1 {
-			if set[i+1].From-set[i].To <= briefGap {
-				return set.fill(i)
-			}
+	for _, in := range more {
+		if set = set.join(in); len(set) > MaxRecent {
+			set = set.shrink()
 		}
-		return set[1:]
-	})
+	}
+	return set
+}
+
+func (set Intervals) shrink() Intervals {
+	for i := range len(set) - 1 {
+		if set[i+1].From-set[i].To <= briefGap {
+			return set.fill(i)
+		}
+	}
+	return set[1:]
 }
 
 // fill joins interval i to the next, in place.
@@ -62,29 +79,24 @@ func (set Intervals) fill(i int) Intervals {
 	return slices.Delete(set, i, i+1)
 }
 
-func (set Intervals) union(more []Interval, shrink func(Intervals) Intervals) Intervals {
-	for _, in := range more {
-		if in.From >= in.To {
-			continue
-		}
-		var joined Intervals
-		for _, old := range set {
-			if old.To < in.From || old.From > in.To {
-				joined = append(joined, old)
-			} else {
-				in = Interval{min(in.From, old.From), max(in.To, old.To)}
-			}
-		}
-		at := slices.IndexFunc(joined, func(old Interval) bool { return old.From > in.To })
-		if at < 0 {
-			at = len(joined)
-		}
-		set = slices.Insert(joined, at, in)
-		if len(set) > MaxIntervals {
-			set = shrink(set)
+// join returns the union in a new array, unless there is no more.
+func (set Intervals) join(more ...Interval) Intervals {
+	if len(more) == 0 {
+		return set
+	}
+	all := slices.Concat(set, more)
+	slices.SortFunc(all, func(a, b Interval) int { return cmp.Compare(a.From, b.From) })
+	joined := all[:0]
+	for _, in := range all {
+		switch last := len(joined) - 1; {
+		case in.From >= in.To:
+		case last >= 0 && in.From <= joined[last].To:
+			joined[last].To = max(joined[last].To, in.To)
+		default:
+			joined = append(joined, in)
 		}
 	}
-	return set
+	return joined
 }
 
 // Extend is Recent for one interval, in place. It allocates nothing if that begins

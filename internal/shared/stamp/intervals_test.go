@@ -7,7 +7,7 @@ import (
 )
 
 func TestIntervalsAgreeWithASetOfTimes(t *testing.T) {
-	const end = 2 * MaxIntervals // too few times for a gap to be filled in
+	const end = 2 * MaxRecent // too few times for a gap to be filled in
 	random := rand.New(rand.NewPCG(1, 2))
 	var set Intervals
 	var want [end + 1]bool
@@ -50,10 +50,10 @@ func TestTooManyIntervalsLoseTheirOldestGaps(t *testing.T) {
 func TestRecentIntervalsFillOnlyBriefGaps(t *testing.T) {
 	for gap, want := range map[Time]Interval{briefGap: {0, 2*briefGap + 1}, Second: {2 * Second, 2*Second + 1}} {
 		var set Intervals
-		for i := range Time(MaxIntervals + 2) {
+		for i := range Time(MaxRecent + 2) {
 			set = set.Recent(Interval{gap * i, gap*i + 1})
 		}
-		if len(set) != MaxIntervals || set[0] != want {
+		if len(set) != MaxRecent || set[0] != want {
 			t.Errorf("got %v", set)
 		}
 	}
