@@ -21,7 +21,20 @@ func TestAHistoryThatBeganJustAfterACopyIsRefused(t *testing.T) {
 		for _, after := range []stamp.Time{10 * ms, 200 * ms, 350 * ms} {
 			t.Run(fmt.Sprintf("%v, busy %t", after.Duration(), busy), func(t *testing.T) {
 				direct(t, Disaster, []int{3}, func(p *plan) { p.syncAlways = true }, func(w *world) {
-					restoreRecentCopies(w, after, busy)
+					restoreRecentCopies(w, after, busy, markCopied)
+				})
+			})
+		}
+	}
+}
+
+// Snapshots of whole volumes look like a loss of power.
+func TestAHistoryThatBeganJustAfterASnapshotIsRefused(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		for _, after := range []stamp.Time{0, 50 * ms, 300 * ms} {
+			t.Run(fmt.Sprintf("%v, busy %t", after.Duration(), busy), func(t *testing.T) {
+				direct(t, Disaster, []int{3}, syncingAlways, func(w *world) {
+					restoreRecentCopies(w, after, busy, func([]*machine) {})
 				})
 			})
 		}
@@ -50,7 +63,7 @@ func TestAHistoryThatBeganJustAfterAnExactJournalIsRefused(t *testing.T) {
 }
 
 // The copies of busy nodes hold entries that were on their way to the disk.
-func restoreRecentCopies(w *world, age stamp.Time, busy bool) {
+func restoreRecentCopies(w *world, age stamp.Time, busy bool, mark func([]*machine)) {
 	older := w.setSoon(w.machines[0], fare)
 	w.runFor(second + w.between(0, second))
 	for i := 0; busy && i < 10; i++ {
@@ -61,7 +74,7 @@ func restoreRecentCopies(w *world, age stamp.Time, busy bool) {
 	w.runFor(age)
 	lost := w.setSoon(w.machines[0], fare)
 	w.restoreWhole(w.machines)
-	markCopied(w.machines)
+	mark(w.machines)
 	w.runFor(second)
 	startAll(w.machines)
 	w.awaitReady()

@@ -54,8 +54,8 @@ func (s *Replica) Start(whole bool) {
 	}
 	s.history.end.Whole, s.history.unsaved = s.history.end.Whole && whole, true
 	s.replayJournalEnd()
-	s.exact = whole && s.id.Complete && !s.env.Syncs.Always
-	if !s.exact {
+	s.exact = whole && s.id.Complete
+	if !s.toldNothingMore() {
 		s.env.replayedSlack = max(s.env.replayedSlack, s.ceiling)
 	}
 	s.recoverStaged(whole && s.id.Complete)

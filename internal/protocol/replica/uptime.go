@@ -72,10 +72,9 @@ func (s *Replica) noteStamp(safe stamp.Time) {
 }
 
 // stampedAgain reports whether a stamp says nothing of the time just before it, since a
-// restart gave it at the ceiling. After a loss of power it stands in for the stamp that
-// the disk lacks; a copy lacks none that its own history gave.
+// restart gave it at the ceiling. No token has the stamp that it stands in for.
 func (s *Replica) stampedAgain(safe stamp.Time) bool {
-	if s.doubts.Copied && safe == s.stagedUntil+1 {
+	if safe == s.stagedUntil+1 {
 		return true
 	}
 	all := s.doubts.Outages
