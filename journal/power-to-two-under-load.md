@@ -4,7 +4,9 @@
 
 **How it showed.** Two of three nodes lost power, and the third ran throughout. That must lose nothing, yet up to 58% of 60,000 old keys became misses. Earlier tests had so little data that all shards were refounded at once.
 
-A group that cannot show that it lost nothing holds an inquest. The first writes of shards that were quicker then pass for dependents of lost ones, and the slower shards hide their values. There were four ways to lose that proof.
+A group that cannot show that it lost nothing holds an inquest. With one region, it hides its values if the roll call takes over 6 s. And a node did not answer the roll while any of its replicas was copying, as those of quicker shards were. That alone emptied shards of an idle region whose disks had lost nothing. A replica that only copies what active peers hold has nothing to tell, and no longer keeps its node silent.
+
+No inquest should have been held at all. There were four ways to lose the proof.
 
 | trigger | cause | fix |
 | --- | --- | --- |
@@ -13,11 +15,11 @@ A group that cannot show that it lost nothing holds an inquest. The first writes
 | The founder loses power again while its peers copy. | The three disks were of two epochs, which counted as lost disks. | A replica that never joined the last epoch has kept its disk. If it is whole, and no disk has a committed write of that epoch, the epoch showed nothing. |
 | A sync takes long, on a busy disk. Found by reading. | A disk that ends over a second before its replica was last heard counts as a backup. | While a sync is that late, the replica tells its peers where its disk ends. |
 
-**Wrong guesses.** Our first stories passed without the fixes: they made one dependent write too late to count. They also took every unsynced batch, which in the simulator is seconds' worth, so the disks rightly looked old. The end was first dropped with the data of a founder whose disk predated a purge, which only real processes showed. And the third rule first counted uncommitted entries, which a founder's salvage makes, and failed at a third loss of power.
+**Wrong guesses.** We first blamed the quicker shards' new writes, as false dependents, and stories built on that passed without the fixes. They also took every unsynced batch, which in the simulator is seconds' worth, so the disks rightly looked old. The end was first dropped with the data of a founder whose disk predated a purge, which only real processes showed. And the third rule first counted uncommitted entries, which a founder's salvage makes, and failed at a third loss of power.
 
 ## Tests
 
-`TestASurvivorsUnconfirmedWriteIsNoSignOfALoss` and `TestSlowDisksThatLosePowerAreNoBackups` fail in every timing without the fix. `TestARestartBetweenTwoRefoundingsHidesNothing` and `TestASecondLossOfPowerWhilePeersCopyHidesNothing` fail in about a third.
+`TestALongCopyHoldsUpNoInquest`, `TestASurvivorsUnconfirmedWriteIsNoSignOfALoss` and `TestSlowDisksThatLosePowerAreNoBackups` fail in every timing without the fix. `TestARestartBetweenTwoRefoundingsHidesNothing` and `TestASecondLossOfPowerWhilePeersCopyHidesNothing` failed in about a third, before the roll call was mended.
 
 ## Cost
 

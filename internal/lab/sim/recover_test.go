@@ -150,7 +150,7 @@ func TestALossElsewhereEndsNoSessionThatNeededNothingOfIt(t *testing.T) {
 func TestARestartBetweenTwoRefoundingsHidesNothing(t *testing.T) {
 	direct(t, Disaster, []int{3}, slowToGather, func(w *world) {
 		pair := w.machines[:2]
-		wrote := w.fillDoomedShard()
+		wrote := w.fillShard(doomedKey)
 		w.cutPowerTo(pair)
 		startAll(pair)
 		w.book(w.machines[2])
@@ -211,13 +211,27 @@ func TestSlowDisksThatLosePowerAreNoBackups(t *testing.T) {
 	})
 }
 
+// A replica of another shard takes longer to copy its peers than a roll call may.
+func TestALongCopyHoldsUpNoInquest(t *testing.T) {
+	direct(t, Disaster, []int{6}, func(p *plan) { slowToGather(p); p.tuning.CopyRate /= 4 }, func(w *world) {
+		wrote := w.fillShard(sparedKey)
+		w.cutPowerTo(w.machines[3:])
+		w.destroyed(0, w.groups(0)[doomedKey])
+		restore(w.machines[:1])
+		startAll(w.machines)
+		w.runFor(9 * second)
+		w.expectState(w.machines[0], replica.Waiting)
+		w.expectNothingDropped(wrote)
+	})
+}
+
 // The third machine keeps its power, and is still copying when the founder, or the other, loses power again.
 func TestASecondLossOfPowerWhilePeersCopyHidesNothing(t *testing.T) {
 	for victim, role := range []string{"the founder", "a peer"} {
 		t.Run(role, func(t *testing.T) {
 			direct(t, Disaster, []int{3}, slowToGather, func(w *world) {
 				pair := w.machines[:2]
-				wrote := w.fillDoomedShard()
+				wrote := w.fillShard(doomedKey)
 				w.cutPowerTo(pair)
 				startAll(pair)
 				w.book(w.machines[2])
@@ -260,11 +274,11 @@ func (w *world) expectNothingDropped(wrote []int) {
 
 func slowToGather(p *plan) { p.shards, p.tuning.CopyBytes, p.tuning.CopyRate = 2, 1000, 40<<10 }
 
-// fillDoomedShard writes each key, and many more of one shard.
-func (w *world) fillDoomedShard() (wrote []int) {
+// fillShard writes each key, and many more of one shard.
+func (w *world) fillShard(shard keyspace.Shard) (wrote []int) {
 	_, wrote = w.writeAll(w.machines[0])
 	for i := range 4000 {
-		if key := numberedKey(i); keyspace.ShardOf(key[0], w.shards) == doomedKey {
+		if key := numberedKey(i); keyspace.ShardOf(key[0], w.shards) == shard {
 			w.submitSet(w.machines[0], key)
 		}
 	}

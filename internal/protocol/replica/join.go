@@ -25,7 +25,9 @@ type joining struct {
 	// caughtUp says that the replica held all that some recent answer listed.
 	caughtUp   bool
 	superseded bool
-	wantedAt   stamp.Time
+	// copiesPeers says that it will start from what both peers hold, or a founder.
+	copiesPeers bool
+	wantedAt    stamp.Time
 	// Other regions were first asked at askedFarSince, and last at askedFarAt.
 	askedFarSince, askedFarAt stamp.Time
 	// left is how much of its own region's logs the replica held when it stopped being active.
@@ -128,6 +130,7 @@ func (s *Replica) decide() {
 	replaced := func(x *answer) bool {
 		return x != nil && x.Complete && x.Members[s.id.Replica].Inc>>grantShift > uint64(s.rank)
 	}
+	s.copiesPeers = false
 	s.superseded = replaced(a) || replaced(b) || s.superseded && (a == nil || b == nil) || s.awaitsHeir()
 	if s.superseded {
 		s.phase, s.fenced = wire.Waiting, false
@@ -139,6 +142,7 @@ func (s *Replica) decide() {
 	}
 	me := s.describe(0)
 	partner := s.partner(me, a, b)
+	s.copiesPeers = both || namedBy(me, a) || namedBy(me, b)
 	switch {
 	case s.phase == wire.Taking:
 		s.continueTaking(a, b, both)

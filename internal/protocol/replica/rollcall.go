@@ -42,6 +42,7 @@ func (e *Env) AllHaveSpoken(t stamp.Time) bool {
 
 // Unsure reports whether the replica may yet learn more of what its group did. A group
 // that can only be refounded waits for the roll itself, and a move waits for the group.
+// One that only copies what active peers hold leaves it to them, however long that takes.
 func (s *Replica) Unsure() bool {
 	if s.phase == wire.Active {
 		return s.doubts.auditing()
@@ -50,5 +51,5 @@ func (s *Replica) Unsure() bool {
 	if s.superseded && s.env.Scopes != nil {
 		return false
 	}
-	return s.stuckSince == 0 && s.env.Map.Group(s.home, s.shard)[s.id.Replica].Holder.Node == s.env.Self
+	return s.stuckSince == 0 && !s.copiesPeers && s.env.Map.Group(s.home, s.shard)[s.id.Replica].Holder.Node == s.env.Self
 }
