@@ -12,6 +12,8 @@ A third region, outside the scope and nearer to the dead one, had heard it for 2
 
 With each watermark that goes to an outside region go `Tidings` of the scopes' shards on the same node: their positions, branches and watermark, and no key. The stream's watermark goes no further than they do. An outside region passes them on when a region of the scope reports that it misses the origin, and ahead of each poll of a retired one. A replica that has exactly those positions takes the watermark.
 
+A scope that was being written is covered otherwise. Outside regions [hold their floor back](a-scopes-dead-region.md) to what it has, and the final time now need only cover floors, not cuts. So the dead region's history ends where the scope's copy of it does.
+
 Between a retirement and its seal nobody takes them, since aggregators must all find the same final time.
 
 | option | verdict |
@@ -23,7 +25,7 @@ Between a retirement and its seal nobody takes them, since aggregators must all 
 
 ## What stays
 
-A scope that did miss a write, of a time that an outside region has shown, still drops its older values in that shard. So may one whose group in the dead region was out, or under audit, as it died. Tidings are kept in memory, and are lost if all three outside replicas restart before they have passed them on.
+A scope that did miss a write, of a time that an outside region has shown, still drops its older values in that shard. That takes a lag of over 400 ms, as when only their own link was cut. So may one whose group in the dead region was out, or under audit, as it died. Tidings are kept in memory, and are lost if all three outside replicas restart before they have passed them on.
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -38,6 +39,23 @@ func TestAGoneRegionCostsAScopeNothingThatItHadSent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The scope lacks the last writes that the outsider has heard of. That has shown nothing so late.
+func TestAScopeThatAGoneRegionWasWritingKeepsItsValues(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		resident, wrote := w.scopeBeyondOutsider()
+		for i := range 60 {
+			w.submitSet(w.regions[2][0], [][]byte{fmt.Appendf(nil, "%sfiller%d", w.keys[0].prefix(), i)})
+			w.runFor(5 * ms)
+		}
+		for _, p := range pipesBetween(w.regions[2], w.machines[:6]) {
+			p.cut()
+			p.sever(ms)
+		}
+		w.runFor(w.between(0, 2*second))
+		w.keepsItsOwn(resident, wrote)
+	})
 }
 
 // The outsider shows what depends on the write, so the scope must not show what that replaced.

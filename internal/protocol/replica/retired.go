@@ -16,14 +16,14 @@ import (
 //     fetches from any that has more. When all have the same, the shard is drained.
 //  3. An aggregator that has heard this of every shard seals the region. Its final
 //     time is the lowest of their watermarks, or the start of a gap that this is in,
-//     but at least the highest cut. Pings spread that.
+//     but at least the highest floor. Pings spread that.
 //  4. A write that is stamped later in that region, or depends on a later time
 //     there, is dropped. A token that is past it gets LOST.
 //  5. A replica whose own gap spans the final time copies from one whose gap does not.
 //     If the gap is in a live region's writes, it copies those from that region.
 //
 // Every aggregator finds the same time, since a drained shard no longer changes. No
-// regional cut has passed it, so no new session was shown what is dropped. A
+// floor has passed it, so no new session was shown what is dropped. A
 // replica that is out of reach delays the seal, and nothing else.
 
 // Seal takes on the final times that an aggregator, a ping or the journal gives.
@@ -67,7 +67,7 @@ func (s *Replica) extent(r stamp.Region) wire.Extent {
 	// rest for whole, or its aggregator would find a later final time.
 	watermark := s.watermark
 	s.env.Clamp(&watermark)
-	extent := wire.Extent{Watermark: watermark[r], Shown: max(s.env.Cut[r], s.store.Horizon[r])}
+	extent := wire.Extent{Watermark: watermark[r], Shown: max(s.env.Floor()[r], s.store.Horizon[r])}
 	if low := s.gap.Low[r]; low != 0 {
 		extent.Gap = stamp.Interval{From: low, To: s.gap.High[r]}
 	} else if s.gapOrigins()&^s.liveRemotes() != 0 {
