@@ -8,8 +8,12 @@ import (
 // Interval holds the times after From, up to and including To.
 type Interval struct{ From, To Time }
 
-// MaxIntervals bounds the size of an Intervals, and MaxRecent that of one which every ping carries.
-const MaxIntervals, MaxRecent = 1024, 16
+const (
+	// MaxIntervals bounds the size of an Intervals.
+	MaxIntervals = 1024
+	// MaxRecent bounds one that every ping carries.
+	MaxRecent = 16
+)
 
 // Intervals is a set of times, as disjoint intervals in order. Its methods never
 // change an array that a copy of the slice may share, except Extend.
@@ -17,9 +21,9 @@ type Intervals []Interval
 
 // Has reports whether t is in the set. It is quickest for recent times.
 func (set Intervals) Has(t Time) bool {
-	for i := len(set) - 1; i >= 0; i-- {
-		if set[i].From < t {
-			return t <= set[i].To
+	for _, in := range slices.Backward(set) {
+		if in.From < t {
+			return t <= in.To
 		}
 	}
 	return false
