@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The node refuses a write without a client's ID if it has paused since that write
@@ -18,6 +20,10 @@ import (
 //
 // Input also stands still behind commands that time out, as on a node that is cut
 // off. That counts as a pause of the one connection.
+//
+// A loader may never let its socket be empty. So the bytes that were in it after a pause are
+// counted, and what follows them is dated anew. That may still have waited in the sender's
+// buffers, so it is refused if its key was written while the input stood still.
 
 // arrival dates a connection's input.
 type arrival struct {
@@ -30,7 +36,37 @@ type arrival struct {
 	// stalled is how long the input in hand has waited behind commands that timed
 	// out, and unreadStalled the same for what is in the socket.
 	stalled, unreadStalled time.Duration
+	// overdue is how many bytes are left of those that had arrived after a pause, and counted
+	// the node's count of pauses then, or else zero.
+	overdue int
+	counted uint32
+	// readAt is when input was last read, by the server's uptime, and stoodAt the same for the
+	// first of the input in hand that had stood still. Stood is how many bytes of that are used.
+	readAt, stoodAt time.Duration
+	stood           int
+	gap             gap
 }
+
+// gap is the last span for which input stood still, while the sender may have some from then.
+type gap struct {
+	from, to time.Duration
+	// after and before are as in node.Gap.
+	after, before stamp.Time
+	// left is how much more the sender may have, and drained says that the socket is empty.
+	left    int
+	drained bool
+}
+
+const (
+	// fullSocket is less than a socket holds before its sender has to keep the rest.
+	fullSocket = 32 << 10
+	// senderBytes is more than a sender's system keeps, and senderWithin longer than it takes to go on.
+	senderBytes  = 16 << 20
+	senderWithin = time.Second
+)
+
+// briefWait is too short to be a command's timeout.
+const briefWait = maxStall / 10
 
 // tooLate is a count of pauses that no node has.
 const tooLate = math.MaxUint32
@@ -39,6 +75,9 @@ const tooLate = math.MaxUint32
 func (c *pipeline) stall(waited time.Duration) {
 	a := &c.arrival
 	a.stalled += waited
+	if waited > briefWait {
+		a.counted = 0
+	}
 	if !c.sock.Exhausted() {
 		a.unreadStalled += waited
 	}
@@ -50,13 +89,47 @@ func (c *pipeline) stall(waited time.Duration) {
 	}
 }
 
-// begin dates the input of a new read.
-func (a *arrival) begin() {
+// beginInput dates the input of a new read.
+func (c *pipeline) beginInput() {
+	a := &c.arrival
 	a.latest = a.unread.Load()
 	a.inHand, a.stalled = a.latest, a.unreadStalled
 	if a.unfinished != 0 {
 		a.inHand = a.unfinished
 	}
+	a.readAt = c.stopwatch.lap
+	if a.gap.left <= 0 || a.gap.drained && a.readAt-a.gap.to > senderWithin {
+		a.gap = gap{}
+	}
+	c.renewArrival()
+}
+
+// endInput follows a read, of which some bytes were used and some are left.
+func (c *plainSession) endInput(used, left int) {
+	a := &c.arrival
+	a.end(used, left)
+	c.renewArrival()
+	a.overdue -= used
+	pauses := c.server.pauses()
+	switch {
+	case a.unread.Load() == pauses:
+		a.counted = 0
+	case a.counted != pauses:
+		a.counted, a.overdue = pauses, left+c.sock.Unread()
+	case a.overdue <= 0:
+		a.counted, a.unreadStalled = 0, 0
+		a.unread.Store(pauses)
+	}
+	if a.stood == 0 {
+		a.stoodAt = a.readAt
+	}
+	if a.latest == pauses {
+		a.stood = 0
+		a.gap.left -= used
+	} else if a.stood += used; a.stood >= fullSocket {
+		a.gap = gap{from: a.stoodAt, to: c.server.uptime(), after: c.order.wroteUpTo, before: stamp.Never, left: senderBytes}
+	}
+	a.gap.drained = a.gap.to != 0 && c.sock.Exhausted()
 }
 
 // end dates what is left, after some bytes of the input were used.

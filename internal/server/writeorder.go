@@ -1,7 +1,6 @@
 package server
 
 import (
-	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -18,19 +17,28 @@ type writeOrder struct {
 	queued time.Duration
 }
 
-// describe tells the node where a plain request stands.
-func (o *writeOrder) describe(r *request) {
-	if o.queued > maxStall && !r.onlyReads() {
+// describeWait tells the node how a plain write may have waited.
+func (c *plainSession) describeWait(r *request) {
+	if r.onlyReads() {
+		return
+	}
+	if gap := c.arrival.gap; gap.to != 0 {
+		r.Gap = node.Gap{Ago: stamp.Span(c.server.uptime() - gap.from), After: gap.after, Before: gap.before}
+	}
+	if o := &c.order; o.queued > maxStall {
 		r.Follows, r.Queued = o.wroteUpTo, stamp.Span(o.queued)
 	}
 }
 
-// note takes a step that has ended, and the time of the session after it.
-func (o *writeOrder) note(step []*request, now stamp.Time, took time.Duration) {
-	if slices.ContainsFunc(step, (*request).mayStand) {
-		o.wroteUpTo, o.queued = now, 0
-	} else {
-		o.queued += took
+// noteStep takes one that has ended.
+func (c *plainSession) noteStep(step []*request, took time.Duration) {
+	o, gap := &c.order, &c.arrival.gap
+	o.queued += took
+	for _, r := range step {
+		if r.mayStand() {
+			o.wroteUpTo, o.queued = max(o.wroteUpTo, r.Version().Time), 0
+			gap.before = min(gap.before, r.Version().Time)
+		}
 	}
 }
 
@@ -38,7 +46,7 @@ func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != node.Outbi
 
 // endQueue follows a piece of input. A short wait is not worth a look at the socket.
 func (c *plainSession) endQueue() {
-	if o := &c.order; o.queued < maxStall/10 && !c.sock.LeftInput() || o.queued > 0 && c.sock.Exhausted() {
+	if o := &c.order; o.queued < briefWait && !c.sock.LeftInput() || o.queued > 0 && c.sock.Exhausted() {
 		o.queued = 0
 	}
 }

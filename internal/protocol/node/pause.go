@@ -14,8 +14,8 @@ import (
 // Once the version is fixed, any later write beats it, however late a copy arrives.
 type pauses struct {
 	count uint32
-	// endedAt is when the last one ended.
-	endedAt stamp.Time
+	// beganAt and endedAt are those of the last one.
+	beganAt, endedAt stamp.Time
 	// stalled is all the time that the node was overdue by more than stallAfter. It is for
 	// operators: many short stalls hold clients up as much as one long pause.
 	stalled stamp.Time
@@ -31,8 +31,16 @@ func (p *pauses) note(due, now stamp.Time) {
 	p.stalled += now - due
 	if now-due > pauseAfter {
 		p.count++
-		p.endedAt = now
+		p.beganAt, p.endedAt = due, now
 	}
+}
+
+// before returns the start of a pause that had just ended at a time, or else that time.
+func (p *pauses) before(at stamp.Time) stamp.Time {
+	if p.count != 0 && at < p.endedAt+stamp.Second {
+		return min(at, p.beganAt)
+	}
+	return at
 }
 
 // overtook reports whether op is a write that a pause has made unsafe.

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -14,12 +15,18 @@ import (
 
 var errSuperseded = fmt.Errorf("%w a key has a write from after the message was sent; no value was changed now, though an earlier delivery may have", ErrStale)
 
-var errOvertaken = fmt.Errorf("%w a key was written while this write waited behind others on its connection; nothing was written", ErrTryAgain)
+var errOvertaken = fmt.Errorf("%w a key was written while this write waited; nothing was written", ErrTryAgain)
 
 // overtaken reports whether the first round of a plain write has found one that was made while
 // it waited. That may be its own client's, which has given up on it.
 func (n *entry) overtaken(op *Op) bool {
-	return op.Queued != 0 && op.top > max(op.Follows, n.env.Now-(n.env.Mono-op.since)-op.Queued)
+	came, toClock := op.since+op.Waited, n.env.Now-n.env.Mono
+	if op.Queued != 0 && op.top > max(op.Follows, came-op.Queued+toClock) {
+		return true
+	}
+	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
+		return r.Version.Time > max(op.Gap.After, n.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before
+	})
 }
 
 // standing is how a write compares with what its keys hold. That of several is the highest.
@@ -35,7 +42,7 @@ const (
 
 // readsVersions reports whether a write begins with such a read.
 func (op *Op) readsVersions() bool {
-	return op.FixedVersion || op.version.Time != 0 && op.version.Time <= op.Follows
+	return op.FixedVersion || op.ID.Time != 0 && op.Kind != Fill && op.version.Time <= op.Follows
 }
 
 func (n *entry) readVersions(op *Op) {

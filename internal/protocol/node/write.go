@@ -38,6 +38,7 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	version := op.version
 	if op.ID == (stamp.Version{}) {
 		version = n.chosenIDs.next(max(op.Token.Now+aboveToken, floor+1, n.env.Now))
+		op.version = version
 	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
 		n.finish(op, err)
 		return

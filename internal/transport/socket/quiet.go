@@ -3,11 +3,28 @@ package socket
 import (
 	"errors"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Exhausted reports whether the Handler, which alone may call it, has been given
 // all the input that has arrived by now.
 func (c *Conn) Exhausted() bool { return c.sys == nil || c.starved && nothingToRead(c.fd) }
+
+// Unread returns at least how much input has arrived that the Handler, which alone may
+// call it, has yet to be given.
+func (c *Conn) Unread() int {
+	// TLS keeps the rest of a record, and what it has read beyond that.
+	const heldByTLS = 128 << 10
+	if c.sys == nil {
+		return 0
+	}
+	bytes, _ := unix.IoctlGetInt(int(c.fd), inputQueue) // one that cannot say is closed
+	if c.tls != nil {
+		bytes += heldByTLS
+	}
+	return bytes
+}
 
 // LeftInput reports whether the last read stopped for want of room. Only the Handler may call it.
 func (c *Conn) LeftInput() bool { return c.sys != nil && !c.starved }

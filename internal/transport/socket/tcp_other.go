@@ -4,6 +4,9 @@ package socket
 
 import "time"
 
+// inputQueue is FIONREAD, which asks how many bytes a socket has to be read.
+const inputQueue = 0x4004667f
+
 // Unacknowledged is false where the system does not say what TCP still holds.
 func (c *Conn) Unacknowledged() bool { return false }
 
