@@ -29,6 +29,8 @@ type browser struct {
 	lives map[string]int
 	// accepts is the Accept header of its requests.
 	accepts string
+	// fetchSite is their Sec-Fetch-Site, which only a trusted origin gets.
+	fetchSite string
 	// shown is the past of all the responses that have arrived.
 	shown *stamp.Vector
 }
@@ -38,7 +40,7 @@ func (s *stage) browser() browser {
 	must(s.T, err)
 	jar, err := cookiejar.New(nil)
 	must(s.T, err)
-	return browser{s, site, jar, map[string]int{}, "*/*", new(stamp.Vector)}
+	return browser{s, site, jar, map[string]int{}, "*/*", "", new(stamp.Vector)}
 }
 
 // answer is a response that has been read.
@@ -55,6 +57,9 @@ func (b browser) ask(method string, cache []string, steps ...step) answer {
 	request, err := http.NewRequestWithContext(b.Context(), method, b.site.String(), strings.NewReader(encode(cache, steps...)))
 	must(b.T, err)
 	request.Header.Set("Accept", b.accepts)
+	if b.fetchSite != "" {
+		request.Header.Set("Sec-Fetch-Site", b.fetchSite)
+	}
 	for _, cookie := range b.jar.Cookies(b.site) {
 		request.AddCookie(cookie)
 	}
@@ -145,6 +150,23 @@ func browserReadsItsWrites(s *stage) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusBadRequest {
 		s.Errorf("cookies got %s outside an entry point", response.Status)
+	}
+}
+
+// Only a cookie that is SameSite=None and Secure comes with a POST from another site.
+func browserComesFromTheBank(s *stage) {
+	b := s.browser()
+	b.fetchSite = "same-origin"
+	got := b.ask(http.MethodPost, s.east, s.set("k", "v")).cookies
+	if len(got) != 2 || got[0].Name != got[1].Name || got[0].Secure || !got[1].Secure || got[1].SameSite != http.SameSiteNoneMode {
+		s.Fatalf("got the cookies %v", got)
+	}
+	b.forge(strings.TrimPrefix(got[0].Name, "wp."))
+	b.fetchSite = "cross-site"
+	back := b.ask(http.MethodPost, s.west, s.get("k"), s.set("paid", "v"))
+	removed := slices.ContainsFunc(back.cookies, func(c *http.Cookie) bool { return c.MaxAge < 0 && c.SameSite == http.SameSiteNoneMode })
+	if back.body != "v ok" || !removed {
+		s.Errorf("got %q and the cookies %v", back.body, back.cookies)
 	}
 }
 

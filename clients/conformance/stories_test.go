@@ -60,6 +60,7 @@ var stories = []struct {
 	{"a hundred overlapping requests lose nothing, and fit a proxy's limits", busyPage},
 	{"a browser that may have dropped cookies is refused until they end", fullBrowser},
 	{"a browser keeps its writes through overlapping responses and a pause", idleBrowser},
+	{"a browser keeps its token through another site's POST", browserComesFromTheBank},
 	{"a forged cookie does no harm", forgedCookies},
 	{"a browser is not stuck after LOST", browserAfterLost},
 	{"a token's checksum is checked on arrival", damagedTokens},
