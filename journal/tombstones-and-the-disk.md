@@ -6,9 +6,9 @@
 
 **Cause.** Each expiry leaves a tombstone for a minute, in the scratch file and in every checkpoint. No budget counted them.
 
-**Fix.** A node sums the tombstones of short-lived keys that it has archived in the last minute. While four times that, and twice its data, would pass the bound, its shards refuse writes with `OOM`. Older tombstones are there because a purge waits for a node or a region, so they count as waiting writes do, and a cut causes no refusal.
+**Fix.** A node sums the tombstones of short-lived keys that it has archived in the last minute. While six times that, and twice its data, would pass the bound, its shards refuse writes with `OOM`. Older tombstones are there because a purge waits for a node or a region, so they count as waiting writes do, and a cut causes no refusal.
 
-**Wrong guesses.** Counting the archive's whole size would refuse writes for a minute after a long cut had healed. Counting every delete would let deletes of absent keys keep writes out, and keep a full cache full after it had been emptied.
+**Wrong guesses.** Four times a minute's tombstones passed one run, and took 353 MiB in the next: a run of the archive outlives most of its tombstones. Counting the archive's whole size would refuse writes for a minute after a long cut had healed. Counting every delete would let deletes of absent keys keep writes out, and keep a full cache full after it had been emptied.
 
 **What is left.** A node that evicts promises to refuse no write, and its tombstones grow with the rate of writes without limit. Both promises cannot hold, and it keeps the first. To keep both, the minute for which old IDs are taken would have to shrink under pressure, by agreement of every region. Deletes of absent keys have their own allowance, of at least 256 MiB.
 

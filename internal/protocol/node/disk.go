@@ -32,7 +32,7 @@ func (n *memory) JournalBudget() int64 {
 	if n.env.Scratch == nil {
 		return math.MaxInt64
 	}
-	waiting := max(n.env.Scratch.Bytes()-n.boundedTombstones(), 0)
+	waiting := max(n.env.Scratch.Bytes()-archivedMinutes*n.boundedTombstones(), 0)
 	return diskLimits*(n.limit+waiting) + diskSlackBytes - n.env.Scratch.FileBytes()
 }
 

@@ -222,8 +222,10 @@ const (
 
 	// The disk to allow is diskLimits times the memory limit, and diskSlackBytes.
 	diskLimits, diskSlackBytes = 3, 200 << 20
-	// tombstoneCopies counts a tombstone in two checkpoints, and in two runs of the archive as they are merged.
-	tombstoneCopies = 4
+	// A run of the archive stays until its last tombstone lapses, so the archive may hold archivedMinutes' worth.
+	// Each is in two checkpoints too, at worst.
+	archivedMinutes = 2
+	tombstoneCopies = 3 * archivedMinutes
 
 	// expiryStep is how often a node with no call under way takes a step of freeing expired values.
 	expiryStep = ms / 4
