@@ -1,0 +1,156 @@
+package wpgrpc
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/waypoint-cache/waypoint/client"
+)
+
+// gRPC has no metadata between a stream's header and its end, but a caller acts on each reply.
+// So a reply brings a later token in a field that no schema has, and the caller takes that out.
+const (
+	tokenField protowire.Number = 0x1fff5750
+	// inRepliesHeader says that the caller does so. Its value is the method, so that it means
+	// nothing to another call that a service copies its metadata to.
+	inRepliesHeader = "waypoint-token-in-replies"
+)
+
+// serverStream tells the caller of the session's past before each reply.
+type serverStream struct {
+	grpc.ServerStream
+	ctx       context.Context
+	session   *client.Session
+	inReplies bool
+	replied   bool
+
+	mu   sync.Mutex
+	told string // the last token that was put in the header or a reply
+}
+
+func newServerStream(ctx context.Context, stream grpc.ServerStream, session *client.Session) *serverStream {
+	method, _ := grpc.Method(ctx)
+	binary := slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "content-type"), func(kind string) bool {
+		return kind == "application/grpc" || kind == "application/grpc+proto"
+	})
+	s := &serverStream{ServerStream: stream, session: session}
+	s.inReplies = binary && slices.Contains(metadata.ValueFromIncomingContext(ctx, inRepliesHeader), method)
+	s.ctx = streamContext{ctx, s}
+	return s
+}
+
+func (s *serverStream) Context() context.Context { return s.ctx }
+
+// streamContext brings the header up to date for grpc.SendHeader, which finds the stream in a
+// context. It cannot give that a wrapper, since grpc.SetSendCompressor takes only gRPC's own.
+type streamContext struct {
+	context.Context
+	stream *serverStream
+}
+
+func (c streamContext) Value(key any) any {
+	value := c.Context.Value(key)
+	if transport, ok := value.(grpc.ServerTransportStream); ok && inSendHeader() {
+		c.stream.tell(func(token string) bool { return transport.SetHeader(metadata.Pairs(client.Header, token)) == nil })
+	}
+	return value
+}
+
+// inSendHeader tells that function from others that find the stream. A header that is set
+// for those would be sent ahead of an error, and gRPC would then not retry the call.
+func inSendHeader() bool {
+	var callers [64]uintptr
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers[:])])
+	for frame, more := frames.Next(); more; frame, more = frames.Next() {
+		if frame.Function == "google.golang.org/grpc.SendHeader" {
+			return true
+		}
+	}
+	return false
+}
+
+// tell hands the token to carry, unless the caller has it, and reports whether the caller will have it.
+func (s *serverStream) tell(carry func(token string) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if token := s.session.ExportToCaller(); token != s.told {
+		if !carry(token) {
+			return false
+		}
+		s.told = token
+	}
+	return true
+}
+
+// inHeader fails once the header has left.
+func (s *serverStream) inHeader(token string) bool {
+	return s.SetHeader(metadata.Pairs(client.Header, token)) == nil
+}
+
+func (s *serverStream) SendHeader(header metadata.MD) error {
+	s.tell(s.inHeader)
+	return s.ServerStream.SendHeader(header)
+}
+
+func (s *serverStream) SendMsg(message any) error {
+	first := !s.replied
+	s.replied = true
+	told := s.tell(func(token string) bool {
+		if first && s.inHeader(token) {
+			return true
+		}
+		reply, ok := message.(proto.Message)
+		if ok = ok && s.inReplies && reply.ProtoReflect().IsValid(); ok {
+			message = withToken(reply, token)
+		}
+		return ok
+	})
+	if first && !told && s.ctx.Err() == nil {
+		return status.Error(codes.FailedPrecondition, "waypoint: the session moved on after the header was sent, and this "+
+			"first reply cannot carry its token; use the cache before SendHeader, or in a Fork of the session")
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
+// withToken returns a copy, since the handler may send one reply to many callers.
+func withToken(reply proto.Message, token string) proto.Message {
+	fields := proto.Clone(reply).ProtoReflect()
+	fields.SetUnknown(protowire.AppendString(protowire.AppendTag(fields.GetUnknown(), tokenField, protowire.BytesType), token))
+	return fields.Interface()
+}
+
+// takeToken moves the tokens in a reply into the session.
+func takeToken(message any, session *client.Session) error {
+	reply, ok := message.(proto.Message)
+	if !ok {
+		return nil
+	}
+	var others []byte
+	for rest := reply.ProtoReflect().GetUnknown(); len(rest) > 0; {
+		number, kind, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return fmt.Errorf("in a reply: %w", protowire.ParseError(size))
+		}
+		if number == tokenField && kind == protowire.BytesType {
+			token, _ := protowire.ConsumeString(rest[protowire.SizeTag(number):])
+			if err := session.Merge(token); err != nil {
+				return fmt.Errorf("in a reply: %w", err)
+			}
+		} else {
+			others = append(others, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	reply.ProtoReflect().SetUnknown(others)
+	return nil
+}

@@ -1,0 +1,81 @@
+package wpgrpc_test
+
+import (
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	pb "google.golang.org/grpc/interop/grpc_testing"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
+	"github.com/waypoint-cache/waypoint/client/wpgrpc"
+)
+
+// endless serves streams with handle, and then keeps them open.
+func endless(handle func(grpc.ServerStream) error) []grpc.ServerOption {
+	return append(wpgrpc.ServerOptions(), grpc.ChainStreamInterceptor(
+		func(_ any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, _ grpc.StreamHandler) error {
+			if err := handle(stream); err != nil {
+				return err
+			}
+			<-stream.Context().Done()
+			return nil
+		}))
+}
+
+func TestHeaderCarriesTheTokenHoweverItIsSent(t *testing.T) {
+	for name, send := range map[string]func(grpc.ServerStream) error{
+		"method": func(stream grpc.ServerStream) error { return stream.SendHeader(nil) },
+		"function": func(stream grpc.ServerStream) error {
+			if err := grpc.SetSendCompressor(stream.Context(), "identity"); err != nil {
+				return err
+			}
+			return grpc.SendHeader(stream.Context(), nil)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx := sessiontest.Begin(t)
+			stream, err := connect(t, endless(func(stream grpc.ServerStream) error {
+				sessiontest.Write(stream.Context(), t, 1)
+				return send(stream)
+			}), wpgrpc.DialOptions()).FullDuplexCall(ctx)
+			want(t, err, nil)
+			_, err = stream.Header()
+			want(t, err, nil)
+			sessiontest.Want(ctx, t, 0, 1)
+		})
+	}
+}
+
+func TestEveryReplyCarriesTheToken(t *testing.T) {
+	sent := &pb.StreamingOutputCallResponse{Payload: &pb.Payload{Body: []byte("399")}}
+	server := endless(func(stream grpc.ServerStream) error {
+		err := stream.SendHeader(nil)
+		for n := 1; n <= 2 && err == nil; n++ {
+			sessiontest.Write(stream.Context(), t, n)
+			err = stream.SendMsg(sent)
+		}
+		return err
+	})
+	ctx := sessiontest.Begin(t)
+	stream, err := connect(t, server, wpgrpc.DialOptions()).FullDuplexCall(ctx)
+	want(t, err, nil)
+	for _, writes := range [][]int{{0, 1}, {0, 1, 2}} {
+		got, err := stream.Recv()
+		if err != nil || !proto.Equal(got, sent) {
+			t.Errorf("got %v, %v", got, err)
+		}
+		sessiontest.Want(ctx, t, writes...)
+	}
+
+	// Another caller would take the first reply with the header's token.
+	stream, err = connect(t, server, nil).FullDuplexCall(metadata.AppendToOutgoingContext(t.Context(), client.Header, "new"))
+	want(t, err, nil)
+	if _, err = stream.Recv(); status.Code(err) != codes.FailedPrecondition {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,0 +1,15 @@
+# A gRPC stream's header and replies lacked the callee's write
+
+**Found by** an independent test of the Go client, by a model.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| After `grpc.SendHeader(ctx)`, 20 stale reads of 20 | That function finds the stream in the context, and so passed our wrapper. | The context brings the header up to date when that function asks it for the stream. |
+| After a header, a write and a first reply, 20 of 20 | gRPC has no metadata between the header and the end. | A reply brings any later token in an unknown protobuf field, which the caller takes out. So every reply has it, not only the first. |
+| After `stream.Header()`, 26 of 20,000 | gRPC wakes the caller before it tells the stats handler. | `Header` merges too. |
+
+Wrapping the stream in the context was the obvious fix for the first, but `grpc.SetSendCompressor` takes only gRPC's own type. Setting the header at every look-up would send one ahead of errors, which stops gRPC's retries. Holding the header for the first reply would hang a caller that waits for it.
+
+If the caller has not said that it takes the field, or the codec is not protobuf, a first reply that the header does not cover fails with `FailedPrecondition`. Later ones are covered at the end, as before.
+
+`TestHeaderCarriesTheTokenHoweverItIsSent` and `TestEveryReplyCarriesTheToken` show the first two. The third is a race, which only the independent test's 20,000 calls show; it now finds none. A reply that follows a move of the session is copied once, and grows by a token.
