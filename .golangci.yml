@@ -70,7 +70,6 @@ linters:
           allow:
             - $gostd
             - github.com/cespare/xxhash/v2
-            - github.com/felixge/httpsnoop
             - github.com/waypoint-cache/waypoint/client
             - github.com/waypoint-cache/waypoint/internal/shared
             - golang.org/x/sync

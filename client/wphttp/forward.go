@@ -7,9 +7,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/waypoint-cache/waypoint/client"
 )
@@ -23,15 +23,24 @@ var ErrStaleToken = errors.New("waypoint: the incoming " + client.Header +
 // session changes nothing, but tells a copy of that header from an exported token.
 const incomingMark = ".new"
 
+// isIncoming reports whether a token is a copy of the header that a handler sees.
+func isIncoming(token string) bool {
+	return strings.HasSuffix(token, incomingMark) || strings.HasSuffix(token, client.OutdatedMark)
+}
+
 // forwardGuard stops a copy of the incoming header from leaving the process once it
 // is out of date.
 //
 // The header cannot follow the session, since a cache call on another goroutine
 // would race with a proxy's copy of it. But net/http reports each field that it is
-// about to send for a context, in time to close the connection instead.
+// about to send for a context, in time to close the connection instead. For a request
+// with another context, the header is spoilt, so that the next service refuses it.
 type forwardGuard struct {
 	session *client.Session
-	header  string // as the handler sees it
+	header  string   // as the handler sees it at first
+	spoilt  string   // and once the session has moved on
+	values  []string // of the handler's header
+	moved   atomic.Bool
 	cancel  context.CancelCauseFunc
 
 	mu sync.Mutex
@@ -47,7 +56,7 @@ type tokenlessKey struct{}
 // tokensSent returns the tokens that the caller sent, without one that an outer Handler added.
 func tokensSent(r *http.Request) []string {
 	tokens := r.Header[headerKey]
-	if added, ok := r.Context().Value(tokenlessKey{}).(string); ok && slices.Equal(tokens, []string{added}) {
+	if added, ok := r.Context().Value(tokenlessKey{}).(*forwardGuard); ok && added.isCopy(tokens) {
 		return nil
 	}
 	return tokens
@@ -57,17 +66,36 @@ func tokensSent(r *http.Request) []string {
 // an entry point, or the service behind a proxy might start a session of its own.
 func guardForwarding(r *http.Request, session *client.Session, tokenless bool) (*http.Request, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(r.Context())
-	g := &forwardGuard{session: session, header: session.Export() + incomingMark, cancel: cancel}
+	token := session.Export()
+	g := &forwardGuard{session: session, header: token + incomingMark, spoilt: token + client.OutdatedMark, cancel: cancel}
+	g.values = []string{g.header}
+	session.Watch(func() {
+		if !g.moved.Load() && g.outdated() {
+			g.spoil()
+			g.moved.Store(true)
+		}
+	})
 	if tokenless {
-		ctx = context.WithValue(ctx, tokenlessKey{}, g.header)
+		ctx = context.WithValue(ctx, tokenlessKey{}, g)
 	}
 	guarded := r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: g.gotConn, WroteHeaderField: g.check, WroteHeaders: g.wroteHeaders,
 	}))
 	guarded.Header = make(http.Header, len(r.Header)+1)
 	maps.Copy(guarded.Header, r.Header)
-	guarded.Header[headerKey] = []string{g.header}
+	guarded.Header[headerKey] = g.values
 	return guarded, cancel
+}
+
+// spoil may run while another branch copies the header, which no lock can prevent. The two
+// texts are of one length and older than that branch, so the store changes a single word,
+// and the memory model gives the branch one text or the other. Either is right for it.
+//
+//go:norace
+func (g *forwardGuard) spoil() { g.values[0] = g.spoilt }
+
+func (g *forwardGuard) isCopy(values []string) bool {
+	return len(values) == 1 && (values[0] == g.header || values[0] == g.spoilt)
 }
 
 func (g *forwardGuard) gotConn(info httptrace.GotConnInfo) {
@@ -87,7 +115,7 @@ func (g *forwardGuard) wroteHeaders() {
 }
 
 func (g *forwardGuard) check(name string, values []string) {
-	if !strings.EqualFold(name, client.Header) || !slices.Equal(values, []string{g.header}) || !g.outdated() {
+	if !strings.EqualFold(name, client.Header) || !g.isCopy(values) || !g.outdated() {
 		return
 	}
 	g.cancel(ErrStaleToken)
@@ -98,9 +126,11 @@ func (g *forwardGuard) check(name string, values []string) {
 	}
 }
 
-// outdated compares the tokens as merged, since one past may be spelled in two ways.
-func (g *forwardGuard) outdated() bool {
-	then, errThen := client.Import(g.header)
-	now, errNow := client.Import(g.session.Export() + incomingMark)
-	return errThen != nil || errNow != nil || then.Export() != now.Export()
+func (g *forwardGuard) outdated() bool { return !samePast(g.header, g.session.Export()) }
+
+// samePast compares tokens as merged, since one past may be spelled in two ways.
+func samePast(a, b string) bool {
+	first, errFirst := client.Import(a + incomingMark)
+	second, errSecond := client.Import(b + incomingMark)
+	return errFirst == nil && errSecond == nil && first.Export() == second.Export()
 }
