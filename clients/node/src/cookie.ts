@@ -2,11 +2,13 @@
 // a cookie's name, where no other can replace it. A response removes only cookies that came with its request, and sets
 // the token that covers them. journal/cookies.md shows that fewer names would lose tokens.
 import { randomInt } from "node:crypto";
+import type { IncomingMessage } from "node:http";
 import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
 import { isWhole } from "./token.js";
 
 const PREFIX = "wp.";
+const CROSS_SITE = "; SameSite=None; Secure";
 const NAME = /^\s*wp\.([\w-]+)=/;
 /** Far longer than replication takes, and the longest that cookies which cannot be served hold a user up. */
 const SECONDS = 60;
@@ -24,9 +26,9 @@ const [FULL_JAR, SAFE_TOKENS] = [140, 30];
 export class Browser {
   readonly #brought: string[];
 
-  /** Merges the tokens in a Cookie header. It throws BADTOKEN if some may be missing. */
-  constructor(private readonly session: Session, header = "") {
-    const cookies = header.split(";");
+  /** Merges the tokens in a request's cookies. It throws BADTOKEN if some may be missing. */
+  constructor(private readonly session: Session, private readonly request: IncomingMessage) {
+    const cookies = (request.headers.cookie ?? "").split(";");
     this.#brought = cookies.flatMap((cookie) => NAME.exec(cookie)?.[1] ?? []).filter(isWhole);
     if (cookies.length >= FULL_JAR && this.#brought.length >= SAFE_TOKENS) {
       throw new WaypointError("BADTOKEN", "too many requests overlapped, so the browser may have dropped cookies with their tokens; try again in a minute");
@@ -35,17 +37,31 @@ export class Browser {
     session.inCookies = true;
   }
 
+  /**
+   * Whether a CDN may give the response to others without asking again, so that it must have no token in a cookie.
+   * File servers say "public, max-age=0" by themselves, whatever the request did.
+   */
+  isShared(cacheControl: string): boolean {
+    const meant = /public|s-maxage/i.test(cacheControl) && !/(private|no-store|no-cache)\s*(,|$)/i.test(cacheControl);
+    const lives = /s-maxage="?0*[1-9]/i.test(cacheControl) || !/max-?age="?0+\b/i.test(cacheControl);
+    return ["GET", "HEAD"].includes(this.request.method ?? "") && meant && lives;
+  }
+
   /** The values of Set-Cookie that give it the session's tokens in place of those that it brought, or take a broken session's away. */
   cookies(cacheControl: string): string[] {
-    if (!this.session.broken && /public|s-maxage/i.test(cacheControl)) return [];
+    if (!this.session.broken && this.isShared(cacheControl)) return [];
     const current = this.session.broken ? [] : this.session.tokens();
     const replaced = without(this.#brought, current);
     const given = replaced.length > 0 ? current : without(current, this.#brought);
     // Overlapping responses pick different ones, and so remove more between them.
     while (replaced.length > MAX_REMOVALS) replaced.splice(randomInt(replaced.length), 1);
+    // Only a Secure cookie can come back with a POST from another site, such as a bank's. Browsers send Sec-Fetch-Site
+    // just to HTTPS and localhost, and one that refuses Secure there keeps the Lax cookie.
+    const site = this.request.headers["sec-fetch-site"];
+    const kinds = site ? ["; SameSite=Lax", CROSS_SITE] : ["; SameSite=Lax"];
     return [
-      ...given.map((token) => `${PREFIX}${token}=1; Path=/; Max-Age=${SECONDS}; HttpOnly; SameSite=Lax; Priority=Low`),
-      ...replaced.map((token) => `${PREFIX}${token}=; Path=/; Max-Age=0`),
+      ...given.flatMap((token) => kinds.map((kind) => `${PREFIX}${token}=1; Path=/; Max-Age=${SECONDS}; HttpOnly; Priority=Low${kind}`)),
+      ...replaced.map((token) => `${PREFIX}${token}=; Path=/; Max-Age=0${site === "cross-site" ? CROSS_SITE : ""}`),
     ];
   }
 }

@@ -1,7 +1,7 @@
-import { AsyncLocalStorage } from "node:async_hooks";
-import { subscribe } from "node:diagnostics_channel";
 import type { Client } from "./client.js";
+import { nameOf, SENDER_HEADER } from "./outgoing.js";
 import { HEADER, Session } from "./session.js";
+import { NEW } from "./token.js";
 
 // The Fetch standard's rules for redirects.
 const REDIRECTS = [301, 302, 303, 307, 308];
@@ -10,9 +10,10 @@ const BODY_HEADERS = ["content-encoding", "content-language", "content-length", 
 const ORIGIN_HEADERS = ["authorization", "cookie", "host", "proxy-authorization"];
 
 /**
- * A `fetch` that sends the current session's token and merges the one that comes back: from the response,
- * from each redirect before it, and from its trailer once the body has been read. Use it only for services
- * that carry the token: a 2xx response without one fails with NOTOKEN. Others may come from a proxy, and pass.
+ * A `fetch` that sends the current session's token, joined with any that the request has, and merges the one that comes
+ * back: from the response, from each redirect or retry before it, and from its trailer once the body has been read.
+ * Use it only for services that carry the token: a 2xx response without one fails with NOTOKEN. Others may come from
+ * a proxy, and pass.
  */
 export function sessionFetch(cache: Client): typeof fetch {
   return async (input, init) => {
@@ -40,8 +41,10 @@ export function sessionFetch(cache: Client): typeof fetch {
 
 async function exchange(cache: Client, session: Session, request: Request, options: RequestInit): Promise<Response> {
   await cache.compact(session);
-  request.headers.set(HEADER, session.export());
-  const response = await fetching.run(session, () => fetch(request, options));
+  request.headers.set(HEADER, session.fork().merge(request.headers.get(HEADER) ?? NEW).export());
+  request.headers.set(SENDER_HEADER, nameOf(session));
+  request.headers.set("te", "trailers");
+  const response = await fetch(request, options);
   const token = response.headers.get(HEADER);
   try {
     if (token !== null || response.ok) session.merge(token);
@@ -68,20 +71,3 @@ async function redirected(request: Request, status: number, url: URL): Promise<R
 function failure(cause: string): TypeError {
   return new TypeError("fetch failed", { cause: new Error(cause) });
 }
-
-// fetch hides trailers too, but undici, which is beneath it, publishes them.
-const fetching = new AsyncLocalStorage<Session>();
-const sessions = new WeakMap<object, Session>();
-
-subscribe("undici:request:create", (message) => {
-  const session = fetching.getStore();
-  if (session) sessions.set((message as { request: object }).request, session);
-});
-
-subscribe("undici:request:trailers", (message) => {
-  const { request, trailers } = message as { request: object; trailers: Buffer[] | null };
-  trailers?.forEach((field, i) => {
-    const isToken = i % 2 === 1 && String(trailers[i - 1]).toLowerCase() === HEADER;
-    if (isToken) sessions.get(request)?.relay(String(field));
-  });
-});

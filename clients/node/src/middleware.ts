@@ -1,7 +1,10 @@
 import { AsyncResource } from "node:async_hooks";
 import { type IncomingMessage, ServerResponse } from "node:http";
 import { Browser, MAX_HEADER_CHARS } from "./cookie.js";
+import { Ending, isChunk, onEnd } from "./ending.js";
 import { WaypointError } from "./errors.js";
+import { nameOf, SENDER_HEADER } from "./outgoing.js";
+import { ambientSession, noteAnswered, watchSockets } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
@@ -14,15 +17,20 @@ export interface MiddlewareOptions {
 
 /** A request has one session, however many layers of middleware it passes. */
 const sessions = new WeakMap<IncomingMessage, Session>();
+const ofRequests = new WeakSet<Session>();
 /** Requests that came without a token. Their header is this middleware's own, and counts for nothing in another layer. */
 const tokenless = new WeakSet<IncomingMessage>();
 
 /**
  * Middleware for node:http, Express or Connect. It runs `next` in the caller's session. The response has the
- * token as it stands at the first `write` or `end`, and a chunked one has the final token in a trailer.
+ * token as it stands at the first `write` or `end`. If the session then moves on, even by a read, the final token
+ * follows in a trailer. That needs a chunked response, and a caller that sent "TE: trailers", as `sessionFetch` does.
+ * Otherwise the response is broken off at its end, with a warning. A browser's event stream is left alone.
+ * Use a fork of the session for work that the caller need not see.
  * A request with a damaged token, or with none unless it is an entry point, gets 400 Bad Request.
  */
 export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions = {}) {
+  watchSockets();
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
     const session = sessions.get(request) ?? new Session();
@@ -30,7 +38,7 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
     try {
       if (token !== undefined && !isWhole(token)) throw new WaypointError("BADTOKEN", "the token is empty, damaged or cut short");
       if (token !== undefined || !isEntryPoint?.(request)) session.merge(token);
-      if (cookies && token === undefined && !sessions.has(request)) browser = new Browser(session, request.headers.cookie);
+      if (cookies && token === undefined && !sessions.has(request)) browser = new Browser(session, request);
     } catch (error) {
       response.writeHead(400, { "content-type": "text/plain; charset=utf-8" }).end(`${error}\n`);
       return;
@@ -38,9 +46,11 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
     session.run(() => {
       if (!sessions.has(request)) {
         sessions.set(request, session);
+        ofRequests.add(session);
         if (token === undefined) tokenless.add(request);
         keepCurrent(request, session);
-        answerWithToken(response, session, browser);
+        answerWithToken(request, response, session, browser);
+        response.once("close", () => noteAnswered(session));
         // Otherwise their listeners would run in the socket's context.
         request.emit = AsyncResource.bind(request.emit.bind(request));
         response.emit = AsyncResource.bind(response.emit.bind(response));
@@ -52,12 +62,15 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
 
 /** Lets a proxy that forwards the request's headers send the token as it stands then. */
 function keepCurrent(request: IncomingMessage, session: Session): void {
-  Object.defineProperty(request.headers, HEADER, {
-    configurable: true,
-    enumerable: true,
-    get: () => session.export(),
-    set: (token: string) => session.relay(token),
-  });
+  const follow = (holder: object, key: PropertyKey, get: () => unknown = () => session.export()) =>
+    Object.defineProperty(holder, key, { configurable: true, enumerable: true, get, set: (token: unknown) => session.relay(String(token)) });
+  const { headers, headersDistinct = {}, rawHeaders = [] } = request; // Node makes the first two from the last
+  const sender = nameOf(session);
+  follow(headers, HEADER);
+  follow(headersDistinct, HEADER, () => [session.export()]);
+  [headers[SENDER_HEADER], headersDistinct[SENDER_HEADER]] = [sender, [sender]];
+  for (let i = rawHeaders.length - 2; i >= 0; i -= 2) if ([HEADER, SENDER_HEADER].includes(rawHeaders[i]!.toLowerCase())) rawHeaders.splice(i, 2);
+  follow(rawHeaders, rawHeaders.push(SENDER_HEADER, sender, HEADER));
 }
 
 /** The forms in which Node takes headers: an object, a list of pairs, or a flat list. */
@@ -92,10 +105,12 @@ function setFields(response: ServerResponse, fields: readonly Field[]): void {
   }
 }
 
-function setCookies(response: ServerResponse, browser: Browser): void {
+/** Returns whether the browser will have the session's past. */
+function setCookies(response: ServerResponse, browser: Browser, session: Session): boolean {
   const header = (name: string) => valuesOf(response.getHeader(name));
   const cookies = browser.cookies(header("cache-control").join());
   if (cookies.length > 0) response.setHeader("set-cookie", [...header("set-cookie"), ...cookies]);
+  return !session.broken && !browser.isShared(header("cache-control").join());
 }
 
 /** Throws what `writeHead` would, by calling it on a response that goes nowhere. Later, nobody could catch that. */
@@ -117,25 +132,32 @@ interface Head {
  * Puts the token into the response at the last moment. Node fixes the header in `writeHead`, but sends it only
  * with the body. The caller would miss a cache write between the two, so the call of `writeHead` waits.
  */
-function answerWithToken(response: ServerResponse, session: Session, browser?: Browser): void {
+function answerWithToken(request: IncomingMessage, response: ServerResponse, session: Session, browser?: Browser): void {
   const writeHead = response.writeHead.bind(response) as (...args: unknown[]) => ServerResponse;
   const addTrailers = response.addTrailers.bind(response) as (fields: Fields) => void;
   let held: Head | undefined;
   let sending = false;
   let sentToken: string | undefined;
   let trailers: Field[] = [];
+  let ending: Ending | undefined;
+  let owed: string[] | undefined;
 
   const sendHead = ({ line, fields }: Head) => {
     held = undefined;
     setFields(response, fields);
     const relayed = response.getHeader(HEADER);
     if (relayed !== undefined) session.relay(String(relayed));
+    // A callback from a pool may run in the session of the request that opened its connection, and have used the cache there.
+    const ambient = ambientSession();
+    if (ambient && ofRequests.has(ambient)) session.merge(ambient.export());
     const token = session.exportToCaller();
+    owed &&= [];
     if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
     else response.setHeader(HEADER, token);
-    if (browser) setCookies(response, browser);
+    const awaitsToken = browser ? setCookies(response, browser, session) : !tokenless.has(request);
     writeHead(...line);
     sentToken = token;
+    if (awaitsToken) ending = Ending.of(request, response, session, browser !== undefined);
   };
 
   response.writeHead = (...args: unknown[]) => {
@@ -159,15 +181,22 @@ function answerWithToken(response: ServerResponse, session: Session, browser?: B
     addTrailers(trailers);
   };
 
+  const write = response.write.bind(response) as (...args: unknown[]) => boolean;
   for (const method of ["write", "end", "flushHeaders"] as const) {
     const send = response[method].bind(response) as (...args: unknown[]) => never;
     response[method] = (...args: unknown[]) => {
       sending = true;
       if (held) sendHead(held);
-      if (method === "end" && sentToken !== undefined && sentToken !== session.exportToCaller()) {
-        addTrailers([...trailers, [HEADER, session.exportToCaller()]]);
+      if (response.writableEnded) return send(...args);
+      if (method === "write") {
+        if (sentToken === undefined && isChunk(args[0])) response.writeHead(response.statusCode);
+        if (ending) return ending.write(write, args) as never;
+      } else if (method === "end" && sentToken !== undefined) {
+        if (sentToken !== session.exportToCaller()) addTrailers([...trailers, [HEADER, session.exportToCaller()]]);
+        ending?.end(write, owed ?? session.tokens());
       }
       return send(...args);
     };
   }
+  onEnd(response, () => (owed ??= session.tokens()));
 }

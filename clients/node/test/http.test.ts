@@ -1,7 +1,9 @@
 // Tokens are opaque to this package, so these tests stand in for cache writes with tokens that only hold a name, such as "w1".
 import assert from "node:assert/strict";
+import { AsyncResource } from "node:async_hooks";
 import { once } from "node:events";
 import { request as forward, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";
+import { connect, createServer, type AddressInfo, type Socket } from "node:net";
 import { text } from "node:stream/consumers";
 import { setImmediate as later } from "node:timers/promises";
 import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
@@ -91,7 +93,7 @@ inSession("a held header keeps its status, fields and trailers", async (t) => {
       response.end();
     }),
   );
-  const [reply] = (await once(forward(url, { headers: { [HEADER]: "new" } }).end(), "response")) as [IncomingMessage];
+  const [reply] = (await once(forward(url, { headers: { [HEADER]: "new", te: "trailers" } }).end(), "response")) as [IncomingMessage];
   assert.equal(await text(reply), "true 201");
   assert.deepEqual([reply.statusCode, reply.statusMessage, reply.headers["set-cookie"]], [201, "Made", ["a=1", "b=2"]]);
   assert.deepEqual({ ...reply.trailers }, { sum: "42", [HEADER]: tokenOf("w1") });
@@ -211,3 +213,130 @@ for (const fields of [["set-cookie", "a=1", "Set-Cookie", "b=2"], [["set-cookie"
     assert.deepEqual(response.headers.getSetCookie(), ["a=1", "b=2"]);
   });
 }
+
+const callers: Record<string, typeof fetch> = {
+  service: call,
+  proxy: (url) => fetch(url, { headers: { [HEADER]: "new" } }), // which takes no trailers
+  browser: fetch,
+};
+
+/** Each has the fields of a response, the part of "ok" that goes before a call, and the callers that would miss that. */
+const streams: Record<string, [Record<string, string>, string, string]> = {
+  "a stream": [{}, "o", "proxy browser"],
+  "a body with a length": [{ "content-length": "2" }, "o", "service proxy browser"],
+  "a whole body with a length": [{ "content-length": "2" }, "ok", "service proxy browser"],
+  "an event stream": [{ "content-type": "text/event-stream" }, "o", "proxy"],
+  "a public stream": [{ "cache-control": "public" }, "o", "proxy"],
+};
+
+for (const [what, [fields, start, failing]] of Object.entries(streams)) {
+  inSession(`${what} fails if its caller would miss a late call`, async (t) => {
+    const layer = middleware({ isEntryPoint: () => true });
+    const url = await serve(t, (request, response) => layer(request, response, async () => {
+      response.writeHead(200, fields).write(start);
+      await (request.url === "/true" ? write("w1") : later());
+      response.end("ok".slice(start.length));
+    }));
+    for (const [caller, send] of Object.entries(callers)) {
+      for (const late of [false, true]) {
+        const body = await new Session().run(() => send(`${url}/${late}`).then((response) => response.text()).catch(() => "failed"));
+        assert.equal(body, late && failing.includes(caller) ? "failed" : "ok", `${caller}, late: ${late}`);
+      }
+    }
+  });
+}
+
+inSession("work after an end that other middleware puts off does not fail the response", async (t) => {
+  const url = await serve(t, carry(async (_, response) => {
+    const [end, { promise, resolve }] = [response.end.bind(response), signal()];
+    response.end = ((body: string) => (response.write(body), promise.then(() => end()), response)) as typeof end;
+    response.end("ok");
+    await write("w1");
+    resolve();
+  }));
+  assert.equal(await (await callers.proxy!(url)).text(), "ok");
+});
+
+function signal() {
+  let resolve = () => {};
+  return { promise: new Promise<void>((done) => (resolve = done)), resolve };
+}
+
+const forwards: Record<string, (request: IncomingMessage) => Promise<Record<string, string>>> = {
+  rawHeaders: async ({ rawHeaders: raw }) => write("w1").then(() => ({ [HEADER]: raw[raw.indexOf(HEADER) + 1]! })),
+  headersDistinct: async ({ headersDistinct }) => write("w1").then(() => ({ [HEADER]: String(headersDistinct[HEADER]) })),
+  "an earlier copy": async (request) => {
+    const copy = Object.entries(request.headers).filter(([name]) => name.startsWith("waypoint"));
+    return write("w1").then(() => Object.fromEntries(copy) as Record<string, string>);
+  },
+};
+
+for (const [what, headersOf] of Object.entries(forwards)) {
+  inSession(`a proxy that forwards ${what} sends the current token`, async (t) => {
+    const upstream = await serve(t, carry((_, response) => response.end(seen())));
+    const proxy = carry(async (request, response) => response.end(await (await fetch(upstream, { headers: await headersOf(request) })).text()));
+    assert.equal(await (await call(await serve(t, proxy))).text(), "w1");
+  });
+}
+
+inSession("a trailer comes back through a proxy that drops it", async (t) => {
+  const upstream = await serve(t, carry((_, response) => answers["in a stream"]!(response)));
+  const proxy = carry((request, response) => forward(upstream, { headers: request.headers }, (reply) => reply.pipe(response)).end());
+  assert.equal(await (await call(await serve(t, proxy))).text(), "ok");
+  assert.equal(seen(), "w1");
+});
+
+inSession("a request that leaves in another's context gets its own trailer", async (t) => {
+  const url = await serve(t, carry((_, response) => answers["in a stream"]!(response)));
+  await (await fetch(url)).text(); // which makes the dispatcher
+  const pool = Reflect.get(globalThis, Symbol.for("undici.globalDispatcher.1")) as { dispatch(...args: unknown[]): boolean };
+  const elsewhere = AsyncResource.bind((...args: unknown[]) => pool.dispatch(...args));
+  await new Session().run(async () => {
+    await (await call(url, { dispatcher: { dispatch: elsewhere } } as unknown as RequestInit)).text();
+    assert.equal(seen(), "w1");
+  });
+  assert.equal(seen(), "");
+});
+
+inSession("a token that a request is given counts too", async (t) => {
+  await write("own");
+  const url = await serve(t, carry((_, response) => response.end(seen())));
+  assert.equal(await (await call(url, { headers: { [HEADER]: tokenOf("given") } })).text(), "given own");
+});
+
+inSession("a pool's callback does not succeed in another request's session", async (t) => {
+  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+  await once(database, "listening");
+  let pooled: Socket | undefined;
+  t.after(() => (pooled?.destroy(), database.close()));
+  const [opened, released, background] = [signal(), signal(), signal()];
+  const url = await serve(t, carry((request, response) => {
+    pooled ??= connect((database.address() as AddressInfo).port, "127.0.0.1");
+    const callback = async () => {
+      const result = await write(request.url!.slice(1)).then(() => "ok", (error: { code: string }) => error.code);
+      if (request.url === "/opener") await (opened.resolve(), released.promise);
+      response.end(result);
+    };
+    if (request.url === "/opener") void once(response, "close").then(() => write("background")).then(background.resolve);
+    pooled.once("data", request.url === "/bound" ? AsyncResource.bind(callback) : callback).write("query");
+  }));
+  const ask = (name: string) => new Session().run(async () => [await (await call(`${url}/${name}`)).text(), seen().includes(name)]);
+  const opener = ask("opener");
+  await opened.promise;
+  assert.deepEqual(await ask("during"), ["ok", true]);
+  released.resolve();
+  assert.deepEqual(await opener, ["ok", true]);
+  await background.promise;
+  assert.deepEqual(await ask("after"), ["NOSESSION", false]);
+  assert.deepEqual(await ask("bound"), ["ok", true]);
+});
+
+inSession("only a response that a CDN may share lacks the cookie", async (t) => {
+  const layer = middleware({ isEntryPoint: () => true });
+  const url = await serve(t, (request, response) =>
+    layer(request, response, () => write("w1").then(() => response.setHeader("cache-control", request.headers.control!).end())),
+  );
+  const hasCookie = async (method: string, control: string) => (await fetch(url, { method, headers: { control } })).headers.has("set-cookie");
+  for (const control of ["public", "max-age=0, s-maxage=60"]) assert.deepEqual([await hasCookie("GET", control), await hasCookie("POST", control)], [false, true]);
+  for (const control of ["public, max-age=0", "public, no-store"]) assert.ok(await hasCookie("GET", control), control);
+});
