@@ -79,3 +79,12 @@ def test_chord_callback_must_join_its_branches() -> None:
     with Session():
         assert outcome(chord([write.si("a"), write.si("b")])(read.si("a"))) == "NOSESSION"
         assert outcome(chord([write.si("c"), write.si("d")])(join_and_read.s(["c", "d"])))
+
+
+@pytest.mark.parametrize("send", [read.apply_async, read.apply])
+def test_token_that_a_relay_gives_is_kept(send: Any) -> None:
+    with Session() as booking:
+        cache.set(key := f"stored for {send.__name__}", "v")
+    assert outcome(send([key], headers={waypoint.HEADER: booking.export()})) == "v"
+    with Session():
+        assert outcome(send([key], headers={waypoint.HEADER: booking.export()})) == "v"

@@ -14,6 +14,7 @@ import requests
 import urllib3
 from conftest import fails
 from fastapi.responses import StreamingResponse
+from starlette.background import BackgroundTask
 from werkzeug.serving import make_server
 
 import waypoint.requests
@@ -84,8 +85,66 @@ def test_wsgi_stream_refuses_a_write_that_the_caller_would_miss(fake: Fake, serv
 
     url = serve(wsgi.Middleware(app, entry_points=["GET /*"]))
     assert caller.get(url).text == "begun LATEWRITE"
-    assert requests.get(url).text == "begun written"  # a browser awaits no token
+    assert requests.get(url).text == "begun LATEWRITE"
     assert requests.post(url).status_code == 400
+    assert requests.get(serve(wsgi.Middleware(app, ["*"], cookies=False))).text == "begun written"
+
+
+@pytest.mark.parametrize("field", [("Content-Type", "text/csv"), ("Content-Length", "100001")])
+def test_wsgi_stream_fails_once_its_session_has_moved(
+    fake: Fake, serve: Serve, caller: Any, field: tuple[str, str]
+) -> None:
+    def app(environ: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+        start_response("200 OK", [field])
+        yield bytes(100_000)
+        if environ["PATH_INFO"] == "/late":
+            hear_of_a_write(fake)
+        yield b"."
+
+    url = serve(wsgi.Middleware(app, ["*"]))
+    for each in (caller, requests):
+        assert len(each.get(url).content) == 100_001
+        with pytest.raises((requests.RequestException, httpx.HTTPError)):
+            each.get(f"{url}/late")
+
+
+def hear_of_a_write(fake: Fake) -> None:
+    """Moves the session as a read or a callee does."""
+    with Session() as other:
+        fake.client.set("heard", "v")
+    Session.current().merge(other.export())
+
+
+def test_browsers_event_stream_may_read(fake: Fake, serve: Serve) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
+        start_response("200 OK", [("Content-Type", "text/event-stream")])
+        yield b"data: 480\n\n"
+        hear_of_a_write(fake)
+        yield b"data: 399\n\n"
+
+    assert requests.get(serve(wsgi.Middleware(app, ["*"]))).text.endswith("399\n\n")
+
+
+def test_crash_gives_a_browser_its_cookie(fake: Fake, serve: Serve) -> None:
+    def app(_: WSGIEnvironment, __: StartResponse) -> Iterable[bytes]:
+        fake.client.set("k", "v")
+        raise RuntimeError("after writing")
+
+    response = requests.get(serve(wsgi.Middleware(app, ["*"])))
+    assert response.status_code == 500
+    Session.current().merge(next(iter(response.cookies)).name.removeprefix("wp."))
+    assert fake.client.get("k") == b"v"
+
+
+def test_token_that_a_request_is_given_counts_too(fake: Fake, serve: Serve, caller: Any) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        start_response("200 OK", [])
+        return [value or b"stale" for value in fake.client.mget(["own", "given"])]
+
+    fake.client.set("own", "v")
+    with Session() as stored:
+        fake.client.set("given", "v")
+    assert caller.get(serve(wsgi.Middleware(app)), headers={HEADER: stored.export()}).text == "vv"
 
 
 def test_proxy_never_forwards_an_old_token(fake: Fake, serve: Serve, caller: Any) -> None:
@@ -119,6 +178,27 @@ def test_browsers_cookie_goes_beside_the_applications(fake: Fake, serve: Serve, 
 
     response = requests.get(serve(wsgi.Middleware(app, ["*"], cookies=cookies)))
     assert [cookie.name.split(".")[0] for cookie in response.cookies] == (["a", "wp"] if cookies else ["a"])
+
+
+@pytest.mark.parametrize(
+    ("method", "control", "shared"),
+    [
+        ("GET", "public", True),
+        ("GET", "max-age=0, s-maxage=60", True),
+        ("GET", "public, max-age=0", False),
+        ("GET", "public, no-store", False),
+        ("POST", "public, max-age=60", False),
+    ],
+)
+def test_only_a_shared_response_lacks_the_cookie(
+    fake: Fake, serve: Serve, method: str, control: str, shared: bool
+) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        fake.client.set("k", "v")
+        start_response("200 OK", [("Cache-Control", control)])
+        return []
+
+    assert ("set-cookie" not in requests.request(method, serve(wsgi.Middleware(app, ["*"]))).headers) == shared
 
 
 def test_crash_takes_a_broken_cookie_away(fake: Fake, serve: Serve) -> None:
@@ -212,6 +292,10 @@ def api(fake: Fake) -> fastapi.FastAPI:
     def dependency() -> None:
         pass
 
+    @app.get("/default-dependency", dependencies=[fastapi.Depends(unit_of_work)])
+    def default_dependency() -> None:
+        pass
+
     @app.get("/stream")
     def stream() -> StreamingResponse:
         async def chunks() -> AsyncIterator[str]:
@@ -228,7 +312,9 @@ def api(fake: Fake) -> fastapi.FastAPI:
 
 
 @pytest.mark.parametrize("nested", [False, True])
-@pytest.mark.parametrize("path", ["async", "thread", "conflict", "crash", "background", "dependency", "stream"])
+@pytest.mark.parametrize(
+    "path", ["async", "thread", "conflict", "crash", "background", "dependency", "default-dependency", "stream"]
+)
 def test_asgi_write_comes_back(fake: Fake, api: fastapi.FastAPI, path: str, nested: bool) -> None:
     async def call() -> httpx.Response:
         base = httpx.ASGITransport(asgi.Middleware(api) if nested else api, raise_app_exceptions=path != "crash")
@@ -239,6 +325,73 @@ def test_asgi_write_comes_back(fake: Fake, api: fastapi.FastAPI, path: str, nest
     assert response.status_code == {"conflict": 409, "crash": 500}.get(path, 200)
     assert path != "stream" or response.text == "begun refused"
     assert fake.client.get("k") == b"v"
+
+
+class Sent(list[asgi.Message]):
+    def __init__(self) -> None:
+        self.begun = asyncio.Event()
+
+
+def messages_of(app: fastapi.FastAPI, layers: int, sent: Sent) -> None:
+    """Serves GET /, behind so many layers of middleware that run it in a task of its own."""
+    for _ in range(layers):
+        app.middleware("http")(lambda request, call_next: call_next(request))
+
+    async def send(message: asgi.Message) -> None:
+        sent.append(message)
+        sent.begun.set()
+
+    scope = {"type": "http", "method": "GET", "path": "/", "query_string": b"", "headers": [(HEADER.encode(), b"new")]}
+    asyncio.run(asgi.Middleware(app)(scope, asyncio.Queue[asgi.Message]().get, send))
+
+
+@pytest.mark.parametrize("layers", [0, 1, 2])
+def test_asgi_stream_does_not_end_once_its_session_has_moved(fake: Fake, layers: int) -> None:
+    app, sent = fastapi.FastAPI(), Sent()
+
+    async def chunks() -> AsyncIterator[str]:
+        yield "begun"
+        await sent.begun.wait()
+        hear_of_a_write(fake)
+
+    app.get("/")(lambda: StreamingResponse(chunks()))
+    with fails("LATEWRITE"):
+        messages_of(app, layers, sent)
+    assert sent[-1]["more_body"]
+
+
+@pytest.mark.parametrize("layers", [0, 1, 2])
+def test_response_waits_for_a_dependency(fake: Fake, layers: int) -> None:
+    app, sent = fastapi.FastAPI(), Sent()
+
+    async def unit_of_work() -> AsyncIterator[None]:
+        yield
+        await asyncio.sleep(0.05)
+        await fake.async_client.set("k", "v")
+
+    app.get("/", dependencies=[fastapi.Depends(unit_of_work)])(lambda: "ok")
+    messages_of(app, layers, sent)
+    Session.current().merge(dict(sent[0]["headers"])[HEADER.encode()].decode())
+    assert fake.client.get("k") == b"v"
+
+
+@pytest.mark.parametrize(("layers", "as_parameter"), [(0, False), (0, True), (2, True)])
+def test_response_waits_for_no_background_task(fake: Fake, layers: int, as_parameter: bool) -> None:
+    def unit_of_work() -> Iterator[None]:
+        yield
+
+    app, sent = fastapi.FastAPI(dependencies=[fastapi.Depends(unit_of_work)]), Sent()
+
+    async def afterwards() -> None:
+        await asyncio.wait_for(sent.begun.wait(), 30)
+        await fake.async_client.set("k", "v")
+
+    def by_parameter(tasks: fastapi.BackgroundTasks) -> None:
+        tasks.add_task(afterwards)
+
+    app.get("/")(by_parameter if as_parameter else lambda: fastapi.Response(background=BackgroundTask(afterwards)))
+    messages_of(app, layers, sent)
+    assert sent[0]["status"] == 200 and not sent[-1].get("more_body")
 
 
 def test_websocket_runs_in_the_callers_session(fake: Fake) -> None:

@@ -22,16 +22,22 @@ MAX_HEADER_CHARS = 1024
 # Once a site has over 180 cookies, browsers keep 150, though not all need come with each request. They drop others
 # before the latest 30 of low priority.
 _FULL_JAR, _SAFE_TOKENS = 140, 30
-_SHARED_CACHE = re.compile("public|s-maxage", re.IGNORECASE)
+_CROSS_SITE = "; SameSite=None; Secure"
+_FOR_SHARED_CACHES = re.compile("public|s-maxage")
+_SHARED_LIFE, _NO_LIFE = re.compile('s-maxage="?0*[1-9]'), re.compile(r'max-?age="?0+\b')
+_NEVER_SHARED = re.compile(r"(private|no-store|no-cache)\s*(,|$)")
 
 
 class Browser:
     """The caller of a request that came without a token. A damaged cookie counts for nothing."""
 
-    def __init__(self, session: Session, header: str) -> None:
-        """Merges the tokens in a Cookie header. It fails with BADTOKEN if some may be missing."""
+    def __init__(self, session: Session, method: str, header: str, site: str | None) -> None:
+        """Merges the tokens in a Cookie header. It fails with BADTOKEN if some may be missing.
+
+        The site is the request's Sec-Fetch-Site.
+        """
         cookies = header.split(";")
-        self._session = session
+        self._session, self._method, self._site = session, method, site
         self._brought = [name[1] for name in map(_NAME.match, cookies) if name and is_whole(name[1])]
         if len(cookies) >= _FULL_JAR and len(self._brought) >= _SAFE_TOKENS:
             raise WaypointError(
@@ -43,22 +49,31 @@ class Browser:
             session.merge(token)
         session._in_cookies = True
 
-    def is_stuck(self) -> bool:
-        """Whether it has cookies that must be taken away."""
-        return self._session._broken and bool(self._brought)
+    def is_shared(self, response: Iterable[tuple[str, str]]) -> bool:
+        """Whether a CDN may give the response to others without asking again, so that no cookie may hold a token.
+
+        File servers say "public, max-age=0" by themselves, whatever the request did.
+        """
+        control = ",".join(value for name, value in response if name.lower() == "cache-control").lower()
+        meant = _FOR_SHARED_CACHES.search(control) and not _NEVER_SHARED.search(control)
+        lives = _SHARED_LIFE.search(control) or not _NO_LIFE.search(control)
+        return self._method in ("GET", "HEAD") and bool(meant and lives)
 
     def cookies(self, response: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """Headers that give it the session's tokens in place of those that it brought, or take a broken one's away."""
-        shared = any(name.lower() == "cache-control" and _SHARED_CACHE.search(value) for name, value in response)
-        if shared and not self._session._broken:
+        if self.is_shared(response) and not self._session._broken:
             return []
         current = [] if self._session._broken else self._session._branches()
         replaced = [token for token in self._brought if token not in current]
         given = [token for token in current if replaced or token not in self._brought]
         # Overlapping responses pick different ones, and so remove more between them.
         removed = random.SystemRandom().sample(replaced, min(len(replaced), _MAX_REMOVALS))
+        # Only a Secure cookie can come back with a POST from another site, such as a bank's. Browsers send
+        # Sec-Fetch-Site just to HTTPS and localhost, and one that refuses Secure there keeps the Lax cookie.
+        kinds = ["; SameSite=Lax", _CROSS_SITE] if self._site else ["; SameSite=Lax"]
+        kept = f"=1; Path=/; Max-Age={_SECONDS}; HttpOnly; Priority=Low"
         cookies = [
-            *(f"{token}=1; Path=/; Max-Age={_SECONDS}; HttpOnly; SameSite=Lax; Priority=Low" for token in given),
-            *(f"{token}=; Path=/; Max-Age=0" for token in removed),
+            *(token + kept + kind for token in given for kind in kinds),
+            *(f"{token}=; Path=/; Max-Age=0{_CROSS_SITE if self._site == 'cross-site' else ''}" for token in removed),
         ]
         return [("set-cookie", _PREFIX + cookie) for cookie in cookies]

@@ -1,14 +1,16 @@
 """The rules for tokens in HTTP, which the middleware and the transports share."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, MutableMapping
+from contextlib import contextmanager
 from fnmatch import fnmatchcase
+from typing import Any
 from weakref import WeakKeyDictionary
 
 from . import _scope
 from ._cookie import MAX_HEADER_CHARS, Browser
 from ._token import is_whole
 from .errors import WaypointError
-from .session import HEADER, Session
+from .session import HEADER, Session, token_in
 
 WITHHELD = "withheld: forward requests through waypoint.requests or waypoint.httpx"
 """The token that an application sees in its request's headers.
@@ -37,7 +39,7 @@ class EntryPoints:
 class Exchange:
     """A request that is being served. It fails with NOTOKEN or BADTOKEN if the request is to be refused."""
 
-    def __init__(self, token: str | None, entry_point: bool) -> None:
+    def __init__(self, method: str, token: str | None, entry_point: bool) -> None:
         outer = _scope.current()
         if token == WITHHELD and outer is not None and outer in _sent_with:
             # A request has one session, however many layers of middleware it passes.
@@ -54,11 +56,14 @@ class Exchange:
         self._arrived_with = self.session._export_to_caller()
         self._outermost = self.session is not outer
         self._browser: Browser | None = None
+        self._method = method
+        self._told: set[str] | None = None  # the tokens that have left, if the caller keeps them
+        self._subscription = False
 
-    def accept_cookies(self, cookies: str) -> None:
+    def accept_cookies(self, cookies: str, site: str | None) -> None:
         """Takes a caller that sent no token for a browser. It fails with BADTOKEN if the request is to be refused."""
         if self._token is None and self._outermost:
-            self._browser = Browser(self.session, cookies)
+            self._browser = Browser(self.session, self._method, cookies, site)
 
     def response_headers(self, headers: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """Adds the token, joined with any that the application relays from another service."""
@@ -68,20 +73,37 @@ class Exchange:
                 self.session._relay(value)
             else:
                 others.append((name, value))
-        token = self.session._export_to_caller()
+        told, token = set(self.session._branches()), self.session._export_to_caller()
         if not self._browser:
+            self._told = None if self._token is None else told
             return [*others, (HEADER, token)]
+        self._told = None if self.session._broken or self._browser.is_shared(others) else told
+        self._subscription = self._method == "GET" and is_event_stream(others)
         header = [(HEADER, token)] if len(token) <= MAX_HEADER_CHARS else []
         return [*others, *header, *self._browser.cookies(others)]
 
     def set_streaming(self, streaming: bool) -> None:
         """Neither WSGI nor the usual ASGI servers have trailers, so a caller that awaits a token has had its last."""
-        self.session._streaming = streaming and self._token is not None
+        if self._outermost:
+            self.session._streaming = streaming and self._told is not None
+
+    def check_end(self) -> None:
+        """Comes before the end of a body that has begun, and fails if the session has moved on since its header.
+
+        An EventSource reconnects however its stream ends, so it would not notice that.
+        """
+        told = None if self._subscription or self._method == "HEAD" or not self._outermost else self._told
+        if told is not None and not told.issuperset(self.session._branches()):
+            raise WaypointError(
+                "LATEWRITE",
+                "the session moved on after the response had begun, so the caller would never learn of it; use the "
+                "cache and other services before the first chunk, or inside `with Session.current().fork():`",
+            )
 
     def owes_token(self) -> bool:
         """Whether the caller would miss something if it got a response without a token."""
         if self._browser:
-            return self._browser.is_stuck()
+            return bool(self._browser.cookies([]))
         return self._token is not None and self.session._export_to_caller() != self._arrived_with
 
 
@@ -91,6 +113,26 @@ def plain_headers(body: bytes) -> list[tuple[str, str]]:
 
 def content_length(headers: Iterable[tuple[str, str]]) -> int | None:
     return next((int(value) for name, value in headers if name.lower() == "content-length" and value.isdigit()), None)
+
+
+def is_event_stream(headers: Iterable[tuple[str, str]]) -> bool:
+    return any(name.lower() == "content-type" and "text/event-stream" in value for name, value in headers)
+
+
+@contextmanager
+def carrying(session: Session, headers: MutableMapping[str, Any]) -> Iterator[None]:
+    """Joins the token to any that a request was given, while it is sent. It may be sent again in another session."""
+    given = headers.get(HEADER)
+    joined = session.fork()
+    if given not in (None, WITHHELD):
+        joined.merge(token_in({HEADER: given}))
+    headers[HEADER], headers["te"] = joined.export(), "trailers"
+    try:
+        yield
+    finally:
+        del headers[HEADER]
+        if given is not None:
+            headers[HEADER] = given
 
 
 def merge_response(session: Session, status: int, token: str | None) -> None:

@@ -4,9 +4,10 @@ import math
 from collections.abc import Awaitable, Callable, Iterable, MutableMapping
 from typing import Any
 
-from ._http import WITHHELD, EntryPoints, Exchange, content_length, plain_headers
+from . import _fastapi
+from ._http import WITHHELD, EntryPoints, Exchange, content_length, is_event_stream, plain_headers
 from .errors import WaypointError
-from .session import HEADER, token_in
+from .session import HEADER, copies_of, token_in
 
 Message = MutableMapping[str, Any]
 Receive = Callable[[], Awaitable[Message]]
@@ -20,6 +21,9 @@ class Middleware:
     A request with a bad token, or with none, gets 400 Bad Request. Only one that matches an entry point, such as
     "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
     cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
+
+    The token leaves with the first chunk. A cache write after that fails with LATEWRITE. After a read, or a call to
+    another service, the response is broken off at its end with that error, unless it is a browser's event stream.
     """
 
     def __init__(self, app: Application, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:
@@ -30,11 +34,12 @@ class Middleware:
             await self._app(scope, receive, send)
             return
         headers = _decode(scope["headers"])
-        entry_point = self._entry_points.match(scope.get("method", "GET"), scope["path"])
+        method = scope.get("method", "GET")
         try:
-            exchange = Exchange(token_in(headers), entry_point)
+            exchange = Exchange(method, token_in(headers), self._entry_points.match(method, scope["path"]))
             if self._cookies:
-                exchange.accept_cookies(";".join(value for name, value in headers if name.lower() == "cookie"))
+                site = next(iter(copies_of("sec-fetch-site", headers)), None)
+                exchange.accept_cookies(";".join(copies_of("cookie", headers)), site)
         except WaypointError as error:
             if scope["type"] == "websocket":
                 await send({"type": "websocket.close", "code": 1008, "reason": error.code})
@@ -43,7 +48,7 @@ class Middleware:
             return
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
-        response = _Response(exchange, send)
+        response = _Response(exchange, scope, send)
         try:
             with exchange.session:
                 await self._app(scope, receive, response.send)
@@ -51,7 +56,10 @@ class Middleware:
             # A 500 from further out would lack the token.
             if scope["type"] == "http" and not response.begun and exchange.owes_token():
                 await _answer(response.send, 500, b"Internal Server Error\n")
+            await response.finish()
             raise
+        else:
+            await response.finish()
         finally:
             scope["headers"] = _encode(headers)
             exchange.set_streaming(False)
@@ -60,34 +68,54 @@ class Middleware:
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, send: Send) -> None:
-        self._exchange, self._send = exchange, send
+    def __init__(self, exchange: Exchange, scope: Message, send: Send) -> None:
+        self._exchange, self._scope, self._send = exchange, scope, send
         self._held: Message | None = None
+        self._end: list[Message] = []  # the end of the body, while it waits for the application to return
         self._bytes_left = math.inf
+        self._complete = False
         self.begun = False
 
     async def send(self, message: Message) -> None:
-        if message["type"] == "http.response.start":
+        if self._end:
+            self._end.append(message)
+        elif message["type"] == "http.response.start":
             headers = _decode(message.get("headers", ()))
             self._held, self._bytes_left = {**message, "headers": _encode(headers)}, content_length(headers) or math.inf
             # The client of an event stream waits for the header, and the first event may be long in coming.
-            if any(name.lower() == "content-type" and "text/event-stream" in value for name, value in headers):
+            if is_event_stream(headers):
                 await self._release(streaming=True)
         elif message["type"] in ("websocket.accept", "websocket.http.response.start"):
             await self._send(self._with_token(message))
-        elif message["type"] == "http.response.body":
-            self._bytes_left -= len(message.get("body", b""))
-            await self._release(streaming=message.get("more_body", False) and self._bytes_left > 0)
+        elif message["type"] not in ("http.response.body", "http.response.pathsend") or self._complete:
+            await self._release(streaming=False)
             await self._send(message)
         else:
+            self._bytes_left -= len(message.get("body", b""))
+            if message.get("more_body", False) and self._bytes_left > 0:
+                await self._release(streaming=True)
+                await self._send(message)
+                return
+            self._exchange.set_streaming(False)
+            self._end, self._complete, self.begun = [message], True, True
+            if not _fastapi.is_unfinished(self._scope):
+                await self.finish()
+
+    async def finish(self) -> None:
+        end, self._end = self._end, []
+        if end and not self._held:
+            self._exchange.check_end()
+        for message in end:
             await self._release(streaming=False)
             await self._send(message)
 
     async def _release(self, streaming: bool) -> None:
-        self._exchange.set_streaming(streaming)
-        if self._held:
-            start, self._held, self.begun = self._held, None, True
-            await self._send(self._with_token(start))
+        start, self._held = self._held and self._with_token(self._held), None
+        # Behind other middleware, a background task may begin before the body has come this far.
+        self._exchange.set_streaming(streaming and not _fastapi.takes_background_tasks(self._scope))
+        if start:
+            self.begun = True
+            await self._send(start)
 
     def _with_token(self, message: Message) -> Message:
         return {**message, "headers": _encode(self._exchange.response_headers(_decode(message.get("headers") or ())))}

@@ -21,11 +21,12 @@ def install() -> None:
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
     session = _scope.current()
-    if session is None or _may_be_chord_callback(headers.get("id")):
-        for name in [name for name in headers if name.lower() == HEADER]:
-            del headers[name]
-    else:
-        headers[HEADER] = session.export()
+    # A token that the sender gives counts too, as when an outbox relays one that it has stored.
+    token = token_in([*headers.items(), (HEADER, session and session.export())])
+    for name in [name for name in headers if name.lower() == HEADER]:
+        del headers[name]
+    if token and not _may_be_chord_callback(headers.get("id")):
+        headers[HEADER] = ".".join(dict.fromkeys(token.split(".")))
 
 
 def _may_be_chord_callback(task_id: str | None) -> bool:
@@ -35,7 +36,10 @@ def _may_be_chord_callback(task_id: str | None) -> bool:
 
 
 def _enter(task: Any, **_: Any) -> None:
-    task.request.waypoint_session = _scope.current() if task.request.is_eager else _session_of(task.request)
+    session, senders = _session_of(task.request), _scope.current() if task.request.is_eager else None
+    if session and senders:
+        senders.merge(session.export())
+    task.request.waypoint_session = senders or session
     _scope.enter(task.request.waypoint_session)
 
 

@@ -11,7 +11,7 @@ from typing import Any
 
 import httpx
 
-from ._http import merge_response, merge_trailer
+from ._http import carrying, merge_response, merge_trailer
 from ._io import finish
 from .client import AsyncClient, Client
 from .errors import WaypointError
@@ -25,9 +25,9 @@ class Transport(httpx.BaseTransport):
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         session = Session.current()
         finish(self._cache._commands.compact(session))
-        request.headers[HEADER] = session.export()
         request.extensions = {**request.extensions, "trace": _Tapper(request).trace}
-        response = self._base.handle_request(request)
+        with carrying(session, request.headers):
+            response = self._base.handle_request(request)
         try:
             _receive(session, response)
         except WaypointError:
@@ -47,9 +47,9 @@ class AsyncTransport(httpx.AsyncBaseTransport):
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
         session = Session.current()
         await self._cache._commands.compact(session)
-        request.headers[HEADER] = session.export()
         request.extensions = {**request.extensions, "trace": _Tapper(request).async_trace}
-        response = await self._base.handle_async_request(request)
+        with carrying(session, request.headers):
+            response = await self._base.handle_async_request(request)
         try:
             _receive(session, response)
         except WaypointError:

@@ -5,7 +5,7 @@ from typing import Any
 import requests
 from requests.adapters import HTTPAdapter
 
-from ._http import merge_response, merge_trailer
+from ._http import carrying, merge_response, merge_trailer
 from ._io import finish
 from .client import Client
 from .errors import WaypointError
@@ -39,8 +39,8 @@ class Adapter(HTTPAdapter):
     def send(self, request: requests.PreparedRequest, *args: Any, **kwargs: Any) -> requests.Response:
         current = Session.current()
         finish(self._cache._commands.compact(current))
-        request.headers[HEADER] = current.export()
-        response = super().send(request, *args, **kwargs)
+        with carrying(current, request.headers):
+            response = super().send(request, *args, **kwargs)
         try:
             merge_response(current, response.status_code, response.headers.get(HEADER))
         except WaypointError:

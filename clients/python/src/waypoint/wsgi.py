@@ -1,5 +1,6 @@
 """Middleware for WSGI applications, such as Django's and Flask's."""
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
@@ -17,6 +18,9 @@ class Middleware:
     A request with a bad token, or with none, gets 400 Bad Request. Only one that matches an entry point, such as
     "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
     cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
+
+    The token leaves with the first chunk. A cache write after that fails with LATEWRITE. After a read, or a call to
+    another service, the response is broken off at its end with that error, unless it is a browser's event stream.
     """
 
     def __init__(self, app: WSGIApplication, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:
@@ -24,10 +28,11 @@ class Middleware:
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
+        method = environ["REQUEST_METHOD"]
         try:
-            exchange = Exchange(environ.get(_ENVIRON_KEY), self._entry_points.match(environ["REQUEST_METHOD"], path))
+            exchange = Exchange(method, environ.get(_ENVIRON_KEY), self._entry_points.match(method, path))
             if self._cookies:
-                exchange.accept_cookies(environ.get("HTTP_COOKIE", ""))
+                exchange.accept_cookies(environ.get("HTTP_COOKIE", ""), environ.get("HTTP_SEC_FETCH_SITE"))
         except WaypointError as error:
             body = f"{error}\n".encode()
             start_response("400 Bad Request", plain_headers(body))
@@ -48,6 +53,7 @@ class _Response:
         self._exchange, self._start_response = exchange, start_response
         self._head: tuple[str, list[tuple[str, str]]] | None = None
         self._released = False  # the header has been passed on
+        self._bytes_left = math.inf
         self.body: Iterable[bytes] = ()
 
     def start(self, status: str, headers: list[tuple[str, str]], exc_info: Any = None) -> Callable[[bytes], object]:
@@ -61,12 +67,13 @@ class _Response:
         try:
             for chunk in self._chunks():
                 if self._released or (chunk and not self._is_short()):
-                    self._release()
-                    yield chunk
+                    yield self._pass(chunk)
                 else:
                     held.append(chunk)
         except Exception as error:
             yield from self.fail(error)
+        if self._released and self._bytes_left > 0:
+            self._exchange.check_end()
         self._release()
         if any(held):
             yield b"".join(held)
@@ -97,9 +104,7 @@ class _Response:
             chunks = iter(self.body)
         while True:
             with self._exchange.session:
-                self._exchange.set_streaming(self._released)
                 chunk = next(chunks, None)
-                self._exchange.set_streaming(False)
             if chunk is None:
                 return
             yield chunk
@@ -115,8 +120,18 @@ class _Response:
             status, headers = self._head
             self._write = self._start_response(status, self._exchange.response_headers(headers))
             self._released = True
+            length = 0 if status.startswith(("204", "304")) else content_length(headers)
+            self._bytes_left = math.inf if length is None else length
+
+    def _pass(self, chunk: bytes) -> bytes:
+        """Comes before each part of a body that is not held."""
+        if self._released and 0 < self._bytes_left <= len(chunk):
+            self._exchange.check_end()
+        self._release()
+        self._bytes_left -= len(chunk)
+        self._exchange.set_streaming(True)
+        return chunk
 
     def _write_now(self, data: bytes) -> None:
-        self._release()
+        self._pass(data)
         self._write(data)
-        self._exchange.set_streaming(True)
