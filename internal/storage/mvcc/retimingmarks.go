@@ -1,0 +1,73 @@
+package mvcc
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// An atomic write may change a key's TTL in place of its value. Its version is then the ID
+// of a retiming, and the key keeps its own. So such a mark leaves the history in the join
+// that settles that retiming, or a later one. It has no dot, since a retiming is no rival to a fill.
+
+// noDot stands in a retiming's mark where another has the time of its dot.
+const noDot stamp.Time = 1
+
+// RetimingRecord is Record for a key whose TTL is to change.
+func (m Mark) RetimingRecord() Record {
+	return Record{Flags: Dead, History: heldMark{Mark: m, at: noDot}.appendTo(nil)}
+}
+
+func (m heldMark) retimes() bool { return m.at == noDot }
+
+// afterRetimings drops the marks of two joined retimings, and those that the winner outdoes. A mark
+// above one of a new version may be for that version, which the winner is not. It may change ms.
+func (ms marks) afterRetimings(winner, a, b stamp.Version) marks {
+	return slices.DeleteFunc(ms, func(m heldMark) bool {
+		if !m.retimes() {
+			winner = stamp.Version{}
+			return false
+		}
+		return m.Version == a || m.Version == b || m.Version.Less(winner)
+	})
+}
+
+// Outline returns a copy of r without its value, its expiry or its marks. It is what a
+// retiming repeats, and what orders r among the records of its key.
+func Outline(r *Record) *Record {
+	retiming, rest := cutRetiming(r.History)
+	for more := true; more; {
+		_, rest, more = cutMark(rest)
+	}
+	return &Record{Version: r.Version, Flags: r.Flags, History: append(retiming.appendTo(nil), rest...)}
+}
+
+// OutlineOf returns the outline of what Find gave for a view. A fill that has a rival has
+// none, since no retiming brings it back.
+func (s *Store) OutlineOf(hash uint64, key []byte, shown Record, e *Entry, view *View) *Record {
+	if e != nil {
+		shown.History = e.Original().History
+	}
+	if shown.Flags == Dead|Filled {
+		if settled, _ := s.settled.Get(hash, key); s.chains.get(hash).spoilt(key, &shown, &settled, view) {
+			return nil
+		}
+	}
+	return Outline(&shown)
+}
+
+// Supersedes reports whether a read must show a retiming, r, in place of a record.
+func Supersedes(r, shown *Record) bool {
+	if r.Version != shown.Version {
+		return shown.Version.Less(r.Version)
+	}
+	return retimingOf(shown).Less(retimingOf(r))
+}
+
+// AppliedAs returns the version of the atomic write that gives a key this record.
+func AppliedAs(r *Record) stamp.Version {
+	if id := retimingOf(r); id.Time != 0 {
+		return id
+	}
+	return r.Version
+}
