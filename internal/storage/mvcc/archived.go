@@ -28,7 +28,7 @@ func (tombstoneRules) Join(a, b Record) Record {
 }
 
 // pinned is the memory of the tombstones that must stay in the table for their keys'
-// entries or marks. Without it, every step of reclaiming would look at them all in vain.
+// entries. Without it, every step of reclaiming would look at them all in vain.
 type pinned struct {
 	// bytes is what the last pass found, which ended when Limits.Expired was at.
 	// Passing is what the one under way has found.
@@ -39,9 +39,9 @@ type pinned struct {
 // archivableBytes returns about the memory that moving tombstones to disk would free.
 func (s *Store) archivableBytes() int64 {
 	if s.Limits.Expired >= s.pinned.at+sweepEvery {
-		return s.deadBytes
+		return s.deadBytes - s.markedBytes
 	}
-	return max(s.deadBytes-s.pinned.bytes, 0)
+	return max(s.deadBytes-s.markedBytes-s.pinned.bytes, 0)
 }
 
 // archiveSome moves tombstones to disk, and returns the bytes of memory that frees.
