@@ -26,7 +26,7 @@
 //	any other call            op, entry, progress; view for a read, write for a write
 //	whether a call may begin  admission, arrival, cutquery, pause
 //	reaching a replica        forward, brief, route, hedge, trips, deadline, outage, far
-//	atomic writes             atomic, atomicretime, marks, finisher
+//	atomic writes             atomic, atomicretime, marks, trials, finisher
 //	other commands            count, fill, lease, retime, retain, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
 //	the regional cut          cut, cutshards, cutpoll, cuthold, watermarks
