@@ -22,6 +22,8 @@ Plain calls from outside turned to a scope's second region as soon as the first 
 
 A read that a hidden write would change goes by a poll that was sent after it came. Answers carry the poll's time, so polls may overlap. The write is shown if one replica of every shard has its past. Only that read's view is raised so far; the cut still takes two.
 
+Listings had the same flaw, and went by their own replica's watermark. Outside scopes they now take any local write, since it began only once some replica had its past (`TestACountHasAWriteWhosePastOneReplicaHas`).
+
 A plain read from outside a scope waits for a hidden write, and gets `TRYAGAIN` if that takes too long. So do `EXPIRE` and `DEL`. A plain `SET` does not, so it can always replace such a write.
 
 Plain calls stay with the first region, and get `TRYAGAIN`, until it is retired.

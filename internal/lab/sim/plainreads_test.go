@@ -102,3 +102,17 @@ func TestAPlainReadFromOutsideAScopeWaitsForNoMark(t *testing.T) {
 		w.runFor(second)
 	})
 }
+
+func TestACountHasAWriteWhosePastOneReplicaHas(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.set(w.regions[1][0], 0, newSession())
+		w.runFor(second)
+		first, mend := w.regions[0][0], w.cutBetween(w.regions[0][1:], w.regions[1])
+		moved := w.set(first, 1, w.set(w.regions[1][0], 0, newSession()))
+		w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: moved})
+		if count := w.await(w.regions[0][1], &node.Op{Kind: node.Count, Plain: true}); count.Err != nil || count.Cursor != 2 {
+			w.failf("%d keys were counted: %v", count.Cursor, count.Err)
+		}
+		mend()
+	})
+}

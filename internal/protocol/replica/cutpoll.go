@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/cut"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -75,14 +76,20 @@ func (s *Replica) hidesWithin(keys [][]byte, view *mvcc.View, deps *stamp.Vector
 }
 
 // arrived returns how far the view will reach once the cut has caught up. A cut that
-// the horizon has caught up with stands still, and will not.
+// the horizon has caught up with stands still, and will not. A write outside scopes began only
+// once some replica of the region had its past, though this one may not have it yet.
 func (s *Replica) arrived(view *mvcc.View) stamp.Vector {
 	arrived, arrivals := view.At, s.arrivals()
-	for r, cut := range s.env.Cut {
-		if cut == 0 || cut != s.store.Horizon[r] {
+	for r := range s.otherRegions {
+		switch cut := s.env.Cut[r]; {
+		case cut != 0 && cut == s.store.Horizon[r]:
+		case s.regions == topology.Everywhere:
+			arrived[r] = stamp.Never
+		default:
 			arrived[r] = max(arrived[r], arrivals[r])
 		}
 	}
+	s.env.Clamp(&arrived)
 	return arrived
 }
 
