@@ -12,7 +12,7 @@ A third region, outside the scope and nearer to the dead one, had heard it for 2
 
 With each watermark that goes to an outside region go `Tidings` of the scopes' shards on the same node: their positions, branches and watermark, and no key. The stream's watermark goes no further than they do. An outside region passes them on when a region of the scope reports that it misses the origin, and ahead of each poll of a retired one. A replica that has exactly those positions takes the watermark.
 
-A scope that was being written is covered otherwise. Outside regions [hold their floor back](a-scopes-dead-region.md) to what it has, and the final time now need only cover floors, not cuts. So the dead region's history ends where the scope's copy of it does.
+A scope that was being written is covered otherwise. Outside regions [hold their floor back](a-scopes-dead-region.md) to what it has, and the final time now need only cover floors, not cuts. So the dead region's history ends where the scope's copy of it does. **A wrong guess:** that floors were all. A plain read of a visitor's write looks as far as the cut, and the simulator gave its session `LOST` in 1 of 8,000 schedules. The final time also covers such views.
 
 Between a retirement and its seal nobody takes them, since aggregators must all find the same final time.
 

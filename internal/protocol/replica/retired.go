@@ -35,6 +35,14 @@ func (e *Env) Seal(seals *wire.Seals) {
 	e.Clamp(&e.Cut)
 }
 
+// StopAtViewed keeps a fresh read from looking further than any has, for each region whose
+// final time is being found. That must cover what was shown, and so that must stand still.
+func (e *Env) StopAtViewed(furthest, view *stamp.Vector) {
+	for r := range regionsIn(e.Retired &^ e.Sealed) {
+		furthest[r] = min(furthest[r], max(view[r], e.Viewed[r]))
+	}
+}
+
 // poll is one round of asking the shard's replicas about a retired region.
 type poll struct {
 	at stamp.Time
@@ -67,7 +75,7 @@ func (s *Replica) extent(r stamp.Region) wire.Extent {
 	// rest for whole, or its aggregator would find a later final time.
 	watermark := s.watermark
 	s.env.Clamp(&watermark)
-	extent := wire.Extent{Watermark: watermark[r], Shown: max(s.env.Floor()[r], s.store.Horizon[r])}
+	extent := wire.Extent{Watermark: watermark[r], Shown: max(s.env.Floor()[r], s.env.Viewed[r], s.store.Horizon[r])}
 	if low := s.gap.Low[r]; low != 0 {
 		extent.Gap = stamp.Interval{From: low, To: s.gap.High[r]}
 	} else if s.gapOrigins()&^s.liveRemotes() != 0 {
