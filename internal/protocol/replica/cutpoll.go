@@ -41,6 +41,7 @@ func (s *Replica) awaitsPoll(req *wire.Request, view *mvcc.View, waited stamp.Ti
 	}
 	arrived.Limit(&coming)
 	if s.hidesWithin(req.Keys, view, &arrived) {
+		s.env.Viewed.Merge(&arrived)
 		if view.At = arrived; !s.hidesWithin(req.Keys, view, &coming) {
 			return false
 		}
@@ -66,6 +67,7 @@ func (s *Replica) mayArrive(req *wire.Request, view *mvcc.View) stamp.Vector {
 		}
 	}
 	s.env.Clamp(&coming)
+	s.env.StopAtViewed(&coming, &view.At)
 	return coming
 }
 
