@@ -138,7 +138,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   let held: Head | undefined;
   let sending = false;
   let sentToken: string | undefined;
-  let trailers: Field[] = [];
+  let trailers: Record<string, unknown> = {};
+  let ended = false;
   let ending: Ending | undefined;
   let owed: string[] | undefined;
 
@@ -176,8 +177,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   Object.defineProperty(response, "headersSent", { configurable: true, get: () => held !== undefined || sentToken !== undefined });
 
   response.addTrailers = (fields) => {
-    // In a list of pairs, Node takes one value for each.
-    trailers = takeTokens(fields, session).flatMap(([name, value]) => valuesOf(value).map((one): Field => [name, one]));
+    trailers = {}; // HTTP/2 takes no list
+    for (const [name, value] of takeTokens(fields, session)) trailers[name] = Object.hasOwn(trailers, name) ? [trailers[name], value].flat() : value;
     addTrailers(trailers);
   };
 
@@ -187,12 +188,14 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     response[method] = (...args: unknown[]) => {
       sending = true;
       if (held) sendHead(held);
-      if (response.writableEnded) return send(...args);
+      if (ended) return send(...args); // in HTTP/2 and in Fastify's `inject`, `end` calls `write`
       if (method === "write") {
         if (sentToken === undefined && isChunk(args[0])) response.writeHead(response.statusCode);
         if (ending) return ending.write(write, args) as never;
-      } else if (method === "end" && sentToken !== undefined) {
-        if (sentToken !== session.exportToCaller()) addTrailers([...trailers, [HEADER, session.exportToCaller()]]);
+      } else if (method === "end") {
+        const token = session.exportToCaller();
+        if (sentToken !== undefined && sentToken !== token) addTrailers({ ...trailers, [HEADER]: token });
+        ended = true;
         ending?.end(write, owed ?? session.tokens());
       }
       return send(...args);

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { once } from "node:events";
 import { request as forward, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";
+import http2 from "node:http2";
 import { connect, createServer, type AddressInfo, type Socket } from "node:net";
 import { text } from "node:stream/consumers";
 import { setImmediate as later } from "node:timers/promises";
@@ -339,4 +340,25 @@ inSession("only a response that a CDN may share lacks the cookie", async (t) => 
   const hasCookie = async (method: string, control: string) => (await fetch(url, { method, headers: { control } })).headers.has("set-cookie");
   for (const control of ["public", "max-age=0, s-maxage=60"]) assert.deepEqual([await hasCookie("GET", control), await hasCookie("POST", control)], [false, true]);
   for (const control of ["public, max-age=0", "public, no-store"]) assert.ok(await hasCookie("GET", control), control);
+});
+
+inSession("in HTTP/2 a body is whole, and a late call gives a trailer or an error", async (t) => {
+  const listener = carry(async (request, response) => {
+    response.setHeader("content-length", 2);
+    if (request.url === "/") return response.end("ok");
+    response.write("ok");
+    response.addTrailers({ sum: "42" });
+    await write("w1");
+    response.end();
+  });
+  const server = http2.createServer(listener as () => void).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const connection = http2.connect(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  t.after(() => (connection.destroy(), server.close()));
+  const get = (path: string, fields = {}) => connection.request({ ":path": path, [HEADER]: "new", ...fields });
+  assert.equal(await text(get("/")), "ok");
+  await assert.rejects(text(get("/late")));
+  const stream = get("/late", { te: "trailers" });
+  const [[trailers], body] = await Promise.all([once(stream, "trailers"), text(stream)]);
+  assert.deepEqual([body, trailers.sum, trailers[HEADER]], ["ok", "42", tokenOf("w1")]);
 });
