@@ -123,5 +123,5 @@ var errEarly = fmt.Errorf("%w the message's time is ahead of this server's clock
 // that as it does its own, but the same ID will soon be good.
 func (n *admission) isEarly(op *Op) bool {
 	lead := op.ID.Time - n.env.Now
-	return op.FixedVersion && lead > idLead && lead <= farFuture
+	return op.FixedVersion && lead > idLead && (lead <= farFuture || n.clock.MayLeapTo(op.ID.Time))
 }
