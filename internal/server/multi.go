@@ -13,8 +13,8 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// multi is an open transaction. Its sets and deletes become one atomic write, which takes
-// in the expiries of those keys, and any that have passed. Any other is made afterwards, by itself.
+// multi is an open transaction. Its sets and deletes become one atomic write, and so do
+// its expiries. That of a key which it does not write repeats the key's value.
 // A transaction of nothing but EXISTS is one snapshot.
 type multi struct {
 	queue       []queued
@@ -50,10 +50,11 @@ const (
 )
 
 var (
-	errNestedMulti = errors.New("ERR MULTI calls can not be nested")
-	errAborted     = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
-	errLongMulti   = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
-	errMixedMulti  = refusal("EXISTS with writes in one MULTI", readsThenWrites)
+	errNestedMulti   = errors.New("ERR MULTI calls can not be nested")
+	errAborted       = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
+	errLongMulti     = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
+	errLargeExpiries = fmt.Errorf("ERR the values whose TTLs a transaction changes count towards its limit of %d bytes", keyspace.MaxValueBytes)
+	errMixedMulti    = refusal("EXISTS with writes in one MULTI", readsThenWrites)
 )
 
 func (c *plainSession) openMulti([][]byte) error {
@@ -163,37 +164,82 @@ func (c *plainSession) exec([][]byte) error {
 	return nil
 }
 
-// execWrites returns an error only if no step has succeeded in changing anything. The
-// failure of a later step is that command's own reply, as in Redis.
+// execWrites makes all of the commands or none.
 func (c *plainSession) execWrites(queue []queued) error {
 	plan := planWrites(queue, c.host.Now())
+	var err error
+	if len(plan.changes) == 0 && len(plan.expiries) == 1 {
+		plan.counts[0], err = c.write(&queue[0], false)
+	} else {
+		err = c.execPlan(plan, queue)
+	}
+	if err != nil {
+		return err
+	}
+	c.out = resp.AppendArray(c.out, len(queue))
+	for i := range queue {
+		c.answerWrite(&queue[i], plan.counts[i], nil)
+	}
+	return nil
+}
+
+// execPlan reads the values that the plan's expiries apply to, and writes it.
+func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	// An expiry of a key that is written afterwards leaves nothing but its reply.
-	var lone []int
+	var keys [][]byte
+	lives := map[string]lifetime{}
 	for _, i := range plan.expiries {
 		q := &queue[i]
-		if !plan.has(q.changes[0].Key) {
-			lone = append(lone, i)
+		if key := q.changes[0].Key; !plan.has(key) {
+			keys, lives[string(key)] = append(keys, key), q.life
 		} else if err := c.inspect(keysOf(q.changes), func(r []node.Result) { plan.pretend(i, q, &r[0]) }); err != nil {
 			return err
 		}
 	}
-	if err := plan.write(c); err != nil {
+	if len(keys) == 0 {
+		return plan.write(c)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	return c.withOutlines(keys, func(found []node.Result) error {
+		for _, i := range plan.expiries {
+			if at, lone := slices.BinarySearchFunc(keys, queue[i].changes[0].Key, bytes.Compare); lone {
+				plan.pretend(i, &queue[i], &found[at])
+			}
+		}
+		for i, key := range keys {
+			life := lives[string(key)]
+			if change, changes := found[i].Retimed(key, life.ttl, life.deadline); changes {
+				plan.changes = append(plan.changes, change)
+			}
+		}
+		return plan.write(c)
+	})
+}
+
+// withOutlines calls then with all that an atomic write needs to change the keys' TTLs.
+func (c *plainSession) withOutlines(keys [][]byte, then func([]node.Result) error) error {
+	r := plain(node.Get, keys...)
+	r.Outlines = true
+	if err := c.step(r); err != nil {
 		return err
 	}
-	failures := map[int]error{}
-	for turn, i := range lone {
-		q := &queue[i]
-		err := c.retime(q.changes[0].Key, q.life, 1, func(r *node.Result) { plan.counts[i] = q.life.changes(r.Found, r.Expires != 0) })
-		if err != nil && turn == 0 && len(plan.changes) == 0 {
+	if size := r.Withheld; size > keyspace.MaxValueBytes {
+		return errLargeExpiries
+	} else if size > 0 {
+		if err := c.reserve(size); err != nil {
 			return err
 		}
-		failures[i] = err
+		defer c.release(size)
+		r.free()
+		r = plain(node.Get, keys...)
+		r.Outlines, r.MaxValue, r.Transfer = true, keyspace.MaxValueBytes, size
+		if err := c.step(r); err != nil {
+			return err
+		}
 	}
-	c.out = resp.AppendArray(c.out, len(queue))
-	for i := range queue {
-		c.answerWrite(&queue[i], plan.counts[i], failures[i])
-	}
-	return nil
+	defer r.free()
+	return then(r.Results)
 }
 
 func (c *plainSession) answerWrite(q *queued, count int64, err error) {
@@ -232,7 +278,7 @@ type writePlan struct {
 	firstDeletes []struct{ command, change int }
 	// expiries are the commands that change the TTL of a key which no earlier one wrote.
 	expiries []int
-	// expiring says, of keys whose expiries are only pretended, whether the last left a TTL.
+	// expiring says, of the keys of those, whether the last left a TTL.
 	expiring map[string]bool
 }
 
@@ -254,7 +300,7 @@ func planWrites(queue []queued, now stamp.Time) *writePlan {
 	return p
 }
 
-// pretend gives the ith command, an expiry, the reply that it would get if it were made.
+// pretend gives the ith command, an expiry, the reply that it would get if it were made by itself.
 func (p *writePlan) pretend(i int, q *queued, stored *node.Result) {
 	key := string(q.changes[0].Key)
 	expires, pretended := p.expiring[key]

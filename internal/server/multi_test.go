@@ -30,19 +30,41 @@ func TestATransactionWhoseWriteIsRefusedChangesNoExpiry(t *testing.T) {
 	}
 }
 
-func TestAnExpiryThatFailsAfterTheWriteHasItsOwnError(t *testing.T) {
-	c := start(t).dial()
-	for got := "-TIMEOUT"; ranOutOfTime(got); {
-		for _, command := range []string{"MULTI", "PERSIST " + keyspace.ReservedPrefix + "k", "SET k v"} {
-			c.Expect(command, "+")
+// transact returns the reply to EXEC, once that has not run out of time.
+func transact(c *resptest.Conn, commands ...string) (got string) {
+	for got = "-TIMEOUT"; ranOutOfTime(got); got = resptest.Text(c.Reply()) {
+		c.Expect("MULTI", "+OK")
+		for _, command := range commands {
+			c.Expect(command, "+QUEUED")
 		}
 		c.Send("EXEC\n")
-		got = resptest.Text(c.Reply())
-		if !ranOutOfTime(got) && (!strings.HasPrefix(got, "*[-ERR keys that") || !strings.HasSuffix(got, " +OK]")) {
-			t.Errorf("got %s", got)
-		}
 	}
-	c.Expect("GET k", "$v")
+	return got
+}
+
+func TestATransactionWhoseExpiryIsRefusedWritesNothing(t *testing.T) {
+	c := start(t).dial()
+	if got := transact(c, "PERSIST "+keyspace.ReservedPrefix+"k", "SET k v"); !strings.HasPrefix(got, "-ERR keys that") {
+		t.Errorf("got %s", got)
+	}
+	c.Expect("GET k", "_")
+}
+
+func TestATransactionChangesTheTTLsOfLargeValuesOrNothing(t *testing.T) {
+	c := start(t).dial()
+	value := strings.Repeat("v", keyspace.MaxValueBytes/3)
+	for _, key := range []string{"a", "b", "c", "d"} {
+		c.Expect("SET "+key+" "+value, "+OK")
+	}
+	if got := transact(c, "EXPIREAT a 4000000000", "EXPIREAT b 4000000000", "EXPIRE none 5", "SET k v"); got != "*[:1 :1 :0 +OK]" {
+		t.Errorf("got %s", got)
+	}
+	if got := transact(c, "PERSIST a", "PERSIST b", "EXPIRE c 5", "EXPIRE d 5", "DEL k"); !strings.HasPrefix(got, "-ERR the values whose") {
+		t.Errorf("got %s", got)
+	}
+	for command, want := range map[string]string{"PEXPIRETIME a": ":4000000000000", "GET b": "$" + value, "TTL c": ":-1", "GET k": "$v"} {
+		c.Expect(command, want)
+	}
 }
 
 func TestADeadlineThatHasPassedDeletesAnAbsentKey(t *testing.T) {

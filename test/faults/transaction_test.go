@@ -18,7 +18,7 @@ func TestARefusedTransactionLeavesNothingToSee(t *testing.T) {
 	for _, victim := range group[1:] {
 		r.fault("kill", victim)
 	}
-	for _, write := range []string{"WP.ATOMIC new ID * SET " + fares[0] + " 455 SET hold 12B"} {
+	for _, write := range []string{"WP.ATOMIC new ID * SET " + fares[0] + " 455 SET hold 12B", "MULTI,SET " + fares[1] + " 455,EXPIRE hold 600,EXEC"} {
 		for command := range strings.SplitSeq(write, ",") {
 			_, err := c.Do(patience, strings.Fields(command)...)
 			r.must(err)
