@@ -28,6 +28,7 @@ func (n *forwarding) noteOutage(op *Op, p *part) {
 	if hopeful && n.waiting < crowdInVain || p.done || !p.exhausted || !n.lacksQuorum(*p) {
 		return
 	}
+	n.noteRefuser(op, p)
 	o := n.outages[p.shard]
 	if o == nil {
 		o = &outage{refusal: fmt.Errorf("%w no replica of shard %d is serving, on %s; nothing was done", ErrTryAgain, p.shard, n.holderNames(p.shard))}
