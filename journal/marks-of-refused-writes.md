@@ -16,6 +16,8 @@ Marked keys wait in a heap, by the time at which they are due. A tombstone with 
 
 The marks themselves cannot be taken back, since another copy of the write may commit on their strength. So they are not made: for 2 s after a shard has refused a mark, the entry server first asks it whether it would take the next. Asking every time would cost every atomic write a round.
 
+The first heap put each key that was looked at behind the others. A copy looks at all of them, as of the end of time, so they were never due again. The simulator caught that.
+
 ## Tests
 
 `TestMarksThatAreNotDueCostNothing`, `TestMarksThatStayKeepNoOthersFromBeingChecked`, and `TestRefusedAtomicWritesLeaveFewMarks` in the simulator.

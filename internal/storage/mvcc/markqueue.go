@@ -37,15 +37,18 @@ func (m *markedKeys) remove(key []byte) {
 }
 
 // due calls visit with keys that are due before a time, for as long as it asks for more.
-// Those then go behind the others.
+// If that stops it, those go behind the others.
 func (m *markedKeys) due(before stamp.Time, visit func(key []byte) (more bool)) {
 	var visited []*markedKey
-	for more := true; more && len(m.queue) > 0 && m.queue[0].due < before; {
+	more := true
+	for more && len(m.queue) > 0 && m.queue[0].due < before {
 		k := binaryheap.Pop(&m.queue).(*markedKey)
 		visited, more = append(visited, k), visit([]byte(k.name))
 	}
 	for _, k := range visited {
-		k.due = before - 1
+		if !more {
+			k.due = before - 1
+		}
 		binaryheap.Push(&m.queue, k)
 	}
 }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -31,11 +32,11 @@ func TestMarksThatStayKeepNoOthersFromBeingChecked(t *testing.T) {
 	const keys, most = 1000, 100
 	s, met := shelfOfFailedWrites(keys), map[string]bool{}
 	store := s.stores[0]
-	var all []MarkedKey
+	all := store.MarksBefore(stamp.Never, math.MaxInt) // as a copy does
 	for range keys / most {
 		s.now += stamp.Second
 		for _, marked := range store.MarksBefore(s.now, most) {
-			met[string(marked.Key)], all = true, append(all, marked)
+			met[string(marked.Key)] = true
 		}
 	}
 	if len(met) != keys {
