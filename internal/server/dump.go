@@ -7,12 +7,17 @@ import (
 )
 
 // wpDump is MGET with each value's deadline, from the same read. The reply has all
-// the deadlines, as PEXPIRETIME gives them, and then all the values. It leaves out
-// disputed values: an import would make fills of them, which read-through calls trust.
-func (c *plainSession) wpDump(args [][]byte) error {
-	r := plain(node.Get, args[1:]...)
-	r.ReadsThrough = true
-	err := checkKeys(args[1:])
+// the deadlines, as PEXPIRETIME gives them, and then all the values.
+func (c *plainSession) wpDump(args [][]byte) error { return c.dump(args[1:], false) }
+
+// wpExport is wpDump with a third list between those two. It has 1 for each value that is
+// disputed, and that read-through calls must not trust once it has been imported.
+func (c *plainSession) wpExport(args [][]byte) error { return c.dump(args[1:], true) }
+
+func (c *plainSession) dump(keys [][]byte, withDisputes bool) error {
+	r := plain(node.Get, keys...)
+	r.ReadsThrough = withDisputes
+	err := checkKeys(keys)
 	if err == nil {
 		err = c.step(r)
 	}
@@ -20,9 +25,20 @@ func (c *plainSession) wpDump(args [][]byte) error {
 		return err
 	}
 	return c.replyWithValues(r, func(dst []byte, results []node.Result) []byte {
-		dst = resp.AppendArray(dst, 2*len(results))
+		lists := 2
+		if withDisputes {
+			lists++
+		}
+		dst = resp.AppendArray(dst, lists*len(results))
 		for i := range results {
 			dst = resp.AppendInt(dst, c.lapse(&results[i], stamp.Millisecond, false))
+		}
+		for i := 0; withDisputes && i < len(results); i++ {
+			var disputed int64
+			if results[i].Disputed() {
+				disputed = 1
+			}
+			dst = resp.AppendInt(dst, disputed)
 		}
 		return dst
 	})

@@ -63,10 +63,13 @@ func (s *Replica) show(req *wire.Request, view *mvcc.View, now stamp.Time, rd *R
 	return true
 }
 
-// dispute leaves a disputed value out of the reply that it is about to join.
-func (s *Replica) dispute(hash uint64, key []byte, shown *mvcc.Record, e *mvcc.Entry, view *mvcc.View, reply *wire.Reply, value *wire.Value) {
+// dispute leaves a disputed value out of the reply that it is about to join, or marks it.
+func (s *Replica) dispute(req *wire.Request, hash uint64, key []byte, shown *mvcc.Record, e *mvcc.Entry, view *mvcc.View, reply *wire.Reply, value *wire.Value) {
 	if value.Found && s.store.Disputed(hash, key, shown, e, view, s.env.Expanded) {
-		*value = wire.Value{Disputed: true}
+		if !req.KeepsDisputed {
+			*value = wire.Value{}
+		}
+		value.Disputed = true
 	}
 	for i := len(reply.Marks) - 1; i >= 0 && reply.Marks[i].Key == len(reply.Values); i-- {
 		value.Disputed = value.Disputed || s.store.DisputedMark(hash, key, reply.Marks[i].Mark)
