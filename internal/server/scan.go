@@ -29,14 +29,15 @@ type listing struct {
 	most, reserved int
 }
 
-// list takes a step. A listing that turns out large first waits for room, for its
-// text and one copy. The caller must call endListing.
+// list takes a step. A listing that grows large first waits for room, for its
+// text and one copy, with some to spare. The caller must call endListing.
 func (c *plainSession) list(l *listing) error {
-	if len(l.text) > smallBytes && l.reserved == 0 {
-		if err := c.reserve(2 * l.most); err != nil {
+	if size := len(l.text); size > smallBytes && 2*size > l.reserved {
+		more := max(2*min(listingGrowth*size, l.most)-l.reserved, 0)
+		if err := c.reserve(more); err != nil {
 			return err
 		}
-		l.reserved = 2 * l.most
+		l.reserved += more
 	}
 	r := plain(node.Scan)
 	r.Cursor = l.cursor

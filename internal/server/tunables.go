@@ -76,6 +76,8 @@ const (
 	// maxListedBytes bounds the keys of KEYS likewise, and a SCAN ends at maxPageBytes.
 	maxListedBytes = 16 << 20
 	maxPageBytes   = 1 << 20
+	// listingGrowth is how many times its present size a listing reserves room for.
+	listingGrowth = 4
 	// maxScanSteps bounds one SCAN over shards that have few keys.
 	maxScanSteps = 64
 )
