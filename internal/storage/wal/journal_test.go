@@ -246,7 +246,6 @@ func TestDiskErrors(t *testing.T) {
 		{syscall.EIO, 0, large, 2}, {syscall.EIO, 10, large, 2},
 		{syscall.EIO, 0, "last", 3}, {syscall.EIO, 10, "last", 3}, {syscall.EIO, 1000, "last", 3},
 		// On these full disks a sync fails too.
-		{syscall.ENOSPC, 0, large, 2}, {syscall.ENOSPC, 10, large, 2},
 		{syscall.ENOSPC, 0, "last", 3}, {syscall.ENOSPC, 10, "last", 3}, {syscall.ENOSPC, 1000, "last", 3},
 	} {
 		for _, lose := range []string{"the witness", "the mark on the disk"} {

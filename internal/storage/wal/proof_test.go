@@ -52,6 +52,17 @@ func TestAFullDiskLeavesTheJournalWhole(t *testing.T) {
 	}
 }
 
+func TestAFullDiskThatCannotSyncIsNotWhole(t *testing.T) {
+	r := newRig(t)
+	r.add(2)
+	r.drain()
+	r.current = &brokenFile{r.current, 10, syscall.ENOSPC}
+	if r.Append(make([]byte, tailBytes)) == nil || r.Close() == nil {
+		t.Fatal("the full disk took a batch")
+	}
+	r.expect(Recovery{Problem: "disk error"}, 2)
+}
+
 func TestAStartThatIsCutShortKeepsTheProof(t *testing.T) {
 	for name, stop := range stops {
 		for appended := range 2 {
