@@ -23,3 +23,5 @@ The story "a row that the database lacked does not come back". The story of a pa
 ## Cost
 
 A mark is one of 64 bits. A marked session reads through one key at a time, and for a minute takes the keys that share a marked bit from the primary. After a page with a hundred missing rows, that is most keys.
+
+An independent test of this fix, by a model, measured that: a page of 200 keys, half of them missing, loaded 92 of its 100 cached rows from the primary at every call, since each absence dates all the marks anew. Leaving the date alone would be wrong, as a row that was filled after it may have been deleted since. The way out is to record the absence in the cache, as a fill with no value, and keep the mark for fallbacks. That is not built.
