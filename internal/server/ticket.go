@@ -19,7 +19,8 @@ import (
 // A "!" before it asks for the primary's row.
 //
 // In its place, a fill may have "@" and the time at which its row was current, or
-// "~" and the time at which it was read from a copy that may lag.
+// "~" and the time at which it was read from a copy that may lag. A "?" before
+// either says that the row is a disputed value from a backup.
 const (
 	ticketFormat = 2
 	ticketHeader = 9
@@ -54,14 +55,18 @@ func appendTicket(dst []byte, t *node.Ticket, cluster uint32, key []byte) []byte
 	return base64.RawURLEncoding.AppendEncode(dst, binary.LittleEndian.AppendUint32(b, ticketSum(b, cluster, key)))
 }
 
-func isRowTime(text []byte) bool { return len(text) > 0 && (text[0] == '@' || text[0] == '~') }
+func isRowTime(text []byte) bool {
+	text = bytes.TrimPrefix(text, []byte{'?'})
+	return len(text) > 0 && (text[0] == '@' || text[0] == '~')
+}
 
 func parseRowTime(text []byte) (node.Ticket, error) {
+	text, disputed := bytes.CutPrefix(text, []byte{'?'})
 	micros, ok := resp.ParseInt(text[1:])
 	if !ok || micros <= 0 || stamp.Time(micros) >= stamp.Never {
 		return node.Ticket{}, errRowTime
 	}
-	return node.Ticket{At: stamp.Time(micros), Lagging: text[0] == '~'}, nil
+	return node.Ticket{At: stamp.Time(micros), Lagging: text[0] == '~', Disputed: disputed}, nil
 }
 
 func parseTicket(text []byte, cluster uint32, key []byte) (t node.Ticket, err error) {

@@ -24,7 +24,7 @@ const (
 	// scanners read ranges of shards side by side, since each step of a scan waits for a
 	// round between replicas.
 	scanners = 6
-	// dumpKeys is how many keys one WP.DUMP asks for, unless their values are too large.
+	// dumpKeys is how many keys one WP.EXPORT asks for, unless their values are too large.
 	dumpKeys = 1024
 	// A node that is silent for nodeTimeout is left for the next, until patience runs out.
 	nodeTimeout, patience = 5 * time.Second, time.Minute
@@ -103,7 +103,7 @@ type region struct {
 }
 
 func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
-	reply, err := r.do(ctx, append([]string{"WP.DUMP"}, keys...)...)
+	reply, err := r.do(ctx, append([]string{"WP.EXPORT"}, keys...)...)
 	const surelyFit = keyspace.MaxReadBytes / keyspace.MaxValueBytes
 	if refusedWith(err, node.ErrTooLarge) && len(keys) > surelyFit {
 		for some := range slices.Chunk(keys, max(len(keys)/8, surelyFit)) {
@@ -117,20 +117,21 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 		return err
 	}
 	fields, err := reply.ToArray()
-	if err != nil || len(fields) != 2*len(keys) {
-		return errors.Join(errors.New("the reply to WP.DUMP is malformed"), err)
+	if err != nil || len(fields) != 3*len(keys) {
+		return errors.Join(errors.New("the reply to WP.EXPORT is malformed"), err)
 	}
 	page := make([]client.Row, 0, len(keys))
 	for i, key := range keys {
-		value, err := fields[len(keys)+i].AsBytes()
+		value, err := fields[2*len(keys)+i].AsBytes()
 		if valkey.IsValkeyNil(err) {
 			continue // gone since the scan
 		}
 		deadline, deadlineErr := fields[i].AsInt64()
-		if err != nil || deadlineErr != nil {
-			return errors.Join(err, deadlineErr)
+		disputed, disputedErr := fields[len(keys)+i].AsBool()
+		if err = errors.Join(err, deadlineErr, disputedErr); err != nil {
+			return err
 		}
-		row := client.Row{Key: key, Value: value}
+		row := client.Row{Key: key, Value: value, Disputed: disputed}
 		if deadline > 0 {
 			row.Expires = time.UnixMilli(deadline)
 		}

@@ -29,6 +29,7 @@ type line struct {
 	Rev         int64           `json:"rev,omitempty"`
 	Group       text            `json:"group,omitempty"`
 	ExpiresMs   *int64          `json:"expires_unix_ms,omitempty"`
+	Disputed    bool            `json:"disputed,omitempty"`
 	// CRC32, if present, is the row's checksum.
 	CRC32 *uint32 `json:"crc32,omitempty"`
 	// Exported stands alone on the last line of an export, and counts its rows.
@@ -111,7 +112,7 @@ func (l *line) row() (row client.Row, err error) {
 	if (l.Key == nil) == (l.KeyBase64 == nil) || (l.Value == nil) == (l.ValueBase64 == nil) || string(l.Value) == "null" {
 		return row, errors.New(`a row needs a "key" and a "value"`)
 	}
-	row = client.Row{Key: string(l.KeyBase64), Value: l.Value, Revision: l.Rev, Group: string(l.Group)}
+	row = client.Row{Key: string(l.KeyBase64), Value: l.Value, Revision: l.Rev, Group: string(l.Group), Disputed: l.Disputed}
 	if l.Key != nil {
 		row.Key = string(*l.Key)
 	}

@@ -29,12 +29,13 @@ type exportedLine struct {
 	Value       *string `json:"value,omitempty"`
 	ValueBase64 []byte  `json:"value_base64,omitempty"`
 	ExpiresMs   *int64  `json:"expires_unix_ms,omitempty"`
+	Disputed    bool    `json:"disputed,omitempty"`
 	CRC32       uint32  `json:"crc32"`
 }
 
-// Write adds a row's key, value and deadline, with their checksum.
+// Write adds a row's key, value, deadline and any dispute, with their checksum.
 func (w *Writer) Write(row *client.Row) error {
-	l := exportedLine{CRC32: checksum(row)}
+	l := exportedLine{Disputed: row.Disputed, CRC32: checksum(row)}
 	if utf8.ValidString(row.Key) {
 		l.Key = &row.Key
 	} else {
