@@ -10,6 +10,8 @@
 
 The same gap was open the other way round. After a plain `Del`, or a fill of `GetOrLoad` that had expired, `GetOrLoadRow` cached whatever a standby had. Such a miss now asks for the primary, as it did in a group. A compacted backlog keeps the last entry without a revision.
 
+**A wrong guess.** A stamp was taken to name one write, but two logs of a group often give the same. The simulator showed a `SetRow` that was taken for the unrevised fill beside it. It could be lent another write's higher revision in the same way, as it could in 7bc46f7. A write that shares its stamp is now disputed.
+
 **A test that changed.** The conformance story `writeComesLate` expected a `SetRow` just after a plain `Set` to be a hit, which is this bug. It now expects the primary's row there, and a hit where every call gave a revision.
 
 **Tests.** `TestAWriteIsDisputedOnlyIfARowMayBeNewer` and `TestARowAfterOneWithNoRevisionComesFromThePrimary`. The simulator now reads through with the sessions that have filled, and judges each hit.
