@@ -8,6 +8,12 @@ const LATE_CALL =
   "broke off a response, since its session moved on after it had begun, and the caller takes no trailer; " +
   "use the cache before the first write, or in Session.current().fork().run()";
 
+interface Caller {
+  browser: boolean;
+  /** Whether it sent "TE: trailers", which a proxy that drops them must not pass on. */
+  trailers: boolean;
+}
+
 type Write = (...args: unknown[]) => boolean;
 
 /** Watches the body of a response whose header has left with the session's token. */
@@ -19,19 +25,18 @@ export class Ending {
   #tail: Buffer | undefined;
 
   /** Returns nothing if the header is the whole response. */
-  static of(request: IncomingMessage, response: ServerResponse, session: Session, toBrowser: boolean): Ending | undefined {
+  static of(request: IncomingMessage, response: ServerResponse, session: Session, caller: Caller): Ending | undefined {
     const length = Number(response.getHeader("content-length") ?? NaN);
     if (request.method === "HEAD" || WITHOUT_BODY.includes(response.statusCode) || length === 0) return undefined;
     // An EventSource reconnects however its stream ends, so it would not notice a failure.
-    if (toBrowser && request.method === "GET" && String(response.getHeader("content-type")).startsWith("text/event-stream")) return undefined;
-    return new Ending(request, response, session, toBrowser, length);
+    if (caller.browser && request.method === "GET" && String(response.getHeader("content-type")).startsWith("text/event-stream")) return undefined;
+    return new Ending(request, response, session, caller, length);
   }
 
-  private constructor(private readonly request: IncomingMessage, private readonly response: ServerResponse, session: Session, toBrowser: boolean, length: number) {
+  private constructor(private readonly request: IncomingMessage, private readonly response: ServerResponse, session: Session, caller: Caller, length: number) {
     this.#told = new Set(session.tokens());
     this.#bytesLeft = length;
-    // A proxy that drops trailers must not pass TE on.
-    this.#takesTrailer = !toBrowser && /trailers/i.test(String(request.headers.te)) && (response.chunkedEncoding || request.httpVersionMajor > 1);
+    this.#takesTrailer = !caller.browser && caller.trailers && (response.chunkedEncoding || request.httpVersionMajor > 1);
   }
 
   write(write: Write, args: unknown[]): boolean {

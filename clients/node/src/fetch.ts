@@ -43,7 +43,6 @@ async function exchange(cache: Client, session: Session, request: Request, optio
   await cache.compact(session);
   request.headers.set(HEADER, session.fork().merge(request.headers.get(HEADER) ?? NEW).export());
   request.headers.set(SENDER_HEADER, nameOf(session));
-  request.headers.set("te", "trailers");
   const response = await fetch(request, options);
   const token = response.headers.get(HEADER);
   try {

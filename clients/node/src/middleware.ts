@@ -48,9 +48,8 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
         sessions.set(request, session);
         ofRequests.add(session);
         if (token === undefined) tokenless.add(request);
-        keepCurrent(request, session);
         answerWithToken(request, response, session, browser);
-        response.once("close", () => noteAnswered(session));
+        keepCurrent(request, session);
         // Otherwise their listeners would run in the socket's context.
         request.emit = AsyncResource.bind(request.emit.bind(request));
         response.emit = AsyncResource.bind(response.emit.bind(response));
@@ -69,6 +68,7 @@ function keepCurrent(request: IncomingMessage, session: Session): void {
   follow(headers, HEADER);
   follow(headersDistinct, HEADER, () => [session.export()]);
   [headers[SENDER_HEADER], headersDistinct[SENDER_HEADER]] = [sender, [sender]];
+  headers.te ??= "trailers"; // a request that names its sender has its trailer read here
   for (let i = rawHeaders.length - 2; i >= 0; i -= 2) if ([HEADER, SENDER_HEADER].includes(rawHeaders[i]!.toLowerCase())) rawHeaders.splice(i, 2);
   follow(rawHeaders, rawHeaders.push(SENDER_HEADER, sender, HEADER));
 }
@@ -135,6 +135,7 @@ interface Head {
 function answerWithToken(request: IncomingMessage, response: ServerResponse, session: Session, browser?: Browser): void {
   const writeHead = response.writeHead.bind(response) as (...args: unknown[]) => ServerResponse;
   const addTrailers = response.addTrailers.bind(response) as (fields: Fields) => void;
+  const { [SENDER_HEADER]: sender, te } = request.headers;
   let held: Head | undefined;
   let sending = false;
   let sentToken: string | undefined;
@@ -155,10 +156,12 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     owed &&= [];
     if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
     else response.setHeader(HEADER, token);
+    if (sender !== undefined) response.setHeader(SENDER_HEADER, sender);
+    else response.removeHeader(SENDER_HEADER);
     const awaitsToken = browser ? setCookies(response, browser, session) : !tokenless.has(request);
     writeHead(...line);
     sentToken = token;
-    if (awaitsToken) ending = Ending.of(request, response, session, browser !== undefined);
+    if (awaitsToken) ending = Ending.of(request, response, session, { browser: browser !== undefined, trailers: /trailers/i.test(String(te)) });
   };
 
   response.writeHead = (...args: unknown[]) => {
@@ -201,5 +204,11 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
       return send(...args);
     };
   }
-  onEnd(response, () => (owed ??= session.tokens()));
+  // A request whose caller has left is not over while its handler still works towards an answer.
+  const over = () => setImmediate(noteAnswered, session);
+  response.once("close", () => response.headersSent && over());
+  onEnd(response, () => {
+    owed ??= session.tokens();
+    over();
+  });
 }

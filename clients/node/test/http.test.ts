@@ -283,8 +283,10 @@ for (const [what, headersOf] of Object.entries(forwards)) {
 inSession("a trailer comes back through a proxy that drops it", async (t) => {
   const upstream = await serve(t, carry((_, response) => answers["in a stream"]!(response)));
   const proxy = carry((request, response) => forward(upstream, { headers: request.headers }, (reply) => reply.pipe(response)).end());
-  assert.equal(await (await call(await serve(t, proxy))).text(), "ok");
+  const url = await serve(t, proxy);
+  assert.equal(await (await call(url)).text(), "ok");
   assert.equal(seen(), "w1");
+  await assert.rejects(callers.proxy!(url).then((response) => response.text()));
 });
 
 inSession("a request that leaves in another's context gets its own trailer", async (t) => {
@@ -318,7 +320,7 @@ inSession("a pool's callback does not succeed in another request's session", asy
       if (request.url === "/opener") await (opened.resolve(), released.promise);
       response.end(result);
     };
-    if (request.url === "/opener") void once(response, "close").then(() => write("background")).then(background.resolve);
+    if (request.url === "/opener") void once(response, "close").then(() => later()).then(() => write("background")).then(background.resolve);
     pooled.once("data", request.url === "/bound" ? AsyncResource.bind(callback) : callback).write("query");
   }));
   const ask = (name: string) => new Session().run(async () => [await (await call(`${url}/${name}`)).text(), seen().includes(name)]);
@@ -361,4 +363,36 @@ inSession("in HTTP/2 a body is whole, and a late call gives a trailer or an erro
   const stream = get("/late", { te: "trailers" });
   const [[trailers], body] = await Promise.all([once(stream, "trailers"), text(stream)]);
   assert.deepEqual([body, trailers.sum, trailers[HEADER]], ["ok", "42", tokenOf("w1")]);
+});
+
+for (const cached of [false, true]) {
+  inSession(`a proxy ${cached ? "keeps" : "replaces"} a browser's cookie for a response that is ${cached ? "a cache's copy" : "fresh"}`, async (t) => {
+    const service = carry((_, response) => {
+      Session.current().advance(Session.current().tokens(), tokenOf("next"));
+      response.end();
+    });
+    const upstream = await serve(t, cached ? (_, response) => response.setHeader(HEADER, tokenOf("next")).end() : service);
+    const layer = middleware({ isEntryPoint: () => true });
+    const url = await serve(t, (request, response) =>
+      layer(request, response, () => forward(upstream, { headers: request.headers }, (reply) => reply.pipe(response.writeHead(200, reply.headers))).end()),
+    );
+    const cookies = (await fetch(url, { headers: { cookie: `wp.${tokenOf("last")}=1` } })).headers.getSetCookie();
+    assert.deepEqual(cookies.map((cookie) => cookie.split(";")[0]), [`wp.${tokenOf("next")}=1`, ...(cached ? [] : [`wp.${tokenOf("last")}=`])]);
+  });
+}
+
+inSession("a handler whose caller has left keeps its session in its own connection's callbacks", async (t) => {
+  const other = await serve(t, () => {});
+  const [caller, written] = [new AbortController(), signal()];
+  let outcome: unknown;
+  const url = await serve(t, carry(async (_, response) => {
+    caller.abort();
+    await once(response, "close");
+    await later();
+    const socket = connect(Number(new URL(other).port), "127.0.0.1").end("junk");
+    socket.once("data", () => write("w1").then(() => (outcome = "ok"), (error) => (outcome = error)).then(written.resolve));
+  }));
+  await assert.rejects(call(url, { signal: caller.signal }));
+  await written.promise;
+  assert.equal(outcome, "ok");
 });

@@ -19,6 +19,9 @@ Frameworks copy the headers, so the real one could not be kept current, and a pr
 gone stale. Every service refuses this one, and the transports replace it.
 """
 
+SENDER_HEADER = "waypoint-sender"
+"""It is sent back, so that a Node.js proxy knows the response for no cache's copy."""
+
 _sent_with: WeakKeyDictionary[Session, str | None] = WeakKeyDictionary()
 
 
@@ -39,7 +42,7 @@ class EntryPoints:
 class Exchange:
     """A request that is being served. It fails with NOTOKEN or BADTOKEN if the request is to be refused."""
 
-    def __init__(self, method: str, token: str | None, entry_point: bool) -> None:
+    def __init__(self, method: str, token: str | None, entry_point: bool, sender: str | None) -> None:
         outer = _scope.current()
         if token == WITHHELD and outer is not None and outer in _sent_with:
             # A request has one session, however many layers of middleware it passes.
@@ -56,7 +59,7 @@ class Exchange:
         self._arrived_with = self.session._export_to_caller()
         self._outermost = self.session is not outer
         self._browser: Browser | None = None
-        self._method = method
+        self._method, self._sender = method, sender
         self._told: set[str] | None = None  # the tokens that have left, if the caller keeps them
         self._subscription = False
 
@@ -71,8 +74,10 @@ class Exchange:
         for name, value in headers:
             if name.lower() == HEADER:
                 self.session._relay(value)
-            else:
+            elif name.lower() != SENDER_HEADER:
                 others.append((name, value))
+        if self._sender:
+            others.append((SENDER_HEADER, self._sender))
         told, token = set(self.session._branches()), self.session._export_to_caller()
         if not self._browser:
             self._told = None if self._token is None else told

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable, MutableMapping
 from typing import Any
 
 from . import _fastapi
-from ._http import WITHHELD, EntryPoints, Exchange, content_length, is_event_stream, plain_headers
+from ._http import SENDER_HEADER, WITHHELD, EntryPoints, Exchange, content_length, is_event_stream, plain_headers
 from .errors import WaypointError
 from .session import HEADER, copies_of, token_in
 
@@ -34,12 +34,12 @@ class Middleware:
             await self._app(scope, receive, send)
             return
         headers = _decode(scope["headers"])
-        method = scope.get("method", "GET")
+        method, fields = scope.get("method", "GET"), {name.lower(): value for name, value in headers}
+        entry_point = self._entry_points.match(method, scope["path"])
         try:
-            exchange = Exchange(method, token_in(headers), self._entry_points.match(method, scope["path"]))
+            exchange = Exchange(method, token_in(headers), entry_point, fields.get(SENDER_HEADER))
             if self._cookies:
-                site = next(iter(copies_of("sec-fetch-site", headers)), None)
-                exchange.accept_cookies(";".join(copies_of("cookie", headers)), site)
+                exchange.accept_cookies(";".join(copies_of("cookie", headers)), fields.get("sec-fetch-site"))
         except WaypointError as error:
             if scope["type"] == "websocket":
                 await send({"type": "websocket.close", "code": 1008, "reason": error.code})

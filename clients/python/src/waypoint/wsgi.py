@@ -28,9 +28,9 @@ class Middleware:
 
     def __call__(self, environ: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
         path = environ.get("SCRIPT_NAME", "") + environ.get("PATH_INFO", "")
-        method = environ["REQUEST_METHOD"]
+        method, sender = environ["REQUEST_METHOD"], environ.get("HTTP_WAYPOINT_SENDER")
         try:
-            exchange = Exchange(method, environ.get(_ENVIRON_KEY), self._entry_points.match(method, path))
+            exchange = Exchange(method, environ.get(_ENVIRON_KEY), self._entry_points.match(method, path), sender)
             if self._cookies:
                 exchange.accept_cookies(environ.get("HTTP_COOKIE", ""), environ.get("HTTP_SEC_FETCH_SITE"))
         except WaypointError as error:
