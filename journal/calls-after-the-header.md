@@ -16,7 +16,7 @@ A response whose session has moved on since its header ends with a trailer that 
 - The three transports send `TE: trailers`, which a proxy that drops trailers must not pass on. Without it, no trailer counts.
 - The end of a body with a `Content-Length` is held until then, or there would be nothing left to break off. In HTTP/1.0, Go and Node.js reset the connection.
 - Go holds 256 KiB of an unflushed response, not 4, so that a page whose template reads the cache still works.
-- Node.js takes trailers from the requests that a proxy forwards with `node:http`, since `http-proxy` passes `TE` on and drops them.
+- Node.js takes trailers from the requests that a proxy forwards with `node:http`, since `http-proxy` passes `TE` on and drops them. It also asks for them: that proxy hangs if its callee breaks off.
 - Python still refuses a write in mid-stream at once, and now for a browser too.
 
 Work after the response is left alone. In Node.js that begins at the application's call of `end`, even if compression puts the real one off. In Go it begins when the handler returns, or flushes a complete body.

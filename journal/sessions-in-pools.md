@@ -8,7 +8,7 @@ Both come from trusting Node's async context across a pool.
 
 A socket keeps the context in which it was opened. So node-postgres called every request back in the session of the one that had opened the connection, and 19 callers of 20 missed their delete.
 
-Refusing every call in a finished request's session would also refuse work after `res.send`, such as the delete that follows a commit. So the session is withheld only from what a socket's events start once the request that opened it is over. A call there fails with `NOSESSION`, as it always did on a connection that was opened at start-up. Promises and `AsyncResource.bind` work.
+Refusing every call in a finished request's session would also refuse work after `res.send`, such as the delete that follows a commit. So the session is withheld only from what a socket's events start once the request that opened it is over. A call there fails with `NOSESSION`, as it always did on a connection that was opened at start-up. Promises and `AsyncResource.bind` work. A request whose caller has left is over only once its handler answers.
 
 While that request still runs, its own callbacks cannot be told from others'. A response whose header leaves in another request's context takes that session's token too, so the caller sees the write. But a read in such a callback has the wrong past. Queues in the process that call back from one request's timer have the same gap.
 

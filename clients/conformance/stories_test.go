@@ -67,6 +67,8 @@ var stories = []struct {
 	{"only entry points go without a token", entryPoints},
 	{"bad input gets its error", badInput},
 	{"a callee's write comes back however it answers", calleesWritesComeBack},
+	{"a callee's late write comes back, or fails the call", lateCallOfACallee},
+	{"a proxy's name is sent back", senderComesBack},
 	{"a response without a token is noticed", droppedToken},
 	{"a resent write is the same write", resentWrite},
 	{"a write whose TTL runs out does not return", lapsedWrite},

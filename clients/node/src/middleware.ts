@@ -114,8 +114,9 @@ function setCookies(response: ServerResponse, browser: Browser, session: Session
 }
 
 /** Throws what `writeHead` would, by calling it on a response that goes nowhere. Later, nobody could catch that. */
-function rehearse(response: ServerResponse, args: readonly unknown[]): void {
-  if (!(response instanceof ServerResponse)) return; // HTTP/2 has other rules
+function rehearse(response: ServerResponse, args: readonly unknown[], fields: readonly Field[]): void {
+  // HTTP/2 has no such response, but checks a field as it is set.
+  if (!(response instanceof ServerResponse)) return setFields(response, fields);
   const trial = new ServerResponse(response.req);
   setFields(trial, Object.entries(response.getHeaders()));
   trial.statusMessage = response.statusMessage;
@@ -171,9 +172,9 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     if (sending) {
       sendHead(head); // Node sends implicit headers through writeHead too
     } else {
-      rehearse(response, args);
-      held = head;
+      rehearse(response, args, head.fields);
       response.statusCode = args[0] as number;
+      held = head;
     }
     return response;
   };
@@ -190,7 +191,13 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     const send = response[method].bind(response) as (...args: unknown[]) => never;
     response[method] = (...args: unknown[]) => {
       sending = true;
-      if (held) sendHead(held);
+      try {
+        if (held) sendHead(held);
+      } catch (error) {
+        // HTTP/2 refuses some fields only as they leave. The caller may be a pipe, and then nobody would catch this.
+        process.emitWarning(error as Error);
+        response.destroy(error as Error);
+      }
       if (ended) return send(...args); // in HTTP/2 and in Fastify's `inject`, `end` calls `write`
       if (method === "write") {
         if (sentToken === undefined && isChunk(args[0])) response.writeHead(response.statusCode);

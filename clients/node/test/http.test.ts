@@ -2,10 +2,12 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { once } from "node:events";
-import { request as forward, type IncomingMessage, type RequestListener, type ServerResponse } from "node:http";
+import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
 import { connect, createServer, type AddressInfo, type Socket } from "node:net";
+import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
 import { setImmediate as later } from "node:timers/promises";
 import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
 import { seal, unseal } from "../src/token.js";
@@ -344,6 +346,28 @@ inSession("only a response that a CDN may share lacks the cookie", async (t) => 
   for (const control of ["public, max-age=0", "public, no-store"]) assert.ok(await hasCookie("GET", control), control);
 });
 
+async function serveHttp2(t: TestContext, listener: RequestListener) {
+  const server = http2.createServer(listener as () => void).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const connection = http2.connect(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
+  t.after(() => (connection.destroy(), server.close()));
+  return (path: string, fields = {}) => connection.request({ ":path": path, [HEADER]: "new", ...fields });
+}
+
+inSession("in HTTP/2 a bad header fails only its own response", async (t) => {
+  const fields: Record<string, OutgoingHttpHeaders> = { "/value": { etag: undefined }, "/field": { "transfer-encoding": "chunked" }, "/": {} };
+  const get = await serveHttp2(t, carry((request, response) => {
+    try {
+      Readable.from(["ok"]).pipe(response.writeHead(200, fields[request.url!]));
+    } catch {
+      response.writeHead(500).end("caught");
+    }
+  }));
+  assert.equal(await text(get("/value")), "caught");
+  await assert.rejects(text(get("/field")));
+  assert.equal(await text(get("/")), "ok");
+});
+
 inSession("in HTTP/2 a body is whole, and a late call gives a trailer or an error", async (t) => {
   const listener = carry(async (request, response) => {
     response.setHeader("content-length", 2);
@@ -353,11 +377,7 @@ inSession("in HTTP/2 a body is whole, and a late call gives a trailer or an erro
     await write("w1");
     response.end();
   });
-  const server = http2.createServer(listener as () => void).listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const connection = http2.connect(`http://127.0.0.1:${(server.address() as AddressInfo).port}`);
-  t.after(() => (connection.destroy(), server.close()));
-  const get = (path: string, fields = {}) => connection.request({ ":path": path, [HEADER]: "new", ...fields });
+  const get = await serveHttp2(t, listener);
   assert.equal(await text(get("/")), "ok");
   await assert.rejects(text(get("/late")));
   const stream = get("/late", { te: "trailers" });
@@ -395,4 +415,10 @@ inSession("a handler whose caller has left keeps its session in its own connecti
   await assert.rejects(call(url, { signal: caller.signal }));
   await written.promise;
   assert.equal(outcome, "ok");
+});
+
+test("node:http does not forward an earlier copy of the headers", { todo: "it publishes a request only once that has left" }, async (t) => {
+  const upstream = await serve(t, carry((_, response) => response.end(seen())));
+  const proxy = carry(async (request, response) => forward(upstream, { headers: await forwards["an earlier copy"]!(request) }, (reply) => reply.pipe(response)).end());
+  assert.equal(await (await callers.proxy!(await serve(t, proxy))).text(), "w1");
 });

@@ -43,6 +43,14 @@ def write_and_retry(task: Any, key: str) -> bool:
     return cache.get(key) == b"v"
 
 
+@app.task(bind=True)
+def stamps(task: Any, earlier: list[str]) -> list[str]:
+    seen = [*earlier, task.request.headers["waypoint-message"]]
+    if not earlier:
+        raise task.retry([seen], countdown=0)
+    return seen
+
+
 @pytest.fixture(autouse=True, scope="module")
 def worker() -> Iterator[None]:
     with start_worker(app, perform_ping_check=False):
@@ -88,3 +96,10 @@ def test_token_that_a_relay_gives_is_kept(send: Any) -> None:
     assert outcome(send([key], headers={waypoint.HEADER: booking.export()})) == "v"
     with Session():
         assert outcome(send([key], headers={waypoint.HEADER: booking.export()})) == "v"
+
+
+def test_each_message_has_a_stamp_of_its_own() -> None:
+    with Session():
+        given = waypoint.message_headers()
+        seen = outcome(stamps.delay([])) + outcome(stamps.apply_async([[]], headers=dict(given)))
+    assert len(set(seen)) == 4 and seen[2] == given["waypoint-message"]

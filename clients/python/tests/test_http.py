@@ -394,6 +394,21 @@ def test_response_waits_for_no_background_task(fake: Fake, layers: int, as_param
     assert sent[0]["status"] == 200 and not sent[-1].get("more_body")
 
 
+@pytest.mark.xfail(strict=True, reason="the dependency ends after the background tasks, for which no response may wait")
+def test_dependency_comes_back_beside_background_tasks(fake: Fake) -> None:
+    app, sent = fastapi.FastAPI(), Sent()
+
+    def unit_of_work(tasks: fastapi.BackgroundTasks) -> Iterator[None]:
+        tasks.add_task(lambda: None)
+        yield
+        fake.client.set("k", "v")
+
+    app.get("/", dependencies=[fastapi.Depends(unit_of_work)])(lambda: "ok")
+    messages_of(app, 0, sent)
+    Session.current().merge(dict(sent[0]["headers"])[HEADER.encode()].decode())
+    assert fake.client.get("k") == b"v"
+
+
 def test_websocket_runs_in_the_callers_session(fake: Fake) -> None:
     sent: list[asgi.Message] = []
 

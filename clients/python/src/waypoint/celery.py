@@ -9,7 +9,8 @@ from typing import Any
 from celery import current_task, signals
 
 from . import _scope
-from .session import HEADER, Session, token_in
+from ._message import MESSAGE_HEADER, message_headers
+from .session import HEADER, Session, copies_of, token_in
 
 
 def install() -> None:
@@ -27,10 +28,17 @@ def _inject(headers: dict[str, Any], **_: Any) -> None:
         del headers[name]
     if token and not _may_be_chord_callback(headers.get("id")):
         headers[HEADER] = ".".join(dict.fromkeys(token.split(".")))
+    # A retry has a copy of its first message's headers, and a relayed message keeps its own stamp.
+    if session and (_is_retry(headers.get("id")) or not copies_of(MESSAGE_HEADER, headers.items())):
+        headers[MESSAGE_HEADER] = message_headers(session)[MESSAGE_HEADER]
+
+
+def _is_retry(task_id: str | None) -> bool:
+    return bool(current_task) and task_id == current_task.request.id
 
 
 def _may_be_chord_callback(task_id: str | None) -> bool:
-    if not current_task or task_id == current_task.request.id:  # the latter is a retry
+    if not current_task or _is_retry(task_id):
         return False
     return bool(current_task.request.chord or current_task.name == "celery.chord_unlock")
 

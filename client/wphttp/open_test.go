@@ -1,0 +1,59 @@
+package wphttp_test
+
+// These tests show bugs that are still open. Each is expected to fail, and is then skipped.
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+func expectFailure(t *testing.T, failed bool, bug string) {
+	t.Helper()
+	if failed {
+		t.Skip("expected to fail: " + bug)
+	}
+	t.Error("this passes now, so make it an ordinary test")
+}
+
+// relay forwards a request with this header and no context, and drops its response's trailers.
+func relay(t *testing.T, w http.ResponseWriter, header http.Header, url string) {
+	out := testutil.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))
+	out.Header = header
+	response, err := http.DefaultClient.Do(out)
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	defer response.Body.Close()
+	w.Header().Set(client.Header, response.Header.Get(client.Header))
+	w.WriteHeader(response.StatusCode)
+	_, _ = io.Copy(w, response.Body)
+}
+
+func TestProxyThatAsksForTrailersAndDropsThem(t *testing.T) {
+	upstream := serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
+		answers["in a stream"].answer(w, func() { sessiontest.Write(r.Context(), t, 1) })
+	}))
+	proxy := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { relay(t, w, r.Header, upstream.URL) }))
+	session := client.NewSession()
+	_, err := read(client.WithSession(t.Context(), session), wphttp.Transport{}, proxy.URL)
+	expectFailure(t, err == nil && session.Export() == "new", "neither end can tell that the trailer was dropped")
+}
+
+func TestProxyThatCopiesTheHeaderBeforeItWrites(t *testing.T) {
+	upstream := serve(t, carry(func(w http.ResponseWriter, r *http.Request) { _, _ = io.WriteString(w, r.Header.Get(client.Header)) }))
+	gateway := serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
+		header := r.Header.Clone()
+		sessiontest.Write(r.Context(), t, 1)
+		relay(t, w, header, upstream.URL)
+	}))
+	seen, _ := read(client.WithSession(t.Context(), client.NewSession()), wphttp.Transport{}, gateway.URL)
+	expectFailure(t, strings.HasPrefix(seen, "new"), "nothing sees a copy leave without the request's context")
+}
