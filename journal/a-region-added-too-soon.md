@@ -20,7 +20,7 @@ It notes the time at which all groups serve, and waits until all three replicas 
 
 ## The cost
 
-The command waits while another region is out, and says so.
+The command waits while no other region answers. Our first version waited for every region, so a dead one could not be replaced before it was retired. Of a silent region it now needs what the others have, and says so.
 
 ## An invitation that was lost
 

@@ -104,6 +104,19 @@ func TestAddingARegionWaitsForItsCopies(t *testing.T) {
 	})
 }
 
+func TestAddingARegionWaitsForWhatOthersHaveOfASilentOne(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		old := c.launch(3, "a", "b")
+		silent, added := old[3:], c.launch(3, "c")
+		c.starve(1<<silent[0].state().Index, added...)
+		c.cut(1, silent...)
+		addition := c.begin(func(ctx context.Context) error { return added[0].admin().AddRegion(ctx, "c") })
+		addition.waits()
+		c.starve(0, added...)
+		c.must(addition.result())
+	})
+}
+
 func TestAnInvitationOutlastsTheRegistrar(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b")

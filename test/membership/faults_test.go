@@ -93,7 +93,12 @@ func TestARegionIsAddedWhileAnotherIsDown(t *testing.T) {
 	}
 	restarts := r.killRegion(down)
 	r.serve("eu-west", 1, 3)
-	r.waits(`waiting for the writes of "`+down, restarts, "region", "add", "eu-west")
+	if out, err := r.try("region", "add", "eu-west"); err != nil || !strings.Contains(out, down+`" does not answer`) {
+		t.Fatalf("want a success that names %s: %v", down, err)
+	}
+	for _, action := range restarts {
+		r.Fault(action)
+	}
 	canaries.check("eu-west")
 }
 

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -68,15 +69,42 @@ func (a *Admin) awaitServing(ctx context.Context, name string) error {
 		if servedAt == 0 {
 			servedAt = r.now()
 		}
+		others, err := a.surveyOthers(ctx, name)
+		if err != nil {
+			return false, err
+		}
+		caveat := ""
 		for origin, from := range r.cluster.Regions {
-			if from != nil && from.Name != name && !r.holds(stamp.Region(origin), servedAt, topology.Replicas) {
+			if from == nil || from.Name == name {
+				continue
+			}
+			due := servedAt
+			if last := lastHeard(others, stamp.Region(origin)); last != 0 {
+				due = min(due, last)
+				caveat += fmt.Sprintf("; %q does not answer, and its last ones follow when it does", from.Name)
+			}
+			if !r.holds(stamp.Region(origin), due, topology.Replicas) {
 				a.say("%s: waiting for the writes of %q%s", name, from.Name, ifGone(from))
 				return false, nil
 			}
 		}
-		a.say("%s: all %d groups have three replicas serving, with the other regions' writes", name, r.Shards)
+		a.say("%s: all %d groups have three replicas serving, with the other regions' writes%s", name, r.Shards, caveat)
 		return true, nil
 	})
+}
+
+// lastHeard returns how far any of the regions has the writes of one of them that does not
+// answer, which is all that is to be had. It is zero if that answers, or if none does.
+func lastHeard(regions []region, origin stamp.Region) (last stamp.Time) {
+	if !slices.ContainsFunc(regions, func(r region) bool { return r.Index == origin && len(r.present) == 0 }) {
+		return 0
+	}
+	for _, r := range regions {
+		for _, report := range r.present {
+			last = max(last, report.Vitals.Cut[origin])
+		}
+	}
+	return last
 }
 
 // ifGone ends a sentence about a region that is waited for.
