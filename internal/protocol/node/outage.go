@@ -74,7 +74,7 @@ func (n *forwarding) isOut(p part) bool {
 	case n.env.Mono >= o.until || !n.lacksQuorum(p):
 		n.endOutage(p.shard)
 		return false
-	case n.mayHaveQuorum(p):
+	case n.mayHaveQuorum(p), n.waiting < crowdBehindBacklog && n.env.Mono < n.busyTill(p):
 		return false
 	case n.env.Mono-o.trialAt >= replica.ReadWait:
 		o.trialAt = n.env.Mono

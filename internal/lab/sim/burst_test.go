@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// burst submits atomic writes of two keys all at once, and fails unless each is acknowledged.
+func (w *world) burst(m *machine, writes int, name func(write int) string) {
+	ended := 0
+	for i := range writes {
+		m.submit(&node.Op{
+			Kind: node.Atomic, ID: stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()},
+			Changes: []node.Change{{Key: []byte("fare" + name(i))}, {Key: []byte("hold" + name(i))}},
+			Done: func(op *node.Op) {
+				if ended++; op.Err != nil {
+					w.failf("write %d of a burst was refused: %v", i, op.Err)
+				}
+			},
+		})
+	}
+	if !w.runUntil(w.now+5*second, func() bool { return ended == writes }) {
+		w.failf("%d of %d writes were answered", ended, writes)
+	}
+}
+
+// The replicas say nothing for as long as such a burst may keep them busy.
+func TestReplicasThatWorkThroughABurstAreWaitedFor(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		w.runFor(second)
+		entry := w.outsider()
+		for _, m := range w.machines {
+			if m != entry {
+				w.pauseFor(m, 150*ms)
+			}
+		}
+		w.burst(entry, 1500, func(i int) string { return fmt.Sprint(i) })
+	})
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+)
+
+// A key has room for so many marks, and only a write that succeeds clears them. A burst that
+// marked it all at once would fill it before any could. So atomic writes of one key take turns.
+// Plain ones need none, since a connection has one at a time.
+
+// maxTurns is how many atomic writes of one key a node has under way.
+const maxTurns = 64
+
+var errNoTurn = fmt.Errorf("%w too many atomic writes of one key are in hand; nothing was written", ErrBusy)
+
+type turns struct {
+	// underWay counts those writes, by the hashes of their keys.
+	underWay map[uint64]int
+	// failing says that the last write of a crowded key ran out of time, or its group was out.
+	failing bool
+}
+
+// takeTurn reports whether a write may begin. One that may not keeps its time while it
+// waits, for as long as those ahead of it succeed.
+func (n *forwarding) takeTurn(op *Op) bool {
+	if op.Kind != Atomic || op.Plain {
+		return true
+	}
+	for _, change := range op.atomic.changes {
+		if n.turns.underWay[keyspace.Hash(change.Key)] >= maxTurns {
+			if !n.turns.failing {
+				op.deadline = min(n.env.Mono, op.since+maxWriteQueueing) + n.writeWait(op)
+			}
+			return false
+		}
+	}
+	if n.turns.underWay == nil {
+		n.turns.underWay = map[uint64]int{}
+	}
+	for _, change := range op.atomic.changes {
+		n.turns.underWay[keyspace.Hash(change.Key)]++
+	}
+	return true
+}
+
+// endTurn takes an Op that is about to end.
+func (n *forwarding) endTurn(op *Op, err error) {
+	if len(n.turns.underWay) == 0 || op.Kind != Atomic || op.Plain || !op.started {
+		return
+	}
+	for _, change := range op.atomic.changes {
+		hash := keyspace.Hash(change.Key)
+		if n.turns.underWay[hash] >= maxTurns {
+			n.turns.failing = errors.Is(err, ErrTryAgain)
+		}
+		if n.turns.underWay[hash]--; n.turns.underWay[hash] == 0 {
+			delete(n.turns.underWay, hash)
+		}
+	}
+}
