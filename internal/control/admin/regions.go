@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -73,7 +74,7 @@ func (a *Admin) awaitServing(ctx context.Context, name string) error {
 		if err != nil {
 			return false, err
 		}
-		caveat := ""
+		var caveat strings.Builder
 		for origin, from := range r.cluster.Regions {
 			if from == nil || from.Name == name {
 				continue
@@ -81,14 +82,14 @@ func (a *Admin) awaitServing(ctx context.Context, name string) error {
 			due := servedAt
 			if last := lastHeard(others, stamp.Region(origin)); last != 0 {
 				due = min(due, last)
-				caveat += fmt.Sprintf("; %q does not answer, and its last ones follow when it does", from.Name)
+				fmt.Fprintf(&caveat, "; %q does not answer, and its last ones follow when it does", from.Name)
 			}
 			if !r.holds(stamp.Region(origin), due, topology.Replicas) {
 				a.say("%s: waiting for the writes of %q%s", name, from.Name, ifGone(from))
 				return false, nil
 			}
 		}
-		a.say("%s: all %d groups have three replicas serving, with the other regions' writes%s", name, r.Shards, caveat)
+		a.say("%s: all %d groups have three replicas serving, with the other regions' writes%s", name, r.Shards, caveat.String())
 		return true, nil
 	})
 }
