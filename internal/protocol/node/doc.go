@@ -25,8 +25,8 @@
 //	a read of its own shards  localread
 //	any other call            op, entry, progress; view for a read, write for a write
 //	whether a call may begin  admission, arrival, cutquery, pause
-//	reaching a replica        forward, brief, route, hedge, trips, deadline, outage, far
-//	atomic writes             atomic, atomicretime, marks, trials, finisher
+//	reaching a replica        forward, brief, route, hedge, trips, backlog, deadline, outage, far
+//	atomic writes             atomic, atomicretime, marks, trials, turns, finisher
 //	other commands            count, fill, lease, retime, retain, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
 //	the regional cut          cut, cutshards, cutpoll, cuthold, watermarks
