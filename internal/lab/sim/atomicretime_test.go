@@ -99,7 +99,7 @@ func TestAKeyTakesAnyNumberOfAtomicChangesOfItsTTL(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]
 		w.await(m, &node.Op{Kind: node.Set, Keys: [][]byte{holdKey}, Value: []byte("12A")})
-		for i := range 2 * mvcc.MaxOpenMarks {
+		for i := range mvcc.MaxMarks {
 			if err := w.await(m, w.extension(m, w.now+w.offset+100*second)).Err; err != nil {
 				w.failf("change %d: %v", i, err)
 			}

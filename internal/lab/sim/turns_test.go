@@ -9,6 +9,6 @@ import (
 func TestABurstOfAtomicWritesToOneKeyGetsThrough(t *testing.T) {
 	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
 		w.runFor(second)
-		w.burst(w.outsider(), 3*mvcc.MaxOpenMarks, func(int) string { return "" })
+		w.burst(w.outsider(), mvcc.MaxMarks, func(int) string { return "" })
 	})
 }
