@@ -1,0 +1,25 @@
+# Tokens that nobody can cover
+
+Found by an independent test of atomic writes, by a model, with tokens from behind a cut. Those are [refused at once](refusing-at-once.md) by now. The rest was found by reading that rule.
+
+## How it showed
+
+500 connections sent 16,000 reads in each 100 ms, with a made-up token that named a region which does not exist. A sound `GET` on that node got no answer in 150 ms. Beside such writes its median was 38 ms.
+
+## The cause
+
+Once 512 calls wait, a node refuses those that need a region which it does not hear from. A region that does not exist was not among those, and nor was a time in the future of one that is heard. Every such call waited out its deadline, and was looked at with each tick.
+
+## The fix
+
+In such a crowd both are refused at once. The sound `GET` then took a median of 1.6 ms beside the reads, and 0.6 ms beside the writes.
+
+A token that names another region's present cannot be told from an honest hop, and still waits for as long as one does. A flood that fills the node's thread with refusals delays others as any flood does: beside 280,000 a second, the slowest `GET` took 116 ms on a busy machine.
+
+## Tests
+
+`TestFewCallsWaitForAPastThatIsNotOnItsWay` in the simulator.
+
+## Cost
+
+While 512 calls wait at a node, a session from a region that it has yet to learn of gets `TRYAGAIN` without waiting.
