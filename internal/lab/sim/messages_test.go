@@ -306,3 +306,35 @@ func TestAnAtomicWriteIsMadeThoughOneOfItsTTLsHasEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestMessagesKeepTheirOrderThroughAQueuesHiccup(t *testing.T) {
+	for name, apart := range map[string]stamp.Time{"taken in turn": 5 * ms, "taken together": 0} {
+		t.Run(name, func(t *testing.T) {
+			handle(t, func(h *handler) {
+				h.runFor(3 * second)
+				resumed := h.unstamped().Sent - 100*ms
+				for i := range stamp.Time(8) {
+					h.write(node.Message{Sent: resumed + i*apart, Stamped: resumed - 2*second + i*250*ms}, 0, fmt.Sprint(i), nil)
+					h.reads(fmt.Sprint(i))
+				}
+			})
+		})
+	}
+}
+
+func TestMessagesWithTheSameHeadersAreOrderedByTheirTimestamps(t *testing.T) {
+	for _, lead := range []stamp.Time{0, 200 * ms} {
+		t.Run(fmt.Sprint("a lead of ", lead.Duration()), func(t *testing.T) {
+			handle(t, func(h *handler) {
+				h.do(&node.Op{Kind: node.Del, ID: h.idAt(lead)}, nil)
+				m := h.stamped(0)
+				for i := range 30 {
+					m.Sent = h.unstamped().Sent
+					h.write(m, 0, fmt.Sprint(i), nil)
+					h.reads(fmt.Sprint(i))
+					h.runFor(50 * ms)
+				}
+			})
+		})
+	}
+}

@@ -55,12 +55,23 @@ type Message struct {
 }
 
 // time prefers the stamp, which is finer than a queue's timestamp and is by the cluster's clock.
-// One that is far from that is of an earlier sending of the same headers.
+// One that is far from that may be of an earlier sending of the same headers, so it counts for
+// little. The result never falls as either time rises, or a message could beat a later one.
 func (m *Message) time() stamp.Time {
-	if max(m.Stamped-m.Sent, m.Sent-m.Stamped) <= stamp.Second {
-		return m.Stamped
+	const trusted, shrink, mostShrunk = stamp.Second, 1024, stamp.Second
+	if m.Stamped == 0 {
+		return m.Sent
 	}
-	return m.Sent
+	near := min(max(m.Stamped, m.Sent-trusted), m.Sent+trusted)
+	return near + min(max((m.Stamped-near)/shrink, -mostShrunk), mostShrunk)
+}
+
+// stampedName tells stamps apart by a hash, and rises with the timestamp among the messages
+// that were sent with the same headers.
+func (m *Message) stampedName() uint64 {
+	const hashed, earliest = (maxName + 1) / 4, -512 * ms
+	hash := keyspace.Hash(fmt.Appendf(nil, "%d@%d", m.Stamped, m.SenderNow))
+	return hash%hashed + min(uint64(max(m.Sent-m.Stamped-earliest, 0)/ms), maxName+1-hashed)
 }
 
 // SetMessage gives a write the ID of a message's step.
@@ -69,7 +80,7 @@ func (op *Op) SetMessage(m Message) {
 	hash := keyspace.Hash(fmt.Appendf(nil, "%d:%d-%d@%d", m.Sent, m.Stamped, m.Count, m.SenderNow))
 	rank, name := uint64(maxRank), hash&maxName
 	if m.Stamped != 0 {
-		rank = min(m.Count, maxRank)
+		rank, name = min(m.Count, maxRank), m.stampedName()
 	} else if behind := uint64(at - m.Sent); behind > maxRank<<nameBits {
 		rank = 0
 	} else if behind > 0 {
