@@ -57,3 +57,38 @@ func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAPromptWriteOnABusyConnectionIsNotTakenForALateOne(t *testing.T) {
+	r := start(t)
+	other := r.dial()
+	for _, underWay := range []int{100, 200, 400, 800} {
+		c := r.dial()
+		// Each reply makes room for another read, so the socket is never found empty.
+		var sentAt []time.Time
+		send := func(command string) {
+			sentAt = append(sentAt, time.Now())
+			_, _ = c.Write([]byte(command))
+		}
+		for range underWay {
+			send("GETRANGE k 0 0\n")
+		}
+		var wroteAt time.Time
+		for written := false; time.Since(sentAt[0]) < 5*maxStall; c.Reply() {
+			send("GETRANGE k 0 0\n")
+			if !written && time.Since(sentAt[0]) > 2*maxStall {
+				other.Expect("SET fare 455", "+OK")
+				written, wroteAt = true, time.Now()
+			}
+		}
+		send("SET fare 399\n")
+		for range underWay {
+			c.Reply()
+		}
+		// The server cannot tell when it came among the reads just ahead of it.
+		reply := resptest.Text(c.Reply())
+		earliest := sentAt[max(len(sentAt)-3*underWay, 0)]
+		if strings.Contains(reply, "a key was written") && earliest.Sub(wroteAt) > maxStall {
+			t.Fatalf("%v after the other write, it got %s", earliest.Sub(wroteAt), reply)
+		}
+	}
+}
