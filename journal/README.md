@@ -1,8 +1,8 @@
 # The journal
 
-Each entry records one decision: the problem, the options with their numbers, and the wrong guesses. Entries are history, so their figures and names are those of their day. A "seat" is a replica, a "trio" a replica set, a "plane" a stream between regions, and the "council" a region's Raft group. The [manual](../README.md#documentation) states the present.
+Each entry records one decision, with the problem, the options with their numbers and the wrong guesses, or one bug, with its finder, cause, fix and test. Entries are history, so their figures and names are those of their day. A "seat" is a replica, a "trio" a replica set, a "plane" a stream between regions, and the "council" a region's Raft group. The [manual](../README.md#documentation) states the present.
 
-**Current** means that the code works this way. **Replaced** means that a later entry took over. **Open** means that it is current, and a problem that it names is unsolved. Start with [why this protocol](why-this-protocol.md).
+**Current** means that the code works this way. **Fixed** means the same of a bug's fix. **Replaced** means that a later entry took over. **Open** means that it is current, and a problem that it names is unsolved. Start with [why this protocol](why-this-protocol.md).
 
 ## The protocol and tokens
 
@@ -10,7 +10,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | --- | --- | --- |
 | [why-this-protocol](why-this-protocol.md) | why a read checks one shard, with a watermark of two in three | current |
 | [latest-writes-in-tokens](latest-writes-in-tokens.md) | why a token lists its latest writes | current |
-| [forged-tokens](forged-tokens.md) | why an altered token harms no other session | current |
+| [forged-tokens](forged-tokens.md) | why an altered token harms no other session | current, but [plain reads poll anew](plain-reads-that-missed.md) |
 | [heartbeat-and-margins](heartbeat-and-margins.md) | the intervals between reports, and what each trades | current |
 | [one-crossing](one-crossing.md) | three streams between regions, or one | current |
 | [scopes](scopes.md) | keeping some keys in some regions alone | open |
@@ -22,19 +22,19 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 | entry | about | state |
 | --- | --- | --- |
-| [atomic-writes](atomic-writes.md) | writing keys on several shards together | current |
-| [atomic-writes-under-load](atomic-writes-under-load.md) | marks that erased fills, full keys and large records | open |
-| [changing-a-ttl](changing-a-ttl.md) | `EXPIRE` that revives nothing | current |
+| [atomic-writes](atomic-writes.md) | writing keys on several shards together | current, but [listings](listings-and-atomic-writes.md) and [expiries](expiries-in-a-transaction.md) now follow them |
+| [atomic-writes-under-load](atomic-writes-under-load.md) | marks that erased fills, full keys and large records | current; its [bursts](a-burst-of-atomic-writes.md) and [crowds of reads](tokens-that-nobody-can-cover.md) are fixed |
+| [changing-a-ttl](changing-a-ttl.md) | `EXPIRE` that revives nothing | open: [a late extension](an-expiry-against-an-extension.md) |
 | [plain-pipelines](plain-pipelines.md) | making pipelines of plain commands fast | current |
-| [late-plain-writes](late-plain-writes.md) | writes that waited in a paused node | current |
-| [errors-that-clients-resend](errors-that-clients-resend.md) | why a write without an ID gets `TIMEOUT` | current |
+| [late-plain-writes](late-plain-writes.md) | writes that waited in a paused node | open: [what no node can see](a-plain-write-behind-slow-reads.md) |
+| [errors-that-clients-resend](errors-that-clients-resend.md) | why a write without an ID gets `TIMEOUT` | current, but [`EXEC` is now whole](expiries-in-a-transaction.md) |
 | [safe-fill](safe-fill.md) | a fill that cannot bring back an old row | current |
 | [revisions](revisions.md) | rows from a lagging standby | current |
 | [leases-on-misses](leases-on-misses.md) | one load for a crowd of misses | current |
-| [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current |
-| [disputed-writes](disputed-writes.md) | a write that races a load | current |
+| [rows-that-never-go-back](rows-that-never-go-back.md) | racing loads, fallbacks and warming from a standby | current, but [digests are longer](rows-with-one-digest.md) |
+| [disputed-writes](disputed-writes.md) | a write that races a load | current, with rules for [no revision](rows-with-no-revision.md) and [leading IDs](leading-ids-and-disputes.md) |
 | [pages-and-slow-loaders](pages-and-slow-loaders.md) | one load for a page, and renewed leases | current |
-| [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current |
+| [groups-and-bulk-fills](groups-and-bulk-fills.md) | invalidating many keys, and warming in bulk | current, but [the window is checked whole](bulk-fills-and-their-window.md) |
 | [export-and-import](export-and-import.md) | backups and migration beside live writes | current |
 | [reading-a-redis-cluster](reading-a-redis-cluster.md) | a migration that misses no shard | current |
 
@@ -48,11 +48,11 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [go-client-silence](go-client-silence.md) | when the Go client hedges, leaves a server and retries | open |
 | [own-region](own-region.md) | which servers may answer a read with no token | current |
 | [leaving-a-node](leaving-a-node.md) | moving stock clients off a node that cannot serve | current |
-| [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current |
-| [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current |
+| [write-ids](write-ids.md) | the client's clock, and when a write takes a new ID | current, but [an ID that may have landed stays](unseen-suspensions.md) |
+| [tokens-on-the-way](tokens-on-the-way.md) | carrying the token through proxies and middleware | current, but late calls are replaced by [calls-after-the-header](calls-after-the-header.md) |
 | [cookies](cookies.md) | a browser's token, and why its cookies cannot be both few and exact | current |
-| [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | current |
-| [two-clusters](two-clusters.md) | several clusters in one token | current |
+| [ids-from-messages](ids-from-messages.md) | making a redelivery the same write | its layout is replaced by [messages-that-shared-an-id](messages-that-shared-an-id.md) |
+| [two-clusters](two-clusters.md) | several clusters in one token | current, but [only with an option](the-wrong-cluster.md) |
 | [sessions-in-generators](sessions-in-generators.md) | sessions in streamed Python bodies | current |
 | [one-module](one-module.md) | why the Go client shares the server's module, and what a user downloads | open |
 | [python-client](python-client.md) | one core for blocking and asyncio calls | current |
@@ -68,7 +68,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [a-tail-for-the-journal](a-tail-for-the-journal.md) | appending with no system call | current |
 | [waiting-for-the-disk](waiting-for-the-disk.md) | which replies wait for a sync | current |
 | [tombstones-on-disk](tombstones-on-disk.md) | expiry, and remembering deletes | current |
-| [eviction](eviction.md) | what to evict | current |
+| [eviction](eviction.md) | what to evict | current, but [its tombstone loses to the value](evictions-that-travelled.md) |
 | [using-the-machine](using-the-machine.md) | the default memory limit, and the disk that a node needs | open |
 | [spilling](spilling.md) | writes that wait on disk | current |
 | [settling-into-full-memory](settling-into-full-memory.md) | one place that judges room | current |
@@ -107,16 +107,16 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 | entry | about | state |
 | --- | --- | --- |
-| [restarts](restarts.md) | the three ways in which a replica comes back | current |
+| [restarts](restarts.md) | the three ways in which a replica comes back | current, but a move is replaced by [handing-a-replica-over](handing-a-replica-over.md) |
 | [eras](eras.md) | telling old sessions from new without a clock | current |
-| [after-a-loss](after-a-loss.md) | what is shown once writes are lost | current |
+| [after-a-loss](after-a-loss.md) | what is shown once writes are lost | current, but [less is hidden](what-a-loss-spares.md) and [writers are told](writers-after-a-loss.md) |
 | [backups](backups.md) | disks that are whole, and old | open |
-| [copied-journals](copied-journals.md) | telling a backup from a loss of power | open |
+| [copied-journals](copied-journals.md) | telling a backup from a loss of power | open, but [closed for `always`](snapshots-with-sync-always.md) |
 | [a-replica-that-resumes-late](a-replica-that-resumes-late.md) | a third replica that returns after a restore | current |
-| [holes-in-recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open |
+| [holes-in-recovery](holes-in-recovery.md) | stale reads after old disks, and a region's loss of power | open, but its [16 restarts](many-restarts.md) are fixed |
 | [asking-before-hiding](asking-before-hiding.md) | asking what depends on a loss before hiding values | open |
 | [commit-before-reply](commit-before-reply.md) | a write that only its coordinator kept through a restore | current |
-| [reading-through-a-reunion](reading-through-a-reunion.md) | a stale read and needless refusals as a restored region rejoins | current |
+| [reading-through-a-reunion](reading-through-a-reunion.md) | a stale read and needless refusals as a restored region rejoins | current; its [early `recover`](recovering-under-a-restored-map.md) is fixed |
 
 ## Membership and operation
 
@@ -166,6 +166,140 @@ Each entry records one decision: the problem, the options with their numbers, an
 | [turning-sessions-away](turning-sessions-away.md) | the gate for new sessions | thresholds and budget replaced by [gate-for-busy-machines](gate-for-busy-machines.md) |
 | [gate-for-busy-machines](gate-for-busy-machines.md) | telling overload from a busy machine | open |
 | [crowds-and-crafted-input](crowds-and-crafted-input.md) | clients that could harm a node | current |
+
+## Bugs in writes and messages
+
+| entry | about | state |
+| --- | --- | --- |
+| [a-version-that-moved-after-a-fallback](a-version-that-moved-after-a-fallback.md) | a retry that was another write | fixed |
+| [an-expire-that-waited](an-expire-that-waited.md) | an `EXPIRE` that ended a later value | fixed |
+| [an-expiry-against-an-extension](an-expiry-against-an-extension.md) | an expired key that comes back, and why no fix keeps the other promises | open |
+| [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed |
+| [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
+| [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
+| [a-load-refused-after-a-pause](a-load-refused-after-a-pause.md) | one pause that refused the rest of a load | fixed |
+| [plain-reads-that-missed](plain-reads-that-missed.md) | a visitor's write, a far one, and a closing region's | fixed |
+| [messages-that-shared-an-id](messages-that-shared-an-id.md) | stamps that tell messages apart | fixed for stamped messages |
+| [a-message-that-hid-its-past](a-message-that-hid-its-past.md) | a write that lost to its own past | fixed |
+| [a-message-from-a-fast-clock](a-message-from-a-fast-clock.md) | `BADID` that no client could correct | fixed |
+| [stale-for-no-write](stale-for-no-write.md) | `STALE` for a write that nobody made | fixed |
+| [a-redelivery-that-erased-a-fill](a-redelivery-that-erased-a-fill.md) | reading before a message's write | fixed |
+| [expiries-in-a-transaction](expiries-in-a-transaction.md) | an `EXEC` that half applied | fixed |
+| [listings-and-atomic-writes](listings-and-atomic-writes.md) | counts that missed a write, and listings of a failed one | fixed |
+| [a-burst-of-atomic-writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
+| [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
+| [marks-from-many-regions](marks-from-many-regions.md) | dividing a key's room for marks | fixed |
+| [errors-around-a-leap](errors-around-a-leap.md) | final errors from a node whose time was behind | open |
+
+## Bugs in rows and transfers
+
+| entry | about | state |
+| --- | --- | --- |
+| [revisions-on-disk](revisions-on-disk.md) | a late write that beat an archived revision | fixed |
+| [disputes-on-disk](disputes-on-disk.md) | older rows while writes waited on disk | fixed |
+| [rows-with-no-revision](rows-with-no-revision.md) | a late `SetRow` beside calls that give none | fixed |
+| [leading-ids-and-disputes](leading-ids-and-disputes.md) | a write whose ID led, and took a row back | open |
+| [rows-with-one-digest](rows-with-one-digest.md) | racing fills that did not cancel | fixed |
+| [rows-that-are-gone](rows-that-are-gone.md) | a deleted row after "no row", and what the mark costs | open |
+| [standby-row-from-a-full-cache](standby-row-from-a-full-cache.md) | a fallback that skipped the primary | fixed |
+| [bulk-fills-and-their-window](bulk-fills-and-their-window.md) | warming over a forgotten delete | fixed |
+| [two-rows-for-a-key](two-rows-for-a-key.md) | rows that cancelled each other, and counted as cached | fixed |
+| [fills-after-the-first-upgrade](fills-after-the-first-upgrade.md) | replicas that disagreed after 4eca8de | fixed |
+| [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
+| [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
+| [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
+| [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |
+| [export-by-an-old-map](export-by-an-old-map.md) | a scope that was left out | fixed |
+| [migration-of-one-shard](migration-of-one-shard.md) | a cluster that passed for one server | fixed |
+| [migration-by-the-wrong-clock](migration-by-the-wrong-clock.md) | TTLs by the importer's clock | fixed |
+| [rows-that-are-not-utf-8](rows-that-are-not-utf-8.md) | text that `fill` changed | fixed |
+
+## Bugs in clients and middleware
+
+| entry | about | state |
+| --- | --- | --- |
+| [refusals-beside-a-copy](refusals-beside-a-copy.md) | "no write was made", of writes that were | fixed |
+| [unseen-suspensions](unseen-suspensions.md) | a write that was made twice | fixed |
+| [the-wrong-cluster](the-wrong-cluster.md) | a token that read with no past | fixed |
+| [one-deadline](one-deadline.md) | calls that outlasted their timeout | fixed |
+| [an-outage-in-a-page](an-outage-in-a-page.md) | a token of 35 KB | fixed |
+| [copies-of-large-writes](copies-of-large-writes.md) | hedges that choked a link | fixed |
+| [callers-who-leave](callers-who-leave.md) | short deadlines that never left a paused node | fixed |
+| [keys-in-spans](keys-in-spans.md) | errors that quoted keys | fixed |
+| [two-fakes](two-fakes.md) | fakes that took each other's tokens | fixed |
+| [unchecked-loads](unchecked-loads.md) | what Node.js cached unchecked | fixed |
+| [half-a-surrogate-pair](half-a-surrogate-pair.md) | keys that collided in Node.js | fixed |
+| [interrupted-python-calls](interrupted-python-calls.md) | signals that shifted replies | fixed |
+| [async-client-after-a-fork](async-client-after-a-fork.md) | a connection shared with the parent | fixed |
+| [a-socket-that-takes-nothing](a-socket-that-takes-nothing.md) | a write that spun under gevent | fixed |
+| [django-get-or-set](django-get-or-set.md) | a default that replaced a saved value | fixed |
+| [django-saves-in-a-cut](django-saves-in-a-cut.md) | a save that spun | fixed |
+| [django-saves-in-overload](django-saves-in-overload.md) | bookings turned away at their save | fixed |
+| [django-logout-on-a-full-cache](django-logout-on-a-full-cache.md) | a logout that `OOM` stopped | fixed |
+| [django-redis-increments](django-redis-increments.md) | a refusal that the library cannot emulate | fixed |
+| [calls-after-the-header](calls-after-the-header.md) | responses whose token lacked their later calls | open |
+| [a-flush-round-the-middleware](a-flush-round-the-middleware.md) | a 402 that arrived as 200 | fixed |
+| [tokens-in-grpc-replies](tokens-in-grpc-replies.md) | a stream's header and replies | fixed |
+| [outdated-copies-of-the-header](outdated-copies-of-the-header.md) | proxies that forwarded the token that came in | open |
+| [sessions-in-pools](sessions-in-pools.md) | callbacks and trailers in another's session | open |
+| [a-dependency-that-ends-late](a-dependency-that-ends-late.md) | FastAPI's writes after the response | open |
+| [a-given-token-was-replaced](a-given-token-was-replaced.md) | joining the sender's token | fixed |
+| [cookies-that-were-not-set](cookies-that-were-not-set.md) | `sendFile`, exceptions and another site's POST | fixed |
+| [a-cookie-for-each-response](a-cookie-for-each-response.md) | a proxy that could not merge tokens | fixed |
+| [node-middleware-and-writehead](node-middleware-and-writehead.md) | a bad header that ended the process | fixed |
+
+## Bugs in storage and connections
+
+| entry | about | state |
+| --- | --- | --- |
+| [evictions-that-travelled](evictions-that-travelled.md) | one replica's evictions that erased another's values | fixed |
+| [evictions-and-a-change-of-scope](evictions-and-a-change-of-scope.md) | an evicted value that came back | fixed |
+| [read-through-and-memory](read-through-and-memory.md) | loads that pulled waiting writes off the disk | fixed |
+| [tombstones-and-the-disk](tombstones-and-the-disk.md) | short-lived keys beyond the documented disk | open |
+| [outrunning-a-compaction](outrunning-a-compaction.md) | pacing writers by the journal | fixed |
+| [expiring-together](expiring-together.md) | values that are freed late | open |
+| [memory-outside-the-budgets](memory-outside-the-budgets.md) | `GETEX`, listings and idle buffers | fixed |
+| [connections-and-the-memory-bound](connections-and-the-memory-bound.md) | how many clients fit | fixed |
+| [info-at-a-starting-node](info-at-a-starting-node.md) | a panic at `INFO` | fixed |
+| [removed-users-pipeline](removed-users-pipeline.md) | a removed user that went on writing | fixed |
+| [what-a-writer-could-learn](what-a-writer-could-learn.md) | guesses at values, and counts of keys | fixed |
+| [closed-as-stalled](closed-as-stalled.md) | busy pipelines and slow readers | fixed |
+| [one-connection-shut-the-gate](one-connection-shut-the-gate.md) | one backlog that passed for overload | fixed |
+| [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
+| [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
+| [cursors-in-a-float](cursors-in-a-float.md) | `SCAN` cursors above 2⁵³ | fixed |
+| [node-redis-and-replicas](node-redis-and-replicas.md) | a node in two roles | fixed |
+| [restarting-relays](restarting-relays.md) | reads refused as relays stopped | fixed |
+| [relays-behind-a-firewall](relays-behind-a-firewall.md) | the way back from a forgetful firewall | open |
+
+## Bugs in recovery and membership
+
+| entry | about | state |
+| --- | --- | --- |
+| [full-disks-and-a-second-cut](full-disks-and-a-second-cut.md) | a whole journal that lost its proof | fixed |
+| [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
+| [snapshots-with-sync-always](snapshots-with-sync-always.md) | a write just after a snapshot | open |
+| [writers-after-a-loss](writers-after-a-loss.md) | a session that only writes, and was never told | fixed |
+| [what-a-loss-spares](what-a-loss-spares.md) | later writes that a loss hid | open |
+| [a-loss-elsewhere](a-loss-elsewhere.md) | `LOST` for a session that needed nothing of it | open |
+| [many-restarts](many-restarts.md) | two lists of 16 | fixed |
+| [recovering-under-a-restored-map](recovering-under-a-restored-map.md) | groups that waited for good | fixed |
+| [a-broken-copy](a-broken-copy.md) | a new region that lacked older keys | fixed |
+| [handing-a-replica-over](handing-a-replica-over.md) | one crash at the end of a move | fixed |
+| [a-death-during-a-move](a-death-during-a-move.md) | repairs that never began | fixed |
+| [a-drain-that-was-forgotten](a-drain-that-was-forgotten.md) | drained nodes that came back as new | fixed |
+| [a-region-added-too-soon](a-region-added-too-soon.md) | what `region add` waits for | fixed |
+| [retiring-without-an-heir](retiring-without-an-heir.md) | a planned retirement that lost a scope's writes | fixed |
+| [two-retirements](two-retirements.md) | closing the last open region | fixed |
+| [a-minority-and-the-scopes](a-minority-and-the-scopes.md) | cut-off voters that took back a scope | fixed |
+| [a-scopes-dead-region](a-scopes-dead-region.md) | holding the floor back, so that one death stalls nobody | open |
+| [tidings-of-a-scope](tidings-of-a-scope.md) | a scope emptied by a region that never wrote | open |
+| [the-node-that-links-two](the-node-that-links-two.md) | a stop that was not safe | fixed |
+| [a-replacement-that-was-ready](a-replacement-that-was-ready.md) | `/readyz` on a node that held nothing | fixed |
+| [tools-that-said-all-was-well](tools-that-said-all-was-well.md) | a closed region, a skipped node and colliding ports | fixed |
+| [alarms-without-cause](alarms-without-cause.md) | a planned move, and a cache that evicts | fixed |
+| [arguments-that-are-not-text](arguments-that-are-not-text.md) | a prefix that was changed into another | fixed |
+| [a-very-long-dead-after](a-very-long-dead-after.md) | a wait that overflowed | fixed |
 
 ## Measurements
 
