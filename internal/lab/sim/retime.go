@@ -21,6 +21,10 @@ func (c *client) retime(key int) bool {
 	if w.percent(85) {
 		op.Deadline = w.now + w.offset + w.spread(ms, pick(w.dice, w.length, 20*second))
 	}
+	if w.percent(w.atomics) {
+		c.retimeAtomically(key, op.Deadline)
+		return true
+	}
 	number := w.history.Retime(key, op.Deadline, &c.past)
 	change := &call{m: c.at, keys: []int{key}, session: c.session, op: op}
 	adopt := c.await(func(*call) { c.rest() })
