@@ -25,7 +25,7 @@ An ordinary mark leaves when its key reaches its version, which this key never d
 
 ## Tests
 
-`TestAnAtomicWriteThatChangesATTL` and `TestAKeyTakesAnyNumberOfAtomicChangesOfItsTTL` in the simulator, `TestARefusedTransactionLeavesNothingToSee` in the fault suite, and two in `multi_test.go`. One of those replaces a test that required the half-applied reply.
+The simulator's clients make some of their changes of TTL in this way. Beside that there are `TestAnAtomicWriteThatChangesATTL` and `TestAKeyTakesAnyNumberOfAtomicChangesOfItsTTL` in the simulator, `TestARefusedTransactionLeavesNothingToSee` in the fault suite, and two in `multi_test.go`. One of those replaces a test that required the half-applied reply.
 
 ## Cost
 

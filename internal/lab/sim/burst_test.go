@@ -9,12 +9,13 @@ import (
 )
 
 // burst submits atomic writes of two keys all at once, and fails unless each is acknowledged.
-func (w *world) burst(m *machine, writes int, name func(write int) string) {
+func (w *world) burst(m *machine, writes int, keysOf func(write int) [2][]byte) {
 	ended := 0
 	for i := range writes {
+		keys := keysOf(i)
 		m.submit(&node.Op{
 			Kind: node.Atomic, ID: stamp.Version{Time: w.now + w.offset, Rand: w.Uint64()},
-			Changes: []node.Change{{Key: []byte("fare" + name(i))}, {Key: []byte("hold" + name(i))}},
+			Changes: []node.Change{{Key: keys[0]}, {Key: keys[1]}},
 			Done: func(op *node.Op) {
 				if ended++; op.Err != nil {
 					w.failf("write %d of a burst was refused: %v", i, op.Err)
@@ -37,6 +38,6 @@ func TestReplicasThatWorkThroughABurstAreWaitedFor(t *testing.T) {
 				w.pauseFor(m, 150*ms)
 			}
 		}
-		w.burst(entry, 1500, func(i int) string { return fmt.Sprint(i) })
+		w.burst(entry, 1500, func(i int) [2][]byte { return [2][]byte{fmt.Append(nil, "fare", i), fmt.Append(nil, "hold", i)} })
 	})
 }
