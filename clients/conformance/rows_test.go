@@ -247,15 +247,16 @@ func writeRacesLoad(s *stage) {
 
 func writeComesLate(s *stage) {
 	east := s.cluster.Client("us-east-1")
-	setRow := func(value string, revision int64) {
-		writer := client.NewSession()
+	setRowAfter := func(past, value string, revision int64) {
+		writer := testutil.Must(client.Import(past))
 		must(s.T, east.SetRow(client.WithSession(s.Context(), writer), s.key("k"), []byte(value), 0, revision))
 		s.token += "." + writer.Export()
 	}
+	setRow := func(value string, revision int64) { setRowAfter(token.New, value, revision) }
 	s.want("399", s.east, s.row("k", "", "399 2", "399 2"))
 	setRow("480", 1)
 	s.want("480 399", s.west, s.get("k"), s.row("k", "", "480 1", "399 2"))
-	setRow("410", 3)
+	setRowAfter(s.token, "410", 3) // or it might race the fill of a moment ago, and be loaded again
 	s.want("410", s.west, s.row("k", "", "loaded 3", "loaded 3"))
 	s.want("ok 420", s.east, s.set("k", "420"), s.row("k", "", "loaded 3", "loaded 3"))
 	// The row of that Set may have had any revision.
