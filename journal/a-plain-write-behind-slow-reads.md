@@ -25,4 +25,4 @@ What a node can do is refuse writes that it knows to have waited. These further 
 | Acknowledge such a write without effect | A version may lead the clock, so it cannot show which write came first. A wrong guess loses an acknowledged write. |
 | Count the time behind the connection's own writes | A stream of writes never empties its socket, so a load would be refused for every key that others had written since it began. |
 
-So a client whose timeout is under 100 ms can still be overtaken by its own abandoned write. So can one that abandons a long pipeline of writes, or whose write the network delays.
+The second was [built later](a-plain-write-in-a-short-stall.md), with a way round those errors. A client can still be overtaken by its own write if it abandons a long pipeline of writes, or if the network delays it.

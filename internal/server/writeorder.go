@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -13,12 +14,20 @@ import (
 type writeOrder struct {
 	// wroteUpTo covers the versions of the connection's plain writes.
 	wroteUpTo stamp.Time
-	// queued is how long its input may have waited behind plain reads, since its last write.
+	// queued is how long its input may have waited behind plain reads.
 	queued time.Duration
 	// counted is what is left of the bytes that had arrived when they were last counted. Later
-	// ones have waited for no more than sinceCount.
+	// ones have waited for no more than sinceCount, unless those had filled the socket.
 	counted    int
 	sinceCount time.Duration
+	filled     bool
+	// own has the times of the versions that it has written while the input may have waited,
+	// in order, and earlier covers the rest.
+	own     []stamp.Time
+	earlier stamp.Time
+	// arrivedBy is as in a node.Op, and dated says that it is of the input in hand.
+	arrivedBy stamp.Time
+	dated     bool
 }
 
 // describeWait tells the node how a plain write may have waited.
@@ -29,20 +38,38 @@ func (c *plainSession) describeWait(r *request) {
 	if gap := c.arrival.gap; gap.to != 0 {
 		r.Gap = node.Gap{Ago: stamp.Span(c.server.uptime() - gap.from), After: gap.after, Before: gap.before}
 	}
-	if o := &c.order; o.queued > maxStall {
-		r.Follows, r.Queued = o.wroteUpTo, stamp.Span(o.queued)
+	o := &c.order
+	r.Follows, r.Own, r.ArrivedBy = o.earlier, o.own, c.arrivedBy()
+	if o.queued > maxStall {
+		r.Queued = stamp.Span(o.queued)
 	}
+}
+
+// arrivedBy dates the input in hand, for a write without an ID.
+func (c *plainSession) arrivedBy() stamp.Time {
+	o := &c.order
+	if !o.dated {
+		o.arrivedBy, o.dated = max(o.arrivedBy, c.host.MonoAgo(c.sock.InputAge())), true
+	}
+	return o.arrivedBy
 }
 
 // noteStep takes one that has ended.
 func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	o, gap := &c.order, &c.arrival.gap
-	o.queued, o.sinceCount = o.queued+took, o.sinceCount+took
+	from := len(o.own)
 	for _, r := range step {
 		if r.mayStand() {
-			o.wroteUpTo, o.queued = max(o.wroteUpTo, r.Version().Time), 0
-			gap.before = min(gap.before, r.Version().Time)
+			at := r.Version().Time
+			o.wroteUpTo, o.own, gap.before = max(o.wroteUpTo, at), append(o.own, at), min(gap.before, at)
 		}
+	}
+	if len(o.own) == from {
+		o.queued, o.sinceCount = o.queued+took, o.sinceCount+took
+	}
+	slices.Sort(o.own[from:])
+	if len(o.own) > maxOwnVersions {
+		o.forgetOwn()
 	}
 }
 
@@ -50,11 +77,13 @@ func (r *request) onlyReads() bool { return !r.lacksID() && r.Kind != node.Outbi
 
 // beginQueue precedes a piece of input, of so many bytes.
 func (c *plainSession) beginQueue(bytes int) {
-	if o := &c.order; o.counted <= 0 {
+	o := &c.order
+	if o.dated = false; o.counted <= 0 {
 		o.counted, o.sinceCount = bytes, 0
 		if c.sock.LeftInput() {
 			o.counted += c.sock.Unread()
 		}
+		o.filled = o.counted >= fullSocket
 	}
 }
 
@@ -62,9 +91,22 @@ func (c *plainSession) beginQueue(bytes int) {
 func (c *plainSession) endQueue(used int) {
 	o := &c.order
 	if o.counted -= used; o.counted <= 0 || !c.sock.LeftInput() {
-		o.counted, o.queued = 0, min(o.queued, o.sinceCount)
+		o.counted = 0
+		if !o.filled || o.sinceCount < slowSocket {
+			o.queued = min(o.queued, o.sinceCount)
+		}
 	}
 	if o.queued < briefWait && !c.sock.LeftInput() || o.queued > 0 && c.sock.Exhausted() {
 		o.queued = 0
+		o.forgetOwn()
 	}
 }
+
+func (o *writeOrder) forgetOwn() { o.own, o.earlier = nil, o.wroteUpTo }
+
+const (
+	// slowSocket is how long the reads in a full socket must take, for its sender to have been held up.
+	slowSocket = maxStall / 4
+	// maxOwnVersions bounds the memory of a connection that never catches up.
+	maxOwnVersions = 1 << 14
+)

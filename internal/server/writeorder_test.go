@@ -25,7 +25,7 @@ func TestAWriteWithAnIDDoesNotLoseInSilenceToAPlainOneAheadOfIt(t *testing.T) {
 
 func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 	r := start(t)
-	for name, writes := range map[string]string{"alone": "SET fare 399\n", "in a run": "SET fare 399\nSET tax 20\n"} {
+	for name, writes := range map[string]string{"alone": "SET fare 399\n", "in a run": "SET fare 399\nSET tax 20\n", "behind a write": "SET tax 20\nGET k\nSET fare 399\n"} {
 		t.Run(name, func(t *testing.T) {
 			other := r.dial()
 			// Each try has twice the reads, until the write has surely waited.
@@ -42,6 +42,10 @@ func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 				other.Expect("SET fare 455", "+OK")
 				firstHalf, wroteAt := time.Since(began), time.Now()
 				for range reads / 2 {
+					c.Reply()
+				}
+				ahead, _, _ := strings.Cut(writes, "SET fare")
+				for range strings.Count(ahead, "\n") {
 					c.Reply()
 				}
 				reply := c.Reply()
@@ -89,6 +93,19 @@ func TestAPromptWriteOnABusyConnectionIsNotTakenForALateOne(t *testing.T) {
 		earliest := sentAt[max(len(sentAt)-3*underWay, 0)]
 		if strings.Contains(reply, "a key was written") && earliest.Sub(wroteAt) > maxStall {
 			t.Fatalf("%v after the other write, it got %s", earliest.Sub(wroteAt), reply)
+		}
+	}
+}
+
+func TestAConnectionsOwnWritesAmongSlowReadsAreNotRefused(t *testing.T) {
+	c := start(t).dial()
+	const rounds, reads = 6, 500
+	go func() {
+		_, _ = c.Write([]byte(strings.Repeat(strings.Repeat("GETRANGE k 0 0\n", reads)+"SET fare 399\n", rounds)))
+	}()
+	for range rounds * (reads + 1) {
+		if reply := resptest.Text(c.Reply()); strings.Contains(reply, "a key was written") {
+			t.Fatal(reply)
 		}
 	}
 }

@@ -65,8 +65,7 @@ func (n *entry) retimeFound(op *Op) {
 // replica lacks the value which was read, as that may still be in a commit record.
 func (n *entry) retimeAgain(op *Op, why error) {
 	op.Token.Saw(&op.past, op.now)
-	op.started, op.heldFor = false, why
-	op.parts, op.keys, op.order = op.parts[:0], op.keys[:0], op.order[:0]
+	op.beginAgain(why)
 }
 
 func (n *entry) startRetime(op *Op) {

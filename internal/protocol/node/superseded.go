@@ -21,12 +21,18 @@ var errOvertaken = fmt.Errorf("%w a key was written while this write waited; not
 // it waited. That may be its own client's, which has given up on it.
 func (n *entry) overtaken(op *Op) bool {
 	came, toClock := op.since+op.Waited, n.env.Now-n.env.Mono
-	if op.Queued != 0 && op.top > max(op.Follows, came-op.Queued+toClock) {
+	if op.Queued != 0 && slices.ContainsFunc(op.Results, func(r Result) bool { return op.anothersSince(&r, came-op.Queued+toClock) }) {
 		return true
 	}
 	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
 		return r.Version.Time > max(op.Gap.After, n.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before
 	})
+}
+
+// anothersSince reports whether a key was written after a time, and not by the Op's connection.
+func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
+	_, own := slices.BinarySearch(op.Own, r.Version.Time)
+	return r.Version.Time > max(op.Follows, since) && !own
 }
 
 // standing is how a write compares with what its keys hold. That of several is the highest.

@@ -37,8 +37,8 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	}
 	version := op.version
 	if op.ID == (stamp.Version{}) {
-		version = n.chosenIDs.next(max(op.Token.Now+aboveToken, floor+1, n.env.Now))
-		op.version = version
+		version = n.chosenIDs.next(n.timeAbove(op, floor))
+		op.version, op.ttlFrom = version, max(version.Time, n.env.Now)
 	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
 		n.finish(op, err)
 		return
@@ -89,8 +89,9 @@ func (n *entry) startSingle(op *Op, version stamp.Version) {
 }
 
 // ttlSpent returns how much of a TTL has passed by the write's version, since it counts from the ID.
+// With none it counts from when the version was chosen, so this may be negative.
 func (op *Op) ttlSpent(version stamp.Version) stamp.Time {
-	return version.Time - cmp.Or(op.ID.Time, version.Time)
+	return version.Time - cmp.Or(op.ID.Time, op.ttlFrom)
 }
 
 func (n *admission) checkAge(what string, at stamp.Time) error {

@@ -16,6 +16,9 @@ func (c *Conn) Acknowledged(time.Duration) bool { return false }
 // Progress is zero there too.
 func (c *Conn) Progress() Progress { return Progress{} }
 
+// InputAge is zero there too.
+func (c *Conn) InputAge() time.Duration { return 0 }
+
 // hungUp cannot tell here.
 func (c *Conn) hungUp() bool { return false }
 

@@ -1,0 +1,54 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
+	set := node.Op{Kind: node.Set, Plain: true}
+	for name, c := range map[string]struct {
+		op node.Op
+		// The other node writes 455 so long into the stall, and 456 after it if the key is hot.
+		arrives, other stamp.Time
+		hot            bool
+		err            error
+		want           string
+	}{
+		"abandoned":         {op: set, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"a delete":          {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"an expiry":         {op: node.Op{Kind: node.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"with no round":     {op: node.Op{Kind: node.Set}, other: 20 * ms, want: "455"},
+		"sent after":        {op: set, arrives: 45 * ms, other: 5 * ms, want: "399"},
+		"of a key in use":   {op: set, other: 20 * ms, hot: true, want: "456"},
+		"with a short life": {op: node.Op{Kind: node.Set, Plain: true, TTL: 20 * ms}, arrives: 10 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				stalled, other, op := w.machines[0], w.machines[1], c.op
+				write := func(value string) {
+					other.submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*node.Op) {}})
+				}
+				w.runFor(second)
+				stalled.pause()
+				op.Value, op.ArrivedBy = []byte("399"), stalled.mono()+c.arrives
+				w.after(c.other, func() { write("455") })
+				w.runFor(60 * ms)
+				stalled.resume()
+				if c.hot {
+					w.after(15*ms, func() { write("456") })
+				}
+				if err := w.do(stalled, "fare", op).Err; !errors.Is(err, c.err) {
+					w.failf("the write gave %v, not %v", err, c.err)
+				}
+				w.runFor(100 * ms)
+				if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != c.want {
+					w.failf("the fare is %q, not %q", got, c.want)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Busy machines stall too often to refuse every write without an ID that has waited through a
+// stall, as after a pause. Yet its client may have given up, and written the key again. So such
+// a write is dated by its arrival, and loses to what it has not seen of that. If its first round
+// does find a write from the stall, it may neither beat that nor be acknowledged below it: only
+// clocks say which came first. It is refused, unless the key is soon written once more. That
+// write surely did not come first, so this one can lie just below it, and undoes nothing.
+
+const (
+	// arrivalSlack covers the tick of the system's clock, so that no write is dated before its sending.
+	arrivalSlack = 4 * ms
+	// leastPatience is less than any client waits before it gives up on a write.
+	leastPatience = 10 * ms
+	// yieldFor is how long after a stall a write may wait for its key to be written again.
+	yieldFor = 40 * ms
+)
+
+// stall is a time in which the node did not run, by its monotonic clock.
+type stall struct {
+	from, to stamp.Time
+	// toClock turns those into cluster time. It is fixed, so that dates keep the order of arrivals.
+	toClock stamp.Time
+}
+
+// stallOf returns the last stall if the Op had arrived before its end, and when it had.
+func (n *entry) stallOf(op *Op) (_ *stall, arrived stamp.Time) {
+	s, arrived := &n.pauses.stall, op.ArrivedBy+monoOrigin
+	if op.ArrivedBy == 0 || arrived >= s.to {
+		return nil, 0
+	}
+	if s.toClock == 0 {
+		s.toClock = n.env.Now - n.env.Mono
+	}
+	return s, arrived
+}
+
+// dateOf returns the least time for the version of a write without an ID. It is above those
+// of all the writes that the node had dated before the stall.
+func (n *entry) dateOf(op *Op) stamp.Time {
+	s, arrived := n.stallOf(op)
+	if s == nil || op.Kind == Expire {
+		return n.env.Now
+	}
+	return min(max(max(arrived, s.from)+arrivalSlack+s.toClock, n.env.Now-readLimit), n.env.Now)
+}
+
+// mayUndo reports whether a round has found a write that the Op's client may have made
+// after giving up on it, and that the Op would still beat.
+func (n *entry) mayUndo(op *Op) bool {
+	if y := op.yielding; y != nil {
+		return slices.ContainsFunc(op.Results, func(r Result) bool {
+			return op.anothersSince(&r, y.after) && r.Version.Time <= y.at+1
+		})
+	}
+	s, arrived := n.stallOf(op)
+	return s != nil && slices.ContainsFunc(op.Results, func(r Result) bool {
+		return (r.Found || op.Kind != Del) && op.anothersSince(&r, arrived+leastPatience+s.toClock) && r.Version.Time <= s.to+s.toClock
+	})
+}
+
+// yielding is what a write keeps from a first round that found one which it may undo.
+type yielding struct {
+	// at is the time of its version. Each key that was written after must first get a later one.
+	after, at stamp.Time
+	// until is when it gives up.
+	until stamp.Time
+}
+
+// yield has such a write look again at the next tick, or refuses it. One that reads its keys
+// cannot wait, since it would have to lie above what it has read.
+func (n *entry) yield(op *Op) {
+	if op.yielding == nil {
+		s, arrived := n.stallOf(op)
+		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: n.timeAbove(op, op.top), until: s.to + yieldFor}
+	}
+	if op.heedsMarks() || op.Kind == Outbid || n.env.Mono > op.yielding.until {
+		n.refuse(op, errOvertaken)
+		return
+	}
+	op.beginAgain(errOvertaken)
+}
+
+// timeAbove returns the time for the version of a write without an ID, which must beat floor.
+func (n *entry) timeAbove(op *Op, floor stamp.Time) stamp.Time {
+	if op.yielding != nil {
+		return op.yielding.at
+	}
+	return max(op.Token.Now+aboveToken, floor+1, n.dateOf(op))
+}
