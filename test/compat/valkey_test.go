@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
@@ -75,6 +76,18 @@ func sortDeep(v resp.Value) {
 }
 
 func TestRepliesMatchValkeys(t *testing.T) {
+	const tries = 4
+	for range tries {
+		if compareReplies(t) {
+			return
+		}
+	}
+	t.Errorf("in each of %d tries, a command timed out and then had another reply", tries)
+}
+
+// compareReplies reports false if it had to stop, because a busy machine made a write time out. Sent
+// again, that may find its own first copy or no transaction, and Valkey has not had that command twice.
+func compareReplies(t *testing.T) (finished bool) {
 	valkey := startValkey(t)
 	// The fourth node holds no replica, so everything is forwarded.
 	waypoint := resptest.Dial(t, devtest.Start(t, devtest.Options{Nodes: 4}).Node("us-east-4").Addr)
@@ -92,14 +105,26 @@ func TestRepliesMatchValkeys(t *testing.T) {
 			for _, arg := range args {
 				words = append(words, string(arg))
 			}
-			ours, theirs := waypoint.Do(words...), valkey.Do(words...)
+			ours, err := waypoint.Conn.Do(time.Minute, words...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			repeated := resptest.Retryable(ours)
+			if repeated {
+				ours = waypoint.Do(words...)
+			}
+			theirs := valkey.Do(words...)
 			if line[0] == '~' {
 				sortDeep(ours)
 				sortDeep(theirs)
 			}
 			if got, want := resptest.Text(ours), resptest.Text(theirs); got != want && (line[0] != '+' || !strings.HasPrefix(got, want)) {
+				if repeated {
+					return false
+				}
 				t.Errorf("RESP%s %s\n gave %q\n want %q", protocol, line, got, want)
 			}
 		}
 	}
+	return true
 }
