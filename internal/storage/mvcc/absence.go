@@ -1,0 +1,15 @@
+package mvcc
+
+// A load that finds no row answers its miss too, with a fill that has no value. That is the rival of
+// every row whose miss did not see it, and like any fill it loses to the writes that its own miss did
+// not see. It has no revision, so for a minute the key's rows must come from the primary.
+
+// absentDigest is that of no value, not even the empty one.
+var absentDigest = digest{head: 1}
+
+// Absence turns a new fill into one that says that the database has no row.
+func Absence(fill *Record) Record {
+	h := historyOf(fill)
+	h.digest = absentDigest
+	return LostFill(&Record{Version: fill.Version, Flags: fill.Flags, History: h.appendTo(nil, fill)})
+}
