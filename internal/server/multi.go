@@ -8,13 +8,15 @@ import (
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // multi is an open transaction. Its sets and deletes become one atomic write, and so do
-// its expiries. That of a key which it does not write repeats the key's value.
+// its expiries. That of a key which it does not write repeats the key's value. If one atomic
+// write cannot take those values or their scopes, such expiries are made afterwards, one by one.
 // A transaction of nothing but EXISTS is one snapshot.
 type multi struct {
 	queue       []queued
@@ -53,7 +55,7 @@ var (
 	errNestedMulti   = errors.New("ERR MULTI calls can not be nested")
 	errAborted       = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
 	errLongMulti     = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
-	errLargeExpiries = fmt.Errorf("ERR the values whose TTLs a transaction changes count towards its limit of %d bytes", keyspace.MaxValueBytes)
+	errLargeExpiries = errors.New("ERR the values whose TTLs change do not fit in an atomic write")
 	errMixedMulti    = refusal("EXISTS with writes in one MULTI", readsThenWrites)
 )
 
@@ -164,7 +166,7 @@ func (c *plainSession) exec([][]byte) error {
 	return nil
 }
 
-// execWrites makes all of the commands or none.
+// execWrites returns an error only if no step has succeeded in changing anything.
 func (c *plainSession) execWrites(queue []queued) error {
 	plan := planWrites(queue, c.host.Now())
 	var err error
@@ -178,7 +180,7 @@ func (c *plainSession) execWrites(queue []queued) error {
 	}
 	c.out = resp.AppendArray(c.out, len(queue))
 	for i := range queue {
-		c.answerWrite(&queue[i], plan.counts[i], nil)
+		c.answerWrite(&queue[i], plan.counts[i], plan.failures[i])
 	}
 	return nil
 }
@@ -201,7 +203,8 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	return c.withOutlines(keys, func(found []node.Result) error {
+	written := len(plan.changes)
+	err := c.withOutlines(keys, func(found []node.Result) error {
 		for _, i := range plan.expiries {
 			if at, lone := slices.BinarySearchFunc(keys, queue[i].changes[0].Key, bytes.Compare); lone {
 				plan.pretend(i, &queue[i], &found[at])
@@ -213,8 +216,36 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 				plan.changes = append(plan.changes, change)
 			}
 		}
+		if len(wire.EncodeChanges(plan.changes)) > keyspace.MaxValueBytes {
+			return errLargeExpiries
+		}
 		return plan.write(c)
 	})
+	if errors.Is(err, errLargeExpiries) || errors.Is(err, node.ErrAcrossScopes) {
+		plan.changes = plan.changes[:written]
+		return c.execInSteps(plan, queue)
+	}
+	return err
+}
+
+// execInSteps writes the plan, and then makes each expiry of a key that it does not write.
+// The failure of a later step is that command's own reply, as in Redis.
+func (c *plainSession) execInSteps(plan *writePlan, queue []queued) error {
+	if err := plan.write(c); err != nil {
+		return err
+	}
+	plan.failures = map[int]error{}
+	for _, i := range plan.expiries {
+		if plan.has(queue[i].changes[0].Key) {
+			continue
+		}
+		count, err := c.write(&queue[i], false)
+		if err != nil && len(plan.changes)+len(plan.failures) == 0 {
+			return err
+		}
+		plan.counts[i], plan.failures[i] = count, err
+	}
+	return nil
 }
 
 // withOutlines calls then with all that an atomic write needs to change the keys' TTLs.
@@ -274,6 +305,8 @@ type writePlan struct {
 	index   map[string]int
 	// counts has the reply of each command that gives a number.
 	counts []int64
+	// failures has the outcome of each command that was made by itself.
+	failures map[int]error
 	// firstDeletes are the deletes that count only if their keys had values before.
 	firstDeletes []struct{ command, change int }
 	// expiries are the commands that change the TTL of a key which no earlier one wrote.

@@ -50,7 +50,7 @@ func TestATransactionWhoseExpiryIsRefusedWritesNothing(t *testing.T) {
 	c.Expect("GET k", "_")
 }
 
-func TestATransactionChangesTheTTLsOfLargeValuesOrNothing(t *testing.T) {
+func TestATransactionChangesTheTTLsOfLargeValues(t *testing.T) {
 	c := start(t).dial()
 	value := strings.Repeat("v", keyspace.MaxValueBytes/3)
 	for _, key := range []string{"a", "b", "c", "d"} {
@@ -59,10 +59,20 @@ func TestATransactionChangesTheTTLsOfLargeValuesOrNothing(t *testing.T) {
 	if got := transact(c, "EXPIREAT a 4000000000", "EXPIREAT b 4000000000", "EXPIRE none 5", "SET k v"); got != "*[:1 :1 :0 +OK]" {
 		t.Errorf("got %s", got)
 	}
-	if got := transact(c, "PERSIST a", "PERSIST b", "EXPIRE c 5", "EXPIRE d 5", "DEL k"); !strings.HasPrefix(got, "-ERR the values whose") {
-		t.Errorf("got %s", got)
+	c.Expect("PEXPIRETIME a", ":4000000000000")
+	// Neither of these fits in one atomic write.
+	for _, step := range []struct {
+		commands []string
+		want     string
+	}{
+		{[]string{"EXPIRE a 900", "EXPIRE b 900", "EXPIRE none 5", "EXPIRE c 900", "EXPIRE d 900"}, "*[:1 :1 :0 :1 :1]"},
+		{[]string{"EXPIREAT c 4000000001", "SET k " + value + value, "EXPIREAT d 4000000002"}, "*[:1 +OK :1]"},
+	} {
+		if got := transact(c, step.commands...); got != step.want {
+			t.Errorf("got %s, want %s", got, step.want)
+		}
 	}
-	for command, want := range map[string]string{"PEXPIRETIME a": ":4000000000000", "GET b": "$" + value, "TTL c": ":-1", "GET k": "$v"} {
+	for command, want := range map[string]string{"EXPIRETIME c": ":4000000001", "EXPIRETIME d": ":4000000002", "GET b": "$" + value, "GET k": "$" + value + value} {
 		c.Expect(command, want)
 	}
 }
