@@ -22,7 +22,7 @@ A session that took on a time of that region while the group was down cannot be 
 
 ## Test
 
-`TestALossElsewhereEndsNoSessionThatNeededNothingOfIt`, which also holds a session that did lose a write to `LOST`, through later reads and a restart.
+`TestALossElsewhereEndsNoSessionThatNeededNothingOfIt`, which also holds a session that did lose a write to `LOST`, through later reads and a restart. `TestLossIsExplained` had got its `LOST` from this very bug, so its session now makes a write that is really lost.
 
 ## Cost
 

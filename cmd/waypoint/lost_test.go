@@ -22,11 +22,15 @@ func TestLossIsExplained(t *testing.T) {
 		out, _ := waypoint(t, "token", "--dir", c.Dir(), session.Export())
 		return strings.Count(out, "covered by every server") == 2
 	})
+	west := c.Client("us-west-1")
+	c.Fault("cut us-west")
+	testutil.NoError(t, west.Set(old, "fare", []byte("399"), 0))
 	for _, action := range []string{"kill", "wipe"} {
 		for _, node := range []string{"us-west-1", "us-west-2", "us-west-3"} {
 			c.Fault(action + " " + node)
 		}
 	}
+	c.Fault("heal")
 	testutil.Eventually(t, "the region is recovered", func() bool {
 		_, err := waypoint(t, "recover", "--dir", c.Dir(), "us-west", "--accept-loss")
 		return err == nil
