@@ -18,9 +18,7 @@ func (s *Replica) diskShows(t stamp.Time) bool {
 	if !s.env.Syncs.Always || t <= s.syncedUp {
 		return true
 	}
-	if t > s.env.journalledUp {
-		s.journalUptime()
-	}
+	s.coverGiven(t)
 	if t > s.syncingUp {
 		s.env.Syncs.want(s.env.Syncs.next())
 	}

@@ -54,6 +54,7 @@ func (s *Replica) tellOfScopes() {
 			continue
 		}
 		s.toldThrough = earliest(s.toldThrough, watermark)
+		twin.coverGiven(watermark)
 		m := &wire.Tidings{Set: twin.regions, Origin: s.home, Epoch: o.epoch, Held: o.held(), Branches: o.branches(), Watermark: watermark}
 		for i := range s.subs {
 			if sub := &s.subs[i]; s.direct(sub) && !m.Set.Has(sub.node.Region()) && s.roomFor(sub) > 0 {

@@ -43,20 +43,23 @@ func (u *Uptime) began() stamp.Time {
 	return u.Intervals[len(u.Intervals)-1].From
 }
 
-// noteUptime adds the times that tokens can have got from this replica lately. A leap
-// over an outage, however short, vouches only for its end.
+// noteUptime adds the times that tokens can have got from this replica lately.
 func (s *Replica) noteUptime() {
 	for i, t := range [...]stamp.Time{s.watermark[s.home], s.history.newest} {
-		last := s.history.upAt[i]
-		if t <= last {
-			continue
+		if last := s.history.upAt[i]; t > last {
+			s.history.upAt[i] = t
+			s.extendUptime(last, t)
 		}
-		if t-last > silence || s.doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
-			last = max(last, t-uptimeStep)
-		}
-		s.history.upAt[i] = t
-		s.env.Uptime.Extend(stamp.Interval{From: last, To: t})
 	}
+}
+
+// extendUptime adds the time between two at which the replica was serving. A leap over an
+// outage, however short, vouches only for its end.
+func (s *Replica) extendUptime(last, t stamp.Time) {
+	if t-last > silence || s.doubts.Outages.Meets(stamp.Intervals{{From: last, To: t}}) {
+		last = max(last, t-uptimeStep)
+	}
+	s.env.Uptime.Extend(stamp.Interval{From: last, To: t})
 }
 
 // noteStamp adds the stamp of a write of this region. One that was acknowledged
@@ -95,7 +98,16 @@ func (s *Replica) coverUptime() {
 // coverHorizon journals a watermark that has stood still until the horizon caught up.
 // After a restart, a token with a time that no journal shows would pass for proof of a restore.
 func (s *Replica) coverHorizon() {
-	if s.phase == wire.Active && min(s.store.Horizon[s.home], s.watermark[s.home]) > s.env.journalledUp {
+	if s.phase == wire.Active {
+		s.coverGiven(min(s.store.Horizon[s.home], s.watermark[s.home]))
+	}
+}
+
+// coverGiven journals the watermark unless the node's journal shows local time t, which tokens
+// are about to get. Those of another region get a stream's watermark, and its replicas may
+// no longer remember it by the time that an audit asks them.
+func (s *Replica) coverGiven(t stamp.Time) {
+	if t > s.env.journalledUp {
 		s.journalUptime()
 	}
 }
@@ -150,7 +162,7 @@ func (s *Replica) replayUptime() {
 	s.env.Uptime.Extend(stamp.Interval{From: s.env.Uptime.began(), To: s.watermark[s.home]})
 	// An entry that it stamped alone may be much later than the last that tokens can name.
 	if committed > s.watermark[s.home] {
-		s.env.Uptime.Extend(stamp.Interval{From: committed - uptimeStep, To: committed})
+		s.extendUptime(s.watermark[s.home], committed)
 	}
 	s.noteUptime()
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
 
 func TestAnEntryStampedAloneTakesNoCommittedStampOutOfTheUptime(t *testing.T) {
 	s, _ := activeReplica()
@@ -9,5 +13,16 @@ func TestAnEntryStampedAloneTakesNoCommittedStampOutOfTheUptime(t *testing.T) {
 	s.replayUptime()
 	if up := s.env.Uptime; !up.Has(start) || !up.Has(committed) || !up.Has(alone) || up.Has(committed+ms) {
 		t.Errorf("the uptime is %v; want it to have %d, %d and %d, with a gap after the second", up, start, committed, alone)
+	}
+}
+
+func TestReplayedUptimeReachesFromTheWatermarkToTheLastStamp(t *testing.T) {
+	const between = start + 50*ms
+	for want, outages := range map[bool]stamp.Intervals{true: nil, false: {{From: between - ms, To: between}}} {
+		s, _ := activeReplica()
+		s.watermark[s.home], s.history.newest, s.doubts.Outages = start, start+200*ms, outages
+		if s.replayUptime(); s.env.Uptime.Has(between) != want {
+			t.Errorf("with outages %v, the uptime is %v", outages, s.env.Uptime)
+		}
 	}
 }
