@@ -36,15 +36,14 @@ func (s *Replica) awaitsPoll(req *wire.Request, view *mvcc.View, waited stamp.Ti
 	}
 	arrived := view.At
 	arrived.Merge(&s.env.Cut) // the floor may be held behind it
+	s.lookAsFar(arrived, req, view, &coming)
+	// What only one replica has comes last, since its disk may be lost with the region that sent it.
 	if p.Found.Most >= came-ReadWait && !s.gap.Open() {
 		arrived.Merge(&p.Found.Arrived)
+		s.lookAsFar(arrived, req, view, &coming)
 	}
-	arrived.Limit(&coming)
-	if s.hidesWithin(req.Keys, view, &arrived) {
-		s.env.Viewed.Merge(&arrived)
-		if view.At = arrived; !s.hidesWithin(req.Keys, view, &coming) {
-			return false
-		}
+	if !s.hidesWithin(req.Keys, view, &coming) {
+		return false
 	}
 	// A paused node is not waited for as long as a group that is silent.
 	if p.Found.All >= came || p.Found.Most >= came && waited >= s.env.Tuning.Stream || waited >= ReadWait/2 {
@@ -55,6 +54,22 @@ func (s *Replica) awaitsPoll(req *wire.Request, view *mvcc.View, waited stamp.Ti
 		s.wake()
 	}
 	return true
+}
+
+// lookAsFar raises view to what has arrived, within coming, if that shows a further write.
+func (s *Replica) lookAsFar(arrived stamp.Vector, req *wire.Request, view *mvcc.View, coming *stamp.Vector) {
+	if arrived.Limit(coming); s.hidesWithin(req.Keys, view, &arrived) {
+		view.At = arrived
+	}
+}
+
+// noteViewed records what a fresh read gives its session beyond the floor, and what the token needed.
+func (s *Replica) noteViewed(past, floor, need *stamp.Vector) {
+	for r := range s.otherRegions {
+		if past[r] > max(floor[r], need[r]) {
+			s.env.Viewed.Raise(r, past[r])
+		}
+	}
 }
 
 // mayArrive returns the furthest that a read's view might come by waiting. The cut is
