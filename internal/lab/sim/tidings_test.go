@@ -85,3 +85,22 @@ func TestARegionOfAScopeThatIsOutStallsNoOther(t *testing.T) {
 		w.shows(w.get(outsider, 0, writer), wrote[0])
 	})
 }
+
+// The other shards have lost nothing, and the session's time is within the region's history.
+func TestAWriteThatARetirementLosesEndsItsWritersSession(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		w.scopeBeyondOutsider()
+		w.cutBetween(w.regions[2], w.regions[1])
+		writer := w.set(w.regions[2][0], 0, newSession())
+		w.runFor(second)
+		bystander := w.get(outsider, 1, newSession()).session
+		w.lostRegion = 1 << 2
+		w.retire()
+		w.runFor(sealWithin)
+		for _, m := range w.machines[:6] {
+			w.expect(node.ErrLost, w.ask(w.issue(node.Op{Kind: node.Set}, 1, m, writer, nil)))
+			w.set(m, 1, bystander)
+		}
+	})
+}

@@ -59,7 +59,7 @@ func (s *Replica) awaitsInquest(a, b *answer) bool {
 	// Whether or not the group hides its values, other shards must take no further dependent.
 	lacked := s.lackedTimes(a, b)
 	if lacked != s.announced {
-		s.announceDestroyed(lacked)
+		s.announceDestroyed(s.home, lacked)
 		s.announced = lacked
 		s.roll.restart(s.env)
 	}

@@ -216,7 +216,7 @@ func (s *Replica) fillGap(source topology.NodeID, r stamp.Region) {
 
 // giveUpRest records as lost what no replica of the shard has of region r, though
 // other shards have shown what came later. The cut passes a group that is out.
-// Replicas that do this at once do the same.
+// Replicas that do this at once do the same. Other shards refuse the writers that may have seen it.
 func (s *Replica) giveUpRest(r stamp.Region) {
 	o, final := &s.origins[r], s.env.Final[r]
 	loss := wire.Loss{At: max(final+MaxLead, o.loss.At+1), Recovered: s.watermark[r], Epoch: o.epoch, Held: o.held()}
@@ -228,6 +228,7 @@ func (s *Replica) giveUpRest(r stamp.Region) {
 	if o.loss.At != 0 {
 		loss.Recovered = min(loss.Recovered, o.loss.Recovered)
 	}
+	s.announceDestroyed(r, stamp.Interval{From: loss.Recovered, To: stamp.Never})
 	s.leaveEpoch(r, &loss)
 	s.setMark(r, &wire.Mark{Epoch: o.epoch + 1, Watermark: final, Loss: loss})
 	s.saveMeta()
