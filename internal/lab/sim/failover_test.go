@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// Stories of a region that dies while its scope is written. The first region is outside the
+// scope and nearer, so it has heard of times that the scope's other region never reaches.
+
+// dieWhileWritten cuts the last region off, and returns the sessions that it served last.
+func (w *world) dieWhileWritten() (last []session) {
+	dying := w.regions[2]
+	for i := range 20 {
+		w.submitSet(dying[0], [][]byte{fmt.Appendf(nil, "%sfiller%d", w.keys[0].prefix(), i)})
+		last = append(last, w.set(dying[0], 1, newSession()))
+	}
+	for _, p := range pipesBetween(dying, w.machines[:6]) {
+		p.cut()
+		p.sever(ms)
+	}
+	return last
+}
+
+func TestAWriteAfterAFailoverIsRefusedOrShownAndKept(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		resident, wrote := w.scopeBeyondOutsider()
+		sessions := w.dieWhileWritten()
+		w.runFor(200 * ms)
+		var taken []*call
+		for _, s := range sessions {
+			if c := w.ask(w.issue(node.Op{Kind: node.Set}, 2, outsider, s, nil)); c.op.Err == nil {
+				taken = append(taken, c)
+				w.runFor(100 * ms)
+				w.shows(w.get(outsider, 2, newSession()), c.write.number)
+				w.shows(w.ask(plainRead(outsider, 2)), c.write.number)
+			}
+		}
+		if len(taken) == 0 {
+			w.failf("no session was served")
+		}
+		w.lostRegion = 1 << 2
+		w.retire()
+		w.runFor(sealWithin)
+		w.shows(w.get(outsider, 0, resident), wrote[0])
+		for _, c := range taken {
+			w.expect(nil, w.get(outsider, 2, c.session))
+		}
+	})
+}
+
+// The dying region has commit records whose retirement a cut keeps from it.
+func TestARegionThatNoClientWroteInLeavesItsScopeWhole(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		resident, wrote := w.scopeBeyondOutsider()
+		for i := range 60 {
+			key := func(name string) []byte { return fmt.Appendf(nil, "%s%s%d", w.keys[0].prefix(), name, i) }
+			changes := []node.Change{{Key: key("a"), Value: []byte("1")}, {Key: key("b"), Value: []byte("2")}}
+			w.regions[1][i%3].submit(&node.Op{Kind: node.Atomic, Plain: true, Changes: changes, Done: func(*node.Op) {}})
+			w.runFor(2 * ms)
+		}
+		w.cutBetween(w.regions[2], w.regions[1])
+		w.runFor(3 * second)
+		w.keepsItsOwn(resident, wrote)
+	})
+}
