@@ -14,7 +14,7 @@ A loss that hides nothing has announced a restart, and has found that no survivi
 
 **Not chosen:** a window of lost times, as after a restore. A token keeps its earlier times across one restart only, so after a second it would have left the window and read a replaced value. Those times only rise, which makes the test without an upper end safe.
 
-**A wrong guess:** that the token's own time would do for every loss. Two old disks can pass for a loss of power, after which no inquest is held. The simulator then showed an older session a dependent beside the replaced value, in one snapshot, where the view used to give it `LOST`. Both rules now need an inquest into that very loss (`TestOnlyAnInquestSparesAnOlderSession`).
+**A wrong guess:** that the token's own time would do for every loss. Two old disks can pass for a loss of power, after which no inquest is held. The simulator then showed an older session a dependent beside the replaced value, in one snapshot, where the view used to give it `LOST`. Both rules now need an inquest into that very loss (`TestOnlyAnInquestSparesAnOlderSession`, `TestTwoOldDisksShowNoReplacedValueToAnOlderSession`).
 
 ## What stays
 

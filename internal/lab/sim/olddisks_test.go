@@ -237,3 +237,34 @@ func TestAReplicaThatWasPausedIsNoWitnessOfTheEnd(t *testing.T) {
 		w.shows(w.follow(other), oracle.Miss)
 	})
 }
+
+// passOldDisksForPower puts two disks back to just before a write that the third replica missed. That
+// one then logs a dependent. It returns a session from before, and the write that was replaced.
+func (w *world) passOldDisksForPower() (older session, replaced int) {
+	pair, third := w.machines[:2], w.machines[2]
+	older, replaced = w.set(pair[0], fare, newSession()), w.lastWrite()
+	w.runFor(second)
+	mend := w.cutBetween(pair, w.machines[2:])
+	backUp(pair)
+	w.runFor(30 * ms)
+	writer := w.set(pair[0], fare, older)
+	restore(pair)
+	w.ask(w.issue(node.Op{Kind: node.Set}, hold, third, writer, nil))
+	for _, p := range pipesBetween(pair, w.machines[2:]) {
+		p.sever(ms)
+	}
+	mend()
+	w.rebuiltFrom, w.passedForPower = w.now, 1
+	w.destroyed(0, w.groups(0)[0])
+	startAll(pair)
+	w.awaitReady()
+	w.runFor(second)
+	return older, replaced
+}
+
+func TestTwoOldDisksShowNoReplacedValueToAnOlderSession(t *testing.T) {
+	direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+		older, _ := w.passOldDisksForPower()
+		w.expect(node.ErrLost, w.ask(&call{m: w.machines[2], keys: []int{fare, hold}, session: older}))
+	})
+}
