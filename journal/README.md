@@ -177,9 +177,12 @@ Each entry records one decision, with the problem, the options with their number
 | [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed |
 | [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
+| [a-busy-connection-that-seemed-late](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
 | [a-load-refused-after-a-pause](a-load-refused-after-a-pause.md) | one pause that refused the rest of a load | fixed |
 | [plain-reads-that-missed](plain-reads-that-missed.md) | a visitor's write, a far one, and a closing region's | fixed |
 | [messages-that-shared-an-id](messages-that-shared-an-id.md) | stamps that tell messages apart | fixed for stamped messages |
+| [a-hiccup-that-reordered-messages](a-hiccup-that-reordered-messages.md) | a stamp and a timestamp that part | open |
+| [headers-that-were-used-twice](headers-that-were-used-twice.md) | two messages with one stamp | fixed |
 | [a-message-that-hid-its-past](a-message-that-hid-its-past.md) | a write that lost to its own past | fixed |
 | [a-message-from-a-fast-clock](a-message-from-a-fast-clock.md) | `BADID` that no client could correct | fixed |
 | [stale-for-no-write](stale-for-no-write.md) | `STALE` for a write that nobody made | fixed |
