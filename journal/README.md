@@ -177,17 +177,21 @@ Each entry records one decision, with the problem, the options with their number
 | [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed |
 | [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
+| [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
 | [a-busy-connection-that-seemed-late](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
+| [a-late-write-behind-another](a-late-write-behind-another.md) | a wait that began again at each write | fixed |
 | [a-load-refused-after-a-pause](a-load-refused-after-a-pause.md) | one pause that refused the rest of a load | fixed |
 | [plain-reads-that-missed](plain-reads-that-missed.md) | a visitor's write, a far one, and a closing region's | fixed |
 | [messages-that-shared-an-id](messages-that-shared-an-id.md) | stamps that tell messages apart | fixed for stamped messages |
 | [a-hiccup-that-reordered-messages](a-hiccup-that-reordered-messages.md) | a stamp and a timestamp that part | open |
 | [headers-that-were-used-twice](headers-that-were-used-twice.md) | two messages with one stamp | fixed |
+| [fills-that-climbed-over-a-step](fills-that-climbed-over-a-step.md) | `STALE` for a message's next step | fixed |
 | [a-message-that-hid-its-past](a-message-that-hid-its-past.md) | a write that lost to its own past | fixed |
 | [a-message-from-a-fast-clock](a-message-from-a-fast-clock.md) | `BADID` that no client could correct | fixed |
 | [stale-for-no-write](stale-for-no-write.md) | `STALE` for a write that nobody made | fixed |
 | [a-redelivery-that-erased-a-fill](a-redelivery-that-erased-a-fill.md) | reading before a message's write | fixed |
 | [expiries-in-a-transaction](expiries-in-a-transaction.md) | an `EXEC` that half applied | fixed |
+| [transactions-that-were-refused](transactions-that-were-refused.md) | expiries that do not fit in one atomic write | open |
 | [listings-and-atomic-writes](listings-and-atomic-writes.md) | counts that missed a write, and listings of a failed one | fixed |
 | [a-burst-of-atomic-writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
 | [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
