@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 
@@ -52,18 +53,36 @@ func TestAWriteAfterAFailoverIsRefusedOrShownAndKept(t *testing.T) {
 	})
 }
 
+func (w *world) writeScopeAtomically(writes int) {
+	for i := range writes {
+		key := func(name string) []byte { return fmt.Appendf(nil, "%s%s%d", w.keys[0].prefix(), name, i) }
+		changes := []node.Change{{Key: key("a"), Value: []byte("two seats")}, {Key: key("b"), Value: []byte("2")}}
+		w.regions[1][i%3].submit(&node.Op{Kind: node.Atomic, Plain: true, Changes: changes, Done: func(*node.Op) {}})
+		w.runFor(2 * ms)
+	}
+}
+
 // The dying region has commit records whose retirement a cut keeps from it.
 func TestARegionThatNoClientWroteInLeavesItsScopeWhole(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
 		resident, wrote := w.scopeBeyondOutsider()
-		for i := range 60 {
-			key := func(name string) []byte { return fmt.Appendf(nil, "%s%s%d", w.keys[0].prefix(), name, i) }
-			changes := []node.Change{{Key: key("a"), Value: []byte("1")}, {Key: key("b"), Value: []byte("2")}}
-			w.regions[1][i%3].submit(&node.Op{Kind: node.Atomic, Plain: true, Changes: changes, Done: func(*node.Op) {}})
-			w.runFor(2 * ms)
-		}
+		w.writeScopeAtomically(60)
 		w.cutBetween(w.regions[2], w.regions[1])
 		w.runFor(3 * second)
 		w.keepsItsOwn(resident, wrote)
+	})
+}
+
+// A scope's horizon takes long steps, and often stops between a commit record and its retirement.
+func TestAScopesOtherRegionFinishesNoWriteThatIsFinished(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		w.scopeBeyondOutsider()
+		w.tap = func(p *pipe, batch []byte) {
+			if p.from.region == 2 && bytes.Contains(batch, []byte("two seats")) {
+				w.failf("%v sends a value again", p.from)
+			}
+		}
+		w.writeScopeAtomically(1000)
+		w.tap = nil
 	})
 }
