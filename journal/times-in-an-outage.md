@@ -1,6 +1,6 @@
 # Honest times that fell into an outage
 
-A group that restarts refuses the times at which nobody is known to have served, since those may be of a history that its disks lack. Three times that honest sessions had were among them, and got `TRYAGAIN` and then `LOST`. None of the fixes widens a margin, so a restore is seen as soon as before.
+A group that restarts refuses the times at which nobody is known to have served, since those may be of a history that its disks lack. Four times that honest sessions had were among them, and got `TRYAGAIN` and then `LOST`. No fix adds a time after the disks' end, so a restore is seen as soon as before.
 
 ## A fill that began during the outage
 
@@ -31,3 +31,21 @@ The test is `TestATimeThatAnotherRegionWasToldIsServedAfterARestart`, which fail
 **Found by** reading. Replay took the uptime to the last watermark, and added the 48 ms before the last committed stamp. An earlier stamp could fall in between. Replay now joins the two by the rule of a running replica: if they are within 250 ms, with no outage between.
 
 With slow links a story showed the gap, but no token in it. So the test is a unit test, `TestReplayedUptimeReachesFromTheWatermarkToTheLastStamp`.
+
+## A replica that served for a moment, and lost its disk
+
+**Found by** the simulator, as 313975021 at e02ca8a, and again by a story.
+
+Two replicas resumed. One gave a session its floor and then lost its disk, and the other stopped before it had journalled a watermark. The margin for such a disk began at the time that the other had closed on resuming. But a floor trails the watermark by a heartbeat, so the session's time was 4 ms earlier. The margin now begins 48 ms before, as a running replica's uptime does.
+
+The test is `TestATimeThatOnlyALostDiskShowedIsServed`.
+
+## What stays
+
+Each has a story in `sim/open_test.go`.
+
+| case | why |
+| --- | --- |
+| Two directories are moved, and the third disk is lost. | The copies may be backups, and the time one of a history that they lack. A margin for them [shows replaced values](copied-journals.md). |
+| After a restore, another region's cut rests in the outage of a group that has resumed. | Once a session has that time, it may have seen a dependent of a lost write. The cut could treat refused times as a gap. By reasoning, that would also hold it back in a plain restart of one group while another is down, so we did not build it. |
+| The lost history leads the clocks. | The session gets `BADTOKEN` or `TRYAGAIN`, and not `LOST`, since no node can have spoken for a time that has yet to come. |

@@ -3,6 +3,8 @@ package sim
 import (
 	"strings"
 	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
 // These stories show bugs that are still open, and that the README's known issues describe.
@@ -60,5 +62,65 @@ func TestTwoOldDisksShowNoReplacedValueToANewSession(t *testing.T) {
 		if read := w.ask(&call{m: w.machines[0], keys: []int{fare, hold}, session: newSession()}); read.got[0] == replaced && read.got[1] >= 0 {
 			w.failf("a write is shown beside the replaced value")
 		}
+	})
+}
+
+// The copies may as well be backups, and the time one of a history that they lack.
+func TestATimeThatOnlyALostDiskShowedIsServedFromMovedDirectories(t *testing.T) {
+	expectFailure(t, "needless LOST", "needless LOST", Chaos, []int{3}, asItIs, func(w *world) {
+		last := w.machines[0]
+		w.runFor(second)
+		w.cutPipes(200*ms, pipesBetween(w.machines[:1], w.machines)...)
+		w.cutPipes(200*ms, pipesBetween(w.machines[1:], w.machines[1:])...)
+		w.runFor(150 * ms)
+		read := w.get(last, fare, newSession())
+		stopAll(w.machines)
+		restore(w.machines[:1])
+		markCopied(w.machines[1:])
+		w.runFor(second)
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.expect(nil, w.get(last, fare, read.session))
+	})
+}
+
+// No node can have spoken for a time that has yet to come.
+func TestALostHistoryThatLeadsTheClocksGetsLost(t *testing.T) {
+	expectFailure(t, "needless LOST", "from the far future", Disaster, []int{3}, asItIs, func(w *world) {
+		w.runFor(second)
+		backUp(w.machines)
+		w.runFor(20 * second)
+		lost := w.set(w.machines[0], fare, newSession())
+		w.restoreWhole(w.machines)
+		stepClocks(w.machines, -8*hour)
+		rebootAll(w.machines)
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.expect(node.ErrLost, w.get(w.machines[0], fare, lost))
+	})
+}
+
+// The other region's cut rests at the last watermark of the group that is still down. That lies
+// in the outage of the one that has resumed.
+func TestASessionThatBeganAfterARestoreIsServed(t *testing.T) {
+	expectFailure(t, "needless LOST", "gave LOST", Disaster, []int{6, 3}, twoShards, func(w *world) {
+		home, far := w.regions[0], w.regions[1][0]
+		w.runFor(second)
+		backUp(home)
+		w.runFor(second)
+		stopAll(home[:3])
+		w.runFor(100 * ms)
+		w.restoreWhole(home)
+		w.runFor(100 * ms)
+		startAll(home[:3])
+		w.runFor(w.between(second, 2*second))
+		read := w.get(far, sparedKey, newSession())
+		w.expect(nil, read)
+		startAll(home)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.expect(nil, w.ask(&call{m: home[0], keys: []int{0, 1}, session: read.session}))
 	})
 }

@@ -62,3 +62,25 @@ func TestATimeThatAnotherRegionWasToldIsServedAfterARestart(t *testing.T) {
 		})
 	}
 }
+
+// The second replica stops as the two resume, before it has journalled a watermark.
+func TestATimeThatOnlyALostDiskShowedIsServed(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		first, pair := w.machines[0], w.machines[:2]
+		w.runFor(second)
+		stopAll(w.machines)
+		w.runFor(2 * second)
+		startAll(pair)
+		w.runUntil(w.now+recoverWithin, first.ready)
+		pair[1].stop(ms)
+		w.runFor(100 * ms)
+		read := w.get(first, fare, newSession())
+		w.expect(nil, read)
+		restore(pair[:1])
+		w.runFor(second)
+		startAll(w.machines)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.expect(nil, w.get(first, fare, read.session))
+	})
+}
