@@ -43,7 +43,7 @@ export class Ending {
     const [chunk, encoding] = args;
     this.#releaseTail(write);
     if (!(this.#bytesLeft > 0) || !isChunk(chunk)) return write(...args);
-    const bytes = typeof chunk === "string" ? Buffer.from(chunk, typeof encoding === "string" ? (encoding as BufferEncoding) : "utf8") : chunk;
+    const bytes = bytesOf(chunk, encoding);
     this.#bytesLeft -= bytes.length;
     if (this.#bytesLeft !== 0) return write(...args);
     this.#tail = Buffer.from(bytes.subarray(-1));
@@ -68,6 +68,9 @@ export class Ending {
 }
 
 export const isChunk = (chunk: unknown): chunk is string | Uint8Array => typeof chunk === "string" || chunk instanceof Uint8Array;
+
+export const bytesOf = (chunk: string | Uint8Array, encoding: unknown): Uint8Array =>
+  typeof chunk === "string" ? Buffer.from(chunk, typeof encoding === "string" ? (encoding as BufferEncoding) : "utf8") : chunk;
 
 /**
  * Calls `ended` when the application calls `end`, even through middleware that replaces that later and puts the real one

@@ -1,10 +1,10 @@
 import { AsyncResource } from "node:async_hooks";
 import { type IncomingMessage, ServerResponse } from "node:http";
 import { Browser, MAX_HEADER_CHARS } from "./cookie.js";
-import { Ending, isChunk, onEnd } from "./ending.js";
+import { bytesOf, Ending, isChunk, onEnd } from "./ending.js";
 import { WaypointError } from "./errors.js";
 import { nameOf, SENDER_HEADER } from "./outgoing.js";
-import { ambientSession, noteAnswered, watchSockets } from "./scope.js";
+import { ambientSession, isOfRequest, noteAnswered, noteRequest, watchSockets } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
@@ -17,7 +17,6 @@ export interface MiddlewareOptions {
 
 /** A request has one session, however many layers of middleware it passes. */
 const sessions = new WeakMap<IncomingMessage, Session>();
-const ofRequests = new WeakSet<Session>();
 /** Requests that came without a token. Their header is this middleware's own, and counts for nothing in another layer. */
 const tokenless = new WeakSet<IncomingMessage>();
 
@@ -46,7 +45,7 @@ export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions =
     session.run(() => {
       if (!sessions.has(request)) {
         sessions.set(request, session);
-        ofRequests.add(session);
+        noteRequest(session);
         if (token === undefined) tokenless.add(request);
         answerWithToken(request, response, session, browser);
         keepCurrent(request, session);
@@ -144,6 +143,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   let ended = false;
   let ending: Ending | undefined;
   let owed: string[] | undefined;
+  /** What other middleware writes between the application's `end` and the real one, while the header can still wait. */
+  const putOff: Buffer[] = [];
 
   const sendHead = ({ line, fields }: Head) => {
     held = undefined;
@@ -152,7 +153,7 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     if (relayed !== undefined) session.relay(String(relayed));
     // A callback from a pool may run in the session of the request that opened its connection, and have used the cache there.
     const ambient = ambientSession();
-    if (ambient && ofRequests.has(ambient)) session.merge(ambient.export());
+    if (isOfRequest(ambient)) session.merge(ambient.export());
     const token = session.exportToCaller();
     owed &&= [];
     if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
@@ -190,6 +191,14 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   for (const method of ["write", "end", "flushHeaders"] as const) {
     const send = response[method].bind(response) as (...args: unknown[]) => never;
     response[method] = (...args: unknown[]) => {
+      // Such middleware may be saving to the cache, as express-session does.
+      if (method === "write" && owed && !sending && isChunk(args[0])) {
+        if (!held) response.writeHead(response.statusCode);
+        // The writer may use its buffer again once it has been called back.
+        putOff.push(Buffer.from(bytesOf(args[0], args[1])));
+        for (const arg of args) if (typeof arg === "function") process.nextTick(arg);
+        return true as never;
+      }
       sending = true;
       try {
         if (held) sendHead(held);
@@ -197,6 +206,10 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         // HTTP/2 refuses some fields only as they leave. The caller may be a pipe, and then nobody would catch this.
         process.emitWarning(error as Error);
         response.destroy(error as Error);
+      }
+      for (const chunk of putOff.splice(0)) {
+        if (ending) ending.write(write, [chunk]);
+        else write(chunk);
       }
       if (ended) return send(...args); // in HTTP/2 and in Fastify's `inject`, `end` calls `write`
       if (method === "write") {

@@ -1,6 +1,7 @@
 // Tokens are opaque to this package, so these tests stand in for cache writes with tokens that only hold a name, such as "w1".
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
+import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
 import { once } from "node:events";
 import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
@@ -253,6 +254,7 @@ inSession("work after an end that other middleware puts off does not fail the re
   const url = await serve(t, carry(async (_, response) => {
     const [end, { promise, resolve }] = [response.end.bind(response), signal()];
     response.end = ((body: string) => (response.write(body), promise.then(() => end()), response)) as typeof end;
+    response.flushHeaders();
     response.end("ok");
     await write("w1");
     resolve();
@@ -309,10 +311,14 @@ inSession("a token that a request is given counts too", async (t) => {
   assert.equal(await (await call(url, { headers: { [HEADER]: tokenOf("given") } })).text(), "given own");
 });
 
-inSession("a pool's callback does not succeed in another request's session", async (t) => {
+inSession("a pool's callback does not succeed in another request's session", (t) => sharePool(t, false));
+inSession("a pool's callback is refused while the request that opened its connection runs", (t) => sharePool(t, true));
+
+async function sharePool(t: TestContext, lent: boolean): Promise<void> {
   const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
   await once(database, "listening");
   let pooled: Socket | undefined;
+  let fromQueue: (() => unknown) | undefined;
   t.after(() => (pooled?.destroy(), database.close()));
   const [opened, released, background] = [signal(), signal(), signal()];
   const url = await serve(t, carry((request, response) => {
@@ -323,18 +329,23 @@ inSession("a pool's callback does not succeed in another request's session", asy
       response.end(result);
     };
     if (request.url === "/opener") void once(response, "close").then(() => later()).then(() => write("background")).then(background.resolve);
-    pooled.once("data", request.url === "/bound" ? AsyncResource.bind(callback) : callback).write("query");
+    pooled.once("data", request.url === "/bound" ? AsyncResource.bind(callback) : callback);
+    fromQueue ??= AsyncResource.bind(() => pooled!.write("query"));
+    if (request.url!.startsWith("/queued")) fromQueue();
+    else pooled.write("query");
   }));
   const ask = (name: string) => new Session().run(async () => [await (await call(`${url}/${name}`)).text(), seen().includes(name)]);
   const opener = ask("opener");
   await opened.promise;
-  assert.deepEqual(await ask("during"), ["ok", true]);
+  assert.deepEqual(await ask("queued"), ["ok", true]);
+  if (lent) assert.deepEqual(await ask("during"), ["NOSESSION", false]);
   released.resolve();
   assert.deepEqual(await opener, ["ok", true]);
   await background.promise;
+  assert.deepEqual(await ask("queuedLate"), ["NOSESSION", false]);
   assert.deepEqual(await ask("after"), ["NOSESSION", false]);
   assert.deepEqual(await ask("bound"), ["ok", true]);
-});
+}
 
 inSession("only a response that a CDN may share lacks the cookie", async (t) => {
   const layer = middleware({ isEntryPoint: () => true });
@@ -422,3 +433,60 @@ test("node:http does not forward an earlier copy of the headers", { todo: "it pu
   const proxy = carry(async (request, response) => forward(upstream, { headers: await forwards["an earlier copy"]!(request) }, (reply) => reply.pipe(response)).end());
   assert.equal(await (await callers.proxy!(await serve(t, proxy))).text(), "w1");
 });
+
+/** Each calls back from what it opens itself. The address is of a server that echoes. */
+const ownCallbacks: Record<string, (port: number, done: () => void) => unknown> = {
+  "a child's output": (_, done) => spawn("echo", ["ticket"]).stdout.once("data", done),
+  "a child's answer": (_, done) => {
+    const child = spawn("cat");
+    child.stdin.write("query");
+    child.stdout.once("data", () => (child.stdin.end(), done()));
+  },
+  "a socket's answer": (port, done) => {
+    const socket = connect(port, "127.0.0.1");
+    socket.once("data", () => (socket.destroy(), done())).write("query");
+  },
+  "a socket's second answer": (port, done) => {
+    const socket = connect(port, "127.0.0.1");
+    socket.once("data", () => socket.once("data", () => (socket.destroy(), done())).write("query")).write("hello");
+  },
+};
+
+const outcomeOfWrite = () => write("w1").then(() => "ok", (error: { code: string }) => error.code);
+
+/** Runs the work in a request's session, once that request is over. */
+async function afterResponse(t: TestContext, work: () => void): Promise<void> {
+  const url = await serve(t, carry((_, response) => once(response.end(), "close").then(() => later()).then(() => later()).then(work)));
+  await (await callers.proxy!(url)).text();
+}
+
+for (const [what, open] of Object.entries(ownCallbacks)) {
+  test(`work after the response keeps its session for ${what}`, { todo: what.includes("second") && "a pool with a queue looks the same" }, async (t) => {
+    const echo = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+    await once(echo, "listening");
+    t.after(() => echo.close());
+    assert.equal(await new Promise((resolve) => afterResponse(t, () => open((echo.address() as AddressInfo).port, () => resolve(outcomeOfWrite())))), "ok");
+  });
+}
+
+inSession("a child that serves another session does not call back in its opener's", async (t) => {
+  const child = await new Promise<ChildProcessWithoutNullStreams>((resolve) => afterResponse(t, () => resolve(spawn("cat"))));
+  t.after(() => child.stdin.end());
+  child.stdin.write("query");
+  assert.equal(await new Promise((resolve) => child.stdout.once("data", () => resolve(outcomeOfWrite()))), "NOSESSION");
+});
+
+for (const begun of [false, true]) {
+  const todo = begun && "it cannot be told from work after the response";
+  test(`a write that other middleware makes inside the end of a ${begun ? "stream" : "response"} is not missed`, { todo }, async (t) => {
+    const url = await serve(t, carry((_, response) => {
+      const end = response.end.bind(response);
+      response.end = ((body: string) => (response.write(body), write("w1").then(() => end()), response)) as typeof end;
+      if (begun) response.flushHeaders();
+      response.end("ok");
+    }));
+    const response = await callers.proxy!(url);
+    if (begun) await assert.rejects(response.text());
+    else assert.deepEqual([await response.text(), response.headers.get(HEADER)], ["ok", tokenOf("w1")]);
+  });
+}
