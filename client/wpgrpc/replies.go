@@ -33,6 +33,7 @@ type serverStream struct {
 	session   *client.Session
 	inReplies bool
 	replied   bool
+	tokenless bool // the caller sent no token, and so keeps none
 
 	mu   sync.Mutex
 	told string // the last token that was put in the header or a reply
@@ -45,6 +46,7 @@ func newServerStream(ctx context.Context, stream grpc.ServerStream, session *cli
 	})
 	s := &serverStream{ServerStream: stream, session: session}
 	s.inReplies = binary && slices.Contains(metadata.ValueFromIncomingContext(ctx, inRepliesHeader), method)
+	s.tokenless = len(metadata.ValueFromIncomingContext(ctx, client.Header)) == 0
 	s.ctx = streamContext{ctx, s}
 	return s
 }
@@ -115,7 +117,7 @@ func (s *serverStream) SendMsg(message any) error {
 		}
 		return ok
 	})
-	if first && !told && s.ctx.Err() == nil {
+	if first && !told && !s.tokenless && s.ctx.Err() == nil {
 		return status.Error(codes.FailedPrecondition, "waypoint: the session moved on after the header was sent, and this "+
 			"first reply cannot carry its token; use the cache before SendHeader, or in a Fork of the session")
 	}

@@ -79,3 +79,18 @@ func TestEveryReplyCarriesTheToken(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestCallerWithoutATokenIsOwedNone(t *testing.T) {
+	server := append(wpgrpc.ServerOptions("/grpc.testing.TestService/"), grpc.ChainStreamInterceptor(
+		func(_ any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, _ grpc.StreamHandler) error {
+			if err := stream.SendHeader(nil); err != nil {
+				return err
+			}
+			sessiontest.Write(stream.Context(), t, 1)
+			return stream.SendMsg(&pb.StreamingOutputCallResponse{})
+		}))
+	stream, err := connect(t, server, nil).FullDuplexCall(t.Context())
+	want(t, err, nil)
+	_, err = stream.Recv()
+	want(t, err, nil)
+}
