@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 )
 
 // ErrLateCall is logged for a response that was broken off, since its session had moved
@@ -54,6 +55,7 @@ func (r *reply) breakOff() {
 	_ = controller.Flush() // a caller that has got nothing may send the request again
 	conn, _, err := controller.Hijack()
 	if err != nil {
+		_ = controller.SetWriteDeadline(time.Unix(1, 0)) // resets a stream of HTTP/2 at once
 		r.mustAbort = true
 		return
 	}
