@@ -3,7 +3,8 @@ package client
 import "strings"
 
 // OutdatedMark ends a copy of a request's token once its session has moved on. Other
-// services refuse it, but in the request itself Accept and Extract take it.
+// services refuse it, as Accept and Extract do outside that request. To Import and
+// Merge it is still the past of the request's caller.
 const OutdatedMark = ".old"
 
 type watcherList struct {
@@ -28,7 +29,7 @@ func (s *Session) tellWatchers() {
 	}
 }
 
-// withoutOutdatedMarks is for values that join the session which has outdated them.
+// withoutOutdatedMarks is for values that are not all the past of a request or message.
 func withoutOutdatedMarks(values []string) (plain []string) {
 	for _, value := range values {
 		plain = append(plain, strings.TrimSuffix(value, OutdatedMark))

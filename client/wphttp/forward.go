@@ -23,11 +23,6 @@ var ErrStaleToken = errors.New("waypoint: the incoming " + client.Header +
 // session changes nothing, but tells a copy of that header from an exported token.
 const incomingMark = ".new"
 
-// isIncoming reports whether a token is a copy of the header that a handler sees.
-func isIncoming(token string) bool {
-	return strings.HasSuffix(token, incomingMark) || strings.HasSuffix(token, client.OutdatedMark)
-}
-
 // forwardGuard stops a copy of the incoming header from leaving the process once it
 // is out of date.
 //

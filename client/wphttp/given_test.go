@@ -1,0 +1,48 @@
+package wphttp_test
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+// incomingHeaders returns what a handler sees of a caller with write 0, before and after its own write.
+func incomingHeaders(t *testing.T) []string {
+	_, both := post(sessiontest.Begin(t), t, wphttp.Transport{}, serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
+		before := r.Header.Get(client.Header)
+		sessiontest.Write(r.Context(), t, 1)
+		_, _ = io.WriteString(w, before+" "+r.Header.Get(client.Header))
+	})).URL)
+	return strings.Split(both, " ")
+}
+
+func TestTransportJoinsAStoredIncomingHeader(t *testing.T) {
+	server := serve(t, carry(func(_ http.ResponseWriter, r *http.Request) { sessiontest.Want(r.Context(), t, 0, 2) }))
+	for _, stored := range incomingHeaders(t) {
+		relay := client.WithSession(t.Context(), client.NewSession())
+		sessiontest.Write(relay, t, 2)
+		request := testutil.Must(http.NewRequestWithContext(relay, http.MethodGet, server.URL, nil))
+		request.Header.Set(client.Header, stored)
+		response, err := wphttp.Transport{}.RoundTrip(request)
+		testutil.NoError(t, err)
+		_ = response.Body.Close()
+		if sent := response.Request.Header.Get(client.Header); strings.Contains(sent, ".") {
+			t.Errorf("sent %q, which is not one token", sent)
+		}
+	}
+}
+
+func TestIncomingHeaderCanBeImportedAfterAWrite(t *testing.T) {
+	for _, header := range incomingHeaders(t) {
+		session, err := client.Import(header)
+		testutil.NoError(t, err)
+		testutil.NoError(t, session.MergeHeader([]string{header, header}))
+		sessiontest.Want(client.WithSession(t.Context(), session), t, 0)
+	}
+}
