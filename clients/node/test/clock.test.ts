@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, createServer, type Socket } from "node:net";
 import type { TestContext } from "node:test";
-import { hasCode } from "../src/errors.js";
 import { Client, Session } from "../src/index.js";
 import { inSession } from "./serve.js";
 
@@ -101,18 +100,34 @@ inSession("a client that was suspended asks the time before it writes", async (t
   await fake.wantFreshId(client);
 });
 
-inSession("a write outlasts a suspension that no local clock shows", async (t) => {
-  for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as const) {
+for (const [aheadMs, ttlMs] of [[3_600_000, undefined], [30_000, 10_000]] as const) {
+  inSession(`a write outlasts a suspension of ${aheadMs} ms that no local clock shows`, async (t) => {
+    const fake = await Fake.start(t);
+    // Time stands still until the refusal, or a busy machine would seem silent and get a second copy.
+    const [monotonic, wall] = [performance.now(), Date.now()];
+    const [now, date] = [performance.now.bind(performance), Date.now];
+    let refused = () => false;
+    t.mock.method(performance, "now", () => (refused() ? now() : monotonic));
+    t.mock.method(Date, "now", () => (refused() ? date() : wall));
+    const client = await connect(t, fake);
+    refused = () => "BADID" in client.stats.failures;
+    fake.aheadMs = aheadMs;
+    await client.set("k", "v", { ttlMs });
+    assert.ok(refused());
+    await fake.wantFreshId(client);
+  });
+
+  inSession(`a write that may have landed before a suspension of ${aheadMs} ms takes no new ID`, async (t) => {
     const fake = await Fake.start(t);
     const client = await connect(t, fake);
     fake.aheadMs = aheadMs;
-    await client.set("k", "v", { ttlMs }).catch((error: unknown) => {
-      // On a busy machine two copies are out at once, and one may have landed.
-      assert.ok(hasCode(error, "BADID") && fake.sets.length > 1 && new Set(fake.sets.map(String)).size === 1, String(error));
-    });
+    fake.script = (words, socket) => void (words[0] === "WP.SET" && fake.sets.length === 1 && socket.destroy());
+    await assert.rejects(client.set("k", "v", { ttlMs }), { code: "BADID" });
+    assert.equal(new Set(fake.sets.map(String)).size, 1);
+    await client.set("k", "v", { ttlMs });
     await fake.wantFreshId(client);
-  }
-});
+  });
+}
 
 inSession("an ID is kept while a copy may land, and the write becomes a delete once its TTL has run out", async (t) => {
   const fake = await Fake.start(t);
