@@ -129,11 +129,14 @@ func TestGetOrLoad(t *testing.T) {
 		down := errors.New("the database is down")
 		_, err := c.GetOrLoad(ctx, "absent", 0, func(context.Context) ([]byte, error) { return nil, down })
 		wantError(t, err, down)
+		if fills := f.received("WP.FILL"); len(fills) != 1 || !slices.Equal(fills[0].words[4:], []string{"ticket", "ABSENT"}) {
+			t.Errorf("an error, which may mean that there is no row, led to %v", fills)
+		}
 		for i, answer := range []string{"", "-BADID the ticket is too old; server time 5\r\n", "-OOM full\r\n"} {
 			f.answerWith(func(r request) string { return map[string]string{"WP.FILL": answer}[r.words[0]] })
 			value, err := c.GetOrLoad(ctx, "absent", time.Second, func(context.Context) ([]byte, error) { return []byte("row"), nil })
 			fills := f.received("WP.FILL")
-			if string(value) != "row" || err != nil || len(fills) != i+1 || !slices.Equal(fills[i].words[4:], []string{"ticket", "PX", "1000"}) {
+			if string(value) != "row" || err != nil || len(fills) != i+2 || !slices.Equal(fills[i+1].words[4:], []string{"ticket", "PX", "1000"}) {
 				t.Errorf("answer %q: got %q, %v after %v", answer, value, err, fills)
 			}
 		}

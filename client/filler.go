@@ -20,6 +20,8 @@ type filler struct {
 	loader  loader
 	revised bool
 	from    Source
+	// uncached says that the call does without the cache.
+	uncached bool
 	// missing has the keys that have no value yet.
 	missing []*slot
 	lease   lease
@@ -178,17 +180,14 @@ func (f *filler) query(ctx context.Context) (present, absent []*slot, err error)
 	rows, err := f.loader.loadRows(ctx, f.from, keys)
 	if err != nil {
 		// An error is how the loader of one row says that there is none.
-		if len(keys) == 1 {
-			markBypassed(ctx, keys[0])
+		if len(keys) == 1 && !errors.Is(err, ctx.Err()) {
+			f.noteAbsent(ctx, f.missing)
 		}
 		return nil, nil, err
 	}
 	for _, s := range f.missing {
 		row, exists := rows[s.key]
 		if !exists {
-			if f.from == Primary {
-				markBypassed(ctx, s.key)
-			}
 			absent = append(absent, s)
 			continue
 		}
@@ -203,12 +202,38 @@ func (f *filler) query(ctx context.Context) (present, absent []*slot, err error)
 		}
 		s.row, present = row, append(present, s)
 	}
+	if f.from == Primary {
+		f.noteAbsent(ctx, absent)
+	}
 	return present, absent, nil
+}
+
+// noteAbsent keeps from the session any older rows of keys that have none. It tells the cache,
+// or else marks the token, which costs other keys their hits too.
+func (f *filler) noteAbsent(ctx context.Context, slots []*slot) {
+	if len(slots) == 0 || !f.uncached && f.client.sendAbsences(ctx, slots) == nil {
+		return
+	}
+	for _, s := range slots {
+		markBypassed(ctx, s.key)
+	}
+}
+
+func (c *Client) sendAbsences(ctx context.Context, slots []*slot) error {
+	b, err := c.beginQuick(ctx)
+	if err != nil {
+		return err
+	}
+	defer b.release()
+	for _, s := range slots {
+		b.addStore("WP.FILL", s.key, nil, 0, 0, s.ticket, []byte("ABSENT"))
+	}
+	return b.exchange(ctx)
 }
 
 // fallBack does without the cache.
 func (f *filler) fallBack(ctx context.Context, cause error) error {
-	f.from = Primary
+	f.from, f.uncached = Primary, true
 	present, _, err := f.query(ctx)
 	for _, s := range present {
 		f.client.giveUncached(ctx, s, cause)

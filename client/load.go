@@ -70,7 +70,7 @@ type RowOptions struct {
 // full, unreachable or not the user's to write, or load takes over a minute, its value is
 // returned without being cached. Stats counts that, and the default slog.Logger is warned.
 // Either way, no later read-through gives the session an older row. An error may say that
-// there is no row, so the session's next read-through of that key asks the primary too.
+// there is no row, so for a minute that key's loads ask the primary.
 func (c *Client) GetOrLoad(ctx context.Context, key string, ttl time.Duration, load func(context.Context) ([]byte, error)) ([]byte, error) {
 	f := filler{client: c, opts: RowOptions{TTL: ttl}, from: Primary, loader: valueLoader(load)}
 	return f.getOne(ctx, key)

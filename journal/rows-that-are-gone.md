@@ -12,16 +12,20 @@ A loaded row leaves a fill or a mark in the token. A missing row left nothing.
 
 ## Fix
 
-When the primary lacks a key, all three clients mark the token as a fallback does, but count none. A loader of one row says "no row" by an error of the application's own, which the client cannot tell from others, so any error of a load of one key marks it.
+When the primary lacks a key, all three clients answer the miss with `WP.FILL ... ABSENT`. That stores the tombstone which a lost fill leaves, with a digest that no value has, and the rules for fills do the rest. It cancels every row whose miss did not see it. It lies just above what its own miss saw, so it erases no other write. It has no revision, so for a minute the key's tickets ask for the primary, and a late `SetRow` is loaded again.
 
-Deleting the key instead would make racing fills lose, but the session's next load could still take the row from a standby, and a user that may only read cannot delete. The error of a loader of several keys marks nothing: it reports missing rows by leaving them out, and an outage of the database should not turn sessions away from the cache.
+If the cache cannot be told, as in a fallback or by a user that may only read, the client marks the token as a fallback does, but counts none.
+
+A loader of one row says "no row" by an error of the application's own, which the client cannot tell from others, so any error of a load of one key counts. In Go the caller's own cancellation does not. The error of a loader of several keys records nothing: it reports missing rows by leaving them out.
+
+## What failed
+
+The first fix marked the token for every missing row. [That did harm to other keys](a-missing-row-that-hid-other-keys.md). Deleting the key would erase a write that the miss did not see.
 
 ## Test
 
-The story "a row that the database lacked does not come back". The story of a page goes on in another session after its missing row, since it counts the commands of an unmarked one.
+The story "a row that the database lacked does not come back", `TestAbsenceCancelsRacingFillsAndNoWrite`, and a test of each fake. The simulator's clients send no absences.
 
 ## Cost
 
-A mark is one of 64 bits. A marked session reads through one key at a time, and for a minute takes the keys that share a marked bit from the primary. After a page with a hundred missing rows, that is most keys.
-
-An independent test of this fix, by a model, measured that: a page of 200 keys, half of them missing, loaded 92 of its 100 cached rows from the primary at every call, since each absence dates all the marks anew. Leaving the date alone would be wrong, as a row that was filled after it may have been deleted since. The way out is to record the absence in the cache, as a fill with no value, and keep the mark for fallbacks. That is not built.
+A missing row costs a write, and a tombstone for a minute, which counts against the allowance for deletes of keys that have no value. In that minute every session loads the key from the primary, warming skips it, and a `SetRow` of it is loaded once more. A loader's error costs the same, and drops a cached value that its miss had passed over. No stored format changes.

@@ -41,7 +41,33 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	if value != nil && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
 		return resp.V2.AppendNull(resp.AppendBulk(out, value)), nil
 	}
+	// Its row is newer than the absences that have followed that write.
+	for _, i := range m.placesAfter(key, at) {
+		if w := m.writes[i]; w.value != nil || w.madeAt != 0 {
+			break
+		}
+		at = i
+	}
 	return resp.AppendBulk(resp.V2.AppendNull(out), strconv.Itoa(at)), nil
+}
+
+// placesAfter returns the places of the writes of key that follow one.
+func (m *model) placesAfter(key string, at int) (places []int) {
+	for i, w := range m.writes {
+		if i > at && w.key == key {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// fillAbsent cancels the fills that raced a miss, and loses to any other write that did.
+func (m *model) fillAbsent(key, tokens, ticket string) ([]byte, error) {
+	at, _ := strconv.Atoi(ticket)
+	if slices.ContainsFunc(m.placesAfter(key, at), func(i int) bool { return m.writes[i].madeAt != 0 }) {
+		return m.write(tokens)
+	}
+	return m.write(tokens, write{key: key, revision: -1})
 }
 
 func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) {

@@ -2,6 +2,7 @@ package wptest_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -98,5 +99,25 @@ func TestRedeliveryUndoesNothing(t *testing.T) {
 		if status, _, errGet := cache.Get(ctx, "status"); err != nil || errGet != nil || string(status) != "paid" {
 			t.Fatalf("got %q, %v and %v", status, err, errGet)
 		}
+	}
+}
+
+func TestMissingRowCancelsASlowerLoadAndNoWriteOrLaterLoad(t *testing.T) {
+	cache, noRow := wptest.New(t), errors.New("no row")
+	load := func(key string, verdict error, meanwhile func()) {
+		_, err := cache.GetOrLoad(begin(t), key, 0, func(context.Context) ([]byte, error) { meanwhile(); return []byte("row"), verdict })
+		if !errors.Is(err, verdict) {
+			t.Errorf("the load of %s gave %v", key, err)
+		}
+	}
+	alone := func() {}
+	load("deleted", nil, func() { load("deleted", noRow, alone) })
+	load("filled", noRow, func() { load("filled", nil, alone) })
+	load("set", noRow, func() { set(begin(t), t, cache, "set", "new") })
+	load("added", noRow, alone)
+	load("added", nil, alone)
+	cache.Settle()
+	for key, value := range map[string]string{"deleted": "", "filled": "", "set": "new", "added": "row"} {
+		want(begin(t), t, cache, key, value)
 	}
 }

@@ -3,32 +3,109 @@
 package conformance
 
 import (
+	"context"
 	"slices"
 	"strconv"
+	"strings"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-// Each row has been deleted from the database, and the cache's delete has yet to come. Once
-// the session has been told so, another caller's slower load caches the row.
+func noRows(string, []string) []string { return nil }
+
 func absentRow(s *stage) {
-	none := func(string, []string) []string { return nil }
-	down := s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD")
-	for i, cache := range [][]string{s.east, down} {
-		inPage, alone := "page"+strconv.Itoa(i), "alone"+strconv.Itoa(i)
-		for _, c := range []struct {
-			key, answer string
-			read        step
-		}{{inPage, "nil", s.page(none, inPage)}, {alone, "!NOROW", s.row(alone, "", "", "")}} {
-			s.token = "new"
-			s.want(c.answer, cache, c.read)
-			told := s.token
-			s.token = "new"
-			s.want("held", s.east, s.row(c.key, "", "held 1", "held 1"))
-			s.token += "." + told
-			s.want("!NOROW", s.east, s.row(c.key, "", "held 1", ""))
-			s.want("nil", s.west, s.page(none, c.key))
-		}
+	slowerLoadOfADeletedRow(s)
+	absenceThatIsNotCached(s)
+	absenceSparesOtherValues(s)
+}
+
+// toldOfNoRow has a new session read a missing row, in a page or alone.
+func (s *stage) toldOfNoRow(cache []string, key string, inPage bool) {
+	s.Helper()
+	s.token = token.New
+	if inPage {
+		s.want("nil", cache, s.page(noRows, key))
+	} else {
+		s.want("!NOROW", cache, s.row(key, "", "", ""))
 	}
-	s.want("0", down, step{Op: "fallbacks"})
+}
+
+// wantNoRow reads a key whose row only a standby still has.
+func (s *stage) wantNoRow(key string) {
+	s.Helper()
+	s.want("!NOROW", s.east, s.row(key, "", "held 1", ""))
+	s.want("nil", s.west, s.page(noRows, key))
+}
+
+// Each row has been deleted from the database, and the cache's delete has yet to come. Once
+// the session has been told so, another caller's slower load fills the row.
+func slowerLoadOfADeletedRow(s *stage) {
+	west := s.cluster.Client("us-west-1")
+	for key, inPage := range map[string]bool{"page": true, "alone": false} {
+		slower := client.NewSession()
+		_, err := west.GetOrLoad(client.WithSession(s.Context(), slower), s.key(key), 0, func(context.Context) ([]byte, error) {
+			s.toldOfNoRow(s.east, key, inPage)
+			return []byte("held"), nil
+		})
+		must(s.T, err)
+		s.token += "." + slower.Export()
+		s.wantNoRow(key)
+		s.want("added", s.east, s.row(key, "", "held 1", "added 3"))
+	}
+}
+
+// The cache cannot be told, so it takes the deleted row from another caller.
+func absenceThatIsNotCached(s *stage) {
+	for i, cache := range [][]string{s.refusing("TRYAGAIN", "WP.ROWS", "WP.LOAD"), s.refusing("NOPERM", "WP.FILL")} {
+		for key, inPage := range map[string]bool{"page" + strconv.Itoa(i): true, "alone" + strconv.Itoa(i): false} {
+			s.toldOfNoRow(cache, key, inPage)
+			told := s.token
+			s.token = token.New
+			s.want("held", s.east, s.row(key, "", "held 1", "held 1"))
+			s.token += "." + told
+			s.wantNoRow(key)
+		}
+		s.want("0", cache, step{Op: "fallbacks"})
+	}
+}
+
+// Each missing row's key would share a mark with that of a value which the cache has.
+func absenceSparesOtherValues(s *stage) {
+	for name, inPage := range map[string]bool{"coupon": true, "voucher": false} {
+		cart := "cart"
+		for i := 0; token.BypassOf([]byte(s.key(cart))) != token.BypassOf([]byte(s.key(name))); i++ {
+			cart = name + "cart" + strconv.Itoa(i)
+		}
+		s.toldOfNoRow(s.east, name, inPage)
+		s.want("ok seats seats", s.east, s.set(cart, "seats"), s.load(cart, func() string { return "empty" }), s.get(cart))
+	}
+
+	set, updater := s.another("us-west-1")
+	s.want("nil", s.east, s.page(func(from string, _ []string) []string {
+		if from == "primary" {
+			set("raced", "new")
+		}
+		return nil
+	}, "raced"))
+	s.token += "." + updater.Export()
+	s.want("new", s.east, s.get("raced"))
+
+	var keys []string
+	for i := range 16 {
+		keys = append(keys, "room"+strconv.Itoa(i), "gap"+strconv.Itoa(i))
+	}
+	for _, row := range []string{"first 1", "again 1"} {
+		s.want("first,nil"+strings.Repeat(",first,nil", len(keys)/2-1), s.east, s.page(func(_ string, keys []string) []string {
+			rows := make([]string, len(keys))
+			for i, key := range keys {
+				if strings.HasPrefix(key, "room") {
+					rows[i] = row
+				}
+			}
+			return rows
+		}, keys...))
+	}
 }
 
 func fullCache(s *stage) {

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 // page reads keys through. Its database returns "value revision" or "" for each key of a query.
@@ -68,12 +66,6 @@ func pageOfRows(s *stage) {
 	s.want("ok ok", s.east, s.set("set", "set"), step{Op: "del", Key: s.key("changed"), Revision: 2})
 	want("any,set,any,any", "any:a,b", s.east, "a", "set", "b", "a")
 	want("any,primary,primary,nil,any", "any:added,c,changed,none primary:added,changed,none", s.west, "a", "changed", "added", "none", "c")
-	// A session that was told of a missing row checks each key by itself, so another continues.
-	testutil.Eventually(s.T, "the east has the west's rows", func() bool {
-		_, body, token := s.post("/run", []string{"new"}, encode(s.east, s.mget("a", "b", "c", "changed")))
-		s.token = token
-		return body == "any,any,any,primary"
-	})
 
 	one, other := "x@"+s.key("one"), "y@"+s.key("other")
 	want("primary,primary,any", "primary:x@one,y@other", s.east, one, other, "a")

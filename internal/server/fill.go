@@ -19,6 +19,7 @@ import (
 
 var (
 	errRevision = errors.New("ERR REV takes a whole number from 0 to 9223372036854775807")
+	errAbsent   = errors.New("ERR ABSENT takes an empty value, the ticket that WP.LOAD gave, and no other option")
 	errPrefix   = fmt.Errorf("ERR PREFIX is over the limit of %d bytes", keyspace.MaxKeyBytes)
 )
 
@@ -59,6 +60,12 @@ func parseLoadOptions(args [][]byte) (*wire.LoadOptions, error) {
 func (c *conn) wpFill(args [][]byte) (err error) {
 	r := newRequest(tokenOnly)
 	rest, takes := args[5:], takesTTL|takesRevision
+	absent := len(rest) > 0 && is(rest[0], "ABSENT")
+	if absent {
+		if rest = rest[1:]; len(rest) > 0 || len(args[2]) > 0 || isRowTime(args[4]) {
+			return errAbsent
+		}
+	}
 	// A dated row replaces no value, but for one that lacks its prefix.
 	if len(rest) > 1 && is(rest[0], "PREFIX") && isRowTime(args[4]) {
 		r.Load, err = parseLoadOptions(rest[:2])
@@ -83,7 +90,7 @@ func (c *conn) wpFill(args [][]byte) (err error) {
 	if err != nil {
 		return err
 	}
-	r.Value = r.keep(args[2])
+	r.Value, r.Ticket.Absent = r.keep(args[2]), absent
 	return c.start(r, node.Fill, args[1:2], args[3])
 }
 

@@ -107,7 +107,7 @@ class Model implements Backend {
         const seen = this.#newest(key, past);
         const value = this.#value(seen);
         const hit = value !== null && String(value).startsWith(String(option(args.slice(2), "PREFIX") ?? ""));
-        return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from(String(seen))]; // the ticket is the write that it saw
+        return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from(this.#ticket(key, seen))];
       }
       case "WP.SET":
         return this.#write(args[2], this.#newWrite(key, args[1], args.slice(3)));
@@ -116,6 +116,7 @@ class Model implements Backend {
       case "WP.ATOMIC":
         return this.#writeAll(args[0], args.slice(1));
       case "WP.FILL":
+        if (args[4] === "ABSENT") return this.#fillAbsent(key, args[2], Number(String(args[3])));
         return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]), String(option(args.slice(4), "PREFIX") ?? ""));
       case "WP.MERGE":
         return this.#tokenOf(this.#pastOf(args[0]));
@@ -151,6 +152,22 @@ class Model implements Backend {
     const last = this.#newest(fill.key, EVERY_WRITE);
     const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
     return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
+  }
+
+  /** The write that a miss saw, or the last of the absences that have followed it, since its row is newer than those. */
+  #ticket(key: string, seen: number): string {
+    for (const [place, w] of this.writes.entries()) {
+      if (place <= seen || w.key !== key) continue;
+      if (w.value || w.madeAt) break;
+      seen = place;
+    }
+    return String(seen);
+  }
+
+  /** Cancels the fills that raced a miss, and loses to any other write that did. */
+  #fillAbsent(key: string, token: Argument | undefined, seen: number): string {
+    const lost = this.writes.slice(seen + 1).some((w) => w.key === key && w.madeAt);
+    return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...this.#newWrite(key, undefined, []), madeAt: 0 });
   }
 
   #write(token: Argument | undefined, write: Write): string {

@@ -5,7 +5,7 @@ import { hasCode, WaypointError } from "./errors.js";
 import { beganMs, groupKey, newGeneration } from "./group.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
-import { checkKeys, checkValue, MAX_KEYS } from "./words.js";
+import { checkKeys, MAX_KEYS, rowBytes } from "./words.js";
 
 /** Which copies of the database a loader may read: also a standby that lags by under a minute, or only the primary. */
 export type Source = "any" | "primary";
@@ -14,7 +14,7 @@ export type Source = "any" | "primary";
 export type Revision = number | bigint;
 
 export interface Loaded {
-  value: string | Buffer;
+  value: string | Uint8Array;
   revision: Revision;
 }
 
@@ -54,7 +54,7 @@ export function revisionOption(revision: Revision | undefined): Argument[] {
 
 const outOfReach = (error: unknown) => error instanceof WaypointError && error.retryable;
 
-type Rows = ReadonlyMap<string, { value: string | Buffer; revision?: Revision }>;
+type Rows = ReadonlyMap<string, { value: string | Uint8Array; revision?: Revision }>;
 
 /** The work on one key. */
 class Slot {
@@ -85,6 +85,8 @@ export class Filler {
   #began = 0;
   /** The cache has taken the leased key's row. */
   #filled = false;
+  /** The call does without the cache. */
+  #uncached = false;
 
   constructor(
     private readonly cache: Cache,
@@ -181,22 +183,33 @@ export class Filler {
   /** Loads the missing keys. Returns those that have rows, and the others. */
   async #query(): Promise<[present: Slot[], absent: Slot[]]> {
     const keys = this.#missing.map((slot) => slot.key);
-    const rows = await this.load(this.from, keys).catch((error: unknown) => {
-      if (keys.length === 1) mark(keys[0]!); // an error is how the loader of one row says that there is none
+    const rows = await this.load(this.from, keys).catch(async (error: unknown) => {
+      // An error is how the loader of one row says that there is none. A result of the wrong type says nothing.
+      if (keys.length === 1 && !hasCode(error, "INVALID")) await this.#noteAbsent(this.#missing);
       throw error;
     });
     const present = this.#missing.filter((slot) => rows.has(slot.key));
     for (const slot of present) {
       const { value, revision } = rows.get(slot.key)!;
-      checkValue(value);
-      [slot.row, slot.revision] = [Buffer.from(value), revisionOption(revision)];
+      [slot.row, slot.revision] = [rowBytes(value), revisionOption(revision)];
       if ((revision ?? 0) < slot.known) {
         throw new WaypointError("STALE", `the primary gave revision ${revision} of ${slot.key}, and the cache knows of ${slot.known}`);
       }
     }
     const absent = this.#missing.filter((slot) => !rows.has(slot.key));
-    if (this.from === "primary") for (const slot of absent) mark(slot.key);
+    if (this.from === "primary") await this.#noteAbsent(absent);
     return [present, absent];
+  }
+
+  /**
+   * Keeps from the session any older rows of keys that have none. It tells the cache, or else marks the token, which
+   * costs other keys their hits too.
+   */
+  async #noteAbsent(slots: Slot[]): Promise<void> {
+    if (slots.length === 0) return;
+    const calls = slots.map(({ key, ticket }) => () => this.cache.call("WP.FILL", [key, EMPTY], [ticket ?? "", "ABSENT"]));
+    const told = !this.#uncached && (await this.cache.together(calls).then(() => true, () => false));
+    if (!told) for (const slot of slots) mark(slot.key);
   }
 
   #giveUncached(slot: Slot, cause: unknown): void {
@@ -206,7 +219,7 @@ export class Filler {
 
   async #fallBack(cause: unknown): Promise<void> {
     this.#dropFound();
-    this.from = "primary";
+    [this.from, this.#uncached] = ["primary", true];
     for (const slot of (await this.#query())[0]) this.#giveUncached(slot, cause);
   }
 

@@ -5,11 +5,11 @@ import { type Revision, revisionOption, STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
 import { forServer } from "./token.js";
-import { checkKey, checkValue } from "./words.js";
+import { checkKey, checkValue, rowBytes } from "./words.js";
 
 export interface Row {
   key: string;
-  value: string | Buffer;
+  value: string | Uint8Array;
   revision?: Revision;
   group?: string;
 }
@@ -96,8 +96,7 @@ export class Warmer {
         this.#totals.skipped++;
         continue;
       }
-      checkValue(value);
-      const stored = generation ? Buffer.concat([generation, Buffer.from(value)]) : value;
+      const stored = generation ? Buffer.concat([generation, rowBytes(value)]) : rowBytes(value);
       checkKey(key);
       checkValue(stored);
       commands.push([...this.#fillArguments(key, stored), ...(generation ? ["PREFIX", generation] : []), ...this.target.expiry, ...revisionOption(revision)]);

@@ -1,4 +1,5 @@
 // Checks a call's arguments before anything is sent. A value that is too long would end the connection that all calls share.
+import { isUint8Array } from "node:util/types";
 import { WaypointError } from "./errors.js";
 import type { Argument } from "./server.js";
 
@@ -9,6 +10,14 @@ export const MAX_KEYS = 4096;
 const MAX_TTL_MS = 1000 * 366 * 86_400_000;
 
 export const checkValue = (value: unknown): number => sizeOf("value", value, MAX_VALUE_BYTES);
+
+/** Copies the value of a row from the database. */
+export function rowBytes(value: string | Uint8Array): Buffer {
+  if (!isUint8Array(value)) checkValue(value);
+  const bytes = Buffer.from(value);
+  checkValue(bytes);
+  return bytes;
+}
 
 export function checkKey(key: unknown): number {
   // UTF-8 has no form for half of a surrogate pair, so keys that differ only in that would be one key.

@@ -25,6 +25,28 @@ inSession("the fake's fill loses to a write that its miss did not see", async ()
   assert.deepEqual((await cache.mget(["alone", "raced"])).map(String), ["row", "new"]);
 });
 
+inSession("the fake's missing row cancels a slower load, and no write or later load", async () => {
+  const cache = new FakeClient();
+  const lack = (key: string, meanwhile = async () => {}) =>
+    new Session().run(() => cache.getOrLoadRows([key], (from) => (from === "primary" ? meanwhile() : Promise.resolve()).then(() => new Map())));
+  await cache.getOrLoad("deleted", () => lack("deleted").then(() => "held"));
+  await lack("filled", async () => void (await new Session().run(() => cache.getOrLoad("filled", async () => "held"))));
+  await lack("set", () => new Session().run(() => cache.set("set", "new")));
+  await lack("added");
+  await cache.getOrLoad("added", async () => "row");
+  cache.settle();
+  assert.deepEqual((await cache.mget(["deleted", "filled", "set", "added"])).map(String), ["null", "null", "new", "row"]);
+});
+
+inSession("a loader may give any Uint8Array, and no list of numbers", async () => {
+  const cache = new FakeClient();
+  const value = new TextEncoder().encode("a row").subarray(2);
+  assert.equal(String(await cache.getOrLoadRows(["paged"], async () => new Map([["paged", { value, revision: 1 }]]))), "row");
+  assert.equal(String(await cache.getOrLoadRow("revised", async () => ({ value, revision: 1 }))), "row");
+  assert.deepEqual((await cache.mget(["paged", "revised"])).map(String), ["row", "row"]);
+  await assert.rejects(cache.getOrLoad("list", async () => [1] as never), { code: "INVALID" });
+});
+
 inSession("a gateway at an entry point forwards the session that it began", async (t) => {
   const cache = new FakeClient();
   const open = middleware({ isEntryPoint: () => true });

@@ -1,7 +1,7 @@
 """The fake follows revisions, groups and warming. The stories in clients/conformance try them on real servers."""
 
 import socket
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
@@ -22,6 +22,31 @@ def test_the_fake_refuses_a_row_below_a_known_revision() -> None:
         with pytest.raises(WaypointError, match="STALE"):
             cache.get_or_load_row("k", lambda _: ("old", 1))
         assert cache.get_or_load_row("k", load) == cache.get("k") == b"new"
+
+
+def test_the_fakes_missing_row_cancels_a_slower_load_and_no_write_or_later_load() -> None:
+    fake = Fake()
+    cache = fake.client
+
+    def lack(key: str, meanwhile: Callable[[], object] = str) -> str:
+        def query(source: Source, _: object) -> dict[str, tuple[str, int]]:
+            if source == "primary":
+                with Session():
+                    meanwhile()
+            return {}
+
+        with Session():
+            assert cache.get_or_load_rows([key], query) == [None]
+        return "held"
+
+    with Session():
+        cache.get_or_load("deleted", lambda: lack("deleted"))
+        lack("filled", lambda: cache.get_or_load("filled", lambda: "held"))
+        lack("set", lambda: cache.set("set", "new"))
+        lack("added")
+        cache.get_or_load("added", lambda: "row")
+        fake.settle()
+        assert cache.mget(["deleted", "filled", "set", "added"]) == [None, None, b"new", b"row"]
 
 
 def test_warming_the_fake_loses_to_deletes_and_invalidations() -> None:

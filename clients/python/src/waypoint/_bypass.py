@@ -1,8 +1,8 @@
 """A session that has the database's word on a key, which the cache lacks, must not get an older row from the cache.
 
-That word may be a row that the cache did not take, or that there is no row. So the token gains a part, "db-" and 16 hex
-digits, with a bit for each such key. A server takes that into the token, which then begins with "d" too, and answers
-WP.LOAD of those keys with a miss until it has a newer row.
+That word may be a row that the cache did not take, or an absence that it did not. So the token gains a part, "db-" and
+16 hex digits, with a bit for each such key. A server takes that into the token, which then begins with "d" too, and
+answers WP.LOAD of those keys with a miss until it has a newer row.
 """
 
 import hashlib

@@ -76,6 +76,7 @@ class Filler:
         self._id = ""  # names the call as the holder of a lease
         self._began = 0.0  # when its turn to load did
         self._filled = False  # the cache has taken the leased key's row
+        self._uncached = False  # the call does without the cache
 
     async def get(self, names: Sequence[str], group: Group = None) -> list[bytes | None]:
         slots = {name: _Slot(name, key_word(name), group(name) if callable(group) else group) for name in names}
@@ -172,7 +173,7 @@ class Filler:
             rows = await self._load(self._source, [slot.name for slot in self._missing])
         except Exception:
             if len(self._missing) == 1:  # an error is how the loader of one row says that there is none
-                mark(self._missing[0].key)
+                await self._note_absent(self._missing)
             raise
         present = [slot for slot in self._missing if slot.name in rows]
         for slot in present:
@@ -183,9 +184,21 @@ class Filler:
                 raise WaypointError("STALE", detail)
         absent = [slot for slot in self._missing if slot.name not in rows]
         if self._source == "primary":
-            for slot in absent:
-                mark(slot.key)
+            await self._note_absent(absent)
         return present, absent
+
+    async def _note_absent(self, slots: Sequence[_Slot]) -> None:
+        """Keeps from the session any older rows of keys that have none.
+
+        It tells the cache, or else marks the token, which costs other keys their hits too.
+        """
+        if slots and not self._uncached:
+            commands: list[Command] = [(["WP.FILL", slot.key, b""], [slot.ticket or b"", "ABSENT"]) for slot in slots]
+            with suppress(WaypointError):
+                replies = await self._cache.call_all(commands)
+                slots = [slot for slot, reply in zip(slots, replies, strict=True) if isinstance(reply, WaypointError)]
+        for slot in slots:
+            mark(slot.key)
 
     def _give_uncached(self, slot: _Slot, cause: WaypointError) -> None:
         slot.value = slot.row
@@ -193,7 +206,7 @@ class Filler:
 
     async def _fall_back(self, cause: WaypointError) -> None:
         self._drop_found()
-        self._source = "primary"
+        self._source, self._uncached = "primary", True
         for slot in (await self._query())[0]:
             self._give_uncached(slot, cause)
 

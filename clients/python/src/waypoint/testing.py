@@ -138,7 +138,7 @@ class _Model:
                 cached: Any = self._value(seen)
                 if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
                     return [self._token(self._past(token)), cached, None]
-                return [self._token(self._past(token)), None, b"%d" % seen]  # the ticket is the write that it saw
+                return [self._token(self._past(token)), None, self._ticket(key, seen)]
             case ["WP.SET", key, value, token, *options]:
                 return self._token(self._past(token) | self._store(key, value, options))
             case ["WP.DEL", key, token, *options]:
@@ -149,13 +149,29 @@ class _Model:
                     past |= self._store(key, rest[0] if rest else None, rest[1:])
                 return self._token(past)
             case ["WP.FILL", key, value, token, ticket, *options]:
-                lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
-                return self._token(self._past(token) | (0 if lost else self._store(key, value, options, fill=True)))
+                return self._token(self._past(token) | self._fill(key, value, ticket, options))
             case ["WP.MERGE", token]:
                 return self._token(self._past(token))
             case ["MGET", *keys]:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
+
+    def _ticket(self, key: Word, seen: int) -> bytes:
+        """The write that a miss saw, or the last of the absences that have followed it, which its row is newer than."""
+        for place, write in enumerate(self.writes):
+            if place > seen and write.key == key:
+                if write.value is not None or write.made_at:
+                    break
+                seen = place
+        return b"%d" % seen
+
+    def _fill(self, key: Word, value: Word, ticket: Word, options: Sequence[Word]) -> int:
+        """Returns the fill's bit, unless it has lost. An absence cancels the fills that raced its miss."""
+        if absent := list(options) == ["ABSENT"]:
+            lost = any(write.key == key and write.made_at for write in self.writes[int(ticket) + 1 :])
+        else:
+            lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
+        return 0 if lost else self._store(key, None if absent else value, options, fill=True)
 
     def _has_lost(self, key: Word, ticket: Word, revision: int, prefix: bytes) -> bool:
         earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestAbsenceCancelsRacingFillsAndNoWrite(t *testing.T) {
+	c := start(t).dial()
+	fill := func(key, value, missed string, options ...string) string {
+		t.Helper()
+		reply := c.Do(append(append([]string{"WP.FILL", key, value}, strings.Fields(missed)...), options...)...)
+		return string(reply.Text)
+	}
+	for key, value := range map[string]string{"row": "held", "empty": ""} {
+		for _, order := range []string{"before", "after"} {
+			key += order
+			slower, missed := miss(t, c, key+" new"), miss(t, c, key+" new")
+			var filled string
+			if order == "before" {
+				filled = fill(key, value, slower, "REV", "1")
+			}
+			told := fill(key, "", missed, "ABSENT")
+			if order == "after" {
+				filled = fill(key, value, slower, "REV", "1")
+			}
+			again := miss(t, c, key+" "+told+"."+filled)
+			if !strings.Contains(again, " !") {
+				t.Errorf("the next miss of %s, %s, may go to a standby", key, again)
+			}
+			expectAfterToken(t, c, "WP.ROWS "+key+" "+fill(key, "added", again, "REV", "3"), "*[$added]")
+		}
+	}
+
+	missed := miss(t, c, "set new")
+	set := string(c.Do("WP.SET", "set", "new", "new", "ID", "*").Text)
+	expectAfterToken(t, c, "WP.GET set "+set+"."+fill("set", "", missed, "ABSENT"), "*[$new]")
+
+	missed = miss(t, c, "bad new")
+	for _, refusal := range []string{fill("bad", "v", missed, "ABSENT"), fill("bad", "", missed, "ABSENT", "REV", "1"), fill("bad", "", "new @1", "ABSENT")} {
+		if !strings.Contains(refusal, "ABSENT takes") {
+			t.Errorf("got %q", refusal)
+		}
+	}
+}
