@@ -2,7 +2,7 @@ import { type Clock, WriteId } from "./clock.js";
 import type { Attempt } from "./connection.js";
 import { COPY_PATIENCE_MS, deniesWrite, didNothing, inDoubt, WRITES } from "./doubt.js";
 import { WaypointError } from "./errors.js";
-import { ASK_AGAIN_MS, type Ration } from "./ration.js";
+import { ASK_AGAIN_MS, type Ration, type Rations } from "./ration.js";
 import type { Argument, Reply } from "./resp.js";
 import type { Route } from "./route.js";
 import type { Server } from "./server.js";
@@ -51,7 +51,7 @@ export interface Answer {
 export class Delivery {
   /** Those on their way, the oldest first. */
   readonly #copies = new Map<Attempt, Server>();
-  #rationed: Set<Attempt> | undefined;
+  #rationed: Map<Attempt, Ration> | undefined;
   readonly #wait: Wait;
   #id: WriteId | undefined;
   /** A new ID is made only as its copy leaves, since a pause would come out of its TTL. */
@@ -67,7 +67,7 @@ export class Delivery {
   #cancelled: WaypointError | undefined;
   #wake = () => {};
 
-  constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly ration: Ration, private readonly stats: Stats) {
+  constructor(private readonly request: Request, private readonly route: Route, clock: Clock, private readonly rations: Rations, private readonly stats: Stats) {
     const { write, wait } = request;
     this.#deadline = request.deadline;
     this.#wait = wait ?? { tokenWaitMs: 0, attempts: 0, tripMs: 0 };
@@ -113,7 +113,7 @@ export class Delivery {
     const [now, deadline, { quick }] = [performance.now(), this.#deadline, this.request];
     if (this.#denial) return deadline;
     for (const attempt of this.#copies.keys()) if (!attempt.connection.silent) return deadline;
-    if (this.#needsRation && !this.ration.hasRoom(now)) return Math.min(now + ASK_AGAIN_MS, deadline);
+    if (this.#needsRation && !this.rations.after(this.#copies.size).hasRoom(now)) return Math.min(now + ASK_AGAIN_MS, deadline);
     if (now >= this.#nextAt) {
       const server = this.route.best(now);
       if (server) {
@@ -137,8 +137,9 @@ export class Delivery {
     const words = id ? [name, ...args, "ID", id.text] : [name, ...args];
     const attempt = server.send(words, this.request.bulk || isLarge(words), () => this.#wake());
     if (this.#needsRation) {
-      this.ration.take(bytesOf(this.request.args), attempt.sent);
-      (this.#rationed ??= new Set()).add(attempt);
+      const ration = this.rations.after(this.#copies.size);
+      ration.take(bytesOf(this.request.args), attempt.sent);
+      (this.#rationed ??= new Map()).set(attempt, ration);
     }
     this.#copies.set(attempt, server);
     this.route.sent(server);
@@ -194,7 +195,7 @@ export class Delivery {
   #release(attempt: Attempt): void {
     this.#copies.delete(attempt);
     this.#wait.tokenWaitMs += attempt.tokenWaitMs;
-    if (attempt.reply !== undefined && this.#rationed?.has(attempt)) this.ration.giveBack(bytesOf(this.request.args));
+    if (attempt.reply !== undefined) this.#rationed?.get(attempt)?.giveBack(bytesOf(this.request.args));
     attempt.connection.release(attempt);
   }
 

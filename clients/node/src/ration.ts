@@ -23,3 +23,14 @@ export class Ration {
     this.#usedUntil -= bytes / BYTES_PER_MS;
   }
 }
+
+/** Later copies often go back to the silent server, so they must not use up the ration of others' second copies. */
+export class Rations {
+  readonly #second = new Ration();
+  readonly #later = new Ration();
+
+  /** The one for a command that has so many copies on their way. */
+  after(copies: number): Ration {
+    return copies === 1 ? this.#second : this.#later;
+  }
+}

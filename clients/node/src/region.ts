@@ -2,7 +2,7 @@ import { Clock } from "./clock.js";
 import { type Answer, Delivery, type Request, type Stats, type Write } from "./delivery.js";
 import { Detours } from "./detours.js";
 import { hasCode, WaypointError } from "./errors.js";
-import { Ration } from "./ration.js";
+import { Rations } from "./ration.js";
 import { Route, Servers } from "./route.js";
 import { type Argument, type Credentials, Server } from "./server.js";
 import { LargeReads } from "./sizes.js";
@@ -53,7 +53,7 @@ export class Region implements Backend {
   readonly #clock = new Clock();
   readonly #large = new LargeReads();
   readonly #detours = new Detours();
-  readonly #ration = new Ration();
+  readonly #rations = new Rations();
   readonly #underWay = new Set<Delivery>();
   #refresher: NodeJS.Timeout | undefined;
   #closed = false;
@@ -104,7 +104,7 @@ export class Region implements Backend {
 
   async #deliver(request: Request, route: Route): Promise<Answer> {
     if (this.#closed) throw closed();
-    const delivery = new Delivery(request, route, this.#clock, this.#ration, this.stats);
+    const delivery = new Delivery(request, route, this.#clock, this.#rations, this.stats);
     this.#underWay.add(delivery);
     try {
       return await delivery.run();

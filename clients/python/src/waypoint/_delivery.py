@@ -10,7 +10,7 @@ from ._clock import Clock, WriteId
 from ._connection import Attempt
 from ._doubt import COPY_PATIENCE, WRITES, denies_write, did_nothing, in_doubt
 from ._io import IO, Word
-from ._ration import ASK_AGAIN, Ration
+from ._ration import ASK_AGAIN, Ration, Rations
 from ._route import Route
 from ._server import Server, Wait
 from ._shape import command
@@ -43,12 +43,12 @@ class Request:
 class Delivery:
     """A silent copy is not given up: whichever is answered first ends the call."""
 
-    def __init__(self, request: Request, route: Route, io: IO, clock: Clock, ration: Ration, wait: Wait) -> None:
+    def __init__(self, request: Request, route: Route, io: IO, clock: Clock, rations: Rations, wait: Wait) -> None:
         self._request, self._route, self._io, self._wait = request, route, io, wait
         self._id = WriteId(clock, request.write.ttl) if request.write else None
         self._copies: dict[Attempt, Server] = {}  # those on their way, the oldest first
-        self._ration, self._size = ration, 0  # the second is the command's
-        self._rationed: set[Attempt] = set()
+        self._rations, self._size = rations, 0  # the second is the command's
+        self._rationed: dict[Attempt, Ration] = {}
         self._next_at = -math.inf
         self._error: WaypointError | None = None
         self._turned_away = False
@@ -85,7 +85,7 @@ class Delivery:
         now, deadline = time.monotonic(), self._deadline
         if self._denial or not all(attempt.connection.silent for attempt in self._copies):
             return deadline
-        if self._needs_ration and not self._ration.has_room(now):
+        if self._needs_ration and not self._rations.after(len(self._copies)).has_room(now):
             return min(now + ASK_AGAIN, deadline)
         if now >= self._next_at:
             if server := self._route.best(now):
@@ -109,8 +109,8 @@ class Delivery:
         [attempt] = server.pool.send([copy], self._request.bulk or len(copy.data) >= LARGE)
         self._size = len(copy.data)
         if self._needs_ration:
-            self._ration.take(self._size, attempt.sent)
-            self._rationed.add(attempt)
+            ration = self._rationed[attempt] = self._rations.after(len(self._copies))
+            ration.take(self._size, attempt.sent)
         self._copies[attempt] = server
         self._route.sent(server)
         self._wait.attempts += 1
@@ -149,7 +149,7 @@ class Delivery:
         server = self._copies.pop(attempt)
         self._wait.seconds += attempt.token_wait
         if attempt.done and attempt in self._rationed:
-            self._ration.give_back(self._size)
+            self._rationed[attempt].give_back(self._size)
         server.pool.release([attempt])
         return server
 

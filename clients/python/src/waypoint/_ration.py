@@ -25,3 +25,14 @@ class Ration:
 
     def give_back(self, size: int) -> None:
         self._used_until -= size / _RATE
+
+
+class Rations:
+    """Later copies often go back to the silent server, so they must not use up the ration of others' second copies."""
+
+    def __init__(self) -> None:
+        self._second, self._later = Ration(), Ration()
+
+    def after(self, copies: int) -> Ration:
+        """The one for a command that has so many copies on their way."""
+        return self._second if copies == 1 else self._later

@@ -12,7 +12,7 @@ from ._delivery import Delivery, Request
 from ._delivery import Write as Write
 from ._detours import Detours
 from ._io import IO, Word, join_addr
-from ._ration import Ration
+from ._ration import Rations
 from ._route import Route, Servers
 from ._server import Credentials, Server, Wait
 from ._shape import command
@@ -76,7 +76,7 @@ class Region:
         self._clock = Clock()
         self._large = LargeReads()
         self._detours = Detours()
-        self._ration = Ration()
+        self._rations = Rations()
 
     async def close(self) -> None:
         self._servers.close()
@@ -169,7 +169,7 @@ class Region:
                 return
 
     async def _deliver(self, request: Request, route: Route, wait: Wait | None = None) -> tuple[Any, Server]:
-        return await Delivery(request, route, self._io, self._clock, self._ration, wait or Wait()).run()
+        return await Delivery(request, route, self._io, self._clock, self._rations, wait or Wait()).run()
 
     async def _pipeline(self, commands: Sequence[Sequence[Word]], server: Server, deadline: float) -> list[Any]:
         """Sends commands once, and waits for as long as the connection is not silent."""
