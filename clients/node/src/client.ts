@@ -132,7 +132,7 @@ export class Client {
    * unreachable or not the user's to write, or `load` takes over a minute, its result is not cached. `fallbacks` counts
    * that, and the process gets a WaypointWarning. Either way, no later read-through gives the session an older row.
    */
-  async getOrLoad(key: string, load: () => Promise<string | Buffer>, options: WriteOptions = {}): Promise<Buffer> {
+  async getOrLoad(key: string, load: () => Promise<string | Uint8Array>, options: WriteOptions = {}): Promise<Buffer> {
     return new Filler(this.#quick, ttlOf(options), async () => new Map([[key, { value: await load() }]]), "primary").getOne(key);
   }
 
