@@ -96,6 +96,55 @@ func TestABulkFillLosesToAnExpiryInAnotherRegion(t *testing.T) {
 	})
 }
 
+func TestABulkFillEndsByTheLastDeadlineOfItsAbsentKey(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		near, far := w.regions[0][0], w.regions[1][0]
+		ticket := node.Ticket{At: near.clock()}
+		after := func(seconds stamp.Time) stamp.Time { return ticket.At + seconds*second }
+		expire := func(m *machine, key string, deadline stamp.Time) {
+			w.do(m, key, node.Op{Kind: node.Expire, Plain: true, Deadline: deadline})
+		}
+		w.do(near, "", node.Op{Kind: node.Retain})
+		w.runFor(second)
+		for i := range stamp.Time(40) {
+			expire(near, "slid", after(100+i))
+			expire(near, "slid in a race", after(100+i))
+		}
+		expire(near, "extended", after(900))
+		expire(near, "persisted", 0)
+		found := w.do(near, "shortened atomically", node.Op{Kind: node.Get, Plain: true, Outlines: true})
+		change, _ := found.Results[0].Retimed(found.Keys[0], 0, after(50))
+		w.do(near, "", node.Op{Kind: node.Atomic, Plain: true, Changes: []node.Change{change}})
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		expire(far, "slid in a race", after(140))
+		expire(far, "shortened in a race", after(50))
+		expire(far, "shortened in a race", after(900))
+		ends := []struct {
+			key string
+			at  stamp.Time // zero for a miss
+		}{
+			{"slid", after(139)}, {"slid in a race", after(139)}, {"extended", after(600)}, {"persisted", after(600)},
+			{"shortened atomically", after(50)}, {"shortened in a race", 0},
+		}
+		for _, end := range ends {
+			if op := w.do(near, end.key, node.Op{Kind: node.Fill, Value: []byte("480"), Deadline: after(600), Ticket: ticket}); op.Err != nil {
+				w.failf("the row of %s gave %v", end.key, op.Err)
+			}
+		}
+		mend()
+		w.runFor(2 * second)
+		for _, m := range w.machines {
+			for _, end := range ends {
+				op := w.do(m, end.key, node.Op{Kind: node.Get, Plain: true})
+				if got := &op.Results[0]; op.Err != nil || got.Found != (end.at != 0) || got.Expires != end.at {
+					w.failf("%v finds %+v for %s, with the error %v", m, got, end.key, op.Err)
+				}
+			}
+		}
+	})
+}
+
 func TestABulkFillIsNoNewerThanItsRow(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		m := w.machines[0]

@@ -12,7 +12,7 @@ import (
 // false if that would change nothing. The Result must be of a Get for Outlines, in the same session.
 func (r *Result) Retimed(key []byte, ttl, deadline stamp.Time) (_ Change, changes bool) {
 	if !r.Found {
-		return Change{Key: key, Retimes: &mvcc.Record{Flags: mvcc.Dead}}, r.retained // see mvcc.Touch
+		return Change{Key: key, TTL: ttl, Retimes: &mvcc.Record{Flags: mvcc.Dead, Expires: deadline}}, r.retained // see mvcc.Touch
 	}
 	target := *r.outline
 	target.Expires = deadline

@@ -85,7 +85,7 @@ func (n *entry) startRetime(op *Op) {
 	op.request.Step, op.request.Retiming = wire.RetimeStep, id
 	op.request.Record = mvcc.Record{Version: op.retiming.target.Version, Expires: expires}
 	if !op.retiming.target.Found {
-		op.request.Record = mvcc.Touch(id)
+		op.request.Record = mvcc.Touch(id, expires)
 	}
 	n.startRound(op, wire.Write)
 }

@@ -13,6 +13,8 @@ type Window struct {
 	Changed stamp.Time
 	// Ended is when its last value expired or was deleted.
 	Ended stamp.Time
+	// Limit, unless zero, is the deadline that a change of TTL would have given a value; see touches.go.
+	Limit stamp.Time
 	// Held is the revision of the fill that it has for a value, if any.
 	Held Revision
 }
@@ -21,7 +23,7 @@ type Window struct {
 // a value at time now, and one that will do. The fills that count as seen are those in the view.
 // Others stay its rivals if their values differ.
 func (s *Store) Probed(hash uint64, key []byte, view *View, since, now stamp.Time, found bool) Miss {
-	miss, fills := s.describe(hash, key, view, since)
+	miss, fills, touched := s.describe(hash, key, view, since)
 	written := miss.Seen.Max()
 	for _, r := range fills {
 		if r.at <= view.At[r.log/stamp.LogsPerRegion] {
@@ -30,7 +32,7 @@ func (s *Store) Probed(hash uint64, key []byte, view *View, since, now stamp.Tim
 	}
 	w := &miss.Window
 	shown, _ := s.Find(hash, key, view)
-	if !Live(&shown, now) {
+	if !Live(&shown, now) && shown.Version != (stamp.Version{}) {
 		w.Ended = max(w.Ended, shown.Expires)
 	}
 	if !found {
@@ -39,9 +41,12 @@ func (s *Store) Probed(hash uint64, key []byte, view *View, since, now stamp.Tim
 		w.Held = historyOf(&shown).revision
 	}
 	w.Changed = max(w.Changed, written)
+	touched.raise(&miss.Seen)
+	switch last := touched.last(); {
+	case last.deadline <= now:
+		w.Changed, w.Ended = max(w.Changed, last.at), max(w.Ended, last.deadline)
+	case last.deadline != stamp.Never:
+		w.Limit = last.deadline
+	}
 	return miss
 }
-
-// Touch returns what is written for a change of TTL that found no value. It hides nothing,
-// but has a dot. So a bulk fill of the value that it was meant for loses to it.
-func Touch(id stamp.Version) Record { return Retimed(&Record{Flags: Dead}, id, 0) }

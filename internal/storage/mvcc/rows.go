@@ -105,7 +105,7 @@ func (s *Store) Contenders(hash uint64, key []byte, view *View) (regions uint8) 
 		return 0
 	}
 	fill := historyOf(&shown)
-	_, fills := s.describe(hash, key, view, 0)
+	_, fills, _ := s.describe(hash, key, view, 0)
 	if !fill.clashesWith(fills) {
 		return 0
 	}

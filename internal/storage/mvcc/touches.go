@@ -1,0 +1,109 @@
+package mvcc
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// While an import runs, a change of TTL that finds no value may be meant for one that is on its
+// way. So it writes a touch, which hides nothing but has a dot and a deadline. A bulk fill ends
+// by the deadline of the last touch that its probe saw. One that it did not see is its rival,
+// unless the fill ends by that deadline too.
+
+// touch has stamp.Never for no deadline, and zero for one that is no longer known.
+type touch struct {
+	log      stamp.Log
+	at       stamp.Time
+	deadline stamp.Time
+}
+
+// touches has the last maxTouches, latest first, and then each log's last before those, with no known deadline.
+type touches []touch
+
+// Touch returns what is written for a change of TTL that found no value.
+func Touch(id stamp.Version, expires stamp.Time) Record {
+	r := Record{Flags: Dead}
+	h := history{retiming: retiming{id: id}, touches: touches{{deadline: cmp.Or(expires, stamp.Never)}}}
+	r.History = h.appendTo(nil, &r)
+	return r
+}
+
+// SetEnd has a new fill outlast the touches that would not have ended it sooner.
+func SetEnd(fill *Record) {
+	h := historyOf(fill)
+	h.ends = fill.Expires
+	fill.History = h.appendTo(nil, fill)
+}
+
+// union returns the touches that cover both. It may change the elements of ts.
+func (ts touches) union(others touches) touches {
+	if len(others) == 0 {
+		return ts
+	}
+	ts = append(ts, others...)
+	slices.SortFunc(ts, func(a, b touch) int {
+		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline))
+	})
+	ts = slices.CompactFunc(ts, func(a, b touch) bool { return a.log == b.log && a.at == b.at })
+	kept := ts[:min(len(ts), maxTouches)]
+	var older stamp.Dots
+	for _, t := range ts[len(kept):] {
+		if older.At(t.log) == 0 {
+			older.Raise(t.log, t.at)
+			kept = append(kept, touch{log: t.log, at: t.at})
+		}
+	}
+	return kept
+}
+
+// last returns the latest, or a zero touch.
+func (ts touches) last() touch {
+	if len(ts) == 0 {
+		return touch{}
+	}
+	return ts[0]
+}
+
+// raise makes dots cover the touches.
+func (ts touches) raise(dots *stamp.Dots) {
+	for _, t := range ts {
+		dots.Raise(t.log, t.at)
+	}
+}
+
+// without drops the touches from before a time.
+func (ts touches) without(before stamp.Time) touches {
+	return slices.DeleteFunc(ts, func(t touch) bool { return t.at < before })
+}
+
+// outlives reports whether the fill whose history is h has a rival among ts.
+func (h *history) outlives(ts touches) bool {
+	ends := cmp.Or(h.ends, stamp.Never)
+	return slices.ContainsFunc(ts, func(t touch) bool { return t.at > h.miss.saw(t.log) && t.deadline < ends-touchSlack })
+}
+
+// lastRetimed returns the stamp of the record's retiming, unless that is a touch.
+func (h *history) lastRetimed() stamp.Time {
+	if slices.ContainsFunc(h.touches, func(t touch) bool { return t.at == h.retiming.at }) {
+		return 0
+	}
+	return h.retiming.at
+}
+
+// readTouch reads what follows an item, and returns the rest of data.
+func (h *history) readTouch(at stamp.Time, data []byte) []byte {
+	deadline, n := binary.Varint(data)
+	if n <= 0 || n == len(data) || data[n] >= stamp.MaxLogs {
+		return nil
+	}
+	h.touches = append(h.touches, touch{stamp.Log(data[n]), at, stamp.Time(deadline)})
+	return data[n+1:]
+}
+
+func (w *historyWriter) touch(t touch) {
+	w.time(itemTouch, t.at)
+	w.data = append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log))
+}
