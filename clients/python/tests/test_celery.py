@@ -51,6 +51,15 @@ def stamps(task: Any, earlier: list[str]) -> list[str]:
     return seen
 
 
+@app.task(bind=True, max_retries=None)
+def poll(task: Any) -> str:
+    arrived_with = Session.current().export()
+    cache.set("polled", str(task.request.retries))
+    if task.request.retries < 5:
+        raise task.retry(countdown=0)
+    return arrived_with
+
+
 @pytest.fixture(autouse=True, scope="module")
 def worker() -> Iterator[None]:
     with start_worker(app, perform_ping_check=False):
@@ -81,6 +90,11 @@ def test_chains_and_retries_carry_what_was_written() -> None:
     with Session():
         assert outcome((write.si("chained") | read.si("chained")).delay()) == "v"
         assert outcome(write_and_retry.delay("retried"))
+
+
+def test_retries_do_not_grow_the_token() -> None:
+    with Session():
+        assert "." not in outcome(poll.delay())
 
 
 def test_chord_callback_must_join_its_branches() -> None:

@@ -22,15 +22,24 @@ def install() -> None:
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
     session = _scope.current()
+    covered = _covered_by(session)
     # A token that the sender gives counts too, as when an outbox relays one that it has stored.
-    token = token_in([*headers.items(), (HEADER, session and session.export())])
+    given = token_in(headers)
+    parts = [part for part in given.split(".") if part not in covered] if given else []
+    parts += session.export().split(".") if session else []
     for name in [name for name in headers if name.lower() == HEADER]:
         del headers[name]
-    if token and not _may_be_chord_callback(headers.get("id")):
-        headers[HEADER] = ".".join(dict.fromkeys(token.split(".")))
+    if parts and not _may_be_chord_callback(headers.get("id")):
+        headers[HEADER] = ".".join(dict.fromkeys(parts))
     # A retry has a copy of its first message's headers, and a relayed message keeps its own stamp.
     if session and (_is_retry(headers.get("id")) or not copies_of(MESSAGE_HEADER, headers.items())):
         headers[MESSAGE_HEADER] = message_headers(session)[MESSAGE_HEADER]
+
+
+def _covered_by(session: Session | None) -> list[str]:
+    """The running task's own session covers the tokens of its message, which a retry copies."""
+    own = session and current_task and getattr(current_task.request, "waypoint_session", None) is session
+    return current_task.request.waypoint_began_with if own else []
 
 
 def _is_retry(task_id: str | None) -> bool:
@@ -48,6 +57,7 @@ def _enter(task: Any, **_: Any) -> None:
     if session and senders:
         senders.merge(session.export())
     task.request.waypoint_session = senders or session
+    task.request.waypoint_began_with = session.export().split(".") if session else []
     _scope.enter(task.request.waypoint_session)
 
 
