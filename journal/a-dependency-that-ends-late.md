@@ -6,6 +6,6 @@ A dependency with `yield` ends after the response has been sent. One that commit
 
 Refusing that delete would be worse: the caller has its 200, and the old row stays cached. So the ASGI middleware holds the end of such a route's response until the application returns. If the body is not streamed, its token then covers the dependency. If it is, a session that has moved [breaks it off](calls-after-the-header.md).
 
-FastAPI runs background tasks before it ends those dependencies, and no response may wait for them. So a route that takes `BackgroundTasks`, or whose response has `background=`, is not held. Its dependency is work after the response, and still needs `scope="function"`. Behind an `@app.middleware("http")` we cannot see `background=`, and that response does wait for its task.
+FastAPI runs background tasks before it ends those dependencies, and no response may wait for them. So a route that takes `BackgroundTasks`, or whose response has `background=`, is not held. Its dependency is work after the response, and still needs `scope="function"`. Behind an `@app.middleware("http")` that shows only [as the task begins](background-tasks-behind-middleware.md).
 
 `test_response_waits_for_a_dependency` and `test_response_waits_for_no_background_task` show both sides. Such a response is later by as long as its dependencies take to end.

@@ -8,14 +8,16 @@ import inspect
 from collections.abc import Iterator, Mapping
 from typing import Any
 
+from . import _background
+
 
 def is_unfinished(scope: Mapping[str, Any]) -> bool:
     """Whether the response whose end is being sent should wait for the application to return."""
     ends_later = any(_yields(each.call) and getattr(each, "scope", None) != "function" for each in _dependencies(scope))
-    return ends_later and not takes_background_tasks(scope) and not _sender_has_background()
+    return ends_later and not _takes_background_tasks(scope) and not any(_background.of_callers())
 
 
-def takes_background_tasks(scope: Mapping[str, Any]) -> bool:
+def _takes_background_tasks(scope: Mapping[str, Any]) -> bool:
     return any(each.background_tasks_param_name for each in [*_routes_own(scope), *_dependencies(scope)])
 
 
@@ -35,14 +37,3 @@ def _dependencies(scope: Mapping[str, Any]) -> Iterator[Any]:
 def _yields(call: Any) -> bool:
     functions = (call, inspect.unwrap(call), type(call).__call__)
     return any(inspect.isgeneratorfunction(each) or inspect.isasyncgenfunction(each) for each in functions)
-
-
-def _sender_has_background() -> bool:
-    """A response that was made with `background=` shows that nowhere else."""
-    frame = inspect.currentframe()
-    while frame:
-        in_response = frame.f_globals.get("__name__") == "starlette.responses"
-        if in_response and getattr(frame.f_locals.get("self"), "background", None):
-            return True
-        frame = frame.f_back
-    return False

@@ -92,6 +92,22 @@ class Exchange:
         if self._outermost:
             self.session._streaming = streaming and self._told is not None
 
+    @contextmanager
+    def afterwards(self) -> Iterator[None]:
+        """Is for work after the response, whose end may still be on its way. What it adds is not owed to the caller."""
+        if not self._outermost:
+            yield
+            return
+        fork = self.session.fork()
+        before = set(fork._branches())
+        try:
+            with fork:
+                yield
+        finally:
+            self.session.merge(fork.export())
+            if self._told is not None:
+                self._told |= set(fork._branches()) - before
+
     def check_end(self) -> None:
         """Comes before the end of a body that has begun, and fails if the session has moved on since its header.
 

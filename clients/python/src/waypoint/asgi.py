@@ -1,10 +1,11 @@
 """Middleware for ASGI applications, such as FastAPI's and Django's."""
 
 import math
-from collections.abc import Awaitable, Callable, Iterable, MutableMapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, MutableMapping
+from contextlib import asynccontextmanager, nullcontext
 from typing import Any
 
-from . import _fastapi
+from . import _background, _fastapi, _scope
 from ._http import SENDER_HEADER, WITHHELD, EntryPoints, Exchange, content_length, is_event_stream, plain_headers
 from .errors import WaypointError
 from .session import HEADER, copies_of, token_in
@@ -50,7 +51,7 @@ class Middleware:
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
         response = _Response(exchange, scope, send)
         try:
-            with exchange.session:
+            with exchange.session, _background.run_inside(response.background):
                 await self._app(scope, receive, response.send)
         except Exception:
             # A 500 from further out would lack the token.
@@ -74,6 +75,9 @@ class _Response:
         self._end: list[Message] = []  # the end of the body, while it waits for the application to return
         self._bytes_left = math.inf
         self._complete = False
+        self._finishing = False
+        self._ended = False
+        self._in_background = False
         self.begun = False
 
     async def send(self, message: Message) -> None:
@@ -98,21 +102,38 @@ class _Response:
                 return
             self._exchange.set_streaming(False)
             self._end, self._complete, self.begun = [message], True, True
-            if not _fastapi.is_unfinished(self._scope):
+            if self._in_background or not _fastapi.is_unfinished(self._scope):
                 await self.finish()
 
     async def finish(self) -> None:
-        end, self._end = self._end, []
-        if end and not self._held:
-            self._exchange.check_end()
-        for message in end:
-            await self._release(streaming=False)
-            await self._send(message)
+        """Sends the end of the body, with any messages that another asyncio task adds to it meanwhile."""
+        if self._finishing or not self._end:
+            return
+        self._finishing = True
+        try:
+            if not self._held:
+                self._exchange.check_end()
+            self._ended = True
+            for message in self._end:
+                await self._release(streaming=False)
+                await self._send(message)
+        finally:
+            self._end, self._finishing = [], False
+
+    @asynccontextmanager
+    async def background(self) -> AsyncIterator[None]:
+        """Surrounds background tasks. The response does not wait for them, and their calls do not fail it."""
+        ours = _scope.current() is self._exchange.session  # else it is another request, served in this process
+        if ours:
+            self._in_background = True
+            self._exchange.set_streaming(False)
+            await self.finish()
+        with self._exchange.afterwards() if ours and not self._ended else nullcontext():
+            yield
 
     async def _release(self, streaming: bool) -> None:
         start, self._held = self._held and self._with_token(self._held), None
-        # Behind other middleware, a background task may begin before the body has come this far.
-        self._exchange.set_streaming(streaming and not _fastapi.takes_background_tasks(self._scope))
+        self._exchange.set_streaming(streaming and not self._in_background)
         if start:
             self.begun = True
             await self._send(start)

@@ -1,0 +1,56 @@
+"""Tells the ASGI middleware when a Starlette response begins its background tasks.
+
+No ASGI message says so. Behind an `@app.middleware("http")` they run in another asyncio task, and may begin before
+the response has come as far as our middleware. So their `__call__` is wrapped, which does nothing outside a request.
+"""
+
+import functools
+import inspect
+import sys
+from collections.abc import Callable, Iterator
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, contextmanager
+from contextvars import ContextVar
+from typing import Any
+
+Around = Callable[[], AbstractAsyncContextManager[None]]
+
+_arounds: ContextVar[tuple[Around, ...]] = ContextVar("waypoint.background", default=())
+
+
+@contextmanager
+def run_inside(around: Around) -> Iterator[None]:
+    """Has the background tasks of responses that are sent from here run inside `around()`."""
+    if module := sys.modules.get("starlette.background"):
+        _wrap(module.BackgroundTask)
+        _wrap(module.BackgroundTasks)
+    before = _arounds.set((around, *_arounds.get()))
+    try:
+        yield
+    finally:
+        _arounds.reset(before)
+
+
+def of_callers() -> Iterator[Any]:
+    """The `background` of each response that has called this, directly or not."""
+    frame = inspect.currentframe()
+    while frame:
+        if frame.f_code.co_name in ("__call__", "stream_response"):
+            response = frame.f_locals.get("self")
+            if any(kind.__module__ == "starlette.responses" for kind in type(response).__mro__):
+                yield getattr(response, "background", None)
+        frame = frame.f_back
+
+
+@functools.cache
+def _wrap(kind: Any) -> None:
+    call = kind.__call__
+
+    @functools.wraps(call)
+    async def wrapped(task: Any) -> None:
+        async with AsyncExitStack() as stack:
+            if any(task is background for background in of_callers()):  # else a handler runs it as part of its work
+                for around in _arounds.get():
+                    await stack.enter_async_context(around())
+            await call(task)
+
+    kind.__call__ = wrapped
