@@ -6,11 +6,13 @@
 
 **Cause.** A node doubted its own time only if its wall clock had just stepped. But the leap comes when the last wall clock joins the others, so this node's may have been ahead for long.
 
-**Fix.** A time that the node's own wall clock has reached, while that leads cluster time, gets `TRYAGAIN`: in a token, a miss's ticket or a message's ID. An ordinary ID still gets `BADID`, which clients answer by reading the time again.
+**Fix.** A time that the node's own wall clock has reached, while that leads cluster time, gets `TRYAGAIN`: in a miss's ticket or a message's ID. An ordinary ID still gets `BADID`, which clients answer by reading the time again.
 
-**Test.** `TestANodeThatHasYetToFollowALeapBlamesNoCaller`.
+**Test.** `TestANodeThatHasYetToFollowALeapBlamesNoTicket`.
 
-**Cost.** At a node whose wall clock is far ahead, a forged token up to that time is refused with `TRYAGAIN`. A node whose wall clock took no part in the leap can still give the final errors until it hears.
+**Taken back.** Tokens were treated so too. One node with a wrong wall clock then answered a far-future token with `TRYAGAIN` for good, and `TestWrongClocks` failed. So a good token still gets `BADTOKEN` there; the test above shows it, as an expected failure. Asking the peers for their time before answering would tell the two apart.
+
+**Left.** A node whose wall clock took no part in the leap can still give the final errors until it hears.
 
 ## A late fill that was rightly stale
 
