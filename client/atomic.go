@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -31,11 +33,15 @@ func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
 		return err
 	}
 	var ops []byte
+	var shortest time.Duration
 	keys, args := make([]string, len(changes)), 0
 	for i, change := range changes {
 		var n int
 		ops, n = change.appendTo(ops)
 		keys[i], args = change.Key, args+n
+		if !change.Delete && change.TTL > 0 {
+			shortest = min(cmp.Or(shortest, change.TTL), change.TTL)
+		}
 	}
 	b, err := c.begin(ctx, keys...)
 	if err != nil {
@@ -50,8 +56,17 @@ func (c *Client) Atomic(ctx context.Context, changes ...Change) error {
 	cmd := b.add(lane, b.routes.of(slices.Min(keys)), 0)
 	cmd.start("WP.ATOMIC", 1+args+2)
 	cmd.text = append(resp.AppendBulk(cmd.text, b.token), ops...)
-	c.identify(ctx, cmd, 0)
+	c.identify(ctx, cmd, shortest)
 	return b.exchange(ctx)
+}
+
+// writeLate makes the command a copy of an atomic write whose ID has lapsed. LATE has
+// servers take the values that have ended, since the others must still be written.
+func (c *call) writeLate(old *call) {
+	header, rest, _ := bytes.Cut(old.text[:old.idAt], []byte("\r\n"))
+	words, _ := resp.ParseInt(header[1:])
+	c.text = append(resp.AppendArray(c.text[:0], int(words)+1), rest...)
+	c.text = resp.AppendBulk(old.id.appendBulk(c.text), "LATE")
 }
 
 func checkAtomic(changes []Change) error {

@@ -88,6 +88,8 @@ func (b *batch) retry(ctx context.Context, failed []*call, round int) error {
 		cmd := again.add(old.lane, old.route, old.values)
 		cmd.name, cmd.text, cmd.avoid = old.name, append(cmd.text, old.text...), old.from
 		switch {
+		case old.id.lapsed && old.name == "WP.ATOMIC":
+			cmd.writeLate(old)
 		case old.id.lapsed:
 			cmd.writeDel(old.key, b.token, old.options)
 			cmd.addID(old.id)

@@ -73,6 +73,8 @@ var stories = []struct {
 	{"a resent write is the same write", resentWrite},
 	{"a write whose TTL runs out does not return", lapsedWrite},
 	{"a write that expires undelivered still replaces", lapsedWriteReplaces},
+	{"an atomic write outlasts one of its TTLs", lapsedAtomic},
+	{"an atomic write from a slow clock lives", atomicFromSlowClock},
 	{"a TTL may be shorter than a round trip", briefTTL},
 	{"a new ID is dated after the pause before it", renewalAfterPauses},
 	{"a slow reading of the clock is not trusted", slowClock},
@@ -262,6 +264,33 @@ func lapsedWriteReplaces(s *stage) {
 	})
 	s.want("ok nil", cache, s.setFor("hold", "new", 500), s.get("hold"))
 	s.want("nil", s.west, s.get("hold"))
+}
+
+func lapsedAtomic(s *stage) {
+	s.want("ok ok", s.east, s.set("hold", "old"), s.set("offer", "open"))
+	var copies, lateCopies atomic.Int32
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "WP.ATOMIC" && copies.Add(1) == 1 {
+			time.Sleep(600 * time.Millisecond)
+		} else if !slices.Contains(words, "LATE") || lateCopies.Add(1) > 1 {
+			return pass()
+		}
+		return []byte("-TRYAGAIN it may have taken effect\r\n")
+	})
+	hold := step{Op: "atomic", Key: s.key("offer"), Keys: []string{s.key("hold")}, Value: "new", TTLMs: 500}
+	s.want("ok nil nil", cache, hold, s.get("hold"), s.get("offer"))
+}
+
+// The client reads the time just before that leaps by 50 s.
+func atomicFromSlowClock(s *stage) {
+	cache := s.relayTo(s.east[0], func(words []string, pass func() []byte) []byte {
+		if words[0] == "TIME" {
+			return fmt.Appendf(nil, "*2\r\n$10\r\n%d\r\n$1\r\n0\r\n", time.Now().Unix()-50)
+		}
+		return pass()
+	})
+	hold := step{Op: "atomic", Key: s.key("offer"), Keys: []string{s.key("hold")}, Value: "held", TTLMs: 40_000}
+	s.want("ok held", cache, hold, s.get("hold"))
 }
 
 func briefTTL(s *stage) {

@@ -11,11 +11,13 @@ import (
 var errNoChanges = errors.New("ERR WP.ATOMIC needs at least one SET key value [EX s | PX ms] or DEL key")
 
 // parseAtomic reads what follows WP.ATOMIC's token. The results point into args.
-func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byte, err error) {
+func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byte, late bool, err error) {
 	for len(args) > 0 && err == nil {
 		switch {
 		case len(args) > 1 && is(args[0], "ID") && id == nil:
 			id, args = args[1], args[2:]
+		case is(args[0], "LATE") && !late:
+			late, args = true, args[1:]
 		case len(args) > 1 && is(args[0], "DEL"):
 			changes, args = append(changes, node.Change{Key: args[1], Delete: true}), args[2:]
 		case len(args) > 2 && is(args[0], "SET"):
@@ -32,13 +34,13 @@ func parseAtomic(command []byte, args [][]byte) (changes []node.Change, id []byt
 	}
 	switch {
 	case err != nil:
-		return nil, nil, err
+		return nil, nil, false, err
 	case id == nil:
-		return nil, nil, errNoID
+		return nil, nil, false, errNoID
 	case len(changes) == 0:
-		return nil, nil, errNoChanges
+		return nil, nil, false, errNoChanges
 	}
-	return changes, id, nil
+	return changes, id, late, nil
 }
 
 func keysOf(changes []node.Change) [][]byte {
@@ -50,7 +52,7 @@ func keysOf(changes []node.Change) [][]byte {
 }
 
 func (c *conn) wpAtomic(args [][]byte) error {
-	changes, id, err := parseAtomic(args[0], args[2:])
+	changes, id, late, err := parseAtomic(args[0], args[2:])
 	if err != nil {
 		return err
 	}
@@ -62,7 +64,8 @@ func (c *conn) wpAtomic(args [][]byte) error {
 	for i := range changes {
 		changes[i].Key, changes[i].Value = r.keep(changes[i].Key), r.keep(changes[i].Value)
 	}
-	r.Changes = changes
+	// No client can give a message another ID.
+	r.Changes, r.MustLive = changes, !late && !r.FixedVersion
 	return c.start(r, node.Atomic, keys, args[1])
 }
 

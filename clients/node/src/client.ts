@@ -121,7 +121,8 @@ export class Client {
     if (changes.length === 0) return;
     checkChanges(changes);
     const ops = changes.flatMap(({ key, value, ...options }) => (value === null ? ["DEL", key] : ["SET", key, value, ...expiry(options)]));
-    await this.#call("WP.ATOMIC", [], ops, { write: { id } });
+    const ttlMs = Math.min(...changes.map((change) => (change.value === null ? undefined : ttlOf(change)) ?? Infinity));
+    await this.#call("WP.ATOMIC", [], ops, { write: { id, ttlMs } });
   }
 
   /**
@@ -214,8 +215,9 @@ export class Client {
     const patience = this.#merger.patience(quick);
     const sent = await this.#merger.beforeCall(session, patience);
     const asSent = this.#merger.join(sent);
-    const lapsed: Write["lapsed"] = ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     const args = [...before, asSent, ...after];
+    // LATE has servers take an atomic write's values that have ended, since the others must still be written.
+    const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
     const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed });
     const reply = await running.catch(failIn(session));

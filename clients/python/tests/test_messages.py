@@ -3,8 +3,9 @@
 import time
 
 import pytest
+from conftest import Cluster
 
-from waypoint import MESSAGE_HEADER, MessageId, message_headers
+from waypoint import MESSAGE_HEADER, Client, MessageId, message_headers
 from waypoint._clock import Clock
 from waypoint.testing import Fake
 
@@ -29,3 +30,14 @@ def test_a_message_is_stamped_by_the_clusters_clock(monkeypatch: pytest.MonkeyPa
     server = time.time() + 3600
     Clock().follow(server, time.monotonic())
     assert stamp_of(message_headers())[0] >= (server - 1) * 1e6
+
+
+def test_a_client_that_has_only_read_stamps_by_the_clusters_clock(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Clock, "latest", None)
+    with Client(cluster.addrs) as client:
+        client.get("seat")
+    right = time.time
+    monkeypatch.setattr(time, "time", lambda: right() + 3600)
+    assert stamp_of(message_headers())[0] < (right() + 60) * 1e6

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
@@ -42,6 +43,9 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
 		n.finish(op, err)
 		return
+	} else if op.outlived(n.env.Now) {
+		n.finish(op, n.expiredID())
+		return
 	}
 	if n.precedesUnheardEra(&op.Token, version.Time) {
 		n.finish(op, n.badID("ID or ticket is too old"))
@@ -79,13 +83,24 @@ func (n *entry) startSingle(op *Op, version stamp.Version) {
 	if record.Expires != 0 {
 		record.Expires -= op.ttlSpent(version)
 		if record.Expires <= n.env.Now {
-			n.finish(op, n.badID("ID is so old that the write has already expired"))
+			n.finish(op, n.expiredID())
 			return
 		}
 	}
 	mvcc.SetRevision(&record, op.Revision)
 	op.request.Record = record
 	n.startRound(op, wire.Write)
+}
+
+func (n *admission) expiredID() error {
+	return n.badID("ID is so old that the write has already expired")
+}
+
+// outlived reports whether an atomic write that MustLive has a TTL which has ended.
+func (op *Op) outlived(now stamp.Time) bool {
+	return op.MustLive && op.ID.Time != 0 && slices.ContainsFunc(op.atomic.changes, func(ch Change) bool {
+		return ch.TTL != 0 && op.ID.Time+ch.TTL <= now
+	})
 }
 
 // ttlSpent returns how much of a TTL has passed by the write's version, since it counts from the ID.

@@ -77,16 +77,23 @@ class Commands:
         await self._call(["WP.DEL", key_word(key)], *_identified(revision_option(revision), Write(), write_id))
 
     async def atomic(self, changes: Sequence[Change], write_id: MessageId | None = None) -> None:
-        _writing_session()
+        session, shortest = _writing_session(), math.inf
         ops: list[Word] = []
         for change in changes:
             if change.value is None:
                 ops += ["DEL", key_word(change.key)]
             else:
-                ops += ["SET", key_word(change.key), value_word(change.value), *px_option(ttl_millis(change.ttl))]
+                millis = ttl_millis(change.ttl)
+                ops += ["SET", key_word(change.key), value_word(change.value), *px_option(millis)]
+                shortest = min(shortest, millis or math.inf)
         check_atomic(len(changes), sum(len(op) for op in ops if isinstance(op, bytes)))
         if ops:
-            await self._call(["WP.ATOMIC"], *_identified(ops, Write(), write_id))
+            patience = self._merger.patience(quick=False)
+            sent = await self._merger.before_call(session, patience)
+            words = ["WP.ATOMIC", self._merger.join(sent), *ops]
+            # LATE has servers take the values that have ended, since the others must still be written.
+            write = Write(shortest / 1000, lapsed=[*words, "LATE"])
+            await self._exchange(session, sent, *_identified(words, write, write_id), patience)
 
     async def invalidate(self, group: str) -> None:
         if not group:

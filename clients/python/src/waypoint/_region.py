@@ -209,3 +209,5 @@ class Region:
             if addrs:  # its fallbacks may have to stand in for it
                 await self._ask_region(source, request.deadline)
             self._map_due = time.monotonic() + _MAP_LIFE
+            if self._clock.due():  # a program that only reads still stamps its messages
+                await self._read_time(request.deadline)
