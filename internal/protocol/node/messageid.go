@@ -22,18 +22,17 @@ import (
 const MaxStep = 999
 
 const (
-	contentBits, nameBits, stepBits = 35, 11, 10
+	contentBits, stepShift = mvcc.ContentBits, mvcc.StepShift
 
-	stepShift = contentBits + nameBits + 1
-	rankShift = stepShift + stepBits
+	nameBits  = stepShift - contentBits - 1
+	rankShift = stepShift + mvcc.StepBits
 
-	contentMask = 1<<contentBits - 1
-	stepMask    = (1<<stepBits - 1) << stepShift
+	contentMask = mvcc.ContentMask
 	maxName     = 1<<nameBits - 1
 	maxRank     = 1<<(64-rankShift) - 1
 
 	// deleteBit is set in the content of an ambiguous message's delete, and of no other write of it.
-	deleteBit = 1 << (contentBits - 1)
+	deleteBit = mvcc.DeleteBit
 
 	// The gap holds several fills, each above the last one's tombstone.
 	_ uint64 = 1<<(stepShift-1) - 4*mvcc.MaxFillStep
@@ -111,15 +110,6 @@ func (op *Op) messageVersion(now stamp.Time) stamp.Version {
 		content &^= deleteBit
 	}
 	return stamp.Version{Time: op.ID.Time, Rand: op.ID.Rand&^contentMask | content&contentMask}
-}
-
-// ofOneMessage reports whether two versions differ in no more than step and content.
-func ofOneMessage(a, b stamp.Version) bool {
-	return a.Time == b.Time && (a.Rand^b.Rand)&^(stepMask|contentMask) == 0
-}
-
-func ofLaterStep(later, earlier stamp.Version) bool {
-	return ofOneMessage(later, earlier) && later.Rand&stepMask > earlier.Rand&stepMask
 }
 
 // awaitsClock reports whether a message's write must wait for the clock to pass its session's

@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // A message's write may lie below one in its session's past, and any write with an ID below
@@ -63,7 +64,7 @@ func (n *entry) readVersions(op *Op) {
 // standing judges the write by the version that one of its keys has.
 func (op *Op) standing(found stamp.Version) standing {
 	own := op.version
-	made := found == own || ofLaterStep(found, own)
+	made := found == own || mvcc.OfLaterStep(found, own)
 	known := op.sentNow >= own.Time
 	switch {
 	case found.Less(own):
@@ -75,11 +76,11 @@ func (op *Op) standing(found stamp.Version) standing {
 		return open
 	case made && !op.ambiguous:
 		return repeated
-	case found == own, op.ambiguous && op.Kind == Del && ofOneMessage(found, own) && !made:
+	case found == own, op.ambiguous && op.Kind == Del && mvcc.OfOneMessage(found, own) && !made:
 		return open
 	case known:
 		return superseded
-	case found.Time > own.Time, made, ofOneMessage(found, own) && !op.ambiguous:
+	case found.Time > own.Time, made, mvcc.OfOneMessage(found, own) && !op.ambiguous:
 		return open
 	}
 	return superseded // by another message of the same time, which a hash may have put first
