@@ -15,4 +15,4 @@
 
 **Test.** `TestMessagesKeepTheirOrderThroughAQueuesHiccup`.
 
-**Cost.** Such a message is dated one to two seconds from its timestamp, towards its stamp, and its TTL and its minute count from there. One that a queue holds up for over a second can still beat its sender's next write.
+**Cost.** Such a message is dated one to two seconds from its timestamp, towards its stamp, and its TTL counts from there. Its minute counts from the earlier of the two: at first it did not, and a conformance story found an ID that still worked after 61 s. One that a queue holds up for over a second can still beat its sender's next write.

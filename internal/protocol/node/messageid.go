@@ -87,6 +87,7 @@ func (op *Op) SetMessage(m Message) {
 		rank, name = place>>nameBits, place&maxName
 	}
 	op.ID = stamp.Version{Time: at, Rand: rank<<rankShift | uint64(m.Step)<<stepShift | name<<contentBits | hash>>(64-contentBits)}
+	op.stampLead = at - min(at, max(m.Sent, m.SenderNow+1))
 	op.FixedVersion, op.ambiguous = true, m.Stamped == 0 && m.Sent%ms == 0
 }
 

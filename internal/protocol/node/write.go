@@ -40,7 +40,7 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	if op.ID == (stamp.Version{}) {
 		version = n.chosenIDs.next(n.timeAbove(op, floor))
 		op.version, op.ttlFrom = version, max(version.Time, n.env.Now)
-	} else if err := n.checkAge("ID", op.ID.Time); err != nil {
+	} else if err := cmp.Or(n.checkAge("ID", op.ID.Time), n.checkAge("ID", op.ID.Time-op.stampLead)); err != nil {
 		n.finish(op, err)
 		return
 	} else if op.outlived(n.env.Now) {
