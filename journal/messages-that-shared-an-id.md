@@ -24,7 +24,7 @@ Steps have moved into the version's random part, so a message takes one microsec
 
 **Without a stamp,** a timestamp in whole milliseconds is ambiguous, and nothing is taken for a redelivery. A write that loses to another of its step gets `STALE`, whether or not its session knew of that. So does one that loses to a later step which its session may know. Each copy of a delete is another write, and ends the fills before it. A finer timestamp is trusted to name its message.
 
-We looked for a way to keep the earlier step's OK there. A redelivered step 0 and another message's step 0 are the same command with the same token, so only a record of the first delivery could tell them apart. That would be a second write for each.
+We looked for a way to keep the earlier step's OK there. A redelivered step 0 and another message's step 0 are the same command with the same token, so only a record of the first delivery could tell them apart. We took that to need a second write, but [the key's history can keep it](an-unstamped-redelivery.md).
 
 **Tests.** `TestMessagesWithOneTimestampAndTokenKeepTheirOrder`, `TestUnstampedMessagesOfOneMillisecondNeverLoseInSilence`, `TestASecondDeleteMessageEndsTheFillAfterTheFirst` and `TestAMessageLosesToItsSendersNextWrite` in the simulator, a conformance story, and a test of stamps in each client. The story of a redelivery now stamps its message, since it expects that OK.
 

@@ -87,9 +87,13 @@ func (m message) identify(n int, write step) step {
 	return write
 }
 
-func redelivery(s *stage) {
+func redelivery(s *stage) { redeliver(s, s.publishUnstamped) }
+
+func stampedRedelivery(s *stage) { redeliver(s, s.publish) }
+
+func redeliver(s *stage, publish func() message) {
 	s.want("ok ok", s.east, s.set("status", "booked"), s.set("hold", "12A"))
-	m := s.publish()
+	m := publish()
 	charging, paid, release := m.identify(0, s.set("status", "charging")), m.identify(1, s.set("status", "paid")), m.identify(0, s.del("hold"))
 	issue := m.identify(2, step{Op: "atomic", Keys: []string{s.key("ticket")}, Value: "issued", Key: s.key("draft")})
 	state := s.mget("status", "hold", "ticket")
@@ -126,7 +130,7 @@ func messagesOfOneMillisecond(s *stage) {
 	second.headers[client.MessageHeader] = fmt.Sprintf("%d-2", first.sent.UnixMicro()+1)
 	s.want("ok ok free", s.east, first.identify(1, s.set("seat", "held")), second.identify(0, s.set("seat", "free")), s.get("seat"))
 	s.want("!STALE", s.east, first.identify(1, s.set("seat", "held")))
-	// Without stamps, the second cannot be told from a redelivery of the first.
+	// Without stamps, a lower step that the key never had is another message's.
 	m := s.publishUnstamped()
 	s.want("ok", s.east, m.identify(1, s.set("seat", "held")))
 	s.want("!STALE", s.east, m.identify(0, s.set("seat", "free")))

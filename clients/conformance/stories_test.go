@@ -49,6 +49,7 @@ var stories = []struct {
 	{"a task uses two clusters through one header", twoClusters},
 	{"the token of another cluster is refused", wrongCluster},
 	{"a redelivered message makes the same writes", redelivery},
+	{"so does one with a stamp", stampedRedelivery},
 	{"two messages of one millisecond are two", messagesOfOneMillisecond},
 	{"a message from a fast clock is waited for", messageFromAFastClock},
 	{"a message's write beats what its sender knew", messageFollowsItsSender},

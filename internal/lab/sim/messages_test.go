@@ -338,3 +338,23 @@ func TestMessagesWithTheSameHeadersAreOrderedByTheirTimestamps(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUnstampedRedeliveryIsToldFromAnotherMessage(t *testing.T) {
+	for _, wait := range []stamp.Time{0, 5 * second} {
+		for _, values := range [][]string{{"charging", "charged", "paid"}, {"", "paid"}, {"held", ""}} {
+			t.Run(fmt.Sprint(values, " after ", wait.Duration()), func(t *testing.T) {
+				handle(t, func(h *handler) {
+					m := h.unstamped()
+					for range 2 {
+						for step, value := range values {
+							h.write(m, step, value, nil)
+						}
+						h.reads(values[len(values)-1])
+						h.runFor(wait)
+					}
+					h.write(m, 0, "refunded", node.ErrStale)
+				})
+			})
+		}
+	}
+}
