@@ -27,7 +27,7 @@
 //	whether a call may begin  admission, uncoverable, arrival, cutquery, pause, stall
 //	reaching a replica        forward, brief, route, hedge, trips, backlog, deadline, outage, far
 //	atomic writes             atomic, atomicretime, marks, trials, turns, finisher
-//	other commands            count, fill, lease, retime, retain, messageid, superseded
+//	other commands            count, fill, lease, retime, retain, unheard, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
 //	the regional cut          cut, cutshards, cutpoll, cuthold, watermarks
 //	time and load             tick, pings, spacing, copyrate, repairshare
