@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
@@ -56,4 +57,28 @@ func TestProxyThatCopiesTheHeaderBeforeItWrites(t *testing.T) {
 	}))
 	seen, _ := read(client.WithSession(t.Context(), client.NewSession()), wphttp.Transport{}, gateway.URL)
 	expectFailure(t, strings.HasPrefix(seen, "new"), "nothing sees a copy leave without the request's context")
+}
+
+func TestLongDocumentArrivesThoughItIsCachedAfterwards(t *testing.T) {
+	server := serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "ticket.pdf", time.Time{}, strings.NewReader(long))
+		sessiontest.Write(r.Context(), t, 1)
+	}))
+	_, err := read(sessiontest.Begin(t), wphttp.Transport{}, server.URL)
+	expectFailure(t, err != nil, "it is too long to hold, and in HTTP/1 no trailer follows a Content-Length")
+}
+
+func TestImportRefusesAnOutdatedHeaderFromAProxy(t *testing.T) {
+	upstream := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if session, err := client.Import(r.Header.Get(client.Header)); err == nil {
+			w.Header().Set(client.Header, session.Export())
+			_, _ = io.WriteString(w, "taken")
+		}
+	}))
+	gateway := serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
+		sessiontest.Write(r.Context(), t, 1)
+		relay(t, w, r.Header, upstream.URL)
+	}))
+	seen, _ := read(sessiontest.Begin(t), wphttp.Transport{}, gateway.URL)
+	expectFailure(t, seen == "taken", "its text is that of a request's own header, which Import must take")
 }
