@@ -201,6 +201,27 @@ def test_only_a_shared_response_lacks_the_cookie(
     assert ("set-cookie" not in requests.request(method, serve(wsgi.Middleware(app, ["*"]))).headers) == shared
 
 
+@pytest.mark.parametrize(
+    ("control", "other", "shared"),
+    [
+        ("public, max-age=0", ("CDN-Cache-Control", "max-age=60"), True),
+        ("public, no-cache", ("Surrogate-Control", "max-age=60"), True),
+        ("public, max-age=0", ("Cache-Control", "stale-while-revalidate=60"), True),
+        ("public, max-age=0", ("Cache-Control", "stale-while-revalidate=0"), False),
+        ("public, max-age=0", ("CDN-Cache-Control", "no-store, max-age=60"), False),
+    ],
+)
+def test_response_that_only_a_cdn_keeps_lacks_the_cookie(
+    fake: Fake, serve: Serve, control: str, other: tuple[str, str], shared: bool
+) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        fake.client.set("k", "v")
+        start_response("200 OK", [("Cache-Control", control), other])
+        return []
+
+    assert ("set-cookie" not in requests.get(serve(wsgi.Middleware(app, ["*"]))).headers) == shared
+
+
 def test_crash_takes_a_broken_cookie_away(fake: Fake, serve: Serve) -> None:
     def app(_: WSGIEnvironment, __: StartResponse) -> Iterable[bytes]:
         return [fake.client.get("k") or b""]

@@ -24,7 +24,9 @@ MAX_HEADER_CHARS = 1024
 _FULL_JAR, _SAFE_TOKENS = 140, 30
 _CROSS_SITE = "; SameSite=None; Secure"
 _FOR_SHARED_CACHES = re.compile("public|s-maxage")
-_SHARED_LIFE, _NO_LIFE = re.compile('s-maxage="?0*[1-9]'), re.compile(r'max-?age="?0+\b')
+_SHARED_LIFE = re.compile(r's-maxage="?0*[1-9]|stale-(while-revalidate|if-error)(="?0*[1-9]|\s*(,|$))')
+_SOME_LIFE, _NO_LIFE = re.compile('max-age="?0*[1-9]'), re.compile(r'max-?age="?0+\b')
+_CDN_CONTROLS = ("-cache-control", "surrogate-control", "edge-control")
 _NEVER_SHARED = re.compile(r"(private|no-store|no-cache)\s*(,|$)")
 
 
@@ -52,12 +54,16 @@ class Browser:
     def is_shared(self, response: Iterable[tuple[str, str]]) -> bool:
         """Whether a CDN may give the response to others without asking again, so that no cookie may hold a token.
 
-        File servers say "public, max-age=0" by themselves, whatever the request did.
+        File servers say "public, max-age=0" by themselves, whatever the request did. A header for CDNs alone, such as
+        CDN-Cache-Control, may overrule that.
         """
-        control = ",".join(value for name, value in response if name.lower() == "cache-control").lower()
-        meant = _FOR_SHARED_CACHES.search(control) and not _NEVER_SHARED.search(control)
-        lives = _SHARED_LIFE.search(control) or not _NO_LIFE.search(control)
-        return self._method in ("GET", "HEAD") and bool(meant and lives)
+        fields = [(name.lower(), value.lower()) for name, value in response]
+        control = ",".join(value for name, value in fields if name == "cache-control")
+        if self._method not in ("GET", "HEAD") or not _FOR_SHARED_CACHES.search(control):
+            return False
+        return _is_kept(control, not _NO_LIFE.search(control)) or any(
+            _is_kept(own, bool(_SOME_LIFE.search(own))) for name, own in fields if name.endswith(_CDN_CONTROLS)
+        )
 
     def cookies(self, response: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
         """Headers that give it the session's tokens in place of those that it brought, or take a broken one's away."""
@@ -77,3 +83,7 @@ class Browser:
             *(f"{token}=; Path=/; Max-Age=0{_CROSS_SITE if self._site == 'cross-site' else ''}" for token in removed),
         ]
         return [("set-cookie", _PREFIX + cookie) for cookie in cookies]
+
+
+def _is_kept(control: str, lives: bool) -> bool:
+    return not _NEVER_SHARED.search(control) and (lives or bool(_SHARED_LIFE.search(control)))
