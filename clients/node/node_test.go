@@ -49,7 +49,7 @@ func TestNodePackage(t *testing.T) {
 	}
 	tests := exec.Command("node", "--test", "--test-timeout=60000", "--test-reporter=spec",
 		"dist/test/client.test.js", "dist/test/clock.test.js", "dist/test/fake.test.js", "dist/test/http.test.js",
-		"dist/test/resp.test.js", "dist/test/waits.test.js", "dist/test/warm.test.js")
+		"dist/test/cookie.test.js", "dist/test/message.test.js", "dist/test/resp.test.js", "dist/test/waits.test.js", "dist/test/warm.test.js")
 	tests.Env = append(os.Environ(), "WAYPOINT_TEST="+string(setup))
 	run(t, tests)
 }

@@ -2,7 +2,7 @@
 // a cookie's name, where no other can replace it. A response removes only cookies that came with its request, and sets
 // the token that covers them. journal/cookies.md shows that fewer names would lose tokens.
 import { randomInt } from "node:crypto";
-import type { IncomingMessage } from "node:http";
+import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
 import { isWhole } from "./token.js";
@@ -39,17 +39,19 @@ export class Browser {
 
   /**
    * Whether a CDN may give the response to others without asking again, so that it must have no token in a cookie.
-   * File servers say "public, max-age=0" by themselves, whatever the request did.
+   * File servers say "public, max-age=0" by themselves, whatever the request did. A header for CDNs alone, such as
+   * CDN-Cache-Control, may overrule that.
    */
-  isShared(cacheControl: string): boolean {
-    const meant = /public|s-maxage/i.test(cacheControl) && !/(private|no-store|no-cache)\s*(,|$)/i.test(cacheControl);
-    const lives = /s-maxage="?0*[1-9]/i.test(cacheControl) || !/max-?age="?0+\b/i.test(cacheControl);
-    return ["GET", "HEAD"].includes(this.request.method ?? "") && meant && lives;
+  isShared(response: OutgoingHttpHeaders): boolean {
+    const control = String(response["cache-control"]);
+    if (!["GET", "HEAD"].includes(this.request.method ?? "") || !/public|s-maxage/i.test(control)) return false;
+    const forCdns = Object.keys(response).filter((name) => /(-cache|surrogate|edge)-control$/.test(name)).map((name) => String(response[name]));
+    return isKept(control, !/max-?age="?0+\b/i.test(control)) || forCdns.some((own) => isKept(own, /max-age="?0*[1-9]/i.test(own)));
   }
 
   /** The values of Set-Cookie that give it the session's tokens in place of those that it brought, or take a broken session's away. */
-  cookies(cacheControl: string): string[] {
-    if (!this.session.broken && this.isShared(cacheControl)) return [];
+  cookies(response: OutgoingHttpHeaders): string[] {
+    if (!this.session.broken && this.isShared(response)) return [];
     const current = this.session.broken ? [] : this.session.tokens();
     const replaced = without(this.#brought, current);
     const given = replaced.length > 0 ? current : without(current, this.#brought);
@@ -64,6 +66,11 @@ export class Browser {
       ...replaced.map((token) => `${PREFIX}${token}=; Path=/; Max-Age=0${site === "cross-site" ? CROSS_SITE : ""}`),
     ];
   }
+}
+
+function isKept(control: string, lives: boolean): boolean {
+  const sharedLife = /s-maxage="?0*[1-9]|stale-(while-revalidate|if-error)(="?0*[1-9]|\s*(,|$))/i.test(control);
+  return !/(private|no-store|no-cache)\s*(,|$)/i.test(control) && (lives || sharedLife);
 }
 
 function without(all: readonly string[], some: readonly string[]): string[] {

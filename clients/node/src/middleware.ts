@@ -107,9 +107,9 @@ function setFields(response: ServerResponse, fields: readonly Field[]): void {
 /** Returns whether the browser will have the session's past. */
 function setCookies(response: ServerResponse, browser: Browser, session: Session): boolean {
   const header = (name: string) => valuesOf(response.getHeader(name));
-  const cookies = browser.cookies(header("cache-control").join());
+  const cookies = browser.cookies(response.getHeaders());
   if (cookies.length > 0) response.setHeader("set-cookie", [...header("set-cookie"), ...cookies]);
-  return !session.broken && !browser.isShared(header("cache-control").join());
+  return !session.broken && !browser.isShared(response.getHeaders());
 }
 
 /** Throws what `writeHead` would, by calling it on a response that goes nowhere. Later, nobody could catch that. */
