@@ -12,10 +12,12 @@ type recentBytes [recentSeconds]struct {
 	bytes  int64
 }
 
-// add leaves out the delete of a key that was absent or old. Those have their own allowance,
-// or free more than they take, and must not keep writes out.
+// add leaves out the delete of a key that was absent, and the end of one that was old. Those have
+// their own allowance, or free more than they take, and must not keep writes out.
 func (r *recentBytes) add(key []byte, tombstone *Record) {
-	if h := historyOf(tombstone); tombstone.Expires <= h.own.Max() && h.beaten.Empty() && len(h.rows) == 0 {
+	h := historyOf(tombstone)
+	lived := tombstone.Expires - max(tombstone.Version.Time, h.lastDot(), h.miss.Through)
+	if lived > recentSeconds*stamp.Second || tombstone.Expires <= h.own.Max() && h.beaten.Empty() && len(h.rows) == 0 {
 		return
 	}
 	second := Lapse(tombstone) / stamp.Second
