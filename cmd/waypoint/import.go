@@ -13,7 +13,7 @@ import (
 type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
 	clusterFlags
-	Region string `help:"The region to write in (default: that of --addr, or else the first). The others get every row too."`
+	Region string `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
 	sourceFlags
 }
 
@@ -42,7 +42,11 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
-	return c.load(ctx, c.Region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+	region, err := c.region(ctx)
+	if err != nil {
+		return err
+	}
+	return c.load(ctx, region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
 		rows := jsonrows.ReadExport(input)
 		if c.From != "" {
 			now, err := transfer.ClusterClock(ctx, opts)
