@@ -174,10 +174,12 @@ Each entry records one decision, with the problem, the options with their number
 | [a-version-that-moved-after-a-fallback](a-version-that-moved-after-a-fallback.md) | a retry that was another write | fixed |
 | [an-expire-that-waited](an-expire-that-waited.md) | an `EXPIRE` that ended a later value | fixed |
 | [an-expiry-against-an-extension](an-expiry-against-an-extension.md) | an expired key that comes back, and why no fix keeps the other promises | open |
-| [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed |
+| [ttls-and-old-ids](ttls-and-old-ids.md) | TTLs that counted from the token | fixed, but ended values [need `LATE`](an-atomic-write-born-expired.md) |
+| [an-atomic-write-born-expired](an-atomic-write-born-expired.md) | a slow clock, and `LATE` | fixed |
 | [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
+| [lasting-keys-that-gained-a-ttl](lasting-keys-that-gained-a-ttl.md) | a transaction that waited through a stall | fixed |
 | [a-busy-connection-that-seemed-late](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
 | [a-late-write-behind-another](a-late-write-behind-another.md) | a wait that began again at each write | fixed |
 | [a-load-refused-after-a-pause](a-load-refused-after-a-pause.md) | one pause that refused the rest of a load | fixed |
@@ -185,6 +187,8 @@ Each entry records one decision, with the problem, the options with their number
 | [messages-that-shared-an-id](messages-that-shared-an-id.md) | stamps that tell messages apart | fixed for stamped messages |
 | [a-hiccup-that-reordered-messages](a-hiccup-that-reordered-messages.md) | a stamp and a timestamp that part | open |
 | [headers-that-were-used-twice](headers-that-were-used-twice.md) | two messages with one stamp | fixed |
+| [an-unstamped-redelivery](an-unstamped-redelivery.md) | `STALE` for a step that the key had had | fixed |
+| [a-reader-that-stamped-by-its-wall-clock](a-reader-that-stamped-by-its-wall-clock.md) | a Python sender that had only read | fixed |
 | [fills-that-climbed-over-a-step](fills-that-climbed-over-a-step.md) | `STALE` for a message's next step | fixed |
 | [a-message-that-hid-its-past](a-message-that-hid-its-past.md) | a write that lost to its own past | fixed |
 | [a-message-from-a-fast-clock](a-message-from-a-fast-clock.md) | `BADID` that no client could correct | fixed |
@@ -207,12 +211,15 @@ Each entry records one decision, with the problem, the options with their number
 | [rows-with-no-revision](rows-with-no-revision.md) | a late `SetRow` beside calls that give none | fixed |
 | [leading-ids-and-disputes](leading-ids-and-disputes.md) | a write whose ID led, and took a row back | open |
 | [rows-with-one-digest](rows-with-one-digest.md) | racing fills that did not cancel | fixed |
-| [rows-that-are-gone](rows-that-are-gone.md) | a deleted row after "no row", and what the mark costs | open |
+| [rows-that-are-gone](rows-that-are-gone.md) | a deleted row after "no row" | fixed |
+| [a-missing-row-that-hid-other-keys](a-missing-row-that-hid-other-keys.md) | recording an absence in the cache | fixed |
 | [standby-row-from-a-full-cache](standby-row-from-a-full-cache.md) | a fallback that skipped the primary | fixed |
 | [bulk-fills-and-their-window](bulk-fills-and-their-window.md) | warming over a forgotten delete | fixed |
+| [bulk-fills-and-parted-clocks](bulk-fills-and-parted-clocks.md) | a delete in a region that missed a leap | open |
 | [two-rows-for-a-key](two-rows-for-a-key.md) | rows that cancelled each other, and counted as cached | fixed |
 | [fills-after-the-first-upgrade](fills-after-the-first-upgrade.md) | replicas that disagreed after 4eca8de | fixed |
 | [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
+| [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
 | [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |
@@ -231,6 +238,7 @@ Each entry records one decision, with the problem, the options with their number
 | [one-deadline](one-deadline.md) | calls that outlasted their timeout | fixed |
 | [an-outage-in-a-page](an-outage-in-a-page.md) | a token of 35 KB | fixed |
 | [copies-of-large-writes](copies-of-large-writes.md) | hedges that choked a link | fixed |
+| [copies-that-starved-each-other](copies-that-starved-each-other.md) | one ration for second and third copies | fixed |
 | [callers-who-leave](callers-who-leave.md) | short deadlines that never left a paused node | fixed |
 | [keys-in-spans](keys-in-spans.md) | errors that quoted keys | fixed |
 | [two-fakes](two-fakes.md) | fakes that took each other's tokens | fixed |
@@ -245,13 +253,22 @@ Each entry records one decision, with the problem, the options with their number
 | [django-logout-on-a-full-cache](django-logout-on-a-full-cache.md) | a logout that `OOM` stopped | fixed |
 | [django-redis-increments](django-redis-increments.md) | a refusal that the library cannot emulate | fixed |
 | [calls-after-the-header](calls-after-the-header.md) | responses whose token lacked their later calls | open |
+| [a-save-inside-end](a-save-inside-end.md) | a login's cookie that lacked its session's save | open |
+| [a-recovery-mended-a-broken-response](a-recovery-mended-a-broken-response.md) | a `recover()` that let an old token through | fixed |
+| [a-long-document-is-broken-off](a-long-document-is-broken-off.md) | a write after 256 KiB with a length | open |
 | [a-flush-round-the-middleware](a-flush-round-the-middleware.md) | a 402 that arrived as 200 | fixed |
 | [tokens-in-grpc-replies](tokens-in-grpc-replies.md) | a stream's header and replies | fixed |
+| [a-grpc-caller-without-a-token](a-grpc-caller-without-a-token.md) | a stream that failed for an outside caller | fixed |
 | [outdated-copies-of-the-header](outdated-copies-of-the-header.md) | proxies that forwarded the token that came in | open |
-| [sessions-in-pools](sessions-in-pools.md) | callbacks and trailers in another's session | open |
+| [a-stored-incoming-header](a-stored-incoming-header.md) | a request's own header, dropped or refused | fixed |
+| [sessions-in-pools](sessions-in-pools.md) | callbacks and trailers in another's session | its rule for callbacks is replaced by [a-requests-own-callbacks](a-requests-own-callbacks.md) |
+| [a-requests-own-callbacks](a-requests-own-callbacks.md) | judging a socket by who writes to it | open |
 | [a-dependency-that-ends-late](a-dependency-that-ends-late.md) | FastAPI's writes after the response | open |
+| [background-tasks-behind-middleware](background-tasks-behind-middleware.md) | tasks that held a response up, or could not write | fixed |
 | [a-given-token-was-replaced](a-given-token-was-replaced.md) | joining the sender's token | fixed |
+| [celery-retries-grew-the-token](celery-retries-grew-the-token.md) | a token that each retry joined again | fixed |
 | [cookies-that-were-not-set](cookies-that-were-not-set.md) | `sendFile`, exceptions and another site's POST | fixed |
+| [cookies-in-what-a-cdn-keeps](cookies-in-what-a-cdn-keeps.md) | responses that only a CDN shares | fixed |
 | [a-cookie-for-each-response](a-cookie-for-each-response.md) | a proxy that could not merge tokens | fixed |
 | [node-middleware-and-writehead](node-middleware-and-writehead.md) | a bad header that ended the process | fixed |
 
@@ -287,9 +304,11 @@ Each entry records one decision, with the problem, the options with their number
 | [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
 | [snapshots-with-sync-always](snapshots-with-sync-always.md) | a write just after a snapshot | open |
 | [writers-after-a-loss](writers-after-a-loss.md) | a session that only writes, and was never told | fixed |
+| [writers-after-a-retirement](writers-after-a-retirement.md) | a writer whose write went with its region | fixed |
 | [what-a-loss-spares](what-a-loss-spares.md) | later writes that a loss hid | open |
 | [a-loss-elsewhere](a-loss-elsewhere.md) | `LOST` for a session that needed nothing of it | open |
 | [many-restarts](many-restarts.md) | two lists of 16 | fixed |
+| [times-in-an-outage](times-in-an-outage.md) | honest times that a restarted group refused | open |
 | [recovering-under-a-restored-map](recovering-under-a-restored-map.md) | groups that waited for good | fixed |
 | [a-broken-copy](a-broken-copy.md) | a new region that lacked older keys | fixed |
 | [handing-a-replica-over](handing-a-replica-over.md) | one crash at the end of a move | fixed |
@@ -301,6 +320,9 @@ Each entry records one decision, with the problem, the options with their number
 | [a-minority-and-the-scopes](a-minority-and-the-scopes.md) | cut-off voters that took back a scope | fixed |
 | [a-scopes-dead-region](a-scopes-dead-region.md) | holding the floor back, so that one death stalls nobody | open |
 | [tidings-of-a-scope](tidings-of-a-scope.md) | a scope emptied by a region that never wrote | open |
+| [viewed-too-far](viewed-too-far.md) | a plain read that cost a shard its values | open |
+| [finishing-behind-a-cut](finishing-behind-a-cut.md) | a finisher's entries that counted as lost writes | fixed |
+| [failing-over-from-a-scopes-region](failing-over-from-a-scopes-region.md) | writes that were hidden after a failover | open |
 | [the-node-that-links-two](the-node-that-links-two.md) | a stop that was not safe | fixed |
 | [a-replacement-that-was-ready](a-replacement-that-was-ready.md) | `/readyz` on a node that held nothing | fixed |
 | [tools-that-said-all-was-well](tools-that-said-all-was-well.md) | a closed region, a skipped node and colliding ports | fixed |
