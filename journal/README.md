@@ -220,6 +220,7 @@ Each entry records one decision, with the problem, the options with their number
 | [fills-after-the-first-upgrade](fills-after-the-first-upgrade.md) | replicas that disagreed after 4eca8de | fixed |
 | [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
 | [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
+| [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | open |
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
 | [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |
@@ -280,6 +281,7 @@ Each entry records one decision, with the problem, the options with their number
 | [evictions-and-a-change-of-scope](evictions-and-a-change-of-scope.md) | an evicted value that came back | fixed |
 | [read-through-and-memory](read-through-and-memory.md) | loads that pulled waiting writes off the disk | fixed |
 | [tombstones-and-the-disk](tombstones-and-the-disk.md) | short-lived keys beyond the documented disk | open |
+| [old-keys-that-expired-together](old-keys-that-expired-together.md) | an empty cache that refused writes | open |
 | [outrunning-a-compaction](outrunning-a-compaction.md) | pacing writers by the journal | fixed |
 | [expiring-together](expiring-together.md) | values that are freed late | open |
 | [memory-outside-the-budgets](memory-outside-the-budgets.md) | `GETEX`, listings and idle buffers | fixed |
