@@ -17,3 +17,20 @@ The near region could refuse the extension unless every region has it before the
 So one of four promises must go: TTLs, service during a cut, acknowledged writes, or this one. Here the session is shown a write that was really made, which breaks no causal order. To end a value for good, delete it: a delete beats every extension.
 
 These options were weighed by reasoning. None was built.
+
+## Not even for one session
+
+A larger token would not help. During the cut, let one session extend the hold and another see it expire. Each stays in its region, so both must be served, and neither region can know of the other's call. After healing, merge their tokens. That session has the extension in its past and nothing beats it, so it must read the hold. It also saw the hold expire, so it must not. No reply is right, and a refusal would have to last for ever. The same follows with no merge, once the second session reads anything that the first wrote afterwards.
+
+This was run on real processes. `EXPIRE` gave 1; past the old deadline one region read the hold and the other a miss; the merged session read the hold.
+
+## With no fault
+
+Replication's delay is a short cut. Of ten holds that were extended 15 ms before their deadlines, a session in another region saw all ten expire and return. Of ten extended 400 ms before, it saw none.
+
+That case alone could be narrowed. Neither way was built:
+
+| option | price |
+| --- | --- |
+| A read of a value that has just expired waits until every region is heard up to its deadline | Each expiry holds its readers for the farthest region's delay, which can pass their 100 ms. |
+| An extension that would arrive too late waits out the deadline, and finds no key | Every TTL loses its last few hundred milliseconds for extending, and a shorter one cannot be extended at all. |
