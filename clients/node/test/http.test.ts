@@ -490,3 +490,21 @@ for (const begun of [false, true]) {
     else assert.deepEqual([await response.text(), response.headers.get(HEADER)], ["ok", tokenOf("w1")]);
   });
 }
+
+test("a queued query's callback does not run in its opener's session", { todo: "its write looks like the opener's own" }, async (t) => {
+  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+  await once(database, "listening");
+  let query: ((callback: () => void) => void) | undefined;
+  t.after(() => database.close());
+  const url = await serve(t, carry((_, response) => {
+    if (query) return query(() => void outcomeOfWrite().then((outcome) => response.end(outcome === "ok" ? seen() : "own w1")));
+    const pooled = connect((database.address() as AddressInfo).port, "127.0.0.1");
+    t.after(() => (pooled.destroy(), response.end()));
+    query = AsyncResource.bind((callback: () => void) => void pooled.once("data", callback).write("query"));
+    response.flushHeaders();
+  }));
+  const opener = await callers.proxy!(url);
+  const got = await (await fetch(url, { headers: { [HEADER]: tokenOf("own") } })).text();
+  await opener.body!.cancel();
+  assert.equal(got, "own w1");
+});
