@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/table"
 )
@@ -12,12 +14,13 @@ type recentBytes [recentSeconds]struct {
 	bytes  int64
 }
 
-// add leaves out the delete of a key that was absent, and the end of one that was old. Those have
-// their own allowance, or free more than they take, and must not keep writes out.
+// add leaves out an Absence, the delete of a key that was absent, and the end of one that was old.
+// Those have their own allowance, or free more than they take, and must not keep writes out.
 func (r *recentBytes) add(key []byte, tombstone *Record) {
 	h := historyOf(tombstone)
 	lived := tombstone.Expires - max(tombstone.Version.Time, h.lastDot(), h.miss.Through)
-	if lived > recentSeconds*stamp.Second || tombstone.Expires <= h.own.Max() && h.beaten.Empty() && len(h.rows) == 0 {
+	hadRow := slices.ContainsFunc(h.rows, func(r row) bool { return r.digest != absentDigest })
+	if h.digest == absentDigest || lived > recentSeconds*stamp.Second || tombstone.Expires <= h.own.Max() && h.beaten.Empty() && !hadRow {
 		return
 	}
 	second := Lapse(tombstone) / stamp.Second
