@@ -8,7 +8,7 @@ from weakref import WeakKeyDictionary
 
 from . import _scope
 from ._cookie import MAX_HEADER_CHARS, Browser
-from ._token import is_whole
+from ._token import NEW, is_whole
 from .errors import WaypointError
 from .session import HEADER, Session, token_in
 
@@ -104,9 +104,10 @@ class Exchange:
             with fork:
                 yield
         finally:
-            self.session.merge(fork.export())
+            gained = set(fork._branches()) - before  # the session may have replaced the others meanwhile
+            self.session.merge(".".join([NEW, *gained]))
             if self._told is not None:
-                self._told |= set(fork._branches()) - before
+                self._told |= gained
 
     def check_end(self) -> None:
         """Comes before the end of a body that has begun, and fails if the session has moved on since its header.
