@@ -257,6 +257,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-save-inside-end](a-save-inside-end.md) | a login's cookie that lacked its session's save | open |
 | [a-recovery-mended-a-broken-response](a-recovery-mended-a-broken-response.md) | a `recover()` that let an old token through | fixed |
 | [a-long-document-is-broken-off](a-long-document-is-broken-off.md) | a write after 256 KiB with a length | open |
+| [a-token-that-stands-still](a-token-that-stands-still.md) | reads that add nothing to a token | open |
 | [a-flush-round-the-middleware](a-flush-round-the-middleware.md) | a 402 that arrived as 200 | fixed |
 | [tokens-in-grpc-replies](tokens-in-grpc-replies.md) | a stream's header and replies | fixed |
 | [a-grpc-caller-without-a-token](a-grpc-caller-without-a-token.md) | a stream that failed for an outside caller | fixed |
@@ -266,6 +267,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-requests-own-callbacks](a-requests-own-callbacks.md) | judging a socket by who writes to it | open |
 | [a-dependency-that-ends-late](a-dependency-that-ends-late.md) | FastAPI's writes after the response | open |
 | [background-tasks-behind-middleware](background-tasks-behind-middleware.md) | tasks that held a response up, or could not write | fixed |
+| [a-background-task-broke-its-response](a-background-task-broke-its-response.md) | a replaced token that a fork brought back | fixed |
 | [a-given-token-was-replaced](a-given-token-was-replaced.md) | joining the sender's token | fixed |
 | [celery-retries-grew-the-token](celery-retries-grew-the-token.md) | a token that each retry joined again | fixed |
 | [cookies-that-were-not-set](cookies-that-were-not-set.md) | `sendFile`, exceptions and another site's POST | fixed |
@@ -282,6 +284,7 @@ Each entry records one decision, with the problem, the options with their number
 | [read-through-and-memory](read-through-and-memory.md) | loads that pulled waiting writes off the disk | fixed |
 | [tombstones-and-the-disk](tombstones-and-the-disk.md) | short-lived keys beyond the documented disk | open |
 | [old-keys-that-expired-together](old-keys-that-expired-together.md) | an empty cache that refused writes | open |
+| [missing-rows-that-refused-writes](missing-rows-that-refused-writes.md) | absences that counted as short-lived keys | fixed |
 | [outrunning-a-compaction](outrunning-a-compaction.md) | pacing writers by the journal | fixed |
 | [expiring-together](expiring-together.md) | values that are freed late | open |
 | [memory-outside-the-budgets](memory-outside-the-budgets.md) | `GETEX`, listings and idle buffers | fixed |
