@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -42,4 +43,17 @@ func TestAbsenceCancelsRacingFillsAndNoWrite(t *testing.T) {
 			t.Errorf("got %q", refusal)
 		}
 	}
+}
+
+func TestAbsenceErasesNoValueThatItsMissPassedOver(t *testing.T) {
+	c := start(t).dial()
+	absent := func(missed string) string {
+		return string(c.Do(slices.Concat([]string{"WP.FILL", "fare", ""}, strings.Fields(missed), []string{"ABSENT"})...).Text)
+	}
+	// After an absence, which has no revision, a write with one is disputed.
+	set := string(c.Do("WP.SET", "fare", "455", absent(miss(t, c, "fare new")), "ID", "*", "REV", "5").Text)
+	if got := absent(miss(t, c, "fare "+set)); !strings.HasPrefix(got, "STALE") {
+		t.Errorf("the second absence gave %q", got)
+	}
+	expectAfterToken(t, c, "WP.GET fare "+set, "*[$455]")
 }

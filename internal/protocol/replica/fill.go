@@ -131,3 +131,13 @@ func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
 	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
 	return beaten || s.beatsOldMark(hash, key, &top, fill) || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
 }
+
+// absenceErases reports whether a write is an absence that would replace a written value, as it does
+// if its miss passed that over. A loader's error is sent as one too, and says nothing against the value.
+func (s *Replica) absenceErases(req *wire.Request) bool {
+	if req.Step != wire.Single || !mvcc.IsAbsence(&req.Record) {
+		return false
+	}
+	top, _ := s.findHeld(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
+	return top.Flags&mvcc.Filled == 0 && top.Version != stamp.Version{} && mvcc.Live(&top, s.env.Now) && top.Version.Less(req.Record.Version)
+}

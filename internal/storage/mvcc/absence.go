@@ -13,3 +13,6 @@ func Absence(fill *Record) Record {
 	h.digest = absentDigest
 	return LostFill(&Record{Version: fill.Version, Flags: fill.Flags, History: h.appendTo(nil, fill)})
 }
+
+// IsAbsence reports whether Absence made a record.
+func IsAbsence(r *Record) bool { return r.Flags == Dead|Filled && historyOf(r).digest == absentDigest }
