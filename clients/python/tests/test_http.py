@@ -381,6 +381,24 @@ def test_asgi_stream_does_not_end_once_its_session_has_moved(fake: Fake, layers:
     assert sent[-1]["more_body"]
 
 
+def test_a_dependency_may_write_before_the_end_of_its_stream_arrives(fake: Fake) -> None:
+    app, sent, wrote = fastapi.FastAPI(), Sent(), []
+
+    async def unit_of_work() -> AsyncIterator[None]:
+        yield
+
+    async def chunks() -> AsyncIterator[str]:
+        yield "begun"
+        await sent.begun.wait()
+        await fake.async_client.delete("k")  # as the dependency does while outer layers still hold the last chunk
+        wrote.append(True)
+
+    app.get("/", dependencies=[fastapi.Depends(unit_of_work)])(lambda: StreamingResponse(chunks()))
+    with fails("LATEWRITE"):
+        messages_of(app, 0, sent)
+    assert wrote and sent[-1]["more_body"]
+
+
 @pytest.mark.parametrize("layers", [0, 1, 2])
 def test_response_waits_for_a_dependency(fake: Fake, layers: int) -> None:
     app, sent = fastapi.FastAPI(), Sent()

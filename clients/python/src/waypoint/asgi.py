@@ -133,7 +133,8 @@ class _Response:
 
     async def _release(self, streaming: bool) -> None:
         start, self._held = self._held and self._with_token(self._held), None
-        self._exchange.set_streaming(streaming and not self._in_background)
+        # A dependency that has committed must get to delete its keys. The body's end is then checked, as ever.
+        self._exchange.set_streaming(streaming and not self._in_background and not _fastapi.is_unfinished(self._scope))
         if start:
             self.begun = True
             await self._send(start)
