@@ -201,6 +201,7 @@ Each entry records one decision, with the problem, the options with their number
 | [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
 | [marks-from-many-regions](marks-from-many-regions.md) | dividing a key's room for marks | fixed |
 | [errors-around-a-leap](errors-around-a-leap.md) | final errors from a node whose time was behind | open |
+| [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed, but for a reboot |
 
 ## Bugs in rows and transfers
 
@@ -213,6 +214,7 @@ Each entry records one decision, with the problem, the options with their number
 | [rows-with-one-digest](rows-with-one-digest.md) | racing fills that did not cancel | fixed |
 | [rows-that-are-gone](rows-that-are-gone.md) | a deleted row after "no row" | fixed |
 | [a-missing-row-that-hid-other-keys](a-missing-row-that-hid-other-keys.md) | recording an absence in the cache | fixed |
+| [an-error-that-erased-a-row](an-error-that-erased-a-row.md) | an absence that replaced a written value | fixed |
 | [standby-row-from-a-full-cache](standby-row-from-a-full-cache.md) | a fallback that skipped the primary | fixed |
 | [bulk-fills-and-their-window](bulk-fills-and-their-window.md) | warming over a forgotten delete | fixed |
 | [bulk-fills-and-parted-clocks](bulk-fills-and-parted-clocks.md) | a delete in a region that missed a leap | open |
@@ -267,6 +269,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-requests-own-callbacks](a-requests-own-callbacks.md) | judging a socket by who writes to it | open |
 | [a-dependency-that-ends-late](a-dependency-that-ends-late.md) | FastAPI's writes after the response | open |
 | [background-tasks-behind-middleware](background-tasks-behind-middleware.md) | tasks that held a response up, or could not write | fixed |
+| [a-dependencys-delete-was-refused](a-dependencys-delete-was-refused.md) | `LATEWRITE` after a commit | open |
 | [a-background-task-broke-its-response](a-background-task-broke-its-response.md) | a replaced token that a fork brought back | fixed |
 | [a-given-token-was-replaced](a-given-token-was-replaced.md) | joining the sender's token | fixed |
 | [celery-retries-grew-the-token](celery-retries-grew-the-token.md) | a token that each retry joined again | fixed |
