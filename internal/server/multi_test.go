@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -51,28 +52,32 @@ func TestATransactionWhoseExpiryIsRefusedWritesNothing(t *testing.T) {
 }
 
 func TestATransactionChangesTheTTLsOfLargeValues(t *testing.T) {
-	c := start(t).dial()
-	value := strings.Repeat("v", keyspace.MaxValueBytes/3)
-	for _, key := range []string{"a", "b", "c", "d"} {
-		c.Expect("SET "+key+" "+value, "+OK")
+	// The values are large only together, since the race detector makes a write of megabytes time out.
+	const fit = 32
+	c, value := start(t).dial(), strings.Repeat("v", keyspace.MaxValueBytes/fit)
+	var expiries []string
+	for i := range fit + 1 {
+		c.Expect(fmt.Sprint("SET ", i, " ", value), "+OK")
+		expiries = append(expiries, fmt.Sprint("EXPIREAT ", i, " 4000000001"))
 	}
-	if got := transact(c, "EXPIREAT a 4000000000", "EXPIREAT b 4000000000", "EXPIRE none 5", "SET k v"); got != "*[:1 :1 :0 +OK]" {
+	if got := transact(c, "EXPIREAT 0 4000000000", "EXPIREAT 1 4000000000", "EXPIRE none 5", "SET k v"); got != "*[:1 :1 :0 +OK]" {
 		t.Errorf("got %s", got)
 	}
-	c.Expect("PEXPIRETIME a", ":4000000000000")
+	c.Expect("PEXPIRETIME 0", ":4000000000000")
 	// Neither of these fits in one atomic write.
 	for _, step := range []struct {
 		commands []string
 		want     string
 	}{
-		{[]string{"EXPIRE a 900", "EXPIRE b 900", "EXPIRE none 5", "EXPIRE c 900", "EXPIRE d 900"}, "*[:1 :1 :0 :1 :1]"},
-		{[]string{"EXPIREAT c 4000000001", "SET k " + value + value, "EXPIREAT d 4000000002"}, "*[:1 +OK :1]"},
+		{append([]string{"SET k " + value + value}, expiries[:fit-1]...), "*[+OK" + strings.Repeat(" :1", fit-1) + "]"},
+		{append([]string{"EXPIRE none 5"}, expiries...), "*[:0" + strings.Repeat(" :1", fit+1) + "]"},
 	} {
 		if got := transact(c, step.commands...); got != step.want {
 			t.Errorf("got %s, want %s", got, step.want)
 		}
+		c.Expect(fmt.Sprint("EXPIRETIME ", len(step.commands)-2), ":4000000001")
 	}
-	for command, want := range map[string]string{"EXPIRETIME c": ":4000000001", "EXPIRETIME d": ":4000000002", "GET b": "$" + value, "GET k": "$" + value + value} {
+	for command, want := range map[string]string{"EXPIRETIME 0": ":4000000001", "GET 1": "$" + value, "GET k": "$" + value + value} {
 		c.Expect(command, want)
 	}
 }
