@@ -53,6 +53,25 @@ func TestAWriteAfterAFailoverIsRefusedOrShownAndKept(t *testing.T) {
 	})
 }
 
+// The scope's other region hears of the dying one's last times through the outsider, and can never show them.
+func TestAWriteAfterAFailoverWithinAScopeIsRefusedOrShown(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		partner := w.regions[1][0]
+		w.scopeBeyondOutsider()
+		sessions := w.dieWhileWritten()
+		w.runFor(2 * second)
+		for _, s := range sessions {
+			if c := w.ask(w.issue(node.Op{Kind: node.Set}, 2, partner, s, nil)); c.op.Err == nil {
+				w.runFor(300 * ms)
+				w.shows(w.get(partner, 2, newSession()), c.write.number)
+			}
+		}
+		w.lostRegion = 1 << 2
+		w.retire()
+		w.runFor(sealWithin)
+	})
+}
+
 func (w *world) writeScopeAtomically(writes int) {
 	for i := range writes {
 		key := func(name string) []byte { return fmt.Appendf(nil, "%s%s%d", w.keys[0].prefix(), name, i) }
