@@ -331,6 +331,7 @@ Each entry records one decision, with the problem, the options with their number
 | [viewed-too-far](viewed-too-far.md) | a plain read that cost a shard its values | open |
 | [finishing-behind-a-cut](finishing-behind-a-cut.md) | a finisher's entries that counted as lost writes | fixed |
 | [failing-over-from-a-scopes-region](failing-over-from-a-scopes-region.md) | writes that were hidden after a failover | open |
+| [failing-over-within-a-scope](failing-over-within-a-scope.md) | writes that were dropped after a failover to the scope's other region | fixed |
 | [the-node-that-links-two](the-node-that-links-two.md) | a stop that was not safe | fixed |
 | [a-replacement-that-was-ready](a-replacement-that-was-ready.md) | `/readyz` on a node that held nothing | fixed |
 | [tools-that-said-all-was-well](tools-that-said-all-was-well.md) | a closed region, a skipped node and colliding ports | fixed |
