@@ -29,7 +29,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "Replicas in {{ $labels.region }} hear neither peer. With two replicas out, a shard refuses writes and holds back other regions' writes."
+          summary: "Replicas in {{ $labels.region }} hear neither peer. With two replicas out, a shard refuses writes, and the region's new writes stop showing elsewhere."
 
       - alert: WaypointVisibilityLag
         expr: quantile by (region, origin) (0.5, waypoint_visibility_lag_seconds) > 1

@@ -65,7 +65,7 @@ spec:
             httpGet: {path: /readyz, port: https, scheme: HTTPS}
             periodSeconds: 2
             timeoutSeconds: 2
-          # A stalled node delays nobody, so it gets a minute before it is restarted.
+          # The other replicas serve in place of a stalled node, so it gets a minute before it is restarted.
           livenessProbe:
             httpGet: {path: /healthz, port: https, scheme: HTTPS}
             timeoutSeconds: 5
