@@ -180,6 +180,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
 | [lasting-keys-that-gained-a-ttl](lasting-keys-that-gained-a-ttl.md) | a transaction that waited through a stall | fixed |
+| [a-pipeline-refused-for-its-own-write](a-pipeline-refused-for-its-own-write.md) | an expiry that changed nothing, among a connection's writes | current |
 | [a-busy-connection-that-seemed-late](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
 | [a-late-write-behind-another](a-late-write-behind-another.md) | a wait that began again at each write | fixed |
 | [a-load-refused-after-a-pause](a-load-refused-after-a-pause.md) | one pause that refused the rest of a load | fixed |

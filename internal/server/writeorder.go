@@ -59,7 +59,7 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	o, gap := &c.order, &c.arrival.gap
 	from := len(o.own)
 	for _, r := range step {
-		if r.mayStand() {
+		if r.mayStand() && r.Version().Time != 0 { // an expiry that changed nothing has none
 			at := r.Version().Time
 			o.wroteUpTo, o.own, gap.before = max(o.wroteUpTo, at), append(o.own, at), min(gap.before, at)
 		}

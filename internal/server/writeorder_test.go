@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -107,5 +108,14 @@ func TestAConnectionsOwnWritesAmongSlowReadsAreNotRefused(t *testing.T) {
 		if reply := resptest.Text(c.Reply()); strings.Contains(reply, "a key was written") {
 			t.Fatal(reply)
 		}
+	}
+}
+
+func TestAnExpiryThatChangedNothingIsNoWriteOfTheConnections(t *testing.T) {
+	c := &plainSession{pipeline: new(pipeline)}
+	c.order.own, c.arrival.gap.before = []stamp.Time{7}, 7
+	c.noteStep([]*request{plain(node.Expire, []byte("absent"))}, 0)
+	if len(c.order.own) != 1 || c.arrival.gap.before != 7 {
+		t.Errorf("its writes are at %v, and the first after a pause at %v", c.order.own, c.arrival.gap.before)
 	}
 }
