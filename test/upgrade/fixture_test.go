@@ -28,6 +28,7 @@ var (
 const (
 	firstRelease  = "4eca8de"
 	secondRelease = "cd69611"
+	thirdRelease  = "7bc46f7"
 )
 
 const (
@@ -47,6 +48,8 @@ type fixture struct {
 	// unproven marks journals that cannot show, on another boot, that they are
 	// complete. Their data must all be there, but their tokens may get LOST.
 	unproven bool
+	// inPlace marks journals that are opened as on the machine that wrote them; see adoptWitnesses.
+	inPlace bool
 }
 
 var fixtures = []fixture{
@@ -55,6 +58,8 @@ var fixtures = []fixture{
 	{release: firstRelease, name: "killed-synced", port: 30600, signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
 	{release: secondRelease, name: "stopped", port: 31600, signal: syscall.SIGTERM},
 	{release: secondRelease, name: "killed-synced", port: 31100, signal: syscall.SIGKILL, flags: []string{"--sync=always"}},
+	{release: thirdRelease, name: "stopped", port: 32100, signal: syscall.SIGTERM},
+	{release: thirdRelease, name: "killed", port: 28700, signal: syscall.SIGKILL, inPlace: true},
 }
 
 func (f fixture) path() string { return filepath.Join("testdata", f.release, f.name+".zip") }
@@ -67,6 +72,8 @@ type expectation struct {
 	Expires int64
 	// Token is that of the session that last wrote the key.
 	Token string
+	// Row says what a read-through call gets. If it is empty, that is not checked.
+	Row rowState `json:",omitempty"`
 }
 
 func TestMakeFixtures(t *testing.T) {
@@ -94,7 +101,7 @@ func TestMakeFixtures(t *testing.T) {
 // its directory.
 func (f fixture) make(t *testing.T, binary string) string {
 	dir := t.TempDir()
-	regions := map[string]string{firstRelease: "--regions=2", secondRelease: "--regions=3"}[f.release]
+	regions := map[string]string{firstRelease: "--regions=2", secondRelease: "--regions=3", thirdRelease: "--regions=2"}[f.release]
 	args := []string{"dev", "--dir", dir, regions, "--shards=4", "--no-delay", fmt.Sprint("--port=", f.port), "--"}
 	supervisor := exec.CommandContext(t.Context(), binary, append(args, f.flags...)...)
 	supervisor.Stderr = t.Output()
@@ -114,9 +121,7 @@ func (f fixture) make(t *testing.T, binary string) string {
 	testutil.NoError(t, supervisor.Process.Signal(syscall.SIGTERM))
 	testutil.NoError(t, supervisor.Wait())
 
-	if f.release == secondRelease {
-		s.forgetThirdRegion()
-	}
+	s.trimPlan()
 	expected, err := json.Marshal(s.expected)
 	testutil.NoError(t, err)
 	testutil.NoError(t, os.WriteFile(filepath.Join(dir, expectedFile), expected, 0o600))

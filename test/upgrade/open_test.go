@@ -25,6 +25,9 @@ func TestReleasedDirectoriesOpenWhole(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
 			unzip(t, f.path(), dir)
+			if f.inPlace {
+				adoptWitnesses(t, dir)
+			}
 			f.open(t, devtest.Binary(t), dir)
 		})
 	}
@@ -110,6 +113,7 @@ func (f fixture) checkAll(t *testing.T, cluster *dev.Cluster, expected []expecta
 				t.Fatal(err)
 			}
 			testutil.Eventually(t, fmt.Sprintf("a new session reads %s on %s", want.Key, n.Name), func() bool { return want.check(c, "new") == nil })
+			testutil.NoError(t, want.checkRow(c))
 			if want.Expires > c.nowMillis()+patience.Milliseconds() {
 				if got := c.do("PEXPIRETIME", want.Key).Int; got != want.Expires {
 					t.Fatalf("%s: %s expires at %d, want %d", n.Name, want.Key, got, want.Expires)

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -17,7 +18,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 )
 
-// The parts of the story that only the second release can be told.
+// The parts of the story that the first release cannot be told.
 
 func (s *story) retireThirdRegion() {
 	file, err := clusterfile.Read(filepath.Join(s.dir, clusterfile.Name))
@@ -25,8 +26,8 @@ func (s *story) retireThirdRegion() {
 	s.command("region", "retire", file.Nodes[lastingNodes].Region)
 }
 
-// forgetThirdRegion keeps a dev cluster from waiting for the retired nodes.
-func (s *story) forgetThirdRegion() {
+// trimPlan keeps a dev cluster from waiting for retired nodes, and drops this machine's paths.
+func (s *story) trimPlan() {
 	path := filepath.Join(s.dir, "plan.json")
 	var plan struct {
 		clusterfile.File
@@ -39,6 +40,9 @@ func (s *story) forgetThirdRegion() {
 		testutil.NoError(s.t, os.RemoveAll(n.Dir))
 	}
 	plan.Nodes = plan.Nodes[:lastingNodes]
+	for i := range plan.Nodes {
+		plan.Nodes[i].Dir = ""
+	}
 	text, err = json.Marshal(plan)
 	testutil.NoError(s.t, err)
 	testutil.NoError(s.t, os.WriteFile(path, text, 0o600))
@@ -127,7 +131,6 @@ func (s *story) writeNewerKinds(phase string) {
 		e.do("EXPIRE", key, century)
 		s.expectExpiring(key, string(e.do("WP.GET", key, "new").Elems[0].Text))
 	})
-	s.leaveMarks(phase + ":marked")
 }
 
 // leaveMarks has an atomic write fail after its first step. A hash tag puts all of its keys in that step.
@@ -170,14 +173,7 @@ func TestTheSecondReleasesJournalsHoldWhatItAdded(t *testing.T) {
 		}
 		dir := t.TempDir()
 		unzip(t, f.path(), dir)
-		found := contents{frames: map[string]bool{}, marks: map[mvcc.Mark]bool{}, commits: map[mvcc.Mark]bool{}, retired: map[mvcc.Mark]bool{}}
-		journals, err := filepath.Glob(filepath.Join(dir, "*", "journal"))
-		testutil.NoError(t, err)
-		for _, path := range journals {
-			journal, _, err := wal.Open(path, wal.Replayer{Foresee: func([]byte) {}, Replay: found.add})
-			testutil.NoError(t, err)
-			testutil.NoError(t, journal.Close())
-		}
+		found := readJournals(t, journalsIn(t, dir)...)
 		for _, frame := range []string{"ClockOffsets", "History", "Watermarks", "Restarted", "Proposed", "Witnessed", "Destroyed", "Seals"} {
 			if !found.frames[frame] {
 				t.Errorf("%s has no %s that says anything", f.name, frame)
@@ -204,6 +200,30 @@ type contents struct {
 	reader                  wire.Reader
 	frames                  map[string]bool
 	marks, commits, retired map[mvcc.Mark]bool
+	// records has each key's last.
+	records map[string]mvcc.Record
+}
+
+func journalsIn(t *testing.T, dir string) []string {
+	t.Helper()
+	journals, err := filepath.Glob(filepath.Join(dir, "*", "journal"))
+	testutil.NoError(t, err)
+	return journals
+}
+
+// readJournals opens the journals, which changes their files.
+func readJournals(t *testing.T, paths ...string) *contents {
+	t.Helper()
+	found := &contents{
+		frames: map[string]bool{}, records: map[string]mvcc.Record{},
+		marks: map[mvcc.Mark]bool{}, commits: map[mvcc.Mark]bool{}, retired: map[mvcc.Mark]bool{},
+	}
+	for _, path := range paths {
+		journal, _, err := wal.Open(path, wal.Replayer{Foresee: func([]byte) {}, Replay: found.add})
+		testutil.NoError(t, err)
+		testutil.NoError(t, journal.Close())
+	}
+	return found
 }
 
 func (c *contents) add(batch []byte) error {
@@ -234,6 +254,7 @@ func (c *contents) add(batch []byte) error {
 }
 
 func (c *contents) addRecord(key []byte, r *mvcc.Record) {
+	c.records[string(key)] = mvcc.Record{Flags: r.Flags, Packed: r.Packed, Value: bytes.Clone(r.Value), History: bytes.Clone(r.History)}
 	if mark, ok := mvcc.FirstMark(r); ok {
 		c.marks[mark] = true
 	}

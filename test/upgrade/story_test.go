@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/storage/pack"
 )
 
 const (
@@ -33,7 +34,7 @@ type story struct {
 }
 
 func (s *story) tell(release string) {
-	second := release == secondRelease
+	second, third := release == secondRelease, release == thirdRelease
 	if s.connect(); second {
 		s.retireThirdRegion()
 		s.loseWest()
@@ -43,12 +44,24 @@ func (s *story) tell(release string) {
 	s.writeEveryKind("checkpoint")
 	if second {
 		s.writeNewerKinds("checkpoint")
+		s.leaveMarks("checkpoint:marked")
 		s.restartAll()
+	}
+	if third {
+		s.command("scope", "add", scopePrefix, "us-east")
+		s.trainDictionaries()
+		s.writeNewerKinds("checkpoint")
+		s.writeNewestKinds("checkpoint")
 	}
 	s.forceCheckpoint()
 	if second {
 		s.restartAll()
 		s.writeNewerKinds("tail")
+		s.leaveMarks("tail:marked")
+	}
+	if third {
+		s.writeNewerKinds("tail")
+		s.writeNewestKinds("tail")
 	}
 	s.writeEveryKind("tail")
 
@@ -59,6 +72,9 @@ func (s *story) tell(release string) {
 	s.eachKey("unsent:rival", s.raceFill)
 	if second {
 		s.commitLargeWrite()
+	}
+	if third {
+		s.writeDocuments(lastPrefix)
 	}
 }
 
@@ -118,7 +134,8 @@ func (s *story) raceFill(key string) {
 
 // forceCheckpoint rewrites one key until every node has compacted its journal.
 func (s *story) forceCheckpoint() {
-	ballast, token := testutil.Noise("b", 256<<10), "new"
+	// It is too large for a node to compress, and takes next to no room in an archive.
+	ballast, token := strings.Repeat("b", pack.MaxBytes+1), "new"
 	testutil.Eventually(s.t, "every journal is compacted", func() bool {
 		token = set(s.east, "ballast", ballast, token)
 		return !slices.ContainsFunc(s.file.Nodes, func(n clusterfile.Node) bool {
@@ -145,7 +162,7 @@ func (s *story) expect(key string, value []byte, token string) {
 
 // expectExpiring is for a key that the east has just set to "ttl".
 func (s *story) expectExpiring(key, token string) {
-	s.expected = append(s.expected, expectation{key, []byte("ttl"), s.east.do("PEXPIRETIME", key).Int, token})
+	s.expected = append(s.expected, expectation{Key: key, Value: []byte("ttl"), Expires: s.east.do("PEXPIRETIME", key).Int, Token: token})
 }
 
 func set(c conn, key, value, token string, options ...string) string {
