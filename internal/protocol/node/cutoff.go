@@ -1,7 +1,5 @@
 package node
 
-import "github.com/waypoint-cache/waypoint/internal/protocol/wire"
-
 // CutOff reports whether the node has lately heard from no other zone of its
 // region. Two replicas in different zones stand behind every answer, so it has none.
 func (n *routing) CutOff() bool {
@@ -35,4 +33,4 @@ func (op *Op) Unanswered() []bool {
 }
 
 // MayHaveWritten reports whether an Op that was Refused may take effect all the same.
-func (op *Op) MayHaveWritten() bool { return op.started && op.request.Verb == wire.Write }
+func (op *Op) MayHaveWritten() bool { return op.sentWrite }

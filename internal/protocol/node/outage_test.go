@@ -53,3 +53,20 @@ func TestANewcomerThatRefusesIsNoPartOfAQuorum(t *testing.T) {
 		t.Errorf("%d of %d calls were refused at once", turnedAway, calls)
 	}
 }
+
+// A pipeline's commands share a request, and those of sound shards are run again if it is
+// refused. They cannot be if it may have written.
+func TestACallThatIsRefusedAtOnceHasWrittenNothing(t *testing.T) {
+	for _, kind := range []Kind{Get, Outbid, Set, Del, Expire} {
+		l := newLonely(t)
+		l.clock.Adopt(l.env.Now)
+		l.tick(0)
+		l.outages[0] = &outage{until: stamp.Never, trialAt: l.env.Mono - 2*calmTrip, refusal: ErrTryAgain}
+		refused := false
+		op := &Op{Kind: kind, Plain: true, Keys: [][]byte{[]byte("fare")}, Done: func(op *Op) { refused = op.Refused() }}
+		l.Submit(op)
+		if !refused || op.MayHaveWritten() {
+			t.Errorf("kind %d: refused at once: %v; may have written: %v", kind, refused, op.MayHaveWritten())
+		}
+	}
+}
