@@ -1,4 +1,5 @@
 import asyncio
+import pickle
 import time
 from collections.abc import Iterator, Sequence
 from typing import Any
@@ -200,3 +201,44 @@ def test_callable_default_replaces_no_write(cache: Any) -> None:
     assert (cache.get_or_set("cart", load), cache.get_or_set("cart", list)) == ([], ["12A"])
     Session.current().merge("db-" + "f" * 16)  # as after many fallbacks
     assert cache.get_or_set("cart", list) == cache.get("cart") == ["12A"]
+
+
+class Tripwire:
+    def __reduce__(self) -> tuple[Any, ...]:
+        return pytest.fail, ("a value that the site never stored was unpickled",)
+
+
+@pytest.mark.parametrize("kind", ["bare", "integer", "empty", "altered", "moved", "another secret's"])
+def test_value_that_the_site_did_not_sign_for_its_key_is_a_miss(cache: Any, kind: str) -> None:
+    cache.set("k", "signed")
+    cache.set("other", Tripwire())
+    head = cache.client.get(cache.make_key("k")).removesuffix(pickle.dumps("signed"))
+    with override_settings(SECRET_KEY="another"):
+        cache.set("k", Tripwire())
+    stored = {
+        "bare": pickle.dumps(Tripwire()),
+        "integer": b"5",
+        "empty": b"",
+        "altered": head + pickle.dumps(Tripwire()),
+        "moved": cache.client.get(cache.make_key("other")),
+        "another secret's": cache.client.get(cache.make_key("k")),
+    }
+    cache.client.set(cache.make_key("k"), stored[kind])
+    assert (cache.get("k", "miss"), cache.get_many(["k"]), "k" in cache) == ("miss", {}, False)
+    assert (cache.get_or_set("k", 1, timeout=0), cache.get_or_set("k", lambda: 2)) == (1, 2)
+    assert cache.get("k") == (None if kind in ("altered", "moved") else 2)
+
+
+def test_values_outlive_a_rotation_of_the_secret(cache: Any) -> None:
+    cache.set("k", 5)
+    with override_settings(SECRET_KEY="next", SECRET_KEY_FALLBACKS=[settings.SECRET_KEY]):
+        assert cache.get_or_set("k", 0) == cache.get("k") == 5
+
+
+def test_bare_pickles_and_signed_ones_can_share_a_cache_during_an_upgrade(cache: Any) -> None:
+    trusting = type(cache)([], {"OPTIONS": {"client": cache.client}, "TRUST_UNSIGNED": True})
+    trusting.key_prefix = cache.key_prefix
+    cache.client.set(cache.make_key("old"), pickle.dumps(1))
+    trusting.set("new", 2)
+    assert trusting.get_many(["old", "new"]) == {"old": 1, "new": 2} and trusting.get_or_set("old", 0) == 1
+    assert pickle.loads(cache.client.get(cache.make_key("new"))) == cache.get("new") == 2

@@ -100,11 +100,15 @@ class Commands:
             raise WaypointError("INVALID", "the group's name is empty")
         await self.delete(group_key(group).decode())
 
-    async def get_or_load(self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL, renewer: Renewer) -> bytes:
+    async def get_or_load(
+        self, key: str, load: Callable[[], Awaitable[Value]], ttl: TTL, renewer: Renewer, prefix: bytes = b""
+    ) -> bytes:
+        """The row is stored behind the prefix, and a value without that is a miss."""
+
         async def unrevised(_: Source, __: list[str]) -> dict[str, tuple[Value, None]]:
             return {key: (await load(), None)}
 
-        return await Filler(self, renewer, ttl_millis(ttl), unrevised, "primary").get_one(key)
+        return await Filler(self, renewer, ttl_millis(ttl), unrevised, "primary").get_one(key, prefix)
 
     async def get_or_load_rows(
         self, keys: Sequence[str], load: Loader, ttl: TTL, group: Group, renewer: Renewer

@@ -78,8 +78,9 @@ class Filler:
         self._filled = False  # the cache has taken the leased key's row
         self._uncached = False  # the call does without the cache
 
-    async def get(self, names: Sequence[str], group: Group = None) -> list[bytes | None]:
-        slots = {name: _Slot(name, key_word(name), group(name) if callable(group) else group) for name in names}
+    async def get(self, names: Sequence[str], group: Group = None, prefix: bytes = b"") -> list[bytes | None]:
+        """Keys in no group have `prefix` for their generation."""
+        slots = {n: _Slot(n, key_word(n), group(n) if callable(group) else group, prefix) for n in names}
         self._missing = list(slots.values())
         try:
             # Only WP.LOAD knows which values are too old for a session that has bypassed the cache.
@@ -95,8 +96,8 @@ class Filler:
             await self._load_under_lease(self._missing[0])
         return [slots[name].value for name in names]
 
-    async def get_one(self, name: str, group: str | None = None) -> bytes:
-        return (await self.get([name], group))[0] or b""
+    async def get_one(self, name: str, prefix: bytes = b"") -> bytes:
+        return (await self.get([name], prefix=prefix))[0] or b""
 
     def _drop_found(self) -> None:
         self._missing = [slot for slot in self._missing if slot.value is None]
@@ -112,7 +113,7 @@ class Filler:
         found = zip(groups, values[len(slots) :], strict=True)
         generations = {group: generation or await self._start_generation(group) for group, generation in found}
         for slot in self._missing:
-            slot.generation = generations.get(slot.group or "", b"")
+            slot.generation = generations.get(slot.group or "", slot.generation)
         for slot, value in zip(slots, values, strict=False):
             slot.take(value)
         self._drop_found()

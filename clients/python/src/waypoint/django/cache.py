@@ -10,9 +10,11 @@ from asgiref.sync import sync_to_async
 from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
 
 from .._io import finish
+from .._lease import in_thread
 from .._words import key_word
 from ..client import Client
 from ..errors import WaypointError
+from . import _signed
 
 _KEYS_PER_READ = 4096
 _ONE_STEP = (
@@ -38,35 +40,41 @@ class _Answered(Exception):
 
 
 class WaypointCache(BaseCache):
-    """LOCATION lists servers, the nearest first. OPTIONS are those of Client, or {"client": a_client}."""
+    """LOCATION lists servers, the nearest first. OPTIONS are those of Client, or {"client": a_client}.
+
+    Values are signed with SECRET_KEY, and one that neither it nor SECRET_KEY_FALLBACKS has signed for its key is a
+    miss. TRUST_UNSIGNED also takes bare pickles, and so lets whoever may write the keys run code in this process.
+    """
 
     def __init__(self, location: str | Iterable[str], params: dict[str, Any]) -> None:
         super().__init__(params)
         options = params.get("OPTIONS", {})
         addrs = tuple(location.split(",") if isinstance(location, str) else location)
         self.client: Client = options.get("client") or _shared_client(addrs, tuple(options.items()))
+        self._trust_unsigned = params.get("TRUST_UNSIGNED") is True
 
     def get(self, key: str, default: Any = None, version: int | None = None) -> Any:
-        data = self.client.get(self.make_key(key, version))
-        return default if data is None else pickle.loads(data)
+        pickled = self._get_pickle(self.make_key(key, version))
+        return default if pickled is None else pickle.loads(pickled)
 
     def get_many(self, keys: Iterable[str], version: int | None = None) -> dict[str, Any]:
         found: dict[str, Any] = {}
         rest = iter(keys)
         while some := list(islice(rest, _KEYS_PER_READ)):
-            values = self.client.mget([self.make_key(key, version) for key in some])
-            found |= {key: pickle.loads(data) for key, data in zip(some, values, strict=True) if data is not None}
+            names = [self.make_key(key, version) for key in some]
+            pickles = map(self._pickle_in, names, self.client.mget(names))
+            found |= {key: pickle.loads(data) for key, data in zip(some, pickles, strict=True) if data is not None}
         return found
 
     def has_key(self, key: str, version: int | None = None) -> bool:
-        return self.client.get(self.make_key(key, version)) is not None
+        return self._get_pickle(self.make_key(key, version)) is not None
 
     def set(self, key: str, value: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> None:
-        ttl = self._ttl(timeout)
+        name, ttl = self.make_key(key, version), self._ttl(timeout)
         if ttl is not None and ttl <= 0:
-            self.client.delete(self.make_key(key, version))
+            self.client.delete(name)
         else:
-            self.client.set(self.make_key(key, version), pickle.dumps(value), ttl)
+            self.client.set(name, _signed.sign(name, pickle.dumps(value)), ttl)
 
     def get_or_set(self, key: str, default: Any, timeout: Any = DEFAULT_TIMEOUT, version: int | None = None) -> Any:
         """A safe fill that, as in Django, gives any stored value and replaces none.
@@ -74,35 +82,36 @@ class WaypointCache(BaseCache):
         Pass a callable, so that the database is read after the miss. `client.get_or_load` promises more of a database's
         rows, by loading again over a value that may be older than one which the session was given.
         """
-        name, commands = self.make_key(key, version), self.client._commands
+        name, commands, prefix = self.make_key(key, version), self.client._commands, _signed.prefix()
 
         def make() -> bytes:
             return pickle.dumps(default() if callable(default) else default)
 
         def check() -> None:
             try:
-                [stored] = finish(commands.call_quickly(["WP.GET", key_word(name)]))
+                pickled = self._pickle_in(name, finish(commands.call_quickly(["WP.GET", key_word(name)]))[0])
             except WaypointError as error:
                 if not error.retryable:
                     raise
-                stored = make()
+                pickled = make()
                 commands.fallbacks.note(key_word(name), error)
-            if stored is not None:
-                raise _Answered(stored)
+            if pickled is not None:
+                raise _Answered(pickled)
 
-        def load() -> bytes:
+        async def load() -> bytes:
             check()  # the read-through's miss may have passed over a value that has come since
-            return make()
+            return _signed.sign(name, make()).removeprefix(prefix)
 
         ttl = self._ttl(timeout)
         if ttl is not None and ttl <= 0:
-            return pickle.loads(self.client.get(name) or make())
+            return pickle.loads(self._get_pickle(name) or make())
         try:
             check()
-            data = self.client.get_or_load(name, load, ttl)
+            row = finish(commands.get_or_load(name, load, ttl, in_thread, prefix))
+            pickled = _signed.verified(name, prefix + row) or make()  # a forgery with the prefix is no miss to a server
         except _Answered as answered:
-            data = answered.data
-        return pickle.loads(data)
+            pickled = answered.data
+        return pickle.loads(pickled)
 
     def delete(self, key: str, version: int | None = None) -> bool:
         """Returns whether this session saw a value. Concurrent deletes may each return True."""
@@ -145,6 +154,14 @@ class WaypointCache(BaseCache):
 
     async def aincr_version(self, *_: Any, **__: Any) -> NoReturn:
         self.incr_version()
+
+    def _get_pickle(self, name: str) -> bytes | None:
+        return self._pickle_in(name, self.client.get(name))
+
+    def _pickle_in(self, name: str, stored: bytes | None) -> bytes | None:
+        if stored is None or (self._trust_unsigned and stored.startswith(pickle.PROTO)):
+            return stored
+        return _signed.verified(name, stored)
 
     def _ttl(self, timeout: Any) -> float | None:
         ttl: float | None = self.default_timeout if timeout is DEFAULT_TIMEOUT else timeout
