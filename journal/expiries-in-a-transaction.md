@@ -29,4 +29,4 @@ The simulator's clients make some of their changes of TTL in this way. Beside th
 
 ## Cost
 
-The values whose TTLs change count towards the transaction's 4 MiB, and their keys must be kept in the same regions as its others. A transaction that passes either limit is [made in steps](transactions-that-were-refused.md). Commit records and marks have one more kind each; older ones read as before.
+The values whose TTLs change count towards the transaction's 4 MiB, and their keys must be kept in the same regions as its others. A transaction that passes either limit is [refused](transactions-that-were-refused.md). Commit records and marks have one more kind each; older ones read as before.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -123,8 +124,12 @@ func (c *plainSession) left(life lifetime) stamp.Time {
 	return life.left(c.host.Now())
 }
 
-// deletesOf returns a request for each different key. It reorders keys.
+// deletesOf returns a request for each different key, or else for one that is sure to be
+// refused. It reorders keys.
 func deletesOf(keys [][]byte) (all []*request) {
+	if i := slices.IndexFunc(keys, keyspace.Reserved); i >= 0 {
+		return []*request{plain(node.Del, keys[i])}
+	}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range slices.CompactFunc(keys, bytes.Equal) {
 		all = append(all, plain(node.Del, key))

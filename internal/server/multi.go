@@ -16,7 +16,7 @@ import (
 
 // multi is an open transaction. Its sets and deletes become one atomic write, and so do
 // its expiries. That of a key which it does not write repeats the key's value. If one atomic
-// write cannot take those values or their scopes, such expiries are made afterwards, one by one.
+// write cannot take those values or their scopes, the transaction is refused.
 // A transaction of nothing but EXISTS is one snapshot.
 type multi struct {
 	queue       []queued
@@ -55,8 +55,9 @@ var (
 	errNestedMulti   = errors.New("ERR MULTI calls can not be nested")
 	errAborted       = errors.New("EXECABORT Transaction discarded because of previous errors.") //nolint:staticcheck,revive // clients match Redis's words
 	errLongMulti     = fmt.Errorf("ERR a transaction takes up to %d keys and %d bytes", keyspace.MaxKeysPerGet, keyspace.MaxValueBytes)
-	errLargeExpiries = errors.New("ERR the values whose TTLs change do not fit in an atomic write")
-	errMixedMulti    = refusal("EXISTS with writes in one MULTI", readsThenWrites)
+	errLargeExpiries = fmt.Errorf("ERR with the values whose TTLs it changes, this transaction is over the limit of %d bytes; "+
+		"nothing was written, so split it, or send it as a pipeline without MULTI", keyspace.MaxValueBytes)
+	errMixedMulti = refusal("EXISTS with writes in one MULTI", readsThenWrites)
 )
 
 func (c *plainSession) openMulti([][]byte) error {
@@ -166,7 +167,6 @@ func (c *plainSession) exec([][]byte) error {
 	return nil
 }
 
-// execWrites returns an error only if no step has succeeded in changing anything.
 func (c *plainSession) execWrites(queue []queued) error {
 	plan := planWrites(queue, c.host.Now())
 	var err error
@@ -180,7 +180,7 @@ func (c *plainSession) execWrites(queue []queued) error {
 	}
 	c.out = resp.AppendArray(c.out, len(queue))
 	for i := range queue {
-		c.answerWrite(&queue[i], plan.counts[i], plan.failures[i])
+		c.answerWrite(&queue[i], plan.counts[i], nil)
 	}
 	return nil
 }
@@ -203,8 +203,7 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	keys = slices.CompactFunc(keys, bytes.Equal)
-	written := len(plan.changes)
-	err := c.withOutlines(keys, func(found []node.Result) error {
+	return c.withOutlines(keys, func(found []node.Result) error {
 		for _, i := range plan.expiries {
 			if at, lone := slices.BinarySearchFunc(keys, queue[i].changes[0].Key, bytes.Compare); lone {
 				plan.pretend(i, &queue[i], &found[at])
@@ -221,31 +220,6 @@ func (c *plainSession) execPlan(plan *writePlan, queue []queued) error {
 		}
 		return plan.write(c)
 	})
-	if errors.Is(err, errLargeExpiries) || errors.Is(err, node.ErrAcrossScopes) {
-		plan.changes = plan.changes[:written]
-		return c.execInSteps(plan, queue)
-	}
-	return err
-}
-
-// execInSteps writes the plan, and then makes each expiry of a key that it does not write.
-// The failure of a later step is that command's own reply, as in Redis.
-func (c *plainSession) execInSteps(plan *writePlan, queue []queued) error {
-	if err := plan.write(c); err != nil {
-		return err
-	}
-	plan.failures = map[int]error{}
-	for _, i := range plan.expiries {
-		if plan.has(queue[i].changes[0].Key) {
-			continue
-		}
-		count, err := c.write(&queue[i], false)
-		if err != nil && len(plan.changes)+len(plan.failures) == 0 {
-			return err
-		}
-		plan.counts[i], plan.failures[i] = count, err
-	}
-	return nil
 }
 
 // withOutlines calls then with all that an atomic write needs to change the keys' TTLs.
@@ -305,8 +279,6 @@ type writePlan struct {
 	index   map[string]int
 	// counts has the reply of each command that gives a number.
 	counts []int64
-	// failures has the outcome of each command that was made by itself.
-	failures map[int]error
 	// firstDeletes are the deletes that count only if their keys had values before.
 	firstDeletes []struct{ command, change int }
 	// expiries are the commands that change the TTL of a key which no earlier one wrote.

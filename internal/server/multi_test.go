@@ -65,21 +65,21 @@ func TestATransactionChangesTheTTLsOfLargeValues(t *testing.T) {
 	}
 	c.Expect("PEXPIRETIME 0", ":4000000000000")
 	// Neither of these fits in one atomic write.
-	for _, step := range []struct {
-		commands []string
-		want     string
-	}{
-		{append([]string{"SET k " + value + value}, expiries[:fit-1]...), "*[+OK" + strings.Repeat(" :1", fit-1) + "]"},
-		{append([]string{"EXPIRE none 5"}, expiries...), "*[:0" + strings.Repeat(" :1", fit+1) + "]"},
-	} {
-		if got := transact(c, step.commands...); got != step.want {
-			t.Errorf("got %s, want %s", got, step.want)
+	for _, commands := range [][]string{append([]string{"SET k " + value + value}, expiries[:fit-1]...), append([]string{"EXPIRE none 5"}, expiries...)} {
+		if got := transact(c, commands...); !strings.HasPrefix(got, "-ERR with the values whose TTLs") {
+			t.Errorf("got %s", got)
 		}
-		c.Expect(fmt.Sprint("EXPIRETIME ", len(step.commands)-2), ":4000000001")
 	}
-	for command, want := range map[string]string{"EXPIRETIME 0": ":4000000001", "GET 1": "$" + value, "GET k": "$" + value + value} {
+	for command, want := range map[string]string{"EXPIRETIME 0": ":4000000000", "EXPIRETIME 2": ":-1", "GET 1": "$" + value, "GET k": "$v"} {
 		c.Expect(command, want)
 	}
+}
+
+func TestADeleteThatGetsERRHasDeletedNothing(t *testing.T) {
+	c := start(t).dial()
+	c.Expect("SET k v", "+OK")
+	c.Expect("DEL k "+keyspace.ReservedPrefix+"k", "-ERR keys that")
+	c.Expect("GET k", "$v")
 }
 
 func TestADeadlineThatHasPassedDeletesAnAbsentKey(t *testing.T) {

@@ -49,3 +49,18 @@ func (r *request) lacksID() bool {
 
 // mayStand reports whether r, which has ended, is such a write and may take effect.
 func (r *request) mayStand() bool { return r.lacksID() && (r.Err == nil || r.MayHaveWritten()) }
+
+// outlivesRefusal is mayStand for a write that was not itself refused for good.
+func (r *request) outlivesRefusal() bool {
+	return r.mayStand() && (r.Err == nil || errors.Is(r.Err, node.ErrTryAgain))
+}
+
+// refusalOf returns the reply to a step, given the first error of its requests. That of one
+// of a DEL's keys must not say of the others that nothing was written.
+func refusalOf(step []*request, refusal error) error {
+	if refusal == nil || errors.Is(refusal, node.ErrLost) || !slices.ContainsFunc(step, (*request).outlivesRefusal) {
+		return refusal
+	}
+	reason, _, _ := strings.Cut(refusal.Error(), "; nothing was")
+	return errors.New(timeoutPrefix + " some of the keys may have been deleted, but one was refused: " + reason)
+}
