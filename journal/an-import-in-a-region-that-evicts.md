@@ -14,7 +14,7 @@
 | refuse bulk fills at a shard that has evicted | No evicting cache could be warmed or restored. |
 | ask every replica of every region first | Not built. It would spare values that any replica holds, but not those that all have evicted. |
 
-**What is left.** If every region that answers evicts, a row still takes the place of a value that its replica evicted over 45 s before the import. `imports_over_evicted_values.py` in the known issues shows it. A region that does not evict can lack a value too, if it copied from one that does.
+**What is left.** If every region that answers evicts, a row could take the place of a value that its replica evicted over 45 s before the import. [So old an export is now refused](an-old-export.md). A region that does not evict can lack a value too, if it copied from one that does.
 
 **Test.** `TestAnImportPrefersARegionThatDoesNotEvict`.
 

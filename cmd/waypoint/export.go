@@ -63,7 +63,7 @@ func whole(err error) bool {
 
 func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 	writer, progress, rows := jsonrows.NewWriter(output), newProgress(time.Now()), 0
-	readErr := c.read(ctx, func(page []client.Row) error {
+	readErr := c.read(ctx, writer.Begin, func(page []client.Row) error {
 		for i := range page {
 			if err := writer.Write(&page[i]); err != nil {
 				return err
@@ -85,8 +85,12 @@ func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 
 func exported(rows int) (int, string) { return rows, fmt.Sprintf("%d exported", rows) }
 
-func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
+// read tells begin the time, before it reads any row.
+func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink transfer.Sink) error {
 	if c.From != "" {
+		if err := begin(time.Now()); err != nil {
+			return err
+		}
 		return c.fromRedis(ctx, nil, sink)
 	}
 	opts, m, r, err := c.clientOptions(ctx, c.Region)
@@ -105,6 +109,13 @@ func (c *exportCmd) read(ctx context.Context, sink transfer.Sink) error {
 		if !scope.Regions.Has(r) {
 			fmt.Fprintf(os.Stderr, "warning: keys that begin with %q are left out; export them with --region, from one of %s\n", scope.Prefix, m.Names(scope.Regions))
 		}
+	}
+	now, err := transfer.ClusterClock(ctx, opts)
+	if err == nil {
+		err = begin(now())
+	}
+	if err != nil {
+		return err
 	}
 	return transfer.FromWaypoint(ctx, opts, m, r, c.Match, sink)
 }

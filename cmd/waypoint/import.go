@@ -7,19 +7,20 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
-	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
 
 type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
 	clusterFlags
-	Region string `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
+	Region      string `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
+	UndoDeletes bool   `help:"Load an export that is over 45 s old into a cluster that has keys, although that brings back what was deleted, evicted or invalidated since."`
 	sourceFlags
 }
 
 func (*importCmd) Help() string {
 	return `Each key keeps its deadline. An import replaces no value, and undoes no delete that is made while it runs, ` +
-		`however long that is. Like any restore, it brings back keys that were deleted well before it began.`
+		`however long that is. Servers forget earlier deletes, so an export that began over 45 s ago loads only into a cluster with no keys, ` +
+		`or with --undo-deletes.`
 }
 
 func (c *importCmd) Validate() error {
@@ -47,7 +48,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.load(ctx, region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
-		rows := jsonrows.ReadExport(input)
+		rows := c.admitted(ctx, opts, input)
 		if c.From != "" {
 			now, err := transfer.ClusterClock(ctx, opts)
 			if err != nil {

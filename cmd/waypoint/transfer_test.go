@@ -102,7 +102,7 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		wantFailure(t, want, "import", "--dir", second.Dir(), file)
+		wantFailure(t, want, "import", "--undo-deletes", "--dir", second.Dir(), file)
 	}
 }
 
@@ -142,7 +142,7 @@ func TestAPartOfAClusterIsRestoredWithItsGroupsAndFarDeadlines(t *testing.T) {
 	if err := os.WriteFile(file, []byte(rows), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	wantFailure(t, `1 keys were left out, such as "beyond"`, "import", "--dir", second.Dir(), file)
+	wantFailure(t, `1 keys were left out, such as "beyond"`, "import", "--undo-deletes", "--dir", second.Dir(), file)
 	resptest.Dial(t, second.Node("us-east-1").Addr).Expect("PEXPIRETIME far", ":253402300799999")
 }
 

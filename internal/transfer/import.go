@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"time"
 
@@ -18,6 +19,36 @@ const importAge = 45 * time.Second
 // delete from importAge before the call onwards. The caller must RetainDeletes meanwhile.
 func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], progress func(client.Warmed)) (client.Warmed, error) {
 	return cache.Warm(client.WithSession(ctx, client.NewSession()), thatFit(rows), client.WarmOptions{Age: importAge, Progress: progress})
+}
+
+// ErrForgotten refuses an export that is older than the deletes which servers remember.
+var ErrForgotten = errors.New("keys that were deleted, expired or evicted since then would come back, and so would groups that were invalidated")
+
+// Remembered returns a check that Import loses to all that has happened since an export began. It must
+// be called after Import has, so that the rows claim no later time.
+func Remembered(now Clock) func(began time.Time) error {
+	since := now().Add(maxClockError - importAge)
+	return func(began time.Time) error {
+		switch {
+		case began.IsZero():
+			return fmt.Errorf("the export does not say when it began, and %w", ErrForgotten)
+		case began.Before(since) || began.After(now().Add(importAge)):
+			return fmt.Errorf("the export began at %s, which is not within the last %v, and %w", began.UTC().Format(time.RFC3339), importAge, ErrForgotten)
+		}
+		return nil
+	}
+}
+
+// HasKeys reports whether the region at opts.Addrs has any.
+func HasKeys(ctx context.Context, opts client.Options) (bool, error) {
+	r := &region{opts: opts}
+	defer r.hangUp()
+	reply, err := r.do(ctx, "DBSIZE")
+	if err != nil {
+		return false, err
+	}
+	keys, err := reply.AsInt64()
+	return keys > 0, err
 }
 
 var errNoMoreWanted = errors.New("no more rows are wanted")

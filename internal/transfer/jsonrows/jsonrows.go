@@ -32,6 +32,8 @@ type line struct {
 	Disputed    bool            `json:"disputed,omitempty"`
 	// CRC32, if present, is the row's checksum.
 	CRC32 *uint32 `json:"crc32,omitempty"`
+	// BeganMs stands alone on the first line of an export, unless that is of an earlier release.
+	BeganMs *int64 `json:"export_began_unix_ms,omitempty"`
 	// Exported stands alone on the last line of an export, and counts its rows.
 	Exported *int `json:"exported,omitempty"`
 }
@@ -39,17 +41,27 @@ type line struct {
 var errUnfinished = errors.New(`the input lacks the last line of an export, {"exported": ROWS}, so it has been cut short`)
 
 // Read yields the row of each line that is not blank, and ends at the first error.
-func Read(input io.Reader) iter.Seq2[client.Row, error] { return read(input, false) }
+func Read(input io.Reader) iter.Seq2[client.Row, error] { return read(input, nil) }
 
 // ReadExport is Read for what a Writer wrote. It ends with an error unless that is whole.
-func ReadExport(input io.Reader) iter.Seq2[client.Row, error] { return read(input, true) }
+func ReadExport(input io.Reader) iter.Seq2[client.Row, error] {
+	return ReadExportIf(input, func(time.Time) error { return nil })
+}
 
-func read(input io.Reader, export bool) iter.Seq2[client.Row, error] {
+// ReadExportIf is ReadExport, but asks admit before the first row of each export in the input.
+// The time is when that began, or zero if it does not say.
+func ReadExportIf(input io.Reader, admit func(began time.Time) error) iter.Seq2[client.Row, error] {
+	return read(input, admit)
+}
+
+// read takes a nil admit for rows that are no export.
+func read(input io.Reader, admit func(began time.Time) error) iter.Seq2[client.Row, error] {
+	export := admit != nil
 	return func(yield func(client.Row, error) bool) {
 		lines := bufio.NewScanner(textfile.Decode(input))
 		lines.Buffer(make([]byte, 64<<10), maxLineBytes)
 		number, parser := 1, newParser()
-		rows, whole := 0, false
+		rows, whole, began := 0, false, time.Time{}
 		for ; lines.Scan(); number++ {
 			text := bytes.TrimSpace(lines.Bytes())
 			if len(text) == 0 {
@@ -59,12 +71,19 @@ func read(input io.Reader, export bool) iter.Seq2[client.Row, error] {
 			var row client.Row
 			switch {
 			case err != nil:
+			case export && l.BeganMs != nil && rows == 0:
+				whole, began = false, time.UnixMilli(*l.BeganMs)
+				continue
+			case export && l.BeganMs != nil:
+				err = errUnfinished
 			case !export || l.Exported == nil:
-				row, err = l.row()
+				if row, err = l.row(); err == nil && export && rows == 0 {
+					err = admit(began)
+				}
 			case *l.Exported != rows:
 				err = fmt.Errorf("the export had %d rows, but %d are here", *l.Exported, rows)
 			default:
-				rows, whole = 0, true
+				rows, whole, began = 0, true, time.Time{}
 				continue
 			}
 			if err != nil {

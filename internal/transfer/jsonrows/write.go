@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"io"
+	"time"
 	"unicode/utf8"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -20,6 +21,11 @@ type Writer struct {
 func NewWriter(output io.Writer) *Writer {
 	buffer := bufio.NewWriterSize(output, 256<<10)
 	return &Writer{buffer: buffer, encoder: json.NewEncoder(buffer)}
+}
+
+// Begin writes the first line. No row may have been read before that time.
+func (w *Writer) Begin(at time.Time) error {
+	return w.encoder.Encode(&line{BeganMs: new(at.UnixMilli())})
 }
 
 // exportedLine is a line whose value is a string, which the encoder need not check again.
