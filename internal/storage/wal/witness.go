@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -34,6 +35,7 @@ const (
 	cacheWord           // names the boot, the mount and the file
 	fileWord            // names the file alone
 	copiedWord          // the chain at which the journal was last found to be a copy
+	bootWord            // names the boot alone; 7bc46f7 wrote none
 	witnessWords
 
 	wordBytes    = 8
@@ -73,11 +75,43 @@ type testimony struct {
 
 func word(b []byte, i int) uint64 { return binary.NativeEndian.Uint64(b[i*wordBytes:]) }
 
-// identify returns the cacheWord and the fileWord of a witness.
-func (m machine) identify(witness *os.File) (cache, file uint64, err error) {
+// mount is the evidence that a file system has stayed mounted. Where there is none, a kill
+// cannot be told from a volume that was torn away.
+type mount struct {
+	// names are what it has been called since it was mounted, the present name last.
+	names []string
+	// marked says that the file's inode has been in memory since mark. A shortage of memory ends that too.
+	marked bool
+	// released is what 7bc46f7 called it, which on some file systems is always the same.
+	released string
+}
+
+// setting is where a witness finds itself.
+type setting struct {
+	mount
+	boot     uint64
+	identity string
+}
+
+func (m machine) settingOf(witness *os.File) (setting, error) {
 	identity, identityErr := durable.Identity(witness)
-	mount, err := mountIdentity(witness)
-	return xxhash.Sum64String(fmt.Sprint(m.boot, mount, identity)), xxhash.Sum64String(identity), errors.Join(identityErr, err)
+	mount, err := mountOf(witness)
+	return setting{mount, m.boot, identity}, errors.Join(identityErr, err)
+}
+
+func (s setting) fileWord() uint64 { return xxhash.Sum64String(s.identity) }
+
+func (s setting) cacheWord(mount string) uint64 {
+	return xxhash.Sum64String(fmt.Sprint(s.boot, mount, s.identity))
+}
+
+// cacheLasted reports whether the witness that says b was written in the present life of the page cache.
+func (s setting) cacheLasted(b []byte) bool {
+	wrote := func(mount string) bool { return word(b, cacheWord) == s.cacheWord(mount) }
+	if len(b) < witnessBytes {
+		return wrote(s.released)
+	}
+	return slices.ContainsFunc(s.names, wrote) || s.marked && word(b, bootWord) == s.boot && word(b, fileWord) == s.fileWord()
 }
 
 // hear reads the witness in dir.
@@ -90,13 +124,13 @@ func (m machine) hear(dir string) (t testimony, err error) {
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
 	b, readErr := io.ReadAll(io.LimitReader(f, witnessBytes))
-	cache, file, err := m.identify(f)
+	here, err := m.settingOf(f)
 	// A loss of power may leave a new one short, or full of zeros.
-	if err := errors.Join(readErr, err); err != nil || len(b) < witnessBytes || word(b, fileWord) == 0 {
+	if err := errors.Join(readErr, err); err != nil || len(b) < bootWord*wordBytes || word(b, fileWord) == 0 {
 		return t, err
 	}
-	t.foreign, t.copiedAt = word(b, fileWord) != file, word(b, copiedWord)
-	if word(b, cacheWord) == cache {
+	t.foreign, t.copiedAt = word(b, fileWord) != here.fileWord(), word(b, copiedWord)
+	if here.cacheLasted(b) {
 		t.appended, t.synced = word(b, appendedWord), word(b, syncedWord)
 	}
 	return t, nil
@@ -113,11 +147,15 @@ func (m machine) mapWitness(dir string, t testimony) (w witness, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	cache, file, err := m.identify(f)
+	mark(f)
+	here, err := m.settingOf(f)
 	if err != nil {
 		return nil, err
 	}
-	words := [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, cacheWord: cache, fileWord: file, copiedWord: t.copiedAt}
+	words := [witnessWords]uint64{appendedWord: t.appended, syncedWord: t.synced, fileWord: here.fileWord(), copiedWord: t.copiedAt, bootWord: m.boot}
+	if n := len(here.names); n > 0 {
+		words[cacheWord] = here.cacheWord(here.names[n-1])
+	}
 	if err := binary.Write(f, binary.NativeEndian, words); err != nil {
 		return nil, err
 	}
