@@ -311,6 +311,7 @@ Each entry records one decision, with the problem, the options with their number
 | entry | about | state |
 | --- | --- | --- |
 | [full-disks-and-a-second-cut](full-disks-and-a-second-cut.md) | a whole journal that lost its proof | fixed |
+| [a-volume-mounted-again](a-volume-mounted-again.md) | a journal that counted as whole without proof | fixed |
 | [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
 | [snapshots-with-sync-always](snapshots-with-sync-always.md) | a write just after a snapshot | open |
 | [writers-after-a-loss](writers-after-a-loss.md) | a session that only writes, and was never told | fixed |
