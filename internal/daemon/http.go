@@ -55,7 +55,7 @@ func followStandIn(h *host.Host) func() bool {
 func (d *daemon) serveHTTP() *http.Server {
 	l := d.web.Listener
 	if d.keys != nil {
-		l = tls.NewListener(l, &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return d.keys.ClientTLS(), nil }})
+		l = tls.NewListener(l, &tls.Config{GetConfigForClient: d.keys.WebTLS})
 	}
 	s := &http.Server{
 		Handler:           http.NewCrossOriginProtection().Handler(http.HandlerFunc(d.guard)),

@@ -9,12 +9,16 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"net"
+	"slices"
 	"time"
 )
 
 // serverName is in every node's certificate. Nodes and Waypoint's own tools
 // check for it, so they work at any address.
 const serverName = "waypoint"
+
+// peerName is the name that a node asks for when it calls another.
+const peerName = "peer.waypoint.invalid"
 
 // A node's certificate is used for renewEvery, and is valid for clockSlack before
 // and after that, since its clock or a client's may be wrong. That makes seven days.
@@ -87,27 +91,33 @@ func leafTemplate(hosts []string) *x509.Certificate {
 	return leaf
 }
 
-// peerConfig is for either end of a connection between nodes, and checks all but the
-// other's dates. Replication must not depend on wall clocks, and dates would protect
-// nothing: a node's key exists only in its memory, beside the authorities' own.
+// peerConfig is for either end of a connection between nodes. Replication must not depend on
+// wall clocks, so a node shows no key that could expire: it proves that it holds an authority's
+// own, which ends by rotation. Any other certificate is held to its dates.
 func peerConfig(own tls.Certificate, authorities [3]authority) *tls.Config {
 	roots := x509.NewCertPool()
 	for _, ca := range authorities {
-		root := *ca.Certificate
-		root.NotBefore, root.NotAfter = time.Time{}, time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)
-		roots.AddCert(&root)
+		roots.AddCert(ca.Certificate)
 	}
-	own.Certificate = own.Certificate[:1]
 	config := serverConfig(own)
-	config.MinVersion, config.ServerName = tls.VersionTLS13, serverName
+	config.MinVersion, config.ServerName = tls.VersionTLS13, peerName
 	// Both ends then have a certificate to give VerifyConnection, which replaces the usual check.
 	config.ClientAuth, config.InsecureSkipVerify = tls.RequireAnyClientCert, true
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		leaf := state.PeerCertificates[0]
-		_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName, CurrentTime: leaf.NotAfter})
+		if slices.ContainsFunc(authorities[:], func(ca authority) bool { return ca.key.PublicKey.Equal(leaf.PublicKey) }) {
+			return nil
+		}
+		_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName})
 		return err
 	}
 	return config
+}
+
+// identity is what a node shows to its peers. TLS 1.3 pads what it signs, so no handshake
+// can be made to sign a certificate.
+func (ca authority) identity() tls.Certificate {
+	return tls.Certificate{Certificate: [][]byte{ca.Raw}, PrivateKey: ca.key}
 }
 
 // serverConfig sends full-size records from the start, which cost least. It resumes

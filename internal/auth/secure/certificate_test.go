@@ -61,13 +61,35 @@ func TestPeersCheckKeysButNotClocks(t *testing.T) {
 		ring, stranger := newRing(t), newRing(t).PeerTLS()
 		own := ring.PeerTLS()
 		authorities := testutil.Must(new(testutil.Must(readKeys(ring.dir))).authorities())
+		web := &tls.Config{GetConfigForClient: ring.WebTLS}
 		for _, years := range []int{-30, 0, 40} {
-			other := peerConfig(testutil.Must(issue(authorities, nil, time.Now().AddDate(years, 0, 0))), authorities)
+			then := time.Now().AddDate(years, 0, 0)
+			other := testutil.Must(Open(ring.dir, nil, slog.New(slog.DiscardHandler))).PeerTLS()
+			other.Time = func() time.Time { return then }
 			_, dialling := shake(other, own)
 			_, dialled := shake(own, other)
-			if err := errors.Join(dialling, dialled); err != nil {
+			_, asking := shake(other, web)
+			if err := errors.Join(dialling, dialled, asking); err != nil {
 				t.Errorf("with a clock %d years off: %v", years, err)
 			}
+		}
+		// A certificate for clients may outlive its node, in a core dump say.
+		for _, days := range []int{-5, 4} {
+			outdated := peerConfig(testutil.Must(issue(authorities, nil, time.Now().AddDate(0, 0, days))), authorities)
+			_, dialling := shake(outdated, own)
+			if _, dialled := shake(own, outdated); dialling == nil || dialled == nil {
+				t.Errorf("a certificate that was issued %d days from now was taken for a peer's: %v, %v", days, dialling, dialled)
+			}
+		}
+		// The authority's certificate is public, and proves nothing without its key.
+		forged := peerConfig(authority{authorities[current].Certificate, authorities[next].key}.identity(), authorities)
+		if _, err := shake(forged, own); err == nil {
+			t.Error("a caller with ca.pem alone was taken for a peer")
+		}
+		time.Sleep(40 * 365 * 24 * time.Hour)
+		_, dialling := shake(ring.PeerTLS(), own)
+		if _, asking := shake(own, web); dialling != nil || asking != nil {
+			t.Errorf("with a node whose clock was 40 years behind: %v, %v", dialling, asking)
 		}
 		stranger.VerifyConnection = nil // so that the refusal is ours
 		anonymous := stranger.Clone()

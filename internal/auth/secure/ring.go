@@ -106,7 +106,7 @@ func load(text []byte, hosts []string) (*loaded, error) {
 	for _, g := range k.Generations {
 		l.admin = l.admin.With(g.AdminPassword)
 	}
-	l.client, l.peer = serverConfig(own), peerConfig(own, authorities)
+	l.client, l.peer = serverConfig(own), peerConfig(authorities[current].identity(), authorities)
 	l.asker = withPassword{&http.Transport{TLSClientConfig: l.peer.Clone(), DisableKeepAlives: true}, k.Generations[current].ClientPassword}
 	return &l, nil
 }
@@ -117,6 +117,14 @@ func (r *Ring) PeerTLS() *tls.Config { return r.current().peer }
 
 // ClientTLS returns the settings for serving a client.
 func (r *Ring) ClientTLS() *tls.Config { return r.current().client }
+
+// WebTLS returns the settings for serving HTTP, which nodes call as well as clients.
+func (r *Ring) WebTLS(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if hello.ServerName == peerName {
+		return r.PeerTLS(), nil
+	}
+	return r.ClientTLS(), nil
+}
 
 // RoundTrip sends an HTTP request to another node, as a client.
 func (r *Ring) RoundTrip(request *http.Request) (*http.Response, error) {
