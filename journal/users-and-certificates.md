@@ -26,9 +26,27 @@ Checking keys where requests are made would have meant several places, since loc
 
 ## Certificates
 
-The first plan was to shorten the dates and no more. But the cluster is built to outlast wrong wall clocks, and a node a week off would then have lost every link. Peers therefore check the signature and not the dates. That gives nothing away, since a node's key is only in its memory, next to the authorities' keys. Clients do check, and have 3 days of slack each way. Renewal is at the next use by the wall clock, so it also follows a suspension or a step.
+The first plan was to shorten the dates and no more. But the cluster is built to outlast wrong wall clocks, and a node a week off would then have lost every link. Peers therefore rely on no dates; see [below](#peers-took-expired-certificates). Clients do check, and have 3 days of slack each way. Renewal is at the next use by the wall clock, so it also follows a suspension or a step.
 
 Putting the current authority first fixes `keytool` only until a rotation: the nodes then present an authority that Java dropped, and "copy in any order" is false for it. So nodes also send the current authority cross-signed by the other two. With OpenJDK 17, a store of any one of the three works, as does the `ca.pem` of 4eca8de as it is, and a fourth authority is refused. Go refuses the cross-signed path under an authority of 4eca8de, whose path length is 0, but it reads the whole file and has the direct one. New authorities allow 1.
+
+## Peers took expired certificates
+
+The project's own records admitted it. A node showed peers the same certificate as clients, and they checked all but its dates. So that key, if it leaked without the authorities', was a peer's until three rotations had passed.
+
+| option | why not |
+| --- | --- |
+| check the dates by the wall clock | A node that is a week off loses every link. |
+| check them by cluster time | A node needs its links to learn that. |
+| **peers show the authority's own certificate** | Chosen. |
+
+Every node has the authority's key already, and that ends by rotation. Any other certificate is now held to its dates. Nodes also ask each other's HTTP addresses, where they name themselves in the handshake to be shown the same. `TestPeersCheckKeysButNotClocks` has both halves. It costs nothing, but a node of an earlier release whose clock is over three days off is refused in the handshake, and not told of its version.
+
+## Connections outlived their passwords
+
+Also from the records. Open connections followed their user's grants by its ID, and the default user's were not followed at all. A connection now keeps its password's hash, and is closed within 2 s once the keys have that no more. The ID needs no check of its own, since passwords are derived from it. `TestAConnectionEndsWithItsPassword` shows it. `TestChangesReachOpenConnections` demanded the old behaviour, and now demands the new. The cost is that an application which never rereads its password stops at the second rotation, and not at its next reconnection.
+
+Links between nodes still outlive their authority. Closing them would break every link of the cluster within a second or two, so `waypoint restart` remains the last step after a leak of `node-keys.json`.
 
 ## What each command needs
 

@@ -94,28 +94,36 @@ func (c *pipeline) authenticated() bool { return c.user.Load() != nil }
 // logOut leaves the connection as a new one is.
 func (c *conn) logOut() {
 	if c.server.cfg.Users == nil {
-		c.user.Store(access.Default)
+		c.become(access.Default, nil)
 	} else {
-		c.user.Store(nil)
+		c.become(nil, nil)
 	}
+}
+
+func (c *conn) become(user *access.User, login *access.Login) {
+	c.loginMu.Lock()
+	defer c.loginMu.Unlock()
+	c.user.Store(user)
+	c.login.Store(login)
 }
 
 func (c *conn) logIn(name, password []byte) error {
 	var user *access.User
+	login := access.NewLogin(string(name), password)
 	if users := c.server.cfg.Users; users != nil {
-		user = users().LogIn(string(name), password)
+		user = users().Renew(login)
 	} else if string(name) == access.Default.Name {
 		user = access.Default
 	}
 	if user == nil {
 		return errWrongPassword
 	}
-	c.user.Store(user)
+	c.become(user, login)
 	return nil
 }
 
 // followUsers gives open connections their users' present grants, and closes those
-// of a user that is gone. It is apart from watch because Users may read a file.
+// whose user or password is gone. It is apart from watch because Users may read a file.
 func (s *Server) followUsers() {
 	for tick := time.Tick(watchEvery); ; {
 		select {
@@ -124,19 +132,31 @@ func (s *Server) followUsers() {
 			return
 		}
 		// A connection may log in by newer keys than the ones read here, so who it is must be noted first.
-		loggedIn := map[*conn]*access.User{}
+		loggedIn := map[*conn]*access.Login{}
 		s.each(func(c *conn) {
-			if user := c.user.Load(); user != nil && user != access.Default {
-				loggedIn[c] = user
+			if login := c.login.Load(); login != nil {
+				loggedIn[c] = login
 			}
 		})
 		users := s.cfg.Users()
-		for c, earlier := range loggedIn {
-			if now := users.Renew(earlier); now != nil {
-				c.user.CompareAndSwap(earlier, now)
-			} else if c.user.Load() == earlier {
+		for c, login := range loggedIn {
+			if !c.renew(login, users) {
 				c.sock.Abort()
 			}
 		}
 	}
+}
+
+// renew reports false if the connection still rests on a login that is good no more.
+func (c *conn) renew(login *access.Login, users access.Users) bool {
+	c.loginMu.Lock()
+	defer c.loginMu.Unlock()
+	if c.login.Load() != login {
+		return true
+	}
+	user := users.Renew(login)
+	if user != nil {
+		c.user.Store(user)
+	}
+	return user != nil
 }

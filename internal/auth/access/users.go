@@ -12,8 +12,10 @@ type Passwords [][sha256.Size]byte
 func (p Passwords) With(password string) Passwords { return append(p, sha256.Sum256([]byte(password))) }
 
 // Has takes the same time whichever matches, or if none does.
-func (p Passwords) Has(password []byte) bool {
-	hash, matches := sha256.Sum256(password), 0
+func (p Passwords) Has(password []byte) bool { return p.hasHash(sha256.Sum256(password)) }
+
+func (p Passwords) hasHash(hash [sha256.Size]byte) bool {
+	matches := 0
 	for _, h := range p {
 		matches |= subtle.ConstantTimeCompare(h[:], hash[:])
 	}
@@ -31,17 +33,23 @@ type Users map[string]Account
 
 // LogIn returns the named user, or nil if the password is not one of its own.
 func (u Users) LogIn(name string, password []byte) *User {
-	if account := u[name]; account.Passwords.Has(password) {
-		return account.User
-	}
-	return nil
+	return u.Renew(NewLogin(name, password))
 }
 
-// Renew returns the present grants of a user that logged in earlier, or nil if
-// it has been removed.
-func (u Users) Renew(earlier *User) *User {
-	if now := u[earlier.Name].User; now != nil && now.ID == earlier.ID {
-		return now
+// Login is how a connection came in.
+type Login struct {
+	name     string
+	password [sha256.Size]byte
+}
+
+// NewLogin keeps only the password's hash.
+func NewLogin(name string, password []byte) *Login { return &Login{name, sha256.Sum256(password)} }
+
+// Renew returns the present grants of an earlier login, or nil if its password is good no
+// more. That is also so if its user was removed, even if the name has been set again.
+func (u Users) Renew(earlier *Login) *User {
+	if account := u[earlier.name]; account.Passwords.hasHash(earlier.password) {
+		return account.User
 	}
 	return nil
 }
