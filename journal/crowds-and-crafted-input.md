@@ -40,7 +40,19 @@ So now the goroutine that ticks reads the local links itself while the node is c
 
 ## Keys with alike hashes panicked every replica
 
-XXH64 can be run backwards, and about 500,000 keys that share 20 bits outgrow the largest block. A seed would have to be a secret of the whole cluster, since tokens and scan cursors depend on the hash. So a seat refuses a new key once 8,192 settled ones share those bits. At first unsettled writes were not counted, so half a million held back by a partition could still cause the panic. They are now, by the top 16 bits, but only while a seat has over 8,192 unsettled entries, so ordinary writes pay one comparison. Counting entries would have let a hot key shut out its neighbours, and counting chains would have missed keys with one whole hash, so an entry counts if its key is not that of its chain's top. Entries that no peer has acknowledged yet are still not counted, and only their 8 MiB limit bounds them.
+XXH64 can be run backwards, and about 500,000 keys that share 20 bits outgrow the largest block. A seed would have to be a secret of the whole cluster, since tokens and scan cursors depend on the hash. So a seat refuses a new key once 8,192 settled ones share those bits. At first unsettled writes were not counted, so half a million held back by a partition could still cause the panic. They are now, by the top 16 bits, but only while a seat has over 8,192 unsettled entries, so ordinary writes pay one comparison. Counting entries would have let a hot key shut out its neighbours, and counting chains would have missed keys with one whole hash, so an entry counts if its key is not that of its chain's top. Entries that no peer has acknowledged yet are not counted, and only their 8 MiB limit at each replica of each region bounds them. So the panic itself has gone: a block that is too large for any class gets a mapping of its own (`TestASegmentOutgrowsTheLargestClass`).
+
+The refusal then shut out other users: an independent test of the known issues, by a model, stored 8,300 keys under `guest:`, and `fare:LH400` got `ERR` for good. A crafted key can have the whole hash of its victim, so nothing but their text tells them apart.
+
+| option | why not |
+| --- | --- |
+| a secret seed | Tokens hold tags of the hash, and cursors pass between replicas. It would be needed before a replay, and old clusters would have to agree on one. |
+| no limit, and a map for the overflow | A cursor cannot point between keys of one tag, so one step of a scan or a copy would have no bound. |
+| a quota that grows as a key shares less with the crowd | Writes that are under way overshoot any step between the quotas. |
+| a quota for the text up to the first colon | Tenants under `tenant:` would share one. |
+| **a quota for each stem, at the longest length that has at most 64 kinds** | Chosen. |
+
+A writer cannot vary its grant's prefix, so the length never falls below that of its shortest grant, up to 64 bytes. Keys that differ from its own by then are taken (`TestACrowdShutsOutOnlyItsOwnKind`). A crowd can now grow by 32,768 more, and only writes into it pay for the counting. **Still open:** a writer can shut out keys under its own prefixes, which matters where an application's users choose keys. And over 16,384 unsettled writes with alike hashes shut out any such key until they settle.
 
 The index of unsettled entries took its slot from the hash's low bits, which crafted keys could also share. It never leaves the process, so it has a secret multiplier.
 

@@ -38,9 +38,13 @@ type segment struct {
 // segmentHeader starts a segment's block. Lookups do not read it.
 type segmentHeader struct {
 	owner slab.OwnerID
+	mark  uint16
 	first tag // the lowest tag that belongs here
 	used  int
 }
+
+// segmentMark lies where a record has the length of its key, and is longer than any.
+const segmentMark = 1<<16 - 1
 
 // end returns the lowest tag of the next segment.
 func (s segment) end() tag { return s.first + endTag>>s.depth }

@@ -1,7 +1,7 @@
 """The hash of keys has no secret, and can be run backwards.
 
-One writer stores 8,300 keys under "guest:" whose hashes begin like that of "fare:LH400". From then on nobody can
-write that key. CONTROL=1 stores as many keys with ordinary hashes.
+One writer stores 8,300 keys whose hashes begin like that of another key under the same prefix. From then on nobody
+can write that key, though keys under other prefixes are safe. CONTROL=1 stores as many keys with ordinary hashes.
 """
 
 import random
@@ -13,7 +13,7 @@ import wp
 MASK = 2**64 - 1
 P1, P2, P3, P4, P5 = 0x9E3779B185EBCA87, 0xC2B2AE3D27D4EB4F, 0x165667B19E3779F9, 0x85EBCA77C2B2AE63, 0x27D4EB2F165667C5
 I1, I2, I3 = (pow(p, -1, 2**64) for p in (P1, P2, P3))
-VICTIM, VICTIMS_HASH = "fare:LH400", 0x6D62E6AD5FEC5B57
+PREFIX, VICTIMS_HASH = b"guest:{0000001}:", 0x6D62E6AD5FEC5B57
 
 
 def rotate(x: int, n: int) -> int:
@@ -35,11 +35,9 @@ def key_with(prefix: bytes, wanted: int) -> bytes:
 
 with wp.dev(1, "--", "--memory-limit=256MiB") as cluster:
     conn = wp.Conn(cluster.addrs()[0])
-    near = conn.do("CLUSTER", "KEYSLOT", VICTIM) // 64
-    prefix = next(p for i in range(10**6) if conn.do("CLUSTER", "KEYSLOT", p := f"guest:{{{i:07}}}:") // 64 == near)
     for _ in range(83):
         hashes = [random.getrandbits(64) if wp.CONTROL else VICTIMS_HASH ^ random.getrandbits(44) for _ in range(100)]
-        conn.insist([("SET", key_with(prefix.encode(), h), "x") for h in hashes])
+        conn.insist([("SET", key_with(PREFIX, h), "x") for h in hashes])
     time.sleep(3)
-    reply = conn.patiently("SET", VICTIM, 455)
-wp.verdict(reply == "OK", f"SET {VICTIM} gets OK", reply)
+    reply = conn.patiently("SET", key_with(PREFIX, VICTIMS_HASH), 455)
+wp.verdict(reply == "OK", "the other key's SET gets OK", reply)
