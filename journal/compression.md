@@ -75,7 +75,21 @@ Any node may train. Its turns are drawn further apart the more nodes there are, 
 
 The trainer is our own: it keeps the runs of 8 bytes that five keys share. It beats the library's (the table above), takes 30 ms in short steps against 80 ms in one, gives the simulator the same result every time, and leaves out what is particular to one key. Runs of 5 or 6 bytes were no better, and a dictionary three times the size gained 3%.
 
-A dictionary still has fragments of values. So each set of regions that a scope names has its own, trained only there, and replies to other regions are sent expanded. A write from outside the scope gets the common dictionary.
+Each set of regions that a scope names has its own, trained only there, and replies to other regions are sent expanded. A write from outside the scope gets no dictionary.
+
+## Dictionaries kept deleted text
+
+An independent test of the known issues, by a model, put one name and passport number in a tenth of 20,000 bookings, deleted those, and found both on rebuilt disks. Five keys had shared them, and any one value keeps its dictionary alive.
+
+| option | why not |
+| --- | --- |
+| more keys than five | One person's bookings may be all of a sample. |
+| retire dictionaries, and pack their values again | The text stays until then, and every replica would rewrite all that it has. |
+| **train on labels alone** | Chosen: the names of JSON's fields and XML's tags and attributes, found by a pattern that needs no whole document. |
+
+A released dictionary still expands its values but packs no new one, so it leaves the journals with the last of them. The stored form is the same; a mark replaces the zeros that began the text. The tests are in `pack/labels_test.go`.
+
+**It costs memory and bandwidth.** Fares of 1.5 KB keep 0.41 of their size, up from 0.30, and those of 330 B 0.47, up from 0.37. Formats with no such labels gain only by the code and their own repeats. The figures elsewhere in this entry are from before. Data that is used as a field's name, and looks like one, can still get in.
 
 ## Hot and incompressible values
 

@@ -34,7 +34,14 @@ func (w *world) valueOf(wr *write) []byte {
 
 func appendFields(value []byte, form, number int) []byte {
 	for field := range 8 {
-		value = fmt.Appendf(value, ` "field_%x":%d,`, uint32(form*8+field+1)*0x9e3779b1, number*(field+3)%997)
+		// A name with many digits would pass for data, which no dictionary takes.
+		name := fmt.Appendf(nil, "%x", uint32(form*8+field+1)*0x9e3779b1)
+		for i, c := range name {
+			if c <= '9' {
+				name[i] = c - '0' + 'g'
+			}
+		}
+		value = fmt.Appendf(value, ` "field_%s":%d,`, name, number*(field+3)%997)
 	}
 	return value
 }

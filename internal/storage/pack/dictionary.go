@@ -26,6 +26,8 @@ type dictionary struct {
 	text    *s2.Dict
 	code    *huff0.Scratch
 	decoder *huff0.Decoder
+	// labelsOnly says that it may pack new values.
+	labelsOnly bool
 }
 
 var noDictionary = &dictionary{}
@@ -40,11 +42,14 @@ func newDictionary(content []byte) *dictionary {
 	if err != nil || len(text) < s2.MinDictSize {
 		return nil
 	}
-	return &dictionary{id: max(DictionaryOf(sum[:]), 1), content: content, text: s2.MakeDict(text, nil), code: code, decoder: code.Decoder()}
+	return &dictionary{
+		id: max(DictionaryOf(sum[:]), 1), content: content, text: s2.MakeDict(text, nil), code: code, decoder: code.Decoder(),
+		labelsOnly: bytes.HasPrefix(text, labelsOnly),
+	}
 }
 
 func (d *dictionary) suits(audience Audience) bool {
-	return d.id == 0 || d.content[0] == 0 || Audience(d.content[0]) == audience
+	return d.id == 0 || Audience(d.content[0]) == audience
 }
 
 type dictionaries struct {

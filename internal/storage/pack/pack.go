@@ -42,7 +42,7 @@ type Config struct {
 }
 
 // Audience is the caller's number for those who may hold a value. Zero is everyone. A dictionary
-// is trained on one audience's values, and packs no other's, unless it is everyone's.
+// is trained on one audience's values, and packs no other's.
 type Audience uint8
 
 // Packer packs and expands one node's values. It is safe for concurrent use.
@@ -71,7 +71,7 @@ func New(cfg Config) *Packer {
 
 // current returns the dictionary to pack with.
 func (p *Packer) current(audience Audience) *dictionary {
-	if t := cmp.Or(p.trainers[audience].Load(), p.trainers[0].Load()); t != nil {
+	if t := p.trainers[audience].Load(); t != nil {
 		return t.current.Load()
 	}
 	return noDictionary

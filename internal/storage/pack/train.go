@@ -42,8 +42,7 @@ const (
 	// known. So data that never settles cannot fill memory with them.
 	firstGain, gainStep = 100, 2
 
-	// A dictionary has only runs of gramBytes that occur under minKeys different keys. So it
-	// holds field names and common words, and nothing that is particular to a value.
+	// A dictionary has only runs of gramBytes of labels that occur under minKeys different keys.
 	gramBytes, minKeys = 8, 5
 	// maxTextBytes leaves room for the code.
 	maxTextBytes = MaxDictionaryBytes - 512
@@ -55,7 +54,7 @@ func (p *Packer) Sample(key uint64, value []byte, audience Audience, nodes int) 
 	t := p.trainers[audience].Load()
 	if t == nil {
 		t = &trainer{Packer: p, audience: audience}
-		t.current.Store(p.current(0))
+		t.current.Store(noDictionary)
 		t.drawTurn(nodes)
 		p.trainers[audience].CompareAndSwap(nil, t)
 	}
@@ -104,7 +103,7 @@ func (t *trainer) review(samples [][]byte, train bool) {
 	}
 	known, best := t.known.Load().inOrder, t.current.Load()
 	least, tried := best.packedBytes(trial), len(known)
-	known = slices.DeleteFunc(slices.Clone(known), func(d *dictionary) bool { return !d.suits(t.audience) })
+	known = slices.DeleteFunc(slices.Clone(known), func(d *dictionary) bool { return !d.suits(t.audience) || !d.labelsOnly })
 	for _, d := range known[max(len(known)-maxTried, 0):] {
 		if size := d.packedBytes(trial); size < least {
 			best, least = d, size
@@ -132,7 +131,7 @@ func (d *dictionary) packedBytes(values [][]byte) (total int) {
 // trainOn returns nil if no code would shorten the samples.
 func trainOn(samples [][]byte, audience Audience) *dictionary {
 	// Values with no run in common may still gain by the code.
-	text := append(make([]byte, s2.MinDictSize), commonRuns(samples)...)
+	text := slices.Concat(labelsOnly, commonRuns(samples))
 	blocks := make([]byte, 256)
 	for b := range blocks {
 		blocks[b] = byte(b) // so that every byte has a code
@@ -149,7 +148,7 @@ func trainOn(samples [][]byte, audience Audience) *dictionary {
 	return newDictionary(slices.Concat([]byte{byte(audience)}, code.OutTable, text))
 }
 
-// commonRuns returns the stretches of samples that are common to several, each about once.
+// commonRuns returns the stretches of samples' labels that are common to several, each about once.
 //
 // The library's trainer takes 80 ms without a pause, gives another result each time, and
 // does not promise to leave out what is particular to one value.
@@ -160,15 +159,19 @@ func commonRuns(samples [][]byte) (content []byte) {
 	}
 	grams := map[uint64]tally{}
 	gram := func(s []byte, at int) uint64 { return binary.LittleEndian.Uint64(s[at:]) }
-	for i, s := range samples {
-		for at := range len(s) - gramBytes + 1 {
-			if t := grams[gram(s, at)]; t.keys == 0 || int(t.lastSample) != i {
-				grams[gram(s, at)] = tally{keys: t.keys + 1, lastSample: uint16(i)}
+	var pieces [][]byte
+	for i, sample := range samples {
+		for _, s := range labels.FindAll(sample, -1) {
+			pieces = append(pieces, s)
+			for at := range len(s) - gramBytes + 1 {
+				if t := grams[gram(s, at)]; t.keys == 0 || int(t.lastSample) != i {
+					grams[gram(s, at)] = tally{keys: t.keys + 1, lastSample: uint16(i)}
+				}
 			}
 		}
 		runtime.Gosched()
 	}
-	for _, s := range samples {
+	for _, s := range pieces {
 		for end := 0; end+gramBytes <= len(s); end++ {
 			start, fresh := end, 0
 			for ; end+gramBytes <= len(s) && grams[gram(s, end)].keys >= minKeys; end++ {
@@ -185,7 +188,6 @@ func commonRuns(samples [][]byte) (content []byte) {
 				grams[gram(s, at)] = tally{keys: minKeys, taken: true}
 			}
 		}
-		runtime.Gosched()
 	}
 	return content
 }
