@@ -19,10 +19,24 @@
 
 Watching only for other sessions' writes is not enough: a pool with a queue makes the next caller's write in the opener's context.
 
+## Workers, and queues
+
+A forked worker's `send` and a thread's `postMessage` write to no socket, so their pools were not watched at all. They now follow the same table.
+
+While the opener runs, a callback whose query has only ever left from the queue cannot be refused beforehand: up to its cache call, it does just what the opener's own dialogue would. But it then answers another request, in the opener's context. That proves the channel shared, so later callbacks get `NOSESSION`. If the channel's callbacks have used the cache since that request began, and the opener lacks its tokens, its response is broken off.
+
+| option | verdict |
+| --- | --- |
+| Read with the past of every open request | Never stale, but one caller's bad token, or its region's cut, would fail everybody's calls. Not built. |
+| Take the settling of another request's promise for proof too | A semaphore or a pool that a sound callback releases does that, and a third request would fail. Not built. |
+| After the response, refuse only if other requests have overlapped | Such a program would pass its tests and fail under load. And a queue may hold the job of a request that ended earlier. Not built. |
+
 ## What is left
 
-Such a pool looks just like a request's own dialogue on its own socket. So after the response that still gets `NOSESSION`, unless it uses promises or `AsyncResource.bind`. And while the opener runs, a callback whose query has only ever left from the queue reads in the opener's session.
+- A pool with a queue looks just like a request's own dialogue on its own channel. So after the response a second exchange still gets `NOSESSION`, unless it uses promises or `AsyncResource.bind`.
+- While the opener runs, and no other request has written to the channel or been answered from it, a queued callback that only settles a promise reads in the opener's session.
+- A queue in the process, with no channel, runs a job in the context of the one before. That looks like a request that uses the cache and then answers a long poll, which is sound.
 
 ## Tests and cost
 
-"Work after the response keeps its session for ..." and "a pool's callback is refused while ..." show them. The middleware wraps `net.Socket.prototype.write`, since Node has no hook for a write that is done at once. Speed was not measured.
+"Work after the response keeps its session for ...", "a query that reaches a pool's ..." and "a pool's callback is refused while ..." show them. The middleware wraps a socket's `write`, a child's `send` and a port's `postMessage`, since Node has no hook for a write that is done at once. Speed was not measured.

@@ -8,8 +8,14 @@ What other middleware writes between the application's `end` and the real one is
 
 Breaking such a response off would have failed every login.
 
+## Streams
+
+If the response had begun before `end`, a browser still missed the save. Counting whatever happens inside `end` would break off every file that is sent behind a store with `touch`.
+
+So the middleware follows `request.session`, and compares it with what was loaded. If it has changed by the first write, it is saved then, and the stream waits for that. express-session sees it as saved, and does not repeat it. If it changes later, the save inside `end` is owed to the caller, and a browser's response is broken off. "A stream whose login changes ... does not miss the save" shows it, with express-session itself. It costs two or three more `JSON.stringify` of the data in each request.
+
 ## What is left
 
-If the response had begun before `end`, a caller without trailers still misses the save. Counting it would break off every file that is sent behind a store with `touch`. Such a handler must call `req.session.save` before it streams.
+Other middleware's writes inside the `end` of a stream cannot be told from a `touch`, and a caller without trailers misses them.
 
 The test is "a write that other middleware makes inside the end of a response is not missed". The one for work after a deferred `end` now flushes its header first, so that it still reaches the check at the end.

@@ -24,15 +24,14 @@ Work after the response is left alone. In Node.js that begins at the application
 | option | verdict |
 | --- | --- |
 | Refuse every call after the header | Ends an endless stream at its first read, and misses a call that is in flight. |
-| Promise a trailer in the header, and let the caller miss it | Fails every stream through a proxy that drops trailers, though most make no late call. |
+| Promise a trailer in the header, and let the caller miss it | Fails every stream through a proxy that drops trailers, though most make no late call. [Added later](a-trailer-that-was-dropped.md), with a memory that makes it fail once. |
 | Wait at the end until every region shows the session's past | Would fail nothing on a sound network. But no node knows another region's cut, so it needs the protocol. Not tried. |
 | **Break the response off at its end** | Chosen. An endless stream goes on as before. |
 
 ## What is left
 
 - A caller that acts on a part of a stream has only the header's token until the end.
-- A browser's event stream is not broken off, since an `EventSource` reconnects either way. Its reads, and in Go and Node.js its writes, reach no cookie. Nor do a WebSocket's.
-- A proxy without our middleware that passes `TE: trailers` on and then drops trailers still hides them. Only the body is sure to cross it, and that is the application's.
+- A browser's event stream is not broken off, since an `EventSource` reconnects either way. Its reads, and in Go and Node.js its writes, reach no cookie. Nor do a WebSocket's. No fix is possible that keeps them working: only a header sets a cookie, such a stream has no end to fail, and refusing its calls would end every feed that reads the cache.
 - A Python server cannot be made to reset a connection, so in HTTP/1.0 a stream without a length that is broken off looks whole.
 
 ## Tests

@@ -17,25 +17,32 @@ import (
 var ErrLateCall = errors.New("waypoint: the session moved on after the response had begun, and the caller takes no trailer; " +
 	"use the cache before the response begins, or in a Fork of the session")
 
-// finish ends the caller's wait for the body: with a trailer if the session has moved on
-// since the header, or else by breaking the response off.
+// finish ends the caller's wait for the body: with a trailer if it was promised one, or
+// else by breaking the response off if the session has moved on since the header.
 func (r *reply) finish() {
 	first := !r.finished
 	r.finished = true
 	live := r.w.Header()
-	if token := r.join(slices.Concat(live[headerKey], live[trailerKey])); token != r.sentToken {
+	// Without a trailer, the caller fails as it would if this proxy had no middleware.
+	dropped := r.relays && len(live[trailerKey]) == 0
+	token := r.join(slices.Concat(live[headerKey], live[trailerKey]))
+	if (token != r.sentToken || r.promised) && !dropped {
 		live[trailerKey] = []string{token}
-		if first && r.awaitsToken && !r.takesTrailer() && !samePast(token, r.sentToken) {
-			r.breakOff()
-			return
-		}
+	}
+	if first && r.awaitsToken && !r.promised && token != r.sentToken && !samePast(token, r.sentToken) {
+		r.breakOff()
+		return
+	}
+	if first && r.promised {
+		// Compression may have left net/http so little that it would still give a Content-Length.
+		_ = http.NewResponseController(r.w).Flush()
 	}
 	if first && r.lastByte != nil {
 		_, _ = r.w.Write(r.lastByte) // the caller notices if this fails
 	}
 }
 
-// takesTrailer goes by the TE header, which a proxy that drops trailers must not pass on.
+// takesTrailer goes by the TE header, which a proxy that drops trailers should not pass on.
 func (r *reply) takesTrailer() bool {
 	chunked := r.request.ProtoAtLeast(1, 1) && r.bytesLeft < 0
 	asked := strings.Contains(strings.ToLower(strings.Join(r.request.Header["Te"], ",")), "trailers")

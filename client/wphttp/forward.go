@@ -79,6 +79,9 @@ func guardForwarding(r *http.Request, session *client.Session, tokenless bool) (
 	guarded.Header = make(http.Header, len(r.Header)+1)
 	maps.Copy(guarded.Header, r.Header)
 	guarded.Header[headerKey] = g.values
+	if tokenless {
+		guarded.Header.Del("Te") // Firefox asks for trailers, but would not miss one that a proxy dropped
+	}
 	return guarded, cancel
 }
 

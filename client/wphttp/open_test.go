@@ -4,6 +4,7 @@ package wphttp_test
 
 import (
 	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"testing"
@@ -33,19 +34,9 @@ func relay(t *testing.T, w http.ResponseWriter, header http.Header, url string) 
 		return
 	}
 	defer response.Body.Close()
-	w.Header().Set(client.Header, response.Header.Get(client.Header))
+	maps.Copy(w.Header(), response.Header)
 	w.WriteHeader(response.StatusCode)
 	_, _ = io.Copy(w, response.Body)
-}
-
-func TestProxyThatAsksForTrailersAndDropsThem(t *testing.T) {
-	upstream := serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
-		answers["in a stream"].answer(w, func() { sessiontest.Write(r.Context(), t, 1) })
-	}))
-	proxy := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { relay(t, w, r.Header, upstream.URL) }))
-	session := client.NewSession()
-	_, err := read(client.WithSession(t.Context(), session), wphttp.Transport{}, proxy.URL)
-	expectFailure(t, err == nil && session.Export() == "new", "neither end can tell that the trailer was dropped")
 }
 
 func TestProxyThatCopiesTheHeaderBeforeItWrites(t *testing.T) {

@@ -23,7 +23,7 @@ func (w writer) FlushError() error {
 			return http.ErrNotSupported // so what is held stays held
 		}
 	}
-	w.release()
+	w.release(streaming)
 	if w.bytesLeft == 0 { // the handler ends its response early, and goes on with other work
 		w.finish()
 	}
@@ -35,7 +35,7 @@ func (w writer) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	if !ok {
 		return nil, nil, http.ErrNotSupported
 	}
-	w.release()
+	w.release(atEnd)
 	w.finish()
 	return hijacker.Hijack()
 }

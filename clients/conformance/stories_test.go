@@ -69,6 +69,7 @@ var stories = []struct {
 	{"bad input gets its error", badInput},
 	{"a callee's write comes back however it answers", calleesWritesComeBack},
 	{"a callee's late write comes back, or fails the call", lateCallOfACallee},
+	{"a trailer that a proxy drops fails the call, and no later one that is sound", droppedTrailer},
 	{"a proxy's name is sent back", senderComesBack},
 	{"a response without a token is noticed", droppedToken},
 	{"a resent write is the same write", resentWrite},

@@ -1,6 +1,7 @@
 // A response's token leaves with its header. If the session then moves on, the caller must get a trailer, or else must
 // not get the response's end.
 import { type IncomingMessage, ServerResponse } from "node:http";
+import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
 
 const WITHOUT_BODY = [101, 204, 304];
@@ -10,8 +11,27 @@ const LATE_CALL =
 
 interface Caller {
   browser: boolean;
-  /** Whether it sent "TE: trailers", which a proxy that drops them must not pass on. */
-  trailers: boolean;
+  /** Whether it was promised a trailer, and so fails if a proxy drops that. */
+  promised: boolean;
+}
+
+const lengthOf = (response: ServerResponse) => Number(response.getHeader("content-length") ?? NaN);
+
+const hasBody = (request: IncomingMessage, response: ServerResponse, status: number) =>
+  request.method !== "HEAD" && !WITHOUT_BODY.includes(status) && lengthOf(response) !== 0;
+
+/** Whether a trailer could follow the body of a response whose header is about to leave. */
+export const mayTakeTrailer = (request: IncomingMessage, response: ServerResponse, status: number): boolean =>
+  hasBody(request, response, status) && (request.httpVersionMajor > 1 || (request.httpVersion === "1.1" && Number.isNaN(lengthOf(response))));
+
+/** Breaks a response off, so that its caller cannot take it for whole, and warns. */
+export function fail(response: ServerResponse, error: Error): void {
+  if (response.destroyed) return;
+  process.emitWarning(error);
+  const { socket, req } = response;
+  // In HTTP/1.0, a connection that is closed ends the body. In HTTP/2, so does a stream that is closed without an error.
+  if (req?.httpVersion === "1.0" && socket?.remotePort && !("encrypted" in socket)) socket.resetAndDestroy();
+  response.destroy(response instanceof ServerResponse ? undefined : error);
 }
 
 type Write = (...args: unknown[]) => boolean;
@@ -19,24 +39,21 @@ type Write = (...args: unknown[]) => boolean;
 /** Watches the body of a response whose header has left with the session's token. */
 export class Ending {
   readonly #told: ReadonlySet<string>;
-  readonly #takesTrailer: boolean;
   #bytesLeft: number;
   /** The end of a body with a Content-Length, held so that the response can still be broken off. */
   #tail: Buffer | undefined;
 
   /** Returns nothing if the header is the whole response. */
   static of(request: IncomingMessage, response: ServerResponse, session: Session, caller: Caller): Ending | undefined {
-    const length = Number(response.getHeader("content-length") ?? NaN);
-    if (request.method === "HEAD" || WITHOUT_BODY.includes(response.statusCode) || length === 0) return undefined;
+    if (!hasBody(request, response, response.statusCode)) return undefined;
     // An EventSource reconnects however its stream ends, so it would not notice a failure.
     if (caller.browser && request.method === "GET" && String(response.getHeader("content-type")).startsWith("text/event-stream")) return undefined;
-    return new Ending(request, response, session, caller, length);
+    return new Ending(response, session, caller.promised);
   }
 
-  private constructor(private readonly request: IncomingMessage, private readonly response: ServerResponse, session: Session, caller: Caller, length: number) {
+  private constructor(private readonly response: ServerResponse, session: Session, private readonly promised: boolean) {
     this.#told = new Set(session.tokens());
-    this.#bytesLeft = length;
-    this.#takesTrailer = !caller.browser && caller.trailers && (response.chunkedEncoding || request.httpVersionMajor > 1);
+    this.#bytesLeft = lengthOf(response);
   }
 
   write(write: Write, args: unknown[]): boolean {
@@ -52,13 +69,8 @@ export class Ending {
 
   /** Comes just before the response's `end`. The caller is owed these tokens. */
   end(write: Write, owed: readonly string[]): void {
-    if (this.#takesTrailer || owed.every((token) => this.#told.has(token))) return this.#releaseTail(write);
-    if (this.response.destroyed) return;
-    process.emitWarning(LATE_CALL, { code: "LATEWRITE" });
-    const { socket } = this.response;
-    // In HTTP/1.0, a connection that is closed ends the body. In HTTP/2, so does a stream that is closed without an error.
-    if (this.request.httpVersion === "1.0" && socket?.remotePort && !("encrypted" in socket)) socket.resetAndDestroy();
-    this.response.destroy(this.response instanceof ServerResponse ? undefined : new Error(LATE_CALL));
+    if (this.promised || owed.every((token) => this.#told.has(token))) return this.#releaseTail(write);
+    fail(this.response, new WaypointError("LATEWRITE", LATE_CALL));
   }
 
   #releaseTail(write: Write): void {

@@ -1,10 +1,12 @@
 import { AsyncResource } from "node:async_hooks";
 import { type IncomingMessage, ServerResponse } from "node:http";
 import { Browser, MAX_HEADER_CHARS } from "./cookie.js";
-import { bytesOf, Ending, isChunk, onEnd } from "./ending.js";
+import { bytesOf, Ending, fail, isChunk, mayTakeTrailer, onEnd } from "./ending.js";
 import { WaypointError } from "./errors.js";
-import { nameOf, SENDER_HEADER } from "./outgoing.js";
-import { ambientSession, isOfRequest, noteAnswered, noteRequest, watchSockets } from "./scope.js";
+import { type Field, type Fields, isFields, pairsOf, valuesOf } from "./fields.js";
+import { Login } from "./login.js";
+import { nameOf, PROMISE_HEADER, SENDER_HEADER, watchRequests } from "./outgoing.js";
+import { ambientSession, isOfRequest, noteAnswered, noteRequest, wasServedInAnothersSession, watchLines } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
@@ -14,6 +16,8 @@ export interface MiddlewareOptions {
   /** False for a site that must set no cookies. A browser's request may then miss what its last one wrote. */
   cookies?: boolean;
 }
+
+const STRAY = "a callback from a shared connection used the cache in another request's session; use a promise, or AsyncResource.bind(callback)";
 
 /** A request has one session, however many layers of middleware it passes. */
 const sessions = new WeakMap<IncomingMessage, Session>();
@@ -29,7 +33,8 @@ const tokenless = new WeakSet<IncomingMessage>();
  * A request with a damaged token, or with none unless it is an entry point, gets 400 Bad Request.
  */
 export function middleware({ isEntryPoint, cookies = true }: MiddlewareOptions = {}) {
-  watchSockets();
+  watchLines();
+  watchRequests();
   return (request: IncomingMessage, response: ServerResponse, next: () => void): void => {
     const token = tokenless.has(request) ? undefined : request.headers[HEADER]?.toString();
     const session = sessions.get(request) ?? new Session();
@@ -71,21 +76,6 @@ function keepCurrent(request: IncomingMessage, session: Session): void {
   for (let i = rawHeaders.length - 2; i >= 0; i -= 2) if ([HEADER, SENDER_HEADER].includes(rawHeaders[i]!.toLowerCase())) rawHeaders.splice(i, 2);
   follow(rawHeaders, rawHeaders.push(SENDER_HEADER, sender, HEADER));
 }
-
-/** The forms in which Node takes headers: an object, a list of pairs, or a flat list. */
-type Fields = Readonly<Record<string, unknown>> | readonly unknown[];
-
-const isFields = (arg: unknown): arg is Fields => typeof arg === "object" && arg !== null;
-
-type Field = readonly [name: string, value: unknown];
-
-function pairsOf(fields: Fields): Field[] {
-  if (!Array.isArray(fields)) return Object.entries(fields);
-  const pairs: unknown[][] = Array.isArray(fields[0]) ? fields : fields.flatMap((name, i) => (i % 2 === 0 ? [[name, fields[i + 1]]] : []));
-  return pairs.map(([name, value]) => [String(name), value]);
-}
-
-const valuesOf = (value: unknown) => (value === undefined ? [] : [value].flat().map(String));
 
 /** Moves the tokens among the fields, as a proxy relays them, into the session, and returns the other fields. */
 function takeTokens(fields: Fields, session: Session): Field[] {
@@ -143,6 +133,16 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   let ended = false;
   let ending: Ending | undefined;
   let owed: string[] | undefined;
+  let owesSave = false;
+  /** Whether the header leaves with the body's end, and so covers everything. */
+  let whole = false;
+  let promised = false;
+  const login = new Login(request, response, session);
+  const failIfMisled = () => {
+    if (wasServedInAnothersSession(session)) fail(response, new WaypointError("NOSESSION", STRAY));
+    // A service's caller refuses such a token, but a browser would go on without it.
+    else if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged or dropped"));
+  };
   /** What other middleware writes between the application's `end` and the real one, while the header can still wait. */
   const putOff: Buffer[] = [];
 
@@ -161,9 +161,12 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     if (sender !== undefined) response.setHeader(SENDER_HEADER, sender);
     else response.removeHeader(SENDER_HEADER);
     const awaitsToken = browser ? setCookies(response, browser, session) : !tokenless.has(request);
+    promised = awaitsToken && !browser && !whole && /trailers/i.test(String(te)) && mayTakeTrailer(request, response, line[0] as number);
+    if (promised) response.setHeader(PROMISE_HEADER, "follows");
+    else response.removeHeader(PROMISE_HEADER);
     writeHead(...line);
     sentToken = token;
-    if (awaitsToken) ending = Ending.of(request, response, session, { browser: browser !== undefined, trailers: /trailers/i.test(String(te)) });
+    if (awaitsToken) ending = Ending.of(request, response, session, { browser: browser !== undefined, promised });
   };
 
   response.writeHead = (...args: unknown[]) => {
@@ -191,6 +194,7 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   for (const method of ["write", "end", "flushHeaders"] as const) {
     const send = response[method].bind(response) as (...args: unknown[]) => never;
     response[method] = (...args: unknown[]) => {
+      failIfMisled();
       // Such middleware may be saving to the cache, as express-session does.
       if (method === "write" && owed && !sending && isChunk(args[0])) {
         if (!held) response.writeHead(response.statusCode);
@@ -200,6 +204,7 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         return true as never;
       }
       sending = true;
+      whole ||= method === "end";
       try {
         if (held) sendHead(held);
       } catch (error) {
@@ -217,9 +222,9 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         if (ending) return ending.write(write, args) as never;
       } else if (method === "end") {
         const token = session.exportToCaller();
-        if (sentToken !== undefined && sentToken !== token) addTrailers({ ...trailers, [HEADER]: token });
+        if (promised || (sentToken !== undefined && sentToken !== token)) addTrailers({ ...trailers, [HEADER]: token });
         ended = true;
-        ending?.end(write, owed ?? session.tokens());
+        ending?.end(write, owed && !owesSave ? owed : session.tokens());
       }
       return send(...args);
     };
@@ -228,6 +233,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   const over = () => setImmediate(noteAnswered, session);
   response.once("close", () => response.headersSent && over());
   onEnd(response, () => {
+    failIfMisled();
+    owesSave ||= sentToken !== undefined && login.changed;
     owed ??= session.tokens();
     over();
   });

@@ -3,8 +3,10 @@
 // in a pool with a queue it does so in another's async context. So a request names its session in a header.
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
-import type { ClientRequest, IncomingMessage } from "node:http";
-import { HEADER, type Session } from "./session.js";
+import { ClientRequest, type IncomingMessage } from "node:http";
+import { WaypointError } from "./errors.js";
+import { type Field, pairsOf } from "./fields.js";
+import { copiesOf, DAMAGED, HEADER, type Session } from "./session.js";
 import { isWhole, SEPARATOR } from "./token.js";
 
 /**
@@ -12,6 +14,8 @@ import { isWhole, SEPARATOR } from "./token.js";
  * for this session, and is no cache's copy of another's.
  */
 export const SENDER_HEADER = "waypoint-sender";
+/** A response has this if its token will follow in a trailer, whether or not its session moves on. */
+export const PROMISE_HEADER = "waypoint-trailer";
 const SENDER = new RegExp(`${SENDER_HEADER}(?:,|: )([\\w-]+)`, "i");
 
 const names = new WeakMap<Session, string>();
@@ -40,33 +44,56 @@ interface Sent {
   session: Session;
   /** Those of the session's tokens that the request had. */
   tokens: string[];
+  host: string;
+  /** Whether the request may have asked for trailers. Otherwise a promise of one is in a cache's copy. */
+  asked: boolean;
+  promised?: boolean;
 }
 
 /** A proxy has no client to merge tokens, so without replacing them it would give a browser one more with each response. */
-function receive({ session, tokens }: Sent, fields: readonly unknown[]): void {
+function receive(from: Sent, fields: readonly unknown[]): void {
+  const { session, tokens } = from;
+  from.promised = valuesIn(fields, PROMISE_HEADER).length > 0;
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
   const replaces = session.inCookies && valuesIn(fields, SENDER_HEADER).includes(nameOf(session));
   const covered = replaces ? tokens.filter((token) => first.get(session)!.includes(token)) : [];
   if (isWhole(reply)) session.advance(covered, reply); // whoever gets the response reports a bad one
 }
 
+/** The hosts that a promised trailer has failed to come from. They are asked for no more, and so break a response off if they must. */
+const dropping = new Set<string>();
+
+function receiveTrailer({ session, host, asked, promised }: Sent, fields: readonly unknown[] | null): void {
+  const tokens = valuesIn(fields);
+  for (const token of tokens) session.relay(token);
+  if (tokens.length > 0 || !asked || !promised) return;
+  dropping.add(host);
+  session.relay(DAMAGED);
+  process.emitWarning(new WaypointError("NOTOKEN", `a proxy before ${host} passes TE on and drops trailers, so this session has missed a token and will fail`));
+}
+
 interface UndiciRequest {
+  origin: unknown;
   /** A flat list, or in undici 5 their text. */
-  headers: unknown;
+  headers: string | unknown[];
   addHeader(name: string, value: string): void;
 }
 
-const sent = new WeakMap<UndiciRequest, Sent>();
+const sent = new WeakMap<object, Sent>();
+
+const withoutTe = (fields: Field[]) => fields.filter(([name]) => name.toLowerCase() !== "te");
 
 subscribe("undici:request:create", (message) => {
   const { request } = message as { request: UndiciRequest };
-  const headers = String(request.headers);
+  const [headers, host] = [String(request.headers), String(request.origin)];
   const session = named.get(SENDER.exec(headers)?.[1] ?? "")?.deref();
   if (!session || !headers.toLowerCase().includes(HEADER)) return;
-  sent.set(request, { session, tokens: session.tokens() });
+  const asked = !dropping.has(host);
+  sent.set(request, { session, tokens: session.tokens(), host, asked });
   const missing = session.tokens().filter((token) => !headers.includes(token));
   if (missing.length > 0) request.addHeader(HEADER, missing.join("."));
-  if (!/(^|,|\n)te(,|: )/i.test(headers)) request.addHeader("te", "trailers");
+  if (!asked) request.headers = Array.isArray(request.headers) ? withoutTe(pairsOf(request.headers)).flat() : request.headers.replace(/^te: .*\r\n/im, "");
+  else if (!/(^|,|\n)te(,|: )/i.test(headers)) request.addHeader("te", "trailers");
 });
 
 subscribe("undici:request:headers", (message) => {
@@ -76,14 +103,41 @@ subscribe("undici:request:headers", (message) => {
 
 subscribe("undici:request:trailers", (message) => {
   const { request, trailers } = message as { request: UndiciRequest; trailers: unknown[] | null };
-  for (const token of valuesIn(trailers)) sent.get(request)?.session.relay(token);
+  if (sent.has(request)) receiveTrailer(sent.get(request)!, trailers);
 });
+
+/** Returns the fields with the current token, if they name a session. */
+function refreshed(request: ClientRequest, fields: Field[]): Field[] | undefined {
+  const session = named.get(String(copiesOf(SENDER_HEADER, fields)))?.deref();
+  if (!session) return undefined;
+  const given = copiesOf(HEADER, fields).flatMap((value) => value.split(SEPARATOR));
+  const tokens = given.length > 0 ? [...new Set([...given, ...session.tokens()])] : []; // a proxy may keep the token from a third party
+  const asked = !dropping.has(request.host);
+  sent.set(request, { session, tokens, host: request.host, asked });
+  const others = (asked ? fields : withoutTe(fields)).filter(([name]) => name.toLowerCase() !== HEADER);
+  return tokens.length > 0 ? [...others, [HEADER, tokens.join(".")]] : others;
+}
+
+let watching = false;
+
+/** Middleware calls this before its first request. node:http publishes a request only once that has left. */
+export function watchRequests(): void {
+  if (watching) return;
+  watching = true;
+  type Store = (this: ClientRequest, line: string, headers: unknown) => void;
+  const requests = ClientRequest.prototype as unknown as { _storeHeader: Store };
+  const store = requests._storeHeader;
+  requests._storeHeader = function (line, headers) {
+    const fields = Array.isArray(headers) ? pairsOf(headers) : this.getRawHeaderNames().map((name): Field => [name, this.getHeader(name)]);
+    store.call(this, line, refreshed(this, fields) ?? headers);
+  };
+}
 
 // Most proxies on node:http drop trailers.
 subscribe("http.client.response.finish", (message) => {
   const { request, response } = message as { request: ClientRequest; response: IncomingMessage };
-  const session = named.get(String(request.getHeader(SENDER_HEADER)))?.deref();
-  if (!session) return;
-  receive({ session, tokens: String(request.getHeader(HEADER)).split(".") }, response.rawHeaders);
-  response.once("end", () => valuesIn(response.rawTrailers).forEach((token) => session.relay(token)));
+  const from = sent.get(request);
+  if (!from) return;
+  receive(from, response.rawHeaders);
+  response.once("end", () => receiveTrailer(from, response.rawTrailers));
 });

@@ -3,9 +3,13 @@
 // A socket keeps the async context in which it was opened. So a pool that connected during one request calls every later
 // request back in that one's session. That session is withheld from all that the socket's events start, once another
 // request has written to the socket. A pool with a queue may write for others in the opener's context, so a socket that
-// has carried a second exchange is withheld too, once the opener's request is over.
+// has carried a second exchange is withheld too, once the opener's request is over. Until then its callbacks cannot be
+// told from the opener's own, but one that goes on to answer another request gives itself away, and that response fails.
+// The same goes for the channel to a child process or a worker thread.
 import { AsyncLocalStorage, createHook, executionAsyncResource } from "node:async_hooks";
+import { ChildProcess } from "node:child_process";
 import { Socket } from "node:net";
+import { MessagePort } from "node:worker_threads";
 import { WaypointError } from "./errors.js";
 import type { Session } from "./session.js";
 
@@ -14,29 +18,38 @@ interface Scope {
   session: Session;
 }
 
-/** A socket, or all the pipes of a child process. */
+/** A socket, a thread's port, or all the pipes of a child process. */
 interface Line {
   opener: Scope;
   /** Whether a request other than the opener's has written to it. */
   lent?: boolean;
   /** Whether it has had a write that may have been for somebody else. */
   reused?: boolean;
+  /** Whether it has had an event. */
+  heard?: boolean;
+  /** How many requests had begun when its callbacks last used the opener's session. */
+  usedAt?: number;
 }
 
-const SOCKETS = new Set(["TCPWRAP", "TLSWRAP", "PIPEWRAP"]);
+const SOCKETS = new Set(["TCPWRAP", "TLSWRAP", "PIPEWRAP", "MESSAGEPORT"]);
 const line = Symbol("line");
 const child = Symbol("child");
 const withheld = Symbol("withheld");
+const source = Symbol("source");
 
 interface Resource {
   [line]?: Line;
   /** The last one that was started in this resource's callbacks. */
   [child]?: Line;
   [withheld]?: Scope;
+  /** The reused line whose event led to this. */
+  [source]?: Line;
 }
 
 const scopes = new AsyncLocalStorage<Scope>();
-const ofRequests = new WeakSet<Session>();
+/** Requests' sessions, numbered as they began. */
+const ofRequests = new WeakMap<Session, number>();
+let requests = 0;
 const answered = new WeakSet<Session>();
 
 const here = (): Resource => executionAsyncResource();
@@ -46,46 +59,78 @@ function withheldHere(): Scope | undefined {
   return from && (from.lent || (from.reused && answered.has(from.opener.session))) ? from.opener : here()[withheld];
 }
 
+function sourceHere(): Line | undefined {
+  const from = here()[line]?.reused ? here()[line] : here()[source];
+  return from?.opener === scopes.getStore() ? from : undefined;
+}
+
 const descent = createHook({
+  before() {
+    const from = here()[line];
+    if (from) from.heard = true;
+  },
   init(_id, type, _trigger, resource: Resource) {
     resource[withheld] = withheldHere();
     const opener = scopes.getStore();
     if (!opener) return;
+    resource[source] = sourceHere();
     if (type === "PROCESSWRAP") here()[child] = { opener };
     if (SOCKETS.has(type)) resource[line] = type === "PIPEWRAP" && here()[child]?.opener === opener ? here()[child] : { opener };
   },
 });
 
-function noteWrite(socket: Socket & { _handle?: Resource | null }): void {
-  const [to, writer] = [socket._handle?.[line], ambientSession()];
+function noteWrite(to: Line | undefined, hasAnswered = to?.heard): void {
   if (!to) return;
+  const writer = ambientSession();
   const foreign = writer !== to.opener.session;
   to.lent ||= foreign && isOfRequest(writer);
-  to.reused ||= foreign || socket.bytesRead > 0 || here()[line] === to;
+  to.reused ||= foreign || hasAnswered || here()[line] === to;
+}
+
+/** Has each call of the method call `note` first. Node has no hook for a write that is done at once. */
+function watch<T extends object>(holder: T, name: keyof T, note: (self: T) => void): void {
+  const method = holder[name] as (...args: unknown[]) => unknown;
+  holder[name] = function (this: T, ...args: unknown[]) {
+    note(this);
+    return method.apply(this, args);
+  } as T[keyof T];
 }
 
 let watching = false;
 
 /** Middleware calls this before its first request. */
-export function watchSockets(): void {
+export function watchLines(): void {
   if (watching) return;
   watching = true;
   descent.enable();
-  // Node has no hook for a write that is done at once.
-  const write = Socket.prototype.write as (...args: unknown[]) => boolean;
-  Socket.prototype.write = function (this: Socket, ...args: unknown[]) {
-    noteWrite(this);
-    return write.apply(this, args);
+  watch(Socket.prototype, "write", (socket) => noteWrite((socket as { _handle?: Resource | null })._handle?.[line], socket.bytesRead > 0));
+  watch(MessagePort.prototype, "postMessage", (port) => noteWrite((port as Resource)[line]));
+  // `send` writes to no Socket. Each child gets its own as it is spawned.
+  const children = ChildProcess.prototype as unknown as { spawn(this: Partial<ChildProcess>, options: unknown): unknown };
+  const spawn = children.spawn;
+  children.spawn = function (options) {
+    const [result, pipes] = [spawn.call(this, options), here()[child]];
+    if (this.send && pipes?.opener === scopes.getStore()) watch(this, "send", () => noteWrite(pipes));
+    return result;
   };
 }
 
 /** Takes note that the session is a request's. */
-export const noteRequest = (session: Session): void => void ofRequests.add(session);
+export const noteRequest = (session: Session): void => void ofRequests.set(session, ++requests);
 
 export const isOfRequest = (session: Session | undefined): session is Session => session !== undefined && ofRequests.has(session);
 
 /** Takes note that the session's request is over. */
 export const noteAnswered = (session: Session): void => void answered.add(session);
+
+/** Comes as a request is answered. Returns whether this code may have used the cache for it, but without its past. */
+export function wasServedInAnothersSession(session: Session): boolean {
+  const from = sourceHere();
+  if (!from || from.opener.session === session) return false;
+  from.lent = true;
+  const had = from.opener.session.tokens();
+  return (from.usedAt ?? 0) >= ofRequests.get(session)! && session.tokens().some((token) => !had.includes(token));
+}
 
 export const runIn = <T>(session: Session, task: () => T): T => scopes.run({ session }, task);
 
@@ -98,5 +143,7 @@ export function currentSession(): Session {
   if (scope === withheldHere()) {
     throw new WaypointError("NOSESSION", "this callback comes from a connection that requests may share; use a promise, or AsyncResource.bind(callback)");
   }
+  const from = sourceHere();
+  if (from) from.usedAt = requests;
   return scope.session;
 }

@@ -1,14 +1,16 @@
 import { WaypointError } from "./errors.js";
+import type { Field } from "./fields.js";
 import { currentSession, runIn } from "./scope.js";
 import { BROKEN, NEW, SEPARATOR } from "./token.js";
 
 /** The name of the token in HTTP headers, baggage and queue messages. */
 export const HEADER = "waypoint-token";
 
+/** No server or service takes this token. @internal */
+export const DAMAGED = "damaged";
+
 /** A message's headers, as an object or as pairs. A value is a string, a Buffer or a list of them. */
 export type MessageHeaders = Readonly<Record<string, unknown>> | Iterable<readonly [string, unknown]>;
-
-type Field = readonly [string, unknown];
 
 /** @internal */
 export const fieldsOf = (headers: MessageHeaders): Field[] => (Symbol.iterator in headers ? [...(headers as Iterable<Field>)] : Object.entries(headers));
@@ -87,8 +89,13 @@ export class Session {
     try {
       this.merge(token);
     } catch {
-      this.#tokens.add("damaged");
+      this.#tokens.add(DAMAGED);
     }
+  }
+
+  /** Whether `relay` has had a damaged token. @internal */
+  get damaged(): boolean {
+    return this.#tokens.has(DAMAGED);
   }
 
   /** @internal */

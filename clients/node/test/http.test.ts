@@ -2,14 +2,16 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
-import { once } from "node:events";
+import { type EventEmitter, once } from "node:events";
 import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
+import { createRequire } from "node:module";
 import { connect, createServer, type AddressInfo, type Socket } from "node:net";
 import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { setImmediate as later } from "node:timers/promises";
+import { Worker } from "node:worker_threads";
 import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
 import { seal, unseal } from "../src/token.js";
 import { inSession, serve } from "./serve.js";
@@ -428,11 +430,39 @@ inSession("a handler whose caller has left keeps its session in its own connecti
   assert.equal(outcome, "ok");
 });
 
-test("node:http does not forward an earlier copy of the headers", { todo: "it publishes a request only once that has left" }, async (t) => {
-  const upstream = await serve(t, carry((_, response) => response.end(seen())));
-  const proxy = carry(async (request, response) => forward(upstream, { headers: await forwards["an earlier copy"]!(request) }, (reply) => reply.pipe(response)).end());
-  assert.equal(await (await callers.proxy!(await serve(t, proxy))).text(), "w1");
-});
+for (const asList of [false, true]) {
+  test(`node:http sends the current token with an earlier copy of the headers, as ${asList ? "a list" : "an object"}`, async (t) => {
+    const upstream = await serve(t, carry((_, response) => response.end(seen())));
+    const proxy = carry(async (request, response) => {
+      const copy = { host: "upstream", ...(await forwards["an earlier copy"]!(request)) };
+      forward(upstream, { headers: asList ? (Object.entries(copy).flat() as never) : copy }, (reply) => reply.pipe(response)).end();
+    });
+    assert.equal(await (await callers.proxy!(await serve(t, proxy))).text(), "w1");
+  });
+}
+
+for (const client of ["fetch", "node:http"]) {
+  test(`a browser's response fails if a proxy has dropped the trailer of a call by ${client}`, async (t) => {
+    const upstream = await serve(t, carry(async (request, response) => {
+      response.write("o");
+      if (request.url === "/late") await write("w1");
+      response.end("k");
+    }));
+    const proxy = await serve(t, ({ url, headers }, response) => forward(upstream + url, { headers }, (reply) => {
+      text(reply).then((body) => response.writeHead(200, reply.headers).end(body), () => response.destroy());
+    }).end());
+    const layer = middleware({ isEntryPoint: () => true });
+    const site = await serve(t, (request, response) => layer(request, response, () => {
+      const url = proxy.replace("127.0.0.1", "localhost") + request.url; // by a name that no other test's server has
+      const body = client === "fetch"
+        ? call(url).then((reply) => reply.text())
+        : once(forward(url, { headers: request.headers }).end(), "response").then(([reply]) => text(reply));
+      body.then((got) => response.end(got), () => response.end("failed"));
+    }));
+    const get = (path: string) => fetch(site + path).then((response) => response.text()).catch(() => "failed");
+    assert.deepEqual([await get("/late"), await get("/sound"), await get("/late")], ["failed", "ok", "failed"]);
+  });
+}
 
 /** Each calls back from what it opens itself. The address is of a server that echoes. */
 const ownCallbacks: Record<string, (port: number, done: () => void) => unknown> = {
@@ -491,20 +521,86 @@ for (const begun of [false, true]) {
   });
 }
 
-test("a queued query's callback does not run in its opener's session", { todo: "its write looks like the opener's own" }, async (t) => {
-  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
-  await once(database, "listening");
-  let query: ((callback: () => void) => void) | undefined;
-  t.after(() => database.close());
-  const url = await serve(t, carry((_, response) => {
-    if (query) return query(() => void outcomeOfWrite().then((outcome) => response.end(outcome === "ok" ? seen() : "own w1")));
-    const pooled = connect((database.address() as AddressInfo).port, "127.0.0.1");
-    t.after(() => (pooled.destroy(), response.end()));
-    query = AsyncResource.bind((callback: () => void) => void pooled.once("data", callback).write("query"));
-    response.flushHeaders();
-  }));
-  const opener = await callers.proxy!(url);
-  const got = await (await fetch(url, { headers: { [HEADER]: tokenOf("own") } })).text();
-  await opener.body!.cancel();
-  assert.equal(got, "own w1");
-});
+/** Each opens a channel to something that echoes. The port is a server's. */
+const channels: Record<string, (t: TestContext, port: number) => { ask(): void; answers: EventEmitter; event: string }> = {
+  socket: (t, port) => {
+    const socket = connect(port, "127.0.0.1");
+    t.after(() => socket.destroy());
+    return { ask: () => socket.write("query"), answers: socket, event: "data" };
+  },
+  "forked worker": (t) => {
+    const child = spawn(process.execPath, ["-e", "process.on('message', (job) => process.send(job))"], { stdio: ["ignore", "ignore", "ignore", "ipc"] });
+    t.after(() => child.kill());
+    return { ask: () => child.send("query"), answers: child, event: "message" };
+  },
+  "worker thread": (t) => {
+    const worker = new Worker("const { parentPort: port } = require('worker_threads'); port.on('message', (job) => port.postMessage(job))", { eval: true });
+    t.after(() => worker.terminate());
+    return { ask: () => worker.postMessage("query"), answers: worker, event: "message" };
+  },
+};
+
+for (const [what, open] of Object.entries(channels)) {
+  for (const how of ["directly", "from the queue", "from the queue, for a promise"]) {
+    const todo = how.includes("promise") && "it looks like the opener's own callback, which wakes another request";
+    test(`a query that reaches a pool's ${what} ${how} is not answered with its opener's past`, { todo }, async (t) => {
+      const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+      await once(database, "listening");
+      t.after(() => database.close());
+      const read = () => outcomeOfWrite().then((outcome) => (outcome === "ok" ? seen() : outcome));
+      let query: ((callback: () => void) => void) | undefined;
+      const url = await serve(t, carry(async (request, response) => {
+        if (request.url === "/opener") {
+          const { ask, answers, event } = open(t, (database.address() as AddressInfo).port);
+          const direct = (callback: () => void) => (answers.once(event, callback), ask());
+          query = how === "directly" ? direct : AsyncResource.bind(direct);
+          direct(() => response.flushHeaders());
+        } else if (request.url === "/sound") query!(() => response.end("ok"));
+        else if (todo) response.end(await new Promise<string>((resolve) => query!(() => void read().then(resolve))));
+        else query!(() => void read().then((got) => response.end(got)));
+      }));
+      const opener = await callers.proxy!(`${url}/opener`);
+      const get = (path: string) => fetch(url + path, { headers: { [HEADER]: tokenOf("own") } }).then((response) => response.text()).catch(() => "failed");
+      const got = [await get("/"), await get("/"), await get("/sound")];
+      await opener.body!.cancel();
+      assert.deepEqual(got, [how === "directly" ? "NOSESSION" : "failed", "NOSESSION", "ok"]);
+    });
+  }
+
+  test(`work after the response keeps its session for the answer of its own ${what}`, async (t) => {
+    const echo = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+    await once(echo, "listening");
+    t.after(() => echo.close());
+    const outcome = new Promise((resolve) => afterResponse(t, () => {
+      const { ask, answers, event } = open(t, (echo.address() as AddressInfo).port);
+      answers.once(event, () => resolve(outcomeOfWrite()));
+      ask();
+    }));
+    assert.equal(await outcome, "ok");
+  });
+}
+
+/** The copy that the tests of Redis clients have. */
+const expressSession = createRequire(new URL("../../../../test/compat/clients/", import.meta.url))("express-session");
+
+for (const [when, want] of Object.entries({ before: "ok saved", during: "failed", never: "ok" })) {
+  test(`a stream whose login changes ${when === "never" ? "nowhere" : `${when} it`} does not miss the save`, async (t) => {
+    const store = new expressSession.MemoryStore();
+    const set = store.set.bind(store);
+    store.set = (...args: unknown[]) => write("saved").then(() => set(...args));
+    const [layer, logins] = [middleware({ isEntryPoint: () => true }), expressSession({ store, secret: "s", resave: false, saveUninitialized: true })];
+    const url = await serve(t, (request, response) => layer(request, response, () => logins(request, response, async () => {
+      const { session } = request as unknown as { session: { user?: string } };
+      if (when === "before") session.user = "ada";
+      if (!response.write("o")) await once(response, "drain");
+      if (when === "during") session.user = "ada";
+      response.end("k");
+    })));
+    const got = await fetch(url).then(async (response) => {
+      const cookies = String(response.headers.getSetCookie());
+      assert.match(cookies, /connect\.sid/);
+      return (await response.text()) + (cookies.includes(tokenOf("saved")) ? " saved" : "");
+    }).catch(() => "failed");
+    assert.equal(got, want);
+  });
+}

@@ -1,9 +1,10 @@
 """The rules for tokens in HTTP, which the middleware and the transports share."""
 
-from collections.abc import Iterable, Iterator, MutableMapping
+from collections.abc import Iterable, Iterator, Mapping, MutableMapping
 from contextlib import contextmanager
 from fnmatch import fnmatchcase
 from typing import Any
+from urllib.parse import urlsplit
 from weakref import WeakKeyDictionary
 
 from . import _scope
@@ -21,6 +22,12 @@ gone stale. Every service refuses this one, and the transports replace it.
 
 SENDER_HEADER = "waypoint-sender"
 """It is sent back, so that a Node.js proxy knows the response for no cache's copy."""
+
+PROMISE_HEADER = "waypoint-trailer"
+"""A response has this if its token will follow in a trailer, whether or not its session moves on."""
+
+_dropping: set[str] = set()
+"""The hosts that one has failed to come from. Asked for none, they break a response off if they must."""
 
 _sent_with: WeakKeyDictionary[Session, str | None] = WeakKeyDictionary()
 
@@ -74,7 +81,7 @@ class Exchange:
         for name, value in headers:
             if name.lower() == HEADER:
                 self.session._relay(value)
-            elif name.lower() != SENDER_HEADER:
+            elif name.lower() not in (SENDER_HEADER, PROMISE_HEADER):
                 others.append((name, value))
         if self._sender:
             others.append((SENDER_HEADER, self._sender))
@@ -141,29 +148,47 @@ def is_event_stream(headers: Iterable[tuple[str, str]]) -> bool:
     return any(name.lower() == "content-type" and "text/event-stream" in value for name, value in headers)
 
 
-@contextmanager
-def carrying(session: Session, headers: MutableMapping[str, Any]) -> Iterator[None]:
-    """Joins the token to any that a request was given, while it is sent. It may be sent again in another session."""
-    given = headers.get(HEADER)
-    joined = session.fork()
-    if given not in (None, WITHHELD):
-        joined.merge(token_in({HEADER: given}))
-    headers[HEADER], headers["te"] = joined.export(), "trailers"
-    try:
-        yield
-    finally:
-        del headers[HEADER]
-        if given is not None:
-            headers[HEADER] = given
+class Call:
+    """A request to another service, and the tokens that come back."""
 
+    def __init__(self, session: Session, url: str) -> None:
+        self._session, self._host = session, urlsplit(url).netloc.rpartition("@")[2]
+        self._asked = self._host not in _dropping
+        self._owed = False  # a trailer was promised, and has yet to come
 
-def merge_response(session: Session, status: int, token: str | None) -> None:
-    """A successful response must have a token. Others may come from a proxy, and pass."""
-    if token is not None or 200 <= status < 300:
-        session.merge(token)
+    @contextmanager
+    def carrying(self, headers: MutableMapping[str, Any]) -> Iterator[None]:
+        """Joins the token to any that a request was given, while it is sent. Another session may send it again."""
+        given = headers.get(HEADER)
+        joined = self._session.fork()
+        if given not in (None, WITHHELD):
+            joined.merge(token_in({HEADER: given}))
+        headers[HEADER], headers["te"] = joined.export(), "trailers"
+        if not self._asked:
+            del headers["te"]
+        try:
+            yield
+        finally:
+            del headers[HEADER]
+            if given is not None:
+                headers[HEADER] = given
 
+    def take_header(self, status: int, headers: Mapping[str, str], chunked: bool) -> None:
+        """A successful response must have a token. Others may come from a proxy, and pass."""
+        if HEADER in headers or 200 <= status < 300:
+            self._session.merge(headers.get(HEADER))
+        self._owed = self._asked and PROMISE_HEADER in headers
+        if not chunked:
+            self.end()
 
-def merge_trailer(session: Session, line: bytes) -> None:
-    name, _, value = line.decode("latin-1").partition(":")
-    if name.lower() == HEADER:
-        session._relay(value.strip())
+    def take_trailer(self, line: bytes) -> None:
+        name, _, value = line.decode("latin-1").partition(":")
+        if name.lower() == HEADER:
+            self._session._relay(value.strip())
+            self._owed = False
+
+    def end(self) -> None:
+        """Comes once no more trailers can."""
+        if self._owed:
+            _dropping.add(self._host)
+            raise WaypointError("NOTOKEN", f"a proxy before {self._host} passed TE on, and dropped the trailer")

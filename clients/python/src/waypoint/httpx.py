@@ -11,11 +11,11 @@ from typing import Any
 
 import httpx
 
-from ._http import carrying, merge_response, merge_trailer
+from ._http import Call
 from ._io import finish
 from .client import AsyncClient, Client
 from .errors import WaypointError
-from .session import HEADER, Session
+from .session import Session
 
 
 class Transport(httpx.BaseTransport):
@@ -26,10 +26,11 @@ class Transport(httpx.BaseTransport):
         session = Session.current()
         finish(self._cache._commands.compact(session))
         request.extensions = {**request.extensions, "trace": _Tapper(request).trace}
-        with carrying(session, request.headers):
+        call = Call(session, str(request.url))
+        with call.carrying(request.headers):
             response = self._base.handle_request(request)
         try:
-            _receive(session, response)
+            _receive(call, response)
         except WaypointError:
             response.close()
             raise
@@ -48,10 +49,11 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         session = Session.current()
         await self._cache._commands.compact(session)
         request.extensions = {**request.extensions, "trace": _Tapper(request).async_trace}
-        with carrying(session, request.headers):
+        call = Call(session, str(request.url))
+        with call.carrying(request.headers):
             response = await self._base.handle_async_request(request)
         try:
-            _receive(session, response)
+            _receive(call, response)
         except WaypointError:
             await response.aclose()
             raise
@@ -62,13 +64,14 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         await self._base.aclose()
 
 
-def _receive(session: Session, response: httpx.Response) -> None:
+def _receive(call: Call, response: httpx.Response) -> None:
     if response.http_version == "HTTP/2":
         raise WaypointError("UNSUPPORTED", "httpx hides the trailers of HTTP/2, which may hold a token; use HTTP/1.1")
-    merge_response(session, response.status_code, response.headers.get(HEADER))
     tail = getattr(response.extensions.get("network_stream"), "waypoint_tail", None)
-    if tail and response.headers.get("transfer-encoding", "").lower() == "chunked":
-        response.stream = _TrailedBody(response.stream, tail, session)
+    chunked = response.headers.get("transfer-encoding", "").lower() == "chunked"
+    call.take_header(response.status_code, response.headers, bool(tail and chunked))
+    if tail and chunked:
+        response.stream = _TrailedBody(response.stream, tail, call)
 
 
 # httpx discards trailers. So each connection keeps the last bytes that it has read, where they are once a body ends.
@@ -117,8 +120,8 @@ class _Tapper:
 
 
 class _TrailedBody(httpx.SyncByteStream, httpx.AsyncByteStream):
-    def __init__(self, body: Any, tail: _Tail, session: Session) -> None:
-        self._body, self._tail, self._session = body, tail, session
+    def __init__(self, body: Any, tail: _Tail, call: Call) -> None:
+        self._body, self._tail, self._call = body, tail, call
 
     def __iter__(self) -> Iterator[bytes]:
         yield from self._body
@@ -138,4 +141,5 @@ class _TrailedBody(httpx.SyncByteStream, httpx.AsyncByteStream):
     def _merge(self) -> None:
         trailer = _TRAILER.search(self._tail.data)
         for line in trailer[1].splitlines() if trailer else ():
-            merge_trailer(self._session, line)
+            self._call.take_trailer(line)
+        self._call.end()

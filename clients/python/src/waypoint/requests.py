@@ -5,11 +5,11 @@ from typing import Any
 import requests
 from requests.adapters import HTTPAdapter
 
-from ._http import carrying, merge_response, merge_trailer
+from ._http import Call
 from ._io import finish
 from .client import Client
 from .errors import WaypointError
-from .session import HEADER, Session
+from .session import Session
 
 
 def session(cache: Client) -> requests.Session:
@@ -39,29 +39,32 @@ class Adapter(HTTPAdapter):
     def send(self, request: requests.PreparedRequest, *args: Any, **kwargs: Any) -> requests.Response:
         current = Session.current()
         finish(self._cache._commands.compact(current))
-        with carrying(current, request.headers):
+        call = Call(current, request.url or "")
+        with call.carrying(request.headers):
             response = super().send(request, *args, **kwargs)
+        underlying = response.raw._original_response
         try:
-            merge_response(current, response.status_code, response.headers.get(HEADER))
+            call.take_header(response.status_code, response.headers, underlying.chunked)
         except WaypointError:
             response.close()
             raise
         finish(self._cache._commands.compact_after_call(current, quick=True))
-        underlying = response.raw._original_response
         if underlying.chunked and underlying.fp:
-            underlying.fp = _TrailerReader(underlying.fp, current)
+            underlying.fp = _TrailerReader(underlying.fp, call)
         return response
 
 
 class _TrailerReader:
     """http.client and urllib3 discard trailers. In a chunked body they read only those and sizes by the line."""
 
-    def __init__(self, file: Any, session: Session) -> None:
-        self._file, self._session = file, session
+    def __init__(self, file: Any, call: Call) -> None:
+        self._file, self._call = file, call
 
     def readline(self, *args: int) -> bytes:
         line: bytes = self._file.readline(*args)
-        merge_trailer(self._session, line)
+        self._call.take_trailer(line)
+        if line == b"\r\n":
+            self._call.end()
         return line
 
     def __getattr__(self, name: str) -> Any:
