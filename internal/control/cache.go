@@ -25,7 +25,7 @@ type cache struct {
 	owner string
 	saved versions
 	// lock is the directory, once this process has taken it over.
-	lock atomic.Pointer[os.File]
+	lock atomic.Pointer[dirLock]
 }
 
 type cacheFile struct {

@@ -9,6 +9,9 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/boot"
 	"github.com/waypoint-cache/waypoint/internal/storage/durable"
 )
 
@@ -19,33 +22,53 @@ import (
 // ID there. The next one to get the lock reports that as its predecessor, which is
 // proof that the process and its voters have ended. A copy of the directory has a
 // lock of its own, so the ID counts only in the directory that it was written in.
+// So has a snapshot of the volume, whose directory looks the same. Until its process
+// has stopped in good order, the ID therefore counts only in that boot and on that device.
 
 // succeed locks the cache until release, and records this process. It returns the
-// last one that had the lock, if any.
+// last one that had the lock, if that is sure to have ended.
 func (c *cache) succeed(process string) (predecessor string, err error) {
-	lock, err := durable.LockDir(c.dir, 0o700)
+	dir, err := durable.LockDir(c.dir, 0o700)
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", c.dir, err)
 	}
-	c.lock.Store(lock)
-	here, err := durable.Identity(lock)
-	if err != nil {
-		return "", err
+	here, hereErr := durable.Identity(dir)
+	scope, err := lockScope(dir)
+	if err := errors.Join(hereErr, err); err != nil {
+		return "", errors.Join(err, dir.Close())
 	}
-	path := filepath.Join(c.dir, "process")
-	last, err := os.ReadFile(path)
+	held := &dirLock{dir: dir, record: process + "\n" + here}
+	c.lock.Store(held)
+	last, err := os.ReadFile(held.path())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
-	if id, where, _ := strings.Cut(string(last), "\n"); where == here {
+	if id, where, _ := strings.Cut(string(last), "\n"); where == here || where == here+scope {
 		predecessor = id
 	}
-	return predecessor, durable.WriteFile(path, []byte(process+"\n"+here), 0o600)
+	return predecessor, durable.WriteFile(held.path(), []byte(held.record+scope), 0o600)
+}
+
+// dirLock is a directory that this process has, and what it leaves there as it stops.
+type dirLock struct {
+	dir    *os.File
+	record string
+}
+
+func (l *dirLock) path() string { return filepath.Join(l.dir.Name(), "process") }
+
+// lockScope returns a line that names the kernel and the device on which dir is locked.
+func lockScope(dir *os.File) (string, error) {
+	var stat unix.Stat_t
+	id, err := boot.ID()
+	err = errors.Join(err, unix.Fstat(int(dir.Fd()), &stat))
+	return fmt.Sprintf("\n%d %d", id, stat.Dev), err
 }
 
 func (c *cache) release() {
-	if lock := c.lock.Swap(nil); lock != nil {
-		lock.Close()
+	if held := c.lock.Swap(nil); held != nil {
+		_ = durable.WriteFile(held.path(), []byte(held.record), 0o600) // at worst its successor waits
+		held.dir.Close()
 	}
 }
 
