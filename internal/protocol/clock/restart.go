@@ -48,6 +48,23 @@ func (c *Clock) mayStartCutOff() bool {
 	return c.journalled && measured != stamp.Never && !c.refuted(measured-c.mono)
 }
 
+// breakTie chooses between two wall clocks that disagree, and returns an offset that the
+// time is no later than. If the slow one is wrong, it would shorten the outage and so
+// lengthen every TTL. So with no evidence for either, the node waits for a third.
+func (c *Clock) breakTie(estimates []stamp.Time, lower, upper stamp.Time) (wall stamp.Time, stranded bool) {
+	earlier, later := min(estimates[0], estimates[1]), max(estimates[0], estimates[1])
+	switch {
+	case !c.journalled || c.byBootClock() != stamp.Never:
+		return lower, false
+	case later-earlier <= stamp.Second || c.refuted(earlier):
+		return upper, false
+	case c.trusted:
+		c.least = max(c.least, c.offset)
+		return lower, false
+	}
+	return lower, true
+}
+
 // SetBoot says which boot the node runs in. Start keeps it.
 func (c *Clock) SetBoot(b Boot) { c.boot = b }
 
