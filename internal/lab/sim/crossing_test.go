@@ -9,24 +9,21 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
-// The last node of the second region has no replica, and goes by the regional cut.
+// cutWithin is how long the regional cut of idle nodes may trail the network.
+const cutWithin = 3 * replica.IdleBeat
+
+// The last node of the second region has no replica.
 func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 	direct(t, Chaos, []int{3, 4, 3}, asItIs, func(w *world) {
 		east, west := w.regions[0], w.regions[1]
 		w.runFor(second)
-		arrivesWithin := func(m *machine) stamp.Time {
-			if m == west[3] {
-				return 3 * replica.IdleBeat
-			}
-			return replica.IdleBeat + 5*ms
-		}
 		hop := func(to *machine, within stamp.Time, want error) {
 			s := w.set(east[0], 0, newSession())
 			w.runFor(w.wan[0][1])
 			w.expectWithin(within, want, w.issue(node.Op{Kind: node.Set}, 1, to, s, nil))
 		}
 		for _, m := range west {
-			hop(m, arrivesWithin(m), nil)
+			hop(m, cutWithin, nil)
 		}
 		mend := w.isolateRegion(0)
 		for range 10 { // the third region's last news comes meanwhile
@@ -37,7 +34,7 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 		mend()
 		w.runFor(second)
 		for _, m := range west {
-			hop(m, arrivesWithin(m), nil)
+			hop(m, cutWithin, nil)
 		}
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -159,13 +158,12 @@ func TestHonestWritesAreNotHeld(t *testing.T) {
 	direct(t, Chaos, []int{6, 6}, func(p *plan) { p.shards = 2 }, func(w *world) {
 		w.awaitSpread(w.now + second)
 		var entry *machine
-		write := func(key int, s session) session {
-			return w.askWithin(5*ms, w.issue(node.Op{Kind: node.Set}, key, entry, s, nil))
-		}
+		write := func(key int, s session) { w.askWithin(5*ms, w.issue(node.Op{Kind: node.Set}, key, entry, s, nil)) }
 		for i := range 20 {
 			entry = pick(w.dice, w.regions[0]...)
 			moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
-			write(2, write(1, w.askWithin(readWithin, &call{m: entry, keys: []int{3}, session: moved})))
+			moved = w.askWithin(readWithin, &call{m: entry, keys: []int{3}, session: moved})
+			write(2, w.askWithin(cutWithin, w.issue(node.Op{Kind: node.Set}, 1, entry, moved, nil)))
 			entry = pick(w.dice, w.regions[0]...)
 			// This one stays in its region, and reads the other's write as soon as it shows.
 			read := &call{m: pick(w.dice, w.regions[0]...), keys: []int{0}, session: newSession()}
@@ -216,11 +214,7 @@ func TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived(t *testing.T) {
 				for i := range 40 {
 					moved := w.set(pick(w.dice, w.regions[1]...), 0, newSession())
 					wrote := w.issue(node.Op{Kind: node.Set}, 1+i%3, pick(w.dice, w.regions[0]...), moved, nil)
-					past := w.askWithin(promptly+replica.IdleBeat, wrote) // it waits for its past
-					// Once these are answered, every replica has its past.
-					for _, m := range w.regions[0] {
-						w.askWithin(readWithin, &call{m: m, keys: []int{0, 1}, session: past})
-					}
+					w.askWithin(promptly+cutWithin, wrote) // it waits for its past
 					read := &call{m: pick(w.dice, w.regions[0]...), keys: wrote.keys, session: newSession(), op: node.Op{Plain: true}}
 					if w.askWithin(5*ms, read); read.got[0] != wrote.write.number {
 						w.failf("%v missed w%d", read, wrote.write.number)

@@ -20,7 +20,7 @@ func (w *world) expectShows(limit stamp.Time, read, wrote *call) {
 	}
 }
 
-// Only the first node gets its stream, so the past is at one replica for a moment.
+// Only the first node gets its stream, so the write waits until another has fetched its past.
 func TestAPlainReadShowsAWriteWhosePastOneReplicaHas(t *testing.T) {
 	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
 		for i := range 9 {
@@ -28,7 +28,7 @@ func TestAPlainReadShowsAWriteWhosePastOneReplicaHas(t *testing.T) {
 			w.runFor(second)
 			first, mend := w.regions[0][0], w.cutBetween(w.regions[0][1:], w.regions[1])
 			wrote := w.issue(node.Op{Kind: node.Set}, 1, first, w.set(w.regions[1][0], 0, newSession()), nil)
-			w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: w.askWithin(readWithin, wrote)})
+			w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: w.askWithin(2*readWithin, wrote)})
 			w.expectShows(5*ms, plainRead(w.regions[0][i%3], 1), wrote)
 			mend()
 		}
@@ -49,19 +49,21 @@ func TestAPlainReadFromOutsideAScopeMissesNoWrite(t *testing.T) {
 			w.askWithin(readWithin, wrote)
 			w.expectShows(readWithin, plainRead(m, 0), wrote)
 		}
-		// The other shard closes no time, so the past stays away for longer than a read may wait.
+		// The other shard closes no time, so the past stays away for longer than a write may wait.
 		other := w.groups(0)[1-w.keys[0].shard]
 		for _, seat := range other[1:] {
-			w.pauseFor(w.machine(seat.Holder.Node), 500*ms)
+			w.pauseFor(w.machine(seat.Holder.Node), 700*ms)
 		}
 		m := w.machine(w.groups(0)[w.keys[0].shard][0].Holder.Node)
 		w.runFor(50 * ms)
 		beside := 1 + slices.IndexFunc(w.keys[1:], func(k key) bool { return k.shard == w.keys[0].shard })
 		past := w.set(m, beside, newSession())
 		wrote := w.issue(node.Op{Kind: node.Set, Plain: true}, 0, m, past, nil)
-		w.askWithin(second, wrote)
-		w.expect(node.ErrTryAgain, w.ask(plainRead(m, 0)))
+		w.expect(node.ErrTryAgain, w.ask(wrote))
+		w.expect(nil, w.ask(plainRead(m, 0)))
 		w.runFor(second)
+		wrote = w.issue(node.Op{Kind: node.Set, Plain: true}, 0, m, past, nil)
+		w.askWithin(readWithin, wrote)
 		w.expectShows(readWithin, plainRead(m, 0), wrote)
 	})
 }

@@ -58,13 +58,16 @@ func TestAScopeThatAGoneRegionWasWritingKeepsItsValues(t *testing.T) {
 	})
 }
 
-// The outsider shows what depends on the write, so the scope must not show what that replaced.
+// The outsider does not wait for a region that is out. It shows what depends on the write, so the
+// scope must not show what that replaced.
 func TestAScopeThatMissedAGoneRegionsWriteShowsNoOlderValue(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
 		resident, _ := w.scopeBeyondOutsider()
 		w.cutBetween(w.regions[2], w.regions[1])
+		mend := w.cutBetween(w.regions[0], w.regions[1])
 		w.set(w.regions[2][0], 1, w.set(w.regions[2][0], 0, newSession()))
-		w.runFor(500 * ms)
+		w.runFor(second)
+		mend()
 		w.lostRegion = 1 << 2
 		w.retire()
 		w.runFor(sealWithin)

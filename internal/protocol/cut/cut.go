@@ -17,9 +17,6 @@ const (
 	// maxStep is the most that the wait for one report counts for. An aggregator that
 	// was paused or cut off must not take everyone else for silent.
 	maxStep = 100 * stamp.Millisecond
-	// maxHold is the furthest that the floor is held behind the cut. It allows for the way
-	// round through the farthest region.
-	maxHold = 400 * stamp.Millisecond
 )
 
 // Aggregator gathers the shards' reports. A shard not yet heard counts as zero.
@@ -33,6 +30,7 @@ type Aggregator struct {
 	listened, lastAt stamp.Time
 	// overflowsTill is the value of listened up to which some node counts as overflowing.
 	overflowsTill stamp.Time
+	abroad        [stamp.MaxRegions]abroad
 }
 
 // shard is what was last reported of one group.
@@ -132,17 +130,4 @@ func (a *Aggregator) Cut(home stamp.Region, retired, sealed uint8, last *stamp.V
 		}
 	}
 	return cut
-}
-
-// Hold returns how far the floor may go, given the cut and how far it should for other
-// regions' sake. Regions that are far behind are out or cut off themselves, and are not
-// waited for. Like the cut, it never stops inside a gap.
-func (a *Aggregator) Hold(cut, wanted *stamp.Vector) stamp.Vector {
-	hold := *cut
-	for r, t := range wanted {
-		if t >= cut[r]-maxHold {
-			hold[r] = min(cut[r], max(t, a.stepped[r]))
-		}
-	}
-	return hold
 }

@@ -3,9 +3,7 @@ package node
 import (
 	"fmt"
 
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
-	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -15,50 +13,51 @@ import (
 // session that has moved is served only once its past has arrived. Until then it can go
 // back.
 //
-// A read waits for that at its replica; see requestFor. A write waits here.
+// A read waits for that at its replica; see requestFor. A write waits until every shard has its
+// past, as replica/arrival.go explains.
 
-// awaitsArrival returns a region of which past has writes that nobody in reach is known to hold.
-// It passes over those that the write is bound for.
-func (n *admission) awaitsArrival(past *stamp.Vector, bound uint8) (r stamp.Region, awaits bool) {
-	for r := range stamp.Region(stamp.MaxRegions) {
-		if t := past[r]; t > n.env.Cut[r] && r != n.home && bound&(1<<r) == 0 && n.env.Map.Live(r) && !n.arrived(r, t) {
-			if n.awaited[r] == 0 || t < n.awaited[r] {
-				n.awaited[r] = t
-			}
-			return r, true
-		}
+// awaitArrival is admitWrite's part in that.
+func (n *entry) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error) {
+	r, awaits := n.env.Awaits(past, n.horizon)
+	op.request.Homebound = !awaits
+	if !awaits {
+		return false, nil
 	}
-	return 0, false
+	n.awaitFloor(r, past[r])
+	if n.homebound(&op.Token) { // it has read where the floor is a little further
+		n.queryCut(op)
+		return false, errUncovered
+	}
+	hearing, silent := n.hearingOf(past, n.env.Floor())
+	switch {
+	case hearing == replica.Unheard:
+		return true, n.cutOffFrom(silent)
+	case n.env.Tuning.CutGrace != 0, hearing == replica.Heard && (op.lacksID() || n.isFar(op)):
+		// It goes by its replica's floor. And once it has its version, no wait can make it undo a later write.
+		return false, nil
+	case hearing == replica.Heard:
+		op.deadline, err = max(op.deadline, n.env.Mono+n.writeWait(op)), n.notArrived(r)
+	default:
+		err = n.cutOffFrom(silent)
+	}
+	return n.env.WaitsInVain(r, past[r], n.env.Mono-op.since, hearing), err
 }
 
-// farRegions has a bit for each region that keeps a write's keys, if this one does not.
-func (n *admission) farRegions(op *Op) uint8 {
-	if n.env.Scopes == nil || len(op.Keys) == 0 {
-		return 0
-	}
-	if set := n.env.Scopes.Of(op.Keys[0]); !set.Has(n.home) {
-		return uint8(set)
-	}
-	return 0
+// isFar reports whether a write's keys are kept in other regions.
+func (n *admission) isFar(op *Op) bool {
+	return n.env.Scopes != nil && len(op.Keys) > 0 && !n.env.Scopes.Of(op.Keys[0]).Has(n.home)
 }
 
-func (n *admission) arrived(r stamp.Region, t stamp.Time) bool {
-	n.listen(r)
-	return t <= n.covered[r] || n.env.Arrived(r, t) || t <= n.horizon(r)
-}
-
-// noteRead spares a write the wait that its session's read has just had. The shard
-// of a scope waits only for the scope's regions, so its answer proves nothing.
-func (n *admission) noteRead(shard keyspace.Shard, req *wire.Request, reply *wire.Reply) {
-	if reply.Outcome == wire.OK && (req.Verb == wire.Read || req.Verb == wire.Snapshot) && n.env.Map.SetOf(shard) == topology.Everywhere {
-		n.covered.Merge(&req.Cut)
+func (n *admission) awaitFloor(r stamp.Region, t stamp.Time) {
+	if n.awaited[r] == 0 || t < n.awaited[r] {
+		n.awaited[r] = t
 	}
 }
 
 // takeArrivals reports whether a write that waits may now begin.
 func (n *admission) takeArrivals() (some bool) {
 	for r, t := range &n.awaited {
-		if t != 0 && n.arrived(stamp.Region(r), t) {
+		if t != 0 && t <= n.env.Floor()[r] {
 			n.awaited[r], some = 0, true
 		}
 	}

@@ -22,8 +22,6 @@ type regionalCut struct {
 	listeners  []*peer
 	cutShards
 	cutHold
-	// poll is set from the first one on.
-	poll *cut.Poll
 	// cutDue says that a report has come since the cut was last computed.
 	cutDue                  bool
 	published               wire.Cut
@@ -107,10 +105,6 @@ func (n *regionalCut) tell(aggregator topology.Replica, listen bool) {
 
 func (n *regionalCut) onReach(from *peer, m *wire.Reach) {
 	if from.id.Region() != n.home {
-		return
-	}
-	if m.Polled != 0 {
-		n.onPollAnswer(m)
 		return
 	}
 	if n.aggregator == nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"math/bits"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -16,8 +15,6 @@ type cutHold struct {
 	outside []topology.RegionSet
 	// outsiders has a bit for each region that is not in some such set that this one is in.
 	outsiders uint8
-	// abroad has the cuts of other regions.
-	abroad [stamp.MaxRegions]stamp.Vector
 }
 
 // chooseHolds follows the table of scopes.
@@ -39,29 +36,18 @@ func (n *regionalCut) raiseHold() {
 	if len(n.outside) == 0 {
 		return
 	}
-	wanted := n.env.Cut
-	for _, set := range n.outside {
-		for r := range stamp.Region(stamp.MaxRegions) {
-			others := set &^ (1 << r)
-			if others == set || n.env.Map.Abandoned(others) {
-				continue
-			}
-			var held stamp.Time
-			for q := range n.env.Map.LiveIn(others) { // they pass it on among themselves
-				held = max(held, n.abroad[q][r])
-			}
-			// An aggregator that has just started goes by the others' until it hears.
-			wanted[r] = min(wanted[r], cmp.Or(held, n.env.Hold.At[r]))
-		}
+	var live uint8
+	for r := range n.env.Map.LiveIn(topology.Everywhere) {
+		live |= 1 << r
 	}
-	hold := n.aggregator.Hold(&n.env.Cut, &wanted)
-	// A retired region's final time rests on the floor, so that must not jump while it is being found.
-	for r := range hold {
-		if n.env.Retired&(1<<r) != 0 {
-			hold[r] = min(hold[r], wanted[r])
-		}
-	}
+	hold := n.aggregator.Hold(&n.env.Cut, n.outside, live, n.env.Retired)
 	n.env.Hold.At.Merge(&hold)
+}
+
+func (n *regionalCut) hearAbroad(r stamp.Region, cut *stamp.Vector) {
+	if n.aggregator != nil {
+		n.aggregator.HearAbroad(r, cut)
+	}
 }
 
 func (n *regionalCut) tellOutsiders() {

@@ -12,17 +12,11 @@ import (
 type cutQuery struct {
 	// aggregatorsAt and everyoneAt are when those were last asked.
 	aggregatorsAt, everyoneAt stamp.Time
-	// open says that a write may be waiting for the cut to rise above short.
-	open  bool
-	short stamp.Vector
 }
 
 // queryCut asks the aggregators, or the whole region once they have failed op.
 func (n *regionalCut) queryCut(op *Op) {
 	q, region := &n.cutQuery, n.env.Map.Regions[n.home]
-	if !q.open {
-		q.open, q.short = true, n.env.Cut
-	}
 	if region == nil {
 		return
 	}
@@ -42,29 +36,20 @@ func (n *regionalCut) queryCut(op *Op) {
 
 func (n *regionalCut) sendCut(to topology.NodeID, query bool) {
 	if to != 0 && to != n.env.Self {
-		n.send(n.peer(to), 0, &wire.Cut{Cut: n.env.Cut, Query: query})
+		n.send(n.peer(to), 0, &wire.Cut{Cut: n.env.Cut, Hold: n.env.Hold.At, Query: query})
 	}
 }
 
-// onCut reports whether writes that are held for the cut should try again.
-func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) (risen bool) {
+func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
 	if from.Region() != n.home {
-		n.abroad[from.Region()].Merge(&m.Cut)
-		return false
+		n.hearAbroad(from.Region(), &m.Cut)
+		return
 	}
-	if m.Query && !m.Cut.Covers(&n.env.Cut) {
+	if m.Query && (!m.Cut.Covers(&n.env.Cut) || !m.Hold.Covers(&n.env.Hold.At)) {
 		n.sendCut(from, false)
-	}
-	if m.Poll {
-		n.answerPoll(m.Asked, func(answer *wire.Reach) { n.send(n.peer(from), 0, answer) })
 	}
 	n.env.Cut.Merge(&m.Cut)
 	n.env.Hold.At.Merge(&m.Hold)
-	risen = n.cutQuery.open && n.env.Cut != n.cutQuery.short
-	if risen {
-		n.cutQuery.open = false
-	}
-	return risen
 }
 
 // beginHeld tries again to begin the Ops that have not.

@@ -23,7 +23,7 @@ func (n *regionalCut) chooseCutShards() {
 		return !set.Has(n.home) || bits.OnesCount8(uint8(set)) == 1
 	})
 	if !slices.Equal(sets, n.sets) {
-		n.sets, n.aggregator, n.poll, n.cutDue = sets, nil, nil, false
+		n.sets, n.aggregator, n.cutDue = sets, nil, false
 	}
 	n.chooseHolds()
 }

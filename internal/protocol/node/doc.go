@@ -29,7 +29,7 @@
 //	atomic writes             atomic, atomicretime, marks, trials, turns, finisher
 //	other commands            count, fill, lease, retime, retain, unheard, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking
-//	the regional cut          cut, cutshards, cutpoll, cuthold, watermarks
+//	the regional cut          cut, cutshards, cuthold, watermarks
 //	time and load             tick, pings, spacing, copyrate, repairshare
 //	memory and disk           memory, reclaim, largewrites, packing, journal, syncs
 //	recovery                  era, restarts, roll, witness, quorum, retired, lost

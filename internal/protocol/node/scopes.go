@@ -10,7 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The node's part in scopes: which shards there are, and which one has a key. The table
@@ -71,15 +70,6 @@ func (n *core) nextListed(from int) keyspace.Shard {
 		}
 	}
 	return 0
-}
-
-// heldOutsideScopes reports whether the shards outside scopes have region r's writes up
-// to a time that a scope's shards may keep the cut from. When r is cut off, other regions
-// pass its last writes round, but only those that they hold.
-func (n *core) heldOutsideScopes(r stamp.Region, t stamp.Time) bool {
-	straddles := func(set topology.RegionSet) bool { return set.Has(r) && set.Has(n.home) }
-	return n.env.Scopes != nil && slices.ContainsFunc(n.env.Scopes.Sets, straddles) &&
-		len(n.replicas) > 0 && n.replicas[0].Heard(r) >= t
 }
 
 // refuseForScopes ends an Op whose keys cannot be reached as it would reach them, and

@@ -31,7 +31,7 @@ func (n *admission) requestFor(t *token.Token, keys [][]byte, req *wire.Request)
 			req.Own = wire.Own{Before: before, Log: w.Replica + 1}
 		}
 	}
-	req.Cut, req.Era, req.Homebound, req.Visited = t.Cut, 0, n.homebound(t), t.Visited
+	req.Cut, req.Era, req.Visited = t.Cut, 0, t.Visited
 	req.Now = max(t.Now, n.env.Now) // the replica's clock may have yet to follow a leap of this one
 	if t.Era == n.env.Era {
 		req.Era = t.Era

@@ -122,12 +122,17 @@ func (s *Replica) writeOrHold(from topology.NodeID, req *wire.Request) {
 		s.refuse(from, req.ID, wire.Behind)
 		return
 	}
+	s.heldWrites = append(s.heldWrites, s.holdWrite(from, req))
+	s.env.Counters.Paced++
+}
+
+// holdWrite returns a copy of a write, whose entry server is told to wait.
+func (s *Replica) holdWrite(from topology.NodeID, req *wire.Request) *waiter {
 	w := s.newWaiter(from, req)
 	w.req.Record.Value = bytes.Clone(req.Record.Value)
 	w.req.Record.History = bytes.Clone(req.Record.History)
-	s.heldWrites = append(s.heldWrites, w)
-	s.env.Counters.Paced++
 	s.refuse(from, req.ID, wire.Held)
+	return w
 }
 
 // deletesValue reports whether req deletes a key that is stored, which always works.

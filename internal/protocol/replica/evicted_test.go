@@ -91,7 +91,7 @@ func TestAProbeTellsOfEvictionsAndLosses(t *testing.T) {
 	s.noteLoss(1, loss)
 	s.watermark = stamp.Vector{start + ms, start + ms}
 	req := &wire.Request{Verb: wire.Read, Keys: [][]byte{[]byte("fare")}, Era: loss.At, Load: &wire.LoadOptions{Probe: true}}
-	if window := s.look(req, 0).Miss.Window; window.Changed < start || window.Remembered != loss.Hides {
+	if window := s.look(req).Miss.Window; window.Changed < start || window.Remembered != loss.Hides {
 		t.Errorf("after an eviction at %d and a loss at %d, a probe tells %+v", start, loss.Hides, window)
 	}
 }

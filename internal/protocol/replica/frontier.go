@@ -48,8 +48,3 @@ func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
 	}
 	return Heard
 }
-
-// Arrived reports whether region r's frontier had reached t at the last Listen.
-func (e *Env) Arrived(r stamp.Region, t stamp.Time) bool {
-	return t <= e.frontiers[r].at+e.Tuning.CutGrace
-}

@@ -16,23 +16,27 @@ import (
 // different replicas. Each step covers all of its range, settled or not, since the
 // replicas settle a key at different times.
 func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wire.Reply) {
-	keys := s.newCensus(view, s.findHeld)
+	met := map[string]bool{}
 	add := func(hash uint64, key []byte) {
-		record, first := keys.find(hash, key)
-		if !first || keyspace.Reserved(key) {
+		if met[string(key)] {
 			return
 		}
+		met[string(key)] = true
+		if keyspace.Reserved(key) {
+			return
+		}
+		record, _ := s.findHeld(hash, key, view)
 		// A commit record may set or delete a key that is marked.
-		if marked := len(s.store.Marks(hash, key, &keys.soon, record.Version)) > 0; marked || mvcc.Live(&record, now) {
+		if marked := len(s.store.Marks(hash, key, view, record.Version)) > 0; marked || mvcc.Live(&record, now) {
 			reply.Values = append(reply.Values, wire.Value{Found: true, Bytes: key, Disputed: marked})
 		}
 	}
 	end := cursor
-	for more := true; more; more = end != 0 && len(keys.met) < listBatch {
+	for more := true; more; more = end != 0 && len(met) < listBatch {
 		end = s.store.Scan(end, func(key []byte, _ mvcc.Record) { add(keyspace.Hash(key), bytes.Clone(key)) }) // finding it may replace its record
 	}
 	first, last := table.FirstHash(cursor), table.FirstHash(end)-1 // the last step ends at zero
-	if s.spilled.MayShow(&keys.soon.At) {
+	if s.spilled.MayShow(&view.At) {
 		for _, key := range s.spilled.Keys(first, last) {
 			add(keyspace.Hash(key), key)
 		}
@@ -45,80 +49,20 @@ func (s *Replica) list(cursor uint64, view *mvcc.View, now stamp.Time, reply *wi
 	reply.Cursor = end
 }
 
-// answerCount answers a wire.Count.
+// answerCount answers a wire.Count. It counts the keys that have a value, expired or not, and takes
+// no account of spilled entries, which it would have to read from disk.
 func (s *Replica) answerCount(upTo stamp.Time, view *mvcc.View, reply *wire.Reply) {
 	if upTo == 0 {
-		reply.Cursor = uint64(s.count(view))
+		reply.Cursor = uint64(s.store.Count(view))
 		return
 	}
-	records := s.newCensus(view, s.store.Find)
 	for mark, at := range s.store.CommitRecords() {
 		if at > upTo {
 			continue
 		}
 		key := mark.CommitKey()
-		if record := records.show(keyspace.Hash(key), key); record.Flags&mvcc.Dead == 0 {
+		if record, _ := s.store.Find(keyspace.Hash(key), key, view); record.Flags&mvcc.Dead == 0 {
 			reply.Safe = max(reply.Safe, at, mark.Version.Time)
 		}
 	}
-}
-
-// count returns the number of keys that have a value, expired or not. It takes no
-// account of spilled entries, which it would have to read from disk.
-func (s *Replica) count(view *mvcc.View) int {
-	n, keys := s.store.Count(view), s.newCensus(view, s.store.Find)
-	if keys.soon.At == view.At {
-		return n
-	}
-	for e := range s.store.Unsettled() {
-		if e.Origin != s.home || view.At.Covers(&e.Deps) || keyspace.Reserved(e.Key) {
-			continue
-		}
-		if record, first := keys.find(e.Hash, e.Key); first {
-			counted, _ := s.store.Find(e.Hash, e.Key, view)
-			if counted.Flags&mvcc.Dead == 0 {
-				n--
-			}
-			if record.Flags&mvcc.Dead == 0 {
-				n++
-			}
-		}
-	}
-	return n
-}
-
-// census looks at many keys, each once, and sees in each what a fresh read would.
-// That read would wait for the cut to pass a local write's dependencies. A listing
-// shows no value and so adds no dependency, and can look ahead instead.
-type census struct {
-	store      *mvcc.Store
-	lookUp     finder
-	view, soon mvcc.View
-	met        map[string]bool
-}
-
-type finder func(hash uint64, key []byte, view *mvcc.View) (mvcc.Record, *mvcc.Entry)
-
-func (s *Replica) newCensus(view *mvcc.View, lookUp finder) *census {
-	c := &census{store: s.store, lookUp: lookUp, view: *view, soon: *view, met: map[string]bool{}}
-	c.soon.At = s.arrived(view)
-	return c
-}
-
-// find returns a key's record, if this is the first time that it is asked for.
-func (c *census) find(hash uint64, key []byte) (record mvcc.Record, first bool) {
-	if c.met[string(key)] {
-		return record, false
-	}
-	c.met[string(key)] = true
-	return c.show(hash, key), true
-}
-
-func (c *census) show(hash uint64, key []byte) mvcc.Record {
-	view := &c.view
-	if c.store.Hides(hash, key, view, &c.soon.At) {
-		view = &c.soon
-	}
-	record, _ := c.lookUp(hash, key, view)
-	return record
 }

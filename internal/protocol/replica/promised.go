@@ -39,3 +39,12 @@ func (s *Replica) promisedWatermark() stamp.Vector {
 	promised[s.home] = s.watermark[s.home]
 	return promised
 }
+
+// vouchedWatermark is promisedWatermark, but zero while the group has a gap, since the cut may
+// not stop inside that.
+func (s *Replica) vouchedWatermark() stamp.Vector {
+	if _, gap := s.Reach(); gap.Open() {
+		return stamp.Vector{}
+	}
+	return s.promisedWatermark()
+}

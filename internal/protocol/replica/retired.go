@@ -35,14 +35,6 @@ func (e *Env) Seal(seals *wire.Seals) {
 	e.Clamp(&e.Cut)
 }
 
-// StopAtViewed keeps a fresh read from looking further than any has, for each region whose
-// final time is being found. That must cover what was shown, and so that must stand still.
-func (e *Env) StopAtViewed(furthest, view *stamp.Vector) {
-	for r := range regionsIn(e.Retired &^ e.Sealed) {
-		furthest[r] = min(furthest[r], max(view[r], e.Viewed[r]))
-	}
-}
-
 // poll is one round of asking the shard's replicas about a retired region.
 type poll struct {
 	at stamp.Time

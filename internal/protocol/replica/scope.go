@@ -19,9 +19,6 @@ import (
 // Regions returns those that hold the shard.
 func (s *Replica) Regions() topology.RegionSet { return s.regions }
 
-// Heard returns how far this replica, or one that it could repair from, holds region r's writes.
-func (s *Replica) Heard(r stamp.Region) stamp.Time { return max(s.watermark[r], s.knownReach(r)) }
-
 // emptyWatermark is that of a replica which holds nothing.
 func (s *Replica) emptyWatermark() (watermark stamp.Vector) {
 	for r := range stamp.Region(stamp.MaxRegions) {
@@ -141,15 +138,3 @@ func (e *Env) SyncScopes() {
 
 // ScopesDurable reports whether a loss of power would leave the node its table.
 func (e *Env) ScopesDurable() bool { return e.Syncs.done(e.scopesSync) }
-
-// arrivals returns how far each region's writes have come to the node. For one that does
-// not hold the shard, that is what the other shards have heard.
-func (s *Replica) arrivals() stamp.Vector {
-	arrivals := s.watermark
-	for r := range stamp.Region(stamp.MaxRegions) {
-		if !s.regions.Has(r) {
-			arrivals[r] = s.env.frontiers[r].at
-		}
-	}
-	return arrivals
-}

@@ -1,0 +1,81 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// A write is logged only once its past is within the floor of the region that logs it. The
+// floor may never get further: if another region dies, its history ends there. The write would
+// stay hidden, and go with that region's retirement.
+//
+// So a plain read can show every write of its region at once. Most wait at their entry
+// servers, which then mark them Homebound. Those wait here that come from another region, or
+// that had to get their versions without delay.
+
+// Awaits returns a region for which past is beyond the floor.
+func (e *Env) Awaits(past *stamp.Vector, horizon func(stamp.Region) stamp.Time) (r stamp.Region, awaits bool) {
+	for r, floor := range e.Floor() {
+		if r := stamp.Region(r); past[r] > floor && r != e.Self.Region() && past[r] > horizon(r) {
+			return r, true
+		}
+	}
+	return 0, false
+}
+
+// WaitsInVain reports whether a write is to be refused, which has waited so long for the floor to
+// reach region r's time t. It gets longer than a read if that time is recent, and has come to this node.
+func (e *Env) WaitsInVain(r stamp.Region, t, waited stamp.Time, hearing Hearing) bool {
+	return waited >= ReadWait && (hearing != Heard || t > e.frontiers[r].at || max(e.Now-t, waited) >= MaxHold)
+}
+
+// writeOnArrival lets a write go on, or holds it for its past.
+func (s *Replica) writeOnArrival(from topology.NodeID, req *wire.Request) {
+	switch {
+	case s.hasPastOf(req), s.env.Tuning.CutGrace != 0:
+		s.writeOrHold(from, req)
+	case !s.current:
+		s.refuse(from, req.ID, wire.Elsewhere)
+	case len(s.earlyWrites) >= maxWaiters:
+		s.refuse(from, req.ID, wire.Behind)
+	default:
+		s.earlyWrites = append(s.earlyWrites, s.holdWrite(from, req))
+	}
+}
+
+// hasPastOf reports whether a write may be logged, and marks it so.
+func (s *Replica) hasPastOf(req *wire.Request) bool {
+	if !req.Homebound {
+		_, awaits := s.env.Awaits(&req.Cut, s.Horizon)
+		req.Homebound = !awaits
+	}
+	return req.Homebound
+}
+
+// releaseEarly lets go of the writes whose past has arrived, or is not going to.
+func (s *Replica) releaseEarly() {
+	s.earlyWrites = slices.DeleteFunc(s.earlyWrites, func(w *waiter) bool {
+		if s.hasPastOf(&w.req) {
+			s.writeOrHold(w.node, &w.req)
+			return true
+		}
+		r, _ := s.env.Awaits(&w.req.Cut, s.Horizon)
+		vain := s.env.WaitsInVain(r, w.req.Cut[r], s.env.Mono-w.since, s.env.Listen(nil, r))
+		if vain {
+			s.refuseCutOff(w.node, w.req.ID, r)
+		}
+		return vain
+	})
+}
+
+// noteViewed records what a fresh read gives its session beyond the floor, and what the token needed.
+func (s *Replica) noteViewed(past, floor, need *stamp.Vector) {
+	for r := range s.otherRegions {
+		if past[r] > max(floor[r], need[r]) {
+			s.env.Viewed.Raise(r, past[r])
+		}
+	}
+}
