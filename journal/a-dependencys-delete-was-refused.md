@@ -14,12 +14,12 @@ The dependency ended while outer layers still held the last chunk, so the respon
 
 A route with such a dependency has no write refused. Its response is broken off at the end if the caller would miss the write: no old row stayed, and all 50 responses failed.
 
-That failure is open. It also meets a small response that GZip has turned into a stream. `Depends(..., scope="function")` avoids it.
+That also met a whole response that HTTP middleware and GZip had turned into a stream. The middleware now knows what class of response the route gave. Unless that is a stream, it holds the parts, up to the body's size and 1 MiB more, and the token covers the dependency. A true stream or a longer file is still broken off, which `Depends(..., scope="function")` avoids.
 
 ## Tests
 
-`test_a_dependency_may_write_before_the_end_of_its_stream_arrives`.
+`test_a_dependency_may_write_before_the_end_of_its_stream_arrives`, and `test_dependency_comes_back_with_a_whole_response`.
 
 ## Cost
 
-None.
+Such a response is copied, and waits for its dependencies.

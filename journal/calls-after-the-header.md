@@ -32,7 +32,7 @@ Work after the response is left alone. In Node.js that begins at the application
 
 - A caller that acts on a part of a stream has only the header's token until the end.
 - A browser's event stream is not broken off, since an `EventSource` reconnects either way. Its reads, and in Go and Node.js its writes, reach no cookie. Nor do a WebSocket's. No fix is possible that keeps them working: only a header sets a cookie, such a stream has no end to fail, and refusing its calls would end every feed that reads the cache.
-- A Python server cannot be made to reset a connection, so in HTTP/1.0 a stream without a length that is broken off looks whole.
+- With [some Python servers](a-python-server-mended-a-stream.md), a stream without a length that is broken off looks whole.
 
 ## Tests
 

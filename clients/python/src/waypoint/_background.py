@@ -30,6 +30,11 @@ def run_inside(around: Around) -> Iterator[None]:
         _arounds.reset(before)
 
 
+def has_work(background: Any) -> bool:
+    """FastAPI gives a response its route's `BackgroundTasks` even if none were added."""
+    return background is not None and bool(getattr(background, "tasks", True))
+
+
 def of_callers() -> Iterator[Any]:
     """The `background` of each response that has called this, directly or not."""
     frame = inspect.currentframe()
@@ -48,7 +53,8 @@ def _wrap(kind: Any) -> None:
     @functools.wraps(call)
     async def wrapped(task: Any) -> None:
         async with AsyncExitStack() as stack:
-            if any(task is background for background in of_callers()):  # else a handler runs it as part of its work
+            # One that is no response's is run by a handler, as part of its work.
+            if has_work(task) and any(task is background for background in of_callers()):
                 for around in _arounds.get():
                     await stack.enter_async_context(around())
             await call(task)

@@ -2,11 +2,12 @@
 
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, MutableMapping
-from contextlib import asynccontextmanager, nullcontext
+from contextlib import asynccontextmanager, nullcontext, suppress
 from typing import Any
 
 from . import _background, _fastapi, _scope
 from ._http import SENDER_HEADER, WITHHELD, EntryPoints, Exchange, content_length, is_event_stream, plain_headers
+from ._reset import reset_asgi
 from .errors import WaypointError
 from .session import HEADER, copies_of, token_in
 
@@ -71,7 +72,10 @@ class _Response:
 
     def __init__(self, exchange: Exchange, scope: Message, send: Send) -> None:
         self._exchange, self._scope, self._send = exchange, scope, send
+        self._route = _fastapi.Route(scope)
+        self._inside_starlette = "app" in scope
         self._held: Message | None = None
+        self._parts = bytearray()  # the start of a body that waits with it
         self._end: list[Message] = []  # the end of the body, while it waits for the application to return
         self._bytes_left = math.inf
         self._complete = False
@@ -84,7 +88,7 @@ class _Response:
         if self._end:
             self._end.append(message)
         elif message["type"] == "http.response.start":
-            headers = _decode(message.get("headers", ()))
+            headers, self._parts = _decode(message.get("headers", ())), bytearray()
             self._held, self._bytes_left = {**message, "headers": _encode(headers)}, content_length(headers) or math.inf
             # The client of an event stream waits for the header, and the first event may be long in coming.
             if is_event_stream(headers):
@@ -97,13 +101,21 @@ class _Response:
         else:
             self._bytes_left -= len(message.get("body", b""))
             if message.get("more_body", False) and self._bytes_left > 0:
-                await self._release(streaming=True)
-                await self._send(message)
+                await self._send_part(message)
                 return
             self._exchange.set_streaming(False)
             self._end, self._complete, self.begun = [message], True, True
-            if self._in_background or not _fastapi.is_unfinished(self._scope):
+            if self._in_background or not self._route.is_unfinished():
                 await self.finish()
+
+    async def _send_part(self, message: Message) -> None:
+        part = message.get("body", b"")
+        fits = len(self._parts) + len(part) < self._route.whole_bytes
+        if self._held and fits and not self._in_background and self._route.is_unfinished():
+            self._parts += part
+        else:
+            await self._release(streaming=True)
+            await self._send(message)
 
     async def finish(self) -> None:
         """Sends the end of the body, with any messages that another asyncio task adds to it meanwhile."""
@@ -112,13 +124,24 @@ class _Response:
         self._finishing = True
         try:
             if not self._held:
-                self._exchange.check_end()
+                await self._check_end()
             self._ended = True
             for message in self._end:
                 await self._release(streaming=False)
                 await self._send(message)
         finally:
             self._end, self._finishing = [], False
+
+    async def _check_end(self) -> None:
+        try:
+            self._exchange.check_end()
+        except WaypointError:
+            reset_asgi(self._scope, self._send)
+            if self._inside_starlette:
+                # An HTTP middleware further out ends the body when we raise, unless its last message was of this kind.
+                with suppress(Exception):  # the server refuses it
+                    await self._send({"type": "http.response.pathsend", "path": ""})
+            raise
 
     @asynccontextmanager
     async def background(self) -> AsyncIterator[None]:
@@ -134,10 +157,13 @@ class _Response:
     async def _release(self, streaming: bool) -> None:
         start, self._held = self._held and self._with_token(self._held), None
         # A dependency that has committed must get to delete its keys. The body's end is then checked, as ever.
-        self._exchange.set_streaming(streaming and not self._in_background and not _fastapi.is_unfinished(self._scope))
+        self._exchange.set_streaming(streaming and not self._in_background and not self._route.is_unfinished())
         if start:
             self.begun = True
+            parts, self._parts = bytes(self._parts), bytearray()
             await self._send(start)
+            if parts:
+                await self._send({"type": "http.response.body", "body": parts, "more_body": True})
 
     def _with_token(self, message: Message) -> Message:
         return {**message, "headers": _encode(self._exchange.response_headers(_decode(message.get("headers") or ())))}

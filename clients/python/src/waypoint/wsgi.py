@@ -2,10 +2,12 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from itertools import chain, islice
+from typing import Any, Self
 from wsgiref.types import StartResponse, WSGIApplication, WSGIEnvironment
 
 from ._http import WITHHELD, EntryPoints, Exchange, content_length, plain_headers
+from ._reset import reset_wsgi
 from .errors import WaypointError
 
 _ENVIRON_KEY = "HTTP_WAYPOINT_TOKEN"
@@ -37,20 +39,20 @@ class Middleware:
             body = f"{error}\n".encode()
             start_response("400 Bad Request", plain_headers(body))
             return [body]
-        response = _Response(exchange, start_response)
+        response = _Response(exchange, environ, start_response)
         try:
             with exchange.session:
                 response.body = self._app({**environ, _ENVIRON_KEY: WITHHELD}, response.start)
         except Exception as error:
-            return response.fail(error)
-        return response
+            return response.begin(response.fail(error))
+        return response.begin(response.parts())
 
 
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, start_response: StartResponse) -> None:
-        self._exchange, self._start_response = exchange, start_response
+    def __init__(self, exchange: Exchange, environ: WSGIEnvironment, start_response: StartResponse) -> None:
+        self._exchange, self._environ, self._start_response = exchange, environ, start_response
         self._head: tuple[str, list[tuple[str, str]]] | None = None
         self._released = False  # the header has been passed on
         self._bytes_left = math.inf
@@ -62,7 +64,19 @@ class _Response:
         self._head = (status, headers)
         return self._write_now
 
+    def begin(self, parts: Iterator[bytes]) -> Self:
+        """Takes the first part at once, since Granian reads the header as soon as the application returns."""
+        try:
+            self._parts = chain(list(islice(parts, 1)), parts)
+        except BaseException:
+            self.close()
+            raise
+        return self
+
     def __iter__(self) -> Iterator[bytes]:
+        return self._parts
+
+    def parts(self) -> Iterator[bytes]:
         held: list[bytes] = []
         try:
             for chunk in self._chunks():
@@ -71,9 +85,15 @@ class _Response:
                 else:
                     held.append(chunk)
         except Exception as error:
+            if self._released and isinstance(error, WaypointError) and error.code == "LATEWRITE":
+                reset_wsgi(self._environ)
             yield from self.fail(error)
         if self._released and self._bytes_left > 0:
-            self._exchange.check_end()
+            try:
+                self._exchange.check_end()
+            except WaypointError:
+                reset_wsgi(self._environ)
+                raise
         self._release()
         if any(held):
             yield b"".join(held)

@@ -1,0 +1,147 @@
+"""How responses end in real servers, and behind other middleware."""
+
+import asyncio
+import os
+import socket
+import subprocess
+import sys
+from collections.abc import AsyncIterator, Iterator
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import fastapi
+import httpx
+import pytest
+from conftest import fails
+from fastapi.middleware.gzip import GZipMiddleware
+from fastapi.responses import FileResponse, StreamingResponse
+
+from waypoint import HEADER, Session, asgi, wsgi
+from waypoint.httpx import AsyncTransport
+from waypoint.testing import Fake
+
+pytestmark = pytest.mark.usefixtures("session")
+
+
+def add_layers(app: fastapi.FastAPI, layers: int) -> None:
+    for _ in range(layers):
+        app.middleware("http")(lambda request, call_next: call_next(request))
+
+
+def copying_the_scope(app: asgi.Application) -> asgi.Application:
+    return lambda scope, receive, send: app(dict(scope), receive, send)
+
+
+@pytest.mark.parametrize("how", ["override", "partial", "copied scope", "no tasks", "gzip", "large gzip", "file"])
+def test_dependency_comes_back_with_a_whole_response(fake: Fake, how: str, tmp_path: Path) -> None:
+    class UnitOfWork:
+        async def __call__(self) -> AsyncIterator[None]:
+            yield
+            await asyncio.sleep(0.02)
+            await fake.async_client.set("k", "v")
+
+    def stub() -> None:
+        pass
+
+    def with_tasks(_: fastapi.BackgroundTasks) -> fastapi.Response:
+        return fastapi.Response(body)
+
+    body = os.urandom(3_000_000 if how == "large gzip" else 200_000)
+    (tmp_path / "file").write_bytes(body)
+    dependencies: dict[str, Any] = {"override": stub, "partial": partial(UnitOfWork())}
+    app = fastapi.FastAPI(dependencies=[fastapi.Depends(dependencies.get(how, UnitOfWork()))])
+    app.dependency_overrides[stub] = UnitOfWork()
+    handlers: dict[str, Any] = {"no tasks": with_tasks, "file": lambda: FileResponse(tmp_path / "file")}
+    app.get("/")(handlers.get(how, lambda: fastapi.Response(body)))
+    if "gzip" in how:
+        add_layers(app, 2)
+        app.add_middleware(GZipMiddleware)
+
+    async def call() -> bytes:
+        base = httpx.ASGITransport(asgi.Middleware(copying_the_scope(app) if how == "copied scope" else app))
+        async with httpx.AsyncClient(transport=AsyncTransport(fake.async_client, base)) as caller:
+            return (await caller.get("http://service/")).content
+
+    assert asyncio.run(call()) == body
+    assert fake.client.get("k") == b"v"
+
+
+@pytest.mark.parametrize("layers", [1, 2])
+def test_http_middleware_further_out_does_not_mend_a_stream(layers: int) -> None:
+    app, begun, sent = fastapi.FastAPI(), asyncio.Event(), list[asgi.Message]()
+
+    async def chunks() -> AsyncIterator[str]:
+        yield "begun"
+        await begun.wait()
+        Session.current().merge("later")
+
+    async def send(message: asgi.Message) -> None:
+        sent.append(message)
+        begun.set()
+
+    app.get("/")(lambda: StreamingResponse(chunks()))
+    app.add_middleware(asgi.Middleware)
+    add_layers(app, layers)
+    scope = {"type": "http", "method": "GET", "path": "/", "query_string": b"", "headers": [(HEADER.encode(), b"new")]}
+    with fails("LATEWRITE"):
+        asyncio.run(app(scope, asyncio.Queue[asgi.Message]().get, send))
+    assert all(message["more_body"] for message in sent if message["type"] == "http.response.body")
+
+
+def test_wsgi_header_is_given_before_the_application_returns() -> None:
+    def app(_: Any, start_response: Any) -> list[bytes]:
+        start_response("402 Payment Required", [])
+        return [b"pay"]
+
+    statuses: list[str] = []
+    start: Any = lambda status, _: statuses.append(status)  # noqa: E731
+    body = wsgi.Middleware(app, ["/*"])({"REQUEST_METHOD": "GET", "PATH_INFO": "/"}, start)
+    assert statuses == ["402 Payment Required"] and list(body) == [b"pay"]
+
+
+@wsgi.Middleware
+def wsgi_stream(environ: Any, start_response: Any) -> Iterator[bytes]:
+    start_response("200 OK", [])
+    yield b"begun"
+    Session.current().merge(environ["PATH_INFO"][1:])
+
+
+@asgi.Middleware
+async def asgi_stream(scope: asgi.Message, _: asgi.Receive, send: asgi.Send) -> None:
+    await send({"type": "http.response.start", "status": 200})
+    await send({"type": "http.response.body", "body": b"begun", "more_body": True})
+    Session.current().merge(scope["path"][1:])
+    await send({"type": "http.response.body"})
+
+
+SERVERS = {
+    "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
+    "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
+}
+
+
+@pytest.mark.parametrize("server", SERVERS)
+@pytest.mark.parametrize(
+    "family", ["tcp", pytest.param("unix", marks=pytest.mark.xfail(strict=True, reason="it cannot be reset"))]
+)
+def test_stream_over_http_1_0_is_reset_once_its_session_has_moved(server: str, family: str, tmp_path: Path) -> None:
+    def get(path: str) -> bytes:
+        with socket.socket(listener.family) as connection:
+            connection.settimeout(120)
+            connection.connect(listener.getsockname())
+            connection.sendall(f"GET {path} HTTP/1.0\r\n{HEADER}: new\r\n\r\n".encode())
+            return b"".join(iter(partial(connection.recv, 4096), b""))
+
+    with socket.socket(socket.AF_INET if family == "tcp" else socket.AF_UNIX) as listener:
+        listener.bind(("127.0.0.1", 0) if family == "tcp" else f"\0{tmp_path}"[:100])
+        listener.listen()
+        command = [sys.executable, "-B", "-m", *SERVERS[server].format(listener.fileno()).split()]
+        with subprocess.Popen(command, cwd=Path(__file__).parent, pass_fds=[listener.fileno()]) as process:
+            try:
+                assert get("/new").endswith(b"begun")
+                with pytest.raises(ConnectionResetError):
+                    get("/later")
+                assert get("/new").endswith(b"begun")
+            finally:
+                process.terminate()
