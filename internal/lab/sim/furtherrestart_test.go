@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+)
+
+// restartInFull is a plain restart, which loses nothing.
+func (w *world) restartInFull() {
+	stopAll(w.machines)
+	w.runFor(second)
+	startAll(w.machines)
+	w.awaitReady()
+	w.runFor(verdictWithin)
+}
+
+// Reads of the shard that was not restored replace the times that give the session away.
+func TestASessionOfALostHistoryStaysLostThroughFurtherRestarts(t *testing.T) {
+	for name, op := range map[string]func(*world, session) *call{
+		"a read": func(w *world, s session) *call { return w.get(w.machines[0], fare, s) },
+		"a write": func(w *world, s session) *call {
+			return w.ask(w.issue(node.Op{Kind: node.Set}, hold, w.machines[3], s, nil))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Disaster, []int{6}, twoShards, func(w *world) {
+				lost := w.destroyByRestore(w.machines[:3])
+				w.awaitReady()
+				w.runFor(2 * verdictWithin)
+				for range 2 {
+					w.set(w.machines[3], hold, newSession())
+					w.runFor(second)
+					read := w.get(w.machines[3], hold, lost)
+					w.expect(nil, read)
+					lost = read.session
+					w.expect(node.ErrLost, op(w, lost))
+					w.restartInFull()
+				}
+				w.expect(node.ErrLost, op(w, lost))
+				w.expect(nil, op(w, newSession()))
+			})
+		})
+	}
+}
