@@ -19,3 +19,9 @@
 **Test.** `TestAnImportPrefersARegionThatDoesNotEvict`.
 
 **Cost.** An import first asks every node for its status, and waits for those that are silent. It may have to reach another region's client ports.
+
+## Scopes
+
+An independent test of the operator's tools, by a model, found the same for a scope in two regions, of which one evicts. The import chose a third, which sent the probes to the one that evicts.
+
+No one region need suit every scope. So the import leaves out the rows of a scope that an evicting region may judge, if another of the scope's regions does not evict. It loads the rest, and then fails and names that region. `TestAnImportLeavesOutTheScopesThatAnEvictingRegionWouldJudge` shows it. Such a restore takes two runs.

@@ -13,7 +13,7 @@ type importCmd struct {
 	File string `arg:"" optional:"" help:"What \"waypoint export\" wrote (default: the standard input)."`
 	clusterFlags
 	Region      string `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
-	UndoDeletes bool   `help:"Load an export that is over 45 s old into a cluster that has keys, although that brings back what was deleted, evicted or invalidated since."`
+	UndoDeletes bool   `help:"Load an export that is over 45 s old into a cluster that has keys, or import while a region is out of touch, although that brings back what was deleted, expired, evicted or invalidated."`
 	sourceFlags
 }
 
@@ -43,11 +43,14 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
-	region, err := c.region(ctx)
+	region, s, err := c.region(ctx)
 	if err != nil {
 		return err
 	}
 	return c.load(ctx, region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+		if err := c.awaitRegions(ctx, opts, region); err != nil {
+			return client.Warmed{}, err
+		}
 		rows := c.admitted(ctx, opts, input)
 		if c.From != "" {
 			now, err := transfer.ClusterClock(ctx, opts)
@@ -56,6 +59,6 @@ func (c *importCmd) Run(ctx context.Context) error {
 			}
 			rows = transfer.Rows(func(sink transfer.Sink) error { return c.fromRedis(ctx, now, sink) })
 		}
-		return transfer.Import(ctx, cache, rows, progress)
+		return transfer.Import(ctx, cache, sparingScopes(s, region, rows), progress)
 	})
 }

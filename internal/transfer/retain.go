@@ -32,6 +32,20 @@ func RetainDeletes(ctx context.Context, opts client.Options) (stop func()) {
 	}
 }
 
+// RetainOnce renews the lease, and returns a time by which the region at opts.Addrs had it.
+func RetainOnce(ctx context.Context, opts client.Options) (time.Time, error) {
+	r := &region{opts: opts}
+	defer r.hangUp()
+	if _, err := r.do(ctx, "WP.RETAIN"); err != nil {
+		return time.Time{}, err
+	}
+	now, err := ClusterClock(ctx, opts)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return now(), nil
+}
+
 func (r *region) renew(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
 	defer cancel()

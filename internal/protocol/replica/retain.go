@@ -28,13 +28,13 @@ func (s *Replica) leased(key []byte, at stamp.Time) bool {
 	return lease.Version.Time != 0 && at <= lease.Version.Time+s.env.Tuning.Grace
 }
 
-// retains reports whether the retention lease runs until a time.
-func (s *Replica) retains(at stamp.Time) bool { return s.leased(LeaseKey, at) }
+// retains reports whether the retention lease may run until a time. Its last renewals may be behind a cut.
+func (s *Replica) retains(at stamp.Time) bool { return s.leased(LeaseKey, min(at, s.stable)) }
 
 // purgeable returns how far the leases let the purge go towards a time.
 func (s *Replica) purgeable(to stamp.Time) stamp.Time {
 	switch {
-	case s.retains(to):
+	case s.leased(LeaseKey, to):
 		return 0
 	case s.leased(StandbyLeaseKey, to):
 		return to - mvcc.StandbyLag
@@ -48,7 +48,7 @@ func (s *Replica) remembersSince() stamp.Time { return max(s.purgeLine(), s.last
 // vouchesSince returns how long ago a bulk fill's row may have been read. Without the
 // retention lease that is Grace ago, even if the purge happens to lag.
 func (s *Replica) vouchesSince() stamp.Time {
-	if s.retains(s.env.Now) {
+	if s.leased(LeaseKey, s.env.Now) {
 		return s.purgeLine()
 	}
 	return max(s.purgeLine(), s.env.Now-s.env.Tuning.Grace)

@@ -42,6 +42,7 @@ func (s *Store) Probed(hash uint64, key []byte, view *View, since, now stamp.Tim
 	}
 	w.Changed = max(w.Changed, written)
 	touched.raise(&miss.Seen)
+	w.Ended = max(w.Ended, touched.lapsed())
 	switch last := touched.last(); {
 	case last.deadline <= now:
 		w.Changed, w.Ended = max(w.Changed, last.at), max(w.Ended, last.deadline)

@@ -13,7 +13,8 @@ import (
 // by the deadline of the last touch that its probe saw. One that it did not see is its rival,
 // unless the fill ends by that deadline too.
 
-// touch has stamp.Never for no deadline, and zero for one that is no longer known.
+// touch has stamp.Never for no deadline, and zero or less for one that is no longer known.
+// Negated, that is when the last of the touches that it stands for lapsed.
 type touch struct {
 	log      stamp.Log
 	at       stamp.Time
@@ -50,10 +51,11 @@ func (ts touches) union(others touches) touches {
 	ts = slices.CompactFunc(ts, func(a, b touch) bool { return a.log == b.log && a.at == b.at })
 	kept := ts[:min(len(ts), maxTouches)]
 	var older stamp.Dots
+	lapsed := ts[max(len(kept)-1, 0):].lapsed()
 	for _, t := range ts[len(kept):] {
 		if older.At(t.log) == 0 {
 			older.Raise(t.log, t.at)
-			kept = append(kept, touch{log: t.log, at: t.at})
+			kept = append(kept, touch{t.log, t.at, -lapsed})
 		}
 	}
 	return kept
@@ -65,6 +67,19 @@ func (ts touches) last() touch {
 		return touch{}
 	}
 	return ts[0]
+}
+
+// lapsed returns the last time at which a touch ended its key before the next was made, or zero.
+// That next one found nothing to change, in the other cache too.
+func (ts touches) lapsed() (at stamp.Time) {
+	for i := 1; i < len(ts); i++ {
+		if t := ts[i]; t.deadline <= 0 {
+			at = max(at, -t.deadline)
+		} else if t.deadline <= ts[i-1].at {
+			at = max(at, t.deadline, t.at)
+		}
+	}
+	return at
 }
 
 // raise makes dots cover the touches.
