@@ -31,3 +31,11 @@ On six nodes that shared three cores, none of 24,000 was then refused, and a bur
 ## Cost
 
 A write that is sent in a burst to a replica that has really paused is hedged later, by the time allowed for those ahead of it. Reads are hedged as before.
+
+## Plain ones
+
+Of 900 connections that each sent one `MSET` of the same four keys, 186 to 756 were acknowledged in five runs, on three shared cores. An independent test by a model found it.
+
+A plain write first asks for the version that it must beat. For each key the replica listed and sorted all its marks twice, and sent them to an entry server that ignored them. It now finds the highest without a list, and sends none. Five runs then had 883 to 900 acknowledged. The rest are [refused after a stall](a-plain-write-in-a-short-stall.md), since others wrote their keys meanwhile. `TestTheHighestMarkIsFoundWithoutListingThemAll` holds the replica to that.
+
+**A wrong guess.** We blamed the want of turns, and built them for plain writes, after the version is fixed. Alone they changed nothing, and beside this fix they added nothing.

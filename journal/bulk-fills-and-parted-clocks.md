@@ -14,4 +14,6 @@ A view in place of the row's time would be exact, but needs a new ticket in the 
 
 **Cost.** A row that was read during a cut is skipped if its key was written beyond the cut, even before the reading.
 
-**What is left.** The spans are in memory, so a node that has restarted since the reading goes by clocks alone. So does one in another region than that whose `TIME` dated the row. A change of TTL in the slow region is still judged by its stamp.
+The spans are in memory, so a node that had restarted since the reading went by clocks alone, as `TestABulkFillThroughARestartedNodeLosesToADeleteOnASlowClock` showed. For a row from before its start, it now counts other regions' writes of the minute before as later, if the key has no value. That skips some rows which were good.
+
+**What is left.** Such a node is still wrong if the clocks were over a minute apart. One in another region than that whose `TIME` dated the row goes by clocks alone. A change of TTL in the slow region is still judged by its stamp.

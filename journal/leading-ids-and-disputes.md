@@ -8,7 +8,9 @@
 
 **Fix.** The earliest of the version and of every stamp counts, in any region. A history keeps only each log's last copy of a write, and an atomic write's value is stamped after its marks. So either could have hidden the early stamp. The history now keeps that too, if it lies before the version. `DisputedMark` goes by the mark's stamp in the same way.
 
-**What is left.** Stamps of two regions are compared by cluster time. If the writer's region is ahead of the filler's by more than a commit and a load take, the write still passes for the later one. Closing that needs each write to record which fills its replica had seen. Treating every recent foreign fill as a dispute would make "load, hop, `Set`, load" miss what was set.
+Stamps of two regions are compared by cluster time. After a leap that a cut-off region had missed, a `Set` passed for later than a row which that region loaded after it, and the loader's session went from 399 to 480. So from a leap, or from its own start, until it has heard every region again, a node dates each set by its cut for the regions that it has not. The history already had a place for that time. Meanwhile a set of a key that was loaded since the cut began is loaded once more. Doing so in every cut would take all its writes off the store's quick path. `TestASetIsDisputedByALaterRowOfARegionThatMissedALeap` shows it.
+
+**What is left.** Clocks that merely drift apart in a long cut, by more than a commit and a load take. Closing that needs each write to record which fills its replica had seen.
 
 **Tests.** `TestAWriteIsDisputedOnlyIfARowMayBeNewer` and `TestAnEarlierCopyOrMarkTellsWhenAWriteBegan`.
 

@@ -18,7 +18,7 @@ All but the last option were rejected by reasoning, before any code.
 | The same, with the time of the highest revision | An old 9 that one replica still has masks a new 7, which then fails to kill a 5 there. |
 | A Pareto front of (revision, stamp) | Chosen. A fill is dead if a higher revision was given at or after its floor. Nothing from after a floor has been purged anywhere, so all agree. Earlier revisions were seen by its miss. |
 
-The front has one element while revisions arrive in order. It is capped at 16 by letting the highest count for longer. That step depends on order, but could show only after 17 falling revisions within a minute and a purge besides.
+The front has one element while revisions arrive in order. It is capped at 16 by letting the highest count for longer. That step [once lent a write the highest revision](seventeen-falling-revisions.md). It depends on order, which could make one replica miss a fill that another shows, but only after a purge besides.
 
 Two fills that race with different revisions both lose if the lower has the higher version. The next miss then loads again, and knows the higher one.
 

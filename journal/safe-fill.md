@@ -45,7 +45,7 @@ What the rule needed besides:
 
 A sweep of 640,000 schedules found two slips in the floor. It was part of the version's hash, so a fill that was sent again could jump over another and come back after a miss. And a fill that was dropped for its floor took its revision with it. The floor now decides only the version's lowest bits, and such a fill is logged as a tombstone. At first that had the fill's own version, so a late copy erased the one that had come in time. It now lies one step above the miss.
 
-The step itself hid a third. A fill's version lies up to 2^44 above its miss's, in the random half, and the rule takes it that no write lies between. But the IDs that a node chose counted up by one. A `DEL` and a `SET` that it took in one microsecond were neighbours, so a fill of the delete's miss jumped over the set: it won if the miss's replica already held the set, and otherwise both vanished. A story showed the old row in 30 of 30 timings. The simulator met it once in three million (41759026 at 87a452d), since a concurrent delete may explain such an answer. Those IDs now count in strides of 2^46, and carry into the time when they wrap. Restarting the count at each microsecond was simpler, but a token can lift writes of several to one time, and those must keep their order. By arithmetic, two random IDs with the same time still lie so close once in about a million.
+The step itself hid a third. A fill's version lies up to 2^44 above its miss's, in the random half, and the rule takes it that no write lies between. But the IDs that a node chose counted up by one. A `DEL` and a `SET` that it took in one microsecond were neighbours, so a fill of the delete's miss jumped over the set: it won if the miss's replica already held the set, and otherwise both vanished. A story showed the old row in 30 of 30 timings. The simulator met it once in three million (41759026 at 87a452d), since a concurrent delete may explain such an answer. Those IDs now count in strides of 2^46, and carry into the time when they wrap. Restarting the count at each microsecond was simpler, but a token can lift writes of several to one time, and those must keep their order. By arithmetic, two random IDs with the same time still lie so close once in about a million, which [now costs a miss at worst](a-write-just-above-a-miss.md).
 
 A fill is still dropped with no true rival if a retry of an *earlier, beaten* write arrives after the miss. Nothing distinguishes that from a rival without a list of versions.
 

@@ -128,8 +128,9 @@ func (s *Replica) seeFirstRelease(miss *mvcc.Miss, view *mvcc.View) {
 func (s *Replica) fillHasLost(key []byte, fill *mvcc.Record) bool {
 	hash := keyspace.Hash(key)
 	top, _ := s.findHeld(hash, key, &mvcc.Everything)
-	beaten := fill.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
-	return beaten || s.beatsOldMark(hash, key, &top, fill) || mvcc.MissOf(fill).Floor < s.stable-s.env.Tuning.Grace
+	miss := mvcc.MissOf(fill)
+	beaten := miss.Version.Less(top.Version) && top.Flags&mvcc.Filled == 0
+	return beaten || s.beatsOldMark(hash, key, &top, fill) || miss.Floor < s.stable-s.env.Tuning.Grace
 }
 
 // absenceErases reports whether a write is an absence that would replace a written value, as it does

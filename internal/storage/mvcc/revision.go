@@ -42,13 +42,16 @@ func (rs revisions) with(g given) revisions {
 	for at < len(rs) && rs[at].at < g.at {
 		at++
 	}
-	rs = slices.Insert(rs, at, g)
-	if len(rs) > maxRevisions {
-		// The highest revision then counts for a little longer.
+	return slices.Insert(rs, at, g)
+}
+
+// boundRevisions has the highest revision count for a little longer, in place of the next. Whatever
+// gave that one must not pass for having given the highest, so it counts as having given none.
+func (h *history) boundRevisions() {
+	for rs := h.revisions; len(rs) > maxRevisions; rs = h.revisions {
 		rs[1].revision = rs[0].revision
-		rs = rs[1:]
+		h.revisions, h.unrevised = rs[1:], max(h.unrevised, rs[1].at)
 	}
-	return rs
 }
 
 // highestSince returns the highest revision that was given at or after t.

@@ -1,7 +1,7 @@
-"""900 connections each send one MSET of the same four keys to an idle region, and many get TIMEOUT.
+"""900 connections each send one MSET of the same four keys to an idle region, and some get TIMEOUT.
 
-Plain atomic writes take no turns, so every one reads and marks those keys at once. CONTROL=1 gives each connection keys
-of its own.
+If the burst stalls a node, those that waited there are refused, since others wrote their keys meanwhile. CONTROL=1 gives
+each connection keys of its own.
 """
 
 import time
@@ -17,4 +17,4 @@ with wp.dev(1, "--", "--memory-limit=128MiB") as cluster:
         keys = [f"{name}:{n * wp.CONTROL}" for name in ("fare", "hold", "seat", "zone")]
         conn.sock.sendall(wp.encode(["MSET", *(word for key in keys for word in (key, n))]))
     saved = sum(conn.file.readline() == b"+OK\r\n" for conn in conns)
-wp.verdict(saved > CONNECTIONS * 0.8, f"over four fifths of {CONNECTIONS} are acknowledged", saved)
+wp.verdict(saved == CONNECTIONS, f"all {CONNECTIONS} are acknowledged", saved)

@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// must is do for a call that has to succeed.
+func (w *world) must(m *machine, key string, op node.Op) *node.Op {
+	done := w.do(m, key, op)
+	if done.Err != nil {
+		w.failf("a call for %s gave %v", key, done.Err)
+	}
+	return done
+}
+
+func (w *world) loadRow(m *machine, key, row string) *node.Op {
+	miss := w.must(m, key, node.Op{Kind: node.Get, ReadsThrough: true, Load: new(wire.LoadOptions)})
+	return w.must(m, key, node.Op{Kind: node.Fill, Value: []byte(row), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+}
+
+// partClocks cuts the third region off, and has the others leap without it.
+func (w *world) partClocks() (near, far *machine, mend func()) {
+	near, far = w.regions[0][0], w.regions[2][0]
+	w.runFor(second)
+	mend = w.isolateRegion(2)
+	stepClocks(slices.Concat(w.regions[:2]...), 10*second)
+	if !w.runUntil(w.now+30*second, func() bool { return near.clock() > far.clock()+5*second }) {
+		w.failf("cluster time did not leap")
+	}
+	w.runFor(second)
+	return near, far, mend
+}
+
+func TestASetIsDisputedByALaterRowOfARegionThatMissedALeap(t *testing.T) {
+	for name, write := range map[string]node.Op{
+		"a set":            {Kind: node.Set, Value: []byte("480")},
+		"an atomic write":  {Kind: node.Atomic, Changes: []node.Change{{Key: []byte("price"), Value: []byte("480")}}},
+		"through a reboot": {Kind: node.Set, Value: []byte("480")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
+				near, far, mend := w.partClocks()
+				if name == "through a reboot" {
+					w.crashFor(near, 100*ms)
+					w.runFor(3 * second)
+				}
+				w.must(near, "price", write)
+				w.runFor(100 * ms)
+				loaded := w.loadRow(far, "price", "399")
+				mend()
+				w.runFor(8 * second)
+				if got := w.must(far, "price", node.Op{Kind: node.Get, ReadsThrough: true, Token: loaded.Token}).Results[0]; string(got.Value) == "480" {
+					w.failf("a session was given 399, and then the older 480")
+				}
+				w.loadRow(far, "price", "399")
+				again := w.must(near, "price", node.Op{Kind: node.Get, ReadsThrough: true})
+				w.runFor(second)
+				set := w.must(near, "price", node.Op{Kind: node.Set, Value: []byte("512"), Token: again.Token})
+				if got := w.must(near, "price", node.Op{Kind: node.Get, ReadsThrough: true, Token: set.Token}).Results[0]; string(got.Value) != "512" {
+					w.failf("after the healing, a set is not trusted")
+				}
+			})
+		})
+	}
+}
+
+func TestABulkFillThroughARestartedNodeLosesToADeleteOnASlowClock(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
+		near, far, mend := w.partClocks()
+		ticket := node.Ticket{At: near.clock()}
+		w.runFor(100 * ms)
+		w.must(far, "changed", node.Op{Kind: node.Del, Plain: true})
+		mend()
+		w.runFor(5 * second)
+		w.crashFor(near, 100*ms)
+		w.runFor(3 * second)
+		w.expectOfRow(nil, near, "other", ticket)
+		w.expectOfRow(node.ErrStale, near, "changed", ticket)
+	})
+}
+
+func TestAFillLosesToAWriteWhoseIDAllButEqualsTheDeletes(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		id := stamp.Version{Time: m.clock(), Rand: 1}
+		del := w.must(m, "price", node.Op{Kind: node.Del, ID: id})
+		miss := w.must(m, "price", node.Op{Kind: node.Get, Load: new(wire.LoadOptions), Token: del.Token})
+		w.must(m, "price", node.Op{Kind: node.Set, Value: []byte("455"), ID: id.Plus(2)})
+		w.runFor(100 * ms)
+		fill := w.must(m, "price", node.Op{Kind: node.Fill, Value: []byte("399"), Token: miss.Token, Ticket: miss.Results[0].Ticket})
+		if got := w.must(m, "price", node.Op{Kind: node.Get, Plain: true, Token: fill.Token}).Results[0]; string(got.Value) != "455" {
+			w.failf("the key has %q", got.Value)
+		}
+	})
+}
+
+func TestAnExpiryBehindALongCutStillCountsAgainstAnImport(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, slowHeartbeat, func(w *world) {
+		near, far := w.regions[0][0], w.regions[1][0]
+		w.runFor(second)
+		w.must(near, "", node.Op{Kind: node.Retain})
+		ticket := node.Ticket{At: near.clock()}
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		for range 2 {
+			w.runFor(31 * second)
+			w.must(near, "", node.Op{Kind: node.Retain})
+		}
+		w.must(far, "changed", node.Op{Kind: node.Expire, Plain: true, TTL: 500 * ms})
+		mend()
+		w.runFor(3 * second)
+		w.expectOfRow(nil, near, "other", ticket)
+		w.expectOfRow(node.ErrStale, near, "changed", ticket)
+	})
+}
