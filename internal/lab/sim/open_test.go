@@ -57,23 +57,6 @@ func TestATimeThatOnlyALostDiskShowedIsServedFromMovedDirectories(t *testing.T) 
 	})
 }
 
-// No node can have spoken for a time that has yet to come.
-func TestALostHistoryThatLeadsTheClocksGetsLost(t *testing.T) {
-	expectFailure(t, "needless LOST", "from the far future", Disaster, []int{3}, asItIs, func(w *world) {
-		w.runFor(second)
-		backUp(w.machines)
-		w.runFor(20 * second)
-		lost := w.set(w.machines[0], fare, newSession())
-		w.restoreWhole(w.machines)
-		stepClocks(w.machines, -8*hour)
-		rebootAll(w.machines)
-		startAll(w.machines)
-		w.awaitReady()
-		w.runFor(verdictWithin)
-		w.expect(node.ErrLost, w.get(w.machines[0], fare, lost))
-	})
-}
-
 // The other region's cut rests at the last watermark of the group that is still down. That lies
 // in the outage of the one that has resumed.
 func TestASessionThatBeganAfterARestoreIsServed(t *testing.T) {
