@@ -41,14 +41,16 @@ type serverStream struct {
 
 func newServerStream(ctx context.Context, stream grpc.ServerStream, session *client.Session) *serverStream {
 	method, _ := grpc.Method(ctx)
-	binary := slices.ContainsFunc(metadata.ValueFromIncomingContext(ctx, "content-type"), func(kind string) bool {
-		return kind == "application/grpc" || kind == "application/grpc+proto"
-	})
+	binary := isProtobuf(metadata.ValueFromIncomingContext(ctx, "content-type"))
 	s := &serverStream{ServerStream: stream, session: session}
 	s.inReplies = binary && slices.Contains(metadata.ValueFromIncomingContext(ctx, inRepliesHeader), method)
 	s.tokenless = len(metadata.ValueFromIncomingContext(ctx, client.Header)) == 0
 	s.ctx = streamContext{ctx, s}
 	return s
+}
+
+func isProtobuf(contentTypes []string) bool {
+	return slices.Contains(contentTypes, "application/grpc") || slices.Contains(contentTypes, "application/grpc+proto")
 }
 
 func (s *serverStream) Context() context.Context { return s.ctx }
@@ -111,6 +113,10 @@ func (s *serverStream) SendMsg(message any) error {
 		if first && s.inHeader(token) {
 			return true
 		}
+		if legacy, ok := asLegacy(message); ok && s.inReplies {
+			message = &legacySent{legacy, token}
+			return true
+		}
 		reply, ok := message.(proto.Message)
 		if ok = ok && s.inReplies && reply.ProtoReflect().IsValid(); ok {
 			message = withToken(reply, token)
@@ -127,8 +133,12 @@ func (s *serverStream) SendMsg(message any) error {
 // withToken returns a copy, since the handler may send one reply to many callers.
 func withToken(reply proto.Message, token string) proto.Message {
 	fields := proto.Clone(reply).ProtoReflect()
-	fields.SetUnknown(protowire.AppendString(protowire.AppendTag(fields.GetUnknown(), tokenField, protowire.BytesType), token))
+	fields.SetUnknown(appendToken(fields.GetUnknown(), token))
 	return fields.Interface()
+}
+
+func appendToken(fields []byte, token string) []byte {
+	return protowire.AppendString(protowire.AppendTag(fields, tokenField, protowire.BytesType), token)
 }
 
 // takeToken moves the tokens in a reply into the session.
@@ -137,22 +147,27 @@ func takeToken(message any, session *client.Session) error {
 	if !ok {
 		return nil
 	}
-	var others []byte
-	for rest := reply.ProtoReflect().GetUnknown(); len(rest) > 0; {
+	others, err := withoutTokens(reply.ProtoReflect().GetUnknown(), session)
+	reply.ProtoReflect().SetUnknown(others)
+	return err
+}
+
+// withoutTokens moves the tokens among encoded fields into the session, and returns the other fields.
+func withoutTokens(fields []byte, session *client.Session) (others []byte, err error) {
+	for rest := fields; len(rest) > 0; {
 		number, kind, size := protowire.ConsumeField(rest)
 		if size < 0 {
-			return fmt.Errorf("in a reply: %w", protowire.ParseError(size))
+			return nil, fmt.Errorf("in a reply: %w", protowire.ParseError(size))
 		}
 		if number == tokenField && kind == protowire.BytesType {
 			token, _ := protowire.ConsumeString(rest[protowire.SizeTag(number):])
 			if err := session.Merge(token); err != nil {
-				return fmt.Errorf("in a reply: %w", err)
+				return nil, fmt.Errorf("in a reply: %w", err)
 			}
 		} else {
 			others = append(others, rest[:size]...)
 		}
 		rest = rest[size:]
 	}
-	reply.ProtoReflect().SetUnknown(others)
-	return nil
+	return others, nil
 }
