@@ -18,6 +18,8 @@ const (
 	maxStep = 999
 	// recountAfter is half of the counts that servers tell apart.
 	recountAfter = 64
+	// stampReach is the furthest that a stamp dates a message after the queue's timestamp.
+	stampReach = 2 * time.Second
 )
 
 // stamps makes those of a session's messages: <unix microseconds>-<count>. The time orders
@@ -27,6 +29,7 @@ type stamps struct {
 	at    stamp.Time
 	count int
 	token string
+	made  time.Time
 }
 
 func (s *stamps) next(token string) string {
@@ -36,7 +39,20 @@ func (s *stamps) next(token string) string {
 		s.count = 0
 	}
 	s.at, s.count, s.token = max(s.at+1, clusterNow()), s.count+1, token
+	s.made = time.Now()
 	return fmt.Sprintf("%d-%d", s.at, s.count)
+}
+
+// lead returns how far the last message may be dated ahead of a cluster's clock. Its stamp may
+// be by another cluster's, and a write that did not wait that out would lose to the message.
+func (s *stamps) lead(clock *clock) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.at == 0 {
+		return 0
+	}
+	now := time.Now()
+	return min((s.at + 1 - clock.clusterTime(now)).Duration(), stampReach-now.Sub(s.made))
 }
 
 var stampForm = regexp.MustCompile(`^[1-9][0-9]{0,17}-[0-9]{1,18}$`)

@@ -83,6 +83,11 @@ func (c *Client) readTime(ctx context.Context) error {
 // newID returns an ID for a write that is about to be sent, once its turn has come.
 func (c *Client) newID(ctx context.Context, ttl time.Duration) writeID {
 	c.giveWay(ctx)
+	if session, err := SessionFrom(ctx); err == nil {
+		if lead := session.sent.lead(&c.clock); lead > 0 {
+			ctxtime.Sleep(ctx, lead) // if that is cut short, the write fails
+		}
+	}
 	now := time.Now()
 	if c.clock.jumped(now) {
 		asking, cancel := context.WithTimeout(ctx, c.opts.Timeout/2) // the rest is the write's

@@ -13,3 +13,7 @@ A stale delete, or a stale write with a revision, is now logged all the same, an
 **Tests.** `TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale`, `TestAnAtomicWriteThatFailedMakesNoMessageStale` and `TestAStaleDeleteStillGivesItsRevision`. Random schedules fail on a `STALE` whose keys had no later write.
 
 **Cost.** The read may touch the disk, and brings that tombstone back to memory. It gets `TRYAGAIN` while the shard that decides a later mark is out. `STALE` returns no token, so the worker's own session learns of the revision as any other does, within a few heartbeats.
+
+## The fakes
+
+The Node.js and Python fakes compared a message's timestamp with the wall time at which each write had been made. So of two messages that were sent before the first was delivered, the second got `STALE`, and a coarse timestamp lost to a write from before the sending. They now date a message by its stamp, its writes by that date, and other writes by the stamps' clock. "The fake dates a message by its sending, and not its delivery" shows it in both.

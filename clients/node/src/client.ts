@@ -3,7 +3,7 @@ import { WaypointError } from "./errors.js";
 import { groupKey } from "./group.js";
 import { type Cache, Filler, type Group, type Loaded, type Revision, revisionOption, type Source } from "./load.js";
 import { failIn, FEW_TOKENS, Merger, type Patience } from "./merge.js";
-import type { MessageId } from "./message.js";
+import { lastSent, type MessageId } from "./message.js";
 import { type Backend, type Options, Region, type Stats, type Write } from "./region.js";
 import type { Argument } from "./server.js";
 import { Session } from "./session.js";
@@ -219,7 +219,7 @@ export class Client {
     // LATE has servers take an atomic write's values that have ended, since the others must still be written.
     const lapsed: Write["lapsed"] = name === "WP.ATOMIC" ? [name, [...args, "LATE"]] : ["WP.DEL", [before[0] ?? "", asSent, ...revisionOption(write?.revision)]];
     // A write with a message's ID is complete, and is sent again just as it is.
-    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed });
+    const running = write?.id ? this.#run(name, [...args, "ID", write.id.text], patience) : this.#run(name, args, patience, write && { ...write, lapsed, after: lastSent(session) });
     const reply = await running.catch(failIn(session));
     const [token, ...values] = (Array.isArray(reply) ? reply : [reply]) as Value[];
     session.advance(sent, String(token));

@@ -2,6 +2,7 @@ import { randomBytes } from "node:crypto";
 import { Client } from "./client.js";
 import { WaypointError } from "./errors.js";
 import { STANDBY_LAG_MS } from "./load.js";
+import { nextStamp } from "./message.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
 import { NEW, seal, unseal } from "./token.js";
@@ -39,6 +40,8 @@ interface Write {
   revision: bigint;
   /** When it was made, or 0 for a fill. */
   madeAt: number;
+  /** In microseconds, by the clock of messages' stamps. */
+  dated: number;
   /** The time and token of the message whose ID it has. */
   message?: string;
 }
@@ -79,15 +82,14 @@ class Model implements Backend {
     if (!this.#delivered.has(write)) {
       const first = this.writes.length;
       this.#delivered.set(write, String(this.#answer(name, words)));
-      for (const made of this.writes.slice(first)) made.message = message;
+      for (const made of this.writes.slice(first)) [made.message, made.dated] = [message, dateOf(message)];
     }
     return this.#tokenOf(this.#pastOf(args[tokenAt]) | this.#pastOf(this.#delivered.get(write)));
   }
 
   #refuseIfSuperseded(keys: string[], past: bigint, message: string): void {
-    const [sent, senders] = message.split("@");
-    const known = past & ~this.#pastOf(senders);
-    const later = (w: Write) => keys.includes(w.key) && 1000 * w.madeAt > Number.parseInt(String(sent), 10) && w.message !== message;
+    const known = past & ~this.#pastOf(message.split("@")[1]);
+    const later = (w: Write) => keys.includes(w.key) && w.madeAt > 0 && w.dated > dateOf(message) && w.message !== message;
     if (this.writes.some((w, i) => ((known >> BigInt(i)) & 1n) === 1n && later(w))) {
       throw new WaypointError("STALE", "a key has a write from after the message was sent");
     }
@@ -139,6 +141,7 @@ class Model implements Backend {
       expires: this.elapsed + Number(option(options, "PX") ?? Infinity),
       revision: BigInt(String(option(options, "REV") ?? -1)),
       madeAt: this.now,
+      dated: nextStamp(),
     };
   }
 
@@ -193,6 +196,12 @@ class Model implements Backend {
     const write = this.writes[place];
     return write?.value && write.expires > this.elapsed ? Buffer.from(write.value) : null;
   }
+}
+
+/** As in a cluster, a message's stamp dates it, to within a second of the queue's timestamp. */
+function dateOf(message: string): number {
+  const [, sent, stamp = sent] = /^(\d+)(?::(\d+))?/.exec(message)!;
+  return Math.min(Math.max(Number(stamp), Number(sent) - 1e6), Number(sent) + 1e6);
 }
 
 /** Takes an atomic write's changes out of its arguments. */

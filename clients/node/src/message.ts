@@ -1,4 +1,5 @@
 import { clusterNow } from "./clock.js";
+import type { Write } from "./delivery.js";
 import { WaypointError } from "./errors.js";
 import { copiesOf, fieldsOf, HEADER, type MessageHeaders, Session } from "./session.js";
 
@@ -8,19 +9,27 @@ export const MESSAGE_HEADER = "waypoint-message";
 const MAX_STEP = 999;
 /** Half of the counts that servers tell apart. */
 const RECOUNT_AFTER = 64;
+/** The furthest that a stamp dates a message after the queue's timestamp. */
+const STAMP_REACH_MS = 2000;
 
 /** A stamp's time orders messages, unless their token is ahead of it. Their session's count then does, among those of one token. */
-const counts = new WeakMap<Session, { count: number; token: string }>();
+const counts = new WeakMap<Session, { count: number; token: string; time: number; until: number }>();
 let stampedAt = 0;
+
+/** Cluster time in microseconds, and later at each call. @internal */
+export const nextStamp = (): number => (stampedAt = Math.max(stampedAt + 1, Math.floor(1000 * clusterNow())));
+
+/** What the session's next write must follow, or lose to its last message, whose stamp may be by another cluster's clock. @internal */
+export const lastSent = (session: Session): Write["after"] => counts.get(session);
 
 /** The headers for an outgoing message: the session's token, and a stamp that tells the message from its others. Call it for each message. */
 export function messageHeaders(session: Session = Session.current()): Record<string, string> {
   const token = session.export();
   const last = counts.get(session) ?? { count: 0, token };
   const count = last.count >= RECOUNT_AFTER && token !== last.token ? 1 : last.count + 1;
-  stampedAt = Math.max(stampedAt + 1, Math.floor(1000 * clusterNow()));
-  counts.set(session, { count, token });
-  return { [HEADER]: token, [MESSAGE_HEADER]: `${stampedAt}-${count}` };
+  const stamp = nextStamp();
+  counts.set(session, { count, token, time: (stamp + 1) / 1000, until: performance.now() + STAMP_REACH_MS });
+  return { [HEADER]: token, [MESSAGE_HEADER]: `${stamp}-${count}` };
 }
 
 /**

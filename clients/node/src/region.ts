@@ -1,3 +1,4 @@
+import { setTimeout as sleep } from "node:timers/promises";
 import { Clock } from "./clock.js";
 import { type Answer, Delivery, type Request, type Stats, type Write } from "./delivery.js";
 import { Detours } from "./detours.js";
@@ -90,6 +91,8 @@ export class Region implements Backend {
   /** Runs a command. A `write` gets its ID here, and keeps it across retries for as long as a copy may land. */
   async run(name: string, args: Argument[], write?: Write, quick = false, wait?: Wait, deadline = this.deadline(quick)): Promise<unknown> {
     if (write && this.#clock.jumped) await this.#readTime(deadline).catch(() => {}); // the write reports an outage itself
+    const lead = () => (write?.after ? Math.min(write.after.time - this.#clock.now, Math.min(write.after.until, deadline) - performance.now()) : 0);
+    while (lead() > 0) await sleep(lead()); // a timer may be early
     const detour = this.#detours.of(name, args);
     const route = new Route(this.#servers, true, detour?.server);
     const { reply, server } = await this.#deliver({ name, args, deadline, write, quick, wait, bulk: this.#large.expects(name, args) }, route);

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
-import { Clock } from "../src/clock.js";
-import { FakeClient, MESSAGE_HEADER, MessageId, messageHeaders } from "../src/index.js";
+import { Clock, clusterNow } from "../src/clock.js";
+import { Client, FakeClient, MESSAGE_HEADER, MessageId, messageHeaders, Session } from "../src/index.js";
 import { inSession } from "./serve.js";
 
 const stampOf = (headers: Record<string, string>) => String(headers[MESSAGE_HEADER]).split("-").map(Number) as [number, number];
@@ -13,6 +13,24 @@ inSession("two messages of one millisecond are two writes, in order", async () =
   await cache.del("seat");
   await cache.set("seat", "held", { id: new MessageId(Object.entries(second).values(), sent, 0) });
   assert.equal(String(await cache.get("seat")), "held");
+});
+
+inSession("the fake dates a message by its sending, and not its delivery", async () => {
+  const [cache, sender] = [new FakeClient(), new Session()];
+  await cache.set("seat", "free");
+  const [held, paid] = [0, 1].map(() => new MessageId(messageHeaders(sender), Date.now() - 1, 0));
+  await cache.set("seat", "held", { id: held! });
+  await cache.set("seat", "paid", { id: paid! });
+  await assert.rejects(cache.set("seat", "held", { id: held! }), { code: "STALE" });
+});
+
+inSession("a write beats the message before it, whose stamp is by a clock that is ahead", async (t) => {
+  const cache = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east });
+  t.after(() => cache.close());
+  new Clock().follow(clusterNow() + 200, performance.now()); // another cluster's
+  const id = new MessageId(messageHeaders(), Date.now(), 0);
+  await cache.set("message:seat", "cancelled");
+  await assert.rejects(cache.set("message:seat", "held", { id }), { code: "STALE" });
 });
 
 inSession("a message is stamped by the cluster's clock", async () => {

@@ -5,7 +5,7 @@ import itertools
 import linecache
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from types import FrameType
 from typing import Any
 
@@ -136,3 +136,21 @@ def test_async_client_notices_a_read_that_the_loop_dropped(cluster: Cluster, mon
 
     with store_keys(cluster):
         asyncio.run(read())
+
+
+def test_inner_session_ends_though_its_with_is_interrupted() -> None:
+    with Session() as outer:
+        for limit in limits(_scope):
+            inner = Session()
+            with limit.set(), inner:
+                pass
+            assert Session.current() is outer
+
+
+@pytest.mark.xfail(strict=True, reason="the interpreter may run a handler as it enters __exit__, before its `try`")
+def test_inner_session_ends_though_its_exit_never_begins() -> None:
+    with Session() as outer:
+        inner, limit = Session(), Limit(0, sessions)
+        with ExitStack() as limited, inner:
+            limited.enter_context(limit.set())
+        assert Session.current() is outer

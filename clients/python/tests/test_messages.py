@@ -3,9 +3,9 @@
 import time
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, fails
 
-from waypoint import MESSAGE_HEADER, Client, MessageId, message_headers
+from waypoint import MESSAGE_HEADER, Client, MessageId, Session, message_headers
 from waypoint._clock import Clock
 from waypoint.testing import Fake
 
@@ -41,3 +41,23 @@ def test_a_client_that_has_only_read_stamps_by_the_clusters_clock(
     right = time.time
     monkeypatch.setattr(time, "time", lambda: right() + 3600)
     assert stamp_of(message_headers())[0] < (right() + 60) * 1e6
+
+
+def test_fake_dates_a_message_by_its_sending_and_not_its_delivery(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Clock, "latest", None)
+    fake.client.set("seat", "free")
+    sender = Session()
+    held, paid = (MessageId(message_headers(sender), time.time() - 0.001, 0) for _ in range(2))
+    fake.client.set("seat", "held", write_id=held)
+    fake.client.set("seat", "paid", write_id=paid)
+    with fails("STALE"):
+        fake.client.set("seat", "held", write_id=held)
+
+
+def test_write_beats_the_message_before_it_whose_stamp_is_by_a_clock_that_is_ahead(cluster: Cluster) -> None:
+    Clock().follow(time.time() + 0.2, time.monotonic())
+    held = MessageId(message_headers(), time.time(), 0)
+    with Client(cluster.addrs) as client:
+        client.set("message:seat", "cancelled")
+        with fails("STALE"):
+            client.set("message:seat", "held", write_id=held)

@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 from ._bypass import Fallbacks
@@ -12,7 +12,7 @@ from ._io import Word
 from ._lease import Renewer
 from ._load import Command, Filler, Group, Loader, Source
 from ._merge import FEW_TOKENS, Merger, Patience
-from ._message import MessageId
+from ._message import MessageId, last_sent
 from ._region import Backend, Write
 from ._server import Wait
 from ._token import NEW
@@ -210,7 +210,7 @@ class Commands:
     ) -> list[bytes | None]:
         """Moves the session past the reply, and returns what follows its token."""
         try:
-            reply = await self.run(words, write, patience)
+            reply = await self.run(words, write and replace(write, after=last_sent(session)), patience)
         except WaypointError as error:
             session._note_failure(error)
             raise

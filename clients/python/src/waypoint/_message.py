@@ -2,6 +2,7 @@
 
 import math
 import re
+import time
 from dataclasses import dataclass
 from datetime import datetime
 
@@ -14,6 +15,7 @@ MESSAGE_HEADER = "waypoint-message"
 
 _MAX_STEP = 999
 _RECOUNT_AFTER = 64  # half of the counts that servers tell apart
+_STAMP_REACH = 2.0  # the furthest that a stamp dates a message after the queue's timestamp
 _STAMP = re.compile(r"[1-9][0-9]{0,17}-[0-9]{1,18}")
 
 
@@ -29,8 +31,16 @@ def message_headers(session: Session | None = None) -> dict[str, str]:
         micros, count, last_token = session._stamp
         count = 1 if count >= _RECOUNT_AFTER and token != last_token else count + 1
         micros = max(micros + 1, int(cluster_now() * 1e6))
-        session._stamp = (micros, count, token)
+        session._stamp, session._stamped_at = (micros, count, token), time.monotonic()
     return {HEADER: token, MESSAGE_HEADER: f"{micros}-{count}"}
+
+
+def last_sent(session: Session) -> tuple[float, float]:
+    """What the session's next write must follow, or lose to its last message.
+
+    The stamp may be by another cluster's clock, or by the wall clock before any client has asked a server.
+    """
+    return (session._stamp[0] + 1) / 1e6, session._stamped_at + _STAMP_REACH
 
 
 @dataclass(init=False)

@@ -135,6 +135,10 @@ class Region:
             await self._read_map(request.deadline)
         if request.write and self._clock.due():
             await self._read_time(request.deadline)
+        if request.write:
+            stamp, until = request.write.after
+            if (lead := min(stamp - self._clock.now(), min(until, request.deadline) - time.monotonic())) > 0:
+                await self._io.sleep(lead)
         if not str(request.words[0]).startswith("WP."):
             return await self._read_plainly(request, wait)
         detour = self._detours.of(request.words)

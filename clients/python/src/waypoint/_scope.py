@@ -57,18 +57,26 @@ def _inherited(scope: _Scope) -> "Session | None":
     return scope.inherited or scope.session
 
 
-def enter(session: "Session | None") -> None:
-    """Makes a session current until `leave`. None hides the one that was."""
+def prepare(session: "Session | None") -> _Scope:
+    """None hides the session that was current."""
     generator = _entering_generator()
-    scope = _Scope(session, _innermost(), generator, _running_generators_scope(), _runner() if generator else 0)
+    return _Scope(session, _innermost(), generator, _running_generators_scope(), _runner() if generator else 0)
+
+
+def enter(scope: _Scope) -> None:
+    """Makes its session current until `leave`."""
     if scope.generator:
         _in_generators.setdefault(scope.generator, []).append(scope)
     _top.set(scope)
 
 
-def leave(session: "Session | None") -> None:
-    """Ends the last `enter` of the session, and the scopes that unfinished generators have left on top of it."""
-    scope = next((scope for scope in _outwards(_innermost()) if scope.session is session), None)
+def find(session: "Session | None") -> _Scope | None:
+    """That of the session's last `enter`."""
+    return next((scope for scope in _outwards(_innermost()) if scope.session is session), None)
+
+
+def leave(scope: _Scope | None) -> None:
+    """Ends it, and the scopes that unfinished generators have left on top of it. It may be called again."""
     if scope is None:
         return
     if scope.generator:

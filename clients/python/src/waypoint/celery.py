@@ -58,7 +58,7 @@ def _enter(task: Any, **_: Any) -> None:
         senders.merge(session.export())
     task.request.waypoint_session = senders or session
     task.request.waypoint_began_with = session.export().split(".") if session else []
-    _scope.enter(task.request.waypoint_session)
+    _scope.enter(_scope.prepare(task.request.waypoint_session))
 
 
 def _session_of(request: Any) -> Session | None:
@@ -71,4 +71,4 @@ def _session_of(request: Any) -> Session | None:
 
 
 def _leave(task: Any, **_: Any) -> None:
-    _scope.leave(task.request.waypoint_session)
+    _scope.leave(_scope.find(task.request.waypoint_session))

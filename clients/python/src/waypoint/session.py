@@ -30,6 +30,7 @@ class Session:
         self._lock = threading.Lock()
         self._tokens: dict[str, None] = {}  # an ordered set
         self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
+        self._stamped_at = 0.0  # by the monotonic clock
         self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
         self._in_cookies = False  # a browser is to keep its tokens, each of which then takes a cookie
         self._streaming = False  # its response has left with the token, and has yet to end
@@ -55,11 +56,22 @@ class Session:
         return session
 
     def __enter__(self) -> Self:
-        _scope.enter(self)
-        return self
+        scope = _scope.prepare(self)
+        try:
+            _scope.enter(scope)
+            return self
+        except BaseException:  # a signal's handler has raised, and no __exit__ will follow
+            _scope.leave(scope)
+            raise
 
     def __exit__(self, *_: object) -> None:
-        _scope.leave(self)
+        scope = None
+        try:
+            scope = _scope.find(self)
+            _scope.leave(scope)
+        except BaseException:  # likewise
+            _scope.leave(scope or _scope.find(self))
+            raise
 
     def export(self) -> str:
         """The token, as URL-safe text with no time limit."""

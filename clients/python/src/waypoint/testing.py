@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
+from ._clock import cluster_now
 from ._commands import Commands
 from ._io import Word
 from ._load import STANDBY_LAG
@@ -45,6 +46,7 @@ class _Write(NamedTuple):
     expires: float
     revision: int  # -1 for none
     made_at: float  # zero for a fill
+    dated: int  # in microseconds, by the clock of messages' stamps; zero for a fill
 
 
 _EVERY_WRITE = -1
@@ -116,14 +118,16 @@ class _Model:
         if write not in self._delivered:
             first = len(self.writes)
             self._delivered[write] = self._answer(words)
-            self._messages.update(dict.fromkeys(range(first, len(self.writes)), _message(write_id)))
+            for place in range(first, len(self.writes)):
+                self._messages[place] = message = _message(write_id)
+                self.writes[place] = self.writes[place]._replace(dated=message[0])
         return self._token(self._past(words[token_at]) | self._past(self._delivered[write].decode()))
 
     def _refuse_if_superseded(self, keys: Sequence[Word], past: int, write_id: str) -> None:
         sent, senders, _ = message = _message(write_id)
         for place, write in enumerate(self.writes):
             known = (past & ~self._past(senders)) >> place & 1
-            if known and write.key in keys and write.made_at * 1e6 > sent and self._messages.get(place) != message:
+            if known and write.key in keys and write.dated > sent and self._messages.get(place) != message:
                 raise WaypointError("STALE", "a key has a write from after the message was sent")
 
     def _answer(self, words: Sequence[Word]) -> Any:
@@ -189,8 +193,8 @@ class _Model:
     def _store(self, key: Word, value: Word | None, options: Sequence[Word], fill: bool = False) -> int:
         """Returns the write's bit."""
         expires = self.elapsed + _option(options, "PX", math.inf) / 1000
-        made_at = 0 if fill else time.time() + self._slept
-        self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at))
+        made_at, dated = (0, 0) if fill else (time.time() + self._slept, int(cluster_now() * 1e6))
+        self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at, dated))
         return 1 << (len(self.writes) - 1)
 
     def _newest(self, key: Word, past: int) -> int:
@@ -224,9 +228,10 @@ def _written_keys(words: Sequence[Word]) -> list[Word]:
 
 
 def _message(write_id: str) -> tuple[int, str, str]:
-    """When it was sent, its token, and its stamp."""
+    """Its date, token and stamp. As in a cluster, the stamp dates it, to within a second of the queue's timestamp."""
     when, _, token = write_id.partition("@")
-    return int(when.partition("+")[0]), token, when.partition(":")[2]
+    sent, stamp = int(when.partition("+")[0]), when.partition(":")[2]
+    return min(max(int(stamp.partition("-")[0] or sent), sent - 1_000_000), sent + 1_000_000), token, stamp
 
 
 def _option(options: Sequence[Word], name: str, default: object) -> Any:
