@@ -34,7 +34,7 @@ The write loses to any later write of its key. That makes a redelivery harmless.
 | Refuse it whenever its key has a later version | Each redelivery of a handler with two steps would fail at the first. |
 | **Refuse it with `STALE`, unless that version is of the same message** | Chosen. A handler that made a later step had made this one. |
 
-So after an OK a session reads the write, a later step of its message, or a concurrent write that beats it. The entry server asks for the keys' versions first, as for a plain write, unless the token has met no time as late as the ID. An atomic write is refused whole.
+So after an OK a session reads the write, a later step of its message, or a concurrent write that beats it. The entry server asks for the keys' versions first, as for a plain write, unless the token has met no time as late as the ID. An atomic write is refused whole. An independent test of messages, by a model, followed the manual's advice to ignore `STALE`, and so left an atomic delete's other key with its old row. The advice was wrong, and is mended. Making the other changes would have needed either an OK for a write that loses to a known one, or an error that carries a token.
 
 The message is named by 24 bits of the version's random part. Time alone cannot tell its steps from a write that the sender made in the same millisecond.
 

@@ -42,7 +42,7 @@ func (n *entry) retimeFound(op *Op) {
 	found := &op.Results[0]
 	switch {
 	case found.retained && op.retiming == nil:
-		n.startWrite(op, 0) // an import may bring the value, with its old deadline; see mvcc.Touch
+		n.startWrite(op, 0) // the value may be elsewhere, with its old deadline; see mvcc.Touch
 	case !found.Found, op.retiming == nil && found.Expires == 0 && op.TTL == 0 && op.Deadline == 0:
 		n.finishRead(op)
 	case op.retiming == nil:

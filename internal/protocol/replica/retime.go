@@ -3,8 +3,15 @@ package replica
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
+
+// mayHaveEvicted reports whether other replicas may have a value in place of the record that
+// a read has found. An eviction's tombstone is purged like any other.
+func (s *Replica) mayHaveEvicted(found *mvcc.Record) bool {
+	return mvcc.Evicted(found) || found.Version == stamp.Version{} && s.env.Reclaimer.Evicts()
+}
 
 // retimed returns the record that changes the TTL of the version which a read found,
 // if this replica still has its value. Whatever replaced that version has then not

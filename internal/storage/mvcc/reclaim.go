@@ -32,9 +32,12 @@ func NewReclaimer(space *scratch.Space, evicts bool) *Reclaimer {
 	return r
 }
 
+// Evicts reports whether r drops values for room. A nil r does not.
+func (r *Reclaimer) Evicts() bool { return r != nil && r.evictor != nil }
+
 // Touch counts a read of a key, whether or not it found a value. A nil r counts nothing.
 func (r *Reclaimer) Touch(hash uint64) {
-	if r != nil && r.evictor != nil {
+	if r.Evicts() {
 		r.evictor.frequency.touch(hash)
 	}
 }

@@ -12,6 +12,9 @@ import (
 // way. So it writes a touch, which hides nothing but has a dot and a deadline. A bulk fill ends
 // by the deadline of the last touch that its probe saw. One that it did not see is its rival,
 // unless the fill ends by that deadline too.
+//
+// So does one that finds no value at a replica which may have evicted it. The replicas that
+// still have the value end it by that deadline, once the touch settles.
 
 // touch has stamp.Never for no deadline, and zero or less for one that is no longer known.
 // Negated, that is when the last of the touches that it stands for lapsed.
@@ -19,6 +22,8 @@ type touch struct {
 	log      stamp.Log
 	at       stamp.Time
 	deadline stamp.Time
+	// made is the time of its ID, which may be long before it was logged.
+	made stamp.Time
 }
 
 // touches has the last maxTouches, latest first, and then each log's last before those, with no known deadline.
@@ -27,7 +32,7 @@ type touches []touch
 // Touch returns what is written for a change of TTL that found no value.
 func Touch(id stamp.Version, expires stamp.Time) Record {
 	r := Record{Flags: Dead}
-	h := history{retiming: retiming{id: id}, touches: touches{{deadline: cmp.Or(expires, stamp.Never)}}}
+	h := history{retiming: retiming{id: id}, touches: touches{{deadline: cmp.Or(expires, stamp.Never), made: id.Time}}}
 	r.History = h.appendTo(nil, &r)
 	return r
 }
@@ -46,7 +51,7 @@ func (ts touches) union(others touches) touches {
 	}
 	ts = append(ts, others...)
 	slices.SortFunc(ts, func(a, b touch) int {
-		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline))
+		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.made, b.made))
 	})
 	ts = slices.CompactFunc(ts, func(a, b touch) bool { return a.log == b.log && a.at == b.at })
 	kept := ts[:min(len(ts), maxTouches)]
@@ -55,7 +60,7 @@ func (ts touches) union(others touches) touches {
 	for _, t := range ts[len(kept):] {
 		if older.At(t.log) == 0 {
 			older.Raise(t.log, t.at)
-			kept = append(kept, touch{t.log, t.at, -lapsed})
+			kept = append(kept, touch{log: t.log, at: t.at, deadline: -lapsed})
 		}
 	}
 	return kept
@@ -100,6 +105,18 @@ func (h *history) outlives(ts touches) bool {
 	return slices.ContainsFunc(ts, func(t touch) bool { return t.at > h.miss.saw(t.log) && t.deadline < ends-touchSlack })
 }
 
+// limit returns the expiry of a written value whose history is h. A touch applies only if the
+// value and its TTL are clearly older, since it may have raced a write that its read did not see.
+func (h *history) limit(value *Record) stamp.Time {
+	expires, written := value.Expires, max(value.Version.Time, h.retiming.id.Time)
+	for _, t := range h.touches {
+		if t.made > written+touchSlack && t.deadline > 0 && t.deadline < cmp.Or(expires, stamp.Never) {
+			expires = t.deadline
+		}
+	}
+	return expires
+}
+
 // lastRetimed returns the stamp of the record's retiming, unless that is a touch.
 func (h *history) lastRetimed() stamp.Time {
 	if slices.ContainsFunc(h.touches, func(t touch) bool { return t.at == h.retiming.at }) {
@@ -114,11 +131,15 @@ func (h *history) readTouch(at stamp.Time, data []byte) []byte {
 	if n <= 0 || n == len(data) || data[n] >= stamp.MaxLogs {
 		return nil
 	}
-	h.touches = append(h.touches, touch{stamp.Log(data[n]), at, stamp.Time(deadline)})
-	return data[n+1:]
+	made, m := binary.Varint(data[n+1:])
+	if m <= 0 {
+		return nil
+	}
+	h.touches = append(h.touches, touch{stamp.Log(data[n]), at, stamp.Time(deadline), stamp.Time(made)})
+	return data[n+1+m:]
 }
 
 func (w *historyWriter) touch(t touch) {
 	w.time(itemTouch, t.at)
-	w.data = append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log))
+	w.data = binary.AppendVarint(append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log)), int64(t.made))
 }
