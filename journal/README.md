@@ -258,6 +258,10 @@ Each entry records one decision, with the problem, the options with their number
 | [django-redis-increments](django-redis-increments.md) | a refusal that the library cannot emulate | fixed |
 | [calls-after-the-header](calls-after-the-header.md) | responses whose token lacked their later calls | open |
 | [a-save-inside-end](a-save-inside-end.md) | a login's cookie that lacked its session's save | open |
+| [a-trailer-that-was-dropped](a-trailer-that-was-dropped.md) | promising a trailer, so that a caller can miss it | fixed |
+| [a-python-server-mended-a-stream](a-python-server-mended-a-stream.md) | broken streams that looked whole | open |
+| [a-stamp-by-another-clock](a-stamp-by-another-clock.md) | a message that beat its sender's next write | open |
+| [django-unpickled-what-a-writer-stored](django-unpickled-what-a-writer-stored.md) | signing Django's values | fixed |
 | [a-recovery-mended-a-broken-response](a-recovery-mended-a-broken-response.md) | a `recover()` that let an old token through | fixed |
 | [a-long-document-is-broken-off](a-long-document-is-broken-off.md) | a write after 256 KiB with a length | open |
 | [a-token-that-stands-still](a-token-that-stands-still.md) | reads that add nothing to a token | open |
