@@ -31,7 +31,7 @@ On 60 machines, one that had lost power replayed for 34 s and then filled its 8 
 | The point of compaction followed the memory in use, which logs tripled while a seat was out. | It follows values and unsettled entries alone. | a peer's journal reached 651 MiB, with the point at 1,500 | compacted to 312, with the point at 570 |
 | A damaged segment was copied aside whole, and one segment is usually the whole journal. | The copy has a hole for the part that was replayed. | | |
 
-A journal now peaks at about 4.6 times the state. A checkpoint that a crash cuts short is not resumed, and so adds up to one state more each time until one finishes.
+A journal now peaks at about 4.6 times the state. A checkpoint that a crash cuts short [is resumed](checkpoints-that-were-cut-short.md).
 
 ## Replay
 

@@ -19,6 +19,8 @@ type disk struct {
 	// backup is the journal as it once was.
 	backup        [][]byte
 	checkpointing bool
+	// begun has the first batch of each checkpoint, by its name.
+	begun map[uint64]*byte
 	// unfounded is how many batches were written before the node was first ready.
 	unfounded int
 	// written counts every batch, also those that are gone.
@@ -50,9 +52,34 @@ func (m *machine) checkpoint() {
 	d.checkpointing = true
 	m.enter()
 	m.writeJournal()
-	boots, old := m.boots, len(d.batches)
+	old, name := len(d.batches), uint64(d.written+1)
 	m.node.BeginCheckpoint()
+	m.node.NameCheckpoint(name)
+	m.writeJournal()
 	m.leave()
+	if d.begun == nil {
+		d.begun = map[uint64]*byte{}
+	}
+	d.begun[name] = &d.batches[old][0]
+	m.finishCheckpoint(old)
+}
+
+// resumeCheckpoint follows a node's Start.
+func (m *machine) resumeCheckpoint() {
+	d := &m.disk
+	first := d.begun[m.node.CheckpointName()]
+	if old := slices.IndexFunc(d.batches, func(batch []byte) bool { return &batch[0] == first }); old > 0 {
+		m.w.logf("%v resumes a checkpoint", m)
+		m.w.count("checkpoints resumed")
+		d.checkpointing = true
+		m.node.ResumeCheckpoint()
+		m.finishCheckpoint(old)
+	}
+}
+
+// finishCheckpoint drops so many old batches in the end.
+func (m *machine) finishCheckpoint(old int) {
+	w, d, boots := m.w, &m.disk, m.boots
 	bytes, gap := pick(w.dice, 1, 300, 1<<20), w.spread(100, 20*ms)
 	var step func()
 	step = func() {
