@@ -26,7 +26,7 @@ func (d *daemon) attach(h *host.Host) *observe.Observer {
 		return s
 	}
 	source := observe.Source{
-		Name: d.cfg.Name, Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
+		Name: d.cfg.Name, ID: h.ID(), Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
 		HotKeyLabels: d.cfg.HotKeyLabels,
 		StandsIn:     followStandIn(h),
 	}

@@ -29,6 +29,7 @@ import (
 // concurrent use.
 type Source struct {
 	Name        string
+	ID          topology.NodeID
 	MemoryLimit int64
 	Status      func() node.Status
 	// Map returns nil until the node has joined a cluster.
@@ -96,13 +97,18 @@ func (o *Observer) Mount(mux *http.ServeMux) {
 		o.source.Status() // a node that is stuck does not get past this
 		fmt.Fprintln(w, "alive")
 	})
-	mux.HandleFunc("GET "+survey.ReadyPath, func(w http.ResponseWriter, _ *http.Request) {
-		if !o.source.Status().Ready {
+	mux.HandleFunc("GET "+survey.ReadyPath, func(w http.ResponseWriter, r *http.Request) {
+		status := o.source.Status()
+		if !status.Ready {
 			http.Error(w, "not ready: the node is still calling its region, the clock is not agreed, or a replica does not serve yet", http.StatusServiceUnavailable)
 			return
 		}
 		if o.source.StandsIn != nil && o.source.StandsIn() {
 			http.Error(w, "not ready: a node that holds replicas is out of reach, and this one has not taken its place", http.StatusServiceUnavailable)
+			return
+		}
+		if o.linkedOnlyByThird(r.Context(), &status) {
+			http.Error(w, "not ready: this node does not hear another of its group, and the third node, which links them, must not stop", http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "ready")

@@ -77,11 +77,17 @@ func (a Asker) Probe(ctx context.Context, addr, path string) error {
 	return a.get(ctx, addr, path, nil)
 }
 
+// Report returns one node's.
+func (a Asker) Report(ctx context.Context, addr string) (report Report, err error) {
+	err = a.get(ctx, addr, ReportPath, &report)
+	return report, err
+}
+
 // Joined returns nil once a node of the home region is ready, and hears from
 // each of the regions, all of them founded.
 func (a Asker) Joined(ctx context.Context, addr, home string, regions []string) error {
-	var report Report
-	if err := a.get(ctx, addr, ReportPath, &report); err != nil {
+	report, err := a.Report(ctx, addr)
+	if err != nil {
 		return err
 	} else if !report.Ready {
 		return errNotReady
