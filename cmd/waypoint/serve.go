@@ -19,7 +19,7 @@ import (
 
 type serveCmd struct {
 	File  string `name:"config" help:"A TOML file of settings, named as these flags are." placeholder:"FILE"`
-	Check bool   `help:"Check the settings and keys, print a summary as JSON, and exit."`
+	Check bool   `help:"Check the settings, keys and directory, print a summary as JSON, and exit."`
 	daemon.Config
 	LogFormat string     `group:"Logs" help:"text or json." enum:"text,json" default:"text"`
 	LogLevel  slog.Level `group:"Logs" help:"debug, info, warn or error." default:"info"`
@@ -56,11 +56,22 @@ func (c *serveCmd) run(ctx context.Context, hooks daemon.Hooks) error {
 		logs = slog.NewJSONHandler(os.Stderr, options)
 	}
 	hooks.Configured = daemon.TuneRuntime
-	err := daemon.Run(ctx, c.Config, hooks, slog.New(logs))
+	log := slog.New(logs)
+	hooks.Abort = func(again bool) {
+		if again && ctx.Err() == nil {
+			log.Error("the node stops", "error", startAgain())
+		}
+		os.Exit(1)
+	}
+	err := daemon.Run(ctx, c.Config, hooks, log)
 	if !errors.Is(err, control.ErrRestart) || ctx.Err() != nil {
 		return err
 	}
-	// The process keeps its ID, so a restart needs nothing of a supervisor.
+	return startAgain()
+}
+
+// startAgain keeps the process's ID, so a restart needs nothing of a supervisor.
+func startAgain() error {
 	binary, err := daemon.Binary()
 	if err == nil {
 		err = syscall.Exec(binary, os.Args, os.Environ())

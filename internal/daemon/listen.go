@@ -64,6 +64,17 @@ func (c *Config) resolve(p portSettings) (local *net.TCPAddr, host string, err e
 	return local, host, err
 }
 
+// advertised returns what each port of sound settings would advertise, or nothing for
+// one that the system is to choose.
+func (c *Config) advertised() (all [3]string) {
+	for i, p := range c.ports() {
+		if local, host, _ := c.resolve(p); local != nil && (p.advertised != "" || local.Port != 0) {
+			all[i] = cmp.Or(p.advertised, net.JoinHostPort(host, strconv.Itoa(local.Port)))
+		}
+	}
+	return all
+}
+
 func (c *Config) listen(p portSettings) (endpoint, error) {
 	local, host, err := c.resolve(p)
 	if err != nil {

@@ -7,15 +7,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/shared/version"
+	"github.com/waypoint-cache/waypoint/internal/storage/durable"
+	"github.com/waypoint-cache/waypoint/internal/storage/wal"
 	"github.com/waypoint-cache/waypoint/internal/transport/link"
 )
 
@@ -36,10 +40,13 @@ type Summary struct {
 	Keys               string `json:"keys"`
 	// Listen has the addresses for clients, peers and HTTP.
 	Listen [3]string `json:"listen"`
+	// Advertised has those by which others would call them.
+	Advertised [3]string `json:"advertised"`
+	Join       []string  `json:"join"`
 }
 
 // Check finds what would stop a node as it starts, short of opening its ports and
-// its directory, which a running node may hold.
+// replaying its journal, which a running node may hold.
 func Check(cfg Config) (Summary, error) {
 	hostname, _ := os.Hostname() // if there is none, --name is asked for
 	if err := cfg.complete(hostname); err != nil {
@@ -53,11 +60,25 @@ func Check(cfg Config) (Summary, error) {
 			return Summary{}, fmt.Errorf("--keys: %w", err)
 		}
 	}
+	if err := checkDir(cfg.Dir); err != nil {
+		return Summary{}, fmt.Errorf("--dir: %w", err)
+	}
 	return Summary{
 		Version: version.String(), PeerProtocol: link.Version, OldestPeerProtocol: link.OldestVersion,
 		Name: cfg.Name, Region: cfg.Region, Zone: cfg.Zone, Dir: cfg.Dir, Keys: cfg.Keys,
-		Listen: [3]string{cfg.Listen, cfg.PeerListen, cfg.HTTPListen},
+		Listen: [3]string{cfg.Listen, cfg.PeerListen, cfg.HTTPListen}, Advertised: cfg.advertised(), Join: cfg.Join,
 	}, nil
+}
+
+// checkDir passes a directory that is not there, which a node would make.
+func checkDir(dir string) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := durable.TryWriting(dir); err != nil {
+		return err
+	}
+	return wal.Check(filepath.Join(dir, "journal"))
 }
 
 // checkListeners refuses two listeners on one port, however their hosts are spelt.
@@ -102,7 +123,10 @@ func (d *daemon) checkSuccessor(ctx context.Context) error {
 	if json.Unmarshal(out, &next) != nil || next.PeerProtocol == 0 {
 		return fmt.Errorf("%s does not answer --check as Waypoint does", binary)
 	}
-	return cmp.Or(d.checkIdentity(&next), d.checkPorts(&next))
+	if err := d.checkIdentity(&next); err != nil {
+		return err
+	}
+	return cmp.Or(d.checkPorts(ctx, &next), d.checkJoin(ctx, &next))
 }
 
 func (d *daemon) checkIdentity(next *Summary) error {
@@ -123,25 +147,6 @@ func (d *daemon) checkIdentity(next *Summary) error {
 		return errors.New("--keys would be turned on or off, and so part this node from the others; to do that, stop every node")
 	case d.keys != nil && !d.keys.Accepts(next.Keys):
 		return fmt.Errorf("--keys: %s holds another cluster's keys", next.Keys)
-	}
-	return nil
-}
-
-// checkPorts tries to listen on each address. Where this node holds the port
-// itself, it can try only the host.
-func (d *daemon) checkPorts(next *Summary) error {
-	own := []string{d.clients.port, d.peers.port, d.web.port}
-	for i, p := range d.cfg.ports() {
-		addr := next.Listen[i]
-		host, port, _ := net.SplitHostPort(addr)
-		if slices.Contains(own, port) {
-			addr = net.JoinHostPort(host, "0")
-		}
-		l, err := net.Listen("tcp", addr)
-		if err != nil {
-			return fmt.Errorf("--%s: %w", p.flag, err)
-		}
-		l.Close()
 	}
 	return nil
 }

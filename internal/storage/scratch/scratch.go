@@ -19,6 +19,9 @@ type Page uint32
 
 // Space is a pool of pages.
 type Space struct {
+	// Lost, unless nil, is called when a page cannot be read, and must not return.
+	Lost func(error)
+
 	file file
 	// end is the number of pages in the file, and free lists the unused ones.
 	end  Page
@@ -78,15 +81,19 @@ func (s *Space) Write(data []byte) (Page, error) {
 	return page, nil
 }
 
-// Read fills data from the start of a page. It panics if the disk fails, since
-// the node has then lost part of its state and must stop before it answers.
+// Read fills data from the start of a page. If the disk fails it calls Lost, or panics,
+// since the node has then lost part of its state and must stop before it answers.
 func (s *Space) Read(page Page, data []byte) { s.ReadWithin(page, 0, data) }
 
 // ReadWithin is Read, but skips the page's first bytes.
 func (s *Space) ReadWithin(page Page, skip int, data []byte) {
 	s.bytesRead += int64(len(data))
 	if _, err := s.file.ReadAt(data, offset(page)+int64(skip)); err != nil {
-		panic(fmt.Errorf("reading the scratch file; mend the disk and start the node again: %w", err))
+		err = fmt.Errorf("reading the scratch file: %w", err)
+		if s.Lost != nil {
+			s.Lost(err)
+		}
+		panic(err)
 	}
 }
 
