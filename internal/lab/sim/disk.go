@@ -68,7 +68,7 @@ func (m *machine) checkpoint() {
 func (m *machine) resumeCheckpoint() {
 	d := &m.disk
 	first := d.begun[m.node.CheckpointName()]
-	if old := slices.IndexFunc(d.batches, func(batch []byte) bool { return &batch[0] == first }); old > 0 {
+	if old := slices.IndexFunc(d.batches, func(batch []byte) bool { return len(batch) > 0 && &batch[0] == first }); old > 0 {
 		m.w.logf("%v resumes a checkpoint", m)
 		m.w.count("checkpoints resumed")
 		d.checkpointing = true
