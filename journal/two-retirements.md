@@ -27,3 +27,11 @@ Deciding all closings in the registrar's Raft group was the other option. The re
 ## The cost
 
 A region's state has one more field, which older directories read as zero. Two retirements that exclude each other may both fail.
+
+## Two retirements with `--gone`
+
+**Found by** reading what the fix above left, and shown by a test of the control plane, by a model. Behind a cut, each of two regions retired the other as gone. When the cut healed, every node heard of its own retirement from the other side, and stopped for good.
+
+A node now takes no retirement from a region that it knows to be retired. The two go on as separate clusters, each with its own data. `TestRegionsThatRetiredEachOtherBothGoOn` fails without that. It costs nothing.
+
+With a region left over on each side, those two bring each other the news, and both retirements count. A scope of just the two retired regions is then gone. No check can refuse either command: each side sees just what it would if the other side's regions had died, and must then be able to retire them one by one. Naming all dead regions in one command would do, but changes the command. `TestAScopeOutlivesRetirementsOnBothSidesOfACut` shows it.

@@ -168,7 +168,7 @@ func (a *Agent) receive(ask *message) error {
 
 // hear takes in what a request or a reply tells. The caller holds mu.
 func (a *Agent) hear(m *message) {
-	a.adoptPackets(m.States)
+	a.adoptPackets(m.States, m.From.Region)
 	for _, c := range m.Contacts {
 		a.remember(c)
 	}

@@ -46,11 +46,14 @@ func (all states) lacks(p packet) bool {
 	return p.Index < stamp.MaxRegions && (all[p.Index] == nil || all[p.Index].Version < p.Version)
 }
 
-// adoptPackets is adopt for States that came from a peer. The caller holds mu.
-func (a *Agent) adoptPackets(list []packet) {
+// adoptPackets is adopt for States that came from a peer in some region. The caller holds mu.
+//
+// A retired region retires no other. Two that gave each other up behind a cut would both stop for good.
+func (a *Agent) adoptPackets(list []packet, region string) {
 	var fresh []*State
+	from := a.states.named(region)
 	for _, p := range list {
-		if !a.states.lacks(p) {
+		if !a.states.lacks(p) || p.Version == retiredVersion && from != nil && from.Retired {
 			continue
 		}
 		s, err := p.unpack()
