@@ -14,7 +14,9 @@ us-east is nearer to eu-west, and heard it for 25 ms longer. Its sessions took o
 
 No session may take on, unasked, a time that a scope's shards can never reach. The aggregators of a scope's regions tell their cut to those outside. There, the floor for each of the scope's regions is held back to what the scope's other regions have of it. When one dies, every floor stops at the same time, whatever it was writing.
 
-A region that is over 400 ms behind is not waited for. It is out itself, or parted from the other, and would otherwise stall everyone.
+A region whose cut has not risen at all for 400 ms is not waited for. It is out itself, and would otherwise stall everyone.
+
+At first, no region that was over 400 ms behind was waited for. So if the link between a scope's regions was cut or slow, and one of them was then lost, the scope dropped its older values. `TestAScopeThatWasPartedFromALostRegionKeepsItsValues` tells that.
 
 | other option | why not |
 | --- | --- |
@@ -24,7 +26,9 @@ A region that is over 400 ms behind is not waited for. It is out itself, or part
 
 ## What is left
 
-If only the link between a scope's two regions is cut, both go on, and the stall stays while the scope has writes that cannot cross. So it does if one is still heard outside for over 400 ms after the other has lost it. A plain read must show a visitor's write once its past has arrived, so it can still pass the floor.
+If only the link between a scope's two regions is cut while it is written, no region shows their new writes to sessions that lack them. A session that has such a time can write only where it got it. Before, the outside regions showed those writes, and the scope's regions then stopped showing theirs.
+
+If all of a scope's other regions are out when one is lost, the scope still drops its older values. The rest have by then shown what may depend on writes that replaced them. The only other way is to stall for as long as any region of a scope is out, which is this bug.
 
 ## The test
 

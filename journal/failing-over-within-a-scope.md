@@ -12,7 +12,7 @@ A session is let in if the shards outside scopes hold its past, though the cut h
 
 ## The fix
 
-That allowance is not made for a session that has been in the silent region. It gets `TRYAGAIN`.
+That allowance is not made for a session that has been in the silent region. It gets `TRYAGAIN`. The allowance has since gone altogether: [every write waits for the floor](failing-over-from-a-scopes-region.md).
 
 ## Tests
 

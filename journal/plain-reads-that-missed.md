@@ -43,3 +43,7 @@ Our first version refused far reads of any key with a mark or a retiming, since 
 ## The cost
 
 Polls and their answers have a time more. A read of a hidden write waits 12 ms for a paused node. In a partition, a key whose last write depends on the far side gets `TRYAGAIN` for plain reads from outside its scope, where it gave the value before. Plain calls from outside are refused for the few seconds in which a scope's first region is closed.
+
+## Since
+
+[Every write now waits for the floor](failing-over-from-a-scopes-region.md), far ones too. That replaced the poll, the look ahead and the far read's wait, and ended the misses in listings of a scope.

@@ -25,11 +25,11 @@ Between a retirement and its seal nobody takes them, since aggregators must all 
 
 ## What stays
 
-A scope that did miss a write, of a time that an outside region has shown, still drops its older values in that shard. That takes a lag of over 400 ms, as when only their own link was cut. So may one whose group in the dead region was out, or under audit, as it died. Tidings are kept in memory, and are lost if all three outside replicas restart before they have passed them on.
+A scope that did miss a write, of a time that an outside region has shown, still drops its older values in that shard. That takes its other regions to have been out for over 400 ms, as the outside region saw it. So may one whose group in the dead region was out, or under audit, as it died. Tidings are kept in memory, and are lost if all three outside replicas restart before they have passed them on.
 
 ## Tests
 
-`internal/lab/sim/tidings_test.go` has both outcomes, and the stall. Random schedules still excuse the loss, since they have those further faults.
+`internal/lab/sim/tidings_test.go` has both outcomes, and the stall. Random schedules excuse the loss only if they have faults beyond the region's death and cuts of its own links.
 
 ## Cost
 

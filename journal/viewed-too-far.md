@@ -17,6 +17,6 @@ A plain read of a visitor's write looked as far as any one replica of each shard
 
 The tests are in `replica/cutpoll_test.go`. It costs nothing.
 
-## What stays
+## Since
 
-A session may really take on a time that only one replica has. If that disk and the sending region are then both lost, the shard still drops its older values.
+A session could still really take on a time that only one replica had. Now [every write waits for the floor](failing-over-from-a-scopes-region.md), so no plain read looks that far, and the poll and its tests are gone.

@@ -40,3 +40,7 @@ Two more were weighed by reasoning.
 The entry server folds other regions' listed writes into the token's times, so a read waits at its replica like any other. A write is held until the node's frontier has reached its past, or a replica has answered a read for it (`node/arrival.go`). A node with no replica has only the regional cut to go by, so a write that comes there first waits 20 to 40 ms.
 
 It also closed [a hole after restores](asking-before-hiding.md#which-restores-can-be-seen): over a link that lagged and was never silent, a write could depend on seconds that its region had not heard of.
+
+## Since
+
+Writes now [wait for the floor](failing-over-from-a-scopes-region.md), the third option above, since the last 2 ms could also lose an acknowledged write. Reads still go by their own shard, so a hop that begins with a read can be stranded. Holding those for the cut would take up to half of a read's 100 ms on idle machines, and all of it on busy ones, so it would refuse reads with no partition.

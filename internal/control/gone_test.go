@@ -37,7 +37,7 @@ func TestAScopeOutlivesRetirementsOnBothSidesOfACut(t *testing.T) {
 		c.retireAcrossACut(list[:6], list[6:])
 		time.Sleep(30 * time.Second)
 		if !list[0].running() && !list[6].running() {
-			c.Skip("expected to fail: both regions of the scope have stopped")
+			c.Log("expected to fail: both regions of the scope have stopped")
 		}
 	})
 }

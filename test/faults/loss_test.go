@@ -56,7 +56,9 @@ func TestWhatDependsOnAGoneRegionIsNeverShown(t *testing.T) {
 	}
 	booking.mustSet("fare")
 	booking = booking.on(east[slices.IndexFunc(east, func(n node) bool { return !slices.Contains(holders, n.Name) })])
-	booking.mustSet("hold")
+	if booking.tries = 1; booking.write(history.Set, "hold") {
+		t.Error("a write that can never be shown was acknowledged")
+	}
 	for _, n := range gone {
 		r.fault("kill", n.Name)
 	}
@@ -68,7 +70,7 @@ func TestWhatDependsOnAGoneRegionIsNeverShown(t *testing.T) {
 			branch.tries = 1
 			return branch.read("fare") == nil && branch.last.outcome == "LOST"
 		})
-		r.eventually(n.Name+" frees the hold", func() bool {
+		r.eventually(n.Name+" settles all that it has", func() bool {
 			unsettled := 0
 			for _, replica := range r.status(n).Replicas {
 				unsettled += replica.Unsettled
@@ -76,7 +78,6 @@ func TestWhatDependsOnAGoneRegionIsNeverShown(t *testing.T) {
 			return unsettled == 0
 		})
 	}
-	// A restart replays the hold from the journal.
 	r.fault("restart", east[1].Name)
 	r.ready(east[1].Name)
 	for _, n := range survivors {

@@ -109,8 +109,9 @@ func TestAVisitorOfAHealthyScopeIsNotRefused(t *testing.T) {
 		for _, m := range w.regions[0] {
 			for _, plain := range []bool{false, true} {
 				left := w.set(w.regions[2][0], 0, newSession())
-				if len(w.writeAtOnce(m, 2, node.Op{Kind: node.Set, Plain: plain}, []session{left})) == 0 {
-					w.failf("%v refused a visitor", m)
+				taken := w.writeAtOnce(m, 2, node.Op{Kind: node.Set, Plain: plain}, []session{left})
+				if len(taken) == 0 || taken[0].op.TokenWait < readWithin {
+					w.failf("%v refused a visitor, or took its wait for a queue", m)
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
@@ -20,6 +21,9 @@ import (
 func (n *entry) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error) {
 	r, awaits := n.env.Awaits(past, n.horizon)
 	op.request.Homebound = !awaits
+	if _, held := errors.AsType[notArrivedError](op.heldFor); held {
+		op.TokenWait = n.env.Mono - op.since - op.Waited
+	}
 	if !awaits {
 		return false, nil
 	}

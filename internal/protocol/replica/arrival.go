@@ -27,9 +27,12 @@ func (e *Env) Awaits(past *stamp.Vector, horizon func(stamp.Region) stamp.Time) 
 }
 
 // WaitsInVain reports whether a write is to be refused, which has waited so long for the floor to
-// reach region r's time t. It gets longer than a read if that time is recent, and has come to this node.
+// reach region r's time t. It gets longer than a read if that time has come to this node, and the
+// floor is on its way there.
 func (e *Env) WaitsInVain(r stamp.Region, t, waited stamp.Time, hearing Hearing) bool {
-	return waited >= ReadWait && (hearing != Heard || t > e.frontiers[r].at || max(e.Now-t, waited) >= MaxHold)
+	f := &e.frontiers[r]
+	coming := hearing == Heard && t <= f.at && e.Mono-f.floorRoseAt < silentAfter
+	return waited >= MaxHold || waited >= ReadWait && !coming
 }
 
 // writeOnArrival lets a write go on, or holds it for its past.

@@ -9,6 +9,8 @@ type frontier struct {
 	at stamp.Time
 	// movedAt is the monotonic time since which it has stood still.
 	movedAt stamp.Time
+	// floor is the region's entry of the floor, which last rose at floorRoseAt.
+	floor, floorRoseAt stamp.Time
 }
 
 // note takes a time up to which somebody holds the region's writes.
@@ -40,6 +42,9 @@ func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
 	}
 	f := &e.frontiers[r]
 	f.note(at, e.Mono)
+	if floor := e.Floor()[r]; floor != f.floor {
+		f.floor, f.floorRoseAt = floor, e.Mono
+	}
 	switch {
 	case f.at != 0 && f.stillFor(e.TickDueAt)-e.Tuning.CutGrace > max(2*patience, silentAfter):
 		return Unheard
