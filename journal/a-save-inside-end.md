@@ -12,7 +12,7 @@ Breaking such a response off would have failed every login.
 
 If the response had begun before `end`, a browser still missed the save. Counting whatever happens inside `end` would break off every file that is sent behind a store with `touch`.
 
-So the middleware follows `request.session`, and compares it with what was loaded. If it has changed by the first write, it is saved then, and the stream waits for that. express-session sees it as saved, and does not repeat it. If it changes later, the save inside `end` is owed to the caller, and a browser's response is broken off. "A stream whose login changes ... does not miss the save" shows it, with express-session itself. It costs two or three more `JSON.stringify` of the data in each request.
+So the middleware follows `request.session`, and compares it with what was loaded. If it has changed by the first write, it is saved then, and the stream waits for that. express-session sees it as saved, and does not repeat it. If it changes later, the save inside `end` is owed to the caller, and a browser's response is broken off. "A stream whose login changes ... does not miss the save" shows it, with express-session itself. A first version paused the writer at once, which hung a short pipe behind `compression`. It costs two or three more `JSON.stringify` of the data in each request.
 
 ## What is left
 

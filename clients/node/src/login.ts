@@ -5,6 +5,12 @@ import type { IncomingMessage, ServerResponse } from "node:http";
 import { fail, isChunk } from "./ending.js";
 import type { Session } from "./session.js";
 
+/**
+ * How much is taken during a save before the writer is told to pause. Compression keeps the listeners for "drain" to
+ * itself, so this must be enough to fill its buffer too, and have it call them.
+ */
+const MAX_WAITING_LENGTH = 256 << 10;
+
 interface Data {
   save(done: (error?: Error) => void): void;
 }
@@ -42,15 +48,15 @@ export class Login {
 
   #saveBeforeStreaming(): void {
     const { response } = this;
-    let begun = false;
+    let [begun, length] = [false, 0];
     let waiting: (() => unknown)[] | undefined;
     const resume = (error?: Error) => {
       const calls = waiting ?? [];
       waiting = undefined;
       try {
         if (error) throw error;
-        for (const call of calls) call();
-        if (!response.writableNeedDrain) response.emit("drain");
+        const takesMore = calls.map((call) => call()).at(-1);
+        if (length >= MAX_WAITING_LENGTH && takesMore === true) response.emit("drain");
       } catch (error) {
         fail(response, error as Error);
       }
@@ -68,7 +74,9 @@ export class Login {
         begun = true;
         if (!waiting) return send(...args);
         waiting.push(() => send(...args));
-        return (method === "end" && response) as never;
+        if (method !== "write") return (method === "end" ? response : undefined) as never;
+        length += (args[0] as string | Uint8Array).length;
+        return (length < MAX_WAITING_LENGTH) as never;
       };
     }
   }

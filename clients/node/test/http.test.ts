@@ -592,14 +592,15 @@ for (const [when, want] of Object.entries({ before: "ok saved", during: "failed"
     const url = await serve(t, (request, response) => layer(request, response, () => logins(request, response, async () => {
       const { session } = request as unknown as { session: { user?: string } };
       if (when === "before") session.user = "ada";
-      if (!response.write("o")) await once(response, "drain");
+      assert.ok(response.write("o"), "a writer behind compression would wait for ever");
+      if (!response.write(" ".repeat(1 << 20))) await once(response, "drain");
       if (when === "during") session.user = "ada";
       response.end("k");
     })));
     const got = await fetch(url).then(async (response) => {
       const cookies = String(response.headers.getSetCookie());
       assert.match(cookies, /connect\.sid/);
-      return (await response.text()) + (cookies.includes(tokenOf("saved")) ? " saved" : "");
+      return (await response.text()).replaceAll(" ", "") + (cookies.includes(tokenOf("saved")) ? " saved" : "");
     }).catch(() => "failed");
     assert.equal(got, want);
   });
