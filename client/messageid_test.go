@@ -10,7 +10,7 @@ import (
 )
 
 func TestTwoMessagesOfOneTimestampAreTwoWrites(t *testing.T) {
-	cache, sent := wptest.New(t), time.Now().Truncate(time.Second)
+	cache, sent := wptest.New(t), time.Now().Add(time.Minute) // after every Set here
 	sender, worker := client.WithSession(t.Context(), client.NewSession()), client.WithSession(t.Context(), client.NewSession())
 	var lastAt, lastCount int64
 	for range 2 {

@@ -11,3 +11,5 @@ A Go handler calls `http.ServeContent` and then writes to the cache. At 200 KB t
 | Drop the length for a caller that takes trailers | Every long response would lose it, though few make a late call. It does nothing for a browser. |
 
 So it fails, and the service logs why. The handler can write first, or flush the complete document, which makes the write work after the response. `TestLongDocumentArrivesThoughItIsCachedAfterwards` is expected to fail.
+
+Dropping the length only for `Transport`, which would put it back, was considered again. But a handler that flushes a complete document and works on would then keep its caller waiting for the last chunk.

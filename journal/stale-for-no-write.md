@@ -17,3 +17,5 @@ A stale delete, or a stale write with a revision, is now logged all the same, an
 ## The fakes
 
 The Node.js and Python fakes compared a message's timestamp with the wall time at which each write had been made. So of two messages that were sent before the first was delivered, the second got `STALE`, and a coarse timestamp lost to a write from before the sending. They now date a message by its stamp, its writes by that date, and other writes by the stamps' clock. "The fake dates a message by its sending, and not its delivery" shows it in both.
+
+An independent test of the clients, by a model, then found that all three fakes let a late message win over a later write or step, since they ordered writes by arrival. A message's write now lists those that it loses to, and is hidden wherever one of them shows. Go's fake gives `STALE` too. Each has a test that "a late message loses to later writes and steps". `TestTwoMessagesOfOneTimestampAreTwoWrites` had relied on a message beating a later write, and now dates its messages after it.

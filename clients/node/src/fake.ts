@@ -44,6 +44,9 @@ interface Write {
   dated: number;
   /** The time and token of the message whose ID it has. */
   message?: string;
+  step?: number;
+  /** The places of writes that came before a message's, and were made after it. */
+  losesTo?: number[];
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -78,21 +81,26 @@ class Model implements Backend {
     const write = JSON.stringify([name, args.filter((_, i) => i !== tokenAt)]);
     const [words, message] = [args.slice(0, -2), String(args.at(-1)).replace(/\+\d+/, "")];
     const keys = name === "WP.ATOMIC" ? [...changes(words.slice(1))].map(([, key]) => String(key)) : [String(words[0])];
-    this.#refuseIfSuperseded(keys, this.#pastOf(args[tokenAt]), message);
+    const [step, known] = [Number(/\+(\d+)/.exec(String(args.at(-1)))![1]), this.#pastOf(args[tokenAt])];
+    const later = (key: string) => this.#laterThan(message, step, key);
+    if (keys.flatMap(later).some((place) => has(known, place) && this.writes[place]!.message !== message)) {
+      throw new WaypointError("STALE", "a key has a write from after the message was sent");
+    }
     if (!this.#delivered.has(write)) {
       const first = this.writes.length;
       this.#delivered.set(write, String(this.#answer(name, words)));
-      for (const made of this.writes.slice(first)) [made.message, made.dated] = [message, dateOf(message)];
+      const made = this.writes.slice(first);
+      for (const each of made) Object.assign(each, { message, step, dated: dateOf(message) });
+      for (const each of made) each.losesTo = later(each.key);
     }
-    return this.#tokenOf(this.#pastOf(args[tokenAt]) | this.#pastOf(this.#delivered.get(write)));
+    return this.#tokenOf(known | this.#pastOf(this.#delivered.get(write)));
   }
 
-  #refuseIfSuperseded(keys: string[], past: bigint, message: string): void {
-    const known = past & ~this.#pastOf(message.split("@")[1]);
-    const later = (w: Write) => keys.includes(w.key) && w.madeAt > 0 && w.dated > dateOf(message) && w.message !== message;
-    if (this.writes.some((w, i) => ((known >> BigInt(i)) & 1n) === 1n && later(w))) {
-      throw new WaypointError("STALE", "a key has a write from after the message was sent");
-    }
+  /** The places of the writes of a key that a message's loses to. */
+  #laterThan(message: string, step: number, key: string): number[] {
+    const senders = this.#pastOf(message.split("@")[1]);
+    const isLater = (w: Write) => (w.madeAt > 0 && w.dated > dateOf(message)) || (w.message === message && w.step! > step);
+    return this.writes.flatMap((w, place) => (w.key === key && !has(senders, place) && isLater(w) ? [place] : []));
   }
 
   #answer(name: string, args: Argument[]): unknown {
@@ -178,9 +186,10 @@ class Model implements Backend {
     return this.#tokenOf(past | (1n << BigInt(this.writes.push(write) - 1)));
   }
 
-  /** The place of the last visible write of a key, or -1. */
+  /** The place of the last visible write of a key that loses to no other, or -1. */
   #newest(key: string, past: bigint): number {
-    return this.writes.map((w, i) => w.key === key && (i < this.settled || ((past >> BigInt(i)) & 1n) === 1n)).lastIndexOf(true);
+    const visible = (place: number) => place < this.settled || has(past, place);
+    return this.writes.map((w, i) => w.key === key && visible(i) && !w.losesTo?.some(visible)).lastIndexOf(true);
   }
 
   #tokenOf(past: bigint): string {
@@ -210,6 +219,8 @@ function* changes(ops: Argument[]): Generator<Argument[]> {
 }
 
 const option = (options: Argument[], name: string) => options.find((_, i) => i % 2 === 1 && options[i - 1] === name);
+
+const has = (past: bigint, place: number) => ((past >> BigInt(place)) & 1n) === 1n;
 
 const EVERY_WRITE = -1n;
 

@@ -24,6 +24,16 @@ inSession("the fake dates a message by its sending, and not its delivery", async
   await assert.rejects(cache.set("seat", "held", { id: held! }), { code: "STALE" });
 });
 
+inSession("in the fake, a late message loses to later writes and steps", async () => {
+  const [cache, sender] = [new FakeClient(), new Session()];
+  const [headers, sent] = [messageHeaders(sender), Date.now()];
+  await sender.run(() => cache.set("hold", "cancelled"));
+  for (const [key, value, step] of [["hold", "held", 0], ["steps", "1", 1], ["steps", "0", 0]] as const) await cache.set(key, value, { id: new MessageId(headers, sent, step) });
+  assert.equal(String(await cache.get("hold")), "held");
+  cache.settle();
+  assert.deepEqual((await cache.mget(["hold", "steps"])).map(String), ["cancelled", "1"]);
+});
+
 inSession("a write beats the message before it, whose stamp is by a clock that is ahead", async (t) => {
   const cache = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east });
   t.after(() => cache.close());

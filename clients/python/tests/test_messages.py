@@ -61,3 +61,15 @@ def test_write_beats_the_message_before_it_whose_stamp_is_by_a_clock_that_is_ahe
         client.set("message:seat", "cancelled")
         with fails("STALE"):
             client.set("message:seat", "held", write_id=held)
+
+
+def test_late_message_loses_in_the_fake_to_later_writes_and_steps(fake: Fake, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Clock, "latest", None)
+    with Session():
+        headers, sent = message_headers(), time.time()
+        fake.client.set("hold", "cancelled")
+    for key, value, step in (("hold", "held", 0), ("steps", "1", 1), ("steps", "0", 0)):
+        fake.client.set(key, value, write_id=MessageId(headers, sent, step))
+    assert fake.client.get("hold") == b"held"
+    fake.settle()
+    assert fake.client.mget(["hold", "steps"]) == [b"cancelled", b"1"]

@@ -40,6 +40,12 @@ class Fake:
         self._model.elapsed += seconds
 
 
+class _Message(NamedTuple):
+    date: int
+    token: str
+    stamp: str
+
+
 class _Write(NamedTuple):
     key: Word
     value: Word | None
@@ -47,6 +53,9 @@ class _Write(NamedTuple):
     revision: int  # -1 for none
     made_at: float  # zero for a fill
     dated: int  # in microseconds, by the clock of messages' stamps; zero for a fill
+    message: _Message | None = None
+    step: int = 0
+    loses_to: int = 0  # the writes that came before a message's, and were made after it
 
 
 _EVERY_WRITE = -1
@@ -65,7 +74,6 @@ class _Model:
         self.elapsed = 0.0
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
-        self._messages: dict[int, tuple[int, str, str]] = {}  # those of such writes, by their places
         self._lock = threading.Lock()
 
     async def close(self) -> None:
@@ -114,21 +122,27 @@ class _Model:
         """A redelivered message's write only adds the first one to its session."""
         token_at = {"WP.SET": 3, "WP.DEL": 2}.get(str(words[0]), 1)
         write = (write_id, *words[:token_at], *words[token_at + 1 :])
-        self._refuse_if_superseded(_written_keys(words), self._past(words[token_at]), write_id)
+        message, step, known = *_message(write_id), self._past(words[token_at])
+        later = {key: self._later_than(message, step, key) for key in _written_keys(words)}
+        for place, other in enumerate(self.writes):
+            if (later.get(other.key, 0) & known) >> place & 1 and other.message != message:
+                raise WaypointError("STALE", "a key has a write from after the message was sent")
         if write not in self._delivered:
             first = len(self.writes)
             self._delivered[write] = self._answer(words)
-            for place in range(first, len(self.writes)):
-                self._messages[place] = message = _message(write_id)
-                self.writes[place] = self.writes[place]._replace(dated=message[0])
-        return self._token(self._past(words[token_at]) | self._past(self._delivered[write].decode()))
+            self.writes[first:] = [
+                made._replace(dated=message.date, message=message, step=step, loses_to=later[made.key])
+                for made in self.writes[first:]
+            ]
+        return self._token(known | self._past(self._delivered[write].decode()))
 
-    def _refuse_if_superseded(self, keys: Sequence[Word], past: int, write_id: str) -> None:
-        sent, senders, _ = message = _message(write_id)
+    def _later_than(self, message: _Message, step: int, key: Word) -> int:
+        """The writes of a key that a message's loses to."""
+        later = 0
         for place, write in enumerate(self.writes):
-            known = (past & ~self._past(senders)) >> place & 1
-            if known and write.key in keys and write.dated > sent and self._messages.get(place) != message:
-                raise WaypointError("STALE", "a key has a write from after the message was sent")
+            if write.key == key and (write.dated > message.date or (write.message == message and write.step > step)):
+                later |= 1 << place
+        return later & ~self._past(message.token)
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
@@ -198,9 +212,10 @@ class _Model:
         return 1 << (len(self.writes) - 1)
 
     def _newest(self, key: Word, past: int) -> int:
-        """The place of the last visible write of a key, or -1."""
+        """The place of the last visible write of a key that loses to no other, or -1."""
         visible = past | self.settled
-        return max((i for i, write in enumerate(self.writes) if write.key == key and visible >> i & 1), default=-1)
+        shown = (i for i, w in enumerate(self.writes) if w.key == key and visible >> i & 1 and not w.loses_to & visible)
+        return max(shown, default=-1)
 
     def _token(self, past: int) -> bytes:
         return seal(self._header + past.to_bytes((past.bit_length() + 7) // 8)).encode()
@@ -227,11 +242,13 @@ def _written_keys(words: Sequence[Word]) -> list[Word]:
     return [change[1] for change in _changes(words[2:])] if words[0] == "WP.ATOMIC" else [words[1]]
 
 
-def _message(write_id: str) -> tuple[int, str, str]:
-    """Its date, token and stamp. As in a cluster, the stamp dates it, to within a second of the queue's timestamp."""
+def _message(write_id: str) -> tuple[_Message, int]:
+    """It, and the step. As in a cluster, its stamp dates it, to within a second of the queue's timestamp."""
     when, _, token = write_id.partition("@")
-    sent, stamp = int(when.partition("+")[0]), when.partition(":")[2]
-    return min(max(int(stamp.partition("-")[0] or sent), sent - 1_000_000), sent + 1_000_000), token, stamp
+    when, _, stamp = when.partition(":")
+    sent, step = map(int, when.split("+"))
+    date = min(max(int(stamp.partition("-")[0] or sent), sent - 1_000_000), sent + 1_000_000)
+    return _Message(date, token, stamp), step
 
 
 def _option(options: Sequence[Word], name: str, default: object) -> Any:

@@ -1,0 +1,33 @@
+package wptest_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/wptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+func TestLateMessageLosesToLaterWritesAndSteps(t *testing.T) {
+	cache, sender, message := wptest.New(t), begin(t), client.MapCarrier{}
+	testutil.NoError(t, client.Inject(sender, message))
+	sent := time.Now()
+	step := func(ctx context.Context, n int) context.Context {
+		return testutil.Must(client.WithMessageID(ctx, message, sent, n))
+	}
+	set(sender, t, cache, "hold", "cancelled")
+	worker := begin(t)
+	set(step(worker, 0), t, cache, "hold", "held")
+	set(step(worker, 1), t, cache, "steps", "1")
+	set(step(worker, 0), t, cache, "steps", "0")
+	want(worker, t, cache, "hold", "held")
+	if err := cache.Del(step(sender, 0), "hold"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("got %v", err)
+	}
+	cache.Settle()
+	want(worker, t, cache, "hold", "cancelled")
+	want(worker, t, cache, "steps", "1")
+}
