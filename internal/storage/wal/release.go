@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/sysio"
 )
@@ -58,6 +61,7 @@ func (m machine) adoptLeftovers(dir string) (l leftovers, err error) {
 	if b != nil && word(b, releaseWitnessBoot) == m.boot {
 		l.testimony = testimony{appended: word(b, appendedWord), synced: word(b, syncedWord)}
 	}
+	l.testimony.foreign = !found.Clean && !found.AlwaysSynced && m.outlivedRelease(dir)
 	ringDir := filepath.Join(m.releaseDir, "rings")
 	rings, err := os.ReadDir(ringDir)
 	if absent(err) {
@@ -73,6 +77,15 @@ func (m machine) adoptLeftovers(dir string) (l leftovers, err error) {
 		}
 	}
 	return l, err
+}
+
+// outlivedRelease reports whether the first release last had dir before the machine started.
+// A journal that it left open then may have lost power. That must not pass for a kill in
+// a container, which has no proof either, so it is trusted as little as a copy.
+func (m machine) outlivedRelease(dir string) bool {
+	var stat unix.Stat_t
+	return absent(unix.Stat(filepath.Join(dir, witnessName), &stat)) &&
+		unix.Stat(filepath.Join(dir, manifestName), &stat) == nil && time.Unix(stat.Ctim.Unix()).Before(m.bootedAt)
 }
 
 // absent also counts what another user has put in shared memory under our name.

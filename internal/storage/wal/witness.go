@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -51,17 +52,16 @@ const (
 
 // machine is what Open needs to know beyond the journal's directory.
 type machine struct {
-	boot uint64
+	boot     uint64
+	bootedAt time.Time
 	// releaseDir is where the first release kept files in shared memory.
 	releaseDir string
 }
 
 func thisMachine() (machine, error) {
-	id, err := boot.ID()
-	if err != nil {
-		return machine{}, err
-	}
-	return machine{boot: id, releaseDir: releaseDir()}, nil
+	id, idErr := boot.ID()
+	up, err := boot.Clock()
+	return machine{boot: id, bootedAt: time.Now().Add(-up), releaseDir: releaseDir()}, errors.Join(idErr, err)
 }
 
 // testimony is what a witness says. One that cannot be believed says noChain.
