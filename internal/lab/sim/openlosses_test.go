@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// These stories show what is still open after several faults or restored disks; see open_test.go.
+
+func TestALossOfPowerToAWholeGroupTakesNoWrite(t *testing.T) {
+	expectFailure(t, "a loss of power", "got w[-1], not", Disaster, []int{3}, asItIs, func(w *world) {
+		for _, m := range w.machines {
+			m.beginSync()
+		}
+		w.runFor(100 * ms)
+		w.set(w.machines[0], fare, newSession())
+		w.cutRegionsPower(nil)
+		startAll(w.machines)
+		w.awaitReady()
+		w.shows(w.get(w.machines[0], fare, newSession()), w.lastWrite())
+	})
+}
+
+// Nobody knows the decision, and either value may be the wrong one.
+func TestALostDecisionErasesNoOtherKey(t *testing.T) {
+	expectFailure(t, "a loss of power", "got w[-1], not", Disaster, []int{7}, twoShards, func(w *world) {
+		w.runFor(second)
+		entry, deciding := w.machines[6], w.machines[:3]
+		_, wrote := w.writeAll(entry)
+		w.send(w.issueOf(node.Op{Kind: node.Atomic, ID: w.idAt(0)}, entry, newSession()), 0)
+		w.runFor(6 * w.lan) // its marks are stored, and its record is not
+		entry.stop(ms)
+		entry.start()
+		w.giveUpAndRecover(0, deciding)
+		w.runFor(verdictWithin)
+		w.shows(w.get(w.machines[3], 1, newSession()), wrote[1])
+	})
+}
+
+func TestAMergeHidesNoLostHistory(t *testing.T) {
+	expectFailure(t, "restored disks", "not LOST", Disaster, []int{3}, asItIs, func(w *world) {
+		lost := w.destroyByRestore(w.machines)
+		w.awaitReady()
+		later := w.setSoon(w.machines[0], hold).session
+		w.restartInFull()
+		later = w.set(w.machines[0], hold, later)
+		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
+		lost.merge(&later)
+		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
+	})
+}
+
+// The other group's later disks vouch for the time of the write.
+func TestSnapshotsOfDifferentMomentsShowNoReplacedValue(t *testing.T) {
+	expectFailure(t, "restored disks", "not TRYAGAIN", Disaster, []int{6}, func(p *plan) { twoShards(p); syncingAlways(p) }, func(w *world) {
+		w.setSoon(w.machines[0], fare)
+		w.runFor(second)
+		backUp(w.machines[:3])
+		lost := w.setSoon(w.machines[0], fare)
+		w.runFor(50 * ms)
+		backUp(w.machines[3:])
+		w.restoreWhole(w.machines)
+		startAll(w.machines)
+		w.awaitReady()
+		w.expectRefusals(w.machines, lost)
+	})
+}
+
+// Their map is from when the region had no other nodes.
+func TestRestoredFoundersStartNoSecondGroup(t *testing.T) {
+	expectFailure(t, "a second group", "gave <nil>", Chaos, []int{6}, asItIs, func(w *world) {
+		former, present := w.machines[:3], w.machines[3:]
+		stale, region := *w.control.firstMap(), *w.control.firstMap().Regions[0]
+		region.Nodes, stale.Regions[0] = region.Nodes[:3], &region
+		w.moveGroup(present)
+		w.runFor(100 * ms)
+		restore(former)
+		defer w.cutBetween(former, present)()
+		for _, m := range former {
+			m.view, m.mapsFrom = &stale, w.now+hour
+			m.start()
+		}
+		w.runFor(3 * second)
+		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, former[0], newSession(), nil)))
+	})
+}
+
+// It may be the retry of a write that a lost one replaced.
+func TestALossBehindACutHidesNoWriteWithAnOldID(t *testing.T) {
+	expectFailure(t, "a recovery behind a cut", "got w[-1], not", Disaster, []int{3, 3}, asItIs, func(w *world) {
+		west := w.regions[1][0]
+		w.runFor(second)
+		mend := w.isolateRegion(0)
+		id := stamp.Version{Time: west.clock(), Rand: 1}
+		w.destroy(0, 0)
+		w.runFor(8 * second)
+		w.expectState(w.machines[0], replica.Active)
+		w.expect(nil, w.ask(w.issue(node.Op{Kind: node.Set, ID: id}, fare, west, newSession(), nil)))
+		mend()
+		w.runFor(5 * second)
+		w.shows(w.get(west, fare, newSession()), w.lastWrite())
+	})
+}
+
+func TestARegionRebuiltOnSlowClocksKeepsItsWrites(t *testing.T) {
+	expectFailure(t, "a recovery behind a cut", "got w[-1], not", Disaster, []int{3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		mend := w.isolateRegion(1)
+		w.destroy(1, -8*hour)
+		w.runFor(8 * second)
+		w.setSoon(w.regions[1][0], fare)
+		mend()
+		w.runFor(8 * second)
+		w.shows(w.get(w.machines[0], fare, newSession()), w.lastWrite())
+	})
+}
+
+// So they look after every machine was suspended.
+func TestWallClocksThatAreAllFastEndNoTTL(t *testing.T) {
+	expectFailure(t, "fast clocks", "is off by", Chaos, []int{3}, asItIs, func(w *world) {
+		stepClocks(w.machines, hour)
+		w.runFor(2 * second)
+		w.expectTime(0)
+	})
+}
+
+// One peer fences the old holder, and the other loses its disk before it can.
+func TestTwoFaultsAmidATakeoverCostOnlyTime(t *testing.T) {
+	expectFailure(t, "two faults amid a move", "LOST", Disaster, []int{7}, twoShards, func(w *world) {
+		holder, peer, newcomer := w.machines[0], w.machines[2], w.machines[6]
+		resident, wrote := w.writeAll(holder)
+		w.runFor(second)
+		mend := w.cutBetween(w.machines[:1], w.machines[6:])
+		w.edit(0, func(region *topology.Region) { region.Groups[0][0].Next = topology.Claim{Node: newcomer.id, Grant: 2} })
+		taking := func(s replica.Status) bool { return s.State == replica.Taking }
+		for end := w.now + recoverWithin; w.now < end && !slices.ContainsFunc(newcomer.node.Status().Replicas, taking); {
+			w.runFor(50)
+		}
+		restore([]*machine{peer})
+		w.rebuiltFrom = w.now
+		w.destroyed(0, w.groups(0)[0])
+		w.set(w.machines[3], hold, w.set(w.machines[3], hold, newSession()))
+		w.runFor(second)
+		mend()
+		peer.start()
+		w.awaitReady()
+		w.shows(w.get(holder, fare, resident), wrote[fare])
+	})
+}
+
+// The founder cannot tell the part that it has copied from its own data.
+func TestARefoundingWhoseSourceDiesInMidCopyKeepsItsValues(t *testing.T) {
+	expectFailure(t, "a disaster in each of two regions", "got w[-1", Disaster, []int{3, 3}, func(p *plan) { slowCopies(p); p.tuning.LogBytes = 1 }, func(w *world) {
+		home := w.regions[0]
+		_, wrote := w.writeOldValues()
+		for _, m := range home {
+			m.beginSync()
+		}
+		w.runFor(100 * ms)
+		for _, m := range home {
+			m.cutPower(0)
+		}
+		w.rebuiltFrom = w.now
+		w.destroyed(0, w.groups(0)[0])
+		for i := range 200 {
+			w.submitSet(w.regions[1][0], numberedKey(i))
+		}
+		w.runFor(2 * second)
+		defer w.cutBetween(home[1:], w.regions[1])() // or the streams would bring the peers level
+		startAll(home)
+		if !w.runUntil(w.now+recoverWithin, func() bool { return home[0].node.Status().Counters.CopiedBytes > 0 }) {
+			w.failf("nothing has been copied")
+		}
+		w.retire()
+		w.runFor(4 * sealWithin)
+		w.expectValues(home, wrote)
+	})
+}
