@@ -305,6 +305,7 @@ Each entry records one decision, with the problem, the options with their number
 | [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
 | [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
 | [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | open: values evicted within a second |
+| [a-transaction-revived-a-deleted-key](a-transaction-revived-a-deleted-key.md) | a late change of TTL after a purge | fixed |
 | [refused-at-once-for-a-write](refused-at-once-for-a-write.md) | a dead shard that failed a whole pipeline | fixed |
 | [cursors-in-a-float](cursors-in-a-float.md) | `SCAN` cursors above 2⁵³ | fixed |
 | [node-redis-and-replicas](node-redis-and-replicas.md) | a node in two roles | fixed |

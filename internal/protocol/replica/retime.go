@@ -13,6 +13,24 @@ func (s *Replica) mayHaveEvicted(found *mvcc.Record) bool {
 	return mvcc.Evicted(found) || found.Version == stamp.Version{} && s.env.Reclaimer.Evicts()
 }
 
+// mayRepeat reports whether an atomic write may change the TTL of a version, as it may unless some
+// replica can have purged the tombstone of what replaced that. If not, replaced says that this one has it.
+func (s *Replica) mayRepeat(key []byte, target stamp.Version) (ok, replaced bool) {
+	if target == (stamp.Version{}) || !s.tooOld(target.Time) {
+		return true, false
+	}
+	hash := keyspace.Hash(key)
+	top, _ := s.findHeld(hash, key, &mvcc.Everything)
+	if top.Version.Less(target) && s.store.RecallAbove(hash, key, target) {
+		top, _ = s.findHeld(hash, key, &mvcc.Everything)
+	}
+	if target.Less(top.Version) {
+		replaced = s.tooOld(top.Version.Time)
+		return !replaced, replaced
+	}
+	return top.Version == target || s.store.Awaits(hash, key, target), false
+}
+
 // retimed returns the record that changes the TTL of the version which a read found,
 // if this replica still has its value. Whatever replaced that version has then not
 // settled here, so its tombstone will outlast the change wherever that goes.
