@@ -202,7 +202,7 @@ Each entry records one decision, with the problem, the options with their number
 | [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
 | [marks-from-many-regions](marks-from-many-regions.md) | dividing a key's room for marks | fixed |
 | [errors-around-a-leap](errors-around-a-leap.md) | final errors from a node whose time was behind | open |
-| [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed, but for a reboot |
+| [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
 
 ## Bugs in rows and transfers
 
@@ -318,6 +318,10 @@ Each entry records one decision, with the problem, the options with their number
 | --- | --- | --- |
 | [full-disks-and-a-second-cut](full-disks-and-a-second-cut.md) | a whole journal that lost its proof | fixed |
 | [a-volume-mounted-again](a-volume-mounted-again.md) | a journal that counted as whole without proof | fixed |
+| [a-snapshot-took-a-name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
+| [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed, but for a merge |
+| [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
+| [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |
 | [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
 | [snapshots-with-sync-always](snapshots-with-sync-always.md) | a write just after a snapshot | open |
 | [writers-after-a-loss](writers-after-a-loss.md) | a session that only writes, and was never told | fixed |
