@@ -24,7 +24,7 @@ The first fix marked the token for every missing row. [That did harm to other ke
 
 ## Test
 
-The story "a row that the database lacked does not come back", `TestAbsenceCancelsRacingFillsAndNoWrite`, and a test of each fake. The simulator's clients send no absences.
+The story "a row that the database lacked does not come back", `TestAbsenceCancelsRacingFillsAndNoWrite`, and a test of each fake. The simulator's clients answer about one miss in seven so.
 
 ## Cost
 

@@ -81,13 +81,17 @@ func (w *world) newMessage(s *session) *message {
 	return &message{Message: sent, past: s.past.Writes, clock: w.moment().Clock}
 }
 
-// rightlySuperseded reports whether a message's write got STALE, and one of its keys has had
-// a write that may be later and may have been made.
+// rightlySuperseded reports whether a message's write got STALE, and a later write of one of its keys
+// has been logged: for an atomic one, by its commit record. After a loss, a fill may stand for one.
 func (w *world) rightlySuperseded(c *call) bool {
-	return errors.Is(c.op.Err, node.ErrStale) && c.op.FixedVersion && slices.ContainsFunc(w.writes, func(wr *write) bool {
-		later := wr.Latest >= c.op.ID.Time && (wr.Fill == nil || w.doomed != 0 || w.retired)
-		return later && wr.open > 0 && slices.Contains(c.keys, wr.Key) && !slices.Contains(c.write.parts(), wr)
-	})
+	if !errors.Is(c.op.Err, node.ErrStale) || !c.op.FixedVersion {
+		return false
+	}
+	later := func(ch change) bool { return c.op.Version().Less(ch.written) }
+	return slices.ContainsFunc(c.keys, func(key int) bool { return w.changed(key, later) }) ||
+		(w.doomed != 0 || w.retired) && slices.ContainsFunc(w.writes, func(wr *write) bool {
+			return wr.Fill != nil && wr.open > 0 && slices.Contains(c.keys, wr.Key)
+		})
 }
 
 // fallBack marks a session as having been given a row by the database. The row is of none

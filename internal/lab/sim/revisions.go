@@ -53,21 +53,24 @@ func (w *world) judgeFill(c *call) {
 	}
 }
 
-// rightlyStale reports whether a call got STALE, and had a reason to.
+// rightlyStale reports whether a fill got STALE, and had a reason to.
 func (w *world) rightlyStale(c *call) bool {
 	if !errors.Is(c.op.Err, node.ErrStale) || c.op.Kind != node.Fill {
 		return false
 	}
-	if w.history.Outdating(c.write.number) != (oracle.Set{}) || c.op.Ticket.Miss == nil && w.history.Clashing(c.write.number, len(w.writes)) {
+	key, ticket := c.write.Key, &c.op.Ticket
+	switch {
+	case slices.ContainsFunc(slices.Collect(w.history.Outdating(c.write.number).All()), func(n int) bool { return w.writes[n].open > 0 }):
 		return true
-	}
-	// A late copy takes the end of its own first copy's TTL for a write.
-	if c.repeat && c.op.Ticket.Miss == nil && c.op.TTL != 0 && c.op.Ticket.At+c.op.TTL <= w.highest {
-		return true
-	}
-	if c.op.Ticket.Miss != nil {
+	case ticket.Absent: // its replica may have a value that the miss passed over, and not yet what replaced that
+		return w.history.Evicting || w.changed(key, func(ch change) bool { return ch.written.Time != 0 && !ticket.Miss.Version.Less(ch.written) })
+	case ticket.Miss != nil:
 		return false
 	}
-	return slices.ContainsFunc(w.writes, func(wr *write) bool { return wr.Key == c.write.Key && wr.Fill == nil }) ||
-		slices.ContainsFunc(w.history.Retimings, func(r *oracle.Retiming) bool { return r.Key == c.write.Key })
+	// A node that has restarted, or has not heard a region, cannot tell when its writes were made.
+	since := ticket.At - maxTTLShift
+	if w.history.Evicting || len(w.regions) > 1 && (!w.gentle() || w.now >= w.cutAt || c.m.disturbed >= w.clientsFrom) {
+		since = 0
+	}
+	return w.changed(key, func(ch change) bool { return ch.at >= since || ch.expires >= since && ch.expires <= w.highest })
 }
