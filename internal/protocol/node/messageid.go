@@ -2,6 +2,8 @@ package node
 
 import (
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -53,24 +55,39 @@ type Message struct {
 	Step    int
 }
 
-// time prefers the stamp, which is finer than a queue's timestamp and is by the cluster's clock.
-// One that is far from that may be of an earlier sending of the same headers, so it counts for
-// little. The result never falls as either time rises, or a message could beat a later one.
+// stampTrusted is how far a stamp and a coarse timestamp of one sending may be apart.
+const stampTrusted = stamp.Second
+
+// time prefers the stamp, which is finer than a queue's timestamp, is by the cluster's clock, and precedes
+// its sender's next write however late the queue is. One that is far ahead counts for little. The result
+// never falls as either time rises, or a message could beat a later one.
 func (m *Message) time() stamp.Time {
-	const trusted, shrink, mostShrunk = stamp.Second, 1024, stamp.Second
+	const shrink, mostShrunk = 1024, stamp.Second
 	if m.Stamped == 0 {
 		return m.Sent
 	}
-	near := min(max(m.Stamped, m.Sent-trusted), m.Sent+trusted)
-	return near + min(max((m.Stamped-near)/shrink, -mostShrunk), mostShrunk)
+	near := min(m.Stamped, m.Sent+stampTrusted)
+	return near + min((m.Stamped-near)/shrink, mostShrunk)
 }
 
 // stampedName tells stamps apart by a hash, and rises with the timestamp among the messages
-// that were sent with the same headers.
+// that were sent with the same headers: by the millisecond at first, and then ever more slowly.
 func (m *Message) stampedName() uint64 {
-	const hashed, earliest = (maxName + 1) / 4, -512 * ms
+	const hashed, earliest, fine = (maxName + 1) / 4, -512 * ms, (maxName + 1) / 2
 	hash := keyspace.Hash(fmt.Appendf(nil, "%d@%d", m.Stamped, m.SenderNow))
-	return hash%hashed + min(uint64(max(m.Sent-m.Stamped-earliest, 0)/ms), maxName+1-hashed)
+	place := uint64(max(m.Sent-m.Stamped-earliest, 0) / ms)
+	if place > fine {
+		place = fine + uint64(2*math.Sqrt(float64(place-fine)))
+	}
+	return hash%hashed + min(place, maxName+1-hashed)
+}
+
+// hasDoubtfulPlace reports whether a message's write has found one from between its stamp and a much
+// later timestamp. It must lose to that if the queue was late, and win if its headers were used again.
+func (op *Op) hasDoubtfulPlace() bool {
+	return slices.ContainsFunc(op.Results, func(r Result) bool {
+		return op.version.Less(r.Version) && r.Version.Time <= op.queuedAt && !mvcc.OfOneMessage(r.Version, op.version)
+	})
 }
 
 // SetMessage gives a write the ID of a message's step.
@@ -88,6 +105,9 @@ func (op *Op) SetMessage(m Message) {
 	}
 	op.ID = stamp.Version{Time: at, Rand: rank<<rankShift | uint64(m.Step)<<stepShift | name<<contentBits | hash>>(64-contentBits)}
 	op.stampLead = at - min(at, max(m.Sent, m.SenderNow+1))
+	if m.Stamped != 0 && m.Sent-m.Stamped > stampTrusted {
+		op.queuedAt = m.Sent
+	}
 	op.FixedVersion, op.ambiguous = true, m.Stamped == 0 && m.Sent%ms == 0
 }
 

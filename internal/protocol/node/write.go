@@ -51,6 +51,10 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 		n.finish(op, n.badID("ID or ticket is too old"))
 		return
 	}
+	if op.hasDoubtfulPlace() {
+		n.finish(op, n.badID("message's stamp is long before its timestamp, and a key was written in between"))
+		return
+	}
 	if op.readsVersions() && n.settleByVersions(op) {
 		return
 	}
