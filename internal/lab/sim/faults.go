@@ -57,6 +57,9 @@ func (w *world) startFaults() {
 	if w.squeezes {
 		w.faults = slices.Concat(w.faults, []fault{(*world).squeeze, (*world).squeeze})
 	}
+	if w.diesAlone() {
+		w.faults = []fault{(*world).cutFromLastRegion}
+	}
 	if w.gone {
 		w.after(w.between(0, w.length), w.loseRegion)
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/sim/oracle"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -79,7 +80,7 @@ func (w *world) awaitSeal() bool {
 	w.runFor(second) // clients' retries may yet choose a node of the retired region
 	w.sealedAt = max(len(w.writes), 1)
 	for _, wr := range w.writes {
-		if w.mayBeCutShort(wr.visited) || w.mayLoseScope(wr.Key) {
+		if w.mayBeCutShort(wr.visited) && !w.outlives(wr) || w.mayLoseScope(wr.Key) {
 			w.atRisk.Add(wr.number)
 		}
 	}
@@ -93,6 +94,21 @@ func (w *world) awaitSeal() bool {
 		w.awaitReady()
 	}
 	return true
+}
+
+// outlives reports whether a write was acknowledged by a region that stays, which then had all its past.
+func (w *world) outlives(wr *write) bool {
+	return w.tuning.CutGrace == 0 && slices.ContainsFunc(w.acked[:len(w.regions)-1], func(acked oracle.Set) bool { return acked.Has(wr.number) })
+}
+
+// diesAlone reports whether the loss of a region is the run's only fault, but for cuts of its own links.
+func (p *plan) diesAlone() bool { return p.gone && p.clients%4 == 3 }
+
+// cutFromLastRegion parts a machine's region from the one that is to be lost.
+func (w *world) cutFromLastRegion(m *machine) {
+	if last := len(w.regions) - 1; m.region != last && m.region%2 == w.shards%2 {
+		w.separate("regions cut", w.regions[m.region], w.regions[last], w.faultSpan())
+	}
 }
 
 func (w *world) expectSealed(survivors []*machine, late func(*machine) bool) {
