@@ -53,7 +53,9 @@ The independent check saw 11 of 26,561 snapshots across scopes refused after 2 s
 
 A far snapshot now keeps its view when only its time was refused. The view's versions are fixed, so the time catches up. Its first retake still picks a new view, because the local shards have only then been asked to hold their horizons. Adding a margin to the time was not tried: it would expire keys early. Before, 12 calls in 40 s took over 1 s and two were refused. After, in 90 s, none was refused and the slowest took 847 ms. `TestAFarSnapshotOfABusyKeyEnds` tells the story.
 
-Asking what else could repeat found a second loop, in the simulator. A marked key's commit record is asked for one far trip after the view was picked, and its shard, which may hold none of the keys, had settled past the view by then. The next view had marks of other shards. With 16 shards and a key in an atomic write every 2 ms, four reads took 562, 1,123, 1,969 and 2,000 ms, and the last was refused. Now such a shard is asked to hold its horizon as soon as the mark is seen, by a part with no keys, and all four take 562 ms (`TestAFarSnapshotOfAMarkedKeyEnds`). That is four round trips. Holding horizons from the first round would save two, but would make shards keep more history for every far snapshot. Neither that nor round trips over 140 ms were tried. With both fixes, `one-machine.sh` held every promise through six faults (`SEED` 714, 13,891 snapshots across scopes), and its slowest read took 628 ms.
+Asking what else could repeat found a second loop, in the simulator. A marked key's commit record is asked for one far trip after the view was picked, and its shard, which may hold none of the keys, had settled past the view by then. The next view had marks of other shards. With 16 shards and a key in an atomic write every 2 ms, four reads took 562, 1,123, 1,969 and 2,000 ms, and the last was refused. Now such a shard is asked to hold its horizon as soon as the mark is seen, by a part with no keys, and all four take 562 ms (`TestAFarSnapshotOfAMarkedKeyEnds`). That is four round trips. Holding horizons from the first round would save two, but would make shards keep more history for every far snapshot. That was not tried. Over a round trip of 300 ms, with marks on either side or both, 90 simulated snapshots took at most 1.21 s, and none was refused. With both fixes, `one-machine.sh` held every promise through six faults (`SEED` 714, 13,891 snapshots across scopes), and its slowest read took 628 ms.
+
+A scope is founded through a lost disk, a restart of a whole region, or a lost region (`TestAScopeIsFoundedThroughALoss`).
 
 ## Left out
 
