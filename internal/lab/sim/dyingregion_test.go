@@ -12,19 +12,20 @@ import (
 
 // writeAtOnce has each session write a key in the same moment, and returns the writes that were taken.
 func (w *world) writeAtOnce(m *machine, key int, op node.Op, sessions []session) (taken []*call) {
+	open := len(sessions)
 	for _, s := range sessions {
 		if !op.Plain {
 			op.ID = stamp.Version{Time: m.clock(), Rand: w.Uint64()}
 		}
 		c := w.issue(op, key, m, s, nil)
 		c.then = func(*call) {
-			if c.op.Err == nil {
+			if open--; c.op.Err == nil {
 				taken = append(taken, c)
 			}
 		}
 		w.send(c, 0)
 	}
-	w.runFor(2 * second)
+	w.runUntil(w.now+2*second, func() bool { return open == 0 })
 	return taken
 }
 
