@@ -20,8 +20,10 @@
 
 **Cost.** An import first asks every node for its status, and waits for those that are silent. It may have to reach another region's client ports.
 
-## Scopes
+## Scopes, and regions that copied
 
-An independent test of the operator's tools, by a model, found the same for a scope in two regions, of which one evicts. The import chose a third, which sent the probes to the one that evicts.
+An independent test of the operator's tools, by a model, found two more ways for a region that does not evict to lack a value. It sends a scope's probes to a region that evicts, or it was added as a copy of one. Either time, a third region's 455 became 399.
 
-No one region need suit every scope. So the import leaves out the rows of a scope that an evicting region may judge, if another of the scope's regions does not evict. It loads the rest, and then fails and names that region. `TestAnImportLeavesOutTheScopesThatAnEvictingRegionWouldJudge` shows it. Such a restore takes two runs.
+So if any region evicts, the import first asks every other one that does not, and leaves out the keys that it has. A first fix left out whole scopes and named a region for a second run, but no choice of region helps a copy. `TestAnImportLeavesOutTheKeysThatAnotherRegionHas` shows the rule.
+
+Such an import takes a trip to each of those regions for 1,024 rows, and fetches the values that they have. Still exposed, with `--undo-deletes` alone: a value that only some evicting replicas have, and holes left by a region that has since stopped evicting.

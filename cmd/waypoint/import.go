@@ -47,6 +47,10 @@ func (c *importCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	others, err := c.otherKeepers(ctx, s, region)
+	if err != nil {
+		return err
+	}
 	return c.load(ctx, region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
 		if err := c.awaitRegions(ctx, opts, region); err != nil {
 			return client.Warmed{}, err
@@ -59,6 +63,6 @@ func (c *importCmd) Run(ctx context.Context) error {
 			}
 			rows = transfer.Rows(func(sink transfer.Sink) error { return c.fromRedis(ctx, now, sink) })
 		}
-		return transfer.Import(ctx, cache, sparingScopes(s, region, rows), progress)
+		return transfer.Import(ctx, cache, rows, others, progress)
 	})
 }

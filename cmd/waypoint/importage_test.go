@@ -3,16 +3,11 @@ package main
 import (
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
-	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
@@ -56,25 +51,17 @@ func TestAnImportDoesNotBeginWhileARegionIsCutOff(t *testing.T) {
 	wantOutput(t, "1 cached", "import", "--dir", cluster.Dir(), "--region", "us-east", "--undo-deletes", file)
 }
 
-func TestAnImportLeavesOutTheScopesThatAnEvictingRegionWouldJudge(t *testing.T) {
-	const outside, evicting, keeping = 0, 1, 2
-	s := &survey.Survey{Map: new(topology.Map), Reports: map[topology.NodeID]*survey.Report{}}
-	for r, name := range []string{outside: "outside", evicting: "evicting", keeping: "keeping"} {
-		id := topology.MakeID(stamp.Region(r), 1)
-		s.Map.Regions[r] = &topology.Region{Name: name, Nodes: []topology.Node{{ID: id}}}
-		s.Reports[id] = &survey.Report{Status: node.Status{Ready: true, Evicts: r == evicting}}
+// A cut stands in for evictions: either way, the region that is written in lacks the value.
+func TestAnImportLeavesOutTheKeysThatAnotherRegionHas(t *testing.T) {
+	t.Parallel()
+	s := &slowImport{t: t, cluster: devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true})}
+	s.cluster.Fault("cut us-east us-west")
+	west := s.dial("us-west-1")
+	testutil.Eventually(t, "the fare is set", func() bool { return west.Do("SET", "fare", "455").Err() == nil })
+	rows := transfer.Rows(func(sink transfer.Sink) error { return sink([]client.Row{{Key: "fare"}, {Key: "hold"}}) })
+	others := []client.Options{{Addrs: []string{s.cluster.Node("us-west-1").Addr}}}
+	if done, err := transfer.Import(t.Context(), s.cluster.Client("us-east-1"), rows, others, nil); err != nil || done.Cached != 2 {
+		t.Fatalf("the import gave %+v, %v", done, err)
 	}
-	s.Map.Scopes = &topology.Scopes{List: []topology.Scope{{Prefix: "eu:", Regions: 1<<evicting | 1<<keeping}}}
-	rows := transfer.Rows(func(sink transfer.Sink) error { return sink([]client.Row{{Key: "eu:fare"}, {Key: "fare"}}) })
-	for writing, want := range map[string]string{"outside": `^fare .*--region keeping$`, "keeping": `^eu:fare fare $`} {
-		got := ""
-		for row, err := range sparingScopes(s, writing, rows) {
-			if got += row.Key + " "; err != nil {
-				got += err.Error()
-			}
-		}
-		if !regexp.MustCompile(want).MatchString(got) {
-			t.Errorf("writing in %s gave %q", writing, got)
-		}
-	}
+	s.dial("us-east-1").Expect("MGET fare hold", "*[_ $]")
 }

@@ -17,8 +17,14 @@ const importAge = 45 * time.Second
 
 // Import caches rows, and tells progress the totals. No row replaces a value, or undoes a
 // delete from importAge before the call onwards. The caller must RetainDeletes meanwhile.
-func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], progress func(client.Warmed)) (client.Warmed, error) {
-	return cache.Warm(client.WithSession(ctx, client.NewSession()), thatFit(rows), client.WarmOptions{Age: importAge, Progress: progress})
+// A row is left out if one of the other regions has a value, and counts as cached.
+func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], others []client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+	rows, kept := thatFit(rows), 0
+	for _, opts := range others {
+		rows = lackingIn(ctx, opts, rows, &kept)
+	}
+	done, err := cache.Warm(client.WithSession(ctx, client.NewSession()), rows, client.WarmOptions{Age: importAge, Progress: progress})
+	return done.Plus(client.Warmed{Cached: kept}), err
 }
 
 // ErrForgotten refuses an export that is older than the deletes which servers remember.
