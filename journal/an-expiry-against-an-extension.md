@@ -34,3 +34,13 @@ That case alone could be narrowed. Neither way was built:
 | --- | --- |
 | A read of a value that has just expired waits until every region is heard up to its deadline | Each expiry holds its readers for the farthest region's delay, which can pass their 100 ms. |
 | An extension that would arrive too late waits out the deadline, and finds no key | Every TTL loses its last few hundred milliseconds for extending, and a shorter one cannot be extended at all. |
+
+## A second look
+
+The argument was checked again, by a model, against the thought that a miss is always safe in a cache. Neither of these was built.
+
+**Let an extension that arrives after the deadline kill the value everywhere.** That is not enough. The kill is made when the extension arrives, which is after the session saw its miss, so it is not in that session's past. The session can hop to the extending region as the cut heals, be covered there, and read the value before the kill comes.
+
+**Let the miss be a delete.** A read that finds an expired value would first commit a tombstone just above that version, and take it into its token. This does work, so "no reply is right" above claims too much: the merged session then has a delete in its past, and a miss is right. But it is the third answer, at its full price. An `EXPIRE` that was acknowledged in time, on a node that does not evict, is undone by a read in another region, even by a user that may not write. A cut would log out every user whose session was looked at on its far side. That breaks the first promise to mend something which breaks none of the four. Each first read of an expired key would be a write too, and a rival to other regions' fills of that key.
+
+So a fix exists only in exchange for lost writes, and we keep the writes.

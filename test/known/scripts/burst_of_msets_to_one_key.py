@@ -1,7 +1,7 @@
 """900 connections each send one MSET of the same four keys to an idle region, and some get TIMEOUT.
 
-If the burst stalls a node, those that waited there are refused, since others wrote their keys meanwhile. CONTROL=1 gives
-each connection keys of its own.
+If the burst stalls a node, those that waited there are refused, since others wrote their keys meanwhile.
+CONTROL=1 gives each connection keys of its own.
 """
 
 import time
