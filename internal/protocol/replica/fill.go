@@ -84,8 +84,8 @@ func (s *Replica) outranked(hash uint64, key []byte, view *mvcc.View) bool {
 
 // dateMiss gives a miss the times that the store does not know.
 func (s *Replica) dateMiss(miss *mvcc.Miss, view *mvcc.View) {
-	if miss.Version == (stamp.Version{}) {
-		miss.Version.Time = s.purgeLine()
+	if line := s.purgeLine(); line != 0 && mvcc.Blank(miss.Version) {
+		miss.Version = stamp.Version{Time: line}
 	}
 	miss.Version = s.aboveLosses(miss.Version)
 	miss.Through = min(view.At[s.home], s.watermark[s.home])
@@ -141,4 +141,14 @@ func (s *Replica) absenceErases(req *wire.Request) bool {
 	}
 	top, _ := s.findHeld(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
 	return top.Flags&mvcc.Filled == 0 && top.Version != stamp.Version{} && mvcc.Live(&top, s.env.Now) && top.Version.Less(req.Record.Version)
+}
+
+// absenceMayErase reports whether a record is an absence that could replace a written value which only
+// other replicas have. Its miss found that value evicted, or found nothing, as it does a minute later.
+func (s *Replica) absenceMayErase(key []byte, r *mvcc.Record) bool {
+	if !mvcc.IsAbsence(r) {
+		return false
+	}
+	top, _ := s.findHeld(keyspace.Hash(key), key, &mvcc.Everything)
+	return top.Version.Less(mvcc.MissOf(r).Version) || top.Flags&mvcc.Filled == 0 && mvcc.Evicted(&top)
 }

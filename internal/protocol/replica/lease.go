@@ -85,6 +85,12 @@ func (ls *leases) release(hash, loader uint64, now stamp.Time) {
 	}
 }
 
+// end frees a key's lease, whose miss has been answered with no higher version.
+func (ls *leases) end(hash uint64) {
+	delete(ls.newer, hash)
+	delete(ls.older, hash)
+}
+
 // expire frees the leases that have lapsed, a term's at a time.
 func (ls *leases) expire(now stamp.Time) {
 	if now < ls.turnAt {

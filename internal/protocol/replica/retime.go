@@ -10,7 +10,7 @@ import (
 // mayHaveEvicted reports whether other replicas may have a value in place of the record that
 // a read has found. An eviction's tombstone is purged like any other.
 func (s *Replica) mayHaveEvicted(found *mvcc.Record) bool {
-	return mvcc.Evicted(found) || found.Version == stamp.Version{} && s.env.Reclaimer.Evicts()
+	return mvcc.Evicted(found) || mvcc.Blank(found.Version) && s.env.Reclaimer.Evicts()
 }
 
 // mayRepeat reports whether an atomic write may change the TTL of a version, as it may unless some

@@ -1,5 +1,7 @@
 package mvcc
 
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+
 // A load that finds no row answers its miss too, with a fill that has no value. That is the rival of
 // every row whose miss did not see it, and like any fill it loses to the writes that its own miss did
 // not see. It has no revision, so for a minute the key's rows must come from the primary.
@@ -16,3 +18,21 @@ func Absence(fill *Record) Record {
 
 // IsAbsence reports whether Absence made a record.
 func IsAbsence(r *Record) bool { return r.Flags == Dead|Filled && historyOf(r).digest == absentDigest }
+
+// unranked is the version of an absence that replaces nothing.
+var unranked = stamp.Version{}.Plus(1)
+
+// Unrank returns an absence that lies below every value. It still cancels each fill whose miss did
+// not see it, but a written value stays, and is disputed.
+func Unrank(absence *Record) Record {
+	h, r := historyOf(absence), Record{Version: unranked, Flags: absence.Flags}
+	h.miss.Version = stamp.Version{}
+	r.History = h.appendTo(nil, &r)
+	return r
+}
+
+// Unranked reports whether Unrank made a record.
+func Unranked(r *Record) bool { return r.Version == unranked }
+
+// Blank reports whether a key's highest version says nothing of the values that it has had.
+func Blank(v stamp.Version) bool { return !unranked.Less(v) }
