@@ -19,7 +19,7 @@ func (a *answering) RoundTrip(*http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-func TestOneEndOfABrokenLinkIsNotReady(t *testing.T) {
+func oneGroup() *topology.Map {
 	region := &topology.Region{Groups: make([]topology.Group, 1)}
 	for i := range topology.Replicas {
 		region.Nodes = append(region.Nodes, topology.Node{ID: topology.MakeID(0, i+1), HTTPAddr: "node.test:1"})
@@ -27,6 +27,11 @@ func TestOneEndOfABrokenLinkIsNotReady(t *testing.T) {
 	}
 	m := &topology.Map{Shards: 1}
 	m.Regions[0] = region
+	return m
+}
+
+func TestOneEndOfABrokenLinkIsNotReady(t *testing.T) {
+	m := oneGroup()
 	for name, c := range map[string]struct{ self, unheard, thirdsPeers, want int }{
 		"the later end":      {2, 0, 2, http.StatusServiceUnavailable},
 		"the earlier end":    {0, 2, 2, http.StatusOK},
@@ -35,7 +40,7 @@ func TestOneEndOfABrokenLinkIsNotReady(t *testing.T) {
 		third := &answering{Status: node.Status{Replicas: []node.ReplicaStatus{{Replica: 1, Peers: c.thirdsPeers}}}}
 		mux, w := http.NewServeMux(), httptest.NewRecorder()
 		New(Source{
-			ID: region.Nodes[c.self].ID, Map: func() *topology.Map { return m }, Asker: survey.Asker{Transport: third, Scheme: "http"},
+			ID: m.Regions[0].Nodes[c.self].ID, Map: func() *topology.Map { return m }, Asker: survey.Asker{Transport: third, Scheme: "http"},
 			Status: func() node.Status {
 				return node.Status{Ready: true, Replicas: []node.ReplicaStatus{{Replica: c.self, Peers: 1, Unheard: 1 << c.unheard}}}
 			},
