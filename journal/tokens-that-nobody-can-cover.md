@@ -16,10 +16,18 @@ In such a crowd both are refused at once. The sound `GET` then took a median of 
 
 A token that names another region's present cannot be told from an honest hop, and still waits for as long as one does. A flood that fills the node's thread with refusals delays others as any flood does: beside 280,000 a second, the slowest `GET` took 116 ms on a busy machine.
 
+## Connections that stream
+
+A script that was written to show what was left made a sound `GET` wait 4 to 6 s, beside 200 connections whose sockets never emptied. With tokens that could be covered it waited 1.4 s. So the cause was not the token: each such connection kept the thread for a whole time slice, and stayed ready to run.
+
+They now queue among themselves between inputs, so the scheduler sees one or two. The slowest `GET` then took 45 to 54 ms. The server's CPU for pipelines of 2,000 reads was the same within the noise of a shared machine, about a tenth. Holding a turn during the work would be stricter, but one slow reader would then stop all the others.
+
+Many connections that each wait for their replies still delay a read by what they have sent: 900 of 30 reads each, by 89 and 102 ms. There are no quotas.
+
 ## Tests
 
-`TestFewCallsWaitForAPastThatIsNotOnItsWay` in the simulator.
+`TestOnlyAConnectionThatStreamsWaitsItsTurn`, and `TestFewCallsWaitForAPastThatIsNotOnItsWay` in the simulator.
 
 ## Cost
 
-While 512 calls wait at a node, a session from a region that it has yet to learn of gets `TRYAGAIN` without waiting.
+While 512 calls wait at a node, a session from a region that it has yet to learn of gets `TRYAGAIN` without waiting. On a saturated node, connections that stream share one place in its queue.

@@ -40,6 +40,7 @@ type Server struct {
 	unparsed halfSent
 	slow     slowLog
 	gate     overload.Gate
+	turns    turns
 	// allowed is what the reads in hand may bring of small values, and pieces has an
 	// element for each fetch of large ones.
 	allowed budget
