@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// These stories show bounds that do not hold, and that the README's known issues describe.
+// Each is long, and so has one timing.
+
+func expectToPassBound(t *testing.T, known string, nodes []int, adjust func(*plan), script func(*world)) {
+	t.Parallel()
+	if err := playStory(0, Chaos, nodes, adjust, script); err == nil {
+		t.Log("the bug did not show")
+	} else if strings.Contains(err.Error(), known) {
+		t.Logf("expected to fail, for a known issue: %v", err)
+	} else {
+		t.Errorf("it fails in another way: %v", err)
+	}
+}
+
+// throttle has a pipe carry so many bytes a millisecond, until the faults end.
+func (w *world) throttle(p *pipe, bytes int) {
+	var paced *byte
+	var step func()
+	step = func() {
+		if len(p.items) > 0 && len(p.items[0].batch) > 0 && paced != &p.items[0].batch[0] {
+			first := &p.items[0]
+			paced, first.at = &first.batch[0], max(first.at, w.now+stamp.Time(len(first.batch)/bytes)*ms)
+		}
+		if !w.healed {
+			w.after(ms, step)
+		}
+	}
+	step()
+}
+
+// A region that copies does not slow the writers, as one that follows their logs does.
+func TestACopyEndsThoughWritesExceedItsLink(t *testing.T) {
+	expectToPassBound(t, "shows region 0's writes after", []int{3, 3}, func(p *plan) { smallSteps(p); p.tuning.LogBytes = 10_000 }, func(w *world) {
+		w.runFor(second)
+		for _, p := range pipesBetween(w.regions[0], w.regions[1]) {
+			w.throttle(p, 20)
+		}
+		mend, m := w.isolateRegion(1), w.machines[0]
+		w.load(m, 1e6, ms/2)
+		w.runFor(3 * second)
+		mend()
+		w.runFor(12 * second)
+		w.visibleBy(w.regions[1][0], 0, 10*second)
+	})
+}
+
+func TestANodeThatEvictsKeepsWithinItsDisk(t *testing.T) {
+	const limit, bound = 16 << 20, 3*16<<20 + 200<<20
+	expectToPassBound(t, "may take", []int{3}, func(p *plan) { slowHeartbeat(p); p.memory, p.evict = limit, true }, func(w *world) {
+		m := w.machines[0]
+		_, _ = w.setMany(m, bound/3/keyspace.MaxKeyBytes+2000, keyspace.MaxKeyBytes, ms, 1)
+		// The state is in the scratch file, and twice in the journal as a checkpoint ends.
+		if disk := 3 * m.node.CheckpointBytes(); disk > bound {
+			w.failf("%v may take %d MiB of disk", m, disk>>20)
+		}
+	})
+}
