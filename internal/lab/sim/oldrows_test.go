@@ -119,3 +119,17 @@ func TestAnExpiryBehindALongCutStillCountsAgainstAnImport(t *testing.T) {
 		w.expectOfRow(node.ErrStale, near, "changed", ticket)
 	})
 }
+
+// The write was replaced before the fill's miss, but its value comes later.
+func TestAnAtomicWriteThatIsFinishedLateErasesNoLaterFill(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		w.keys[0].fills = true
+		_, holder, mend := w.leaveUnapplied()
+		del := w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, holder, newSession(), nil))
+		fill := w.missAndFill(holder, del)
+		w.shows(w.get(holder, 0, fill.session), fill.write.number)
+		w.runFor(2 * second)
+		w.shows(w.get(holder, 0, fill.session), fill.write.number)
+		mend()
+	})
+}

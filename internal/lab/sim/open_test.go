@@ -3,8 +3,6 @@ package sim
 import (
 	"strings"
 	"testing"
-
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
 // These stories show bugs that are still open, and that the README's known issues describe.
@@ -77,19 +75,5 @@ func TestASessionThatBeganAfterARestoreIsServed(t *testing.T) {
 		w.awaitReady()
 		w.runFor(verdictWithin)
 		w.expect(nil, w.ask(&call{m: home[0], keys: []int{0, 1}, session: read.session}))
-	})
-}
-
-// The write was replaced before the fill's miss, but its value comes later, and so counts as a rival.
-func TestAnAtomicWriteThatIsFinishedLateErasesNoLaterFill(t *testing.T) {
-	expectFailure(t, "a fill erased by an older atomic write", "got w[-1], not", Chaos, []int{4}, asItIs, func(w *world) {
-		w.keys[0].fills = true
-		_, holder, mend := w.leaveUnapplied()
-		del := w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, holder, newSession(), nil))
-		fill := w.missAndFill(holder, del)
-		w.shows(w.get(holder, 0, fill.session), fill.write.number)
-		w.runFor(2 * second)
-		w.shows(w.get(holder, 0, fill.session), fill.write.number)
-		mend()
 	})
 }

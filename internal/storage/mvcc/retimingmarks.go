@@ -71,3 +71,13 @@ func AppliedAs(r *Record) stamp.Version {
 	}
 	return r.Version
 }
+
+// DropDot keeps an atomic write's value, which has been replaced before it is applied, from being
+// the rival of a fill whose miss saw its mark. To any other fill, that mark is a rival in its place.
+func DropDot(value *Record) {
+	if retimingOf(value).Time == 0 {
+		var h history
+		h.beaten.Raise(0, noDot)
+		value.History = h.appendTo(nil, value)
+	}
+}
