@@ -2,6 +2,7 @@ package server
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,22 +56,36 @@ func TestATransactionChangesTheTTLsOfLargeValues(t *testing.T) {
 	// The values are large only together, since the race detector makes a write of megabytes time out.
 	const fit = 32
 	c, value := start(t).dial(), strings.Repeat("v", keyspace.MaxValueBytes/fit)
+	const first, second = 4000000000, 4100000000
 	var expiries []string
 	for i := range fit + 1 {
 		c.Expect(fmt.Sprint("SET ", i, " ", value), "+OK")
-		expiries = append(expiries, fmt.Sprint("EXPIREAT ", i, " 4000000001"))
+		expiries = append(expiries, fmt.Sprint("EXPIREAT ", i, " ", first+i))
 	}
-	if got := transact(c, "EXPIREAT 0 4000000000", "EXPIREAT 1 4000000000", "EXPIRE none 5", "SET k v"); got != "*[:1 :1 :0 +OK]" {
+	const changed = 4
+	amid := func(expiries []string, others ...string) []string {
+		return slices.Concat(expiries[:2], others, expiries[2:])
+	}
+	if got := transact(c, amid(expiries[:changed], "EXPIRE none 5", "SET k "+value)...); got != "*[:1 :1 :0 +OK :1 :1]" {
 		t.Errorf("got %s", got)
 	}
-	c.Expect("PEXPIRETIME 0", ":4000000000000")
+	for i := range expiries {
+		expiries[i] = fmt.Sprint("EXPIREAT ", i, " ", second+i)
+	}
 	// Neither of these fits in one atomic write.
-	for _, commands := range [][]string{append([]string{"SET k " + value + value}, expiries[:fit-1]...), append([]string{"EXPIRE none 5"}, expiries...)} {
+	for _, commands := range [][]string{amid(expiries[:fit-1], "SET k "+value+value), amid(expiries, "EXPIRE none 5")} {
 		if got := transact(c, commands...); !strings.HasPrefix(got, "-ERR with the values whose TTLs") {
 			t.Errorf("got %s", got)
 		}
 	}
-	for command, want := range map[string]string{"EXPIRETIME 0": ":4000000000", "EXPIRETIME 2": ":-1", "GET 1": "$" + value, "GET k": "$v"} {
+	for i := range fit + 1 {
+		want := -1
+		if i < changed {
+			want = first + i
+		}
+		c.Expect(fmt.Sprint("EXPIRETIME ", i), fmt.Sprint(":", want))
+	}
+	for command, want := range map[string]string{"GET 1": "$" + value, "GET 2": "$" + value, "GET k": "$" + value, "EXPIRETIME k": ":-1", "GET none": "_"} {
 		c.Expect(command, want)
 	}
 }
