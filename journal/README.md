@@ -196,7 +196,9 @@ Each entry records one decision, with the problem, the options with their number
 | [stale-for-no-write](stale-for-no-write.md) | `STALE` for a write that nobody made | fixed |
 | [a-redelivery-that-erased-a-fill](a-redelivery-that-erased-a-fill.md) | reading before a message's write | fixed |
 | [expiries-in-a-transaction](expiries-in-a-transaction.md) | an `EXEC` that half applied | fixed |
-| [transactions-that-were-refused](transactions-that-were-refused.md) | expiries that do not fit in one atomic write | open |
+| [transactions-that-were-refused](transactions-that-were-refused.md) | expiries that do not fit in one atomic write | fixed |
+| [a-delete-that-was-refused-in-part](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
+| [a-late-value-that-erased-a-fill](a-late-value-that-erased-a-fill.md) | an atomic write that was finished late | open |
 | [listings-and-atomic-writes](listings-and-atomic-writes.md) | counts that missed a write, and listings of a failed one | fixed |
 | [a-burst-of-atomic-writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
 | [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
@@ -219,11 +221,16 @@ Each entry records one decision, with the problem, the options with their number
 | [standby-row-from-a-full-cache](standby-row-from-a-full-cache.md) | a fallback that skipped the primary | fixed |
 | [bulk-fills-and-their-window](bulk-fills-and-their-window.md) | warming over a forgotten delete | fixed |
 | [bulk-fills-and-parted-clocks](bulk-fills-and-parted-clocks.md) | a delete in a region that missed a leap | open |
+| [seventeen-falling-revisions](seventeen-falling-revisions.md) | a write that was lent the highest revision | fixed |
+| [a-write-just-above-a-miss](a-write-just-above-a-miss.md) | a fill that stepped over a write | open |
+| [what-no-cache-can-tell](what-no-cache-can-tell.md) | far standbys, unstamped messages, and keys that share a fallback's bit | open |
 | [two-rows-for-a-key](two-rows-for-a-key.md) | rows that cancelled each other, and counted as cached | fixed |
 | [fills-after-the-first-upgrade](fills-after-the-first-upgrade.md) | replicas that disagreed after 4eca8de | fixed |
 | [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
 | [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
 | [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | open |
+| [an-old-export](an-old-export.md) | an import that undid forgotten deletes | open |
+| [an-import-and-expiries-that-it-missed](an-import-and-expiries-that-it-missed.md) | TTLs that had ended, or were given behind a cut | fixed |
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
 | [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |

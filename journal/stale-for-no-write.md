@@ -10,7 +10,9 @@
 
 A stale delete, or a stale write with a revision, is now logged all the same, and depends on the write that beats it. So it changes no value, but fills and read-through calls learn that the row has changed. An atomic write is still refused whole, since its other keys would show.
 
-**Tests.** `TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale`, `TestAnAtomicWriteThatFailedMakesNoMessageStale` and `TestAStaleDeleteStillGivesItsRevision`. Random schedules fail on a `STALE` whose keys had no later write.
+**Tests.** `TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale`, `TestAnAtomicWriteThatFailedMakesNoMessageStale` and `TestAStaleDeleteStillGivesItsRevision`. Random schedules fail on a `STALE` unless the journals show a higher version of one of its keys, in an entry or a commit record. A bulk fill's needs a change in its window.
+
+**A false alarm.** An independent checker of recorded calls went on flagging `STALE` with no later write, twice in 4,937. It still dated a message's steps a microsecond apart, and ordinary writes one above their tokens. Both times the sender's next write was in truth the later. With [the present layout](messages-that-shared-an-id.md) it flagged none of 4,369.
 
 **Cost.** The read may touch the disk, and brings that tombstone back to memory. It gets `TRYAGAIN` while the shard that decides a later mark is out. `STALE` returns no token, so the worker's own session learns of the revision as any other does, within a few heartbeats.
 
