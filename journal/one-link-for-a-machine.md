@@ -89,7 +89,7 @@ A call still waits out rounds at three places, and the slowest machines set the 
 
 A paused relay silenced its machine for 400 ms, so one process stalled ten nodes. A shorter wait for acknowledgements would also fire for every slow path and every busy peer. But a node can see its *own* relay hang, at no cost: the ring's read position stands still while records wait. It then does what it does when the relay dies, and tells its peers that it has none, so they need no timer either. It takes the relay back as soon as that reads.
 
-The wait is 28 ms and twelve spans, which is 52 ms at rounds of 4 ms and 196 at 16. So it grows with the load that makes a sound relay late, and falling back costly. It first followed the rounds, but an idle machine on shared cores keeps those at 6 ms, and 72 ms left a read too little time. Only time in which the node itself ran counts. In `TestAPausedRelayStallsNobody` three relays were each paused for 600 ms: no call was refused, and the slowest read took 26 ms. With the whole test on two cores it took 59 to 98 ms. It has not been run on the sixty machines. A relay that reads but cannot send is still left after 400 ms.
+The wait is 28 ms and twelve spans, which is 52 ms at rounds of 4 ms and 196 at 16. So it grows with the load that makes a sound relay late, and falling back costly. It first followed the rounds, but an idle machine on shared cores keeps those at 6 ms, and 72 ms left a read too little time. Only time in which the node itself ran counts. In `TestAPausedRelayStallsNobody` three relays were each paused for 600 ms: no call was refused, and the slowest read took 26 ms. With the whole test on two cores it took 59 to 98 ms. It has not been run on the sixty machines. A relay that reads but cannot send has [an entry of its own](a-relay-that-cannot-send.md).
 
 On two cores that test failed once in 32 runs, with one read of 101 ms that began just before its machine's relay was paused. The relays wait for a processor there, so even idle machines keep rounds of 6 ms, and each crossing adds one to the wait for the hang. Two changes were tried, in 12 runs each, and both were dropped:
 

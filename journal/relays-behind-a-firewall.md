@@ -14,7 +14,9 @@ There were two. The node's own connections were idle, so it began to doubt them 
 
 A relayed path to another region sends a header on its own connection every 100 ms, so both waits overlap. The trip is the least that an acknowledgement has taken.
 
-The first change alone gave 2.37, 2.5 and 1.44 s. With both, six tries gave 0.88, 0.96, 0.96, 0.99, 1.01 and 1.55 s. **So the second is still missed at times.** The 1.55 s followed resets, and is untraced. Leaving the relay a trip sooner is the next thing to try; it needs a saturated fleet to show that paths do not then leave sound relays.
+The first change alone gave 2.37, 2.5 and 1.44 s. With both, six tries gave 0.88, 0.96, 0.96, 0.99, 1.01 and 1.55 s.
+
+So the second was still missed at times. Now [the relay itself says](a-relay-that-cannot-send.md) when its connection is reset or delivers nothing, which is sooner and does not depend on load. In turns on three shared cores, six tries without that gave 0.9 to 1.67 s, three of them over 1.5, and six with it 0.67 to 0.89 s.
 
 ## Tests
 

@@ -41,7 +41,8 @@ func nodeAt(record []byte, at int) topology.NodeID {
 	return topology.NodeID(binary.LittleEndian.Uint32(record[at:]))
 }
 
-// A record to no node tells the relay which address the record's machine stands for.
+// A record to no node tells the relay which address the record's machine stands for. One from
+// no node tells a node the address of a relay that its own cannot send to.
 const introduction topology.NodeID = 0
 
 // greeting is what a node and its relay first say to each other, as JSON.

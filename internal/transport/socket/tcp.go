@@ -15,4 +15,6 @@ type Progress struct {
 	FirstWindow int
 	// Silence is how long ago the last acknowledgement came, if any packet awaits one.
 	Silence time.Duration
+	// Trip is the smoothed round trip.
+	Trip time.Duration
 }

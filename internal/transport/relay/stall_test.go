@@ -1,0 +1,64 @@
+package relay
+
+import (
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/transport/socket"
+)
+
+func TestWhenAConnectionBetweenRelaysHasStalled(t *testing.T) {
+	const ms = time.Millisecond
+	stuck := func(int64) socket.Progress { return socket.Progress{Delivered: 7, Pending: 1} }
+	for name, c := range map[string]struct {
+		at   func(ms int64) socket.Progress
+		span time.Duration
+		want []int64
+	}{
+		"idle":                    {at: func(int64) socket.Progress { return socket.Progress{Delivered: 7} }},
+		"acknowledged late":       {at: func(at int64) socket.Progress { return socket.Progress{Delivered: at / 44, Pending: 1} }},
+		"stuck":                   {at: stuck, want: []int64{46}},
+		"stuck on a busy machine": {at: stuck, span: 10 * ms, want: []int64{166}},
+		"stuck after a rest":      {at: func(at int64) socket.Progress { return socket.Progress{Pending: at / 300} }, want: []int64{346}},
+		"stuck twice":             {at: func(at int64) socket.Progress { return socket.Progress{Delivered: at / 300, Pending: 1} }, want: []int64{46, 346}},
+		"far": {at: func(at int64) socket.Progress {
+			return socket.Progress{Delivered: at / 450, Pending: 1, Trip: 225 * ms}
+		}},
+	} {
+		var s stall
+		var got []int64
+		for at := range int64(600) {
+			if s.look(c.at(at), c.span, time.UnixMilli(at)) {
+				got = append(got, at)
+			}
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: stalls began at %v ms, not %v", name, got, c.want)
+		}
+	}
+}
+
+func TestANodeLeavesAtOnceARelayWhoseConnectionHasEnded(t *testing.T) {
+	l, _, end := attached(t)
+	other := topology.MakeID(self.Region(), 9)
+	l.paths[other] = &path{id: other}
+	for id, addr := range map[topology.NodeID]string{peer: "there", other: "elsewhere"} {
+		p := l.paths[id]
+		p.theirs, p.addr, p.way = testSession, addr, relayed
+		l.Send(id, []byte("frames"))
+	}
+	g := &guest{attachment: *end}
+	r := &relay{life: t.Context(), nodes: map[topology.NodeID]*guest{self: g}, guests: []*guest{g}}
+	ours, theirs := net.Pipe()
+	m := &machine{addr: "there", conn: socket.New(ours)}
+	m.conn.Start(func() {})
+	theirs.Close()
+	r.serve(m.conn, m)
+	l.Poll()
+	if p := l.paths[peer]; p.way != direct || p.keptBytes() > 0 || l.paths[other].way != relayed {
+		t.Errorf("the path goes by way %d and keeps %d bytes, and another machine's by way %d", p.way, p.keptBytes(), l.paths[other].way)
+	}
+}
