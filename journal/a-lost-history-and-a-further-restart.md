@@ -18,14 +18,18 @@ A session from before such a loss, whose kept times are from after it, can no lo
 
 If the clocks were also set back, a token of the lost history got `BADTOKEN`, or `TRYAGAIN` until they had caught up. It names a restart that nobody knows, or a time that nobody gave before the next one. So it now gets `LOST` once every node has spoken since the last restart.
 
+## Joined tokens
+
+A restore of every disk leaves no record of a loss, so only the token's own times give it away. A merge with a session that has lived through two later restarts replaces them. But servers get most tokens joined, and merge them themselves. They now also check each part whose times the merge has dropped (`token.Dropped`).
+
 ## What stays
 
-A restore of every disk leaves no record of a loss, so only the token's own times give it away. A merge with a session that has lived through two later restarts replaces them. The merged token is then one that a sound session could have, and the disks are those of three plain restarts. To refuse it would end every session that merges a token from before an upgrade. Keeping both sets of times takes room for each restart, which a token of 128 bytes lacks.
+The Go client merges by itself. The result is a token that a sound session could have, and the disks are those of plain restarts. To refuse it would end every session that merges a token from before two upgrades. To keep the parts joined until a server has seen them would pass the promised 128 bytes in just those sound sessions.
 
 ## Tests
 
-`TestASessionOfALostHistoryStaysLostThroughFurtherRestarts` and `TestALostHistoryThatLeadsTheClocksGetsLost`. `TestAMergeHidesNoLostHistory` is expected to fail.
+`TestASessionOfALostHistoryStaysLostThroughFurtherRestarts`, `TestALostHistoryThatLeadsTheClocksGetsLost` and, on real processes, `TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts`. `TestAMergeHidesNoLostHistory` is expected to fail.
 
 ## Cost
 
-A sound session that outlives both such a loss and a later restart gets `LOST`, as it would at once after a loss that hides values. No format changes.
+A sound session that outlives both such a loss and a later restart gets `LOST`, as it would at once after a loss that hides values. A joined text is parsed twice if it has lived through two restarts. No format changes.

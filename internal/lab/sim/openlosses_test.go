@@ -42,6 +42,7 @@ func TestALostDecisionErasesNoOtherKey(t *testing.T) {
 	})
 }
 
+// The node gets only the merge, as from the Go client.
 func TestAMergeHidesNoLostHistory(t *testing.T) {
 	expectFailure(t, "restored disks", "not LOST", Disaster, []int{3}, asItIs, func(w *world) {
 		lost := w.destroyByRestore(w.machines)
