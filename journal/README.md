@@ -326,7 +326,7 @@ Each entry records one decision, with the problem, the options with their number
 | [full-disks-and-a-second-cut](full-disks-and-a-second-cut.md) | a whole journal that lost its proof | fixed |
 | [a-volume-mounted-again](a-volume-mounted-again.md) | a journal that counted as whole without proof | fixed |
 | [a-snapshot-took-a-name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
-| [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed, but for a merge |
+| [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed, but for the Go client's merges |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |
 | [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
