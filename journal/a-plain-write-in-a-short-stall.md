@@ -26,3 +26,5 @@ That was one run each, on 32 cores with a load average of about 100.
 **Cost.** One system call for each read that has a write without an ID. The refusals above, as `TIMEOUT` with nothing written. A delete or an expiry cannot wait, and is refused at once.
 
 **What is left.** [No complete fix exists](a-plain-write-behind-slow-reads.md#no-complete-fix-exists). This one misses a client that gives up within about 15 ms, or sends more on the connection after giving up, and a stall that is over before an idle node's tick is late, which may be 34 ms. It needs Linux.
+
+A client that sends more could be caught by dating all of a read's commands from the stall's start, if they came in several segments. That was weighed and not built: every client that shares one connection among its callers sends so, and would get `TIMEOUT` on contended keys at each hiccup of a healthy node. A resend, as in `resent_write_undoes_a_later.py`, is a new command on a new connection, which no node can tell from a new write.
