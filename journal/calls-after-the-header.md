@@ -32,6 +32,7 @@ Work after the response is left alone. In Node.js that begins at the application
 
 - A caller that acts on a part of a stream has only the header's token until the end.
 - A browser's event stream is not broken off, since an `EventSource` reconnects either way. Its reads, and in Go and Node.js its writes, reach no cookie. Nor do a WebSocket's. No fix is possible that keeps them working: only a header sets a cookie, such a stream has no end to fail, and refusing its calls would end every feed that reads the cache.
+- A stream that only rereads a key that has lately changed is broken off, since that read's token is later. Sparing it would take a digest of every value that any request reads. Not tried.
 - With [some Python servers](a-python-server-mended-a-stream.md), a stream without a length that is broken off looks whole.
 
 ## Tests

@@ -16,6 +16,7 @@ A handler's exception may come between any two lines. A command was put in line 
 - The event loop reads the socket before it calls us, so no method of ours sees an exception in between. The buffer begins with a mark once its bytes are taken, and a buffer without the mark closes the connection.
 - A session adds before it removes.
 - The library made sessions of its own current, to release a lease and to save a Django session. An exception in `__enter__` or `__exit__` left that one in place of the caller's, whose later writes then missed its token. The lease now passes its session, and Django enters its own in a copy of the context.
+- The lookup of a server's name was a `Future`, whose lock is taken and released in Python. An exception there left it held, and every other thread that dialled hung. It now has no lock. This was found by reading, in search of a hang that had been seen under a signal every 50 µs. That one did not come back in 6,367 such bursts before this fix, so it may have another cause.
 - All three clients check each reply's shape against its command. A misfit ends the connection, and the call is retried.
 
 Checking shapes alone would not do: two reads have the same shape.

@@ -50,6 +50,15 @@ func TestProxyThatCopiesTheHeaderBeforeItWrites(t *testing.T) {
 	expectFailure(t, strings.HasPrefix(seen, "new"), "nothing sees a copy leave without the request's context")
 }
 
+func TestBrowserLearnsOfAWriteInAnEventStream(t *testing.T) {
+	server := serve(t, wphttp.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		answers["in a stream"].answer(w, func() { sessiontest.Write(r.Context(), t, 1) })
+	}), "/"))
+	_, err := read(t.Context(), http.DefaultTransport, server.URL)
+	expectFailure(t, err == nil, "only a header can set a cookie, and an EventSource would not notice a failure")
+}
+
 func TestLongDocumentArrivesThoughItIsCachedAfterwards(t *testing.T) {
 	server := serve(t, carry(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeContent(w, r, "ticket.pdf", time.Time{}, strings.NewReader(long))

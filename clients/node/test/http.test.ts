@@ -605,3 +605,16 @@ for (const [when, want] of Object.entries({ before: "ok saved", during: "failed"
     assert.equal(got, want);
   });
 }
+
+test("a job from a queue in the process is not answered with another's past", { todo: "it looks like a request that answers a long poll" }, async (t) => {
+  const queued = signal();
+  let next: (() => void) | undefined;
+  const url = await serve(t, carry(async (request, response) => {
+    if (request.url === "/") return (next = () => response.end(seen())), queued.resolve();
+    await queued.promise;
+    next!();
+    response.end();
+  }));
+  const [got] = await Promise.all([fetch(url, { headers: { [HEADER]: tokenOf("own") } }).then((response) => response.text()), callers.proxy!(`${url}/first`)]);
+  assert.equal(got, "own");
+});

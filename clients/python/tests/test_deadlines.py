@@ -71,13 +71,18 @@ def test_only_a_server_that_has_failed_waits_for_its_name(monkeypatch: pytest.Mo
     def answer_in_turn(*_: object) -> Any:
         return answers.get()
 
+    def awaited(lookup: Any) -> Any:
+        lookup.when_done((done := threading.Event()).set)
+        assert done.wait(10)
+        return lookup.result()
+
     answers: SimpleQueue[Any] = SimpleQueue()
     monkeypatch.setattr(socket, "getaddrinfo", answer_in_turn)
     resolver: Any = Resolver("cache.test", 1)
     answers.put(["old"])
-    assert resolver.look_up(moved=False).result(10) == ["old"]
+    assert awaited(resolver.look_up(moved=False)) == ["old"]
     fresh = resolver.look_up(moved=True)
-    assert not fresh.done() and resolver.look_up(moved=True).result(0) == ["old"]
+    assert not fresh.done() and resolver.look_up(moved=True).result() == ["old"]
     answers.put(["new"])
-    assert fresh.result(10) == resolver.look_up(moved=False).result(0) == ["new"]
+    assert awaited(fresh) == resolver.look_up(moved=False).result() == ["new"]
     answers.put(["new"])

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import linecache
 import sys
+import threading
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from types import FrameType
@@ -12,7 +13,7 @@ from typing import Any
 import pytest
 from conftest import Cluster
 
-from waypoint import AsyncClient, Client, Session, _asyncio, _blocking, _connection, _resp, _scope
+from waypoint import AsyncClient, Client, Session, _asyncio, _blocking, _connection, _resolver, _resp, _scope
 from waypoint import session as sessions
 from waypoint.testing import Fake
 
@@ -154,3 +155,13 @@ def test_inner_session_ends_though_its_exit_never_begins() -> None:
         with ExitStack() as limited, inner:
             limited.enter_context(limit.set())
         assert Session.current() is outer
+
+
+def test_interrupted_lookup_holds_up_no_other_thread() -> None:
+    for line in range(20):
+        lookup = _resolver.Resolver("127.0.0.1", 1).look_up(moved=False)  # threads share the last answer
+        with Limit(line, _resolver, threading).set():
+            lookup.done()
+        (other := threading.Thread(target=lookup.result, daemon=True)).start()
+        other.join(30)
+        assert not other.is_alive()

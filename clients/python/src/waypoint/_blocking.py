@@ -7,14 +7,13 @@ import ssl
 import time
 from collections import deque
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future
 from contextlib import suppress
 from selectors import EVENT_READ, EVENT_WRITE
 from typing import cast
 
 from ._connection import Attempt, Connection, step
 from ._io import Endpoint, Pool, join_addr
-from ._resolver import Addresses, Resolver
+from ._resolver import Lookup, Resolver
 from ._shape import Command
 from .errors import WaypointError
 
@@ -28,7 +27,7 @@ _Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 class _Connection(Connection):
     sock: socket.socket | None = None
 
-    def __init__(self, endpoint: Endpoint, lookup: Future[Addresses], turn: int) -> None:
+    def __init__(self, endpoint: Endpoint, lookup: Lookup, turn: int) -> None:
         self.events = 0
         """What the socket must be ready for before the next `advance`."""
         self._unsent = bytearray()
@@ -50,10 +49,10 @@ class _Connection(Connection):
             self.broke(error)
         self._write(b"")
 
-    def _dial(self, endpoint: Endpoint, lookup: Future[Addresses], turn: int) -> Iterator[int]:
+    def _dial(self, endpoint: Endpoint, lookup: Lookup, turn: int) -> Iterator[int]:
         if not lookup.done():
             self.sock, bell = socket.socketpair()
-            lookup.add_done_callback(lambda _: _ring(bell))
+            lookup.when_done(lambda: _ring(bell))
             yield EVENT_READ
         code, addresses = 0, deque(lookup.result())
         self.health.resolved = [join_addr(str(address[0]), endpoint.port) for *_, address in addresses]
