@@ -45,7 +45,7 @@ One run at 500,000 counted 27 wrong answers, all after its measured seconds. Tho
 
 ## What is left
 
-- A cold healing is several times worse than a warm one. The backlog doubles the heap, a node takes 2,000 to 3,000 page faults a second, and on these machines the host takes a tenth of the processors meanwhile.
+- A cold healing is several times worse than a warm one. The backlog doubles the heap, a node takes 2,000 to 3,000 page faults a second, and on these machines the host takes a tenth of the processors meanwhile. The bound of memory has not been seen to fail for it: with both sides of a cut filled to `OOM` and then healed, nodes with a limit of 1 GiB peaked at 1,096 MiB of the 1,380 allowed, and with 128 MiB and values of 20 B at 237 of 260.
 - A quarter to a third of the entries come twice to a region whose streams stand by.
 - A wiped machine is full for four seconds as its ten nodes start. In three runs that cost 9, 50 and 6,100 refusals. The last were nearly all new sessions that were turned away. The p99 of the worst second was 1.3, 5 and 6.5 times the usual. A generator shares that machine.
 - The steps of a copy that bring only unsettled entries cost nothing of the share.

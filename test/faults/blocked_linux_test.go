@@ -1,8 +1,6 @@
 package faults
 
 import (
-	"errors"
-	"os/exec"
 	"testing"
 	"time"
 
@@ -22,14 +20,10 @@ func TestANodeWhoseDiskBlocksStillAnswersReads(t *testing.T) {
 	c, err := r.pool.Take(r.node(victim).Addr, time.Minute)
 	r.must(err)
 	defer c.Close()
-	shell := exec.Command("sh", "-c", `fsfreeze -f "$0" && echo && sleep 3 && fsfreeze -u "$0"`, d.dir)
-	frozen, err := shell.StdoutPipe()
-	r.must(errors.Join(err, shell.Start()))
-	_, err = frozen.Read(make([]byte, 1))
-	r.must(err)
-	time.Sleep(time.Second)
-	if _, err := c.Do(time.Second, "GET", "key"); err != nil {
-		t.Logf("expected to fail, for a known issue: %v", err)
-	}
-	r.must(shell.Wait())
+	r.freeze(d, "3", func() {
+		time.Sleep(time.Second)
+		if _, err := c.Do(time.Second, "GET", "key"); err != nil {
+			t.Logf("expected to fail, for a known issue: %v", err)
+		}
+	})
 }

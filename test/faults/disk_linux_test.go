@@ -71,6 +71,17 @@ func (r *rig) blackout(disks map[string]disk) {
 	r.startAgain()
 }
 
+func (r *rig) freeze(d disk, seconds string, meanwhile func()) {
+	// The shell thaws the disk even if the test is killed meanwhile.
+	shell := exec.Command("sh", "-c", `fsfreeze -f "$0" && echo && sleep "$1" && fsfreeze -u "$0"`, d.dir, seconds)
+	frozen, err := shell.StdoutPipe()
+	r.must(errors.Join(err, shell.Start()))
+	_, err = frozen.Read(make([]byte, 1))
+	r.must(err)
+	meanwhile()
+	r.must(shell.Wait())
+}
+
 // A disk that blocks silences its node as a pause does, but must harm no other.
 func TestBlockedDisk(t *testing.T) {
 	devtest.Program(t, "fsfreeze")
@@ -84,14 +95,7 @@ func TestBlockedDisk(t *testing.T) {
 	l, o := r.startBookings(8*time.Second, noAborts), outages{}
 	freeze := func(seconds string, meanwhile func()) {
 		began := r.now()
-		// The shell thaws the disk even if the test is killed meanwhile.
-		shell := exec.Command("sh", "-c", `fsfreeze -f "$0" && echo && sleep "$1" && fsfreeze -u "$0"`, d.dir, seconds)
-		frozen, err := shell.StdoutPipe()
-		r.must(errors.Join(err, shell.Start()))
-		_, err = frozen.Read(make([]byte, 1))
-		r.must(err)
-		meanwhile()
-		r.must(shell.Wait())
+		r.freeze(d, seconds, meanwhile)
 		r.ready(victim)
 		o.add(r, began, victim)
 	}
