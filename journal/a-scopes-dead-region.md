@@ -14,7 +14,7 @@ us-east is nearer to eu-west, and heard it for 25 ms longer. Its sessions took o
 
 No session may take on, unasked, a time that a scope's shards can never reach. The aggregators of a scope's regions tell their cut to those outside. There, the floor for each of the scope's regions is held back to what the scope's other regions have of it. When one dies, every floor stops at the same time, whatever it was writing.
 
-A region whose cut has not risen at all for 400 ms is not waited for. It is out itself, and would otherwise stall everyone.
+A region whose cut has not risen at all for 400 ms is not waited for. It is out itself, and would otherwise stall everyone. Nor is any while the writes that wait overflow a node's disk, as for the cut itself.
 
 At first, no region that was over 400 ms behind was waited for. So if the link between a scope's regions was cut or slow, and one of them was then lost, the scope dropped its older values. `TestAScopeThatWasPartedFromALostRegionKeepsItsValues` tells that.
 

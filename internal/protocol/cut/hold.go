@@ -27,13 +27,14 @@ func (a *Aggregator) HearAbroad(r stamp.Region, cut *stamp.Vector) {
 // inside a gap.
 //
 // They are waited for however far behind they are, but not if all are out: this region would
-// then stall with them. A retired region's final time rests on the floor, so that waits in any case.
+// then stall with them. Nor are they while a node here has no room for more writes that wait.
+// A retired region's final time rests on the floor, so that waits in any case.
 func (a *Aggregator) Hold(cut *stamp.Vector, outside []topology.RegionSet, live, retired uint8) stamp.Vector {
-	hold := *cut
+	hold, overflowing := *cut, a.listened < a.overflowsTill
 	for _, set := range outside {
 		for r := range stamp.Region(stamp.MaxRegions) {
 			others := uint8(set) & live &^ (1 << r)
-			if held, out := a.heldBy(others, r); set.Has(r) && others != 0 && (!out || retired&(1<<r) != 0) {
+			if held, out := a.heldBy(others, r); set.Has(r) && others != 0 && (!out && !overflowing || retired&(1<<r) != 0) {
 				hold[r] = min(hold[r], max(held, a.stepped[r]))
 			}
 		}
