@@ -27,7 +27,7 @@ export class Login {
 
   constructor(request: IncomingMessage, private readonly response: ServerResponse, private readonly session: Session) {
     if ("session" in request) return; // it was loaded outside any session, so it is not kept in the cache
-    Object.defineProperty(request, "session", { configurable: true, get: () => this.#data, set: (data: unknown) => this.#take(data, "sessionStore" in request) });
+    Object.defineProperty(request, "session", { configurable: true, enumerable: true, get: () => this.#data, set: (data: unknown) => this.#take(data, "sessionStore" in request) });
   }
 
   /** Whether the response's end will do more to the store than to keep its data alive. */
