@@ -311,7 +311,12 @@ Each entry records one decision, with the problem, the options with their number
 | [one-connection-shut-the-gate](one-connection-shut-the-gate.md) | one backlog that passed for overload | fixed |
 | [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
 | [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
-| [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | open: values evicted within a second |
+| [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | open: values written and evicted in a cut |
+| [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | fixed |
+| [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
+| [a-scratch-page-that-cannot-be-read](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |
+| [checkpoints-that-were-cut-short](checkpoints-that-were-cut-short.md) | a copy on disk for each crash | open: one replica's size for each |
+| [owner-ids](owner-ids.md) | more stores than an arena could name | fixed |
 | [a-transaction-revived-a-deleted-key](a-transaction-revived-a-deleted-key.md) | a late change of TTL after a purge | fixed |
 | [refused-at-once-for-a-write](refused-at-once-for-a-write.md) | a dead shard that failed a whole pipeline | fixed |
 | [cursors-in-a-float](cursors-in-a-float.md) | `SCAN` cursors above 2⁵³ | fixed |

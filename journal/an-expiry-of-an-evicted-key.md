@@ -12,9 +12,11 @@ Each replica evicts by itself. An expiry read one replica, and wrote nothing if 
 
 ## The fix
 
-An expiry that finds nothing where the value may have been evicted writes a touch, as it does [during an import](a-migration-and-sliding-expiries.md). When that settles at a replica which has a written value, the value ends by the touch's deadline. A touch never lengthens a life. A fill that did not see it becomes a miss, as before.
+An expiry that finds nothing where the value may have been evicted writes a touch, as it does [during an import](a-migration-and-sliding-expiries.md). When that settles at a replica which has a written value, the value takes the touch's deadline, unless it has ended. A fill that did not see it becomes a miss, as before.
 
-It spares a value or a TTL from the second before it was made, since that may be of a write which raced its read. Our first version went by when the touch was logged. A paused replica would then have let an abandoned `EXPIRE` end a later value, so a touch now keeps the time of its ID.
+A touch says up to when its replica had had every region's writes, or the time of its ID if that is earlier. It changes only a value and a TTL from before then, since that replica must have evicted those.
+
+Two earlier versions were wrong. The first went by when the touch was logged, so that an abandoned `EXPIRE` at a paused replica could end a later value. The second only shortened lives, and spared values whose version was under a second older. An independent test of that fix, by a model, broke both rules. A sliding expiry in an evicting region ended the value everywhere at its first deadline. And an `EXPIRE` that found nothing ended a later write with an old ID, or one from behind a cut.
 
 | other option | why not |
 | --- | --- |
@@ -23,8 +25,10 @@ It spares a value or a TTL from the second before it was made, since that may be
 
 ## Tests
 
-`TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere` and `TestSuchAnExpiryEndsOnlyAnOlderValue`. The finder's script left 0 of 6,000.
+`TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere` and `TestSuchExpiriesChangeOnlyAValueThatTheirReplicaHadHad`. The finder's script left 0 of 6,000.
+
+The second finder's script then had 50 sliding keys absent early, which we did not trace before it was lost. In one written anew, 50 evicted keys each were slid for 8 s, extended, made to persist, ended and left alone. All three replicas of a region with room had the right TTL for all of them.
 
 ## Cost, and what is left
 
-With `evict`, an expiry of a key that has no record is a write, and leaves one for a minute. Touches are up to nine bytes longer; none has been released. Other replicas learn the deadline only when the touch settles, so a very short one ends late there. A value that is evicted within a second of its write still escapes.
+With `evict`, an expiry of a key that has no record is a write, and leaves one for a minute. Touches are a few bytes longer; none has been released. Other replicas learn the deadline only when the touch settles, so a very short one ends late there. A value still escapes if it was written since its replica last heard from every region, as in a cut: `TestAnExpiryReachesAValueThatWasEvictedInACut`, which is expected to fail.

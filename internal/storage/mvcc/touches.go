@@ -14,7 +14,7 @@ import (
 // unless the fill ends by that deadline too.
 //
 // So does one that finds no value at a replica which may have evicted it. The replicas that
-// still have the value end it by that deadline, once the touch settles.
+// still have the value give it that deadline, once the touch settles.
 
 // touch has stamp.Never for no deadline, and zero or less for one that is no longer known.
 // Negated, that is when the last of the touches that it stands for lapsed.
@@ -22,8 +22,9 @@ type touch struct {
 	log      stamp.Log
 	at       stamp.Time
 	deadline stamp.Time
-	// made is the time of its ID, which may be long before it was logged.
-	made stamp.Time
+	// made is the time of its ID, which may be long before it was logged. Its replica had every
+	// write up to had, which is no later. Both are zero if the deadline is not known.
+	made, had stamp.Time
 }
 
 // touches has the last maxTouches, latest first, and then each log's last before those, with no known deadline.
@@ -51,7 +52,7 @@ func (ts touches) union(others touches) touches {
 	}
 	ts = append(ts, others...)
 	slices.SortFunc(ts, func(a, b touch) int {
-		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.made, b.made))
+		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.made, b.made), cmp.Compare(a.had, b.had))
 	})
 	ts = slices.CompactFunc(ts, func(a, b touch) bool { return a.log == b.log && a.at == b.at })
 	kept := ts[:min(len(ts), maxTouches)]
@@ -105,16 +106,32 @@ func (h *history) outlives(ts touches) bool {
 	return slices.ContainsFunc(ts, func(t touch) bool { return t.at > h.miss.saw(t.log) && t.deadline < ends-touchSlack })
 }
 
-// limit returns the expiry of a written value whose history is h. A touch applies only if the
-// value and its TTL are clearly older, since it may have raced a write that its read did not see.
-func (h *history) limit(value *Record) stamp.Time {
-	expires, written := value.Expires, max(value.Version.Time, h.retiming.id.Time)
-	for _, t := range h.touches {
-		if t.made > written+touchSlack && t.deadline > 0 && t.deadline < cmp.Or(expires, stamp.Never) {
-			expires = t.deadline
+// DateTouch tells a record, if it is a touch, up to when its replica has had every write.
+func DateTouch(r *Record, stable stamp.Time) {
+	if r.Version != (stamp.Version{}) {
+		return
+	}
+	if h := historyOf(r); len(h.touches) == 1 {
+		h.touches[0].had = min(stable, h.touches[0].made)
+		r.History = h.appendTo(nil, r)
+	}
+}
+
+// expiry returns that of a written value whose history is h. Until the value ends, it takes in turn
+// the deadline of each touch whose replica had had it, and so must have evicted it.
+func (h *history) expiry(value *Record) stamp.Time {
+	ends, written := cmp.Or(value.Expires, stamp.Never), max(value.Version.Time, h.own.Max(), h.retiming.at)
+	inTurn := slices.Clone(h.touches)
+	slices.SortFunc(inTurn, func(a, b touch) int { return cmp.Compare(a.made, b.made) })
+	for _, t := range inTurn {
+		if t.had > written && t.made < ends {
+			ends = t.deadline
 		}
 	}
-	return expires
+	if ends == stamp.Never {
+		return 0
+	}
+	return ends
 }
 
 // lastRetimed returns the stamp of the record's retiming, unless that is a touch.
@@ -131,15 +148,25 @@ func (h *history) readTouch(at stamp.Time, data []byte) []byte {
 	if n <= 0 || n == len(data) || data[n] >= stamp.MaxLogs {
 		return nil
 	}
-	made, m := binary.Varint(data[n+1:])
-	if m <= 0 {
-		return nil
+	t := touch{log: stamp.Log(data[n]), at: at, deadline: stamp.Time(deadline)}
+	if data = data[n+1:]; deadline > 0 {
+		for _, time := range []*stamp.Time{&t.made, &t.had} {
+			step, n := binary.Varint(data)
+			if n <= 0 {
+				return nil
+			}
+			at += stamp.Time(step)
+			*time, data = at, data[n:]
+		}
 	}
-	h.touches = append(h.touches, touch{stamp.Log(data[n]), at, stamp.Time(deadline), stamp.Time(made)})
-	return data[n+1+m:]
+	h.touches = append(h.touches, t)
+	return data
 }
 
 func (w *historyWriter) touch(t touch) {
 	w.time(itemTouch, t.at)
-	w.data = binary.AppendVarint(append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log)), int64(t.made))
+	w.data = append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log))
+	if t.deadline > 0 {
+		w.data = binary.AppendVarint(binary.AppendVarint(w.data, int64(t.made-t.at)), int64(t.had-t.made))
+	}
 }
