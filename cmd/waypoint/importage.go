@@ -6,7 +6,6 @@ import (
 	"io"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -28,14 +27,15 @@ func (c *importCmd) admitted(ctx context.Context, opts client.Options, input io.
 			return
 		}
 		remembered := transfer.Remembered(now)
-		inUse := sync.OnceValues(func() (bool, error) { return c.hasKeys(ctx) })
+		// Later, the import's own rows would count. Only an old export needs the answer.
+		inUse, unanswered := c.hasKeys(ctx)
 		jsonrows.ReadExportIf(input, func(began time.Time) error {
 			doubt := remembered(began)
 			if doubt == nil {
 				return nil
 			}
-			if used, err := inUse(); !used {
-				return err
+			if !inUse {
+				return unanswered
 			}
 			return fmt.Errorf("%w; import it into a cluster that has no keys, or accept that with --undo-deletes", doubt)
 		})(yield)

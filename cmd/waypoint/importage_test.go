@@ -1,6 +1,8 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -38,6 +40,24 @@ func TestAnOldExportLoadsOnlyIntoAnEmptyClusterOrOnRequest(t *testing.T) {
 	write("DEL", "hold", "fare")
 	s.leap(100 * time.Second)
 	wantOutput(t, "2 cached", "import", "--dir", dir, file)
+}
+
+func TestARestoreTakesAnOldExportAfterAFreshOne(t *testing.T) {
+	t.Parallel()
+	const rows = 3000 // several batches
+	s := startSlowImport(t, 1)
+	fmt.Fprintf(s.input, `{"export_began_unix_ms":%d}`+"\n", time.Now().UnixMilli())
+	for i := range rows {
+		fmt.Fprintf(s.input, `{"key":"fare:%d","value":"399"}`+"\n", i)
+	}
+	fmt.Fprintf(s.input, `{"exported":%d}`+"\n", rows)
+	c := s.dial("us-east-1")
+	testutil.Eventually(t, "the first row is cached", func() bool { return string(c.Do("GET", "fare:0").Text) == "399" })
+	fmt.Fprintln(s.input, `{"key":"hold","value":"12A"}`+"\n"+`{"exported":1}`)
+	if err := errors.Join(s.input.Close(), s.cmd.Wait()); err != nil {
+		t.Fatalf("%v:\n%s", err, &s.output)
+	}
+	testutil.Eventually(t, "the old row is cached", func() bool { return string(c.Do("GET", "hold").Text) == "12A" })
 }
 
 func TestAnImportDoesNotBeginWhileARegionIsCutOff(t *testing.T) {
