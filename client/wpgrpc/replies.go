@@ -113,8 +113,8 @@ func (s *serverStream) SendMsg(message any) error {
 		if first && s.inHeader(token) {
 			return true
 		}
-		if legacy, ok := asLegacy(message); ok && s.inReplies {
-			message = &legacySent{legacy, token}
+		if wrapped := asLegacy(message); wrapped != nil && s.inReplies && wrapped.carry(token) {
+			message = wrapped
 			return true
 		}
 		reply, ok := message.(proto.Message)
