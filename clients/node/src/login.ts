@@ -22,62 +22,86 @@ const textOf = (data: unknown) => (isData(data) ? JSON.stringify({ ...data, cook
 
 /** Follows `request.session`. */
 export class Login {
+  /** The last that was assigned. `destroy` takes it from the request without an assignment. */
   #data: unknown;
   #saved: string | undefined;
+  /** The application's calls, in order, while the save before a stream lasts. */
+  #waiting: (() => void)[] | undefined;
 
-  constructor(request: IncomingMessage, private readonly response: ServerResponse, private readonly session: Session) {
+  constructor(private readonly request: IncomingMessage & { session?: unknown }, private readonly response: ServerResponse, private readonly session: Session) {
     if ("session" in request) return; // it was loaded outside any session, so it is not kept in the cache
-    Object.defineProperty(request, "session", { configurable: true, enumerable: true, get: () => this.#data, set: (data: unknown) => this.#take(data, "sessionStore" in request) });
+    Object.defineProperty(request, "session", { configurable: true, enumerable: true, get: () => this.#data, set: (data: unknown) => this.#take(data) });
   }
 
   /** Whether the response's end will do more to the store than to keep its data alive. */
   get changed(): boolean {
     try {
-      return this.#saved !== undefined && textOf(this.#data) !== this.#saved;
+      return this.#saved !== undefined && textOf(this.request.session) !== this.#saved;
     } catch {
       return false; // express-session reports that
     }
   }
 
-  #take(data: unknown, stored: boolean): void {
+  #take(data: unknown): void {
+    if (data === this.#data) return;
     this.#data = data;
-    if (this.#saved !== undefined || !stored || !isData(data)) return;
+    if (!("sessionStore" in this.request) || !isData(data)) return;
+    around(data, "save", (save) => ((this.#saved = textOf(data)), save()));
+    // A save that overtook one of these would undo it.
+    for (const method of ["save", "destroy", "regenerate", "reload"]) around(data, method, (call) => this.#inTurn(call, data));
+    if (this.#saved !== undefined) return;
     this.#saved = textOf(data);
     this.#saveBeforeStreaming();
   }
 
+  /** Returns what the call does, or `meanwhile` if that must wait. */
+  #inTurn(call: () => unknown, meanwhile?: unknown): unknown {
+    if (!this.#waiting) return call();
+    this.#waiting.push(AsyncResource.bind(call));
+    return meanwhile;
+  }
+
   #saveBeforeStreaming(): void {
     const { response } = this;
-    let [begun, length] = [false, 0];
-    let waiting: (() => unknown)[] | undefined;
+    let [begun, length, takesMore] = [false, 0, false];
     const resume = (error?: Error) => {
-      const calls = waiting ?? [];
-      waiting = undefined;
-      try {
-        if (error) throw error;
-        const takesMore = calls.map((call) => call()).at(-1);
-        if (length >= MAX_WAITING_LENGTH && takesMore === true) response.emit("drain");
-      } catch (error) {
-        fail(response, error as Error);
-      }
-    };
-    for (const method of ["write", "end", "flushHeaders"] as const) {
-      const send = response[method].bind(response) as (...args: unknown[]) => never;
-      response[method] = (...args: unknown[]) => {
-        if (method === "write" && !isChunk(args[0])) return send(...args); // Node reports the mistake
-        const data = this.#data;
-        if (!begun && method !== "end" && isData(data) && this.changed) {
-          if (!response.headersSent) response.writeHead(response.statusCode);
-          [this.#saved, waiting] = [textOf(data), []];
-          this.session.run(() => data.save(AsyncResource.bind((error?: Error) => process.nextTick(resume, error))));
+      const calls = this.#waiting ?? [];
+      this.#waiting = undefined;
+      if (error) fail(response, error);
+      for (const call of calls) {
+        try {
+          call();
+        } catch (error) {
+          fail(response, error as Error);
         }
-        begun = true;
-        if (!waiting) return send(...args);
-        waiting.push(() => send(...args));
-        if (method !== "write") return (method === "end" ? response : undefined) as never;
-        length += (args[0] as string | Uint8Array).length;
-        return (length < MAX_WAITING_LENGTH) as never;
-      };
-    }
+      }
+      if (length >= MAX_WAITING_LENGTH && takesMore) response.emit("drain");
+    };
+    const begin = () => {
+      const [data, first] = [this.#data, !begun];
+      begun = true;
+      if (!first || data !== this.request.session || !isData(data) || !this.changed) return;
+      if (!response.headersSent) response.writeHead(response.statusCode);
+      this.session.run(() => data.save(AsyncResource.bind((error?: Error) => process.nextTick(resume, error))));
+      this.#waiting = [];
+    };
+    around(response, "write", (write, [chunk]) => {
+      if (!isChunk(chunk)) return write(); // Node reports the mistake
+      begin();
+      if (!this.#waiting) return write();
+      length += chunk.length;
+      return this.#inTurn(() => (takesMore = write() === true), length < MAX_WAITING_LENGTH);
+    });
+    around(response, "flushHeaders", (flush) => (begin(), this.#inTurn(flush)));
+    around(response, "flush", (flush) => this.#inTurn(flush)); // compression adds it
+    around(response, "end", (end) => ((begun = true), this.#inTurn(end, response)));
   }
+}
+
+/** Has `instead` decide when the holder's method, if it has one, is called. */
+function around(holder: object, name: string, instead: (call: () => unknown, args: unknown[]) => unknown): void {
+  const method: unknown = Reflect.get(holder, name);
+  if (typeof method !== "function") return;
+  if (!Object.hasOwn(holder, name)) Object.defineProperty(holder, name, { configurable: true, writable: true }); // no part of the data
+  Reflect.set(holder, name, (...args: unknown[]) => instead(() => method.apply(holder, args), args));
 }

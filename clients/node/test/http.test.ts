@@ -606,6 +606,33 @@ for (const [when, want] of Object.entries({ before: "ok saved", during: "failed"
   });
 }
 
+type Done = () => void;
+type Stream = ServerResponse & { flush: Done };
+
+/** Each comes after a change of the login. The store and the response must see these calls. */
+const logins: Record<string, [string, (login: Record<"save" | "destroy", (done: Done) => void>, response: Stream) => unknown]> = {
+  "is destroyed before": ["destroy write", (login, response) => login.destroy(() => (response.write("ok"), response.end()))],
+  "is destroyed during": ["set write destroy", (login, response) => (response.write("ok"), login.destroy(() => response.end()))],
+  "is saved before": ["set write", (login, response) => login.save(() => (response.write("ok"), response.end()))],
+  "waits beside a flush of": ["set write flush", (_, response) => (response.write("ok"), response.flush(), response.end())],
+};
+
+for (const [how, [want, handle]] of Object.entries(logins)) {
+  test(`a login that ${how} a stream is saved once at most, and in its turn`, async (t) => {
+    const [store, calls] = [new expressSession.MemoryStore(), [] as string[]];
+    store.set = (_id: string, _data: unknown, done: Done) => later().then(() => (calls.push("set"), done()));
+    store.destroy = (_id: string, done: Done) => (calls.push("destroy"), done());
+    const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ store, secret: "s", resave: false, saveUninitialized: false })];
+    const url = await serve(t, (request, response) => layer(request, response, () => {
+      const write = response.write.bind(response);
+      const stream = Object.assign(response, { write: (chunk: string) => (calls.push("write"), write(chunk)), flush: () => calls.push("flush") });
+      login(request, response, () => handle(Object.assign(Reflect.get(request, "session"), { user: "ada" }), stream));
+    }));
+    assert.equal(await (await fetch(url)).text(), "ok");
+    assert.equal(calls.join(" "), want);
+  });
+}
+
 test("a job from a queue in the process is not answered with another's past", { todo: "it looks like a request that answers a long poll" }, async (t) => {
   const queued = signal();
   let next: (() => void) | undefined;
