@@ -22,13 +22,11 @@ If the clocks were also set back, a token of the lost history got `BADTOKEN`, or
 
 A restore of every disk leaves no record of a loss, so only the token's own times give it away. A merge with a session that has lived through two later restarts replaces them. But servers get most tokens joined, and merge them themselves. They now also check each part whose times the merge has dropped (`token.Dropped`).
 
-## What stays
-
-The Go client merges by itself. The result is a token that a sound session could have, and the disks are those of plain restarts. To refuse it would end every session that merges a token from before two upgrades. To keep the parts joined until a server has seen them would pass the promised 128 bytes in just those sound sessions.
+The Go client merges by itself, which [has a fix of its own](a-merge-in-the-go-client.md).
 
 ## Tests
 
-`TestASessionOfALostHistoryStaysLostThroughFurtherRestarts`, `TestALostHistoryThatLeadsTheClocksGetsLost` and, on real processes, `TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts`. `TestAMergeHidesNoLostHistory` is expected to fail.
+`TestASessionOfALostHistoryStaysLostThroughFurtherRestarts`, `TestALostHistoryThatLeadsTheClocksGetsLost` and, on real processes, `TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts`.
 
 ## Cost
 

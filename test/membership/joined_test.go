@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -51,6 +53,24 @@ func TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts(t *testing.T) {
 			if got := answer(strings.Fields(fmt.Sprintf(command, part+"."+busy))...); strings.HasPrefix(got, "LOST") != wantLost {
 				t.Errorf("%s gave %q, and LOST was due: %t", command, got, wantLost)
 			}
+		}
+	}
+
+	cache := c.Client("us-east-1")
+	for part, want := range map[string]error{stored: nil, lost.String(): client.ErrLost} {
+		merged := testutil.Must(client.Import(busy))
+		testutil.NoError(t, merged.Merge(part))
+		s := testutil.Must(client.Import(merged.Export()))
+		var err error
+		testutil.Eventually(t, "the read is answered", func() bool {
+			_, _, err = cache.Get(client.WithSession(t.Context(), s), "fare")
+			return err == nil || s.Broken()
+		})
+		if !errors.Is(err, want) {
+			t.Errorf("the Go client's merge gave %v, and not %v", err, want)
+		}
+		if want == nil && strings.Contains(s.Export(), ".") {
+			t.Errorf("a checked session is still %s", s.Export())
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // restartInFull is a plain restart, which loses nothing.
@@ -42,4 +44,30 @@ func TestASessionOfALostHistoryStaysLostThroughFurtherRestarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The merge is the Go client's. A server checks what stays joined to it by itself.
+func TestAMergeHidesNoLostHistory(t *testing.T) {
+	direct(t, Disaster, []int{3}, asItIs, func(w *world) {
+		lost := w.destroyByRestore(w.machines)
+		w.awaitReady()
+		later := w.setSoon(w.machines[0], hold).session
+		w.restartInFull()
+		later = w.set(w.machines[0], hold, later)
+		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
+
+		var both token.Set
+		for _, s := range []session{lost, later} {
+			part := testutil.Must(token.Parse([]byte(s.token)))
+			testutil.NoError(t, both.Add(&part))
+		}
+		text := both.Append(nil)
+		merged := testutil.Must(token.Parse(text))
+		checked := merged.Dropped(text)
+		if len(checked) != 1 {
+			w.failf("%d tokens stay joined to the merge", len(checked))
+		}
+		lost.token = checked[0].String()
+		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
+	})
 }

@@ -42,20 +42,6 @@ func TestALostDecisionErasesNoOtherKey(t *testing.T) {
 	})
 }
 
-// The node gets only the merge, as from the Go client.
-func TestAMergeHidesNoLostHistory(t *testing.T) {
-	expectFailure(t, "restored disks", "not LOST", Disaster, []int{3}, asItIs, func(w *world) {
-		lost := w.destroyByRestore(w.machines)
-		w.awaitReady()
-		later := w.setSoon(w.machines[0], hold).session
-		w.restartInFull()
-		later = w.set(w.machines[0], hold, later)
-		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
-		lost.merge(&later)
-		w.expect(node.ErrLost, w.get(w.machines[0], cancelled, lost))
-	})
-}
-
 // The other group's later disks vouch for the time of the write.
 func TestSnapshotsOfDifferentMomentsShowNoReplacedValue(t *testing.T) {
 	expectFailure(t, "restored disks", "not TRYAGAIN", Disaster, []int{6}, func(p *plan) { twoShards(p); syncingAlways(p) }, func(w *world) {

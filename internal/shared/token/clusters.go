@@ -26,7 +26,8 @@ type Set struct {
 	first  Token
 	others []Token
 	// bypass is that of the texts which name no cluster.
-	bypass Bypass
+	bypass   Bypass
+	remnants remnants
 }
 
 // Add merges t into the token of its cluster.
@@ -36,13 +37,13 @@ func (s *Set) Add(t *Token) error {
 		return nil
 	}
 	if s.first.Cluster == 0 || t.Cluster == s.first.Cluster {
-		s.first.Merge(t)
+		s.remnants.merge(&s.first, t)
 		return nil
 	}
 	at := slices.IndexFunc(s.others, func(o Token) bool { return o.Cluster == t.Cluster })
 	switch {
 	case at >= 0:
-		s.others[at].Merge(t)
+		s.remnants.merge(&s.others[at], t)
 	case 1+len(s.others) == MaxClusters:
 		return ErrTooManyClusters
 	default:
@@ -54,7 +55,11 @@ func (s *Set) Add(t *Token) error {
 // Append appends the tokens' texts to dst, joined with dots.
 func (s *Set) Append(dst []byte) []byte {
 	s.shareBypass()
-	return appendJoined(s.first.Append(dst), s.others)
+	rest := appendJoined(nil, s.remnants)
+	if rest != nil && s.others == nil {
+		s.first.makeRoom(len(rest))
+	}
+	return append(appendJoined(s.first.Append(dst), s.others), rest...)
 }
 
 // shareBypass gives every token the keys that any has bypassed, since a client that
@@ -115,7 +120,8 @@ func (s *Set) split(cluster uint32) (own Token, others []byte, err error) {
 	} else if len(all) == MaxClusters {
 		return Token{}, nil, ErrTooManyClusters
 	}
-	return own, appendJoined(nil, all), nil
+	unchecked := slices.DeleteFunc(s.remnants, func(t Token) bool { return t.Cluster == cluster })
+	return own, appendJoined(appendJoined(nil, all), unchecked), nil
 }
 
 // ClusterOf returns the cluster that the first token in a text names, or zero. It checks nothing.

@@ -1,0 +1,23 @@
+# A merge in the Go client hid a lost history
+
+**Found by** reading, as what [the servers' fix](a-lost-history-and-a-further-restart.md#joined-tokens) left, and shown by a story in the simulator.
+
+**How it showed.** Every disk was restored, and the cluster was later restarted. The Go client merged a token of the lost history with a sound one, and the session read the value that it had replaced. Reading found the same mistake in servers, which merge the tokens of *other* clusters unchecked. That could hit any client with several clusters.
+
+## The cause
+
+A token keeps its times apart across one restart. A merge that spans two drops the older ones, and only those give the lost history away.
+
+## The fix
+
+`token.Set`, which both use, leaves a remnant of each dropped token joined to the merge. That is an ordinary token with the names of its restarts and the latest time under each, which is all that a history is judged by. A server of its cluster checks it like any dropped part, and replies without it.
+
+**A wrong guess:** that keeping parts joined must pass 128 bytes. Whole parts would. A remnant takes 30 to 45, and the merge lists fewer recent writes if that makes room.
+
+## Tests
+
+`TestASetShowsALostHistoryJustIfOneOfItsTokensDoes`, `TestAMergeWithAnOldTokenFits`, `TestAMergeHidesNoLostHistory`, which was expected to fail, and on real processes `TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts`.
+
+## Cost
+
+Between such a merge and the session's next call, its export is several tokens, as in Node.js and Python after any merge. In the test they fit in 171 characters with six regions. They may not if tokens from several old restarts are merged, or if the times of many regions are far apart. No format changes.
