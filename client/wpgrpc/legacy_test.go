@@ -49,6 +49,7 @@ func TestRepliesOfTheFirstProtobufAPICarryTheToken(t *testing.T) {
 func carriesTheToken(t *testing.T, message func(*fastFare) any) {
 	prices := []string{"399", "455", ""}
 	server := endless(func(stream grpc.ServerStream) error {
+		want(t, stream.SendHeader(nil), nil) // so every reply is wrapped, and needs no codec of gogo's
 		for n, price := range prices {
 			sessiontest.Write(stream.Context(), t, n+1)
 			if err := stream.SendMsg(message(&fastFare{fare{amount{price}}})); err != nil {
