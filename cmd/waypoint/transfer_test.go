@@ -99,11 +99,16 @@ func TestMigrationAndBackupKeepValuesAndDeadlinesAndLoseToNewerWrites(t *testing
 		`{"key":"a","value":"b"}` + "\n" + `{"exported":2}`: "had 2 rows",
 		`{"key":"c","value":"d","expires_unix_ms":1}`:       "1 expired",
 	} {
-		if err := os.WriteFile(file, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
+		writeFreshExport(t, file, text)
+		wantFailure(t, want, "import", "--dir", second.Dir(), file)
 		wantFailure(t, want, "import", "--undo-deletes", "--dir", second.Dir(), file)
 	}
+}
+
+// writeFreshExport gives lines the first one of an export that has just begun.
+func writeFreshExport(t *testing.T, file, lines string) {
+	t.Helper()
+	testutil.NoError(t, os.WriteFile(file, fmt.Appendf(nil, `{"export_began_unix_ms":%d}`+"\n%s", time.Now().UnixMilli(), lines), 0o600))
 }
 
 func TestAPartOfAClusterIsRestoredWithItsGroupsAndFarDeadlines(t *testing.T) {
@@ -139,10 +144,8 @@ func TestAPartOfAClusterIsRestoredWithItsGroupsAndFarDeadlines(t *testing.T) {
 	rows := `{"key":"beyond","value":"v","expires_unix_ms":9223372036854775807}
 		{"key":"far","value":"v","expires_unix_ms":253402300799999}
 		{"exported":2}`
-	if err := os.WriteFile(file, []byte(rows), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	wantFailure(t, `1 keys were left out, such as "beyond"`, "import", "--undo-deletes", "--dir", second.Dir(), file)
+	writeFreshExport(t, file, rows)
+	wantFailure(t, `1 keys were left out, such as "beyond"`, "import", "--dir", second.Dir(), file)
 	resptest.Dial(t, second.Node("us-east-1").Addr).Expect("PEXPIRETIME far", ":253402300799999")
 }
 

@@ -58,3 +58,19 @@ def test_missing_rows_cost_a_user_that_may_only_read_no_hits(cluster: Cluster) -
         reader.get_or_load_rows([f"fare:open:missing:{i}" for i in range(100)], load)
         reader.get_or_load_rows(cached, load)
     assert not loaded
+
+
+@pytest.mark.xfail(reason="until a client has called, stamps go by the wall clock")
+def test_forks_write_beats_a_message_from_before_the_first_call(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    right = time.time
+    with monkeypatch.context() as fast:
+        fast.setattr(Clock, "latest", None)
+        fast.setattr(time, "time", lambda: right() + 0.2)
+        headers = message_headers()
+    held = MessageId(headers, time.time(), 0)
+    with Client(cluster.addrs) as cache, Session.current().fork():
+        cache.set("open:berth", "cancelled")
+        with fails("STALE"):
+            cache.set("open:berth", "held", write_id=held)

@@ -24,3 +24,22 @@ func TestAWriteThatAFillHasSteppedOverIsShown(t *testing.T) {
 		}
 	})
 }
+
+// The other region has the commit record but not the delete, so its finisher's value passes for a rival.
+func TestAnAtomicWriteThatIsFinishedBehindACutErasesNoLaterFill(t *testing.T) {
+	expectFailure(t, "a fill erased by an older atomic write", "got w[-1], not", Chaos, []int{4, 3}, asItIs, func(w *world) {
+		w.keys[0].fills = true
+		_, holder, mendEntry := w.leaveUnapplied()
+		defer mendEntry()
+		w.runFor(50 * ms)
+		mend := w.isolateRegion(1)
+		fill := w.missAndFill(holder, w.ask(w.issue(node.Op{Kind: node.Del, Plain: true}, 0, holder, newSession(), nil)))
+		w.runFor(2 * second)
+		if w.get(holder, 0, fill.session).got[0] != fill.write.number {
+			w.failf("the fill is gone before the healing")
+		}
+		mend()
+		w.runFor(3 * second)
+		w.shows(w.get(holder, 0, fill.session), fill.write.number)
+	})
+}
