@@ -90,7 +90,7 @@ func (w *world) rightlySuperseded(c *call) bool {
 	later := func(ch change) bool { return c.op.Version().Less(ch.written) }
 	return slices.ContainsFunc(c.keys, func(key int) bool { return w.changed(key, later) }) ||
 		(w.doomed != 0 || w.retired) && slices.ContainsFunc(w.writes, func(wr *write) bool {
-			return wr.Fill != nil && wr.open > 0 && slices.Contains(c.keys, wr.Key)
+			return wr.Fill != nil && wr.Latest >= c.op.ID.Time && wr.open > 0 && slices.Contains(c.keys, wr.Key)
 		})
 }
 

@@ -64,7 +64,7 @@ func (w *world) rightlyStale(c *call) bool {
 		return true
 	case ticket.Absent: // its replica may have a value that the miss passed over, and not yet what replaced that
 		return w.history.Evicting || w.changed(key, func(ch change) bool { return ch.written.Time != 0 && !ticket.Miss.Version.Less(ch.written) })
-	case ticket.Miss != nil:
+	case ticket.Miss != nil || w.unrivalled(c):
 		return false
 	}
 	// A node that has restarted, or has not heard a region, cannot tell when its writes were made.
@@ -73,4 +73,13 @@ func (w *world) rightlyStale(c *call) bool {
 		since = 0
 	}
 	return w.changed(key, func(ch change) bool { return ch.at >= since || ch.expires >= since && ch.expires <= w.highest })
+}
+
+// unrivalled reports whether nothing but a bulk fill's own copies can have changed its key.
+func (w *world) unrivalled(c *call) bool {
+	// A late copy takes the end of its own first copy's TTL for a write.
+	ended := c.repeat && c.op.TTL != 0 && c.op.Ticket.At+c.op.TTL <= w.highest
+	return !ended && !w.history.Clashing(c.write.number, len(w.writes)) &&
+		!slices.ContainsFunc(w.writes, func(wr *write) bool { return wr.Key == c.write.Key && wr.Fill == nil }) &&
+		!slices.ContainsFunc(w.history.Retimings, func(r *oracle.Retiming) bool { return r.Key == c.write.Key })
 }
