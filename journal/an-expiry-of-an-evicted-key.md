@@ -12,11 +12,11 @@ Each replica evicts by itself. An expiry read one replica, and wrote nothing if 
 
 ## The fix
 
-An expiry that finds nothing where the value may have been evicted writes a touch, as it does [during an import](a-migration-and-sliding-expiries.md). When that settles at a replica which has a written value, the value takes the touch's deadline, unless it has ended. A fill that did not see it becomes a miss, as before.
+An expiry that finds nothing where the value may have been evicted writes a touch, as it does [during an import](a-migration-and-sliding-expiries.md). When that settles at a replica which has the value, that takes the touch's deadline, unless it has ended. A fill that raced it becomes a miss, as before.
 
 A touch says up to when its replica had had every region's writes, or the time of its ID if that is earlier. It changes only a value and a TTL from before then, since that replica must have evicted those.
 
-Two earlier versions were wrong. The first went by when the touch was logged, so that an abandoned `EXPIRE` at a paused replica could end a later value. The second only shortened lives, and spared values whose version was under a second older. An independent test of that fix, by a model, broke both rules. A sliding expiry in an evicting region ended the value everywhere at its first deadline. And an `EXPIRE` that found nothing ended a later write with an old ID, or one from behind a cut.
+Two earlier versions were wrong. The first went by when the touch was logged, so that an abandoned `EXPIRE` at a paused replica could end a later value. The second only shortened lives, and spared values whose version was under a second older. An independent test of that fix, by a model, broke both rules. A sliding expiry in an evicting region ended the value everywhere at its first deadline. And an `EXPIRE` that found nothing ended a later write with an old ID, or one from behind a cut. An independent test of the core found those too, and that a touch erased every imported or filled value, however old: `TestAnEvictedFillSlidesWhereItIsStillHeld`.
 
 | other option | why not |
 | --- | --- |

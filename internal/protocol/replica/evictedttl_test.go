@@ -72,6 +72,23 @@ func TestSuchExpiriesChangeOnlyAValueThatTheirReplicaHadHad(t *testing.T) {
 	}
 }
 
+func TestAnEvictedFillSlidesWhereItIsStillHeld(t *testing.T) {
+	const filled, slides = start - 9*stamp.Second, 40
+	for stable, survives := range map[stamp.Time]bool{filled + ms: true, filled - ms: false} {
+		fill := remoteEntry(filled, 0, 3)
+		miss := mvcc.Miss{Version: stamp.Version{Time: filled - stamp.Second}, Through: filled - stamp.Second}
+		fill.Record = mvcc.NewFill(miss, filled, []byte("455"), 0, 0)
+		entries := []*mvcc.Entry{fill}
+		for at := start - slides; at <= start; at++ {
+			entries = append(entries, touchEntry(at, at, stable, at+60*stamp.Second))
+		}
+		got := settledFrom(entries...)
+		if mvcc.Live(&got, start) != survives || survives && got.Expires != start+60*stamp.Second {
+			t.Errorf("after expiries whose replica had had it (%v), a fill is %+v", survives, got)
+		}
+	}
+}
+
 // This is expected to fail, for the known issue of expiries in a cut.
 func TestAnExpiryReachesAValueThatWasEvictedInACut(t *testing.T) {
 	const cut = start - 9*stamp.Second

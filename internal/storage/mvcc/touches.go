@@ -14,7 +14,8 @@ import (
 // unless the fill ends by that deadline too.
 //
 // So does one that finds no value at a replica which may have evicted it. The replicas that
-// still have the value give it that deadline, once the touch settles.
+// still have the value give it that deadline, once the touch settles. It is no rival of a fill
+// that its replica had had.
 
 // touch has stamp.Never for no deadline, and zero or less for one that is no longer known.
 // Negated, that is when the last of the touches that it stands for lapsed.
@@ -23,7 +24,7 @@ type touch struct {
 	at       stamp.Time
 	deadline stamp.Time
 	// made is the time of its ID, which may be long before it was logged. Its replica had every
-	// write up to had, which is no later. Both are zero if the deadline is not known.
+	// write up to had, which is no later.
 	made, had stamp.Time
 }
 
@@ -61,7 +62,7 @@ func (ts touches) union(others touches) touches {
 	for _, t := range ts[len(kept):] {
 		if older.At(t.log) == 0 {
 			older.Raise(t.log, t.at)
-			kept = append(kept, touch{log: t.log, at: t.at, deadline: -lapsed})
+			kept = append(kept, touch{log: t.log, at: t.at, deadline: -lapsed, made: t.made, had: t.had})
 		}
 	}
 	return kept
@@ -103,7 +104,19 @@ func (ts touches) without(before stamp.Time) touches {
 // outlives reports whether the fill whose history is h has a rival among ts.
 func (h *history) outlives(ts touches) bool {
 	ends := cmp.Or(h.ends, stamp.Never)
-	return slices.ContainsFunc(ts, func(t touch) bool { return t.at > h.miss.saw(t.log) && t.deadline < ends-touchSlack })
+	return slices.ContainsFunc(ts, func(t touch) bool {
+		return t.at > h.miss.saw(t.log) && t.deadline < ends-touchSlack && t.had <= h.logged()
+	})
+}
+
+// logged returns a time by which the key's writes and fills were logged.
+func (h *history) logged() stamp.Time {
+	if h.miss.Version.Time != 0 && h.digest == noDigest {
+		return stamp.Never // such a fill leaves no dot
+	}
+	dots := h.own
+	h.rows.raise(&dots)
+	return max(dots.Max(), h.miss.Through)
 }
 
 // DateTouch tells a record, if it is a touch, up to when its replica has had every write.
@@ -117,14 +130,14 @@ func DateTouch(r *Record, stable stamp.Time) {
 	}
 }
 
-// expiry returns that of a written value whose history is h. Until the value ends, it takes in turn
+// expiry returns that of a value whose history is h. Until the value ends, it takes in turn
 // the deadline of each touch whose replica had had it, and so must have evicted it.
 func (h *history) expiry(value *Record) stamp.Time {
-	ends, written := cmp.Or(value.Expires, stamp.Never), max(value.Version.Time, h.own.Max(), h.retiming.at)
+	ends, written := cmp.Or(value.Expires, stamp.Never), max(value.Version.Time, h.logged(), h.retiming.at)
 	inTurn := slices.Clone(h.touches)
 	slices.SortFunc(inTurn, func(a, b touch) int { return cmp.Compare(a.made, b.made) })
 	for _, t := range inTurn {
-		if t.had > written && t.made < ends {
+		if t.had > written && t.deadline > 0 && t.made < ends {
 			ends = t.deadline
 		}
 	}
@@ -149,15 +162,14 @@ func (h *history) readTouch(at stamp.Time, data []byte) []byte {
 		return nil
 	}
 	t := touch{log: stamp.Log(data[n]), at: at, deadline: stamp.Time(deadline)}
-	if data = data[n+1:]; deadline > 0 {
-		for _, time := range []*stamp.Time{&t.made, &t.had} {
-			step, n := binary.Varint(data)
-			if n <= 0 {
-				return nil
-			}
-			at += stamp.Time(step)
-			*time, data = at, data[n:]
+	data = data[n+1:]
+	for _, time := range []*stamp.Time{&t.made, &t.had} {
+		step, n := binary.Varint(data)
+		if n <= 0 {
+			return nil
 		}
+		at += stamp.Time(step)
+		*time, data = at, data[n:]
 	}
 	h.touches = append(h.touches, t)
 	return data
@@ -166,7 +178,5 @@ func (h *history) readTouch(at stamp.Time, data []byte) []byte {
 func (w *historyWriter) touch(t touch) {
 	w.time(itemTouch, t.at)
 	w.data = append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log))
-	if t.deadline > 0 {
-		w.data = binary.AppendVarint(binary.AppendVarint(w.data, int64(t.made-t.at)), int64(t.had-t.made))
-	}
+	w.data = binary.AppendVarint(binary.AppendVarint(w.data, int64(t.made-t.at)), int64(t.had-t.made))
 }
