@@ -10,20 +10,26 @@ import (
 )
 
 // cutWithin is how long the regional cut of idle nodes may trail the network.
-const cutWithin = 3 * replica.IdleBeat
+const cutWithin = replica.IdleBeat + 10*ms
 
 // The last node of the second region has no replica.
 func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 	direct(t, Chaos, []int{3, 4, 3}, asItIs, func(w *world) {
 		east, west := w.regions[0], w.regions[1]
 		w.runFor(second)
+		arrivesWithin := func(m *machine) stamp.Time {
+			if m == west[3] {
+				return 3 * replica.IdleBeat
+			}
+			return cutWithin
+		}
 		hop := func(to *machine, within stamp.Time, want error) {
 			s := w.set(east[0], 0, newSession())
 			w.runFor(w.wan[0][1])
 			w.expectWithin(within, want, w.issue(node.Op{Kind: node.Set}, 1, to, s, nil))
 		}
 		for _, m := range west {
-			hop(m, cutWithin, nil)
+			hop(m, arrivesWithin(m), nil)
 		}
 		mend := w.isolateRegion(0)
 		for range 10 { // the third region's last news comes meanwhile
@@ -34,7 +40,7 @@ func TestAWriteIsNotTakenAcrossACut(t *testing.T) {
 		mend()
 		w.runFor(second)
 		for _, m := range west {
-			hop(m, cutWithin, nil)
+			hop(m, arrivesWithin(m), nil)
 		}
 	})
 }

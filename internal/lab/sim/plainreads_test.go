@@ -28,7 +28,7 @@ func TestAPlainReadShowsAWriteWhosePastOneReplicaHas(t *testing.T) {
 			w.runFor(second)
 			first, mend := w.regions[0][0], w.cutBetween(w.regions[0][1:], w.regions[1])
 			wrote := w.issue(node.Op{Kind: node.Set}, 1, first, w.set(w.regions[1][0], 0, newSession()), nil)
-			w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: w.askWithin(2*readWithin, wrote)})
+			w.askWithin(readWithin, &call{m: first, keys: []int{0}, session: w.askWithin(readWithin+cutWithin, wrote)})
 			w.expectShows(5*ms, plainRead(w.regions[0][i%3], 1), wrote)
 			mend()
 		}
