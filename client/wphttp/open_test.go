@@ -82,3 +82,9 @@ func TestImportRefusesAnOutdatedHeaderFromAProxy(t *testing.T) {
 	seen, _ := read(sessiontest.Begin(t), wphttp.Transport{}, gateway.URL)
 	expectFailure(t, seen == "taken", "its text is that of a request's own header, which Import must take")
 }
+
+func TestCallerHasAStreamsTokenWithItsDocument(t *testing.T) {
+	session := client.NewSession()
+	writingStreamer(t, 0).decode(client.WithSession(t.Context(), session), t)
+	expectFailure(t, session.Export() == "new", "only the body's end shows that no more of it will come")
+}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 )
@@ -34,10 +35,49 @@ type trailedBody struct {
 	session  *client.Session
 	host     string
 	promised bool
+
+	reading sync.Mutex
+	over    bool // a read has failed or met the end
+	drained bool // by Close, so the end is no longer that of a whole body
 }
 
-func (b trailedBody) Read(p []byte) (int, error) {
+// How long Close waits for a promised trailer, and how much of the body may come before that.
+const closePatience, closeBytes = 250 * time.Millisecond, 4 << 10
+
+// Close first takes a trailer that is about to come, since a decoder stops at its document's last byte.
+func (b *trailedBody) Close() error {
+	if !b.promised || !b.reading.TryLock() { // it is closed to interrupt a read
+		return b.ReadCloser.Close()
+	}
+	defer b.reading.Unlock()
+	closeBody := sync.OnceValue(b.ReadCloser.Close)
+	timer := time.AfterFunc(closePatience, func() { _ = closeBody() })
+	defer timer.Stop()
+	var err error
+	for rest := make([]byte, closeBytes); !b.over && len(rest) > 0; {
+		var n int
+		n, err = b.read(rest)
+		rest = rest[n:]
+	}
+	b.over, b.drained = true, true
+	if errors.Is(err, client.ErrNoToken) || errors.Is(err, client.ErrBadToken) {
+		return errors.Join(err, closeBody())
+	}
+	return closeBody() // to leave a stream that goes on is no error
+}
+
+func (b *trailedBody) Read(p []byte) (int, error) {
+	b.reading.Lock()
+	defer b.reading.Unlock()
+	if b.drained {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	return b.read(p)
+}
+
+func (b *trailedBody) read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
+	b.over = b.over || err != nil
 	if !errors.Is(err, io.EOF) {
 		return n, err
 	}
