@@ -115,9 +115,19 @@ async def asgi_stream(scope: asgi.Message, _: asgi.Receive, send: asgi.Send) -> 
     await send({"type": "http.response.body"})
 
 
+async def asgi_inside_wrappers(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
+    await asgi_stream(scope, partial(receive), partial(send))
+
+
+async def asgi_with_a_copied_scope(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
+    await asgi_stream(dict(scope), receive, partial(send))
+
+
 SERVERS = {
     "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
     "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
+    "uvicorn, wrapped": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_inside_wrappers",
+    "uvicorn, copied": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_a_copied_scope",
 }
 
 

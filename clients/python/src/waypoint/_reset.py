@@ -3,11 +3,12 @@
 Neither WSGI nor ASGI has a way, so this knows the servers that show their sockets. Only TCP can be reset.
 """
 
+import asyncio
 import os
 import socket
 import struct
 import sys
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -20,12 +21,25 @@ def reset_wsgi(environ: Mapping[str, Any]) -> None:
         _reset(connection.fileno())
 
 
-def reset_asgi(scope: Mapping[str, Any], send: object) -> None:
-    transport = getattr(getattr(send, "__self__", None), "transport", None)  # uvicorn's
-    if transport and scope.get("http_version") == "1.0" and (connection := transport.get_extra_info("socket")):
+def reset_asgi(scope: Mapping[str, Any], *channels: object) -> None:
+    transport = _uvicorns_transport(scope, channels) if scope.get("http_version") == "1.0" else None
+    if transport and (connection := transport.get_extra_info("socket")):
         with suppress(OSError):  # the caller has left
             _close_with_reset(connection)
         transport.abort()
+
+
+def _uvicorns_transport(scope: Mapping[str, Any], channels: Iterable[object]) -> Any:
+    """`receive`, `send` and a request's task are methods of what has it. Other middleware may wrap the first two."""
+    owners = [getattr(channel, "__self__", None) for channel in channels]
+    with suppress(RuntimeError):  # the server runs on trio
+        for task in asyncio.all_tasks():
+            frame = getattr(task.get_coro(), "cr_frame", None)
+            owner = frame.f_locals.get("self") if frame and frame.f_code.co_name == "run_asgi" else None
+            if getattr(owner, "scope", None) is scope:
+                owners.append(owner)
+    transports = (getattr(owner, "transport", None) for owner in owners)
+    return next((transport for transport in transports if hasattr(transport, "get_extra_info")), None)
 
 
 def _close_with_reset(connection: socket.socket) -> None:

@@ -50,7 +50,7 @@ class Middleware:
             return
         # In place, since outer middleware reads what the application adds to the scope, such as its route.
         scope["headers"] = _encode([*(h for h in headers if h[0].lower() != HEADER), (HEADER, WITHHELD)])
-        response = _Response(exchange, scope, send)
+        response = _Response(exchange, scope, receive, send)
         try:
             with exchange.session, _background.run_inside(response.background):
                 await self._app(scope, receive, response.send)
@@ -70,8 +70,8 @@ class Middleware:
 class _Response:
     """Holds the header back until the body begins, so that its token covers as much as it can."""
 
-    def __init__(self, exchange: Exchange, scope: Message, send: Send) -> None:
-        self._exchange, self._scope, self._send = exchange, scope, send
+    def __init__(self, exchange: Exchange, scope: Message, receive: Receive, send: Send) -> None:
+        self._exchange, self._scope, self._receive, self._send = exchange, scope, receive, send
         self._route = _fastapi.Route(scope)
         self._inside_starlette = "app" in scope
         self._held: Message | None = None
@@ -136,7 +136,7 @@ class _Response:
         try:
             self._exchange.check_end()
         except WaypointError:
-            reset_asgi(self._scope, self._send)
+            reset_asgi(self._scope, self._receive, self._send)
             if self._inside_starlette:
                 # An HTTP middleware further out ends the body when we raise, unless its last message was of this kind.
                 with suppress(Exception):  # the server refuses it
