@@ -12,11 +12,11 @@ Each replica evicts by itself. An expiry read one replica, and wrote nothing if 
 
 ## The fix
 
-An expiry that finds nothing where the value may have been evicted writes a touch, as it does [during an import](a-migration-and-sliding-expiries.md). When that settles at a replica which has the value, that takes the touch's deadline, unless it has ended. A fill that raced it becomes a miss, as before.
+An expiry that finds nothing where the value may have been evicted writes a touch, as it does [during an import](a-migration-and-sliding-expiries.md). When that settles at a replica which has the value, that takes the touch's deadline, unless it has ended or its own is sooner. A fill that raced it becomes a miss, as before.
 
 A touch says up to when its replica had had every region's writes, or the time of its ID if that is earlier. It changes only a value and a TTL from before then, since that replica must have evicted those.
 
-Two earlier versions were wrong. The first went by when the touch was logged, so that an abandoned `EXPIRE` at a paused replica could end a later value. The second only shortened lives, and spared values whose version was under a second older. An independent test of that fix, by a model, broke both rules. A sliding expiry in an evicting region ended the value everywhere at its first deadline. And an `EXPIRE` that found nothing ended a later write with an old ID, or one from behind a cut. An independent test of the core found those too, and that a touch erased every imported or filled value, however old: `TestAnEvictedFillSlidesWhereItIsStillHeld`.
+Two earlier versions were wrong. The first went by when the touch was logged, so that an abandoned `EXPIRE` at a paused replica could end a later value. The second only shortened lives, and spared values whose version was under a second older. An independent test of that fix, by a model, broke both rules. A sliding expiry in an evicting region ended the value everywhere at its first deadline. And an `EXPIRE` that found nothing ended a later write with an old ID, or one from behind a cut. An independent test of the core found those too, and that a touch erased every imported or filled value, however old: `TestAnEvictedFillSlidesWhereItIsStillHeld`. It broke a third version, which let a touch prolong a life: a touch has no value, so a replica that was paused or restarted had freed that at its own deadline, and disagreed with the rest.
 
 | other option | why not |
 | --- | --- |
@@ -31,4 +31,4 @@ The second finder's script then had 50 sliding keys absent early, which we did n
 
 ## Cost, and what is left
 
-With `evict`, an expiry of a key that has no record is a write, and leaves one for a minute. Touches are a few bytes longer; none has been released. Other replicas learn the deadline only when the touch settles, so a very short one ends late there. A value still escapes if it was written since its replica last heard from every region, as in a cut: `TestAnExpiryReachesAValueThatWasEvictedInACut`, which is expected to fail.
+With `evict`, an expiry of a key that has no record is a write, and leaves one for a minute. Touches are a few bytes longer; none has been released. Other replicas learn the deadline only when the touch settles, so a very short one ends late there. A value still escapes if it was written since its replica last heard from every region, as in a cut: `TestAnExpiryReachesAValueThatWasEvictedInACut`, which is expected to fail. If one touch shortens a life and another restores it, a replica that is paused or replays its journal across the first deadline still frees the value. It then has a miss, as both expiries were told: `TestASecondExpiryOfAnEvictedValueMayComeLate`. To mend that, every holder would have to log the value again, and so send it back to the replicas that had no room for it.

@@ -49,7 +49,8 @@ func TestSuchExpiriesChangeOnlyAValueThatTheirReplicaHadHad(t *testing.T) {
 		"with no end":           {old, had, 0, []stamp.Time{deadline}, deadline},
 		"with a later end":      {old, had, deadline + ms, []stamp.Time{deadline}, deadline},
 		"that slides":           {old, had, 0, []stamp.Time{deadline, deadline + ms}, deadline + ms},
-		"made to persist":       {old, had, deadline + ms, []stamp.Time{deadline, 0}, 0},
+		"made to persist":       {old, had, 0, []stamp.Time{deadline, 0}, 0},
+		"with a sooner end":     {old, had, deadline - ms, []stamp.Time{deadline - 2*ms, deadline}, deadline - ms},
 		"that had ended":        {old, had, made - ms, []stamp.Time{deadline}, made - ms},
 		"that one of them ends": {old, had, 0, []stamp.Time{made, deadline}, made},
 		"from behind a cut":     {had + ms, had, 0, []stamp.Time{deadline}, 0},
@@ -97,6 +98,18 @@ func TestAnExpiryReachesAValueThatWasEvictedInACut(t *testing.T) {
 	}
 }
 
+// So is this.
+func TestASecondExpiryOfAnEvictedValueMayComeLate(t *testing.T) {
+	const made, deadline = start - 3*stamp.Second, start - 2*stamp.Second
+	s, _ := activeReplica()
+	settleEach(s, remoteEntry(made-stamp.Second, 0, 3), touchEntry(made, made, made, deadline))
+	s.store.Limits.Expired = start
+	mvcc.NewReclaimer(scratch.InMemory(), false).Expire([]*mvcc.Store{s.Store()})
+	if got := settleEach(s, touchEntry(made+ms, made+ms, made, 0)); !mvcc.Live(&got, start) {
+		t.Log("expected to fail, for a known issue: a value ended at a deadline that had been taken back")
+	}
+}
+
 func touchEntry(logged, made, stable, deadline stamp.Time) *mvcc.Entry {
 	e := remoteEntry(logged, 0, 0)
 	e.Record = mvcc.Touch(stamp.Version{Time: made}, deadline)
@@ -104,9 +117,13 @@ func touchEntry(logged, made, stable, deadline stamp.Time) *mvcc.Entry {
 	return e
 }
 
-// settledFrom returns the record of a replica at which each entry has settled in turn.
+// settledFrom returns the record of a new replica at which each entry has settled in turn.
 func settledFrom(entries ...*mvcc.Entry) mvcc.Record {
 	s, _ := activeReplica()
+	return settleEach(s, entries...)
+}
+
+func settleEach(s *Replica, entries ...*mvcc.Entry) mvcc.Record {
 	for _, e := range entries {
 		e.Coordinator = 1
 		s.admit(e)

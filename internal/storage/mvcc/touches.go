@@ -14,7 +14,7 @@ import (
 // unless the fill ends by that deadline too.
 //
 // So does one that finds no value at a replica which may have evicted it. The replicas that
-// still have the value give it that deadline, once the touch settles. It is no rival of a fill
+// still have the value end it by that deadline, once the touch settles. It is no rival of a fill
 // that its replica had had.
 
 // touch has stamp.Never for no deadline, and zero or less for one that is no longer known.
@@ -130,21 +130,29 @@ func DateTouch(r *Record, stable stamp.Time) {
 	}
 }
 
-// expiry returns that of a value whose history is h. Until the value ends, it takes in turn
-// the deadline of each touch whose replica had had it, and so must have evicted it.
-func (h *history) expiry(value *Record) stamp.Time {
-	ends, written := cmp.Or(value.Expires, stamp.Never), max(value.Version.Time, h.logged(), h.retiming.at)
+// cutShort applies the touches to a value whose history is h. Until it ends, it takes in turn the
+// deadline of each whose replica had had it, and so must have evicted it. None prolongs the life
+// that it was given, since a touch cannot bring it back to a replica which has freed it.
+func (h *history) cutShort(value *Record) {
+	ends, written := min(cmp.Or(value.Expires, maxTime), maxTime), max(value.Version.Time, h.logged(), h.retiming.at)
+	before, uncut := ends, cmp.Or(h.uncut, ends)
 	inTurn := slices.Clone(h.touches)
 	slices.SortFunc(inTurn, func(a, b touch) int { return cmp.Compare(a.made, b.made) })
 	for _, t := range inTurn {
 		if t.had > written && t.deadline > 0 && t.made < ends {
-			ends = t.deadline
+			ends = min(t.deadline, uncut)
 		}
 	}
-	if ends == stamp.Never {
-		return 0
+	if ends == before {
+		return
 	}
-	return ends
+	value.Expires, h.uncut = ends, uncut
+	if ends == uncut {
+		h.uncut = 0
+	}
+	if ends == maxTime {
+		value.Expires = 0
+	}
 }
 
 // lastRetimed returns the stamp of the record's retiming, unless that is a touch.
