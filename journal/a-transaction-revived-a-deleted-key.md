@@ -14,6 +14,8 @@ A change of TTL repeats the value that it found. Its last step was judged by the
 
 An old value is marked or repeated only by a replica that still has its version, or has a replacement too young to be purged. That is the rule of a lone `EXPIRE`. Otherwise a mark is refused, and a last step is left out, or is logged without the value if a mark is still to be cleared.
 
+At first we looked only at the highest version. A fill's is old from the start, so an independent test of the core, by a model, got `TIMEOUT` in 9 of 20 races with another region's fill: `TestAChangeOfTTLIsNotRefusedForAFillThatItsReadDidNotShow`.
+
 ## Tests
 
 `TestATransactionsExpiryRevivesNoDeletedKey` and `TestALateChangeOfTTLRepeatsNoValueWhoseTombstoneMayBePurged`.

@@ -40,3 +40,17 @@ func TestALateChangeOfTTLRepeatsNoValueWhoseTombstoneMayBePurged(t *testing.T) {
 		}
 	}
 }
+
+// A fill's version is old from the start.
+func TestAChangeOfTTLIsNotRefusedForAFillThatItsReadDidNotShow(t *testing.T) {
+	s, _ := activeReplica()
+	read, hidden := remoteEntry(start-2*ms, mvcc.Filled, 3), remoteEntry(start-ms, mvcc.Filled, 3)
+	read.Version.Time, hidden.Version.Time = start-9*stamp.Second, start-8*stamp.Second
+	s.admit(read)
+	s.admit(hidden)
+	s.closed = start
+	req := &wire.Request{Keys: [][]byte{[]byte("fare")}, Cut: stamp.Vector{start, read.From}}
+	if ok, _ := s.mayRepeat(req, read.Version); !ok {
+		t.Error("it was refused")
+	}
+}

@@ -15,9 +15,13 @@ func (s *Replica) mayHaveEvicted(found *mvcc.Record) bool {
 
 // mayRepeat reports whether an atomic write may change the TTL of a version, as it may unless some
 // replica can have purged the tombstone of what replaced that. If not, replaced says that this one has it.
-func (s *Replica) mayRepeat(key []byte, target stamp.Version) (ok, replaced bool) {
+func (s *Replica) mayRepeat(req *wire.Request, target stamp.Version) (ok, replaced bool) {
 	if target == (stamp.Version{}) || !s.tooOld(target.Time) {
 		return true, false
+	}
+	key := req.Keys[0]
+	if shown, _ := s.findAsRead(req); shown.Version == target {
+		return true, false // whatever has replaced it has not settled here
 	}
 	hash := keyspace.Hash(key)
 	top, _ := s.findHeld(hash, key, &mvcc.Everything)
@@ -38,13 +42,10 @@ func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 	if req.Record.Flags&mvcc.Dead != 0 { // it found none; see mvcc.Touch
 		return req.Record, true
 	}
-	key := req.Keys[0]
-	hash, view := keyspace.Hash(key), mvcc.View{At: req.Cut}
-	view.At.Merge(&s.store.Horizon)
-	record, e := s.findHeld(hash, key, &view)
+	record, e := s.findAsRead(req)
 	if record.Version.Less(req.Record.Version) {
 		// The read found it in a commit record, and it may have been applied since.
-		record, e = s.findHeld(hash, key, &mvcc.Everything)
+		record, e = s.findHeld(keyspace.Hash(req.Keys[0]), req.Keys[0], &mvcc.Everything)
 	}
 	if record.Version != req.Record.Version || record.Flags&mvcc.Dead != 0 {
 		return mvcc.Record{}, false
@@ -53,4 +54,11 @@ func (s *Replica) retimed(req *wire.Request) (_ mvcc.Record, ok bool) {
 		record = e.Original()
 	}
 	return mvcc.Retimed(&record, req.Retiming, req.Record.Expires), true
+}
+
+// findAsRead returns what the past of a write shows of its key, or what has since settled.
+func (s *Replica) findAsRead(req *wire.Request) (mvcc.Record, *mvcc.Entry) {
+	view := mvcc.View{At: req.Cut}
+	view.At.Merge(&s.store.Horizon)
+	return s.findHeld(keyspace.Hash(req.Keys[0]), req.Keys[0], &view)
 }
