@@ -331,7 +331,11 @@ Each entry records one decision, with the problem, the options with their number
 | [full-disks-and-a-second-cut](full-disks-and-a-second-cut.md) | a whole journal that lost its proof | fixed |
 | [a-volume-mounted-again](a-volume-mounted-again.md) | a journal that counted as whole without proof | fixed |
 | [a-snapshot-took-a-name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
-| [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed, but for the Go client's merges |
+| [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed |
+| [a-merge-in-the-go-client](a-merge-in-the-go-client.md) | a merge that hid a lost history | fixed |
+| [an-early-save-undid-a-logout](an-early-save-undid-a-logout.md) | express-session's data, saved out of turn | fixed |
+| [a-decoder-stops-before-the-trailer](a-decoder-stops-before-the-trailer.md) | a caller that never reads a body's end | fixed in part |
+| [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |
 | [power-to-two-under-load](power-to-two-under-load.md) | shards emptied with nothing lost | fixed |
