@@ -6,22 +6,32 @@ import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
 // It rises with every message of a stream, whichever way that comes. So it stands
 // still only if that region is cut off.
 type frontier struct {
-	at stamp.Time
-	// movedAt is the monotonic time since which it has stood still.
-	movedAt stamp.Time
+	rising
+	// direct is how far the region's own streams have come. A third region that is a shorter way
+	// round runs ahead of them, and reports so seldom that the frontier stands still in between.
+	direct rising
 	// floor is the region's entry of the floor, which last rose at floorRoseAt.
 	floor, floorRoseAt stamp.Time
 }
 
+// rising is a time in another region's writes.
+type rising struct {
+	at stamp.Time
+	// movedAt is the monotonic time since which it has stood still.
+	movedAt stamp.Time
+}
+
 // note takes a time up to which somebody holds the region's writes.
-func (f *frontier) note(at, mono stamp.Time) {
+func (f *rising) note(at, mono stamp.Time) {
 	if at > f.at {
 		f.at, f.movedAt = at, min(f.movedAt+catchUp*min(at-f.at, mono), mono)
 	}
 }
 
-// stillFor returns how long the frontier has stood still.
-func (f *frontier) stillFor(mono stamp.Time) stamp.Time { return mono - f.movedAt }
+// stillFor returns how long both the frontier and the direct streams have stood still.
+func (f *frontier) stillFor(mono stamp.Time) stamp.Time {
+	return mono - max(f.movedAt, f.direct.movedAt)
+}
 
 // Hearing is how a region's writes are coming in.
 type Hearing uint8
@@ -36,11 +46,11 @@ const (
 // Listen brings region r's frontier up to date, and judges it. A node that has no
 // active replica passes nil, and goes by the regional cut alone.
 func (e *Env) Listen(s *Replica, r stamp.Region) Hearing {
-	at, patience := e.Cut[r], silentAfter
+	f, at, patience := &e.frontiers[r], e.Cut[r], silentAfter
 	if s != nil {
 		at, patience = max(at, s.watermark[r], s.knownReach(r)), s.origins[r].patience
+		f.direct.note(s.origins[r].direct, e.Mono)
 	}
-	f := &e.frontiers[r]
 	f.note(at, e.Mono)
 	if floor := e.Floor()[r]; floor != f.floor {
 		f.floor, f.floorRoseAt = floor, e.Mono
