@@ -72,8 +72,10 @@ function keepCurrent(request: IncomingMessage, session: Session): void {
   follow(headers, HEADER);
   follow(headersDistinct, HEADER, () => [session.export()]);
   [headers[SENDER_HEADER], headersDistinct[SENDER_HEADER]] = [sender, [sender]];
-  headers.te ??= "trailers"; // a request that names its sender has its trailer read here
-  for (let i = rawHeaders.length - 2; i >= 0; i -= 2) if ([HEADER, SENDER_HEADER].includes(rawHeaders[i]!.toLowerCase())) rawHeaders.splice(i, 2);
+  // Only a client whose trailers are read here may ask for them; see outgoing.ts. gRPC needs the header, and relays trailers.
+  const hidden = headers["content-type"]?.startsWith("application/grpc") ? [] : ["te"];
+  for (const name of hidden) for (const holder of [headers, headersDistinct]) delete holder[name];
+  for (let i = rawHeaders.length - 2; i >= 0; i -= 2) if ([HEADER, SENDER_HEADER, ...hidden].includes(rawHeaders[i]!.toLowerCase())) rawHeaders.splice(i, 2);
   follow(rawHeaders, rawHeaders.push(SENDER_HEADER, sender, HEADER));
 }
 
@@ -139,7 +141,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   let promised = false;
   const login = new Login(request, response, session);
   const failIfMisled = () => {
-    if (wasServedInAnothersSession(session)) fail(response, new WaypointError("NOSESSION", STRAY));
+    // Any request may write to a stream that has begun, as to tell its subscribers of news.
+    if (sentToken === undefined && wasServedInAnothersSession(session)) fail(response, new WaypointError("NOSESSION", STRAY));
     // A service's caller refuses such a token, but a browser would go on without it.
     else if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged or dropped"));
   };

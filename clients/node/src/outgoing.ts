@@ -5,7 +5,7 @@ import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
 import { ClientRequest, type IncomingMessage } from "node:http";
 import { WaypointError } from "./errors.js";
-import { type Field, pairsOf } from "./fields.js";
+import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
 import { copiesOf, DAMAGED, HEADER, type Session } from "./session.js";
 import { isWhole, SEPARATOR } from "./token.js";
 
@@ -36,9 +36,9 @@ export function nameOf(session: Session): string {
   return name;
 }
 
-/** The values of a header, in a flat list of names and values. */
-const valuesIn = (fields: readonly unknown[] | null, header = HEADER) =>
-  (fields ?? []).filter((_, i) => i % 2 === 1 && String(fields![i - 1]).toLowerCase() === header).map(String);
+/** The values of a header, which undici gives in a list, or for HTTP/2 in an object. */
+const valuesIn = (fields: Fields | null, header = HEADER) =>
+  pairsOf(fields ?? []).flatMap(([name, value]) => (name.toLowerCase() === header ? valuesOf(value) : []));
 
 interface Sent {
   session: Session;
@@ -51,7 +51,7 @@ interface Sent {
 }
 
 /** A proxy has no client to merge tokens, so without replacing them it would give a browser one more with each response. */
-function receive(from: Sent, fields: readonly unknown[]): void {
+function receive(from: Sent, fields: Fields): void {
   const { session, tokens } = from;
   from.promised = valuesIn(fields, PROMISE_HEADER).length > 0;
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
@@ -63,7 +63,7 @@ function receive(from: Sent, fields: readonly unknown[]): void {
 /** The hosts that a promised trailer has failed to come from. They are asked for no more, and so break a response off if they must. */
 const dropping = new Set<string>();
 
-function receiveTrailer({ session, host, asked, promised }: Sent, fields: readonly unknown[] | null): void {
+function receiveTrailer({ session, host, asked, promised }: Sent, fields: Fields | null): void {
   const tokens = valuesIn(fields);
   for (const token of tokens) session.relay(token);
   if (tokens.length > 0 || !asked || !promised) return;
@@ -97,12 +97,12 @@ subscribe("undici:request:create", (message) => {
 });
 
 subscribe("undici:request:headers", (message) => {
-  const { request, response } = message as { request: UndiciRequest; response: { headers: unknown[] } };
+  const { request, response } = message as { request: UndiciRequest; response: { headers: Fields } };
   if (sent.has(request)) receive(sent.get(request)!, response.headers);
 });
 
 subscribe("undici:request:trailers", (message) => {
-  const { request, trailers } = message as { request: UndiciRequest; trailers: unknown[] | null };
+  const { request, trailers } = message as { request: UndiciRequest; trailers: Fields | null };
   if (sent.has(request)) receiveTrailer(sent.get(request)!, trailers);
 });
 
@@ -115,7 +115,9 @@ function refreshed(request: ClientRequest, fields: Field[]): Field[] | undefined
   const asked = !dropping.has(request.host);
   sent.set(request, { session, tokens, host: request.host, asked });
   const others = (asked ? fields : withoutTe(fields)).filter(([name]) => name.toLowerCase() !== HEADER);
-  return tokens.length > 0 ? [...others, [HEADER, tokens.join(".")]] : others;
+  if (tokens.length === 0) return others;
+  if (asked && copiesOf("te", fields).length === 0) others.push(["te", "trailers"]);
+  return [...others, [HEADER, tokens.join(".")]];
 }
 
 let watching = false;

@@ -4,7 +4,7 @@
 // request back in that one's session. That session is withheld from all that the socket's events start, once another
 // request has written to the socket. A pool with a queue may write for others in the opener's context, so a socket that
 // has carried a second exchange is withheld too, once the opener's request is over. Until then its callbacks cannot be
-// told from the opener's own, but one that goes on to answer another request gives itself away, and that response fails.
+// told from the opener's own, but one that goes on to begin another request's response gives itself away, and that fails.
 // The same goes for the channel to a child process or a worker thread.
 import { AsyncLocalStorage, createHook, executionAsyncResource } from "node:async_hooks";
 import { ChildProcess } from "node:child_process";

@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
+import { channel } from "node:diagnostics_channel";
 import { type EventEmitter, once } from "node:events";
 import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
@@ -13,6 +14,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate as later } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 import { type Client, HEADER, middleware, Session, sessionFetch } from "../src/index.js";
+import { nameOf, SENDER_HEADER } from "../src/outgoing.js";
 import { seal, unseal } from "../src/token.js";
 import { inSession, serve } from "./serve.js";
 
@@ -448,7 +450,8 @@ for (const client of ["fetch", "node:http"]) {
       if (request.url === "/late") await write("w1");
       response.end("k");
     }));
-    const proxy = await serve(t, ({ url, headers }, response) => forward(upstream + url, { headers }, (reply) => {
+    // The sender's name would mean nothing to a proxy in another process.
+    const proxy = await serve(t, ({ url, headers }, response) => forward(upstream + url, { headers: { ...headers, [SENDER_HEADER]: "unknown" } }, (reply) => {
       text(reply).then((body) => response.writeHead(200, reply.headers).end(body), () => response.destroy());
     }).end());
     const layer = middleware({ isEntryPoint: () => true });
@@ -644,4 +647,52 @@ test("a job from a queue in the process is not answered with another's past", { 
   }));
   const [got] = await Promise.all([fetch(url, { headers: { [HEADER]: tokenOf("own") } }).then((response) => response.text()), callers.proxy!(`${url}/first`)]);
   assert.equal(got, "own");
+});
+
+for (const begun of [true, false]) {
+  const todo = !begun && "it looks like a pool's callback";
+  test(`a request's dialogue with its own worker may answer another's ${begun ? "event stream" : "long poll"}`, { todo }, async (t) => {
+    const [layer, watching] = [middleware({ isEntryPoint: () => true }), signal()];
+    let watcher: ServerResponse;
+    const url = await serve(t, (request, response) => layer(request, response, () => {
+      if (request.url === "/watch") {
+        if (begun) response.setHeader("content-type", "text/event-stream").flushHeaders();
+        return (watcher = response), watching.resolve();
+      }
+      const [{ ask, answers, event }, outcomes] = [channels["worker thread"]!(t, 0), [] as unknown[]];
+      answers.on(event, async () => {
+        outcomes.push(await outcomeOfWrite());
+        if (outcomes.length === 2) watcher.end("news");
+        if (outcomes.length < 3) ask();
+        else response.end(outcomes.join(" "));
+      });
+      ask();
+    }));
+    const watched = fetch(`${url}/watch`).then((response) => response.text()).catch(() => "failed");
+    await watching.promise;
+    assert.deepEqual([await (await fetch(url)).text(), await watched], ["ok ok ok", "news"]);
+  });
+}
+
+test("a proxy on node:http2 does not vouch for a response whose trailer it would miss", async (t) => {
+  const get = await serveHttp2(t, carry(async (request, response) => {
+    response.write("o");
+    if (request.url === "/late") await write("w1");
+    response.end("k");
+  }));
+  const url = await serve(t, carry(({ url, headers: { te } }, response) => {
+    text(get(url!, te ? { te: String(te) } : {})).then((body) => response.end(body), () => response.end("failed"));
+  }));
+  for (const [path, want] of [["/late", "failed"], ["/sound", "ok"]]) {
+    assert.equal(await new Session().run(async () => (await call(url + path)).text()), want);
+  }
+});
+
+// The fetch of Node.js 20 has no HTTP/2, so this publishes what later ones do.
+inSession("tokens are taken from undici's headers and trailers of HTTP/2", async () => {
+  const request = { origin: "https://callee.test", headers: [HEADER, "new", SENDER_HEADER, nameOf(Session.current())], addHeader() {} };
+  channel("undici:request:create").publish({ request });
+  channel("undici:request:headers").publish({ request, response: { headers: { [HEADER]: [tokenOf("w1"), tokenOf("w2")] } } });
+  channel("undici:request:trailers").publish({ request, trailers: { [HEADER]: tokenOf("w3") } });
+  assert.equal(seen(), "w1 w2 w3");
 });

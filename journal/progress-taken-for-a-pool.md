@@ -1,0 +1,15 @@
+# News of a job's progress was taken for a pool's callback
+
+**Found by** an independent test of the clients, by a model. No release had it.
+
+**How it showed.** A Node.js request had a dialogue with its own worker, and wrote its progress to the cache and to other requests' event streams. Those were broken off, and its next call got `NOSESSION`: 5 of 5.
+
+**The cause.** Any write to another's response [counted as proof of a pool](a-requests-own-callbacks.md#workers-and-queues).
+
+**The fix.** Only beginning that response counts.
+
+**What stays.** Such a callback that answers another's long poll still fails, since a pool's does just the same, and would have read with the wrong past. Promises or `AsyncResource.bind` avoid it.
+
+**Test.** "A request's dialogue with its own worker may answer another's event stream". The one for a long poll is expected to fail.
+
+**Cost.** A pool's callback from its queue is not caught if its own response has begun.
