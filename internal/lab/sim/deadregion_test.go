@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
@@ -37,4 +38,85 @@ func TestAScopesDeadRegionStallsNoOther(t *testing.T) {
 		mend()
 		w.runFor(second)
 	})
+}
+
+// The outsider has more of the dead region's time than the scope, and must never show it.
+func TestAnOutsidersFaultCostsAScopeWithADeadRegionNothing(t *testing.T) {
+	faults := map[string]func(w *world, m *machine) (mend func()){
+		"a node cut off":     func(w *world, m *machine) func() { return w.cutBetween([]*machine{m}, w.machines) },
+		"a node's far links": func(w *world, m *machine) func() { return w.cutBetween([]*machine{m}, w.regions[1]) },
+		"the region's links": func(w *world, _ *machine) func() { return w.isolateRegion(0) },
+		"a restart behind a cut": func(w *world, m *machine) func() {
+			m.stop(ms)
+			w.after(50*ms, m.start)
+			return w.isolateRegion(0)
+		},
+	}
+	for name, fault := range faults {
+		for _, parted := range []stamp.Time{0, second} {
+			t.Run(fmt.Sprint(name, ", parted for ", parted.Duration()), func(t *testing.T) {
+				direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+					resident, wrote := w.scopeBeyondOutsider()
+					if parted != 0 {
+						w.cutBetween(w.regions[2], w.regions[1])
+						w.runFor(parted)
+					}
+					w.dieWritingTheScope()
+					w.runFor(second)
+					mend := fault(w, pick(w.dice, w.regions[0]...))
+					w.runFor(second)
+					mend()
+					w.expectScopeWhole(resident, wrote)
+				})
+			})
+		}
+	}
+}
+
+// Its region's other nodes hear the scope all the while.
+func TestANodeThatDoesNotHearAScopeCostsItNothing(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		resident, wrote := w.scopeBeyondOutsider()
+		mend := w.cutBetween([]*machine{pick(w.dice, w.regions[0]...)}, w.regions[1])
+		w.runFor(second)
+		w.dieWritingTheScope()
+		w.runFor(100 * ms)
+		mend()
+		w.expectScopeWhole(resident, wrote)
+	})
+}
+
+// It has forgotten how far its floor was, and nobody can tell it.
+func TestAnOutsiderThatRestartsAloneServesItsSessions(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		home := w.regions[0]
+		w.scopeBeyondOutsider()
+		local := w.get(home[0], 1, newSession()).session
+		defer w.isolateRegion(0)()
+		stopAll(home)
+		startAll(home)
+		w.runFor(5 * second)
+		w.set(home[1], 2, local)
+		w.runFor(100 * ms)
+		w.shows(w.get(home[2], 2, newSession()), w.lastWrite())
+	})
+}
+
+func (w *world) dieWritingTheScope() {
+	for i := range 20 {
+		w.submitSet(w.regions[2][0], [][]byte{fmt.Appendf(nil, "%sfiller%d", w.keys[0].prefix(), i)})
+		w.runFor(5 * ms)
+	}
+	w.severLastRegion()
+}
+
+// expectScopeWhole checks that the second region shows the outsider's writes, and loses nothing with the third.
+func (w *world) expectScopeWhole(resident session, wrote []int) {
+	outsider := w.regions[0][0]
+	w.runFor(second)
+	w.set(outsider, 3, w.get(outsider, 1, newSession()).session)
+	wrote[3] = w.lastWrite()
+	w.runFor(200 * ms)
+	w.shows(w.get(w.regions[1][0], 3, newSession()), wrote[3])
+	w.keepsItsOwn(resident, wrote)
 }

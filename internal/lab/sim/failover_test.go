@@ -18,11 +18,16 @@ func (w *world) dieWhileWritten() (last []session) {
 		w.submitSet(dying[0], [][]byte{fmt.Appendf(nil, "%sfiller%d", w.keys[0].prefix(), i)})
 		last = append(last, w.set(dying[0], 1, newSession()))
 	}
-	for _, p := range pipesBetween(dying, w.machines[:6]) {
+	w.severLastRegion()
+	return last
+}
+
+// severLastRegion cuts the third region off, and loses what it has under way.
+func (w *world) severLastRegion() {
+	for _, p := range pipesBetween(w.regions[2], w.machines[:6]) {
 		p.cut()
 		p.sever(ms)
 	}
-	return last
 }
 
 func TestAWriteAfterAFailoverIsRefusedOrShownAndKept(t *testing.T) {

@@ -29,6 +29,10 @@ func (w *world) loseRegion() {
 	last := len(w.regions) - 1
 	w.lostRegion = 1 << last
 	span := w.faultSpan()
+	if w.diesAlone() && len(w.regions) == maxRegions && w.percent(70) {
+		w.loseUnevenly()
+		return
+	}
 	if w.percent(50) {
 		// It serves on unheard, so that sessions bring its last writes' times along.
 		others := w.machines[:w.regions[last][0].index]
@@ -38,6 +42,21 @@ func (w *world) loseRegion() {
 	}
 	w.stopLastRegion()
 	w.undoAfter(span, w.retire)
+}
+
+// loseUnevenly has one survivor hear the last region for longer than the other, and then lose
+// touch with that one too, in whole or in part.
+func (w *world) loseUnevenly() {
+	r, lost := w.IntN(2), w.regions[2]
+	longer, other := w.regions[r], w.regions[1-r]
+	w.cutPipes(stamp.Never/2, pipesBetween(lost, other)...)
+	w.undoAfter(w.between(0, 300*ms), func() {
+		if !w.healed {
+			w.stopLastRegion()
+			w.separate("survivors cut", pick(w.dice, longer, longer[:1]), other, w.length)
+		}
+	})
+	w.undoAfter(w.length, w.retire)
 }
 
 // retire takes the last region out of the map.
@@ -78,6 +97,9 @@ func (w *world) awaitSeal() bool {
 	w.expectSealed(survivors, func(m *machine) bool { return m.awaitsSeal() && !m.awaitsRoom() })
 	w.sealAwaitsRoom = slices.ContainsFunc(survivors, (*machine).awaitsSeal)
 	w.runFor(second) // clients' retries may yet choose a node of the retired region
+	if w.diesAlone() {
+		w.expectNothingGivenUp(survivors)
+	}
 	w.sealedAt = max(len(w.writes), 1)
 	for _, wr := range w.writes {
 		if w.mayBeCutShort(wr.visited) && !w.outlives(wr) || w.mayLoseScope(wr.Key) {
@@ -101,13 +123,24 @@ func (w *world) outlives(wr *write) bool {
 	return w.tuning.CutGrace == 0 && slices.ContainsFunc(w.acked[:len(w.regions)-1], func(acked oracle.Set) bool { return acked.Has(wr.number) })
 }
 
-// diesAlone reports whether the loss of a region is the run's only fault, but for cuts of its own links.
+// diesAlone reports whether the loss of a region is the run's only fault, but for cuts of its own links,
+// and of the survivors' once it is lost.
 func (p *plan) diesAlone() bool { return p.gone && p.clients%4 == 3 }
 
 // cutFromLastRegion parts a machine's region from the one that is to be lost.
 func (w *world) cutFromLastRegion(m *machine) {
 	if last := len(w.regions) - 1; m.region != last && m.region%2 == w.shards%2 {
 		w.separate("regions cut", w.regions[m.region], w.regions[last], w.faultSpan())
+	}
+}
+
+func (w *world) expectNothingGivenUp(survivors []*machine) {
+	for _, m := range survivors {
+		for _, s := range m.node.Status().Replicas {
+			if len(s.Losses) > 0 {
+				w.failf("needless loss: %v has given up values of shard %d", m, s.Shard)
+			}
+		}
 	}
 }
 

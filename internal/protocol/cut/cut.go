@@ -31,6 +31,8 @@ type Aggregator struct {
 	// overflowsTill is the value of listened up to which some node counts as overflowing.
 	overflowsTill stamp.Time
 	abroad        [stamp.MaxRegions]abroad
+	// risen is what TakeRisen will return.
+	risen uint8
 }
 
 // shard is what was last reported of one group.

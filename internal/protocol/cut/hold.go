@@ -2,39 +2,82 @@ package cut
 
 import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
-// maxSilence is how long another region's cut may stand still, for all regions, before it counts as out.
+// maxSilence is how long one region's writes may go on coming while another's cut stands still
+// altogether, before that one counts as out.
 const maxSilence = 400 * stamp.Millisecond
 
-// abroad is another region's own cut. It last rose when Aggregator.listened was roseAt.
+// abroad is what an aggregator knows of another region.
 type abroad struct {
-	cut    stamp.Vector
-	roseAt stamp.Time
+	// cut is that region's own. When it last rose, each region's flow had run for roseAt.
+	cut, roseAt stamp.Vector
+	flow        flow
+}
+
+// flow is a clock that runs only while a region's writes come in. Silence is measured by it,
+// since an aggregator that hears nobody may be the one that is cut off. It follows that the floor
+// for a dead region stays where it is, whatever else fails.
+type flow struct {
+	ran stamp.Time
+	// reach is the region's entry of our cut, which last rose when Aggregator.listened was roseAt.
+	reach, roseAt stamp.Time
+}
+
+// run takes the region's entries of the cut and the hold. With no hold at all, as after a restart
+// of every node, the clock runs in any case: sessions here could otherwise never write again.
+func (f *flow) run(cut, hold, listened stamp.Time) {
+	if cut > f.reach || cut != 0 && hold == 0 {
+		f.ran += min(listened-f.roseAt, maxStep)
+		f.reach, f.roseAt = cut, listened
+	}
 }
 
 // HearAbroad takes the cut of another region.
 func (a *Aggregator) HearAbroad(r stamp.Region, cut *stamp.Vector) {
 	if known := &a.abroad[r]; !known.cut.Covers(cut) {
 		known.cut.Merge(cut)
-		known.roseAt = a.listened
+		a.risen |= 1 << r
+		a.HearOf(1 << r)
 	}
 }
 
-// Hold returns how far the floor may follow the cut, in a region outside some sets. For each
-// region of a set, that is as far as another of them has come. Like the cut, it never stops
-// inside a gap.
+// TakeRisen returns a bit for each region whose cut HearAbroad has seen rise since the last call.
+func (a *Aggregator) TakeRisen() (regions uint8) {
+	regions, a.risen = a.risen, 0
+	return regions
+}
+
+// HearOf takes word that some regions' cuts have risen. They are not out while any aggregator hears them.
+func (a *Aggregator) HearOf(regions uint8) {
+	for q := range a.abroad {
+		if regions&(1<<q) == 0 {
+			continue
+		}
+		for r := range a.abroad {
+			a.abroad[q].roseAt[r] = a.abroad[r].flow.ran
+		}
+	}
+}
+
+// Hold returns how far the floor may follow the cut, in a region outside some sets, given that
+// cut and the hold so far. For each region of a set, it is as far as another of them has come.
+// Like the cut, it never stops inside a gap.
 //
 // They are waited for however far behind they are, but not if all are out: this region would
-// then stall with them. Nor are they while a node here has no room for more writes that wait.
-// A retired region's final time rests on the floor, so that waits in any case.
-func (a *Aggregator) Hold(cut *stamp.Vector, outside []topology.RegionSet, live, retired uint8) stamp.Vector {
-	hold, overflowing := *cut, a.listened < a.overflowsTill
-	for _, set := range outside {
-		for r := range stamp.Region(stamp.MaxRegions) {
+// then stall with them. Nor are they if the wait is long, and a node here has no room for more
+// writes that wait. A retired region's final time rests on the floor, so that waits in any case.
+func (a *Aggregator) Hold(ours *wire.Cut, outside []topology.RegionSet, live, retired uint8) stamp.Vector {
+	hold := ours.Cut
+	for r := range stamp.Region(stamp.MaxRegions) {
+		a.abroad[r].flow.run(ours.Cut[r], ours.Hold[r], a.listened)
+		for _, set := range outside {
 			others := uint8(set) & live &^ (1 << r)
-			if held, out := a.heldBy(others, r); set.Has(r) && others != 0 && (!out && !overflowing || retired&(1<<r) != 0) {
+			held, out := a.heldBy(others, r)
+			overflows := a.listened < a.overflowsTill && ours.Cut[r] > max(held, ours.Hold[r])+maxSilence
+			if set.Has(r) && others != 0 && (!out && !overflows || retired&(1<<r) != 0) {
 				hold[r] = min(hold[r], max(held, a.stepped[r]))
 			}
 		}
@@ -47,7 +90,7 @@ func (a *Aggregator) heldBy(regions uint8, r stamp.Region) (held stamp.Time, all
 	allOut = true
 	for q := range a.abroad {
 		if known := &a.abroad[q]; regions&(1<<q) != 0 {
-			held, allOut = max(held, known.cut[r]), allOut && a.listened-known.roseAt > maxSilence
+			held, allOut = max(held, known.cut[r]), allOut && a.abroad[r].flow.ran-known.roseAt[r] > maxSilence
 		}
 	}
 	return held, allOut

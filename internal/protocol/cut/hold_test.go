@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -13,23 +14,30 @@ func TestTheFloorWaitsForAScopeThatIsBehind(t *testing.T) {
 	const parted, end = stamp.Second, 5 * stamp.Second
 	for name, c := range map[string]struct {
 		out, overflowing bool
-		retired          uint8
-		want             stamp.Time
+		retired, heardOf uint8
+		died, want       stamp.Time
 	}{
 		"however far":                {want: parted},
 		"unless it is out":           {out: true, want: end},
 		"or there is no room":        {overflowing: true, want: end},
 		"but always after an ending": {out: true, overflowing: true, retired: 1 << 2, want: parted},
+		"while others hear it":       {out: true, heardOf: 1 << 1, want: parted},
+		"if both are silent":         {out: true, died: parted + maxSilence/2, want: parted},
+		"and if little waits for it": {overflowing: true, died: parted + maxSilence/2, want: parted},
 	} {
-		a := NewAggregator(1)
+		a, ours := NewAggregator(1), wire.Cut{}
 		for now := parted; now <= end; now += 10 * stamp.Millisecond {
-			a.Add(&wire.Reach{Overflowing: c.overflowing}, now)
+			a.Add(&wire.Reach{Overflowing: c.overflowing && now == end}, now)
 			if !c.out || now == parted {
 				a.HearAbroad(1, &stamp.Vector{0: now, 2: parted})
 			}
+			a.HearOf(c.heardOf)
+			ours.Cut = stamp.Vector{1: now, 2: min(now, cmp.Or(c.died, end))}
+			hold := a.Hold(&ours, []topology.RegionSet{1<<1 | 1<<2}, 1<<0|1<<1|1<<2&^c.retired, c.retired)
+			ours.Hold.Merge(&hold)
 		}
-		if hold := a.Hold(&stamp.Vector{1: end, 2: end}, []topology.RegionSet{1<<1 | 1<<2}, 1<<0|1<<1|1<<2&^c.retired, c.retired); hold[2] != c.want {
-			t.Errorf("%s: the floor may go to %d, not %d", name, hold[2], c.want)
+		if ours.Hold[2] != c.want {
+			t.Errorf("%s: the floor may go to %d, not %d", name, ours.Hold[2], c.want)
 		}
 	}
 }

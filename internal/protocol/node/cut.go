@@ -44,6 +44,9 @@ func (n *regionalCut) reportReach() {
 		return
 	}
 	n.cutMessage = n.describeCut()
+	if n.aggregator != nil {
+		n.cutMessage.Risen = n.aggregator.TakeRisen()
+	}
 	for _, p := range n.partners {
 		n.send(p, 0, &n.cutMessage)
 	}

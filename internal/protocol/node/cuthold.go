@@ -29,6 +29,9 @@ func (n *regionalCut) chooseHolds() {
 			n.outside, n.env.Hold.Regions = append(n.outside, set), n.env.Hold.Regions|uint8(set)
 		}
 	}
+	if len(n.outside) == 0 { // or a later scope would find the floor where this one left it
+		n.env.Hold.At = stamp.Vector{}
+	}
 }
 
 // raiseHold follows the aggregator's cut as far as the scopes' regions have each other's writes.
@@ -40,8 +43,20 @@ func (n *regionalCut) raiseHold() {
 	for r := range n.env.Map.LiveIn(topology.Everywhere) {
 		live |= 1 << r
 	}
-	hold := n.aggregator.Hold(&n.env.Cut, n.outside, live, n.env.Retired)
+	ours := n.describeCut()
+	hold := n.aggregator.Hold(&ours, n.outside, live, n.env.Retired)
 	n.env.Hold.At.Merge(&hold)
+}
+
+// hearHold takes the hold of another node of this region.
+func (n *regionalCut) hearHold(m *wire.Cut) {
+	if len(n.outside) == 0 {
+		return
+	}
+	n.env.Hold.At.Merge(&m.Hold)
+	if n.aggregator != nil {
+		n.aggregator.HearOf(m.Risen)
+	}
 }
 
 func (n *regionalCut) hearAbroad(r stamp.Region, cut *stamp.Vector) {

@@ -49,7 +49,7 @@ func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
 		n.sendCut(from, false)
 	}
 	n.env.Cut.Merge(&m.Cut)
-	n.env.Hold.At.Merge(&m.Hold)
+	n.hearHold(m)
 }
 
 // beginHeld tries again to begin the Ops that have not.
