@@ -335,6 +335,8 @@ Each entry records one decision, with the problem, the options with their number
 | [a-merge-in-the-go-client](a-merge-in-the-go-client.md) | a merge that hid a lost history | fixed |
 | [an-early-save-undid-a-logout](an-early-save-undid-a-logout.md) | express-session's data, saved out of turn | fixed |
 | [a-decoder-stops-before-the-trailer](a-decoder-stops-before-the-trailer.md) | a caller that never reads a body's end | fixed in part |
+| [nodejs-callers-over-http2](nodejs-callers-over-http2.md) | a crash, and a dropped trailer | fixed |
+| [progress-taken-for-a-pool](progress-taken-for-a-pool.md) | a job that wrote to others' streams | fixed, but for long polls |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |
