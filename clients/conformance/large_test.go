@@ -40,14 +40,30 @@ func slowLink(s *stage) {
 	}
 }
 
-func largeWritesLeave(s *stage) {
+// silencedByAWrite returns the address of a server that answers nothing from its first write on.
+func (s *stage) silencedByAWrite() []string {
 	var silent atomic.Bool
-	first := s.relayWith(s.east[0], func(words []string) bool {
+	return s.relayWith(s.east[0], func(words []string) bool {
 		if silent.Load() || words[0] == "WP.SET" {
 			silent.Store(true)
 			<-s.Context().Done()
 		}
 		return true
 	})
-	s.want("ok", append(first, s.relayTo(s.east[0], passOn)...), s.spreadLarge(16))
+}
+
+func largeWritesLeave(s *stage) {
+	s.want("ok", append(s.silencedByAWrite(), s.relayTo(s.east[0], passOn)...), s.spreadLarge(16))
+}
+
+// The second server is taken for silent too, now and then, but answers.
+func largeWritesLeaveForABusyServer(s *stage) {
+	var writes atomic.Int32
+	busy := s.relayWith(s.east[0], func(words []string) bool {
+		if words[0] == "WP.SET" && writes.Add(1)%4 == 1 {
+			time.Sleep(150 * time.Millisecond)
+		}
+		return true
+	})
+	s.want("ok", append(s.silencedByAWrite(), busy...), s.spreadLarge(16))
 }

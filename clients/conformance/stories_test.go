@@ -90,6 +90,7 @@ var stories = []struct {
 	{"a silent connection is left", silentConnection},
 	{"copies of large writes do not choke a slow link", slowLink},
 	{"large writes leave a silent server", largeWritesLeave},
+	{"large writes leave a silent server for a busy one", largeWritesLeaveForABusyServer},
 	{"a slow server is left, and taken back", slowServer},
 	{"a call on its way gets its answer", lateAnswer},
 	{"a server with no room for a connection is left", fullServer},

@@ -89,7 +89,8 @@ export class Route {
       if (server.health.due > now) return Infinity;
       const abroad = this.#abroad.includes(server);
       const turns = (abroad ? this.#tried : this.#refusers).filter((other) => other === server).length;
-      return 4 * turns + 2 * Number(abroad !== leaving) + Number(server.health.resting(now)); // each outweighs the rest
+      const stillDown = server.health.failure !== undefined && this.#tried.includes(server);
+      return 8 * turns + 4 * Number(abroad !== leaving) + 2 * Number(stillDown) + Number(server.health.resting(now)); // each outweighs the rest
     });
     if (!best || this.#tried.length > 0 || !best.health.lags.inDoubt(now)) return best;
     const witness = this.#witnessFor(best, now);

@@ -97,10 +97,11 @@ class Route:
             return self._start
         leaving = len(self._refusers) >= _REFUSALS_AT_HOME or len(self._tried) >= _ATTEMPTS_AT_HOME
 
-        def rank(server: Server) -> tuple[int, bool, bool]:
+        def rank(server: Server) -> tuple[int, bool, bool, bool]:
             abroad = server in self._abroad
             turns = (self._tried if abroad else self._refusers).count(server)
-            return turns, abroad != leaving, server.health.resting(now)
+            still_down = server.health.failure is not None and server in self._tried
+            return turns, abroad != leaving, still_down, server.health.resting(now)
 
         best = min((server for server in self._choices if server.health.due <= now), key=rank, default=None)
         if best and not self._tried and best.health.lags.in_doubt(now):
