@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -62,6 +64,47 @@ func TestANodeThatEvictsKeepsWithinItsDisk(t *testing.T) {
 		// The state is in the scratch file, and twice in the journal as a checkpoint ends.
 		if disk := 3 * m.node.CheckpointBytes(); disk > bound {
 			w.failf("%v may take %d MiB of disk", m, disk>>20)
+		}
+	})
+}
+
+// The replica that was under way starts again, behind what it had written.
+func TestCrashesDuringACheckpointAddNothingToTheDisk(t *testing.T) {
+	expectToPassBound(t, "has grown", []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.runFor(second)
+		_, _ = w.setMany(m, 1000, 500, 0, 10)
+		w.runFor(second)
+		size := func() int { return len(slices.Concat(m.disk.batches...)) }
+		state, before := int(m.node.CheckpointBytes()), size()
+		m.checkpoint()
+		for range 4 {
+			m.enter()
+			m.node.ContinueCheckpoint(state / 2)
+			m.writeJournal()
+			m.leave()
+			m.stop(ms)
+			m.start()
+		}
+		if grown := size() - before; grown > state {
+			w.failf("the journal has grown by %d bytes, for a state of %d", grown, state)
+		}
+	})
+}
+
+// Their tombstones are charged as if as many came in every minute.
+func TestANodeWhoseLongKeysHaveAllEndedTakesWrites(t *testing.T) {
+	const limit = 128 << 20
+	expectToPassBound(t, "an empty cache gave OOM", []int{3}, func(p *plan) { slowHeartbeat(p); p.memory = limit }, func(w *world) {
+		m := w.machines[0]
+		if _, err := w.setMany(m, limit*77/100/keyspace.MaxKeyBytes, keyspace.MaxKeyBytes, 20*second, 5); err != nil {
+			w.failf("the keys did not fit: %v", err)
+		}
+		w.runFor(20 * second)
+		for end := w.now + 60*second; w.now < end; w.runFor(second) {
+			if err := w.do(m, "fare", node.Op{Kind: node.Set}).Err; err != nil {
+				w.failf("an empty cache gave %v", err)
+			}
 		}
 	})
 }
