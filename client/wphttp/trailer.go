@@ -1,6 +1,7 @@
 package wphttp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -35,10 +36,12 @@ type trailedBody struct {
 	session  *client.Session
 	host     string
 	promised bool
+	length   int64 // negative if it is unknown
 
-	reading sync.Mutex
-	over    bool // a read has failed or met the end
-	drained bool // by Close, so the end is no longer that of a whole body
+	reading   sync.Mutex
+	bytesRead int64
+	over      bool // a read has failed or met the end
+	drained   bool // by Close, so the end is no longer that of a whole body
 }
 
 // How long Close waits for a promised trailer, and how much of the body may come before that.
@@ -72,7 +75,19 @@ func (b *trailedBody) Read(p []byte) (int, error) {
 	if b.drained {
 		return 0, http.ErrBodyReadAfterClose
 	}
-	return b.read(p)
+	n, err := b.read(p)
+	b.bytesRead += int64(n)
+	if !b.promised || n == 0 || b.bytesRead != b.length {
+		return n, err
+	}
+	// Whoever knows the length takes the last byte for the end, so that waits for the trailer.
+	for more := 0; err == nil && more == 0; {
+		more, err = b.read(make([]byte, 1))
+	}
+	if !errors.Is(err, io.EOF) {
+		return n - 1, cmp.Or(err, http.ErrContentLength)
+	}
+	return n, err
 }
 
 func (b *trailedBody) read(p []byte) (int, error) {

@@ -1,0 +1,42 @@
+package wphttp_test
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
+	"github.com/waypoint-cache/waypoint/client/wphttp"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+)
+
+// A proxy that flushes ends its own response with that byte.
+func TestLastByteOfAKnownLengthBringsTheTokenInHTTP2(t *testing.T) {
+	server := httptest.NewUnstartedServer(carry(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "2")
+		_, _ = io.WriteString(w, "o")
+		if r.URL.Path == "/streams" {
+			_ = http.NewResponseController(w).Flush()
+		}
+		sessiontest.Write(r.Context(), t, 1)
+		_, _ = io.WriteString(w, "k")
+		if r.URL.Path == "/works-on" {
+			_ = http.NewResponseController(w).Flush()
+			<-r.Context().Done()
+		}
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	for _, path := range []string{"/streams", "/works-on"} {
+		ctx := sessiontest.Begin(t)
+		request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL+path, nil))
+		response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
+		testutil.NoError(t, err)
+		_, err = io.ReadFull(response.Body, make([]byte, 2))
+		sessiontest.Want(ctx, t, 0, 1)
+		_ = response.Body.Close()
+		testutil.NoError(t, err)
+	}
+}
