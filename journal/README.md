@@ -337,6 +337,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-decoder-stops-before-the-trailer](a-decoder-stops-before-the-trailer.md) | a caller that never reads a body's end | fixed in part |
 | [nodejs-callers-over-http2](nodejs-callers-over-http2.md) | a crash, and a dropped trailer | fixed |
 | [progress-taken-for-a-pool](progress-taken-for-a-pool.md) | a job that wrote to others' streams | fixed, but for long polls |
+| [a-proxy-ended-before-the-trailer](a-proxy-ended-before-the-trailer.md) | a flush after a body's last byte | fixed |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |

@@ -11,3 +11,5 @@ A session's write now waits until its cluster's clock has passed the session's l
 The token does not carry the stamp. So a write by a fork of the session, or by another service, can still lose within the clocks' difference.
 
 `TestWriteIsDatedAfterAMessageStampedByAnotherClustersClock` shows it, as do tests of "a write beats the message before it" in Node.js and Python. With one cluster and a client that has made a call, nothing waits.
+
+A later independent test, by a model, showed the cost. If the process has a client of a cluster whose clocks lead by more than a call's timeout, the write fails, even in a session that never used that cluster. That stays, since the wait replaces a lost write, and a Python test shows it as an expected failure. To stamp by the clock of the session's own last call would spare most such sessions, and was not tried.

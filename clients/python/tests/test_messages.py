@@ -73,3 +73,13 @@ def test_late_message_loses_in_the_fake_to_later_writes_and_steps(fake: Fake, mo
     assert fake.client.get("hold") == b"held"
     fake.settle()
     assert fake.client.mget(["hold", "steps"]) == [b"cancelled", b"1"]
+
+
+@pytest.mark.xfail(reason="the stamp is by the clock that the process heard last, and the write waits that out")
+def test_write_after_a_message_is_not_held_up_by_a_cluster_that_its_session_never_used(cluster: Cluster) -> None:
+    with Client(cluster.addrs, timeout=0.5) as client:
+        client.set("message:fare", "399")
+        Clock().follow(time.time() + 1.5, time.monotonic())
+        message_headers()
+        Clock.latest = None
+        client.set("message:fare", "455")
