@@ -21,10 +21,21 @@ func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
 	}
 }
 
+// refuses reports whether any of a token's own times for region r is refused.
+func (g *tokenGate) refuses(req *wire.Request, r stamp.Region) bool {
+	times := g.refused[r]
+	for i := range req.Dropped {
+		if times.Has(req.Dropped[i][r]) {
+			return true
+		}
+	}
+	return times.Has(tokenTime(req, r)) || times.Has(req.Before[r])
+}
+
 // doubted reports whether the token may be of a history that the replica lacks.
 func (s *Replica) doubted(req *wire.Request) bool {
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
-		if s.refused[r].Has(tokenTime(req, r)) || s.refused[r].Has(req.Before[r]) || s.doubtsView(req, r) {
+		if s.refuses(req, r) || s.doubtsView(req, r) {
 			return true
 		}
 	}
@@ -39,7 +50,7 @@ func (s *Replica) doubtedForGood(req *wire.Request) bool {
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
 		times := s.refused[r]
 		current := r == s.home || s.env.Mono-s.origins[r].farAt < silence
-		if current && (times.Has(tokenTime(req, r)) || times.Has(req.Before[r])) && s.env.AllHaveSpoken(times[len(times)-1].To) {
+		if current && s.refuses(req, r) && s.env.AllHaveSpoken(times[len(times)-1].To) {
 			return true
 		}
 	}
