@@ -39,7 +39,7 @@ func Remembered(now Clock) func(began time.Time) error {
 		case began.IsZero():
 			return fmt.Errorf("the export does not say when it began, and %w", ErrForgotten)
 		case began.Before(since) || began.After(now().Add(importAge)):
-			return fmt.Errorf("the export began at %s, which is not within the last %v, and %w", began.UTC().Format(time.RFC3339), importAge, ErrForgotten)
+			return fmt.Errorf("the export began, or its region last heard from another, at %s, which is not within the last %v, and %w", began.UTC().Format(time.RFC3339), importAge, ErrForgotten)
 		}
 		return nil
 	}

@@ -54,3 +54,50 @@ func TestATrustedClockSettlesWhatTwoDisagreeOn(t *testing.T) {
 		w.expectTime(0)
 	})
 }
+
+// expectTimeAt is expectTime(0) for one machine, before any leap to the wall clocks can have mended it.
+func (w *world) expectTimeAt(m *machine) {
+	if off := m.clock() - epoch - w.now; !m.node.Status().Ready || max(off, -off) > maxTTLShift {
+		w.failf("%v does not serve, or is off by %v", m, off.Duration())
+	}
+}
+
+func TestAClockThatARebootPutRightChangesNoOutage(t *testing.T) {
+	for _, before := range []stamp.Time{10 * second, -10 * second} {
+		t.Run(before.Duration().String(), func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				stepClocks(w.machines[:1], before)
+				w.rebootWithTwoBack(0)
+				w.expectTimeAt(w.machines[1])
+				startAll(w.machines[2:])
+			})
+		})
+	}
+}
+
+func TestATrustedClockGivesTheTimeBehindACut(t *testing.T) {
+	for name, c := range map[string]struct{ ownBefore, peerAfter stamp.Time }{
+		"a peer's is slow":      {peerAfter: -10 * second},
+		"a peer's is fast":      {peerAfter: hour},
+		"it has been put right": {ownBefore: 10 * second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, slowHeartbeat, func(w *world) {
+				west := w.regions[1]
+				stepClocks(west[:1], c.ownBefore)
+				w.runFor(2 * second)
+				defer w.isolateRegion(1)()
+				rebootAll(west)
+				stepClocks(west[:1], 0)
+				stepClocks(west[1:2], c.peerAfter)
+				w.runFor(20 * second)
+				west[0].trustsClock = true
+				startAll(west)
+				w.runFor(8 * second)
+				for _, m := range west {
+					w.expectTimeAt(m)
+				}
+			})
+		})
+	}
+}
