@@ -13,6 +13,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 	"github.com/waypoint-cache/waypoint/internal/transfer/jsonrows"
 )
@@ -85,7 +86,7 @@ func (c *exportCmd) export(ctx context.Context, output io.Writer) error {
 
 func exported(rows int) (int, string) { return rows, fmt.Sprintf("%d exported", rows) }
 
-// read tells begin the time, before it reads any row.
+// read tells begin how old the rows may be, before it reads any row.
 func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink transfer.Sink) error {
 	if c.From != "" {
 		if err := begin(time.Now()); err != nil {
@@ -112,7 +113,9 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	}
 	now, err := transfer.ClusterClock(ctx, opts)
 	if err == nil {
-		err = begin(now())
+		var own topology.Map
+		own.Regions[r] = m.Regions[r]
+		err = begin(exportDate(m, r, asker.Collect(ctx, &own).Reports, now()))
 	}
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -62,12 +63,15 @@ func (s *slowImport) awaitRenewals(more int) {
 	testutil.Eventually(s.t, "the import renews its lease", func() bool { return count() >= want })
 }
 
-// leap sets every wall clock so far ahead, and waits for cluster time to follow.
-func (s *slowImport) leap(ahead time.Duration) {
+// leap sets every wall clock so far ahead, and waits for cluster time to follow, in some regions or all.
+func (s *slowImport) leap(ahead time.Duration, regions ...string) {
 	for _, n := range s.cluster.File().Nodes {
 		s.cluster.Fault(fmt.Sprint("skew ", n.Name, " ", ahead))
 	}
 	for _, n := range s.cluster.File().Nodes {
+		if regions != nil && !slices.Contains(regions, n.Region) {
+			continue
+		}
 		c := s.dial(n.Name)
 		testutil.Eventually(s.t, n.Name+" follows its clock", func() bool {
 			seconds, _ := strconv.ParseInt(string(c.Do("TIME").Elems[0].Text), 10, 64)

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
@@ -58,6 +60,31 @@ func TestARestoreTakesAnOldExportAfterAFreshOne(t *testing.T) {
 		t.Fatalf("%v:\n%s", err, &s.output)
 	}
 	testutil.Eventually(t, "the old row is cached", func() bool { return string(c.Do("GET", "hold").Text) == "12A" })
+}
+
+func TestAnExportFromBehindALongCutCountsAsOld(t *testing.T) {
+	t.Parallel()
+	cluster, file := devtest.Start(t, devtest.Options{Regions: 3, NoDelay: true, NoRace: true}), filepath.Join(t.TempDir(), "backup")
+	s := &slowImport{t: t, cluster: cluster}
+	east, far := s.dial("us-east-1"), s.dial("eu-west-1")
+	testutil.Eventually(t, "the keys are set", func() bool { return far.Do("MSET", "hold", "12A", "fare", "399").Err() == nil })
+	eastShows := func(want string) {
+		testutil.Eventually(t, "us-east shows "+want, func() bool { return resptest.Text(east.Do("MGET", "hold", "fare")) == want })
+	}
+	eastShows("*[$12A $399]")
+	cluster.Fault("cut eu-west")
+	testutil.Eventually(t, "the hold is deleted", func() bool { return far.Do("DEL", "hold").Err() == nil })
+	s.leap(70*time.Second, "us-east", "us-west")
+	wantOutput(t, "2 exported", "export", "--dir", cluster.Dir(), "--region", "us-east", file)
+	cluster.Fault("heal")
+	eastShows("*[_ $399]")
+	testutil.Eventually(t, "the export is refused for its age", func() bool {
+		out, err := waypoint(t, "import", "--dir", cluster.Dir(), file)
+		if err == nil {
+			t.Fatalf("it was taken: %s", out)
+		}
+		return strings.Contains(out, "would come back, and so would groups")
+	})
 }
 
 func TestAnImportDoesNotBeginWhileARegionIsCutOff(t *testing.T) {
