@@ -205,6 +205,7 @@ Each entry records one decision, with the problem, the options with their number
 | [marks-from-many-regions](marks-from-many-regions.md) | dividing a key's room for marks | fixed |
 | [errors-around-a-leap](errors-around-a-leap.md) | final errors from a node whose time was behind | open |
 | [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
+| [a-clock-that-a-reboot-put-right](a-clock-that-a-reboot-put-right.md) | expired values after a reboot, for one wrong clock | fixed |
 
 ## Bugs in rows and transfers
 
@@ -230,6 +231,8 @@ Each entry records one decision, with the problem, the options with their number
 | [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
 | [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | open |
 | [an-old-export](an-old-export.md) | an import that undid forgotten deletes | open |
+| [an-import-that-met-its-own-rows](an-import-that-met-its-own-rows.md) | a restore of several files that stopped half way | fixed |
+| [an-export-from-behind-a-cut](an-export-from-behind-a-cut.md) | a fresh export with old rows | fixed |
 | [an-import-and-expiries-that-it-missed](an-import-and-expiries-that-it-missed.md) | TTLs that had ended, or were given behind a cut | fixed |
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
@@ -332,6 +335,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-volume-mounted-again](a-volume-mounted-again.md) | a journal that counted as whole without proof | fixed |
 | [a-snapshot-took-a-name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
 | [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed |
+| [a-joined-token-from-just-after-a-backup](a-joined-token-from-just-after-a-backup.md) | dropped times that no replica saw | fixed |
 | [a-merge-in-the-go-client](a-merge-in-the-go-client.md) | a merge that hid a lost history | fixed |
 | [an-early-save-undid-a-logout](an-early-save-undid-a-logout.md) | express-session's data, saved out of turn | fixed |
 | [a-decoder-stops-before-the-trailer](a-decoder-stops-before-the-trailer.md) | a caller that never reads a body's end | fixed in part |

@@ -17,6 +17,8 @@ Starting without `TE`, until a trailer has been seen to arrive, would spare that
 
 Go flushes before it relies on a trailer. As a proxy, it passes a promise on unkept if its handler relayed that and no trailer. It hides a browser's `TE` from the handler, since Firefox sends one and would miss nothing.
 
+A proxy that drops the promise too still loses the token silently. `TestProxyThatAsksForTrailersAndPassesOnlyTheTokenBack` is expected to fail.
+
 ## Tests and cost
 
 The story "a trailer that a proxy drops fails the call, and no later one that is sound", `TestProxyThatAsksForTrailersAndDropsThem` and `TestTrailerFollowsABodyThatCompressionHasMadeShort`.

@@ -10,7 +10,7 @@
 
 **Test.** `TestANodeThatHasYetToFollowALeapBlamesNoTicket`.
 
-**Taken back.** Tokens were treated so too. One node with a wrong wall clock then answered a far-future token with `TRYAGAIN` for good, and `TestWrongClocks` failed. So a good token still gets `BADTOKEN` there; the test above shows it, as an expected failure. Asking the peers for their time before answering would tell the two apart.
+**Taken back.** Tokens were treated so too. One node with a wrong wall clock then answered a far-future token with `TRYAGAIN` for good, and `TestWrongClocks` failed. So a good token still gets `BADTOKEN` there; `TestANodeThatHasYetToFollowALeapBlamesNoToken` shows it, as an expected failure. Asking the peers for their time before answering would tell the two apart.
 
 **Left.** A node whose wall clock took no part in the leap can still give the final errors until it hears.
 

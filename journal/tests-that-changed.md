@@ -37,3 +37,36 @@ The first draft of that last test sent 8 MB at once. Its entries were unsettled,
 `TestASealBehindTheHorizonHangsNoSnapshot` stops other clients, and in return tolerates no violation. The test of metrics uses a bare connection, since the client leaves a slow node, and asserts the same. The gate's limits are the old constants, written out. Stories with `overlookCuts` need a write that nodes now refuse, and keep their assertions.
 
 `scripts/test` runs the simulator under the race detector for 20 schedules only, since that makes it ten times as slow. Those are now the whole check that local reads change nothing.
+
+## A second reading
+
+Another such model read the edits between 0c841c94 and 6d50a7ee, and `leaptoken_test.go`. No fault test's limits, timing or seed had changed.
+
+| looser than it needed to be | now |
+| --- | --- |
+| The test of a leap took `BADTOKEN` for a good token. | The strict check is back, as an expected failure. [A fix](errors-around-a-leap.md) needs a round to the peers. |
+| The expected failure of a proxy that drops trailers was removed as fixed, but its proxy had been changed to pass every header back. | The old proxy still loses the token, and is an expected failure again. |
+| Damaged exports were tried only with `--undo-deletes`. | They are tried without it too. |
+| The oracle, [which now judges `STALE` by the journals](rows-that-are-gone.md), let a bulk fill's own entry excuse it. After a loss, any fill excused a message's. | The older conditions must hold as well. |
+| A write that follows a change of region waits for the floor, and four stories' limits grew by more than that takes. | See below. |
+
+| story | at first | widened to | now |
+| --- | --- | --- | --- |
+| `TestAWriteIsNotTakenAcrossACut` | 29 ms | 72 | 34 |
+| `TestHonestWritesAreNotHeld`, its first write | 5 ms | 72 | 34 |
+| `TestAPlainReadShowsAVisitorsWriteOnceItsPastHasArrived` | 44 ms | 92 | 68 |
+| `TestAPlainReadShowsAWriteWhosePastOneReplicaHas` | 100 ms | 200 | 134 |
+
+Each first limit now fails in some timing, and each present one passes in 30.
+
+| changed with the behaviour | verdict |
+| --- | --- |
+| `TestWhatDependsOnAGoneRegionIsNeverShown` requires a refusal, where it required `OK`. | The freeing of such a write is now checked only in the simulator, with `overlookCuts`. |
+| Schedules with a parted scope excuse refusals of visitors' writes. | A real cost, and a known issue. They excuse fewer plain reads and fewer losses. |
+| `TestAScopeThatMissedAGoneRegionsWriteShowsNoOlderValue` has one more cut. | Without it the scope keeps its values, which a new story requires. |
+| The tests of the poll for plain reads are gone. | So is the poll. |
+| A transaction whose TTLs do not fit gets `ERR`. | Every key's deadline is checked, where two were. |
+| `TestChangesReachOpenConnections` and `TestPeersCheckKeysButNotClocks` | Each now requires a refusal of what it allowed: a password that is gone, and an expired certificate. |
+| Node's queued callback was expected to fail for want of its own session. | Its call must now fail. The case that stays open is still expected to fail. |
+
+As strict as before: `TestBlockedDisk`, the shortened stories of a dying region, Python's test of lookups, and `TestTwoMessagesOfOneTimestampAreTwoWrites`, whose messages still get one date.
