@@ -6,8 +6,8 @@
 
 **The cause.** Only a reset breaks such a body off. The connection was found through `send`, which most middleware wraps.
 
-**The fix.** It is also looked for through `receive`, and through the task in which uvicorn runs the request's scope. Only outer middleware that wraps both and also copies the scope still hides it.
+**The fix.** It is also looked for through `receive`, and through the task in which uvicorn runs the request's scope. Only outer middleware that wraps both and also copies the scope still hides it. The ASGI worker of gunicorn had no reset at all. Its connection is found through `receive` alone.
 
-**Test.** `test_stream_over_http_1_0_is_reset_once_its_session_has_moved`, "wrapped" and "copied".
+**Test.** `test_stream_over_http_1_0_is_reset_once_its_session_has_moved`, "wrapped", "copied" and "gunicorn, ASGI".
 
 **Cost.** A look at each of the loop's tasks, when such a response is broken off.

@@ -22,16 +22,17 @@ def reset_wsgi(environ: Mapping[str, Any]) -> None:
 
 
 def reset_asgi(scope: Mapping[str, Any], *channels: object) -> None:
-    transport = _uvicorns_transport(scope, channels) if scope.get("http_version") == "1.0" else None
+    transport = _transport_of(scope, channels) if scope.get("http_version") == "1.0" else None
     if transport and (connection := transport.get_extra_info("socket")):
         with suppress(OSError):  # the caller has left
             _close_with_reset(connection)
         transport.abort()
 
 
-def _uvicorns_transport(scope: Mapping[str, Any], channels: Iterable[object]) -> Any:
+def _transport_of(scope: Mapping[str, Any], channels: Iterable[object]) -> Any:
     """`receive`, `send` and a request's task are methods of what has it. Other middleware may wrap the first two."""
     owners = [getattr(channel, "__self__", None) for channel in channels]
+    owners += [getattr(owner, "protocol", None) for owner in owners]  # in gunicorn
     with suppress(RuntimeError):  # the server runs on trio
         for task in asyncio.all_tasks():
             frame = getattr(task.get_coro(), "cr_frame", None)
