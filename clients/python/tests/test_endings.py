@@ -125,7 +125,8 @@ async def asgi_with_a_copied_scope(scope: asgi.Message, receive: asgi.Receive, s
 
 SERVERS = {
     "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
-    "gunicorn, ASGI": "gunicorn --no-control-socket -k asgi --asgi-lifespan off -b fd://{0} test_endings:asgi_stream",
+    "gunicorn, ASGI": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
+    "--bind fd://{0} test_endings:asgi_stream",
     "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
     "uvicorn, wrapped": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_inside_wrappers",
     "uvicorn, copied": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_a_copied_scope",
