@@ -52,3 +52,36 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 		})
 	}
 }
+
+func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
+	for name, op := range map[string]node.Op{
+		"a set":     {Kind: node.Set, Plain: true, Value: []byte("399")},
+		"a delete":  {Kind: node.Del, Plain: true},
+		"an expiry": {Kind: node.Expire, Plain: true, Deadline: 1},
+	} {
+		for when, ago := range map[string]stamp.Time{"just before": 0, "settled": 200 * ms} {
+			t.Run(name+", "+when, func(t *testing.T) {
+				direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+					stalled, other, op := w.machines[0], w.machines[1], op
+					w.runFor(second)
+					now, _ := other.node.Now()
+					if err := w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), ID: stamp.Version{Time: now + ago + 40*ms, Rand: 1}}).Err; err != nil {
+						w.failf("the first write gave %v", err)
+					}
+					w.runFor(ago)
+					stalled.pause()
+					op.ArrivedBy = stalled.mono()
+					w.runFor(60 * ms)
+					stalled.resume()
+					if err := w.do(stalled, "fare", op).Err; err != nil {
+						w.failf("the second write gave %v", err)
+					}
+					w.runFor(100 * ms)
+					if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != string(op.Value) {
+						w.failf("the fare is %q, not %q", got, op.Value)
+					}
+				})
+			})
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (n *entry) overtaken(op *Op) bool {
 // anothersSince reports whether a key was written after a time, and not by the Op's connection.
 func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
 	_, own := slices.BinarySearch(op.Own, r.Version.Time)
-	return r.Version.Time > max(op.Follows, since) && !own
+	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !own
 }
 
 // standing is how a write compares with what its keys hold. That of several is the highest.
