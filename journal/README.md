@@ -179,6 +179,7 @@ Each entry records one decision, with the problem, the options with their number
 | [an-id-behind-a-plain-write](an-id-behind-a-plain-write.md) | a write that lost to the plain one ahead of it | fixed |
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
+| [refused-in-a-short-stall](refused-in-a-short-stall.md) | sound writes that were taken for abandoned ones | open |
 | [lasting-keys-that-gained-a-ttl](lasting-keys-that-gained-a-ttl.md) | a transaction that waited through a stall | fixed |
 | [a-pipeline-refused-for-its-own-write](a-pipeline-refused-for-its-own-write.md) | an expiry that changed nothing, among a connection's writes | current |
 | [a-busy-connection-that-seemed-late](a-busy-connection-that-seemed-late.md) | prompt writes that were refused for having waited | fixed |
@@ -252,6 +253,7 @@ Each entry records one decision, with the problem, the options with their number
 | [one-deadline](one-deadline.md) | calls that outlasted their timeout | fixed |
 | [an-outage-in-a-page](an-outage-in-a-page.md) | a token of 35 KB | fixed |
 | [copies-of-large-writes](copies-of-large-writes.md) | hedges that choked a link | fixed |
+| [copies-that-went-back-to-a-silent-server](copies-that-went-back-to-a-silent-server.md) | a busy server ranked with a dead one | fixed |
 | [copies-that-starved-each-other](copies-that-starved-each-other.md) | one ration for second and third copies | fixed |
 | [callers-who-leave](callers-who-leave.md) | short deadlines that never left a paused node | fixed |
 | [keys-in-spans](keys-in-spans.md) | errors that quoted keys | fixed |
