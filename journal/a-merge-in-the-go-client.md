@@ -10,14 +10,16 @@ A token keeps its times apart across one restart. A merge that spans two drops t
 
 ## The fix
 
-`token.Set`, which both use, leaves a remnant of each dropped token joined to the merge. That is an ordinary token with the names of its restarts and the latest time under each, which is all that a history is judged by. A server of its cluster checks it like any dropped part, and replies without it.
+`token.Set`, which both use, leaves a remnant of each dropped token joined to the merge. That is an ordinary token with the names of its restarts and each region's time under them, which is all that a history is judged by. A server of its cluster checks it like any dropped part, and replies without it.
 
-**A wrong guess:** that keeping parts joined must pass 128 bytes. Whole parts would. A remnant takes 30 to 45, and the merge lists fewer recent writes if that makes room.
+The merge lists fewer recent writes if that keeps the whole within 171 characters.
+
+**A wrong guess:** that the latest time would do for all regions, which fitted with six. But [replicas judge each region's](a-joined-token-from-just-after-a-backup.md), so a later sound time could hide a lost one.
 
 ## Tests
 
-`TestASetShowsALostHistoryJustIfOneOfItsTokensDoes`, `TestAMergeWithAnOldTokenFits`, `TestAMergeHidesNoLostHistory`, which was expected to fail, and on real processes `TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts`.
+`TestASetShowsALostHistoryJustIfOneOfItsTokensDoes`, `TestAMergeWithAnOldTokenFitsWithThreeRegions`, `TestARemnantKeepsTheTimeOfEveryRegion`, `TestAMergeHidesNoLostHistory`, which was expected to fail, and on real processes `TestALostHistoryIsRefusedWhenJoinedAfterFurtherRestarts`.
 
 ## Cost
 
-Between such a merge and the session's next call, its export is several tokens, as in Node.js and Python after any merge. In the test they fit in 171 characters with six regions. They may not if tokens from several old restarts are merged, or if the times of many regions are far apart. No format changes.
+Between such a merge and the session's next call, its export is several tokens, as in Node.js and Python after any merge. In the test they fit in 171 characters with up to three regions. With four they took up to 209, and with six 257. Tokens from several old restarts take more. No format changes.

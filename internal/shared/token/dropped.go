@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Dropped returns the tokens in text that their merge no longer speaks for. It keeps times
@@ -64,15 +62,7 @@ func (all *remnants) keep(sum, part *Token) {
 	if !found {
 		*all = slices.Insert(*all, at, r)
 	}
-	r.Merge(&(*all)[at])
-	r.Cut, r.Before = latestOf(r.Cut), latestOf(r.Before)
-	(*all)[at] = r
-}
-
-// latestOf leaves the one time by which a history is judged.
-func latestOf(times stamp.Vector) (latest stamp.Vector) {
-	latest[slices.Index(times[:], times.Max())] = times.Max()
-	return latest
+	(*all)[at].Merge(&r)
 }
 
 // makeRoom lists fewer recent writes, if that keeps t and so many more characters within the promised size.

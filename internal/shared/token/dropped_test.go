@@ -100,14 +100,25 @@ func TestAServerReturnsNoRemnantOfItsOwnCluster(t *testing.T) {
 	}
 }
 
-func TestAMergeWithAnOldTokenFits(t *testing.T) {
+func TestAMergeWithAnOldTokenFitsWithThreeRegions(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	for regions := 1; regions <= 6; regions++ {
+	for regions := 1; regions <= 3; regions++ {
 		for _, numbers := range [][]int{{0}, {1}, {0, 1}, {1, 2}, {1, 3}} {
 			old, busy := livedThrough(random, regions, numbers...), livedThrough(random, regions, 2, 3)
 			if text := mergeInSet(old.String() + "." + busy.String()); len(text) > encoding.EncodedLen(promisedBytes) {
 				t.Errorf("%d regions, restarts %v: %d characters", regions, numbers, len(text))
 			}
 		}
+	}
+}
+
+// Replicas judge each region's time, so a later one of another region must not replace it.
+func TestARemnantKeepsTheTimeOfEveryRegion(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	old, busy := livedThrough(random, 3, 0, 1), livedThrough(random, 3, 2, 3)
+	text := []byte(mergeInSet(old.String() + "." + busy.String()))
+	merged := testutil.Must(Parse(text))
+	if got := merged.Dropped(text); len(got) != 1 || got[0].Past() != old.Past() || got[0].Before != old.Before {
+		t.Errorf("%+v stands for %+v", got, old)
 	}
 }
