@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -171,6 +173,15 @@ func namedBy(me *wire.Answer, founder *answer) bool {
 func named(x, by *wire.Answer) bool {
 	member := by.Members[x.Replica]
 	return !x.Complete && member.Founder && member.Inc == x.Members[x.Replica].Inc
+}
+
+// forgetFounding drops a peer's word that an epoch names this replica, once that peer has come
+// back with no epoch. It may found the first one again, with other members, and a copy of that
+// would pass for one of the last. It cannot do so without such a probe.
+func (s *Replica) forgetFounding(peer topology.NodeID, m *wire.Probe) {
+	if m.Epoch == 0 {
+		s.answers = slices.DeleteFunc(s.answers, func(a answer) bool { return a.node == peer && namedBy(s.describe(0), &a) })
+	}
 }
 
 // joinFounder starts an incarnation that has promised nothing yet, and so has
