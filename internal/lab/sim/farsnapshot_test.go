@@ -35,3 +35,31 @@ func TestAFarSnapshotUnderAtomicWritesEndsOverTheLongestLink(t *testing.T) {
 		w.runFor(2 * second)
 	})
 }
+
+// Each of the scope's regions gives its readers times that the other lacks.
+func TestAPartedScopeServesAnOutsidersReads(t *testing.T) {
+	between := func(p *plan) {
+		twoShards(p)
+		p.wan = [maxRegions][maxRegions]stamp.Time{{0, 30 * ms, 31 * ms}, {30 * ms, 0, 70 * ms}, {31 * ms, 70 * ms, 0}}
+	}
+	direct(t, Chaos, []int{3, 6, 6}, between, func(w *world) {
+		w.runFor(second)
+		for key := range 2 {
+			w.propose(key, 1<<1|1<<2)
+			w.awaitScopes()
+		}
+		w.runFor(second)
+		defer w.cutBetween(w.regions[1], w.regions[2])()
+		w.set(w.regions[1][0], 0, newSession())
+		w.set(w.regions[2][0], 1, newSession())
+		w.runFor(3 * second)
+		for range 8 {
+			s := newSession()
+			for _, keys := range [][]int{{0, 1}, {0}, {1}, {0, 1}} {
+				read := w.ask(&call{m: pick(w.dice, w.regions[0]...), keys: keys, session: s})
+				w.expect(nil, read)
+				s = read.session
+			}
+		}
+	})
+}
