@@ -160,7 +160,7 @@ func (a *Admin) vacancy(ctx context.Context, m *topology.Map) (found replica.Vac
 			return 0, "", err
 		}
 		for _, n := range r.Nodes {
-			if own, reason := r.vacancyAt(n, m.Scopes.Version); own > found {
+			if own, reason := r.vacancyAt(n, m); own > found {
 				found, in, why = own, r.Name, reason
 			}
 		}
@@ -175,13 +175,13 @@ func (a *Admin) vacancy(ctx context.Context, m *topology.Map) (found replica.Vac
 	return found, in, nil
 }
 
-func (r region) vacancyAt(n topology.Node, version topology.ScopesVersion) (_ replica.Vacancy, reason string) {
+func (r region) vacancyAt(n topology.Node, m *topology.Map) (_ replica.Vacancy, reason string) {
 	switch report := r.present[n.Name]; {
 	case r.Replicas(n.ID) == 0:
 		return replica.Vacant, ""
 	case report == nil:
 		return replica.Looking, fmt.Sprintf("waiting for %q, which does not answer", n.Name)
-	case report.Vitals.Scopes.Version != version || report.Vitals.Scopes.Vacancy == replica.Looking:
+	case !report.Vitals.Scopes.Answers(m) || report.Vitals.Scopes.Vacancy == replica.Looking:
 		return replica.Looking, "looking for keys that have the prefix"
 	case report.Vitals.Scopes.Vacancy == replica.Occupied:
 		return replica.Occupied, ""

@@ -120,3 +120,17 @@ func (w *world) expectScopeWhole(resident session, wrote []int) {
 	w.shows(w.get(w.regions[1][0], 3, newSession()), wrote[3])
 	w.keepsItsOwn(resident, wrote)
 }
+
+// Word of the second region comes through the third, for as long as that lives.
+func TestARegionThatDoesNotHearAScopeCostsItNothing(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		resident, wrote := w.scopeBeyondOutsider()
+		mend := w.cutBetween(w.regions[0], w.regions[1])
+		w.runFor(second)
+		w.set(w.regions[0][0], 3, w.set(w.regions[2][0], 3, newSession()))
+		w.dieWritingTheScope()
+		w.runFor(second)
+		mend()
+		w.expectScopeWhole(resident, wrote)
+	})
+}

@@ -44,6 +44,23 @@ func (a *Aggregator) HearAbroad(r stamp.Region, cut *stamp.Vector) {
 	}
 }
 
+// Receipts returns how far each other region has said that it has this one's writes.
+func (a *Aggregator) Receipts(home stamp.Region) (receipts stamp.Vector) {
+	for q := range a.abroad {
+		receipts[q] = a.abroad[q].cut[home]
+	}
+	return receipts
+}
+
+// HearReceipts takes region r's Receipts. So a region is not out just because this one is cut from it.
+func (a *Aggregator) HearReceipts(r stamp.Region, receipts *stamp.Vector) {
+	for q, held := range receipts {
+		var cut stamp.Vector
+		cut[r] = held
+		a.HearAbroad(stamp.Region(q), &cut)
+	}
+}
+
 // TakeRisen returns a bit for each region whose cut HearAbroad has seen rise since the last call.
 func (a *Aggregator) TakeRisen() (regions uint8) {
 	regions, a.risen = a.risen, 0

@@ -143,7 +143,7 @@ func (n *regionalCut) publishCut() {
 		return
 	}
 	n.published, n.publishedAt = n.cutMessage, n.env.Mono
-	n.tellOutsiders()
+	n.tellAbroad()
 	n.listeners = slices.DeleteFunc(n.listeners, func(p *peer) bool {
 		if n.env.Mono-p.listenedAt > stamp.Second {
 			p.listenedAt = 0

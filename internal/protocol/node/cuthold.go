@@ -9,22 +9,23 @@ import (
 )
 
 // cutHold is the node's part in holding the floor back; see replica.Hold. The aggregators
-// of a scope's regions tell their cut to those of the regions outside it.
+// of a scope's regions tell their cut to those of the other regions.
 type cutHold struct {
 	// outside has the sets of several regions that this one is not in.
 	outside []topology.RegionSet
-	// outsiders has a bit for each region that is not in some such set that this one is in.
-	outsiders uint8
+	// outsiders has a bit for each region that is not in some such set that this one is in,
+	// and fellows for each that is.
+	outsiders, fellows uint8
 }
 
 // chooseHolds follows the table of scopes.
 func (n *regionalCut) chooseHolds() {
-	n.outside, n.outsiders, n.env.Hold.Regions = nil, 0, 0
+	n.outside, n.outsiders, n.fellows, n.env.Hold.Regions = nil, 0, 0, 0
 	for _, set := range n.env.Scopes.InUse()[1:] {
 		switch {
 		case bits.OnesCount8(uint8(set)) == 1:
 		case set.Has(n.home):
-			n.outsiders |= ^uint8(set)
+			n.outsiders, n.fellows = n.outsiders|^uint8(set), n.fellows|uint8(set)
 		default:
 			n.outside, n.env.Hold.Regions = append(n.outside, set), n.env.Hold.Regions|uint8(set)
 		}
@@ -39,12 +40,8 @@ func (n *regionalCut) raiseHold() {
 	if len(n.outside) == 0 {
 		return
 	}
-	var live uint8
-	for r := range n.env.Map.LiveIn(topology.Everywhere) {
-		live |= 1 << r
-	}
 	ours := n.describeCut()
-	hold := n.aggregator.Hold(&ours, n.outside, live, n.env.Retired)
+	hold := n.aggregator.Hold(&ours, n.outside, liveRegions(n.env.Map), n.env.Retired)
 	n.env.Hold.At.Merge(&hold)
 }
 
@@ -59,20 +56,21 @@ func (n *regionalCut) hearHold(m *wire.Cut) {
 	}
 }
 
-func (n *regionalCut) hearAbroad(r stamp.Region, cut *stamp.Vector) {
+func (n *regionalCut) hearAbroad(r stamp.Region, m *wire.Cut) {
 	if n.aggregator != nil {
-		n.aggregator.HearAbroad(r, cut)
+		n.aggregator.HearAbroad(r, &m.Cut)
+		n.aggregator.HearReceipts(r, &m.Receipts)
 	}
 }
 
-func (n *regionalCut) tellOutsiders() {
+func (n *regionalCut) tellAbroad() {
 	for r := range n.env.Map.LiveIn(topology.Everywhere) {
-		if n.outsiders&(1<<r) == 0 {
+		if r == n.home || (n.outsiders|n.fellows)&(1<<r) == 0 {
 			continue
 		}
 		for _, aggregator := range n.env.Map.Group(r, 0) {
 			if id := aggregator.Holder.Node; id != 0 {
-				n.send(n.peer(id), 0, &wire.Cut{Cut: n.env.Cut})
+				n.send(n.peer(id), 0, &wire.Cut{Cut: n.env.Cut, Receipts: n.aggregator.Receipts(n.home)})
 			}
 		}
 	}

@@ -42,7 +42,7 @@ func (n *regionalCut) sendCut(to topology.NodeID, query bool) {
 
 func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
 	if from.Region() != n.home {
-		n.hearAbroad(from.Region(), &m.Cut)
+		n.hearAbroad(from.Region(), m)
 		return
 	}
 	if m.Query && (!m.Cut.Covers(&n.env.Cut) || !m.Hold.Covers(&n.env.Hold.At)) {

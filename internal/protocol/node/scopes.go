@@ -164,6 +164,20 @@ type ScopesStatus struct {
 	Version topology.ScopesVersion `json:"version"`
 	// Vacancy is zero unless a change is under way.
 	Vacancy replica.Vacancy `json:"vacancy,omitempty"`
+	// Live has a bit for each region that Vacancy leaves to speak for its own writes.
+	Live uint8 `json:"live,omitempty"`
+}
+
+// Answers reports whether the finding is for a map's change, and allows for its retired regions.
+func (s *ScopesStatus) Answers(m *topology.Map) bool {
+	return s.Version == m.Scopes.Version && s.Live&^liveRegions(m) == 0
+}
+
+func liveRegions(m *topology.Map) (live uint8) {
+	for r := range m.LiveIn(topology.Everywhere) {
+		live |= 1 << r
+	}
+	return live
 }
 
 func (n *core) scopesStatus() ScopesStatus {
@@ -172,7 +186,7 @@ func (n *core) scopesStatus() ScopesStatus {
 	if !table.Changing() {
 		return status
 	}
-	status.Vacancy = replica.Vacant
+	status.Vacancy, status.Live = replica.Vacant, liveRegions(n.env.Map)
 	if !n.env.ScopesDurable() {
 		status.Vacancy = replica.Looking
 	}

@@ -27,11 +27,10 @@ const (
 // vacancy is a pass over all that a replica holds, in search of the prefix.
 //
 // Behind the fence, one pass of each replica finds every write. Its coordinator logged it
-// before it had the fence, and so holds it by the time that its own pass begins.
+// before it had the fence, and so holds it by the time that its own pass begins. If the
+// coordinator's region is retired, the others look again once they have all that it has left.
 type vacancy struct {
-	// of is the table that the pass is for, and life that of the replica as it began.
-	of   topology.ScopesVersion
-	life uint64
+	of occasion
 
 	cursor          uint64
 	ended, occupied bool
@@ -43,6 +42,25 @@ type vacancy struct {
 	unsaved, saving bool
 }
 
+// occasion is what a pass holds for: a table, a life of the replica, and the regions retired by then.
+type occasion struct {
+	table   topology.ScopesVersion
+	life    uint64
+	retired uint8
+}
+
+func (s *Replica) occasion() occasion { return occasion{s.env.Scopes.Version, s.life, s.env.Retired} }
+
+// awaitsRetired reports whether more writes of a retired region may come.
+func (s *Replica) awaitsRetired() bool {
+	for r := range regionsIn(s.env.Retired) {
+		if s.regions.Has(r) && !s.holdsAll(r) {
+			return true
+		}
+	}
+	return false
+}
+
 // Vacancy returns the replica's finding for the change that is under way.
 func (s *Replica) Vacancy() Vacancy {
 	v, table := &s.vacancy, s.env.Scopes
@@ -51,7 +69,7 @@ func (s *Replica) Vacancy() Vacancy {
 		return Looking
 	case table.Of([]byte(table.Change.Prefix)) != s.regions:
 		return Vacant
-	case v.of != table.Version || v.life != s.life || !v.ended:
+	case v.of != s.occasion() || !v.ended:
 		return Looking
 	case v.occupied:
 		return Occupied
@@ -71,7 +89,7 @@ func (s *Replica) CheckpointKept() { s.vacancy.unsaved = s.vacancy.unsaved && !s
 
 // SeekKeys goes on with the pass for about so many keys, and returns how many it did not use.
 func (s *Replica) SeekKeys(budget int) (left int) {
-	v, table := &s.vacancy, s.env.Scopes
+	v := &s.vacancy
 	if !s.Serving() {
 		*v = vacancy{}
 		return budget
@@ -79,11 +97,11 @@ func (s *Replica) SeekKeys(budget int) (left int) {
 	if s.Vacancy() != Looking {
 		return budget
 	}
-	if v.of != table.Version || v.life != s.life {
-		if !s.spilled.Empty() {
+	if v.of != s.occasion() {
+		if !s.spilled.Empty() || s.awaitsRetired() {
 			return budget
 		}
-		*v = vacancy{of: table.Version, life: s.life}
+		*v = vacancy{of: s.occasion()}
 		for _, e := range s.own().after(s.own().firm) {
 			s.meetKey(e.Key, &e.Record, false)
 		}
