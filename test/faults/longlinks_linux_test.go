@@ -93,8 +93,9 @@ type wanCut struct {
 	down []node
 	// rushed says that the next cut follows as soon as the nodes agree.
 	rushed bool
-	// forgotten says that the firewall has lost its table by the healing.
+	// forgotten says that the firewall has lost its table by the healing, and refusal what it then does.
 	forgotten bool
+	refusal   netem.Refusal
 }
 
 // cutAndHeal returns the time from healing until every node shows the other side's
@@ -111,7 +112,7 @@ func (d *distant) cutAndHeal(c wanCut) span {
 	time.Sleep(began + c.length - time.Second - d.now())
 	l := d.startLoad()
 	if c.forgotten {
-		d.wan.Forget(netem.Drop)
+		d.wan.Forget(c.refusal)
 	}
 	healed := d.now()
 	d.wan.SetCut(false)
