@@ -32,4 +32,4 @@ An outside region still lets go if nobody hears the scope's other regions for 40
 
 ## Cost
 
-A region that is cut off from all of a scope's regions no longer raises its floor to its cut after 400 ms. A session that came from one of them in the last moments, as long as the way round takes, cannot write there until the cut heals. The cut's message has one more byte and one more vector, and also goes between a scope's regions. No stored format changes.
+A region that is cut off from all of a scope's regions no longer raises its floor to its cut after 400 ms. A session that came from one of them in the last moments, as long as the way round takes, is refused there until the cut heals, and [can go back](the-last-visitors-of-an-outsider.md). The cut's message has one more byte and one more vector, and also goes between a scope's regions. No stored format changes.

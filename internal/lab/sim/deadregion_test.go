@@ -134,3 +134,27 @@ func TestARegionThatDoesNotHearAScopeCostsItNothing(t *testing.T) {
 		w.expectScopeWhole(resident, wrote)
 	})
 }
+
+// Their writes have reached the outsider, and word that the scope has them has not.
+func TestTheLastVisitorsOfAnOutsiderCanWriteSomewhere(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider, home := w.regions[0][0], w.regions[2][0]
+		w.scopeBeyondOutsider()
+		var visitors []session
+		for range 10 {
+			visitors = append(visitors, w.set(home, 1, newSession()))
+			w.runFor(20 * ms)
+		}
+		defer w.isolateRegion(0)()
+		w.runFor(second)
+		w.set(outsider, 2, w.get(outsider, 1, newSession()).session)
+		w.runFor(100 * ms)
+		for _, s := range visitors {
+			if read := w.get(outsider, 2, s); read.op.Err == nil {
+				w.set(outsider, 3, read.session)
+			} else {
+				w.set(home, 3, s)
+			}
+		}
+	})
+}

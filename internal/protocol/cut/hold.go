@@ -80,10 +80,10 @@ func (a *Aggregator) HearOf(regions uint8) {
 }
 
 // Hold returns how far the floor may follow the cut, in a region outside some sets, given that
-// cut and the hold so far. For each region of a set, it is as far as another of them has come.
+// cut and the hold so far. For each region of a set, it is as far as the others have come.
 // Like the cut, it never stops inside a gap.
 //
-// They are waited for however far behind they are, but not if all are out: this region would
+// They are waited for however far behind they are, but not if they are out: this region would
 // then stall with them. Nor are they if the wait is long, and a node here has no room for more
 // writes that wait. A retired region's final time rests on the floor, so that waits in any case.
 func (a *Aggregator) Hold(ours *wire.Cut, outside []topology.RegionSet, live, retired uint8) stamp.Vector {
@@ -102,13 +102,19 @@ func (a *Aggregator) Hold(ours *wire.Cut, outside []topology.RegionSet, live, re
 	return hold
 }
 
-// heldBy returns how far the best of some regions has r's writes, since they pass those on among themselves.
+// heldBy returns how far each of some regions has r's writes, but for those that are out. The best
+// of them could pass the rest on, but may be lost with r. If all are out, it returns the best.
 func (a *Aggregator) heldBy(regions uint8, r stamp.Region) (held stamp.Time, allOut bool) {
-	allOut = true
+	least, best := stamp.Never, stamp.Time(0)
 	for q := range a.abroad {
-		if known := &a.abroad[q]; regions&(1<<q) != 0 {
-			held, allOut = max(held, known.cut[r]), allOut && a.abroad[r].flow.ran-known.roseAt[r] > maxSilence
+		known := &a.abroad[q]
+		if regions&(1<<q) == 0 {
+			continue
+		}
+		best = max(best, known.cut[r])
+		if a.abroad[r].flow.ran-known.roseAt[r] <= maxSilence {
+			least = min(least, known.cut[r])
 		}
 	}
-	return held, allOut
+	return min(least, best), least == stamp.Never
 }

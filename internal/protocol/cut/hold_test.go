@@ -41,3 +41,22 @@ func TestTheFloorWaitsForAScopeThatIsBehind(t *testing.T) {
 		}
 	}
 }
+
+// Regions 1 to 3 have a scope. The second is near the third, and may be lost with it.
+func TestTheFloorWaitsForEachOfAScopesRegionsThatIsNotOut(t *testing.T) {
+	const near, far, end = 10 * stamp.Millisecond, 100 * stamp.Millisecond, 5 * stamp.Second
+	for farTill, want := range map[stamp.Time]stamp.Time{end: end - far, end / 2: end - near} {
+		a, ours := NewAggregator(1), wire.Cut{}
+		for now := stamp.Second; now <= end; now += near {
+			a.Add(&wire.Reach{}, now)
+			a.HearAbroad(1, &stamp.Vector{3: min(now, farTill) - far})
+			a.HearAbroad(2, &stamp.Vector{3: now - near})
+			ours.Cut = stamp.Vector{3: now}
+			hold := a.Hold(&ours, []topology.RegionSet{0b1110}, 0b1111, 0)
+			ours.Hold.Merge(&hold)
+		}
+		if ours.Hold[3] != want {
+			t.Errorf("with the far one heard until %d, the floor may go to %d, not %d", farTill, ours.Hold[3], want)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // A call adds this region's times to its session's past. If a cut then kept the rest of
@@ -45,6 +46,21 @@ func (n *entry) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error)
 		err = n.cutOffFrom(silent)
 	}
 	return n.env.WaitsInVain(r, past[r], n.env.Mono-op.since, hearing), err
+}
+
+// checkStranding turns away a visitor whose past has arrived, but is beyond a floor that stays held
+// until a cut heals. It could read, and then write nowhere. One that already has a late time of this
+// region cannot go back in any case.
+func (n *admission) checkStranding(t *token.Token) error {
+	if !n.env.Hold.Stuck || n.homebound(t) {
+		return nil
+	}
+	past := t.Past()
+	r, awaits := n.env.Awaits(&past, n.horizon)
+	if awaits && n.withinCut(&past) && past[n.home] <= n.env.Floor()[r] {
+		return n.cutOffFrom(r)
+	}
+	return nil
 }
 
 // isFar reports whether a write's keys are kept in other regions.
