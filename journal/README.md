@@ -327,7 +327,10 @@ Each entry records one decision, with the problem, the options with their number
 | [cursors-in-a-float](cursors-in-a-float.md) | `SCAN` cursors above 2⁵³ | fixed |
 | [node-redis-and-replicas](node-redis-and-replicas.md) | a node in two roles | fixed |
 | [restarting-relays](restarting-relays.md) | reads refused as relays stopped | fixed |
-| [relays-behind-a-firewall](relays-behind-a-firewall.md) | the way back from a forgetful firewall | open |
+| [relays-behind-a-firewall](relays-behind-a-firewall.md) | the way back from a forgetful firewall | fixed |
+| [a-quicker-detour](a-quicker-detour.md) | a sound region that looked late | fixed |
+| [a-route-that-changed-under-a-call](a-route-that-changed-under-a-call.md) | a call that asked no sound replica after a new map | fixed |
+| [late-reads-in-a-healing](late-reads-in-a-healing.md) | where a healing node's time goes, and what a link allows in a second | open |
 
 ## Bugs in recovery and membership
 

@@ -208,7 +208,7 @@ Of the seeds from 6000000000 to 6001124999, 1,002,677 have only the promised fau
 | seen as | seed | cause | fix |
 | --- | --- | --- | --- |
 | `ERR` for an atomic write whose keys were in the same regions | 8000019363, with `-scopes` | A change of scope does not wait for nodes without replicas. One was paused throughout, and then judged a call by its old table before it had read its links. | A node that has just resumed, or is cut off, answers `TRYAGAIN`. By reading, one can still give `ERR` in the first 1.25 s of a cut. |
-| a delete got `TRYAGAIN`, as if its region did not hear another | 6000456901 | The direct link took 97 ms, and the way through the third region 7. That region's report, which comes every 100 ms, moved the frontier 84 ms ahead. It stood still until the direct stream caught up, so a sound region counted as late. The token's past arrived 8 ms before the end of this run's 88 ms wait, while the region still counted so. Copies of the call at the other two nodes succeeded. | Open. The direct stream's progress could count as hearing, but that changes how every cut is noticed. |
+| a delete got `TRYAGAIN`, as if its region did not hear another | 6000456901 | The direct link took 97 ms, and the way through the third region 7. That region's report, which comes every 100 ms, moved the frontier 84 ms ahead. It stood still until the direct stream caught up, so a sound region counted as late. The token's past arrived 8 ms before the end of this run's 88 ms wait, while the region still counted so. Copies of the call at the other two nodes succeeded. | The direct stream's progress [now counts as hearing](a-quicker-detour.md). |
 | `TRYAGAIN` for good, after all of a group crashed | 6000307629 | A replica gave readers a stamp 33 ms past its last watermark, and 26 ms past all that its peers' journals showed. Alone, it stamped a write of its own 108 ms later. Replay takes the uptime to the watermark, and adds the 48 ms before the last stamp. So the readers' time fell in between, in what the peers took for an outage. | Replay also adds the 48 ms before the last committed stamp, as it does when no write follows. By reading, an earlier stamp can still fall in a gap, if the watermark trailed by more. |
 
 ## The million at 658cfb8
