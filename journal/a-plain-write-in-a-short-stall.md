@@ -23,7 +23,7 @@ That was one run each, on 32 cores with a load average of about 100.
 
 **Test.** `TestAWriteThatWaitedInAShortStallUndoesNoLaterOne`.
 
-**Cost.** One system call for each read that has a write without an ID. The refusals above, as `TIMEOUT` with nothing written. A delete or an expiry cannot wait, and is refused at once.
+**Cost.** One system call for each read that has a write without an ID. The refusals above, as `TIMEOUT` with nothing written. A delete or an expiry cannot wait, and is refused at once. [Later](refused-in-a-short-stall.md), the wait grew, and deletes got it too.
 
 **What is left.** [No complete fix exists](a-plain-write-behind-slow-reads.md#no-complete-fix-exists). This one misses a client that gives up within about 15 ms, or sends more on the connection after giving up, and a stall that is over before an idle node's tick is late, which may be 34 ms. It needs Linux.
 

@@ -20,12 +20,17 @@ This is open. The node sees the same as if the client had given up and made that
 | --- | --- |
 | Refuse only after a longer wait | A client with a timeout of 20 ms would have its later write undone again. |
 | Acknowledge the write just below the other | That is right only if the other was not acknowledged before this one was sent. Peers could tell without a common clock, but the arrival is dated only by the kernel's ticks. An error in that date now costs a refusal, and would then lose an acknowledged write. |
-| Let a delete wait, as a `SET` does | Its version would lie below what it has read, and it helps only if the key is written once more. |
 
 | clusters of `TestWrongClocks` on four cores | runs | plain writes that waited over 10 ms in a stall | refused, before the fix |
 | --- | --- | --- | --- |
 | 1 | 4 | 1 | 0 |
 | 2 | up to 6 | 76 | 1 |
 | 3 | up to 9 | 518 | 15 |
+
+**Fewer refusals.** Such a write now waits 176 ms for its key's next write, in place of 40. A `DEL` waits too: it ends its reading, fixes its version above that, and from then on looks only at versions. The wait counts against the writes behind it on its connection, as a wait behind reads does.
+
+With eight times the fault suite's plain connections, 6,000 stops of 22 ms refused 35 single writes before, and 19 after. `TestAPatientClientsWriteOutlastsAShortStall` shows what is left, as an expected failure.
+
+**Cost.** A refusal comes after about 200 ms, and holds up its connection that long. The fault suite's clients stop waiting after 150 ms, and count a write that is slow as no refusal. So that suite no longer sees most of the refusals that are left.
 
 From reading: the guard still goes by the version to tell that a write is from before the stall's end. So it misses a later write whose ID leads beyond that.

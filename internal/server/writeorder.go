@@ -14,7 +14,7 @@ import (
 type writeOrder struct {
 	// wroteUpTo covers the versions of the connection's plain writes.
 	wroteUpTo stamp.Time
-	// queued is how long its input may have waited behind plain reads.
+	// queued is how long its input may have waited behind plain reads, or a write that yielded.
 	queued time.Duration
 	// counted is what is left of the bytes that had arrived when they were last counted. Later
 	// ones have waited for no more than sinceCount, unless those had filled the socket.
@@ -66,6 +66,10 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	}
 	if len(o.own) == from {
 		o.queued, o.sinceCount = o.queued+took, o.sinceCount+took
+	}
+	if slices.ContainsFunc(step, (*request).Yielded) {
+		waited := (c.host.MonoAgo(0) - o.arrivedBy).Duration()
+		o.queued, o.sinceCount = max(o.queued, waited), max(o.sinceCount, waited)
 	}
 	slices.Sort(o.own[from:])
 	if len(o.own) > maxOwnVersions {

@@ -12,19 +12,20 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 	set := node.Op{Kind: node.Set, Plain: true}
 	for name, c := range map[string]struct {
 		op node.Op
-		// The other node writes 455 so long into the stall, and 456 after it if the key is hot.
-		arrives, other stamp.Time
-		hot            bool
-		err            error
-		want           string
+		// The other node writes 455 so long into the stall, and 456 so long after it.
+		arrives, other, again stamp.Time
+		err                   error
+		want                  string
 	}{
-		"abandoned":         {op: set, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"a delete":          {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"an expiry":         {op: node.Op{Kind: node.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"with no round":     {op: node.Op{Kind: node.Set}, other: 20 * ms, want: "455"},
-		"sent after":        {op: set, arrives: 45 * ms, other: 5 * ms, want: "399"},
-		"of a key in use":   {op: set, other: 20 * ms, hot: true, want: "456"},
-		"with a short life": {op: node.Op{Kind: node.Set, Plain: true, TTL: 20 * ms}, arrives: 10 * ms},
+		"abandoned":                {op: set, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"a delete":                 {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"an expiry":                {op: node.Op{Kind: node.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
+		"with no round":            {op: node.Op{Kind: node.Set}, other: 20 * ms, want: "455"},
+		"sent after":               {op: set, arrives: 45 * ms, other: 5 * ms, want: "399"},
+		"of a key in use":          {op: set, other: 20 * ms, again: 15 * ms, want: "456"},
+		"of a key in less use":     {op: set, other: 20 * ms, again: 130 * ms, want: "456"},
+		"a delete of a key in use": {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, again: 30 * ms, want: "456"},
+		"with a short life":        {op: node.Op{Kind: node.Set, Plain: true, TTL: 20 * ms}, arrives: 10 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
@@ -38,11 +39,13 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 				w.after(c.other, func() { write("455") })
 				w.runFor(60 * ms)
 				stalled.resume()
-				if c.hot {
-					w.after(15*ms, func() { write("456") })
+				if c.again != 0 {
+					w.after(c.again, func() { write("456") })
 				}
-				if err := w.do(stalled, "fare", op).Err; !errors.Is(err, c.err) {
-					w.failf("the write gave %v, not %v", err, c.err)
+				if done := w.do(stalled, "fare", op); !errors.Is(done.Err, c.err) {
+					w.failf("the write gave %v, not %v", done.Err, c.err)
+				} else if done.Err == nil && op.Kind == node.Del && !done.Results[0].Found {
+					w.failf("the delete did not count its key")
 				}
 				w.runFor(100 * ms)
 				if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != c.want {
@@ -84,4 +87,21 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
+	expectFailure(t, "a plain write in a stall", "while this write waited", Chaos, []int{3}, asItIs, func(w *world) {
+		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true, Value: []byte("399")}
+		w.runFor(second)
+		stalled.pause()
+		set.ArrivedBy = stalled.mono()
+		w.after(20*ms, func() {
+			w.machines[1].submit(&node.Op{Kind: node.Set, Keys: [][]byte{[]byte("fare")}, Value: []byte("455"), Done: func(*node.Op) {}})
+		})
+		w.runFor(60 * ms)
+		stalled.resume()
+		if err := w.do(stalled, "fare", set).Err; err != nil {
+			w.failf("the write gave %v", err)
+		}
+	})
 }

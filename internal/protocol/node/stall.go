@@ -3,6 +3,7 @@ package node
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -19,7 +20,8 @@ const (
 	// leastPatience is less than any client waits before it gives up on a write.
 	leastPatience = 10 * ms
 	// yieldFor is how long after a stall a write may wait for its key to be written again.
-	yieldFor = 40 * ms
+	// A plain write's two rounds may take as long.
+	yieldFor = 2 * replica.ReadWait
 )
 
 // stall is a time in which the node did not run, by its monotonic clock.
@@ -71,21 +73,31 @@ type yielding struct {
 	after, at stamp.Time
 	// until is when it gives up.
 	until stamp.Time
+	// found is a delete's answer.
+	found bool
 }
 
-// yield has such a write look again at the next tick, or refuses it. One that reads its keys
-// cannot wait, since it would have to lie above what it has read.
+// yield has such a write look again at the next tick, or refuses it. A write must lie above what
+// it has read. So a delete first ends its reading, and others that read cannot wait.
 func (n *entry) yield(op *Op) {
+	if op.Kind == Outbid || op.heedsMarks() && op.Kind != Del {
+		n.refuse(op, errOvertaken)
+		return
+	}
 	if op.yielding == nil {
 		s, arrived := n.stallOf(op)
-		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: n.timeAbove(op, op.top), until: s.to + yieldFor}
+		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: n.timeAbove(op, op.top), until: s.to + yieldFor, found: op.Results[0].Found}
+		op.deadline = max(op.deadline, op.yielding.until+n.writeWait(op))
 	}
-	if op.heedsMarks() || op.Kind == Outbid || n.env.Mono > op.yielding.until {
+	if n.env.Mono > op.yielding.until {
 		n.refuse(op, errOvertaken)
 		return
 	}
 	op.beginAgain(errOvertaken)
 }
+
+// Yielded reports whether a write has waited for its key to be written again.
+func (op *Op) Yielded() bool { return op.writes() && op.yielding != nil }
 
 // timeAbove returns the time for the version of a write without an ID, which must beat floor.
 func (n *entry) timeAbove(op *Op, floor stamp.Time) stamp.Time {
