@@ -207,6 +207,7 @@ Each entry records one decision, with the problem, the options with their number
 | [errors-around-a-leap](errors-around-a-leap.md) | final errors from a node whose time was behind | open |
 | [a-slow-clock-shortened-an-outage](a-slow-clock-shortened-an-outage.md) | TTLs that one wrong clock extended | fixed |
 | [a-clock-that-a-reboot-put-right](a-clock-that-a-reboot-put-right.md) | expired values after a reboot, for one wrong clock | fixed |
+| [a-copy-whose-ends-counted-differently](a-copy-whose-ends-counted-differently.md) | a group that never came back from a loss of power | fixed |
 
 ## Bugs in rows and transfers
 
