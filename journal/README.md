@@ -374,6 +374,12 @@ Each entry records one decision, with the problem, the options with their number
 | [finishing-behind-a-cut](finishing-behind-a-cut.md) | a finisher's entries that counted as lost writes | fixed |
 | [failing-over-from-a-scopes-region](failing-over-from-a-scopes-region.md) | writes that were hidden after a failover | open |
 | [failing-over-within-a-scope](failing-over-within-a-scope.md) | writes that were dropped after a failover to the scope's other region | fixed |
+| [an-outsiders-own-silence](an-outsiders-own-silence.md) | a node that heard nobody, and took a scope for out | open |
+| [the-last-visitors-of-an-outsider](the-last-visitors-of-an-outsider.md) | visitors that could write nowhere during a cut | open |
+| [two-of-a-scopes-three-regions](two-of-a-scopes-three-regions.md) | a scope emptied when two of its regions went together | fixed |
+| [founded-twice](founded-twice.md) | a new group that never served after a loss of power | fixed |
+| [a-retirement-amid-a-change-of-scope](a-retirement-amid-a-change-of-scope.md) | a key that a change of scope left behind | fixed |
+| [far-reads-of-a-parted-scope](far-reads-of-a-parted-scope.md) | snapshots that were refused while a scope's regions were parted | fixed |
 | [the-node-that-links-two](the-node-that-links-two.md) | a stop that was not safe | fixed |
 | [a-replacement-that-was-ready](a-replacement-that-was-ready.md) | `/readyz` on a node that held nothing | fixed |
 | [tools-that-said-all-was-well](tools-that-said-all-was-well.md) | a closed region, a skipped node and colliding ports | fixed |
