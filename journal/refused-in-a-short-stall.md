@@ -31,6 +31,10 @@ This is open. The node sees the same as if the client had given up and made that
 
 With eight times the fault suite's plain connections, 6,000 stops of 22 ms refused 35 single writes before, and 19 after. `TestAPatientClientsWriteOutlastsAShortStall` shows what is left, as an expected failure.
 
+At first a refusal after so long counted as a timeout, and so failed every write behind it. `TestAWriteThatIsRefusedAfterAStallSparesThoseBehindIt` shows that. Those writes also keep the date of their arrival for that much longer.
+
+`TestABusyNodeDoesNotTakeItselfForPaused` can still fail for this guard, if its node stalls unseen by the canary. Its 64 pipelines often share one of 100,000 keys, and those are seldom written again.
+
 **Cost.** A refusal comes after about 200 ms, and holds up its connection that long. The fault suite's clients stop waiting after 150 ms, and count a write that is slow as no refusal. So that suite no longer sees most of the refusals that are left.
 
 From reading: the guard still goes by the version to tell that a write is from before the stall's end. So it misses a later write whose ID leads beyond that.

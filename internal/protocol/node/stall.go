@@ -50,7 +50,7 @@ func (n *entry) dateOf(op *Op) stamp.Time {
 	if s == nil || op.Kind == Expire {
 		return n.env.Now
 	}
-	return min(max(max(arrived, s.from)+arrivalSlack+s.toClock, n.env.Now-readLimit), n.env.Now)
+	return min(max(max(arrived, s.from)+arrivalSlack+s.toClock, n.env.Now-readLimit-yieldFor), n.env.Now)
 }
 
 // mayUndo reports whether a round has found a write that the Op's client may have made
