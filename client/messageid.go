@@ -85,7 +85,7 @@ func stampOf(message Carrier) (string, error) {
 // whole milliseconds may be another message's too. A later step that the session knows of
 // then gives ErrStale as well, and a redelivered delete drops what was filled since.
 //
-// The ID is good for 60 s after sent, and the write's TTL counts from then. Once either
+// The ID is good for 60 s after the stamp, or else after sent, and the write's TTL counts from then. Once either
 // has run out, the write fails with ErrBadID.
 func WithMessageID(ctx context.Context, message Carrier, sent time.Time, step int) (context.Context, error) {
 	if sent.UnixMicro() <= 0 || step < 0 || step > maxStep {
