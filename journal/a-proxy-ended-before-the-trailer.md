@@ -10,4 +10,4 @@
 
 **Test.** `TestLastByteOfAKnownLengthBringsTheTokenInHTTP2`.
 
-**Cost.** In HTTP/2, the last byte of a streamed body with a length comes only when the callee's handler has returned.
+**Cost.** In HTTP/2, the last byte of a streamed body with a length comes only when the callee's handler has returned. A second independent test, by a model, had callers time out for that. It stays, since the wait replaces a stale read, and `TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2` is expected to fail.

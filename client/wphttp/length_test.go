@@ -11,6 +11,23 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
+func TestCloseReportsAStreamThatWasBrokenOffAfterItsDocument(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Waypoint-Token", "new")
+		_, _ = io.WriteString(w, "{}")
+		_ = http.NewResponseController(w).Flush()
+		panic(http.ErrAbortHandler)
+	}))
+	request := testutil.Must(http.NewRequestWithContext(sessiontest.Begin(t), http.MethodGet, server.URL, nil))
+	response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
+	server.Close() // it waits for the handler
+	testutil.NoError(t, err)
+	testutil.Must(io.ReadFull(response.Body, make([]byte, 2)))
+	if err := response.Body.Close(); err == nil {
+		t.Error("it was closed with no error")
+	}
+}
+
 // A proxy that flushes ends its own response with that byte.
 func TestLastByteOfAKnownLengthBringsTheTokenInHTTP2(t *testing.T) {
 	server := httptest.NewUnstartedServer(carry(func(w http.ResponseWriter, r *http.Request) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -87,4 +88,25 @@ func TestCallerHasAStreamsTokenWithItsDocument(t *testing.T) {
 	session := client.NewSession()
 	writingStreamer(t, 0).decode(client.WithSession(t.Context(), session), t)
 	expectFailure(t, session.Export() == "new", "only the body's end shows that no more of it will come")
+}
+
+func TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2(t *testing.T) {
+	server := httptest.NewUnstartedServer(carry(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", "2")
+		for _, part := range []string{"o", "k"} {
+			_, _ = io.WriteString(w, part)
+			_ = http.NewResponseController(w).Flush()
+		}
+		<-r.Context().Done()
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	request := testutil.Must(http.NewRequestWithContext(sessiontest.Begin(t), http.MethodGet, server.URL, nil))
+	response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
+	testutil.NoError(t, err)
+	time.AfterFunc(200*time.Millisecond, server.CloseClientConnections)
+	_, err = io.ReadFull(response.Body, make([]byte, 2))
+	_ = response.Body.Close()
+	expectFailure(t, err != nil, "net/http sends a trailer only when the handler returns")
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -44,12 +45,13 @@ type trailedBody struct {
 	drained   bool // by Close, so the end is no longer that of a whole body
 }
 
-// How long Close waits for a promised trailer, and how much of the body may come before that.
+// How long Close waits for the end, and how much of the body may come before that.
 const closePatience, closeBytes = 250 * time.Millisecond, 4 << 10
 
-// Close first takes a trailer that is about to come, since a decoder stops at its document's last byte.
+// Close first looks for a stream's end, since a decoder stops at its document's last byte.
+// That brings the trailer, or shows that the response was broken off for want of one.
 func (b *trailedBody) Close() error {
-	if !b.promised || !b.reading.TryLock() { // it is closed to interrupt a read
+	if !b.promised && !b.mayBreakOff() || !b.reading.TryLock() { // it is closed to interrupt a read
 		return b.ReadCloser.Close()
 	}
 	defer b.reading.Unlock()
@@ -63,10 +65,15 @@ func (b *trailedBody) Close() error {
 		rest = rest[n:]
 	}
 	b.over, b.drained = true, true
-	if errors.Is(err, client.ErrNoToken) || errors.Is(err, client.ErrBadToken) {
+	brokenOff := timer.Stop() && (errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET))
+	if brokenOff || errors.Is(err, client.ErrNoToken) || errors.Is(err, client.ErrBadToken) {
 		return errors.Join(err, closeBody())
 	}
 	return closeBody() // to leave a stream that goes on is no error
+}
+
+func (b *trailedBody) mayBreakOff() bool {
+	return b.length < 0 && b.response.Header.Get(client.Header) != ""
 }
 
 func (b *trailedBody) Read(p []byte) (int, error) {
