@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ func exportDate(m *topology.Map, r stamp.Region, reports map[topology.NodeID]*su
 	var cuts []stamp.Vector
 	for _, n := range m.Regions[r].Nodes {
 		if report := reports[n.ID]; report != nil && slices.ContainsFunc(report.Replicas, func(held node.ReplicaStatus) bool { return held.Serving }) {
-			cuts = append(cuts, report.Cut)
+			cuts = append(cuts, *cmp.Or(report.Floor, &report.Cut))
 		}
 	}
 	date := stamp.Time(now.UnixMicro())
