@@ -341,6 +341,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-volume-mounted-again](a-volume-mounted-again.md) | a journal that counted as whole without proof | fixed |
 | [a-snapshot-took-a-name](a-snapshot-took-a-name.md) | a copy of a volume that passed for its successor | fixed |
 | [a-lost-history-and-a-further-restart](a-lost-history-and-a-further-restart.md) | a stale read after a restore and a restart | fixed |
+| [a-lost-history-and-a-later-recovery](a-lost-history-and-a-later-recovery.md) | a token that nobody judged | open |
 | [a-joined-token-from-just-after-a-backup](a-joined-token-from-just-after-a-backup.md) | dropped times that no replica saw | fixed |
 | [a-merge-in-the-go-client](a-merge-in-the-go-client.md) | a merge that hid a lost history | fixed |
 | [an-early-save-undid-a-logout](an-early-save-undid-a-logout.md) | express-session's data, saved out of turn | fixed |

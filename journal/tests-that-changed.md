@@ -70,3 +70,11 @@ Each first limit now fails in some timing, and each present one passes in 30.
 | Node's queued callback was expected to fail for want of its own session. | Its call must now fail. The case that stays open is still expected to fail. |
 
 As strict as before: `TestBlockedDisk`, the shortened stories of a dying region, Python's test of lookups, and `TestTwoMessagesOfOneTimestampAreTwoWrites`, whose messages still get one date.
+
+It then read others' edits up to 9fd12c12. These had lost something:
+
+| test | now |
+| --- | --- |
+| `TestRepliesOfTheFirstProtobufAPICarryTheToken` gave its message methods that marshal it. | The old test fails, and is back as an expected failure: `TestRepliesThatOnlyReflectionEncodesCarryTheToken`. |
+| The rewritten test of expiries of evicted keys lacked the values that were written or retimed meanwhile. | They pass, as `TestAnExpiryOfAnAbsentKeyLeavesWhatChangedMeanwhile`. |
+| Node's proxy that drops a trailer now hides the sender's name, as if in another process. | A proxy in the caller's own process is no longer tested. |
