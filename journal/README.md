@@ -318,7 +318,7 @@ Each entry records one decision, with the problem, the options with their number
 | [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
 | [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
 | [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | open: values written and evicted in a cut |
-| [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | fixed |
+| [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | open: heavy loss |
 | [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
 | [a-scratch-page-that-cannot-be-read](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |
 | [checkpoints-that-were-cut-short](checkpoints-that-were-cut-short.md) | a copy on disk for each crash | open: one replica's size for each |

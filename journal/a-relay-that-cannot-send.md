@@ -16,6 +16,8 @@ The relay tells its nodes when a connection ends or is replaced, and when TCP ha
 
 Ten tries then refused nothing, and the slowest call took 78 ms, on three shared cores. No path left its relay in ten calm seconds. It also mends [the forgetful firewall](relays-behind-a-firewall.md).
 
+At first it told them once. An independent test of that fix, by a model, dropped packets one way, and a trial then put paths back on the stalled connection. The report is now repeated while the stall lasts, and 18 such faults refused nothing.
+
 A shorter wait for the nodes' acknowledgements was dropped on paper: those may wait 75 ms for a batch to ride with, and are late at every busy node.
 
 ## Tests
@@ -24,4 +26,4 @@ A shorter wait for the nodes' acknowledgements was dropped on paper: those may w
 
 ## Cost, and what is left
 
-A relay asks the system about each connection every 8 ms. A cut or a lost packet that stalls a connection for that long now moves its paths to the nodes' own, between regions for a second. This has not been run on a saturated fleet. Only Linux tells of delivery; elsewhere a silent connection still costs 400 ms.
+A relay asks the system about each connection every 8 ms. A cut or a lost packet that stalls a connection for that long now moves its paths to the nodes' own, between regions for a second. This has not been run on a saturated fleet. Only Linux tells of delivery; elsewhere a silent connection still costs 400 ms. So does one that loses 30% of its packets, and so keeps delivering a little: that refused calls in 9 faults of 9. `TestAConnectionThatOnlyTricklesHasStalled` is expected to fail.

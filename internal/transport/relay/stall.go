@@ -20,12 +20,12 @@ const (
 // stall watches a connection's output.
 type stall struct {
 	delivered int64
-	// since is the first look at which output waited, with no more delivered than now.
-	since    time.Time
-	reported bool
+	// since is the first look at which output waited, with no more delivered than now, or the last report.
+	since time.Time
 }
 
-// look reports whether a stall has just begun.
+// look reports a stall, and again as long as it lasts: a trial may put a path back on a connection
+// that still works one way.
 func (s *stall) look(p socket.Progress, span time.Duration, now time.Time) bool {
 	if p.Pending == 0 || p.Delivered != s.delivered {
 		*s = stall{delivered: p.Delivered}
@@ -33,9 +33,11 @@ func (s *stall) look(p socket.Progress, span time.Duration, now time.Time) bool 
 	if p.Pending > 0 && s.since.IsZero() {
 		s.since = now
 	}
-	began := p.Pending > 0 && !s.reported && now.Sub(s.since) > undeliveredAfter+2*p.Trip+hungSpans*span
-	s.reported = s.reported || began
-	return began
+	stalled := p.Pending > 0 && now.Sub(s.since) > undeliveredAfter+2*p.Trip+hungSpans*span
+	if stalled {
+		s.since = now
+	}
+	return stalled
 }
 
 func (r *relay) watchMachines() {
