@@ -16,6 +16,8 @@ type writeOrder struct {
 	wroteUpTo stamp.Time
 	// queued is how long its input may have waited behind plain reads, or a write that yielded.
 	queued time.Duration
+	// yielded says that it was such a write. That wait follows a stall, so it counts however short.
+	yielded bool
 	// counted is what is left of the bytes that had arrived when they were last counted. Later
 	// ones have waited for no more than sinceCount, unless those had filled the socket.
 	counted    int
@@ -40,7 +42,7 @@ func (c *plainSession) describeWait(r *request) {
 	}
 	o := &c.order
 	r.Follows, r.Own, r.ArrivedBy = o.earlier, o.own, c.arrivedBy()
-	if o.queued > maxStall {
+	if o.queued > maxStall || o.yielded {
 		r.Queued = stamp.Span(o.queued)
 	}
 }
@@ -69,7 +71,7 @@ func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	}
 	if slices.ContainsFunc(step, (*request).Yielded) {
 		waited := (c.host.MonoAgo(0) - o.arrivedBy).Duration()
-		o.queued, o.sinceCount = max(o.queued, waited), max(o.sinceCount, waited)
+		o.queued, o.sinceCount, o.yielded = max(o.queued, waited), max(o.sinceCount, waited), true
 	}
 	slices.Sort(o.own[from:])
 	if len(o.own) > maxOwnVersions {
@@ -97,11 +99,12 @@ func (c *plainSession) endQueue(used int) {
 	if o.counted -= used; o.counted <= 0 || !c.sock.LeftInput() {
 		o.counted = 0
 		if !o.filled || o.sinceCount < slowSocket {
+			o.yielded = o.yielded && o.sinceCount >= min(o.queued, briefWait)
 			o.queued = min(o.queued, o.sinceCount)
 		}
 	}
 	if o.queued < briefWait && !c.sock.LeftInput() || o.queued > 0 && c.sock.Exhausted() {
-		o.queued = 0
+		o.queued, o.yielded = 0, false
 		o.forgetOwn()
 	}
 }

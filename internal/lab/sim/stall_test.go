@@ -105,3 +105,30 @@ func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
+	for name, op := range map[string]node.Op{
+		"an expiry": {Kind: node.Expire, Plain: true, TTL: 50 * ms},
+		"a set":     {Kind: node.Set, Plain: true, TTL: 50 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				stalled, other, op := w.machines[0], w.machines[1], op
+				w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), TTL: 60 * second})
+				w.runFor(second)
+				stalled.pause()
+				op.ArrivedBy = stalled.mono()
+				w.after(20*ms, func() {
+					other.submit(&node.Op{Kind: node.Expire, Plain: true, Keys: [][]byte{[]byte("fare")}, Done: func(*node.Op) {}})
+				})
+				w.runFor(60 * ms)
+				stalled.resume()
+				err := w.do(stalled, "fare", op).Err
+				w.runFor(100 * ms)
+				if !w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Found {
+					w.failf("the fare is gone, and the late write gave %v", err)
+				}
+			})
+		})
+	}
+}

@@ -67,6 +67,15 @@ func (n *entry) mayUndo(op *Op) bool {
 	})
 }
 
+// mayUndoRetiming is mayUndo for a change of TTL. A write of one key that has yielded is never seen.
+func (n *entry) mayUndoRetiming(op *Op) bool {
+	if y := op.yielding; y != nil {
+		return len(op.Keys) > 1 && op.retimedSince(y.after)
+	}
+	s, arrived := n.stallOf(op)
+	return s != nil && op.retimedSince(arrived+leastPatience+s.toClock) && op.retimedAt <= s.to+s.toClock
+}
+
 // yielding is what a write keeps from a first round that found one which it may undo.
 type yielding struct {
 	// at is the time of its version. Each key that was written after must first get a later one.

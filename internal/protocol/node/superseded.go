@@ -25,6 +25,9 @@ func (n *entry) overtaken(op *Op) bool {
 	if op.Queued != 0 && slices.ContainsFunc(op.Results, func(r Result) bool { return op.anothersSince(&r, came-op.Queued+toClock) }) {
 		return true
 	}
+	if op.Queued != 0 && op.retimedSince(came-op.Queued+toClock) {
+		return true
+	}
 	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
 		return r.Version.Time > max(op.Gap.After, n.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before
 	})
@@ -34,6 +37,12 @@ func (n *entry) overtaken(op *Op) bool {
 func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
 	_, own := slices.BinarySearch(op.Own, r.Version.Time)
 	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !own
+}
+
+// retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
+// undoes none: the key is gone in either order.
+func (op *Op) retimedSince(since stamp.Time) bool {
+	return op.Kind != Del && op.anothersSince(&Result{Version: stamp.Version{Time: op.retimedAt}}, since)
 }
 
 // standing is how a write compares with what its keys hold. That of several is the highest.
