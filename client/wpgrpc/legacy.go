@@ -1,82 +1,43 @@
 package wpgrpc
 
 import (
+	"reflect"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/protoadapt"
-
-	"github.com/waypoint-cache/waypoint/client"
 )
 
-// legacy wraps a message of the first protobuf API, such as gogo's, which may have no room for
-// unknown fields. Codecs for those let a message marshal itself, so this works on its bytes.
-// Only the message's own methods can make them, since reflection panics on gogo's custom types.
-type legacy struct {
-	protoadapt.MessageV1
-	own     marshaler
-	encoded []byte          // of one that is sent
-	session *client.Session // of one that is received
-}
-
-type marshaler interface {
-	Marshal() ([]byte, error)
-	Unmarshal([]byte) error
-}
-
-// generated is what a message has that was generated without a marshaler.
-type generated interface {
-	XXX_Size() int
-	XXX_Marshal(into []byte, deterministic bool) ([]byte, error)
-	XXX_Unmarshal([]byte) error
-}
-
-type byTable struct{ generated }
-
-func (m byTable) Marshal() ([]byte, error) {
-	return m.XXX_Marshal(make([]byte, 0, m.XXX_Size()), false)
-}
-
-func (m byTable) Unmarshal(fields []byte) error { return m.XXX_Unmarshal(fields) }
-
-// asLegacy returns nil unless the message is of the first API alone, and marshals itself.
-func asLegacy(message any) *legacy {
-	first, ok := message.(protoadapt.MessageV1)
-	if _, current := message.(proto.Message); current || !ok {
+// unknownFieldsOf returns where a message of the first protobuf API, such as gogo's, keeps the fields
+// that it does not know, or nil if it has no room for them. No wrapper can stand in for such a
+// message, since codecs and other interceptors go by its type.
+func unknownFieldsOf(message any) *[]byte {
+	value := reflect.ValueOf(message)
+	if value.Kind() != reflect.Pointer || value.Elem().Kind() != reflect.Struct {
 		return nil
 	}
-	switch own := message.(type) {
-	case marshaler:
-		return &legacy{MessageV1: first, own: own}
-	case generated:
-		return &legacy{MessageV1: first, own: byTable{own}}
+	field, ok := value.Elem().Type().FieldByName("XXX_unrecognized")
+	if !ok || len(field.Index) > 1 {
+		return nil
 	}
-	return nil
+	unknown, _ := value.Elem().Field(field.Index[0]).Addr().Interface().(*[]byte)
+	return unknown
 }
 
-// carry reports whether the message could be encoded, with the token.
-func (m *legacy) carry(token string) bool {
-	fields, err := m.own.Marshal()
-	m.encoded = appendToken(slices.Clip(fields), token)
-	return err == nil
-}
-
-func (m *legacy) Marshal() ([]byte, error) { return m.encoded, nil }
-
-func (m *legacy) Unmarshal(fields []byte) error {
-	others, err := withoutTokens(fields, m.session)
-	if err != nil {
-		return err
+// legacyWithToken returns a shallow copy that has the token, or nil if there can be none.
+func legacyWithToken(message any, token string) any {
+	unknown := unknownFieldsOf(message)
+	if unknown == nil {
+		return nil
 	}
-	return m.own.Unmarshal(others)
-}
-
-// Codecs that pool their buffers ask for these.
-
-func (m *legacy) Size() int { return len(m.encoded) }
-
-func (m *legacy) MarshalTo(into []byte) (int, error) { return copy(into, m.encoded), nil }
-
-func (m *legacy) MarshalToSizedBuffer(into []byte) (int, error) {
-	return m.MarshalTo(into[len(into)-m.Size():])
+	from := reflect.ValueOf(message).Elem()
+	to := reflect.New(from.Type())
+	for i := range from.NumField() {
+		field := from.Type().Field(i)
+		if !field.IsExported() {
+			return nil
+		}
+		if field.Name != "XXX_sizecache" { // another stream's codec may be writing that
+			to.Elem().Field(i).Set(from.Field(i))
+		}
+	}
+	*unknownFieldsOf(to.Interface()) = appendToken(slices.Clip(*unknown), token)
+	return to.Interface()
 }

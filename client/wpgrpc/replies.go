@@ -113,15 +113,14 @@ func (s *serverStream) SendMsg(message any) error {
 		if first && s.inHeader(token) {
 			return true
 		}
-		if wrapped := asLegacy(message); wrapped != nil && s.inReplies && wrapped.carry(token) {
-			message = wrapped
-			return true
+		if !s.inReplies {
+			return false
 		}
-		reply, ok := message.(proto.Message)
-		if ok = ok && s.inReplies && reply.ProtoReflect().IsValid(); ok {
-			message = withToken(reply, token)
+		reply := withToken(message, token)
+		if reply != nil {
+			message = reply
 		}
-		return ok
+		return reply != nil
 	})
 	if first && !told && !s.tokenless && s.ctx.Err() == nil {
 		return status.Error(codes.FailedPrecondition, "waypoint: the session moved on after the header was sent, and this "+
@@ -130,8 +129,16 @@ func (s *serverStream) SendMsg(message any) error {
 	return s.ServerStream.SendMsg(message)
 }
 
-// withToken returns a copy, since the handler may send one reply to many callers.
-func withToken(reply proto.Message, token string) proto.Message {
+// withToken returns a copy, since the handler may send one reply to many callers. It returns nil if
+// the message has no room for the token.
+func withToken(message any, token string) any {
+	reply, ok := message.(proto.Message)
+	if !ok {
+		return legacyWithToken(message, token)
+	}
+	if !reply.ProtoReflect().IsValid() {
+		return nil
+	}
 	fields := proto.Clone(reply).ProtoReflect()
 	fields.SetUnknown(appendToken(fields.GetUnknown(), token))
 	return fields.Interface()
@@ -142,13 +149,14 @@ func appendToken(fields []byte, token string) []byte {
 }
 
 // takeToken moves the tokens in a reply into the session.
-func takeToken(message any, session *client.Session) error {
-	reply, ok := message.(proto.Message)
-	if !ok {
-		return nil
+func takeToken(message any, session *client.Session) (err error) {
+	if reply, ok := message.(proto.Message); ok {
+		var others []byte
+		others, err = withoutTokens(reply.ProtoReflect().GetUnknown(), session)
+		reply.ProtoReflect().SetUnknown(others)
+	} else if unknown := unknownFieldsOf(message); unknown != nil {
+		*unknown, err = withoutTokens(*unknown, session)
 	}
-	others, err := withoutTokens(reply.ProtoReflect().GetUnknown(), session)
-	reply.ProtoReflect().SetUnknown(others)
 	return err
 }
 
