@@ -67,6 +67,22 @@ def test_dependency_comes_back_with_a_whole_response(fake: Fake, how: str, tmp_p
     assert fake.client.get("k") == b"v"
 
 
+@pytest.mark.xfail(strict=True, reason="the header is the whole response, and cannot wait for a stream's end")
+def test_dependency_comes_back_with_the_head_of_a_stream() -> None:
+    async def unit_of_work() -> AsyncIterator[None]:
+        yield
+        Session.current().merge("later")
+
+    app = fastapi.FastAPI(dependencies=[fastapi.Depends(unit_of_work)])
+    app.head("/")(lambda: StreamingResponse(iter(["begun"])))
+
+    async def call() -> httpx.Response:
+        async with httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(app))) as caller:
+            return await caller.head("http://service/", headers={HEADER: "new"})
+
+    assert "later" in asyncio.run(call()).headers[HEADER]
+
+
 @pytest.mark.parametrize("layers", [1, 2])
 def test_http_middleware_further_out_does_not_mend_a_stream(layers: int) -> None:
     app, begun, sent = fastapi.FastAPI(), asyncio.Event(), list[asgi.Message]()
@@ -123,6 +139,10 @@ async def asgi_with_a_copied_scope(scope: asgi.Message, receive: asgi.Receive, s
     await asgi_stream(dict(scope), receive, partial(send))
 
 
+async def asgi_with_both(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
+    await asgi_inside_wrappers(dict(scope), receive, send)
+
+
 SERVERS = {
     "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
     "gunicorn, ASGI": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
@@ -130,6 +150,7 @@ SERVERS = {
     "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
     "uvicorn, wrapped": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_inside_wrappers",
     "uvicorn, copied": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_a_copied_scope",
+    "uvicorn, both": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_both",
 }
 
 

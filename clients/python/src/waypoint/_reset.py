@@ -33,14 +33,25 @@ def _transport_of(scope: Mapping[str, Any], channels: Iterable[object]) -> Any:
     """`receive`, `send` and a request's task are methods of what has it. Other middleware may wrap the first two."""
     owners = [getattr(channel, "__self__", None) for channel in channels]
     owners += [getattr(owner, "protocol", None) for owner in owners]  # in gunicorn
+    owners += _uvicorns_request(scope)
+    transports = (getattr(owner, "transport", None) for owner in owners)
+    return next((transport for transport in transports if hasattr(transport, "get_extra_info")), None)
+
+
+def _uvicorns_request(scope: Mapping[str, Any]) -> list[object]:
+    """The one whose scope this is. A copy of a scope is known by a member that it shares with no other request's."""
+    running: list[Any] = []
     with suppress(RuntimeError):  # the server runs on trio
         for task in asyncio.all_tasks():
             frame = getattr(task.get_coro(), "cr_frame", None)
             owner = frame.f_locals.get("self") if frame and frame.f_code.co_name == "run_asgi" else None
-            if getattr(owner, "scope", None) is scope:
-                owners.append(owner)
-    transports = (getattr(owner, "transport", None) for owner in owners)
-    return next((transport for transport in transports if hasattr(transport, "get_extra_info")), None)
+            if isinstance(getattr(owner, "scope", None), Mapping):
+                running.append(owner)
+    for name in ("client", "asgi"):
+        sharing = [owner for owner in running if scope.get(name) and owner.scope.get(name) is scope[name]]
+        if len(sharing) == 1:
+            return sharing
+    return [owner for owner in running if owner.scope is scope]
 
 
 def _close_with_reset(connection: socket.socket) -> None:
