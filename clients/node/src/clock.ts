@@ -9,6 +9,9 @@ const MAX_LEAD_MS = 100;
 
 const wallLead = () => Date.now() - performance.now();
 
+/** A timer's delay until a monotonic time. Node.js warns of one that is negative or too long. */
+export const delayUntil = (time: number) => Math.min(Math.max(Math.ceil(time - performance.now()), 1), 2 ** 30);
+
 let latestOffset: number | undefined;
 
 /** Cluster time by the last clock that a server has told it, or else the wall clock's. */

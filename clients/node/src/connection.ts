@@ -1,5 +1,6 @@
 import { connect, isIP, type Socket } from "node:net";
 import { type ConnectionOptions, connect as connectSecurely } from "node:tls";
+import { delayUntil } from "./clock.js";
 import { WaypointError } from "./errors.js";
 import type { Health } from "./health.js";
 import { type Argument, Decoder, encode, type Reply } from "./resp.js";
@@ -158,7 +159,7 @@ export class Connection {
     clearTimeout(this.#timer);
     this.#timerAt = at;
     // Sockets are read between timers and immediates, so a stall of this process is no silence.
-    this.#timer = setTimeout(() => setImmediate((polled) => this.#look(polled), performance.now()), Math.ceil(at - performance.now()));
+    this.#timer = setTimeout(() => setImmediate((polled) => this.#look(polled), performance.now()), delayUntil(at));
   }
 
   #look(polled: number): void {

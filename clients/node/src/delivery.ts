@@ -1,4 +1,4 @@
-import { type Clock, WriteId } from "./clock.js";
+import { type Clock, delayUntil, WriteId } from "./clock.js";
 import type { Attempt } from "./connection.js";
 import { COPY_PATIENCE_MS, deniesWrite, didNothing, inDoubt, WRITES } from "./doubt.js";
 import { WaypointError } from "./errors.js";
@@ -102,7 +102,7 @@ export class Delivery {
   #news(until: number): Promise<void> {
     return new Promise((resolve) => {
       // Whole milliseconds let timers share a list. One that is over 2**31 would fire at once.
-      const timer = setTimeout(resolve, Math.min(Math.ceil(until - performance.now()), 2 ** 30));
+      const timer = setTimeout(resolve, delayUntil(until));
       this.#wake = () => {
         clearTimeout(timer);
         resolve();

@@ -25,6 +25,8 @@ export class Login {
   /** The last that was assigned. `destroy` takes it from the request without an assignment. */
   #data: unknown;
   #saved: string | undefined;
+  /** The saves that are under way. */
+  readonly #saves = new Set<Promise<void>>();
   /** The application's calls, in order, while the save before a stream lasts. */
   #waiting: (() => void)[] | undefined;
 
@@ -46,7 +48,17 @@ export class Login {
     if (data === this.#data) return;
     this.#data = data;
     if (!("sessionStore" in this.request) || !isData(data)) return;
-    around(data, "save", (save) => ((this.#saved = textOf(data)), save()));
+    around(data, "save", (save, args) => {
+      const [done] = args;
+      const saving = new Promise<void>((resolve) => {
+        args[0] = (...outcome: unknown[]) => (resolve(), typeof done === "function" ? done(...outcome) : undefined);
+      });
+      this.#saved = textOf(data);
+      const result = save();
+      this.#saves.add(saving);
+      void saving.then(() => this.#saves.delete(saving));
+      return result;
+    });
     // A save that overtook one of these would undo it.
     for (const method of ["save", "destroy", "regenerate", "reload"]) around(data, method, (call) => this.#inTurn(call, data));
     if (this.#saved !== undefined) return;
@@ -80,10 +92,14 @@ export class Login {
     const begin = () => {
       const [data, first] = [this.#data, !begun];
       begun = true;
-      if (!first || data !== this.request.session || !isData(data) || !this.changed) return;
+      if (!first || data !== this.request.session || !isData(data)) return;
+      const { changed } = this;
+      if (!changed && this.#saves.size === 0) return;
       if (!response.headersSent) response.writeHead(response.statusCode);
-      this.session.run(() => data.save(AsyncResource.bind((error?: Error) => process.nextTick(resume, error))));
+      let failure: Error | undefined;
+      if (changed) this.session.run(() => data.save((error) => (failure = error)));
       this.#waiting = [];
+      void Promise.all(this.#saves).then(() => process.nextTick(resume, failure));
     };
     around(response, "write", (write, [chunk]) => {
       if (!isChunk(chunk)) return write(); // Node reports the mistake
@@ -98,7 +114,7 @@ export class Login {
   }
 }
 
-/** Has `instead` decide when the holder's method, if it has one, is called. */
+/** Has `instead` decide when the holder's method, if it has one, is called. It may change the arguments. */
 function around(holder: object, name: string, instead: (call: () => unknown, args: unknown[]) => unknown): void {
   const method: unknown = Reflect.get(holder, name);
   if (typeof method !== "function") return;

@@ -1,5 +1,6 @@
 // Keeps a session's token short after a wide fan-out, by having a server merge its branches. One merge at a time takes
 // them all. A call waits for one that began after it came, and no longer.
+import { delayUntil } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import type { Backend } from "./region.js";
 import type { Session } from "./session.js";
@@ -87,7 +88,7 @@ export function failIn(session: Session): (error: unknown) => never {
 function by(deadline: number, merge: Promise<void>): Promise<void> {
   return new Promise((resolve, reject) => {
     const giveUp = () => reject(new WaypointError("UNAVAILABLE", "the session's tokens were not merged in time"));
-    const timer = setTimeout(giveUp, Math.min(Math.ceil(deadline - performance.now()), 2 ** 30));
+    const timer = setTimeout(giveUp, delayUntil(deadline));
     merge.then(resolve, reject).finally(() => clearTimeout(timer));
   });
 }

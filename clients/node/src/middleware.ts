@@ -141,8 +141,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   let promised = false;
   const login = new Login(request, response, session);
   const failIfMisled = () => {
-    // Any request may write to a stream that has begun, as to tell its subscribers of news.
-    if (sentToken === undefined && wasServedInAnothersSession(session)) fail(response, new WaypointError("NOSESSION", STRAY));
+    // Any request may write to a begun stream whose end is not watched, as to tell a browser of news.
+    if ((sentToken === undefined || ending) && wasServedInAnothersSession(session)) fail(response, new WaypointError("NOSESSION", STRAY));
     // A service's caller refuses such a token, but a browser would go on without it.
     else if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged or dropped"));
   };

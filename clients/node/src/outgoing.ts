@@ -3,7 +3,7 @@
 // in a pool with a queue it does so in another's async context. So a request names its session in a header.
 import { randomUUID } from "node:crypto";
 import { subscribe } from "node:diagnostics_channel";
-import { ClientRequest, type IncomingMessage } from "node:http";
+import { Agent, ClientRequest, type IncomingMessage, type RequestOptions } from "node:http";
 import { WaypointError } from "./errors.js";
 import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
 import { copiesOf, DAMAGED, HEADER, type Session } from "./session.js";
@@ -106,14 +106,18 @@ subscribe("undici:request:trailers", (message) => {
   if (sent.has(request)) receiveTrailer(sent.get(request)!, trailers);
 });
 
+/** A request's port or socket, which it tells only its agent. One that is made with a list of headers or with Expect does so too late. */
+const ports = new WeakMap<ClientRequest, unknown>();
+
 /** Returns the fields with the current token, if they name a session. */
 function refreshed(request: ClientRequest, fields: Field[]): Field[] | undefined {
   const session = named.get(String(copiesOf(SENDER_HEADER, fields)))?.deref();
   if (!session) return undefined;
   const given = copiesOf(HEADER, fields).flatMap((value) => value.split(SEPARATOR));
   const tokens = given.length > 0 ? [...new Set([...given, ...session.tokens()])] : []; // a proxy may keep the token from a third party
-  const asked = !dropping.has(request.host);
-  sent.set(request, { session, tokens, host: request.host, asked });
+  const host = ports.has(request) ? `${request.host}:${ports.get(request)}` : request.host;
+  const asked = !dropping.has(host);
+  sent.set(request, { session, tokens, host, asked });
   const others = (asked ? fields : withoutTe(fields)).filter(([name]) => name.toLowerCase() !== HEADER);
   if (tokens.length === 0) return others;
   if (asked && copiesOf("te", fields).length === 0) others.push(["te", "trailers"]);
@@ -132,6 +136,13 @@ export function watchRequests(): void {
   requests._storeHeader = function (line, headers) {
     const fields = Array.isArray(headers) ? pairsOf(headers) : this.getRawHeaderNames().map((name): Field => [name, this.getHeader(name)]);
     store.call(this, line, refreshed(this, fields) ?? headers);
+  };
+  type Add = (this: Agent, request: ClientRequest, options?: RequestOptions, ...others: unknown[]) => unknown;
+  const agents = Agent.prototype as unknown as { addRequest: Add };
+  const add = agents.addRequest;
+  agents.addRequest = function (request, options, ...others) {
+    ports.set(request, options?.socketPath ?? options?.port);
+    return add.call(this, request, options, ...others);
   };
 }
 

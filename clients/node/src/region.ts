@@ -92,7 +92,7 @@ export class Region implements Backend {
   async run(name: string, args: Argument[], write?: Write, quick = false, wait?: Wait, deadline = this.deadline(quick)): Promise<unknown> {
     if (write && this.#clock.jumped) await this.#readTime(deadline).catch(() => {}); // the write reports an outage itself
     const lead = () => (write?.after ? Math.min(write.after.time - this.#clock.now, Math.min(write.after.until, deadline) - performance.now()) : 0);
-    while (lead() > 0) await sleep(lead()); // a timer may be early
+    for (let ms = lead(); ms > 0; ms = lead()) await sleep(ms); // a timer may be early
     const detour = this.#detours.of(name, args);
     const route = new Route(this.#servers, true, detour?.server);
     const { reply, server } = await this.#deliver({ name, args, deadline, write, quick, wait, bulk: this.#large.expects(name, args) }, route);

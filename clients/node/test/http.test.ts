@@ -3,11 +3,12 @@ import assert from "node:assert/strict";
 import { AsyncResource } from "node:async_hooks";
 import { type ChildProcessWithoutNullStreams, spawn } from "node:child_process";
 import { channel } from "node:diagnostics_channel";
+import { lookup as resolveName } from "node:dns";
 import { type EventEmitter, once } from "node:events";
 import { request as forward, type IncomingMessage, type OutgoingHttpHeaders, type RequestListener, type ServerResponse } from "node:http";
 import http2 from "node:http2";
 import { createRequire } from "node:module";
-import { connect, createServer, type AddressInfo, type Socket } from "node:net";
+import { connect, createServer, type AddressInfo, type Socket, type LookupFunction } from "node:net";
 import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
@@ -467,6 +468,19 @@ for (const client of ["fetch", "node:http"]) {
   });
 }
 
+test("a proxy that drops trailers does not stop node:http asking another port for them", async (t) => {
+  const dropper = await serve(t, (request, response) => response.writeHead(200, { [HEADER]: "new", "waypoint-trailer": "1" }).end(String(request.headers.te)));
+  const sound = await serve(t, (request, response) => response.end(String(request.headers.te)));
+  middleware();
+  // Another test's server may get the same port, but not the same name.
+  const lookup: LookupFunction = (_, options, found) => resolveName("127.0.0.1", options, found);
+  const askedOf = async (url: string, session = new Session()) => {
+    const [reply] = await once(forward(url, { hostname: "ports.test", lookup, headers: { [HEADER]: "new", [SENDER_HEADER]: nameOf(session) } }).end(), "response");
+    return text(reply);
+  };
+  assert.deepEqual([await askedOf(dropper), await askedOf(dropper), await askedOf(sound)], ["trailers", "undefined", "trailers"]);
+});
+
 /** Each calls back from what it opens itself. The address is of a server that echoes. */
 const ownCallbacks: Record<string, (port: number, done: () => void) => unknown> = {
   "a child's output": (_, done) => spawn("echo", ["ticket"]).stdout.once("data", done),
@@ -617,6 +631,7 @@ const logins: Record<string, [string, (login: Record<"save" | "destroy", (done: 
   "is destroyed before": ["destroy write", (login, response) => login.destroy(() => (response.write("ok"), response.end()))],
   "is destroyed during": ["set write destroy", (login, response) => (response.write("ok"), login.destroy(() => response.end()))],
   "is saved before": ["set write", (login, response) => login.save(() => (response.write("ok"), response.end()))],
+  "is still being saved before": ["set write", (login, response) => (login.save(undefined as never), response.write("ok"), response.end())],
   "waits beside a flush of": ["set write flush", (_, response) => (response.write("ok"), response.flush(), response.end())],
 };
 
@@ -673,6 +688,42 @@ for (const begun of [true, false]) {
     assert.deepEqual([await (await fetch(url)).text(), await watched], ["ok ok ok", "news"]);
   });
 }
+
+for (const browser of [false, true]) {
+  const todo = browser && "it looks like news for a subscriber";
+  test(`a pool's callback does not end ${browser ? "a browser's event" : "a service's"} stream with another's past`, { todo }, async (t) => {
+    const [layer, opened, queued] = [middleware({ isEntryPoint: () => true }), signal(), signal()];
+    let stream: ServerResponse;
+    const url = await serve(t, (request, response) => layer(request, response, async () => {
+      if (request.url === "/stream") {
+        await write("own");
+        response.setHeader("content-type", "text/event-stream").flushHeaders();
+        return (stream = response), queued.resolve();
+      }
+      opened.resolve();
+      await queued.promise;
+      const { ask, answers, event } = channels["worker thread"]!(t, 0);
+      answers.once(event, () => {
+        answers.once(event, () => (stream.end(seen()), response.end()));
+        ask();
+      });
+      ask();
+    }));
+    const opener = fetch(url);
+    await opened.promise;
+    const got = await fetch(`${url}/stream`, { headers: browser ? {} : { [HEADER]: "new" } }).then((response) => response.text()).catch(() => "failed");
+    await opener;
+    assert.equal(got, "failed");
+  });
+}
+
+test("a sound stream over HTTP/2 does not fail its session with undici 6", { todo: "it publishes no trailers, as here" }, () => new Session().run(() => {
+  const request = { origin: "https://six.test", headers: [HEADER, "new", SENDER_HEADER, nameOf(Session.current())], addHeader() {} };
+  channel("undici:request:create").publish({ request });
+  channel("undici:request:headers").publish({ request, response: { headers: [HEADER, "new", "waypoint-trailer", "follows"] } });
+  channel("undici:request:trailers").publish({ request, trailers: [] });
+  assert.ok(!Session.current().damaged);
+}));
 
 test("a proxy on node:http2 does not vouch for a response whose trailer it would miss", async (t) => {
   const get = await serveHttp2(t, carry(async (request, response) => {
