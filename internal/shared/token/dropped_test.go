@@ -112,6 +112,16 @@ func TestAMergeWithAnOldTokenFitsWithThreeRegions(t *testing.T) {
 	}
 }
 
+// This shows a bug that is still open.
+func TestAMergeWithAnOldTokenFitsWithSixRegions(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	old, busy := livedThrough(random, 6, 0, 1), livedThrough(random, 6, 2, 3)
+	if text := mergeInSet(old.String() + "." + busy.String()); len(text) > encoding.EncodedLen(promisedBytes) {
+		t.Skipf("expected to fail: each restart keeps a time for each region, which takes %d characters", len(text))
+	}
+	t.Error("this passes now, so make it an ordinary test")
+}
+
 // Replicas judge each region's time, so a later one of another region must not replace it.
 func TestARemnantKeepsTheTimeOfEveryRegion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
