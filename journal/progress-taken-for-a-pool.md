@@ -6,10 +6,12 @@
 
 **The cause.** Any write to another's response [counted as proof of a pool](a-requests-own-callbacks.md#workers-and-queues).
 
-**The fix.** Only beginning that response counts.
+**The fix.** A write counts only if it begins that response, or if the response's end is watched, which that of a browser's event stream is not.
+
+**A wrong guess** exempted every begun response. In another independent test, by a model, a pool's callback then read stale in a service's stream, 10 times of 10. "A pool's callback does not end a service's stream with another's past" shows that.
 
 **What stays.** Such a callback that answers another's long poll still fails, since a pool's does just the same, and would have read with the wrong past. Promises or `AsyncResource.bind` avoid it.
 
 **Test.** "A request's dialogue with its own worker may answer another's event stream". The one for a long poll is expected to fail.
 
-**Cost.** A pool's callback from its queue is not caught if its own response has begun.
+**Cost.** A pool's callback from its queue is not caught in a browser's begun event stream, which an expected failure shows. Such news still breaks off other streams.

@@ -6,8 +6,8 @@
 
 **The cause.** Only a reset breaks such a body off. The connection was found through `send`, which most middleware wraps.
 
-**The fix.** It is also looked for through `receive`, and through the task in which uvicorn runs the request's scope. Only outer middleware that wraps both and also copies the scope still hides it. The ASGI worker of gunicorn had no reset at all. Its connection is found through `receive` alone.
+**The fix.** It is also looked for through `receive`, and through the task in which uvicorn runs the request's scope. The ASGI worker of gunicorn had no reset at all. A later independent test, by a model, hid the connection from both by wrapping the two channels, and for uvicorn copying the scope too. So gunicorn's calls are searched as well, and a copy is known by a member that it shares with just one request's scope.
 
-**Test.** `test_stream_over_http_1_0_is_reset_once_its_session_has_moved`, "wrapped", "copied" and "gunicorn, ASGI".
+**Test.** `test_stream_over_http_1_0_is_reset_once_its_session_has_moved`, "wrapped", "copied", "both", "in a task" and "gunicorn, ASGI".
 
 **Cost.** A look at each of the loop's tasks, when such a response is broken off.

@@ -17,7 +17,7 @@ func unknownFieldsOf(message any) *[]byte {
 	if !ok || len(field.Index) > 1 {
 		return nil
 	}
-	unknown, _ := value.Elem().Field(field.Index[0]).Addr().Interface().(*[]byte)
+	unknown, _ := reflect.TypeAssert[*[]byte](value.Elem().Field(field.Index[0]).Addr())
 	return unknown
 }
 

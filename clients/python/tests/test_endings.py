@@ -143,10 +143,18 @@ async def asgi_with_both(scope: asgi.Message, receive: asgi.Receive, send: asgi.
     await asgi_inside_wrappers(dict(scope), receive, send)
 
 
+async def asgi_in_a_task(scope: asgi.Message, receive: asgi.Receive, send: asgi.Send) -> None:
+    await asyncio.create_task(asgi_with_both(scope, receive, send))
+
+
 SERVERS = {
     "gunicorn": "gunicorn --no-control-socket --bind fd://{0} test_endings:wsgi_stream",
     "gunicorn, ASGI": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
     "--bind fd://{0} test_endings:asgi_stream",
+    "gunicorn, both": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
+    "--bind fd://{0} test_endings:asgi_with_both",
+    "gunicorn, in a task": "gunicorn --no-control-socket -k asgi --asgi-lifespan off --graceful-timeout 1 "
+    "--bind fd://{0} test_endings:asgi_in_a_task",
     "uvicorn": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_stream",
     "uvicorn, wrapped": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_inside_wrappers",
     "uvicorn, copied": "uvicorn --fd {0} --http h11 --lifespan off test_endings:asgi_with_a_copied_scope",

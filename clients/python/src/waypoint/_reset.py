@@ -8,8 +8,10 @@ import os
 import socket
 import struct
 import sys
-from collections.abc import Iterable, Mapping
+import traceback
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
+from types import FrameType
 from typing import Any
 
 
@@ -33,25 +35,41 @@ def _transport_of(scope: Mapping[str, Any], channels: Iterable[object]) -> Any:
     """`receive`, `send` and a request's task are methods of what has it. Other middleware may wrap the first two."""
     owners = [getattr(channel, "__self__", None) for channel in channels]
     owners += [getattr(owner, "protocol", None) for owner in owners]  # in gunicorn
-    owners += _uvicorns_request(scope)
+    owners += _owners_of(scope)
     transports = (getattr(owner, "transport", None) for owner in owners)
     return next((transport for transport in transports if hasattr(transport, "get_extra_info")), None)
 
 
-def _uvicorns_request(scope: Mapping[str, Any]) -> list[object]:
-    """The one whose scope this is. A copy of a scope is known by a member that it shares with no other request's."""
-    running: list[Any] = []
-    with suppress(RuntimeError):  # the server runs on trio
-        for task in asyncio.all_tasks():
-            frame = getattr(task.get_coro(), "cr_frame", None)
-            owner = frame.f_locals.get("self") if frame and frame.f_code.co_name == "run_asgi" else None
-            if isinstance(getattr(owner, "scope", None), Mapping):
-                running.append(owner)
+def _owners_of(scope: Mapping[str, Any]) -> list[object]:
+    """A copy of a scope is known by a member that it shares with just one request's."""
+    running = list(_running_requests())
     for name in ("client", "asgi"):
-        sharing = [owner for owner in running if scope.get(name) and owner.scope.get(name) is scope[name]]
+        sharing = [owner for owner, its in running if scope.get(name) and its.get(name) is scope[name]]
         if len(sharing) == 1:
             return sharing
-    return [owner for owner in running if owner.scope is scope]
+    return [owner for owner, its in running if its is scope]
+
+
+def _running_requests() -> Iterator[tuple[object, Mapping[str, Any]]]:
+    """What serves each of uvicorn's and gunicorn's requests, and its scope."""
+    with suppress(RuntimeError):  # the server runs on trio
+        for task in asyncio.all_tasks():
+            call: Any = task.get_coro()
+            while frame := getattr(call, "cr_frame", None):
+                if frame.f_code.co_name in ("run_asgi", "_handle_http_request"):
+                    yield from _request_in(frame)
+                call = call.cr_await
+    # A running coroutine does not say what it awaits.
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name == "_handle_http_request":
+            yield from _request_in(frame)
+
+
+def _request_in(frame: FrameType) -> Iterator[tuple[object, Mapping[str, Any]]]:
+    owner = frame.f_locals.get("self")
+    scope = frame.f_locals.get("scope") or getattr(owner, "scope", None)
+    if isinstance(scope, Mapping):
+        yield owner, scope
 
 
 def _close_with_reset(connection: socket.socket) -> None:
