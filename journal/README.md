@@ -350,6 +350,8 @@ Each entry records one decision, with the problem, the options with their number
 | [nodejs-callers-over-http2](nodejs-callers-over-http2.md) | a crash, and a dropped trailer | fixed |
 | [progress-taken-for-a-pool](progress-taken-for-a-pool.md) | a job that wrote to others' streams | fixed, but for long polls |
 | [a-proxy-ended-before-the-trailer](a-proxy-ended-before-the-trailer.md) | a flush after a body's last byte | fixed |
+| [a-stream-overtook-a-save](a-stream-overtook-a-save.md) | a login that was saved with no callback | fixed |
+| [trailers-by-host-and-port](trailers-by-host-and-port.md) | a dropped trailer, and the host's other ports | fixed in part |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
 | [what-no-node-can-tell](what-no-node-can-tell.md) | what stays after several faults, and why | open |
