@@ -53,6 +53,10 @@ func TestAPartedScopeServesAnOutsidersReads(t *testing.T) {
 		w.set(w.regions[1][0], 0, newSession())
 		w.set(w.regions[2][0], 1, newSession())
 		w.runFor(3 * second)
+		status := w.machines[0].node.Status()
+		if held := status.Cut[1] - status.Floor[1]; held < 2*second {
+			w.failf("the status has the floor held back by only %v", held.Duration())
+		}
 		for range 8 {
 			s := newSession()
 			for _, keys := range [][]int{{0, 1}, {0}, {1}, {0, 1}} {

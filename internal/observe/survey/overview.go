@@ -160,7 +160,7 @@ func (s *Survey) region(r stamp.Region, region *topology.Region) Region {
 	for from := range s.regions() {
 		var lags []Lag
 		for _, report := range s.reports(region) {
-			if lag := lagOf(report.Now, report.Cut[from]); from != r && lag != Unknown {
+			if lag := lagOf(report.Now, cmp.Or(report.Floor, &report.Cut)[from]); from != r && lag != Unknown {
 				lags = append(lags, lag)
 			}
 		}

@@ -105,6 +105,12 @@ func TestProblemsNameTheirCause(t *testing.T) {
 				report.Cut[0] = now - 5*stamp.Second
 			}
 		}, []string{"99 links between us-east and us-west", "us-west is 5.0 s behind on writes from us-east"}},
+		"a floor that is held back": {func(s *Survey) {
+			for _, report := range s.reports(s.Map.Regions[1]) {
+				report.Floor = new(report.Cut)
+				report.Floor[0] = now - 5*stamp.Second
+			}
+		}, []string{"us-west is 5.0 s behind on writes from us-east"}},
 		"a closed region": {func(s *Survey) { s.Map.Regions[1].Closed = true },
 			[]string{"us-west is being retired, and refuses every client"}},
 		"a move that has passed on one set, beside a dead node": {func(s *Survey) {

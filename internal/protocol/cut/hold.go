@@ -15,6 +15,8 @@ type abroad struct {
 	// cut is that region's own. When it last rose, each region's flow had run for roseAt.
 	cut, roseAt stamp.Vector
 	flow        flow
+	// hold is how far its floor may go.
+	hold stamp.Vector
 }
 
 // flow is a clock that runs only while a region's writes come in. Silence is measured by it,
@@ -61,6 +63,9 @@ func (a *Aggregator) HearReceipts(r stamp.Region, receipts *stamp.Vector) {
 	}
 }
 
+// HearHold takes region r's hold.
+func (a *Aggregator) HearHold(r stamp.Region, hold *stamp.Vector) { a.abroad[r].hold.Merge(hold) }
+
 // TakeRisen returns a bit for each region whose cut HearAbroad has seen rise since the last call.
 func (a *Aggregator) TakeRisen() (regions uint8) {
 	regions, a.risen = a.risen, 0
@@ -95,7 +100,7 @@ func (a *Aggregator) Hold(ours *wire.Cut, outside []topology.RegionSet, live, re
 			held, out := a.heldBy(others, r)
 			overflows := a.listened < a.overflowsTill && ours.Cut[r] > max(held, ours.Hold[r])+maxSilence
 			if set.Has(r) && others != 0 && (!out && !overflows || retired&(1<<r) != 0) {
-				hold[r] = min(hold[r], max(held, a.stepped[r]))
+				hold[r] = min(hold[r], max(held, a.stepped[r], a.shownOutside(set, r)))
 			}
 		}
 	}
@@ -105,16 +110,37 @@ func (a *Aggregator) Hold(ours *wire.Cut, outside []topology.RegionSet, live, re
 // heldBy returns how far each of some regions has r's writes, but for those that are out. The best
 // of them could pass the rest on, but may be lost with r. If all are out, it returns the best.
 func (a *Aggregator) heldBy(regions uint8, r stamp.Region) (held stamp.Time, allOut bool) {
-	least, best := stamp.Never, stamp.Time(0)
+	least, best, allOut := stamp.Never, stamp.Time(0), true
 	for q := range a.abroad {
 		known := &a.abroad[q]
 		if regions&(1<<q) == 0 {
 			continue
 		}
-		best = max(best, known.cut[r])
-		if a.abroad[r].flow.ran-known.roseAt[r] <= maxSilence {
+		best, allOut = max(best, known.cut[r]), allOut && a.silentBeside(known, 1<<r)
+		if !a.silentBeside(known, regions&^(1<<q)|1<<r) { // r may have died with it
 			least = min(least, known.cut[r])
 		}
 	}
-	return min(least, best), least == stamp.Never
+	return min(least, best), allOut
+}
+
+// silentBeside reports whether a region has long been silent while the writes of one of some others came in.
+func (a *Aggregator) silentBeside(known *abroad, others uint8) bool {
+	for p := range a.abroad {
+		if others&(1<<p) != 0 && a.abroad[p].flow.ran-known.roseAt[p] > maxSilence {
+			return true
+		}
+	}
+	return false
+}
+
+// shownOutside returns how far the other regions outside a set show r's writes. Their sessions
+// have that time, and could not write here if the floors stopped at different ones.
+func (a *Aggregator) shownOutside(set topology.RegionSet, r stamp.Region) (shown stamp.Time) {
+	for o := range a.abroad {
+		if !set.Has(stamp.Region(o)) {
+			shown = max(shown, a.abroad[o].hold[r])
+		}
+	}
+	return shown
 }

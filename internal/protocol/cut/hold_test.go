@@ -60,3 +60,24 @@ func TestTheFloorWaitsForEachOfAScopesRegionsThatIsNotOut(t *testing.T) {
 		}
 	}
 }
+
+// Regions 2 and 3 die together. The first has got further with the third than the second last said.
+func TestTheFloorEndsLevelWithASurvivors(t *testing.T) {
+	const step, died = 10 * stamp.Millisecond, 2 * stamp.Second
+	for name, set := range map[string]topology.RegionSet{"outside the scope": 0b1100, "inside it": 0b1110} {
+		a, ours := NewAggregator(1), wire.Cut{}
+		for now := stamp.Second; now <= 2*died; now += step {
+			last := min(now, died)
+			a.Add(&wire.Reach{}, now)
+			a.HearAbroad(1, &stamp.Vector{0: now, 3: last - step})
+			a.HearHold(1, &stamp.Vector{3: last - step})
+			a.HearAbroad(2, &stamp.Vector{3: last - 5*step})
+			ours.Cut = stamp.Vector{1: now, 2: last, 3: last}
+			hold := a.Hold(&ours, []topology.RegionSet{set}, 0b1111, 0)
+			ours.Hold.Merge(&hold)
+		}
+		if ours.Hold[3] != died-step {
+			t.Errorf("%s: the floor may go to %d, not %d", name, ours.Hold[3], died-step)
+		}
+	}
+}

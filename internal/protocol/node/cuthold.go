@@ -13,20 +13,21 @@ import (
 type cutHold struct {
 	// outside has the sets of several regions that this one is not in.
 	outside []topology.RegionSet
-	// outsiders has a bit for each region that is not in some such set that this one is in,
-	// and fellows for each that is.
-	outsiders, fellows uint8
+	// told has a bit for each region that hears this one's cut and hold: all, if it is in such
+	// a set, and otherwise those that are outside one with it.
+	told uint8
 }
 
 // chooseHolds follows the table of scopes.
 func (n *regionalCut) chooseHolds() {
-	n.outside, n.outsiders, n.fellows, n.env.Hold.Regions = nil, 0, 0, 0
+	n.outside, n.told, n.env.Hold.Regions = nil, 0, 0
 	for _, set := range n.env.Scopes.InUse()[1:] {
 		switch {
 		case bits.OnesCount8(uint8(set)) == 1:
 		case set.Has(n.home):
-			n.outsiders, n.fellows = n.outsiders|^uint8(set), n.fellows|uint8(set)
+			n.told = ^uint8(0)
 		default:
+			n.told |= ^uint8(set)
 			n.outside, n.env.Hold.Regions = append(n.outside, set), n.env.Hold.Regions|uint8(set)
 		}
 	}
@@ -60,17 +61,18 @@ func (n *regionalCut) hearAbroad(r stamp.Region, m *wire.Cut) {
 	if n.aggregator != nil {
 		n.aggregator.HearAbroad(r, &m.Cut)
 		n.aggregator.HearReceipts(r, &m.Receipts)
+		n.aggregator.HearHold(r, &m.Hold)
 	}
 }
 
 func (n *regionalCut) tellAbroad() {
 	for r := range n.env.Map.LiveIn(topology.Everywhere) {
-		if r == n.home || (n.outsiders|n.fellows)&(1<<r) == 0 {
+		if r == n.home || n.told&(1<<r) == 0 {
 			continue
 		}
 		for _, aggregator := range n.env.Map.Group(r, 0) {
 			if id := aggregator.Holder.Node; id != 0 {
-				n.send(n.peer(id), 0, &wire.Cut{Cut: n.env.Cut, Receipts: n.aggregator.Receipts(n.home)})
+				n.send(n.peer(id), 0, &wire.Cut{Cut: n.env.Cut, Hold: n.env.Hold.At, Receipts: n.aggregator.Receipts(n.home)})
 			}
 		}
 	}

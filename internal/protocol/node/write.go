@@ -43,7 +43,7 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	} else if err := cmp.Or(n.checkAge("ID", op.ID.Time), n.checkAge("ID", op.ID.Time-op.stampLead)); err != nil {
 		n.finish(op, err)
 		return
-	} else if op.outlived(n.env.Now) {
+	} else if op.outlived(n.beforeWait(op)) {
 		n.finish(op, n.expiredID())
 		return
 	}
@@ -86,7 +86,7 @@ func (n *entry) startSingle(op *Op, version stamp.Version) {
 	record := change.Record(version)
 	if record.Expires != 0 {
 		record.Expires -= op.ttlSpent(version)
-		if record.Expires <= n.env.Now {
+		if record.Expires <= n.beforeWait(op) {
 			n.finish(op, n.expiredID())
 			return
 		}
@@ -98,6 +98,9 @@ func (n *entry) startSingle(op *Op, version stamp.Version) {
 	op.request.Record = record
 	n.startRound(op, wire.Write)
 }
+
+// beforeWait returns the time by which a write's TTL is judged. Its wait for its past is no fault of its ID.
+func (n *admission) beforeWait(op *Op) stamp.Time { return n.env.Now - op.TokenWait }
 
 func (n *admission) expiredID() error {
 	return n.badID("ID is so old that the write has already expired")

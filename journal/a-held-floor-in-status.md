@@ -1,0 +1,13 @@
+# A held floor that status did not show
+
+**Found by** an independent test of the fixes to scopes, by a model.
+
+**How it showed.** `waypoint status` had a region 69 ms behind another, when it had shown none of that one's new writes for 23 s.
+
+**The cause.** The lag was that of the cut. Outside a scope, writes are shown only up to a [floor that may be held back](a-scopes-dead-region.md).
+
+**The fix.** The command goes by the floor that nodes report.
+
+**The tests.** The survey's case "a floor that is held back", and `TestAPartedScopeServesAnOutsidersReads`.
+
+**The cost.** None.
