@@ -132,3 +132,31 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAWriteThatIsShownEndsAYield(t *testing.T) {
+	for name, kind := range map[string]node.Kind{"a set": node.Set, "a delete": node.Del} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				stalled, other, far := w.machines[0], w.machines[1], w.machines[3]
+				write := func(m *machine, op node.Op) {
+					op.Plain, op.Keys, op.Done = true, [][]byte{[]byte("fare")}, func(*node.Op) {}
+					m.submit(&op)
+				}
+				w.runFor(second)
+				stalled.pause()
+				late := node.Op{Kind: kind, Value: []byte("399"), ArrivedBy: stalled.mono()}
+				w.after(20*ms, func() { write(other, node.Op{Kind: node.Set, Value: []byte("455")}) })
+				w.runFor(60 * ms)
+				stalled.resume()
+				write(stalled, late)
+				w.after(20*ms, func() { write(far, node.Op{Kind: node.Set, Value: []byte("456")}) })
+				for range 200 {
+					if got := string(w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value); got != "455" && got != "456" {
+						w.failf("the fare is %q", got)
+					}
+					w.runFor(ms)
+				}
+			})
+		})
+	}
+}

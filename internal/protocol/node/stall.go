@@ -5,6 +5,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
 )
 
 // Busy machines stall too often to refuse every write without an ID that has waited through a
@@ -58,13 +59,27 @@ func (n *entry) dateOf(op *Op) stamp.Time {
 func (n *entry) mayUndo(op *Op) bool {
 	if y := op.yielding; y != nil {
 		return slices.ContainsFunc(op.Results, func(r Result) bool {
-			return op.anothersSince(&r, y.after) && r.Version.Time <= y.at+1
+			return op.anothersSince(&r, y.after) && !n.hides(op, r.outline)
 		})
 	}
 	s, arrived := n.stallOf(op)
 	return s != nil && slices.ContainsFunc(op.Results, func(r Result) bool {
 		return (r.Found || op.Kind != Del) && op.anothersSince(&r, arrived+leastPatience+s.toClock) && r.Version.Time <= s.to+s.toClock
 	})
+}
+
+// hides reports whether the record that a key shows would hide a write that yields. The key's
+// highest version will not do: that may be invisible yet, or never commit. Readers of the
+// write's other keys learn of the record's version only by a stamp, so it must not lead.
+func (n *entry) hides(op *Op, shown *mvcc.Record) bool {
+	return shown != nil && shown.Version.Time > op.yielding.at+1 && (len(op.Keys) == 1 || shown.Version.Time <= n.env.Now)
+}
+
+// endYield makes a write depend on what hides it, so that no view has it without that.
+func (n *entry) endYield(op *Op) {
+	op.Token.Saw(&op.past, op.now)
+	op.sentNow = max(op.sentNow, min(op.now, n.env.Now))
+	op.Results[0].Found = op.yielding.found
 }
 
 // mayUndoRetiming is mayUndo for a change of TTL. A write of one key that has yielded is never seen.
@@ -96,7 +111,7 @@ func (n *entry) yield(op *Op) {
 	if op.yielding == nil {
 		s, arrived := n.stallOf(op)
 		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: n.timeAbove(op, op.top), until: s.to + yieldFor, found: op.Results[0].Found}
-		op.deadline = max(op.deadline, op.yielding.until+n.writeWait(op))
+		op.deadline, op.Outlines = max(op.deadline, op.yielding.until+n.writeWait(op)), true
 	}
 	if n.env.Mono > op.yielding.until {
 		n.refuse(op, errOvertaken)
