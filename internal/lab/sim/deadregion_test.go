@@ -158,3 +158,18 @@ func TestTheLastVisitorsOfAnOutsiderCanWriteSomewhere(t *testing.T) {
 		}
 	})
 }
+
+// It has a late time of the scope's region, and nowhere to go back to.
+func TestAFarCallerReadsOnWhenItsRegionIsCutOff(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		_, wrote := w.scopeBeyondOutsider()
+		caller := w.set(outsider, 0, newSession())
+		w.runFor(40 * ms)
+		defer w.isolateRegion(0)()
+		w.runFor(second)
+		read := w.get(outsider, 2, caller)
+		w.expect(nil, read)
+		w.shows(read, wrote[2])
+	})
+}

@@ -49,10 +49,10 @@ func (n *entry) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error)
 }
 
 // checkStranding turns away a visitor whose past has arrived, but is beyond a floor that stays held
-// until a cut heals. It could read, and then write nowhere. One that already has a late time of this
-// region cannot go back in any case.
+// until a cut heals. It could read, and then write nowhere. One that has called here before may live
+// here, and one that has a late time of this region cannot go back in any case.
 func (n *admission) checkStranding(t *token.Token) error {
-	if !n.env.Hold.Stuck || n.homebound(t) {
+	if !n.env.Hold.Stuck || t.Visited&(1<<n.home) != 0 {
 		return nil
 	}
 	past := t.Past()
