@@ -35,3 +35,5 @@ A region's state has one more field, which older directories read as zero. Two r
 A node now takes no retirement from a region that it knows to be retired. The two go on as separate clusters, each with its own data. `TestRegionsThatRetiredEachOtherBothGoOn` fails without that. It costs nothing.
 
 With a region left over on each side, those two bring each other the news, and both retirements count. A scope of just the two retired regions is then gone. No check can refuse either command: each side sees just what it would if the other side's regions had died, and must then be able to retire them one by one. Naming all dead regions in one command would do, but changes the command. `TestAScopeOutlivesRetirementsOnBothSidesOfACut` shows it.
+
+An independent test of that fix, by a model, then wiped a node whose `join` named both sides. It took its own region's retirement from the other, and in 3 runs of 4 passed that to its peers. No fix has been tried. `TestAWipeStopsNoRegionThatAnotherHasRetired` shows it.

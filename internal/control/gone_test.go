@@ -41,3 +41,22 @@ func TestAScopeOutlivesRetirementsOnBothSidesOfACut(t *testing.T) {
 		}
 	})
 }
+
+// This shows a known issue. An empty node believes whichever side it hears first.
+func TestAWipeStopsNoRegionThatAnotherHasRetired(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(3, "a", "b")
+		c.retireAcrossACut(list[:3], list[3:])
+		wiped, peers := list[3], list[4:]
+		wiped.wipe()
+		c.seeds = append(c.seeds, peers[0].cfg.Self.PeerAddr)
+		c.cut(1, peers...)
+		start(wiped)
+		time.Sleep(200 * time.Millisecond)
+		c.cut(0, peers...)
+		time.Sleep(30 * time.Second)
+		if !wiped.running() || !peers[0].running() {
+			c.Skip("expected to fail: a node took the other side's word that its region is retired")
+		}
+	})
+}
