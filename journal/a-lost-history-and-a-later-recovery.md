@@ -8,7 +8,7 @@
 
 **Fix.** The entry server still judges a time that lies before an earlier restart: one that came over a second ahead of the last before the loss.
 
-**What is left.** By reading, a token still passes if the restore's restart was that last one or within a second of it, or if clocks were set back so that the token's times lie after it.
+**What is left.** A second test found that a write 0.03 to 0.1 s after the backup still reads stale, since the ceiling that the entry server goes by leads the disks. `TestAWriteLostJustAfterABackupStaysLostAfterALaterRecovery` is expected to fail. One attempt had `inLoss` refuse every time from before a restart that the recovered watermark has passed. It changed nothing: it left out losses with an `Until`, and went by `Request.Before`, which is empty until a token has crossed. By reading, a token also passes if the restore's restart was that last one or within a second of it, or if clocks were set back so that the token's times lie after it.
 
 **Test.** `TestALostHistoryStaysLostAfterALaterRecovery`.
 

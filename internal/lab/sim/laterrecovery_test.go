@@ -5,16 +5,26 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The replicas that begin again know of no outage.
 func TestALostHistoryStaysLostAfterALaterRecovery(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+	direct(t, Disaster, []int{3, 3}, syncingAlways, restoreThenRecover(second))
+}
+
+func TestAWriteLostJustAfterABackupStaysLostAfterALaterRecovery(t *testing.T) {
+	expectFailure(t, "a lost history after a recovery", "after the recovery, the token gave <nil>", Disaster, []int{3, 3}, syncingAlways, restoreThenRecover(30*ms))
+}
+
+// restoreThenRecover loses a write that comes a gap after the backup, and later all disks of its region.
+func restoreThenRecover(gap stamp.Time) func(*world) {
+	return func(w *world) {
 		west := w.regions[1]
 		w.setSoon(west[0], fare)
 		w.runFor(second)
 		backUp(w.machines)
-		w.runFor(second)
+		w.runFor(gap)
 		lost := w.must(west[0], "price", node.Op{Kind: node.Set, Value: []byte("455")}).Token
 		expectLost := func(when string) {
 			w.awaitReady()
@@ -31,5 +41,5 @@ func TestALostHistoryStaysLostAfterALaterRecovery(t *testing.T) {
 		w.giveUp(1, w.groups(1)[0], west)
 		startAll(west)
 		expectLost("after the recovery")
-	})
+	}
 }
