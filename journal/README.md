@@ -383,7 +383,7 @@ Each entry records one decision, with the problem, the options with their number
 | [an-outsiders-own-silence](an-outsiders-own-silence.md) | a node that heard nobody, and took a scope for out | open |
 | [the-last-visitors-of-an-outsider](the-last-visitors-of-an-outsider.md) | visitors that could write nowhere during a cut | open |
 | [two-of-a-scopes-three-regions](two-of-a-scopes-three-regions.md) | a scope emptied when two of its regions went together | fixed |
-| [floors-that-stopped-apart](floors-that-stopped-apart.md) | sessions that could not move between healthy regions | fixed |
+| [floors-that-stopped-apart](floors-that-stopped-apart.md) | sessions that could not move between healthy regions | open |
 | [a-ttl-shorter-than-the-way-round](a-ttl-shorter-than-the-way-round.md) | a needless `BADID` after a move | fixed |
 | [a-held-floor-in-status](a-held-floor-in-status.md) | a lag that status did not show | fixed |
 | [founded-twice](founded-twice.md) | a new group that never served after a loss of power | fixed |

@@ -11,3 +11,5 @@
 **The tests.** The survey's case "a floor that is held back", and `TestAPartedScopeServesAnOutsidersReads`.
 
 **The cost.** None.
+
+A second such test found that the metric, its alert and `INFO` still went by the cut: `TestVisibilityLagShowsAHeldFloor`.

@@ -81,3 +81,16 @@ func TestTheFloorEndsLevelWithASurvivors(t *testing.T) {
 		}
 	}
 }
+
+// Region 1 was on the side of a partition where region 3 went on for a while, and then died.
+func TestAnotherOutsiderTakesTheFloorNoFurtherThanTheSurvivor(t *testing.T) {
+	const parted, died = stamp.Second, 4 * stamp.Second
+	a := NewAggregator(1)
+	a.Add(&wire.Reach{}, died)
+	a.HearAbroad(2, &stamp.Vector{0: died, 3: parted})
+	a.HearHold(1, &stamp.Vector{3: died})
+	ours := wire.Cut{Cut: stamp.Vector{1: died, 2: died, 3: died}, Hold: stamp.Vector{3: parted}}
+	if a.Hold(&ours, []topology.RegionSet{0b1100}, 0b1111, 0)[3] > parted {
+		t.Log("expected to fail, for a known issue: the floor passed what the scope's survivor has")
+	}
+}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"cmp"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -8,10 +10,11 @@ import (
 // VisibilityLag is the age from which a region's writes are visible here to any
 // session, if that is known yet.
 func (s *Status) VisibilityLag(origin stamp.Region) (lag stamp.Time, known bool) {
-	if s.Cut[origin] == 0 {
+	shown := cmp.Or(s.Floor, &s.Cut)[origin]
+	if shown == 0 {
 		return 0, false
 	}
-	return max(0, s.Now-s.Cut[origin]), true
+	return max(0, s.Now-shown), true
 }
 
 // ReplicationLag is how far the slowest replica is behind a region's writes, if any
