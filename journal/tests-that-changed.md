@@ -75,7 +75,7 @@ It then read others' edits up to 9fd12c12. These had lost something:
 
 | test | now |
 | --- | --- |
-| `TestRepliesOfTheFirstProtobufAPICarryTheToken` gave its message methods that marshal it. | The old test fails, and is back as an expected failure: `TestRepliesThatOnlyReflectionEncodesCarryTheToken`. |
+| `TestRepliesOfTheFirstProtobufAPICarryTheToken` gave its message methods that marshal it. | The wrapper that passed the old test broke other programs, and was taken out. Its case is an expected failure: `TestRepliesWithNoRoomForUnknownFieldsCarryTheToken`. |
 | The rewritten test of expiries of evicted keys lacked the values that were written or retimed meanwhile. | They pass, as `TestAnExpiryOfAnAbsentKeyLeavesWhatChangedMeanwhile`. |
 | Its `PERSIST` now starts from a value with no TTL. | Such an expiry [prolongs no life](an-expiry-of-an-evicted-key.md), and a new case requires that. |
 | Node's proxy that drops a trailer now hides the sender's name, as if in another process. | A proxy in the caller's own process is no longer tested. |

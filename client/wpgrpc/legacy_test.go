@@ -85,6 +85,9 @@ func (*tight) ProtoMessage()    {}
 func streamPrices(ctx context.Context, t *testing.T, message func(price string) fmt.Stringer, received func(writes []int)) {
 	prices := []string{"399", "455", ""}
 	server, caller := endless(func(stream grpc.ServerStream) error {
+		if _, noRoom := message("").(*tight); !noRoom { // its first reply would then be refused
+			_ = stream.SendHeader(nil)
+		}
 		for n, price := range prices {
 			sessiontest.Write(stream.Context(), t, n+1)
 			reply := message(price)

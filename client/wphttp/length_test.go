@@ -12,19 +12,30 @@ import (
 )
 
 func TestCloseReportsAStreamThatWasBrokenOffAfterItsDocument(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Waypoint-Token", "new")
-		_, _ = io.WriteString(w, "{}")
-		_ = http.NewResponseController(w).Flush()
-		panic(http.ErrAbortHandler)
-	}))
-	request := testutil.Must(http.NewRequestWithContext(sessiontest.Begin(t), http.MethodGet, server.URL, nil))
-	response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
-	server.Close() // it waits for the handler
-	testutil.NoError(t, err)
-	testutil.Must(io.ReadFull(response.Body, make([]byte, 2)))
-	if err := response.Body.Close(); err == nil {
-		t.Error("it was closed with no error")
+	for _, http2 := range []bool{false, true} {
+		decoded := make(chan struct{})
+		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Waypoint-Token", "new")
+			_, _ = io.WriteString(w, "{}")
+			_ = http.NewResponseController(w).Flush()
+			<-decoded
+			panic(http.ErrAbortHandler)
+		}))
+		server.EnableHTTP2 = http2
+		server.StartTLS()
+		defer server.Close()
+		request := testutil.Must(http.NewRequestWithContext(sessiontest.Begin(t), http.MethodGet, server.URL, nil))
+		response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
+		testutil.NoError(t, err)
+		testutil.Must(io.ReadFull(response.Body, make([]byte, 2)))
+		if close(decoded); http2 {
+			_, _ = response.Body.Read(make([]byte, 1)) // a decoder drops an error that comes with its last bytes
+		} else {
+			server.Close() // it waits for the handler
+		}
+		if err := response.Body.Close(); err == nil {
+			t.Errorf("it was closed with no error (HTTP/2: %v)", http2)
+		}
 	}
 }
 

@@ -2,12 +2,12 @@ package wphttp
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -41,8 +41,8 @@ type trailedBody struct {
 
 	reading   sync.Mutex
 	bytesRead int64
-	over      bool // a read has failed or met the end
-	drained   bool // by Close, so the end is no longer that of a whole body
+	end       error // that of the first read which failed or met the end
+	drained   bool  // by Close, so the end is no longer that of a whole body
 }
 
 // How long Close waits for the end, and how much of the body may come before that.
@@ -58,16 +58,17 @@ func (b *trailedBody) Close() error {
 	closeBody := sync.OnceValue(b.ReadCloser.Close)
 	timer := time.AfterFunc(closePatience, func() { _ = closeBody() })
 	defer timer.Stop()
-	var err error
-	for rest := make([]byte, closeBytes); !b.over && len(rest) > 0; {
-		var n int
-		n, err = b.read(rest)
+	for rest := make([]byte, closeBytes); b.end == nil && !b.drained && len(rest) > 0; {
+		n, _ := b.read(rest)
 		rest = rest[n:]
 	}
-	b.over, b.drained = true, true
-	brokenOff := timer.Stop() && (errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET))
-	if brokenOff || errors.Is(err, client.ErrNoToken) || errors.Is(err, client.ErrBadToken) {
-		return errors.Join(err, closeBody())
+	b.drained = true
+	left := !timer.Stop() || errors.Is(b.end, context.Canceled) || errors.Is(b.end, context.DeadlineExceeded)
+	if left {
+		b.end = io.EOF
+	}
+	if !errors.Is(b.end, io.EOF) {
+		return errors.Join(b.end, closeBody())
 	}
 	return closeBody() // to leave a stream that goes on is no error
 }
@@ -97,9 +98,9 @@ func (b *trailedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *trailedBody) read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	b.over = b.over || err != nil
+func (b *trailedBody) read(p []byte) (n int, err error) {
+	defer func() { b.end = cmp.Or(b.end, err) }()
+	n, err = b.ReadCloser.Read(p)
 	if !errors.Is(err, io.EOF) {
 		return n, err
 	}

@@ -75,7 +75,7 @@ export class Login {
 
   #saveBeforeStreaming(): void {
     const { response } = this;
-    let [begun, length, takesMore] = [false, 0, false];
+    let [begun, endWaits, length, takesMore] = [false, false, 0, false];
     const resume = (error?: Error) => {
       const calls = this.#waiting ?? [];
       this.#waiting = undefined;
@@ -105,12 +105,13 @@ export class Login {
       if (!isChunk(chunk)) return write(); // Node reports the mistake
       begin();
       if (!this.#waiting) return write();
+      if (endWaits) return false; // the writer could not tell from `writableEnded`
       length += chunk.length;
       return this.#inTurn(() => (takesMore = write() === true), length < MAX_WAITING_LENGTH);
     });
     around(response, "flushHeaders", (flush) => (begin(), this.#inTurn(flush)));
     around(response, "flush", (flush) => this.#inTurn(flush)); // compression adds it
-    around(response, "end", (end) => ((begun = true), this.#inTurn(end, response)));
+    around(response, "end", (end) => ((begun = endWaits = true), this.#inTurn(end, response)));
   }
 }
 
