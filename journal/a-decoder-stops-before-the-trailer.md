@@ -8,7 +8,7 @@
 
 **The fix.** If a trailer was promised, `Close` reads on for up to 250 ms and 4 KiB. It returns an error for a trailer that is bad or was dropped. It does not wait if it interrupts a read, or if the request was cancelled.
 
-A second such test found that it missed a Python callee's breaking off, since that promises no trailer. `Close` now looks for the end of any stream that came with a token: `TestCloseReportsAStreamThatWasBrokenOffAfterItsDocument`. A third found that it missed HTTP/2's reset, and an error that a decoder had dropped, so it now reports any failed read but the caller's own leaving.
+A second such test found that it missed a Python callee's breaking off, since that promises no trailer. `Close` now looks for the end of any stream that came with a token: `TestCloseReportsAStreamThatWasBrokenOffAfterItsDocument`. A third found that it missed HTTP/2's reset, and an error that a decoder had dropped, so it now reports any failed read but the caller's own leaving: `TestCloseGivesNoErrorToACallerThatHasLeft`. After `http.Client.Timeout` it may still repeat the read's error.
 
 **What stays.** A caller that uses the cache before it closes the body, as with `defer`, still lacks the token. So does one whose callee takes longer to return, and a Node.js caller that stops reading early. To hold each read back until more has come would delay every event of a stream. To fail the session would break every caller that leaves one.
 

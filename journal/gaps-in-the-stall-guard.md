@@ -14,3 +14,5 @@ A node stood for 60 ms, and its client gave up after 42. Each of these undid a l
 `abandoned_pipeline_in_a_short_stall.py` shows them, as an expected failure.
 
 Behind a write that yields, those with `ID *` take a first round side by side, so two of one key can change places. The connection's next `SET` of that key takes them for another client's, and gets `TIMEOUT`.
+
+A lead with no control: a write just after a stall can hide one that was made in it, above all for a far scope's key.

@@ -1,6 +1,7 @@
 package wphttp_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -37,6 +38,20 @@ func TestCloseReportsAStreamThatWasBrokenOffAfterItsDocument(t *testing.T) {
 			t.Errorf("it was closed with no error (HTTP/2: %v)", http2)
 		}
 	}
+}
+
+func TestCloseGivesNoErrorToACallerThatHasLeft(t *testing.T) {
+	server := httptest.NewServer(carry(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	ctx, leave := context.WithCancelCause(sessiontest.Begin(t))
+	response, err := wphttp.Transport{}.RoundTrip(testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)))
+	testutil.NoError(t, err)
+	leave(io.ErrNoProgress)
+	_, _ = io.ReadAll(response.Body)
+	testutil.NoError(t, response.Body.Close())
 }
 
 // A proxy that flushes ends its own response with that byte.

@@ -2,12 +2,13 @@ package wphttp
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
@@ -35,10 +36,11 @@ type trailedBody struct {
 	io.ReadCloser
 	response *http.Response
 	session  *client.Session
-	host     string
+	request  *http.Request
 	promised bool
 	length   int64 // negative if it is unknown
 
+	closed    atomic.Bool
 	reading   sync.Mutex
 	bytesRead int64
 	end       error // that of the first read which failed or met the end
@@ -51,19 +53,19 @@ const closePatience, closeBytes = 250 * time.Millisecond, 4 << 10
 // Close first looks for a stream's end, since a decoder stops at its document's last byte.
 // That brings the trailer, or shows that the response was broken off for want of one.
 func (b *trailedBody) Close() error {
-	if !b.promised && !b.mayBreakOff() || !b.reading.TryLock() { // it is closed to interrupt a read
+	if b.closed.Swap(true) || !b.promised && !b.mayBreakOff() || !b.reading.TryLock() { // it is closed to interrupt a read
 		return b.ReadCloser.Close()
 	}
 	defer b.reading.Unlock()
 	closeBody := sync.OnceValue(b.ReadCloser.Close)
 	timer := time.AfterFunc(closePatience, func() { _ = closeBody() })
 	defer timer.Stop()
-	for rest := make([]byte, closeBytes); b.end == nil && !b.drained && len(rest) > 0; {
+	for rest := make([]byte, closeBytes); b.end == nil && len(rest) > 0; {
 		n, _ := b.read(rest)
 		rest = rest[n:]
 	}
 	b.drained = true
-	left := !timer.Stop() || errors.Is(b.end, context.Canceled) || errors.Is(b.end, context.DeadlineExceeded)
+	left := !timer.Stop() || b.request.Context().Err() != nil || os.IsTimeout(b.end)
 	if left {
 		b.end = io.EOF
 	}
@@ -109,7 +111,7 @@ func (b *trailedBody) read(p []byte) (n int, err error) {
 			return n, fmt.Errorf("in the trailer: %w", err)
 		}
 	} else if b.promised {
-		dropping.Store(b.host, true)
+		dropping.Store(b.request.URL.Host, true)
 		return n, fmt.Errorf("in the trailer, which a proxy has dropped though it passed TE on; try again: %w", client.ErrNoToken)
 	}
 	return n, err

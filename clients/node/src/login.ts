@@ -101,11 +101,16 @@ export class Login {
       this.#waiting = [];
       void Promise.all(this.#saves).then(() => process.nextTick(resume, failure));
     };
-    around(response, "write", (write, [chunk]) => {
+    around(response, "write", (write, [chunk, ...rest]) => {
       if (!isChunk(chunk)) return write(); // Node reports the mistake
       begin();
       if (!this.#waiting) return write();
-      if (endWaits) return false; // the writer could not tell from `writableEnded`
+      if (endWaits) {
+        // The writer could not tell from `writableEnded`, so it gets no error.
+        const done = rest.at(-1);
+        if (typeof done === "function") process.nextTick(done);
+        return true;
+      }
       length += chunk.length;
       return this.#inTurn(() => (takesMore = write() === true), length < MAX_WAITING_LENGTH);
     });

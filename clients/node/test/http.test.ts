@@ -632,7 +632,7 @@ const logins: Record<string, [string, (login: Record<"save" | "destroy", (done: 
   "is destroyed during": ["set write destroy", (login, response) => (response.write("ok"), login.destroy(() => response.end()))],
   "is saved before": ["set write", (login, response) => login.save(() => (response.write("ok"), response.end()))],
   "is still being saved before": ["set write", (login, response) => (login.save(undefined as never), response.write("ok"), response.end())],
-  "holds up the end, before a guarded write, of": ["set write", (_, response) => (response.write("ok"), response.end(), response.writableEnded || response.write("late"))],
+  "holds up the end, before a guarded write, of": ["set write", (_, response) => (response.write("ok"), response.end(), response.writableEnded || assert.ok(response.write("late")))],
   "waits beside a flush of": ["set write flush", (_, response) => (response.write("ok"), response.flush(), response.end())],
 };
 
