@@ -180,6 +180,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
 | [refused-in-a-short-stall](refused-in-a-short-stall.md) | sound writes that were taken for abandoned ones | open |
+| [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | ten failures in about 300,000 schedules | open |
 | [gaps-in-the-stall-guard](gaps-in-the-stall-guard.md) | abandoned pipelines that undo a later change | open |
 | [a-yield-to-a-hidden-write](a-yield-to-a-hidden-write.md) | what may end a wait after a stall | fixed |
 | [behind-a-write-that-yields](behind-a-write-that-yields.md) | an unguarded wait, and changes of TTL | open |
