@@ -1,11 +1,13 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -38,7 +40,7 @@ func (d *daemon) checkPorts(ctx context.Context, next *Summary) error {
 			return fmt.Errorf("--%s: %w", p.flag, err)
 		}
 		if moves := next.Listen[i] != p.addr; target != "" && (moves || target != advertised[i]) {
-			err = d.checkAdvertised(ctx, target, port, l, moves)
+			err = cmp.Or(d.checkNotAnotherPort(next, i), d.checkAdvertised(ctx, target, port, l, moves))
 		}
 		l.Close()
 		if err != nil {
@@ -46,6 +48,23 @@ func (d *daemon) checkPorts(ctx context.Context, next *Summary) error {
 		}
 	}
 	return nil
+}
+
+// checkNotAnotherPort refuses an address for port i that leads to another of this node's ports,
+// where a call would succeed.
+func (d *daemon) checkNotAnotherPort(next *Summary, i int) error {
+	for j, p := range d.cfg.ports() {
+		if j != i && (sameAddress(next.Advertised[i], next.Advertised[j]) || sameAddress(next.Advertised[i], next.Listen[j])) {
+			return fmt.Errorf("that is the address of --%s", p.flag)
+		}
+	}
+	return nil
+}
+
+// sameAddress takes "localhost" for its IPv4 address, and looks no name up.
+func sameAddress(a, b string) bool {
+	spelt := strings.NewReplacer("localhost:", "127.0.0.1:").Replace
+	return strings.EqualFold(spelt(a), spelt(b))
 }
 
 // checkAdvertised is given the port to be listened on, and a trial listener on its host.

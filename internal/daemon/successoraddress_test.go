@@ -36,6 +36,8 @@ func TestARestartCallsTheAddressesThatWouldChange(t *testing.T) {
 		{func(s *Summary) { s.Listen[1] = "localhost:" + port }, "<nil>"},
 		{func(s *Summary) { s.Advertised[1] = dead }, "would advertise " + dead + " for --peer-listen"},
 		{func(s *Summary) { s.Advertised[2] = dead }, "would advertise " + dead + " for --http-listen"},
+		{func(s *Summary) { s.Advertised[0] = own.Addr().String() }, "that is the address of --peer-listen"},
+		{func(s *Summary) { s.Advertised[2] = "localhost:" + port }, "that is the address of --peer-listen"},
 		{func(s *Summary) { s.Join = []string{dead, own.Addr().String()} }, "<nil>"},
 		{func(s *Summary) { s.Join = []string{dead, dead} }, "--join: no address answers"},
 	} {
