@@ -24,6 +24,8 @@ They now queue among themselves between inputs, so the scheduler sees one or two
 
 Many connections that each wait for their replies still delay a read by what they have sent: 900 of 30 reads each, by 89 and 102 ms. There are no quotas.
 
+So do 200 that stream `SET`s, or `WP.MGET`s of 100 keys, as an independent test of the operator's tools, by a model, found. An input holds too few of the latter to count as streaming. Counting its bytes too was tried, and undone: on two cores shared with the load, a lone read's median fell from 1.3 s to 0.3 s beside those, and stayed at 0.6 to 3.3 s beside four other kinds. `streams_of_writes_delay_a_read.py` is expected to fail.
+
 ## Tests
 
 `TestOnlyAConnectionThatStreamsWaitsItsTurn`, and `TestFewCallsWaitForAPastThatIsNotOnItsWay` in the simulator.
