@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -65,17 +66,47 @@ func (s *Store) Replaces(hash uint64, key []byte, version, step stamp.Version) b
 	is := func(rand uint64) bool {
 		return rand == step.Rand || step.Rand&ContentMask == 0 && rand&^(DeleteBit-1) == step.Rand|DeleteBit
 	}
-	had := func(h *history) bool {
-		return h.write.Time == step.Time && (is(h.write.Rand) || slices.ContainsFunc(h.steps, is))
-	}
-	for _, list := range s.chains.get(hash).lists() {
-		for _, l := range list.links {
-			if l.entry.Version.Time == step.Time && string(l.entry.Key) == string(key) && had(l.entry.history()) {
-				return true
-			}
+	for h := range s.writesAt(hash, key, step.Time) {
+		if is(h.write.Rand) || slices.ContainsFunc(h.steps, is) {
+			return true
 		}
 	}
-	settled, _ := s.settled.Get(hash, key)
-	archived := s.archived(hash, key, always)
-	return had(historyOf(&settled)) || had(historyOf(&archived))
+	return false
+}
+
+// BeforeFills returns the version of the write from which fills have climbed to one that a miss
+// saw, if that write is known, of the time of least, and no lower. Otherwise it returns missed.
+// It may read the disk.
+func (s *Store) BeforeFills(hash uint64, key []byte, missed, least stamp.Version) stamp.Version {
+	if missed.Time != least.Time || missed == least {
+		return missed
+	}
+	var last stamp.Version
+	for h := range s.writesAt(hash, key, missed.Time) {
+		if last.Less(h.write) {
+			last = h.write
+		}
+	}
+	if last.Less(least) || missed.Less(last) || last.Rand>>StepShift != missed.Rand>>StepShift {
+		return missed
+	}
+	return last
+}
+
+// writesAt yields those of a key's histories whose highest write has a version of a time.
+func (s *Store) writesAt(hash uint64, key []byte, at stamp.Time) iter.Seq[*history] {
+	return func(yield func(*history) bool) {
+		offer := func(h *history) bool { return h.write.Time != at || yield(h) }
+		for _, list := range s.chains.get(hash).lists() {
+			for _, l := range list.links {
+				if l.entry.Version.Time == at && string(l.entry.Key) == string(key) && !offer(l.entry.history()) {
+					return
+				}
+			}
+		}
+		if settled, _ := s.settled.Get(hash, key); offer(historyOf(&settled)) {
+			archived := s.archived(hash, key, always)
+			offer(historyOf(&archived))
+		}
+	}
 }
