@@ -239,6 +239,7 @@ Each entry records one decision, with the problem, the options with their number
 | [an-old-export](an-old-export.md) | an import that undid forgotten deletes | open |
 | [an-import-that-met-its-own-rows](an-import-that-met-its-own-rows.md) | a restore of several files that stopped half way | fixed |
 | [an-export-from-behind-a-cut](an-export-from-behind-a-cut.md) | a fresh export with old rows | fixed |
+| [an-expired-row-let-an-older-one-in](an-expired-row-let-an-older-one-in.md) | joined backups that restored a replaced value | fixed |
 | [an-import-and-expiries-that-it-missed](an-import-and-expiries-that-it-missed.md) | TTLs that had ended, or were given behind a cut | fixed |
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |

@@ -1,0 +1,38 @@
+package goclient
+
+import (
+	"testing"
+	"time"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+)
+
+func TestAnExpiredRowOutranksItsKeysOthers(t *testing.T) {
+	cache := devtest.Start(t, devtest.Options{Regions: 1, Nodes: 3, NoRace: true}).Client("us-east-1")
+	ctx, past := client.WithSession(t.Context(), client.NewSession()), time.Now().Add(-time.Hour)
+	rows := []client.Row{
+		{Key: "first", Expires: past},
+		{Key: "higher first", Revision: 2, Expires: past},
+		{Key: "higher last", Revision: 1},
+		{Key: "lower first", Revision: 1, Expires: past},
+		{Key: "fills the page", Value: make([]byte, 1<<20)},
+		{Key: "first"},
+		{Key: "higher first", Revision: 1},
+		{Key: "higher last", Revision: 2, Expires: past},
+		{Key: "lower first", Revision: 2},
+	}
+	done, err := cache.Warm(ctx, func(yield func(client.Row, error) bool) {
+		for i := 0; i < len(rows) && yield(rows[i], nil); {
+			i++
+		}
+	}, client.WarmOptions{From: client.Primary})
+	if err != nil || done != (client.Warmed{Cached: 3, Skipped: 2, Expired: 4}) {
+		t.Errorf("got %+v, %v", done, err)
+	}
+	for key, want := range map[string]bool{"first": false, "higher first": false, "higher last": false, "lower first": true} {
+		if _, found, err := cache.Get(ctx, key); found != want || err != nil {
+			t.Errorf("%s: found is %v, with error %v", key, found, err)
+		}
+	}
+}
