@@ -397,6 +397,7 @@ Each entry records one decision, with the problem, the options with their number
 | [alarms-without-cause](alarms-without-cause.md) | a planned move, and a cache that evicts | fixed |
 | [arguments-that-are-not-text](arguments-that-are-not-text.md) | a prefix that was changed into another | fixed |
 | [a-very-long-dead-after](a-very-long-dead-after.md) | a wait that overflowed | fixed |
+| [a-roll-that-kept-a-broken-pod](a-roll-that-kept-a-broken-pod.md) | Kubernetes with a spare, after a bad change | fixed |
 
 ## Measurements
 
