@@ -24,4 +24,4 @@ The merge lists fewer recent writes if that keeps the whole within 171 character
 
 Between such a merge and the session's next call, its export is several tokens, as in Node.js and Python after any merge. In the test they fit in 171 characters with up to three regions. With four they took up to 209, and with six 257. Tokens from several old restarts take more. No format changes.
 
-An independent test, by a model, found that a gateway which makes no cache call never sheds remnants: 55 characters for each restart, and `BADTOKEN` after 33. To drop those that a reply lacks would hide a loss if the reply is a cache's copy, or an older client's. So that stays. `TestAGatewaysTokenDoesNotGrowWithRestarts` and `TestAMergeWithAnOldTokenFitsWithSixRegions` are expected to fail.
+A gateway that makes no cache call [never shed them](a-gateways-token-grew.md).

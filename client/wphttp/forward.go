@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/client/internal/sender"
 )
 
 // ErrStaleToken ends a request whose handler forwarded the incoming token after its
@@ -59,9 +60,8 @@ func tokensSent(r *http.Request) []string {
 
 // guardForwarding returns the request for a handler to see. It has a token even at
 // an entry point, or the service behind a proxy might start a session of its own.
-func guardForwarding(r *http.Request, session *client.Session, tokenless bool) (*http.Request, context.CancelCauseFunc) {
+func guardForwarding(r *http.Request, session *client.Session, token string, tokenless bool) (*http.Request, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(r.Context())
-	token := session.Export()
 	g := &forwardGuard{session: session, header: token + incomingMark, spoilt: token + client.OutdatedMark, cancel: cancel}
 	g.values = []string{g.header}
 	session.Watch(func() {
@@ -76,9 +76,10 @@ func guardForwarding(r *http.Request, session *client.Session, tokenless bool) (
 	guarded := r.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: g.gotConn, WroteHeaderField: g.check, WroteHeaders: g.wroteHeaders,
 	}))
-	guarded.Header = make(http.Header, len(r.Header)+1)
+	guarded.Header = make(http.Header, len(r.Header)+2)
 	maps.Copy(guarded.Header, r.Header)
 	guarded.Header[headerKey] = g.values
+	guarded.Header.Set(senderKey, sender.Of(token))
 	if tokenless {
 		guarded.Header.Del("Te") // Firefox asks for trailers, but would not miss one that a proxy dropped
 	}

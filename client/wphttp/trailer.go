@@ -36,6 +36,7 @@ type trailedBody struct {
 	io.ReadCloser
 	response *http.Response
 	session  *client.Session
+	answered string // the request's token, if the response is known to be for it
 	request  *http.Request
 	promised bool
 	length   int64 // negative if it is unknown
@@ -107,7 +108,7 @@ func (b *trailedBody) read(p []byte) (n int, err error) {
 		return n, err
 	}
 	if tokens := b.response.Trailer.Values(client.Header); len(tokens) > 0 {
-		if err := b.session.MergeHeader(tokens); err != nil {
+		if err := b.session.MergeReply(b.answered, tokens); err != nil {
 			return n, fmt.Errorf("in the trailer: %w", err)
 		}
 	} else if b.promised {

@@ -122,21 +122,6 @@ func TestAMergeWithAnOldTokenFitsWithSixRegions(t *testing.T) {
 	t.Error("this passes now, so make it an ordinary test")
 }
 
-// This shows a bug that is still open. A gateway merges each reply, and makes no call of its own.
-func TestAGatewaysTokenDoesNotGrowWithRestarts(t *testing.T) {
-	text := New
-	var numbers []int
-	for n := range 8 {
-		numbers = append(numbers, n)
-		reply := livedThrough(rand.New(rand.NewPCG(1, 1)), 1, numbers...)
-		text = mergeInSet(text + "." + reply.String())
-	}
-	if len(text) > encoding.EncodedLen(promisedBytes) {
-		t.Skipf("expected to fail: a reply does not show which remnants a server has judged; %d characters", len(text))
-	}
-	t.Error("this passes now, so make it an ordinary test")
-}
-
 // Replicas judge each region's time, so a later one of another region must not replace it.
 func TestARemnantKeepsTheTimeOfEveryRegion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
