@@ -117,6 +117,9 @@ func (s *serverStream) SendMsg(message any) error {
 			return false
 		}
 		reply := withToken(message, token)
+		if reply == nil {
+			reply = encodedWithToken(s.ServerStream, message, token)
+		}
 		if reply != nil {
 			message = reply
 		}

@@ -1,0 +1,185 @@
+package wpgrpc
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/protoadapt"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
+
+	"github.com/waypoint-cache/waypoint/client"
+)
+
+// Some messages, such as gogofaster's, have no room for unknown fields. Their token
+// is added to their bytes and taken from those, where no other interceptor sees it.
+
+// roomless is such a message.
+type roomless interface {
+	protoadapt.MessageV1
+	Marshal() ([]byte, error)
+}
+
+func asRoomless(message any) (roomless, bool) {
+	_, current := message.(proto.Message)
+	reply, ok := message.(roomless)
+	return reply, ok && !current && unknownFieldsOf(message) == nil
+}
+
+// encodedWithToken returns what to send in a reply's place. It returns nil if an interceptor
+// would see that, since it may go by the reply's type, or if the codec does so.
+func encodedWithToken(stream grpc.ServerStream, message any, token string) (standIn any) {
+	reply, ok := asRoomless(message)
+	if !ok || !isGRPCsOwn(stream) {
+		return nil
+	}
+	defer func() { _ = recover() }() // a codec may assert the type
+	fields, err := reply.Marshal()
+	with := &encoded{MessageV1: reply, fields: appendToken(slices.Clip(fields), token)}
+	if err != nil || new(grpc.PreparedMsg).Encode(stream, with) != nil || !with.taken {
+		return nil
+	}
+	return with
+}
+
+func isGRPCsOwn(stream grpc.ServerStream) bool {
+	return reflect.Indirect(reflect.ValueOf(stream)).Type().PkgPath() == reflect.TypeFor[grpc.Server]().PkgPath()
+}
+
+// encoded has the methods by which codecs let a message marshal itself.
+type encoded struct {
+	protoadapt.MessageV1
+	fields []byte
+	taken  bool
+}
+
+func (m *encoded) Size() int { return len(m.fields) }
+
+func (m *encoded) Marshal() ([]byte, error) {
+	m.taken = true
+	return slices.Clone(m.fields), nil
+}
+
+func (m *encoded) MarshalTo(into []byte) (int, error) {
+	m.taken = true
+	return copy(into, m.fields), nil
+}
+
+func (m *encoded) MarshalToSizedBuffer(into []byte) (int, error) {
+	return m.MarshalTo(into[len(into)-m.Size():])
+}
+
+// takingTokens wraps the codec that a call would use, if its replies may be roomless.
+func takingTokens(opts []grpc.CallOption, method string, session *client.Session) []grpc.CallOption {
+	if repliesHaveRoom(method) {
+		return opts
+	}
+	codec, name := codecOf(opts)
+	switch codec := codec.(type) {
+	case encoding.Codec:
+		return append(slices.Clip(opts), grpc.ForceCodec(takingCodec{codec, name, session}))
+	case encoding.CodecV2:
+		return append(slices.Clip(opts), grpc.ForceCodecV2(takingCodecV2{codec, name, session}))
+	}
+	return opts
+}
+
+func repliesHaveRoom(method string) bool {
+	name := strings.ReplaceAll(strings.TrimPrefix(method, "/"), "/", ".")
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(protoreflect.FullName(name))
+	described, ok := found.(protoreflect.MethodDescriptor)
+	if !ok {
+		return false
+	}
+	kind, err := protoregistry.GlobalTypes.FindMessageByName(described.Output().FullName())
+	if err != nil {
+		return false
+	}
+	_, lacks := asRoomless(protoadapt.MessageV1Of(kind.New().Interface()))
+	return !lacks
+}
+
+// codecOf chooses as gRPC does, and returns nil unless that is for protocol buffers.
+// The name is what the content type would have.
+func codecOf(opts []grpc.CallOption) (codec any, name string) {
+	var subtype string
+	for _, opt := range opts {
+		switch opt := opt.(type) {
+		case grpc.ForceCodecCallOption:
+			codec = opt.Codec
+		case grpc.ForceCodecV2CallOption:
+			codec = opt.CodecV2
+		case grpc.CustomCodecCallOption:
+			codec = unnamed{opt.Codec}
+		case grpc.ContentSubtypeCallOption:
+			subtype = opt.ContentSubtype
+		}
+	}
+	name = subtype
+	if named, ok := codec.(interface{ Name() string }); ok && name == "" {
+		name = strings.ToLower(named.Name())
+	}
+	switch {
+	case name != "" && name != "proto":
+		return nil, ""
+	case codec != nil:
+		return codec, name
+	case encoding.GetCodec("proto") != nil:
+		return encoding.GetCodec("proto"), name
+	}
+	return encoding.GetCodecV2("proto"), name
+}
+
+type unnamed struct {
+	grpc.Codec
+}
+
+func (unnamed) Name() string { return "" }
+
+type takingCodec struct {
+	encoding.Codec
+	name    string
+	session *client.Session
+}
+
+func (c takingCodec) Name() string { return c.name }
+
+func (c takingCodec) Unmarshal(fields []byte, message any) error {
+	if _, ok := asRoomless(message); ok {
+		if err := mergeTokensIn(fields, c.session); err != nil {
+			return err
+		}
+	}
+	return c.Codec.Unmarshal(fields, message)
+}
+
+type takingCodecV2 struct {
+	encoding.CodecV2
+	name    string
+	session *client.Session
+}
+
+func (c takingCodecV2) Name() string { return c.name }
+
+func (c takingCodecV2) Unmarshal(fields mem.BufferSlice, message any) error {
+	if _, ok := asRoomless(message); ok {
+		if err := mergeTokensIn(fields.Materialize(), c.session); err != nil {
+			return err
+		}
+	}
+	return c.CodecV2.Unmarshal(fields, message)
+}
+
+// mergeTokensIn leaves it to the codec to judge bytes that are no fields.
+func mergeTokensIn(fields []byte, session *client.Session) error {
+	if _, err := withoutTokens(fields, session); errors.Is(err, client.ErrBadToken) {
+		return err
+	}
+	return nil
+}
