@@ -14,4 +14,4 @@ A second such test found that it missed a Python callee's breaking off, since th
 
 **Tests.** `TestCloseTakesTheTrailerAfterADocument` and the two after it. `TestCallerHasAStreamsTokenWithItsDocument` is expected to fail.
 
-**Cost.** Closing a quiet stream that goes on takes 250 ms.
+**Cost.** Closing a quiet stream that goes on takes 250 ms. Until then it looks just like one whose end is on its way. An independent test, by a model, had that use up a task's deadline. So `Close` takes at most a quarter of the time that is left, and gives `ErrNoToken` if that cuts its wait short: `TestCloseLeavesATaskMostOfItsTime`.

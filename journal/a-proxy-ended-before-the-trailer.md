@@ -10,4 +10,6 @@
 
 **Test.** `TestLastByteOfAKnownLengthBringsTheTokenInHTTP2`.
 
-**Cost.** In HTTP/2, the last byte of a streamed body with a length comes only when the callee's handler has returned. A second independent test, by a model, had callers time out for that. It stays, since the wait replaces a stale read, and `TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2` is expected to fail.
+**Cost.** In HTTP/2, the last byte of a streamed body with a length comes only when the callee's handler has returned. A second independent test, by a model, had callers time out for that. So in HTTP/2 the middleware holds a document of up to 4 MiB for a caller that takes trailers, and one that is flushed whole needs none: `TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2`. That takes as much memory.
+
+A longer one, or one that was flushed before its end, still waits. Between the header and the handler's return, net/http can send only the body's bytes or a reset. So the caller cannot learn that the session has not moved, and a time limit on its wait would turn a delayed trailer into a stale read. `TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2` is expected to fail.

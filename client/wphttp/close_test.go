@@ -84,3 +84,16 @@ func TestCloseLeavesAStreamThatGoesOn(t *testing.T) {
 		})
 	}
 }
+
+func TestCloseLeavesATaskMostOfItsTime(t *testing.T) {
+	for pause, want := range map[time.Duration]error{10 * time.Millisecond: nil, time.Hour: client.ErrNoToken} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(sessiontest.Begin(t), 200*time.Millisecond)
+			defer cancel()
+			body, began := writingStreamer(t, pause).decode(ctx, t), time.Now()
+			if err := body.Close(); !errors.Is(err, want) || time.Since(began) > 50*time.Millisecond {
+				t.Errorf("got %v after %v", err, time.Since(began))
+			}
+		})
+	}
+}

@@ -5,7 +5,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
 	"github.com/waypoint-cache/waypoint/client/wphttp"
@@ -82,4 +84,25 @@ func TestLastByteOfAKnownLengthBringsTheTokenInHTTP2(t *testing.T) {
 		_ = response.Body.Close()
 		testutil.NoError(t, err)
 	}
+}
+
+func TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2(t *testing.T) {
+	server := httptest.NewUnstartedServer(carry(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(w, r, "ticket.pdf", time.Time{}, strings.NewReader(long))
+		sessiontest.Write(r.Context(), t, 1)
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(sessiontest.Begin(t), 30*time.Second)
+	defer cancel()
+	request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil))
+	response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
+	testutil.NoError(t, err)
+	defer response.Body.Close()
+	_, err = io.ReadFull(response.Body, make([]byte, len(long)))
+	testutil.NoError(t, err)
+	sessiontest.Want(ctx, t, 0, 1)
 }

@@ -51,6 +51,17 @@ type trailedBody struct {
 // How long Close waits for the end, and how much of the body may come before that.
 const closePatience, closeBytes = 250 * time.Millisecond, 4 << 10
 
+// errLeftEarly is from a Close that had less than closePatience.
+var errLeftEarly = fmt.Errorf("the deadline left no time to wait for the stream's end: %w", client.ErrNoToken)
+
+// patience leaves a task most of the time before its deadline.
+func (b *trailedBody) patience() time.Duration {
+	if deadline, ok := b.request.Context().Deadline(); ok {
+		return min(closePatience, time.Until(deadline)/4)
+	}
+	return closePatience
+}
+
 // Close first looks for a stream's end, since a decoder stops at its document's last byte.
 // That brings the trailer, or shows that the response was broken off for want of one.
 func (b *trailedBody) Close() error {
@@ -59,15 +70,18 @@ func (b *trailedBody) Close() error {
 	}
 	defer b.reading.Unlock()
 	closeBody := sync.OnceValue(b.ReadCloser.Close)
-	timer := time.AfterFunc(closePatience, func() { _ = closeBody() })
+	patience := b.patience()
+	timer := time.AfterFunc(patience, func() { _ = closeBody() })
 	defer timer.Stop()
 	for rest := make([]byte, closeBytes); b.end == nil && len(rest) > 0; {
 		n, _ := b.read(rest)
 		rest = rest[n:]
 	}
 	b.drained = true
-	left := !timer.Stop() || b.request.Context().Err() != nil || os.IsTimeout(b.end)
-	if left {
+	gaveUp, left := !timer.Stop(), b.request.Context().Err() != nil || os.IsTimeout(b.end)
+	if gaveUp && !left && patience < closePatience && !errors.Is(b.end, io.EOF) {
+		b.end = errLeftEarly
+	} else if gaveUp || left {
 		b.end = io.EOF
 	}
 	if !errors.Is(b.end, io.EOF) {
