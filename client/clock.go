@@ -37,17 +37,6 @@ type clock struct {
 	wallLead atomicDuration
 }
 
-// latestClock is the last that a server has told the time.
-var latestClock atomic.Pointer[clock]
-
-// clusterNow returns cluster time for those who have no Client, or else the wall clock's.
-func clusterNow() stamp.Time {
-	if c := latestClock.Load(); c != nil {
-		return c.clusterTime(time.Now())
-	}
-	return stamp.Of(time.Now())
-}
-
 func (c *clock) now() instant { return time.Since(c.start) }
 
 func (c *clock) clusterTime(now time.Time) stamp.Time {
@@ -61,7 +50,7 @@ func (c *clock) clusterTime(now time.Time) stamp.Time {
 func (c *clock) follow(server stamp.Time, sent instant) {
 	earliest, latest := int64(server-stamp.Span(c.now())), int64(server-stamp.Span(sent))
 	c.offset.Store(min(max(c.offset.Load(), earliest), latest))
-	latestClock.Store(c)
+	followed.note(c)
 }
 
 func (c *clock) leadAt(now time.Time) time.Duration {

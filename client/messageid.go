@@ -38,7 +38,7 @@ func (s *stamps) next(token string) string {
 	if s.count >= recountAfter && token != s.token {
 		s.count = 0
 	}
-	s.at, s.count, s.token = max(s.at+1, clusterNow()), s.count+1, token
+	s.at, s.count, s.token = max(s.at+1, followed.slowest()), s.count+1, token
 	s.made = time.Now()
 	return fmt.Sprintf("%d-%d", s.at, s.count)
 }

@@ -12,4 +12,4 @@ The token does not carry the stamp. So a write by a fork of the session, or by a
 
 `TestWriteIsDatedAfterAMessageStampedByAnotherClustersClock` shows it, as do tests of "a write beats the message before it" in Node.js and Python. With one cluster and a client that has made a call, nothing waits.
 
-A later independent test, by a model, showed the cost. If the process has a client of a cluster whose clocks lead by more than a call's timeout, the write fails, even in a session that never used that cluster. That stays, since the wait replaces a lost write, and a Python test shows it as an expected failure. To stamp by the clock of the session's own last call was weighed and not built. The session in that test has made no call. And a session's message and its callee's next would then be stamped by different clocks in one process, so that the earlier could win.
+Stamps have since gone by [the slowest clock](a-stamp-by-the-slowest-clock.md), which spares most such waits.

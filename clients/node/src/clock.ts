@@ -12,10 +12,20 @@ const wallLead = () => Date.now() - performance.now();
 /** A timer's delay until a monotonic time. Node.js warns of one that is negative or too long. */
 export const delayUntil = (time: number) => Math.min(Math.max(Math.ceil(time - performance.now()), 1), 2 ** 30);
 
-let latestOffset: number | undefined;
+/** A clock that was read this long before another no longer dates messages. */
+const STAMP_LIFE_MS = 60_000;
+/** Nor does one this far behind the wall clock, since that would come out of their IDs' life. */
+const MAX_STAMP_LAG_MS = 10_000;
 
-/** Cluster time by the last clock that a server has told it, or else the wall clock's. */
-export const clusterNow = () => (latestOffset === undefined ? Date.now() : latestOffset + performance.now());
+let latest: Clock | undefined;
+/** The clocks of open clients, and when each was read. */
+const followed = new Map<Clock, number>();
+
+/** Cluster time by the slowest clock, so that no later write in any cluster is dated before it, or else the wall clock's. */
+export function clusterNow(): number {
+  const times = [...followed.keys()].filter((clock) => !clock.jumped && clock.now > Date.now() - MAX_STAMP_LAG_MS).map((clock) => clock.now);
+  return times.length > 0 ? Math.min(...times) : (latest?.now ?? Date.now());
+}
 
 /** Follows cluster time, in milliseconds, on the monotonic clock. The wall clock only tells it when to ask again. */
 export class Clock {
@@ -48,7 +58,14 @@ export class Clock {
    */
   follow(server: number, sent: number): void {
     this.#offset = Math.min(Math.max(this.#offset, server - performance.now()), server - sent);
-    latestOffset = this.#offset;
+    latest = this;
+    followed.set(this, performance.now());
+    for (const [clock, read] of followed) if (read < performance.now() - STAMP_LIFE_MS) clock.stop();
+  }
+
+  /** Comes as its client is closed. */
+  stop(): void {
+    followed.delete(this);
   }
 }
 

@@ -84,6 +84,7 @@ export class Region implements Backend {
   close(): void {
     this.#closed = true;
     clearInterval(this.#refresher);
+    this.#clock.stop();
     for (const delivery of this.#underWay) delivery.cancel(closed());
     this.#servers.close();
   }

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
 import { Clock, clusterNow } from "../src/clock.js";
 import { Client, FakeClient, MESSAGE_HEADER, MessageId, messageHeaders, Session } from "../src/index.js";
 import { inSession } from "./serve.js";
@@ -34,17 +35,38 @@ inSession("in the fake, a late message loses to later writes and steps", async (
   assert.deepEqual((await cache.mget(["hold", "steps"])).map(String), ["cancelled", "1"]);
 });
 
-inSession("a write beats the message before it, whose stamp is by a clock that is ahead", async (t) => {
+async function connect(t: TestContext): Promise<Client> {
   const cache = await Client.connect({ addrs: JSON.parse(process.env.WAYPOINT_TEST!).east });
   t.after(() => cache.close());
-  new Clock().follow(clusterNow() + 200, performance.now()); // another cluster's
+  return cache;
+}
+
+function hearAnotherCluster(t: TestContext, time: number): void {
+  const clock = new Clock();
+  clock.follow(time, performance.now());
+  t.after(() => clock.stop());
+}
+
+inSession("a write beats the message before it, whose stamp is by a clock that is ahead", async (t) => {
+  hearAnotherCluster(t, clusterNow() + 200);
   const id = new MessageId(messageHeaders(), Date.now(), 0);
+  const cache = await connect(t);
   await cache.set("message:seat", "cancelled");
   await assert.rejects(cache.set("message:seat", "held", { id }), { code: "STALE" });
 });
 
-inSession("a message is stamped by the cluster's clock", async () => {
+inSession("a fork's write beats the message before it, though another cluster's clock is ahead", async (t) => {
+  const cache = await connect(t);
+  hearAnotherCluster(t, clusterNow() + 200);
+  const id = new MessageId(messageHeaders(), Date.now(), 0);
+  await Session.current().fork().run(async () => {
+    await cache.set("message:berth", "cancelled");
+    await assert.rejects(cache.set("message:berth", "held", { id }), { code: "STALE" });
+  });
+});
+
+inSession("a message is stamped by the cluster's clock", async (t) => {
   const server = Date.now() + 3_600_000;
-  new Clock().follow(server, performance.now());
+  hearAnotherCluster(t, server);
   assert.ok(stampOf(messageHeaders())[0] >= 1000 * (server - 1));
 });

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import pytest
 
 from waypoint import Session, WaypointError
+from waypoint._clock import Clock
 from waypoint.testing import Fake
 
 
@@ -32,6 +33,11 @@ def cluster() -> Cluster:
 def session() -> Iterator[Session]:
     with Session() as session:
         yield session
+
+
+@pytest.fixture(autouse=True)
+def no_clocks_of_other_tests() -> None:
+    Clock.followed.clear()
 
 
 @pytest.fixture

@@ -75,7 +75,6 @@ def test_late_message_loses_in_the_fake_to_later_writes_and_steps(fake: Fake, mo
     assert fake.client.mget(["hold", "steps"]) == [b"cancelled", b"1"]
 
 
-@pytest.mark.xfail(reason="the stamp is by the clock that the process heard last, and the write waits that out")
 def test_write_after_a_message_is_not_held_up_by_a_cluster_that_its_session_never_used(cluster: Cluster) -> None:
     with Client(cluster.addrs, timeout=0.5) as client:
         client.set("message:fare", "399")
@@ -83,3 +82,14 @@ def test_write_after_a_message_is_not_held_up_by_a_cluster_that_its_session_neve
         message_headers()
         Clock.latest = None
         client.set("message:fare", "455")
+
+
+def test_forks_write_beats_the_message_before_it_though_another_clusters_clock_is_ahead(cluster: Cluster) -> None:
+    with Client(cluster.addrs) as client:
+        client.set("message:berth", "free")
+        Clock().follow(time.time() + 0.2, time.monotonic())
+        held = MessageId(message_headers(), time.time(), 0)
+        with Session.current().fork():
+            client.set("message:berth", "cancelled")
+            with fails("STALE"):
+                client.set("message:berth", "held", write_id=held)

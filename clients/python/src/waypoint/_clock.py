@@ -12,6 +12,8 @@ MAX_DOUBT = 0.05
 _REFRESH = 10.0
 _ID_LIFE = 60.0  # how long after its time servers take an ID
 _MAX_LEAD = 0.1  # the most that an ID is dated ahead; servers allow 250 ms
+_STAMP_LIFE = 60.0  # a clock that was read this long before another no longer dates messages
+_MAX_STAMP_LAG = 10.0  # nor does one this far behind the wall clock, since that would come out of their IDs' life
 
 
 def _wall_lead() -> float:
@@ -23,6 +25,8 @@ class Clock:
 
     latest: ClassVar["Clock | None"] = None
     """The last that a server has told the time."""
+    followed: ClassVar[dict["Clock", float]] = {}
+    """The clocks of open clients, and when each was read."""
 
     def __init__(self) -> None:
         self._offset = -math.inf
@@ -33,8 +37,11 @@ class Clock:
         return self._offset + time.monotonic()
 
     def due(self) -> bool:
-        """Whether the last reading is old, or the machine was suspended, which the monotonic clock leaves out."""
-        return time.monotonic() - self._read_at > _REFRESH or _wall_lead() - self._wall_lead > MAX_DOUBT
+        return time.monotonic() - self._read_at > _REFRESH or self.jumped()
+
+    def jumped(self) -> bool:
+        """Whether the machine was suspended, which the monotonic clock leaves out."""
+        return _wall_lead() - self._wall_lead > MAX_DOUBT
 
     def mark_read(self) -> None:
         self._read_at, self._wall_lead = time.monotonic(), _wall_lead()
@@ -45,12 +52,22 @@ class Clock:
         The clock moves only as far as that proves it wrong, so a reply that sat out a stall does no harm.
         """
         self._offset = min(max(self._offset, server - time.monotonic()), server - sent)
-        Clock.latest = self
+        Clock.latest, Clock.followed[self] = self, time.monotonic()
+        for clock, read_at in Clock.followed.copy().items():
+            if read_at < time.monotonic() - _STAMP_LIFE:
+                clock.stop()
+
+    def stop(self) -> None:
+        """Comes as its client is closed."""
+        Clock.followed.pop(self, None)
 
 
 def cluster_now() -> float:
-    """Cluster time for those who have no client, or else the wall clock's."""
-    return Clock.latest.now() if Clock.latest else time.time()
+    """Cluster time by the slowest clock, so that no later write is dated before it, or else the wall clock's."""
+    if not Clock.latest:
+        return time.time()
+    times = [clock.now() for clock in Clock.followed.copy() if not clock.jumped()]
+    return min((at for at in times if at > time.time() - _MAX_STAMP_LAG), default=Clock.latest.now())
 
 
 class WriteId:

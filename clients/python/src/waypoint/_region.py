@@ -80,6 +80,7 @@ class Region:
 
     async def close(self) -> None:
         self._servers.close()
+        self._clock.stop()
 
     def deadline(self, quick: bool) -> float:
         return time.monotonic() + min(self._timeout, _QUICK if quick else math.inf)
