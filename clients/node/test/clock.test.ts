@@ -4,6 +4,8 @@ import { once } from "node:events";
 import { type AddressInfo, createServer, type Socket } from "node:net";
 import type { TestContext } from "node:test";
 import { Client, Session } from "../src/index.js";
+import { Merger } from "../src/merge.js";
+import type { Backend } from "../src/region.js";
 import { inSession } from "./serve.js";
 
 const idTime = (words: string[]) => parseInt(words.at(-1)!) / 1000;
@@ -174,4 +176,15 @@ inSession("a loaded row is returned though its fill is refused", async (t) => {
   const fake = await Fake.start(t);
   fake.script = (words) => (words[0] === "WP.FILL" ? "-TRYAGAIN later\r\n" : undefined);
   assert.equal(String(await (await connect(t, fake)).getOrLoad("k", async () => "row")), "row");
+});
+
+inSession("no timer is negative or too long, whatever is left of a call's time", async (t) => {
+  const timers = t.mock.method(globalThis, "setTimeout");
+  const merger = new Merger({ run: async () => "merged" } as unknown as Backend, false);
+  for (const deadline of [performance.now() - 1000, Infinity]) await merger.downTo(1, Session.import("a.b"), { deadline, quick: false });
+  const cache = await Client.connect({ addrs: [(await Fake.start(t)).addr], timeoutMs: 2 ** 40 });
+  t.after(() => cache.close());
+  await cache.set("k", "v");
+  const delays = timers.mock.calls.map((call) => call.arguments[1]!);
+  assert.ok(delays.length >= 2 && delays.every((ms) => ms >= 1 && ms < 2 ** 31), String(delays));
 });
