@@ -10,3 +10,7 @@
 To follow `node:http2` would take a wrapper around a class that Node does not export.
 
 **Cost.** Through such a gateway, a response whose session moved after its header now fails. Handlers do not see `TE`.
+
+## undici 6
+
+Another independent test, by a model, found that a host's first stream failed its session with undici 6, which publishes no trailers of HTTP/2. It does publish their lack from the stream's `end`. So the package wraps `http2.connect`, and keeps a named request's trailers for that moment. "A trailer of HTTP/2 is taken though undici 6 publishes none" shows it. It costs two listeners on each such stream.

@@ -10,7 +10,12 @@
 
 **A wrong guess** exempted every begun response. In another independent test, by a model, a pool's callback then read stale in a service's stream, 10 times of 10. "A pool's callback does not end a service's stream with another's past" shows that.
 
-**What stays.** Such a callback that answers another's long poll still fails, since a pool's does just the same, and would have read with the wrong past. Promises or `AsyncResource.bind` avoid it.
+**What stays.** Such a callback that answers another's long poll still fails, since a pool's does just the same, and would have read with the wrong past. Promises or `AsyncResource.bind` avoid it. Both programs make the same writes to the channel, cache calls and answers, in the same contexts. They differ only in whom the call was meant for.
+
+| attempt | result |
+| --- | --- |
+| Let such an answer pass | The long poll's test passed, and four tests of pools failed for an answer with the wrong past. |
+| Fail any answer from a request's context that lacks its past, which also catches a queue in the process | It broke off that job's response, but sound ones too, such as a pool's that make no cache call. |
 
 **Test.** "A request's dialogue with its own worker may answer another's event stream". The one for a long poll is expected to fail.
 

@@ -1,5 +1,6 @@
 // express-session saves a user's data inside `end`, when a stream's header has long left with the token. So data that has
-// changed by the first write is saved then, and the stream waits for that.
+// changed by the first write is saved then, and the stream waits for that. Any response waits for a `save`, `destroy` or
+// `regenerate` that its handler has begun.
 import { AsyncResource } from "node:async_hooks";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { fail, isChunk } from "./ending.js";
@@ -25,10 +26,12 @@ export class Login {
   /** The last that was assigned. `destroy` takes it from the request without an assignment. */
   #data: unknown;
   #saved: string | undefined;
-  /** The saves that are under way. */
-  readonly #saves = new Set<Promise<void>>();
-  /** The application's calls, in order, while the save before a stream lasts. */
+  /** The changes of the store that are under way. */
+  readonly #underWay = new Set<Promise<void>>();
+  /** The application's calls, in order, while the response waits for those. */
   #waiting: (() => void)[] | undefined;
+  /** Whether the response's end has waited so. */
+  heldEnd = false;
 
   constructor(private readonly request: IncomingMessage & { session?: unknown }, private readonly response: ServerResponse, private readonly session: Session) {
     if ("session" in request) return; // it was loaded outside any session, so it is not kept in the cache
@@ -48,22 +51,30 @@ export class Login {
     if (data === this.#data) return;
     this.#data = data;
     if (!("sessionStore" in this.request) || !isData(data)) return;
-    around(data, "save", (save, args) => {
-      const [done] = args;
-      const saving = new Promise<void>((resolve) => {
-        args[0] = (...outcome: unknown[]) => (resolve(), typeof done === "function" ? done(...outcome) : undefined);
-      });
-      this.#saved = textOf(data);
-      const result = save();
-      this.#saves.add(saving);
-      void saving.then(() => this.#saves.delete(saving));
-      return result;
-    });
+    around(data, "save", (save) => ((this.#saved = textOf(data)), save()));
+    for (const method of ["save", "destroy", "regenerate"]) around(data, method, (call, args) => this.#follow(call, args));
     // A save that overtook one of these would undo it.
     for (const method of ["save", "destroy", "regenerate", "reload"]) around(data, method, (call) => this.#inTurn(call, data));
     if (this.#saved !== undefined) return;
     this.#saved = textOf(data);
-    this.#saveBeforeStreaming();
+    this.#saveBeforeAnswering();
+  }
+
+  /** Makes a call whose first argument is its callback, and counts it as under way until then. */
+  #follow(call: () => unknown, args: unknown[]): unknown {
+    const [done] = args;
+    let over = false;
+    const change = new Promise<void>((resolve) => {
+      args[0] = (...outcome: unknown[]) => {
+        over = true;
+        this.#underWay.delete(change);
+        resolve();
+        return typeof done === "function" ? done(...outcome) : undefined;
+      };
+    });
+    const result = call();
+    if (!over) this.#underWay.add(change);
+    return result;
   }
 
   /** Returns what the call does, or `meanwhile` if that must wait. */
@@ -73,7 +84,7 @@ export class Login {
     return meanwhile;
   }
 
-  #saveBeforeStreaming(): void {
+  #saveBeforeAnswering(): void {
     const { response } = this;
     let [begun, endWaits, length, takesMore] = [false, false, 0, false];
     const resume = (error?: Error) => {
@@ -89,17 +100,29 @@ export class Login {
       }
       if (length >= MAX_WAITING_LENGTH && takesMore) response.emit("drain");
     };
-    const begin = () => {
-      const [data, first] = [this.#data, !begun];
-      begun = true;
-      if (!first || data !== this.request.session || !isData(data)) return;
-      const { changed } = this;
-      if (!changed && this.#saves.size === 0) return;
-      if (!response.headersSent) response.writeHead(response.statusCode);
-      let failure: Error | undefined;
-      if (changed) this.session.run(() => data.save((error) => (failure = error)));
+    let failure: Error | undefined;
+    const fixHeader = () => response.headersSent || response.writeHead(response.statusCode);
+    const wait = () => {
       this.#waiting = [];
-      void Promise.all(this.#saves).then(() => process.nextTick(resume, failure));
+      void Promise.all(this.#underWay).then(() => process.nextTick(resume, failure));
+    };
+    const begin = () => {
+      if (begun) return;
+      begun = true;
+      const data = this.#data;
+      const unsaved = data === this.request.session && isData(data) && this.changed;
+      if (!unsaved && this.#underWay.size === 0) return;
+      fixHeader();
+      if (unsaved) this.session.run(() => data.save((error) => (failure = error)));
+      wait();
+    };
+    const finish = (end: () => unknown) => {
+      if (this.#underWay.size > 0 && !this.#waiting && !response.writableEnded) {
+        fixHeader();
+        this.heldEnd = true;
+        wait();
+      }
+      return this.#inTurn(end, response);
     };
     around(response, "write", (write, [chunk, ...rest]) => {
       if (!isChunk(chunk)) return write(); // Node reports the mistake
@@ -116,7 +139,7 @@ export class Login {
     });
     around(response, "flushHeaders", (flush) => (begin(), this.#inTurn(flush)));
     around(response, "flush", (flush) => this.#inTurn(flush)); // compression adds it
-    around(response, "end", (end) => ((begun = endWaits = true), this.#inTurn(end, response)));
+    around(response, "end", (end) => ((begun = endWaits = true), this.#inTurn(() => finish(end), response)));
   }
 }
 

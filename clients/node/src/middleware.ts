@@ -6,7 +6,7 @@ import { WaypointError } from "./errors.js";
 import { type Field, type Fields, isFields, pairsOf, valuesOf } from "./fields.js";
 import { Login } from "./login.js";
 import { nameOf, PROMISE_HEADER, SENDER_HEADER, watchRequests } from "./outgoing.js";
-import { ambientSession, isOfRequest, noteAnswered, noteRequest, wasServedInAnothersSession, watchLines } from "./scope.js";
+import { ambientSession, isOfRequest, lenderTo, noteAnswered, noteRequest, watchLines } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
@@ -140,9 +140,13 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   let whole = false;
   let promised = false;
   const login = new Login(request, response, session);
+  /** Sessions that may have this request's writes. */
+  const lenders = new Set<Session>();
   const failIfMisled = () => {
     // Any request may write to a begun stream whose end is not watched, as to tell a browser of news.
-    if ((sentToken === undefined || ending) && wasServedInAnothersSession(session)) fail(response, new WaypointError("NOSESSION", STRAY));
+    const lender = sentToken === undefined || ending ? lenderTo(session) : undefined;
+    if (lender && ending) lenders.add(lender);
+    if (lender && session.tokens().some((token) => !lender.tokens().includes(token))) fail(response, new WaypointError("NOSESSION", STRAY));
     // A service's caller refuses such a token, but a browser would go on without it.
     else if (browser && session.damaged) fail(response, new WaypointError("BADTOKEN", "a callee's token was damaged or dropped"));
   };
@@ -224,10 +228,13 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         if (sentToken === undefined && isChunk(args[0])) response.writeHead(response.statusCode);
         if (ending) return ending.write(write, args) as never;
       } else if (method === "end") {
+        const ambient = ambientSession();
+        if (promised && isOfRequest(ambient)) lenders.add(ambient);
+        for (const lender of lenders) session.merge(lender.export());
         const token = session.exportToCaller();
         if (promised || (sentToken !== undefined && sentToken !== token)) addTrailers({ ...trailers, [HEADER]: token });
         ended = true;
-        ending?.end(write, owed && !owesSave ? owed : session.tokens());
+        ending?.end(write, owed && !owesSave && lenders.size === 0 ? owed : session.tokens());
       }
       return send(...args);
     };
@@ -237,7 +244,7 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
   response.once("close", () => response.headersSent && over());
   onEnd(response, () => {
     failIfMisled();
-    owesSave ||= sentToken !== undefined && login.changed;
+    owesSave ||= sentToken !== undefined && (login.changed || login.heldEnd);
     owed ??= session.tokens();
     over();
   });

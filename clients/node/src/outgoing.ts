@@ -8,6 +8,7 @@ import { WaypointError } from "./errors.js";
 import { type Field, type Fields, pairsOf, valuesOf } from "./fields.js";
 import { copiesOf, DAMAGED, HEADER, type Session } from "./session.js";
 import { isWhole, SEPARATOR } from "./token.js";
+import { trailersOfEnding, watchTrailers } from "./trailers.js";
 
 /**
  * It means something only to the process that made it. Middleware sends it back, which shows that the response was made
@@ -101,9 +102,12 @@ subscribe("undici:request:headers", (message) => {
   if (sent.has(request)) receive(sent.get(request)!, response.headers);
 });
 
+watchTrailers(SENDER_HEADER);
+
 subscribe("undici:request:trailers", (message) => {
   const { request, trailers } = message as { request: UndiciRequest; trailers: Fields | null };
-  if (sent.has(request)) receiveTrailer(sent.get(request)!, trailers);
+  const from = sent.get(request);
+  if (from) receiveTrailer(from, valuesIn(trailers).length > 0 ? trailers : trailersOfEnding(nameOf(from.session)));
 });
 
 /** A request's port or socket, which it tells only its agent. One that is made with a list of headers or with Expect does so too late. */

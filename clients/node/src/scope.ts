@@ -123,13 +123,12 @@ export const isOfRequest = (session: Session | undefined): session is Session =>
 /** Takes note that the session's request is over. */
 export const noteAnswered = (session: Session): void => void answered.add(session);
 
-/** Comes as a request is answered. Returns whether this code may have used the cache for it, but without its past. */
-export function wasServedInAnothersSession(session: Session): boolean {
+/** Comes as a request is answered. Returns the other session in which this code may have used the cache for it. */
+export function lenderTo(session: Session): Session | undefined {
   const from = sourceHere();
-  if (!from || from.opener.session === session) return false;
+  if (!from || from.opener.session === session) return undefined;
   from.lent = true;
-  const had = from.opener.session.tokens();
-  return (from.usedAt ?? 0) >= ofRequests.get(session)! && session.tokens().some((token) => !had.includes(token));
+  return (from.usedAt ?? 0) >= ofRequests.get(session)! ? from.opener.session : undefined;
 }
 
 export const runIn = <T>(session: Session, task: () => T): T => scopes.run({ session }, task);

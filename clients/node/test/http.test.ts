@@ -623,6 +623,31 @@ for (const [when, want] of Object.entries({ before: "ok saved", during: "failed"
   });
 }
 
+/** Each makes a call that it does not wait for. A browser that is answered must have its token. */
+const hasty: Record<string, [string, (response: ServerResponse, call: () => void) => unknown]> = {
+  "before a whole answer": ["ok", (response, call) => (call(), response.end("ok"))],
+  "before a stream": ["ok", (response, call) => (call(), response.write("o"), later().then(() => response.end("k")))],
+  "in a stream": ["failed", (response, call) => (response.write("o"), call(), response.end("k"))],
+};
+
+for (const [when, [want, answer]] of Object.entries(hasty)) {
+  for (const method of ["save", "destroy"]) {
+    test(`a login's ${method} ${when} is not missed, though its handler does not wait`, async (t) => {
+      const store = new expressSession.MemoryStore();
+      store.set = store.destroy = (...args: unknown[]) => write("stored").then(args.at(-1) as Done);
+      const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ store, secret: "s", resave: false, saveUninitialized: false })];
+      const url = await serve(t, (request, response) =>
+        layer(request, response, () => login(request, response, () => answer(response, () => Reflect.get(request, "session")[method]()))),
+      );
+      const got = await fetch(url).then(async (response) => {
+        const told = String(response.headers.getSetCookie()).includes(tokenOf("stored"));
+        return (await response.text()) + (told ? "" : " without the token");
+      }).catch(() => "failed");
+      assert.equal(got, want);
+    });
+  }
+}
+
 type Done = () => void;
 type Stream = ServerResponse & { flush: Done };
 
@@ -718,13 +743,38 @@ for (const browser of [false, true]) {
   });
 }
 
-test("a sound stream over HTTP/2 does not fail its session with undici 6", { todo: "it publishes no trailers, as here" }, () => new Session().run(() => {
-  const request = { origin: "https://six.test", headers: [HEADER, "new", SENDER_HEADER, nameOf(Session.current())], addHeader() {} };
+inSession("a trailer of HTTP/2 is taken though undici 6 publishes none", async (t) => {
+  const get = await serveHttp2(t, carry((_, response) => answers["in a stream"]!(response)));
+  const name = nameOf(Session.current());
+  const request = { origin: "https://six.test", headers: [HEADER, "new", SENDER_HEADER, name], addHeader() {} };
   channel("undici:request:create").publish({ request });
-  channel("undici:request:headers").publish({ request, response: { headers: [HEADER, "new", "waypoint-trailer", "follows"] } });
-  channel("undici:request:trailers").publish({ request, trailers: [] });
-  assert.ok(!Session.current().damaged);
-}));
+  const stream = get("/", { te: "trailers", [SENDER_HEADER]: name });
+  stream.once("response", (headers) => channel("undici:request:headers").publish({ request, response: { headers } }));
+  stream.once("end", () => channel("undici:request:trailers").publish({ request, trailers: [] }));
+  assert.deepEqual([await text(stream), seen()], ["ok", "w1"]);
+});
+
+for (const te of ["trailers", "none"]) {
+  test(`a pool's callback loses no write in the begun stream of a new session, with TE: ${te}`, async (t) => {
+    const queued = signal();
+    let stream: ServerResponse;
+    const url = await serve(t, carry(async (request, response) => {
+      if (request.url === "/stream") return (stream = response).write("o"), queued.resolve();
+      await queued.promise;
+      const { ask, answers, event } = channels["worker thread"]!(t, 0);
+      answers.once(event, () => {
+        answers.once(event, () => write("w1").then(() => (stream.end("k"), response.end())));
+        ask();
+      });
+      ask();
+    }));
+    const opener = callers.proxy!(url);
+    const [reply] = await once(forward(`${url}/stream`, { headers: { [HEADER]: "new", te } }).end(), "response");
+    const got = await text(reply).then(() => reply.trailers[HEADER], () => "failed");
+    await opener;
+    assert.equal(got, te === "trailers" ? tokenOf("w1") : "failed");
+  });
+}
 
 test("a proxy on node:http2 does not vouch for a response whose trailer it would miss", async (t) => {
   const get = await serveHttp2(t, carry(async (request, response) => {

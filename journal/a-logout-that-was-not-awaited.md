@@ -1,0 +1,13 @@
+# A response overtook a login or a logout
+
+**Found by** an independent test of the clients, by a model. 7bc46f7 has it.
+
+**How it showed.** A handler called express-session's `destroy` with no callback, and redirected. In another region the user was still logged in, 29 times of 30. After `save`, 19 of 20 were not logged in.
+
+**Cause.** Only [a stream's first write](a-stream-overtook-a-save.md) waited, and only for saves.
+
+**Fix.** A response's first write and its end wait for any `save`, `destroy` or `regenerate` that is under way. If the header has left by then, the change is a late call like any other: it takes a trailer, or breaks the response off.
+
+**Tests.** "A login's ... is not missed, though its handler does not wait".
+
+**Cost.** Such a response waits for the store, and is chunked unless it has a `Content-Length`.

@@ -1,0 +1,13 @@
+# A new session's stream lost the write of a pool's callback
+
+**Found by** an independent test of the clients, by a model. 7bc46f7 has it.
+
+**How it showed.** A Node.js handler began a stream, and a pool's callback wrote to the cache and ended it. The caller got a whole 200 and read the old value, 20 times of 20.
+
+**Cause.** The callback ran in [another request's session](a-requests-own-callbacks.md#workers-and-queues). That fails a response only if the other lacks its past, and a new session has none. A header takes the other's token along, but a stream's end did not.
+
+**Fix.** The end now does, so the token goes in the trailer, or the response is broken off. A promised trailer also takes that of any request in whose context the stream ends.
+
+**Tests.** "A pool's callback loses no write in the begun stream of a new session".
+
+**Cost.** A new session's stream that takes no trailer, and gets news from another request's worker, is broken off, as those of other sessions were.
