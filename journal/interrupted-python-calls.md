@@ -23,7 +23,7 @@ Checking shapes alone would not do: two reads have the same shape.
 
 ## Not covered
 
-`with Session():` undoes its entry, or finishes its exit, if an exception comes in either. But the interpreter may run a handler as it enters `__exit__`, before any `try`, as it may for every context manager that is written in Python. That session then stays current until an enclosing one ends, which a test shows as an expected failure. A `KeyboardInterrupt` inside asyncio's code for a backlog of writes is asyncio's to survive.
+`with Session():` undoes its entry, or finishes its exit, if an exception comes in either. But the interpreter may run a handler as it enters `__exit__`, before any `try`, as it may for every context manager that is written in Python. That has [a fix of its own](an-exit-that-never-began.md). A `KeyboardInterrupt` inside asyncio's code for a backlog of writes is asyncio's to survive.
 
 ## Tests
 

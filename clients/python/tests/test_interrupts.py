@@ -148,7 +148,6 @@ def test_inner_session_ends_though_its_with_is_interrupted() -> None:
             assert Session.current() is outer
 
 
-@pytest.mark.xfail(strict=True, reason="the interpreter may run a handler as it enters __exit__, before its `try`")
 def test_inner_session_ends_though_its_exit_never_begins() -> None:
     with Session() as outer:
         inner, limit = Session(), Limit(0, sessions)

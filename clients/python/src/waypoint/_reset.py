@@ -1,18 +1,24 @@
 """Resets a connection whose closing would end a body as if that were whole, as in HTTP/1.0 and under uWSGI.
 
-Neither WSGI nor ASGI has a way, so this knows the servers that show their sockets. Only TCP can be reset.
+Neither WSGI nor ASGI has a way, so this knows the servers that show their sockets. Only TCP can be reset, so a Unix
+socket is kept open until its caller gives up.
 """
 
 import asyncio
 import os
+import select
 import socket
 import struct
 import sys
 import traceback
+from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from types import FrameType
 from typing import Any
+
+_MAX_KEPT = 256  # a quarter of a process's usual limit of files
+_kept: deque[socket.socket] = deque()
 
 
 def reset_wsgi(environ: Mapping[str, Any]) -> None:
@@ -26,8 +32,8 @@ def reset_wsgi(environ: Mapping[str, Any]) -> None:
 def reset_asgi(scope: Mapping[str, Any], *channels: object) -> None:
     transport = _transport_of(scope, channels) if scope.get("http_version") == "1.0" else None
     if transport and (connection := transport.get_extra_info("socket")):
-        with suppress(OSError):  # the caller has left
-            _close_with_reset(connection)
+        with suppress(OSError), socket.socket(fileno=os.dup(connection.fileno())) as own:  # the caller may have left
+            _deny_an_end(own)
         transport.abort()
 
 
@@ -72,12 +78,28 @@ def _request_in(frame: FrameType) -> Iterator[tuple[object, Mapping[str, Any]]]:
         yield owner, scope
 
 
-def _close_with_reset(connection: socket.socket) -> None:
-    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+def _deny_an_end(connection: socket.socket) -> None:
+    if connection.family in (socket.AF_INET, socket.AF_INET6):
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        return
+    with suppress(IndexError):  # another thread has the rest
+        for _ in range(len(_kept)):
+            earlier = _kept.popleft()
+            if len(_kept) + 1 >= _MAX_KEPT or _has_hung_up(earlier):
+                earlier.close()
+            else:
+                _kept.append(earlier)
+    _kept.append(connection.dup())
+
+
+def _has_hung_up(connection: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(connection, select.POLLHUP)
+    return bool(poll.poll(0))
 
 
 def _reset(fd: int) -> None:
     """The server would shut the socket down before it closed it. So it is left an unconnected one in its place."""
     with suppress(OSError), socket.socket(fileno=os.dup(fd)) as connection, socket.socket() as unconnected:
-        _close_with_reset(connection)
+        _deny_an_end(connection)
         os.dup2(unconnected.fileno(), fd, inheritable=False)

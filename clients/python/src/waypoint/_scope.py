@@ -37,6 +37,8 @@ class _Scope:
     """The task or thread that entered a generator's scope."""
     inherited: "Session | None" = None
     """The session of the tasks that inherit a generator's scope."""
+    guard: object = None
+    """Has it left at the end of its `with` statement, if nothing else does."""
 
 
 _top: ContextVar[_Scope | None] = ContextVar("waypoint.session", default=None)
@@ -87,11 +89,18 @@ def leave(scope: _Scope | None) -> None:
             _in_generators.pop(scope.generator, None)
     if scope.generator is None or _top.get() is scope:
         _top.set(scope.outer)
-        return
-    # The generator ends in a context that has other scopes, and those stay.
-    for inner in _outwards(_top.get()):
-        if inner.outer is scope:
-            inner.outer = scope.outer
+    else:
+        # The generator ends in a context that has other scopes, and those stay.
+        for inner in _outwards(_top.get()):
+            if inner.outer is scope:
+                inner.outer = scope.outer
+    scope.guard = None
+
+
+def leave_if_open(scope: _Scope) -> None:
+    """Does nothing in another's context, where a statement's frame may be collected."""
+    if scope in _outwards(_innermost()):
+        leave(scope)
 
 
 def _innermost() -> _Scope | None:

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
 
-from . import _scope
+from . import _exit, _scope
 from ._token import BROKEN, NEW, SEPARATOR
 from .errors import WaypointError
 
@@ -58,12 +58,14 @@ class Session:
     def __enter__(self) -> Self:
         scope = _scope.prepare(self)
         try:
+            scope.guard = _exit.at_end(self, lambda: _scope.leave_if_open(scope))
             _scope.enter(scope)
             return self
         except BaseException:  # a signal's handler has raised, and no __exit__ will follow
             _scope.leave(scope)
             raise
 
+    @_exit.Watched
     def __exit__(self, *_: object) -> None:
         scope = None
         try:
