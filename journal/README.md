@@ -355,6 +355,13 @@ Each entry records one decision, with the problem, the options with their number
 | [progress-taken-for-a-pool](progress-taken-for-a-pool.md) | a job that wrote to others' streams | fixed, but for long polls |
 | [a-proxy-ended-before-the-trailer](a-proxy-ended-before-the-trailer.md) | a flush after a body's last byte | fixed |
 | [a-stream-overtook-a-save](a-stream-overtook-a-save.md) | a login that was saved with no callback | fixed |
+| [a-gateways-token-grew](a-gateways-token-grew.md) | remnants that nothing removed | fixed in part |
+| [replies-with-no-room](replies-with-no-room.md) | gogofaster's messages | fixed in part |
+| [a-stamp-by-the-slowest-clock](a-stamp-by-the-slowest-clock.md) | messages in a process with two clusters | fixed in part |
+| [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed |
+| [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed |
+| [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
+| [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | fixed in part |
 | [trailers-by-host-and-port](trailers-by-host-and-port.md) | a dropped trailer, and the host's other ports | fixed in part |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
