@@ -6,40 +6,130 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // The replicas that begin again know of no outage.
 func TestALostHistoryStaysLostAfterALaterRecovery(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, syncingAlways, restoreThenRecover(second))
+	for name, story := range map[string]laterRecovery{
+		"a second after the backup": {gap: second},
+		"just after the backup":     {gap: 30 * ms},
+		"with clocks set back":      {gap: 3 * second, setBack: 4 * second},
+		"just after, and set back":  {gap: 100 * ms, setBack: 4 * second},
+		"lost again at once":        {gap: second, atOnce: true},
+		"restored again":            {gap: 30 * ms, fromBackup: true},
+		"lost behind a cut":         {gap: 30 * ms, cutOff: true},
+	} {
+		t.Run(name, func(t *testing.T) { direct(t, Disaster, []int{3, 3}, syncingAlways, story.play) })
+	}
 }
 
-func TestAWriteLostJustAfterABackupStaysLostAfterALaterRecovery(t *testing.T) {
-	expectFailure(t, "a lost history after a recovery", "after the recovery, the token gave <nil>", Disaster, []int{3, 3}, syncingAlways, restoreThenRecover(30*ms))
+// The other region's watermark vouches for all of the second outage, which takes in the first.
+func TestALostHistoryStaysLostAfterASecondRestoreBehindACut(t *testing.T) {
+	story := laterRecovery{gap: 30 * ms, fromBackup: true, cutOff: true}
+	expectFailure(t, "a second restore", "after the recovery, the token gave <nil>", Disaster, []int{3, 3}, syncingAlways, story.play)
 }
 
-// restoreThenRecover loses a write that comes a gap after the backup, and later all disks of its region.
-func restoreThenRecover(gap stamp.Time) func(*world) {
-	return func(w *world) {
-		west := w.regions[1]
-		w.setSoon(west[0], fare)
-		w.runFor(second)
-		backUp(w.machines)
-		w.runFor(gap)
-		lost := w.must(west[0], "price", node.Op{Kind: node.Set, Value: []byte("455")}).Token
-		expectLost := func(when string) {
-			w.awaitReady()
-			w.runFor(verdictWithin)
-			if err := w.do(west[0], "price", node.Op{Kind: node.Get, Token: lost}).Err; !errors.Is(err, node.ErrLost) {
-				w.failf("%s, the token gave %v", when, err)
-			}
+// laterRecovery loses a write that comes a gap after the backup, and later all disks of its region.
+type laterRecovery struct {
+	gap, setBack               stamp.Time
+	atOnce, fromBackup, cutOff bool
+}
+
+func (story laterRecovery) play(w *world) {
+	west := w.regions[1]
+	lost := w.loseToRestore(story.gap, story.setBack)
+	if story.atOnce {
+		w.runFor(100 * ms)
+	} else {
+		w.expectLostEverywhere("after the restore", lost)
+	}
+	if story.fromBackup {
+		w.restoreWhole(west)
+	} else {
+		for _, m := range west {
+			m.disk.backup = nil
 		}
-		w.runFor(second)
-		w.restoreWhole(w.machines)
-		startAll(w.machines)
-		expectLost("after the restore")
 		w.wipe(west)
 		w.giveUp(1, w.groups(1)[0], west)
-		startAll(west)
-		expectLost("after the recovery")
 	}
+	if story.cutOff {
+		w.after(5*second, w.isolateRegion(1))
+	}
+	startAll(west)
+	w.runFor(6 * second)
+	w.expectLostEverywhere("after the recovery", lost)
+	fresh := w.must(west[0], "price", node.Op{Kind: node.Get}).Token
+	w.runFor(second)
+	w.must(w.machines[0], "price", node.Op{Kind: node.Get, Token: fresh})
+}
+
+// loseToRestore returns the token of a write in the second region that a restore of every disk destroys.
+func (w *world) loseToRestore(gap, setBack stamp.Time) token.Token {
+	entry := w.regions[1][0]
+	w.setSoon(entry, fare)
+	w.runFor(second)
+	backUp(w.machines)
+	w.runFor(gap)
+	lost := w.must(entry, "price", node.Op{Kind: node.Set, Value: []byte("455")}).Token
+	w.runFor(second)
+	w.restoreWhole(w.machines)
+	stepClocks(w.machines, -setBack)
+	startAll(w.machines)
+	w.awaitReady()
+	return lost
+}
+
+func (w *world) expectLostEverywhere(when string, lost token.Token) {
+	w.awaitReady()
+	w.runFor(verdictWithin)
+	for _, region := range w.regions {
+		if err := w.do(region[0], "price", node.Op{Kind: node.Get, Token: lost}).Err; !errors.Is(err, node.ErrLost) {
+			w.failf("%s, the token gave %v", when, err)
+		}
+	}
+}
+
+// The region that refuses the token's time cannot be asked.
+func TestALostHistoryStaysRefusedInARegionThatRestartsBehindACut(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+		east := w.regions[0]
+		lost := w.loseToRestore(30*ms, 0)
+		w.expectLostEverywhere("after the restore", lost)
+		defer w.isolateRegion(0)()
+		stopAll(east)
+		startAll(east)
+		w.expectOnlyRefused(east[0], lost)
+	})
+}
+
+func TestALostHistoryStaysRefusedByAReplicaThatIsRebuiltBehindACut(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+		rebuilt := w.regions[0][:1]
+		lost := w.loseToRestore(30*ms, 0)
+		w.expectLostEverywhere("after the restore", lost)
+		defer w.isolateRegion(0)()
+		rebuilt[0].disk.backup = nil
+		restore(rebuilt)
+		startAll(rebuilt)
+		w.expectOnlyRefused(rebuilt[0], lost)
+	})
+}
+
+func (w *world) expectOnlyRefused(m *machine, lost token.Token) {
+	w.runFor(5 * second)
+	w.must(m, "price", node.Op{Kind: node.Get})
+	if w.do(m, "price", node.Op{Kind: node.Get, Token: lost}).Err == nil {
+		w.failf("the token was served")
+	}
+}
+
+func TestALostHistoryStaysLostOnceItsRegionIsRetired(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+		lost := w.loseToRestore(30*ms, 0)
+		w.expectLostEverywhere("after the restore", lost)
+		w.retire()
+		w.runFor(sealWithin)
+		w.expectOnlyRefused(w.machines[0], lost)
+	})
 }

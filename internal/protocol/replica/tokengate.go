@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -19,6 +21,40 @@ func (g *tokenGate) refuseTimes(r stamp.Region, times stamp.Intervals) {
 	if len(times) > 0 {
 		g.refusing |= 1 << r
 	}
+}
+
+// hearRefusals takes what another region refuses. It is journalled, since that region may be
+// out of reach after a restart, or retired.
+func (s *Replica) hearRefusals(r stamp.Region, times stamp.Intervals) {
+	if !slices.Equal(times, s.refused[r]) {
+		s.refuseTimes(r, slices.Clone(times))
+		s.history.unsaved = true
+	}
+}
+
+// copyRefusals takes on those of a copy's source, until each region has spoken for itself.
+func (s *Replica) copyRefusals(source stamp.Region, m *wire.History) {
+	theirs := m.Refused
+	theirs[source] = m.Doubts.Outages
+	if source != s.home && s.stuckSince != 0 {
+		s.refusedBefore = slices.Clone(theirs[s.home])
+	}
+	for r := range s.remotes {
+		if s.origins[r].farAt == 0 {
+			s.hearRefusals(r, s.refused[r].Union(theirs[r]...))
+		}
+	}
+}
+
+// recallOutages has a founder refuse again the outages of the history that it has recovered from
+// another region. Any of them may have been a restore's, and its own disks may not know of it.
+func (s *Replica) recallOutages() {
+	far := s.gatheredFar()
+	if far == nil {
+		return
+	}
+	unrecovered := func(in stamp.Interval) bool { return in.To > far.Marks[s.home].Watermark }
+	s.addDoubts(&wire.Doubts{Outages: slices.DeleteFunc(s.refusedBefore, unrecovered)})
 }
 
 // refuses reports whether any of a token's own times for region r is refused.
@@ -47,9 +83,15 @@ func (s *Replica) doubted(req *wire.Request) bool {
 
 // doubtedForGood reports whether nobody is left who could vouch for a refused time.
 func (s *Replica) doubtedForGood(req *wire.Request) bool {
+	// A retired region may not have finished its audit. Only a session that was there saw what it lacked.
+	for r := range regionsIn(s.refusing & s.env.Retired & req.Visited) {
+		if s.refuses(req, r) {
+			return true
+		}
+	}
 	for r := range regionsIn(s.refusing &^ s.env.Retired) {
-		times := s.refused[r]
-		current := r == s.home || s.env.Mono-s.origins[r].farAt < silence
+		times, heardAt := s.refused[r], s.origins[r].farAt
+		current := r == s.home || heardAt != 0 && s.env.Mono-heardAt < silence
 		if current && s.refuses(req, r) && s.env.AllHaveSpoken(times[len(times)-1].To) {
 			return true
 		}

@@ -184,6 +184,8 @@ type History struct {
 	Audited stamp.Time
 	// End is set while the replica is inactive.
 	End End
+	// Refused has the times that each other region's group last said that it refuses.
+	Refused [stamp.MaxRegions]stamp.Intervals
 }
 
 // End is what a replica's Answer said when it had just stopped being active, or started.
@@ -198,7 +200,7 @@ func (m *History) walk(c *codec) {
 		c.lineages(&m.Lineages[r])
 	}
 	// Released journals end with the uptime, so bits above those of Forked say what follows it.
-	const audited, ended = 1 << stamp.MaxRegions, 2 << stamp.MaxRegions
+	const audited, ended, refused = 1 << stamp.MaxRegions, 2 << stamp.MaxRegions, 4 << stamp.MaxRegions
 	word := uint16(m.Forked)
 	if m.Audited != 0 {
 		word |= audited
@@ -206,8 +208,12 @@ func (m *History) walk(c *codec) {
 	if m.End != (End{}) {
 		word |= ended
 	}
-	small(c, &word, 2*ended)
+	if slices.ContainsFunc(m.Refused[:], func(times stamp.Intervals) bool { return len(times) > 0 }) {
+		word |= refused
+	}
+	small(c, &word, 2*refused)
 	if c.reading {
+		clear(m.Refused[:])
 		m.Forked, m.Audited, m.End = uint8(word), 0, End{}
 	}
 	c.doubts(&m.Doubts)
@@ -221,5 +227,10 @@ func (m *History) walk(c *codec) {
 		c.time(&m.End.Attended)
 		c.time(&m.End.Coordinated)
 		c.flags(&m.End.Whole)
+	}
+	if word&refused != 0 {
+		for r := range m.Refused {
+			c.intervals(&m.Refused[r])
+		}
 	}
 }
