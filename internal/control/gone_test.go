@@ -3,6 +3,8 @@ package control_test
 import (
 	"testing"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/control"
 )
 
 // retireAcrossACut has each side of a cut retire a region of the other as gone.
@@ -23,9 +25,7 @@ func TestRegionsThatRetiredEachOtherBothGoOn(t *testing.T) {
 			start(m)
 			time.Sleep(10 * time.Second)
 		}
-		for _, m := range list {
-			c.expect(m.cfg.Self.Name+" runs", m.running(), true)
-		}
+		c.expectRunning(list)
 	})
 }
 
@@ -42,21 +42,55 @@ func TestAScopeOutlivesRetirementsOnBothSidesOfACut(t *testing.T) {
 	})
 }
 
-// This shows a known issue. An empty node believes whichever side it hears first.
+// An empty node hears the other side first, and its own a little or much later.
 func TestAWipeStopsNoRegionThatAnotherHasRetired(t *testing.T) {
+	for _, alone := range []time.Duration{200 * time.Millisecond, 10 * time.Second} {
+		t.Run(alone.String(), func(t *testing.T) {
+			simulate(t, func(c *cluster) {
+				list := c.launch(3, "a", "b")
+				c.retireAcrossACut(list[:3], list[3:])
+				wiped, peers := list[3], list[4:]
+				wiped.wipe()
+				c.seeds = append(c.seeds, peers[0].cfg.Self.PeerAddr)
+				c.cut(1, peers...)
+				start(wiped)
+				time.Sleep(alone)
+				c.cut(0, peers...)
+				if alone > time.Second { // it has given up, and has kept nothing of what it heard
+					wiped.kill()
+					start(wiped)
+				}
+				time.Sleep(30 * time.Second)
+				c.expectRunning(list)
+			})
+		})
+	}
+}
+
+// It may stop itself, and offers that news to its neighbours whenever it starts.
+func TestANodeThatMissedARetirementStopsNoNeighbour(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b")
-		c.retireAcrossACut(list[:3], list[3:])
-		wiped, peers := list[3], list[4:]
-		wiped.wipe()
-		c.seeds = append(c.seeds, peers[0].cfg.Self.PeerAddr)
+		absent, peers := list[5], list[3:5]
+		absent.kill()
+		c.retireAcrossACut(list[:3], peers)
 		c.cut(1, peers...)
-		start(wiped)
-		time.Sleep(200 * time.Millisecond)
+		start(absent)
+		time.Sleep(10 * time.Second)
 		c.cut(0, peers...)
-		time.Sleep(30 * time.Second)
-		if !wiped.running() || !peers[0].running() {
-			c.Skip("expected to fail: a node took the other side's word that its region is retired")
-		}
+		absent.kill()
+		cfg := absent.cfg
+		cfg.Network = port{c.net, c.Context(), cfg.Self.PeerAddr}
+		starting, err := control.Start(cfg)
+		c.must(err)
+		defer starting.Close()
+		time.Sleep(10 * time.Second)
+		c.expectRunning(list[:5])
 	})
+}
+
+func (c *cluster) expectRunning(list []*member) {
+	for _, m := range list {
+		c.expect(m.cfg.Self.Name+" runs", m.running(), true)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -47,13 +48,10 @@ func (all states) lacks(p packet) bool {
 }
 
 // adoptPackets is adopt for States that came from a peer in some region. The caller holds mu.
-//
-// A retired region retires no other. Two that gave each other up behind a cut would both stop for good.
 func (a *Agent) adoptPackets(list []packet, region string) {
 	var fresh []*State
-	from := a.states.named(region)
 	for _, p := range list {
-		if !a.states.lacks(p) || p.Version == retiredVersion && from != nil && from.Retired {
+		if !a.states.lacks(p) {
 			continue
 		}
 		s, err := p.unpack()
@@ -61,9 +59,27 @@ func (a *Agent) adoptPackets(list []packet, region string) {
 			a.cfg.Log.Warn("ignored a region's state", "error", err)
 			continue
 		}
-		fresh, a.packed[p.Index] = append(fresh, s), packed{s, p}
+		if !s.Retired || a.believesRetirement(s, region) {
+			fresh, a.packed[p.Index] = append(fresh, s), packed{s, p}
+		}
 	}
 	a.adopt(fresh...)
+}
+
+// believesRetirement reports whether to take a peer's word, in some region, that s is retired. Two regions
+// that gave each other up behind a cut would otherwise both stop for good. The caller holds mu.
+func (a *Agent) believesRetirement(s *State, region string) bool {
+	switch from := a.states.named(region); {
+	case from != nil && from.Retired:
+		return false
+	case s.Name != a.cfg.Region:
+		return true
+	case a.states.named(s.Name) == nil: // its own side may have retired the peer's, and gets time to say so
+		return time.Since(a.started) >= ownSideWait
+	}
+	// A neighbour that missed such a retirement may have believed the other side. A retirement that
+	// counts comes from the other regions too.
+	return region != a.cfg.Region || a.states.first(func(o *State) bool { return o.Retired && !o.WoundDown }) == nil
 }
 
 // packed remembers the packet of a State.

@@ -46,6 +46,8 @@ const (
 	// number of nodes is unknown, and at length if some are known to be missing.
 	quietPeriod   = 3 * time.Second
 	expectTimeout = 30 * time.Second
+	// ownSideWait is how long an empty node looks for its region before it believes that to be retired.
+	ownSideWait = 3 * time.Second
 	// probeTimeout is ample for a node in the same region that is running.
 	probeTimeout = 500 * time.Millisecond
 )
