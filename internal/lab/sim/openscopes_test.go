@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
 // These stories of scopes show bugs that are still open; see open_test.go.
@@ -32,22 +30,5 @@ func TestASessionWritesOnAfterAFarWriteToADyingRegion(t *testing.T) {
 		defer w.isolateRegion(1)()
 		w.runFor(second)
 		w.set(outsider, 2, wrote)
-	})
-}
-
-// The key's new shard knows nothing of the loss.
-func TestALostWriteIsReportedAfterAChangeOfScope(t *testing.T) {
-	expectFailure(t, "a change of scope after a loss", "false miss", Disaster, []int{3, 3}, asItIs, func(w *world) {
-		w.runFor(second)
-		mend := w.isolateRegion(1)
-		lost := w.set(w.regions[1][0], 0, newSession())
-		w.destroy(1, 0)
-		mend()
-		w.awaitReady()
-		w.runFor(3 * second)
-		w.propose(0, 1<<1)
-		w.awaitScopes()
-		w.runFor(second)
-		w.expect(node.ErrLost, w.get(w.regions[1][0], 0, lost))
 	})
 }

@@ -114,7 +114,7 @@ func TestAKeyOfARegionThatIsRetiredMeanwhileKeepsItsScope(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, asItIs, func(w *world) {
 		w.runFor(second)
 		w.propose(0, 1)
-		w.publishScopes(w.scopes().Advance())
+		w.publishScopes(w.advanceScopes())
 		for _, m := range w.regions[2] {
 			m.mapsFrom = w.now + 50*ms
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The node's part in scopes: which shards there are, and which one has a key. The table
@@ -164,6 +165,8 @@ type ScopesStatus struct {
 	Version topology.ScopesVersion `json:"version"`
 	// Vacancy is zero unless a change is under way.
 	Vacancy replica.Vacancy `json:"vacancy,omitempty"`
+	// LostAt is the latest loss of any replica that the prefix leaves.
+	LostAt stamp.Time `json:"lost_at,omitempty"`
 	// Live has a bit for each region that Vacancy leaves to speak for its own writes.
 	Live uint8 `json:"live,omitempty"`
 }
@@ -193,6 +196,9 @@ func (n *core) scopesStatus() ScopesStatus {
 	for _, s := range n.replicas {
 		if !table.Founds(s.Regions()) || s.Regions() == table.Change.Regions {
 			status.Vacancy = max(status.Vacancy, s.Vacancy())
+		}
+		if s.Regions() == table.Regions(table.Change.Prefix) {
+			status.LostAt = max(status.LostAt, s.LostAt())
 		}
 	}
 	return status

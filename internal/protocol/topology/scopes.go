@@ -48,6 +48,8 @@ type Scopes struct {
 	// Change, unless zero, is under way. Its Regions are Everywhere to remove a scope.
 	Change Scope `json:"change,omitzero"`
 	Fenced bool  `json:"fenced,omitempty"`
+	// Losses are those of shards that prefixes have left.
+	Losses []LeftLoss `json:"losses,omitempty"`
 }
 
 // ScopesVersion orders tables. Step rises with each change, and Term tells those of a Raft group
@@ -189,8 +191,9 @@ func (m *Map) DescribeChange() string {
 // maxShardsAtOnce is how many shards one call can ask.
 const maxShardsAtOnce = 1 << 15
 
-// Advance takes the next step of the change.
-func (s *Scopes) Advance() *Scopes {
+// Advance takes the next step of the change in the cluster m. LostAt is the latest loss of
+// any shard that the prefix leaves, or zero.
+func (s *Scopes) Advance(m *Map, lostAt stamp.Time) *Scopes {
 	next, set := s.next(), s.Change.Regions
 	next.Version.Step = (s.Version.Step/stride + 1) * stride
 	if !s.Fenced {
@@ -200,6 +203,11 @@ func (s *Scopes) Advance() *Scopes {
 		}
 		return next
 	}
+	left := LeftLoss{Prefix: s.Change.Prefix, At: lostAt}
+	if old := s.Regions(left.Prefix); old != Everywhere && m.Abandoned(old) {
+		left.Gone = old
+	}
+	next.Losses = withLoss(s.Losses, left)
 	next.List = slices.DeleteFunc(next.List, func(o Scope) bool { return o.Prefix == s.Change.Prefix })
 	if set != Everywhere {
 		next.List = append(next.List, s.Change)

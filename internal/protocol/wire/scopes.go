@@ -32,7 +32,19 @@ func (m *Scopes) walk(c *codec) {
 		}
 	}
 	c.scope(&t.Change)
-	c.flags(&t.Fenced)
+	lossy := len(t.Losses) > 0
+	if c.flags(&t.Fenced, &lossy); !lossy {
+		return
+	}
+	sized(c, &t.Losses)
+	for i := range t.Losses {
+		loss := &t.Losses[i]
+		left := topology.Scope{Prefix: loss.Prefix, Regions: loss.Gone}
+		if c.scope(&left); c.reading {
+			loss.Prefix, loss.Gone = left.Prefix, left.Regions
+		}
+		c.time(&loss.At)
+	}
 }
 
 func (c *codec) scope(s *topology.Scope) {
