@@ -126,3 +126,32 @@ func TestASourceThatDiesInMidCopyTakesNoValue(t *testing.T) {
 		}
 	})
 }
+
+// The founder has data of its own, and so cannot drop the part that it has copied.
+func TestARefoundingWhoseSourceDiesInMidCopyKeepsItsValues(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, func(p *plan) { slowCopies(p); p.tuning.LogBytes = 1 }, func(w *world) {
+		home := w.regions[0]
+		_, wrote := w.writeOldValues()
+		for _, m := range home {
+			m.beginSync()
+		}
+		w.runFor(100 * ms)
+		for _, m := range home {
+			m.cutPower(0)
+		}
+		w.rebuiltFrom = w.now
+		w.destroyed(0, w.groups(0)[0])
+		for i := range 200 {
+			w.submitSet(w.regions[1][0], numberedKey(i))
+		}
+		w.runFor(2 * second)
+		defer w.cutBetween(home[1:], w.regions[1])() // or the streams would bring the peers level
+		startAll(home)
+		if !w.runUntil(w.now+recoverWithin, func() bool { return home[0].node.Status().Counters.CopiedBytes > 0 }) {
+			w.failf("nothing has been copied")
+		}
+		w.retire()
+		w.runFor(4 * sealWithin)
+		w.expectValues(home, wrote)
+	})
+}
