@@ -27,9 +27,13 @@ The mark in the third came from reading. An atomic write's value keeps its versi
 
 **A wrong guess:** that resets of a link would leave the same hole. The founder still has a recent answer then, and asks again. The story for that passes without the fix, and stays as a guard.
 
-## What stays
+## A founder with data of its own
 
-A founder that has data of its own cannot tell the copied records from the rest. If the source's whole region dies for good in the middle of that copy, the shard may still drop its older values. That takes a disaster in each of two regions, and is no wrong answer.
+It cannot drop a broken copy without its own records. So if its region had lost power, and the source's died for good in mid-copy, the shard still dropped its older values.
+
+Such a founder now stores what it lacks as entries that depend on the source's horizon, as after a partition. It takes the horizon and the purge line only with the last step (`stepToStore`). If the source's region is retired first, those entries go with its other last writes. The copy waits until the restart is announced, or they would count as dependents of lost writes. `TestARefoundingWhoseSourceDiesInMidCopyKeepsItsValues` fails without that. Until the copy ends, the founder holds both the old and the new value of each changed key, in memory or on disk.
+
+## What stays
 
 A copy that a reset breaks begins again from its start.
 

@@ -8,8 +8,25 @@
 
 **Fix.** The entry server still judges a time that lies before an earlier restart: one that came over a second ahead of the last before the loss.
 
-**What is left.** A second test found that a write 0.03 to 0.1 s after the backup still reads stale, since the ceiling that the entry server goes by leads the disks. `TestAWriteLostJustAfterABackupStaysLostAfterALaterRecovery` is expected to fail. One attempt had `inLoss` refuse every time from before a restart that the recovered watermark has passed. It changed nothing: it left out losses with an `Until`, and went by `Request.Before`, which is empty until a token has crossed. By reading, a token also passes if the restore's restart was that last one or within a second of it, or if clocks were set back so that the token's times lie after it.
-
 **Test.** `TestALostHistoryStaysLostAfterALaterRecovery`.
 
 **Cost.** None in speed or format. Such a token was refused before the loss too.
+
+## A write just after the backup
+
+**Found by** a second such test. A write 0.03 to 0.1 s after the backup still read stale, since the ceiling that the entry server goes by leads the disks. Stories in the simulator then showed the same after a loss that followed the restore at once, and with no loss at all: in another region that restarted behind a cut. By reading, a replica that was rebuilt there forgot too, and so did all once the restored region was retired.
+
+**Cause.** Only the restored group's own disks recorded which times it refuses. Other regions held them in memory, and ignored those of a retired region.
+
+**Fix.** Every replica journals what the other regions refuse, and copies carry that. A founder takes its group's outages back from the region that it recovers from (`recallOutages`). A retired region's stay in force for sessions that were there.
+
+| tried first | outcome |
+| --- | --- |
+| `inLoss` refuses `Request.Before` from before a restart that the recovered watermark has passed | It changed nothing, since that is empty until a token has crossed. |
+| A founder refuses all times before that restart, but those at which its region remembers serving | It cured the stories, and gave `LOST` after restores that had destroyed nothing (`TestARestoreThatDestroysNothingLosesNoSession`). |
+
+**What is left.** The same backup is restored a second time, behind a cut. The new outage then takes in the old one, and the other region's watermark vouches for all of it. `TestALostHistoryStaysLostAfterASecondRestoreBehindACut` is expected to fail.
+
+**Tests.** `sim/laterrecovery_test.go`.
+
+**Cost.** An optional part in the journal's record of a replica's history. Released journals open unchanged. If a region dies during the audit of a restart, sessions that were there with a time that it still doubted get `LOST`.

@@ -36,4 +36,6 @@ A node now takes no retirement from a region that it knows to be retired. The tw
 
 With a region left over on each side, those two bring each other the news, and both retirements count. A scope of just the two retired regions is then gone. No check can refuse either command: each side sees just what it would if the other side's regions had died, and must then be able to retire them one by one. Naming all dead regions in one command would do, but changes the command. `TestAScopeOutlivesRetirementsOnBothSidesOfACut` shows it.
 
-An independent test of that fix, by a model, then wiped a node whose `join` named both sides. It took its own region's retirement from the other, and in 3 runs of 4 passed that to its peers. No fix has been tried. `TestAWipeStopsNoRegionThatAnotherHasRetired` shows it.
+An independent test of that fix, by a model, then wiped a node whose `join` named both sides. It took its own region's retirement from the other, and in 3 runs of 4 passed that to its peers. A node that was down during the cut could do the same.
+
+Two rules mend that. An empty node looks for its own region for 3 s before it believes that to be retired, and keeps nothing if it then gives up. And where some region is retired as gone, a node takes its own region's retirement only from another region. `TestAWipeStopsNoRegionThatAnotherHasRetired` and `TestANodeThatMissedARetirementStopsNoNeighbour` fail without them. The node that was down can still stop itself, until it is wiped. An empty node of a retired region now takes 3 s to say so.
