@@ -12,4 +12,4 @@
 
 **The cost.** The cut's message also goes between the regions outside a scope.
 
-**What is left.** An independent test of this fix, by a model, parted one of a scope's regions and an outsider from the rest, and then killed the former. After the healing, that outsider's floor spread to all, and the scope's survivor stalled until the retirement. The scope then lost its older values, as it did before. The fix stays, since its bug took one fault and this takes two. To follow another outsider only while no region of the scope is heard has not been tried. `TestAnotherOutsiderTakesTheFloorNoFurtherThanTheSurvivor` is expected to fail.
+**Since.** That let [one outsider's floor spread](a-floor-that-spread.md) past a survivor.

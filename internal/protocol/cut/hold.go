@@ -15,8 +15,11 @@ type abroad struct {
 	// cut is that region's own. When it last rose, each region's flow had run for roseAt.
 	cut, roseAt stamp.Vector
 	flow        flow
-	// hold is how far its floor may go.
-	hold stamp.Vector
+	// hold is how far its floor may go. It last told that when Aggregator.listened was toldAt.
+	hold   stamp.Vector
+	toldAt stamp.Time
+	// toldSince is for how long it has gone on telling that since each region last did.
+	toldSince stamp.Vector
 }
 
 // flow is a clock that runs only while a region's writes come in. Silence is measured by it,
@@ -63,8 +66,16 @@ func (a *Aggregator) HearReceipts(r stamp.Region, receipts *stamp.Vector) {
 	}
 }
 
-// HearHold takes region r's hold.
-func (a *Aggregator) HearHold(r stamp.Region, hold *stamp.Vector) { a.abroad[r].hold.Merge(hold) }
+// HearHold takes region r's hold, which comes with each cut that r itself tells.
+func (a *Aggregator) HearHold(r stamp.Region, hold *stamp.Vector) {
+	known := &a.abroad[r]
+	known.hold.Merge(hold)
+	for q := range a.abroad {
+		known.toldSince[q] += min(a.listened-known.toldAt, maxStep)
+		a.abroad[q].toldSince[r] = 0
+	}
+	known.toldAt = a.listened
+}
 
 // TakeRisen returns a bit for each region whose cut HearAbroad has seen rise since the last call.
 func (a *Aggregator) TakeRisen() (regions uint8) {
@@ -100,7 +111,7 @@ func (a *Aggregator) Hold(ours *wire.Cut, outside []topology.RegionSet, live, re
 			held, out := a.heldBy(others, r)
 			overflows := a.listened < a.overflowsTill && ours.Cut[r] > max(held, ours.Hold[r])+maxSilence
 			if set.Has(r) && others != 0 && (!out && !overflows || retired&(1<<r) != 0) {
-				hold[r] = min(hold[r], max(held, a.stepped[r], a.shownOutside(set, r)))
+				hold[r] = min(hold[r], max(held, a.stepped[r], a.shownOutside(set, others, r)))
 			}
 		}
 	}
@@ -136,11 +147,21 @@ func (a *Aggregator) silentBeside(known *abroad, others uint8) bool {
 
 // shownOutside returns how far the other regions outside a set show r's writes. Their sessions
 // have that time, and could not write here if the floors stopped at different ones.
-func (a *Aggregator) shownOutside(set topology.RegionSet, r stamp.Region) (shown stamp.Time) {
+//
+// But one of them may have let go behind a partition. So none is followed past what one of the
+// set's others still says that it has, since that region could then show nothing of this one's.
+func (a *Aggregator) shownOutside(set topology.RegionSet, others uint8, r stamp.Region) (shown stamp.Time) {
 	for o := range a.abroad {
-		if !set.Has(stamp.Region(o)) {
-			shown = max(shown, a.abroad[o].hold[r])
+		if set.Has(stamp.Region(o)) {
+			continue
 		}
+		hold := a.abroad[o].hold[r]
+		for q, silence := range &a.abroad[o].toldSince {
+			if others&(1<<q) != 0 && silence <= maxSilence {
+				hold = min(hold, a.abroad[q].cut[r])
+			}
+		}
+		shown = max(shown, hold)
 	}
 	return shown
 }

@@ -84,13 +84,28 @@ func TestTheFloorEndsLevelWithASurvivors(t *testing.T) {
 
 // Region 1 was on the side of a partition where region 3 went on for a while, and then died.
 func TestAnotherOutsiderTakesTheFloorNoFurtherThanTheSurvivor(t *testing.T) {
-	const parted, died = stamp.Second, 4 * stamp.Second
-	a := NewAggregator(1)
-	a.Add(&wire.Reach{}, died)
-	a.HearAbroad(2, &stamp.Vector{0: died, 3: parted})
-	a.HearHold(1, &stamp.Vector{3: died})
-	ours := wire.Cut{Cut: stamp.Vector{1: died, 2: died, 3: died}, Hold: stamp.Vector{3: parted}}
-	if a.Hold(&ours, []topology.RegionSet{0b1100}, 0b1111, 0)[3] > parted {
-		t.Log("expected to fail, for a known issue: the floor passed what the scope's survivor has")
+	const step, parted, died, end = 10 * stamp.Millisecond, stamp.Second, 4 * stamp.Second, 8 * stamp.Second
+	for name, c := range map[string]struct{ outsiderFrom, survivorFrom, want stamp.Time }{
+		"while both are heard":           {want: parted},
+		"if the outsider is heard first": {outsiderFrom: end - maxSilence, survivorFrom: end - maxSilence/2, want: parted},
+		"unless the survivor is silent":  {survivorFrom: stamp.Never, want: died},
+	} {
+		a, ours := NewAggregator(1), wire.Cut{Hold: stamp.Vector{3: parted}}
+		for now := died; now <= end; now += step {
+			a.Add(&wire.Reach{}, now)
+			if now >= c.outsiderFrom {
+				a.HearHold(1, &stamp.Vector{3: died})
+			}
+			if now >= c.survivorFrom {
+				a.HearAbroad(2, &stamp.Vector{0: now, 3: parted})
+				a.HearHold(2, &stamp.Vector{})
+			}
+			ours.Cut = stamp.Vector{1: now, 2: now, 3: died}
+			hold := a.Hold(&ours, []topology.RegionSet{0b1100}, 0b1111, 0)
+			ours.Hold.Merge(&hold)
+		}
+		if ours.Hold[3] != c.want {
+			t.Errorf("%s: the floor may go to %d, not %d", name, ours.Hold[3], c.want)
+		}
 	}
 }
