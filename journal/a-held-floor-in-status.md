@@ -13,3 +13,5 @@
 **The cost.** None.
 
 A second such test found that the metric, its alert and `INFO` still went by the cut: `TestVisibilityLagShowsAHeldFloor`.
+
+That made the series vanish while a floor was held at zero, as after a restart of a whole region behind a cut. The lag is then that of what has settled: `TestAFloorThatIsHeldAtNothingHasALag`.

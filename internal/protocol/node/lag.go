@@ -39,3 +39,15 @@ func (s *Status) WorstLags(m *topology.Map) (visibility, replication stamp.Time)
 	}
 	return visibility, replication
 }
+
+// shown is the floor. Where that is held at nothing, since a scope's regions have yet to
+// report, reads show what has settled.
+func (n *core) shown() stamp.Vector {
+	floor := n.env.Floor()
+	for r, at := range floor {
+		if at == 0 && n.env.Cut[r] != 0 {
+			floor[r] = n.horizon(stamp.Region(r))
+		}
+	}
+	return floor
+}

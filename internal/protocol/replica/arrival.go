@@ -66,7 +66,11 @@ func (s *Replica) releaseEarly() {
 			return true
 		}
 		r, _ := s.env.Awaits(&w.req.Cut, s.Horizon)
-		vain := s.env.WaitsInVain(r, w.req.Cut[r], s.env.Mono-w.since, s.env.Listen(nil, r))
+		due := w.req.Cut[r]
+		if w.node.Region() != s.home { // its token may have come a quicker way than the stream
+			due -= maxTrip / 2
+		}
+		vain := s.env.WaitsInVain(r, due, s.env.Mono-w.since, s.env.Listen(nil, r))
 		if vain {
 			s.refuseCutOff(w.node, w.req.ID, r)
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/waypoint-cache/waypoint/internal/protocol/spill"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -32,6 +33,8 @@ const (
 type vacancy struct {
 	of occasion
 
+	// spilled visits the entries that were on disk when the pass began, wherever they are by now.
+	spilled         spill.Walk
 	cursor          uint64
 	ended, occupied bool
 	// lapsed is the latest time at which a key of the prefix was written or expired.
@@ -98,16 +101,22 @@ func (s *Replica) SeekKeys(budget int) (left int) {
 		return budget
 	}
 	if v.of != s.occasion() {
-		if !s.spilled.Empty() || s.awaitsRetired() {
+		if s.awaitsRetired() {
 			return budget
 		}
-		*v = vacancy{of: s.occasion()}
+		*v = vacancy{of: s.occasion(), spilled: s.spilled.Walk(allOrigins)}
 		for _, e := range s.own().after(s.own().firm) {
 			s.meetKey(e.Key, &e.Record, false)
 		}
 		for e := range s.store.Unsettled() {
 			s.meetKey(e.Key, &e.Record, true)
 			budget--
+		}
+	}
+	for budget > 0 && !v.spilled.Done() {
+		if e := v.spilled.Next(); e != nil {
+			s.meetKey(e.Key, &e.Record, false)
+			budget -= spilledKeys * int(refillCost+e.Bytes()/refillBytes)
 		}
 	}
 	for budget > 0 && !v.ended {
@@ -120,6 +129,14 @@ func (s *Replica) SeekKeys(budget int) (left int) {
 		v.unsaved = v.ended && s.env.Counters.Evictions > 0
 	}
 	return budget
+}
+
+// spilledKeys is how many keys an entry on disk counts for.
+const spilledKeys = 16
+
+// seeksOnDisk reports whether a pass has yet to read some of what was spilled.
+func (s *Replica) seeksOnDisk() bool {
+	return !s.vacancy.spilled.Done() && s.vacancy.of == s.occasion()
 }
 
 // meetKey takes one record of the pass. One that is stored may have been replaced.
