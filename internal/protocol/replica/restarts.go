@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -65,6 +66,18 @@ func (e *Env) HearRestarts(theirs wire.Restarts) {
 		e.Syncs.want(e.Syncs.next())
 		e.Promised = true
 	}
+}
+
+// inheritDependencies takes on what the writes of a copy's source depend on. Settled records do
+// not tell, and an inquest must count them even when all their first holders are gone.
+func (s *Replica) inheritDependencies(from topology.NodeID, m *wire.Restarted) {
+	own := &s.env.Restarts
+	if from != s.source || own.Depended.Covers(&m.Depended) {
+		return
+	}
+	s.env.HearRestarts(m.Restarts) // first, or later writes would count as from before those
+	own.Depended.Merge(&m.Depended)
+	s.env.Journal.Put(0, &own.Restarted)
 }
 
 // ReplayRestarts applies a frame of the journal.
