@@ -10,7 +10,9 @@ import (
 const (
 	// standbyLag is how long servers remember a revision, and so how far a standby may lag.
 	standbyLag = 60 * stamp.Second
-	// clockDoubt is a little over what servers allow for clocks that disagree.
+	// lookBack is how long before a dated row a change counts against it, since clocks disagree.
+	lookBack = 250 * time.Millisecond
+	// clockDoubt is a little over that.
 	clockDoubt = 300 * time.Millisecond
 	// idLife is how long after its time servers take an ID.
 	idLife = time.Minute

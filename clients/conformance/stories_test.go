@@ -40,6 +40,8 @@ var stories = []struct {
 	{"a row that the database lacked does not come back", absentRow},
 	{"a full cache gives the primary's row", fullCache},
 	{"warming allows for a standby unless it is told otherwise", warmingFromAStandby},
+	{"warming dates rows by its call", warmingDatesRowsByItsCall},
+	{"a warmed row with no revision is followed by no older one", warmingWithNoRevision},
 	{"warming replaces an invalidated row", warmingAgain},
 	{"a page takes one read and one query", pageOfRows},
 	{"callers that miss a page together share a query", pageIsShared},

@@ -4,7 +4,7 @@ import { groupKey, newGeneration } from "./group.js";
 import { type Revision, revisionOption, STANDBY_LAG_MS } from "./load.js";
 import type { Backend } from "./region.js";
 import type { Argument } from "./server.js";
-import { forServer } from "./token.js";
+import { forServer, latestIn } from "./token.js";
 import { checkKey, checkValue, rowBytes } from "./words.js";
 
 export interface Row {
@@ -24,7 +24,7 @@ export interface Warmed {
 export interface WarmOptions {
   ttlMs?: number;
   /**
-   * How far the rows may be behind the primary database when they are first pulled. Without it they may be from a
+   * How far the rows may be behind the primary database when `warm` is called. Without it they may be from a
    * standby, so those that were written or invalidated in the last minute are skipped.
    */
   ageMs?: number;
@@ -45,7 +45,9 @@ export interface Target {
 const BATCHES = 8;
 const BATCH_ROWS = 256;
 const BATCH_BYTES = 256 << 10;
-/** A little over what servers allow for clocks that disagree. */
+/** How long before a dated row a change counts against it, since clocks disagree. */
+const LOOK_BACK_MS = 250;
+/** A little over that. */
 const CLOCK_DOUBT_MS = 300;
 
 /** One call of `warm`. */
@@ -62,11 +64,17 @@ export class Warmer {
   async run(rows: Iterable<Row> | AsyncIterable<Row>): Promise<Warmed> {
     const { ageMs } = this.options;
     if (ageMs !== undefined && !(Number.isFinite(ageMs) && ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must be a number, and not negative`);
+    const called = performance.now();
     // A shard that misses this refuses the rows that it cannot judge.
     if (ageMs === undefined) await this.target.region.run("WP.RETAIN", ["STANDBY"]).catch(() => {});
     // The pause keeps what was written or forgotten before the call from counting against it.
     if (!ageMs) await sleep(CLOCK_DOUBT_MS);
     this.#readAtMs = this.target.region.now - (ageMs ?? 0);
+    if (ageMs === 0) {
+      // The rows may have been read before the pause, so every change since the call must count.
+      const since = Math.max(this.#readAtMs - (performance.now() - called), (latestIn(this.target.token) + 2) / 1000);
+      this.#readAtMs = Math.min(this.#readAtMs, since + LOOK_BACK_MS);
+    }
     this.#ticket = `${ageMs === undefined ? "~" : "@"}${Math.floor(1000 * this.#readAtMs)}`;
     if (ageMs === undefined) this.#readAtMs -= STANDBY_LAG_MS;
     const sending: { byKey: Map<string, Row>; sent: Promise<void> }[] = [];

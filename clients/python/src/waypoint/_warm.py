@@ -1,6 +1,7 @@
 """One call of warm."""
 
 import math
+import time
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
@@ -9,12 +10,14 @@ from ._group import group_key, new_generation, prefix_option
 from ._io import Word
 from ._load import STANDBY_LAG
 from ._region import Backend
+from ._token import latest_in
 from ._words import Value, key_word, revision_option, value_word
 from .errors import WaypointError
 from .session import Session, join
 
 _BATCH_ROWS, _BATCH_BYTES = 512, 256 << 10
-_CLOCK_DOUBT = 0.3  # a little over what servers allow for clocks that disagree
+_LOOK_BACK = 0.25  # how long before a dated row a change counts against it, since clocks disagree
+_CLOCK_DOUBT = 0.3  # a little over that
 
 
 class Row(NamedTuple):
@@ -52,12 +55,16 @@ class Warmer:
     async def run(self, rows: AsyncIterator[Row], age: float | None) -> Warmed:
         if age is not None and not 0 <= age < math.inf:
             raise WaypointError("INVALID", f"the age is {age}; it must be zero or more seconds")
+        called = time.monotonic()
         if age is None:
             with suppress(WaypointError):  # a shard that missed it refuses the rows that it cannot judge
                 await self._backend.run(["WP.RETAIN", "STANDBY"])
         if not age:  # the pause keeps what was written or forgotten before the call from counting against it
             await self._backend.sleep(_CLOCK_DOUBT)
         self._read_at = await self._backend.now() - (age or 0)
+        if age == 0:  # the rows may have been read before the pause, so every change since the call must count
+            since = max(self._read_at - (time.monotonic() - called), (latest_in(self._start) + 2) / 1e6)
+            self._read_at = min(self._read_at, since + _LOOK_BACK)
         self._ticket = f"{'~' if age is None else '@'}{math.floor(self._read_at * 1e6)}"
         if age is None:
             self._read_at -= STANDBY_LAG

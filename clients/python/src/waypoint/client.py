@@ -137,7 +137,7 @@ class Client(_Base):
         """Fills the cache in bulk.
 
         Each row loses to every write, delete or invalidation that came after it was read, and replaces no value. `age`
-        says by how many seconds the rows may be behind the primary when they are first pulled. Without it they may be
+        says by how many seconds the rows may be behind the primary when this is called. Without it they may be
         from a standby, so those that were written or invalidated in the last minute are skipped. Once the rows are a
         minute old this fails with BADID: warm a larger table a range at a time.
         """

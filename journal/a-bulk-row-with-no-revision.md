@@ -1,0 +1,15 @@
+# A bulk row with no revision
+
+**Found by** an independent test of the clients on PostgreSQL with a lagging standby, by a model.
+
+**How it showed.** The primary's row was cached by `warm`, `fill` or a migration, with no revision, and a session read it. It expired, or a slow writer's `SetRow` arrived, and that session was given an older row.
+
+**Cause.** Bulk fills send `REV 0` for none, so that any known revision refuses them. The server then took the row for the oldest possible, and trusted whatever came after it.
+
+**Fix.** A dated fill of revision 0 also counts as one with no revision. For a minute, its key's loads go to the primary, and a `SetRow` is not trusted. That is done in the server, so it covers every client. Leaving `REV` out would have let such a row pass a known revision, and Go's rows cannot tell 0 from none.
+
+**What is left.** A bulk row of a higher revision, read before this one was cached, still replaces it. That keeps the highest of a key's rows when the first really has revision 0.
+
+**Test.** The story "a warmed row with no revision is followed by no older one".
+
+**Cost.** Such a row's history has one more item, of an existing kind.

@@ -1,0 +1,15 @@
+# Rows that were read before the pause
+
+**Found by** an independent test of the clients on PostgreSQL, by a model.
+
+**How it showed.** `warm(rows, age=0)` was given an open cursor. A delete 10 ms later was undone, and its own session read the old row.
+
+**Cause.** With an age of zero, all three clients pause for 300 ms, so that a change just before the call does not count against the rows. They dated the rows after that, and servers look back 250 ms. So 50 ms, or more in a busy process, were covered by nothing, unless the query ran only at the first pull.
+
+**Fix.** The rows are dated 250 ms after the call, or after the token's time if that is later, so servers look back to the call and no further. Dating them at the call itself would skip every row of a group that was invalidated just before, which the manual says to do.
+
+**What is left.** Rows that were read before the call have no allowance for a deleter's slow clock, and are older than zero by their query's time. An age above zero gives both.
+
+**Test.** The story "warming dates rows by its call". Its first form sent a delete with an old ID, and passed without the fix.
+
+**Cost.** Another session's change just before the call can get its row skipped, by as much as the two clocks differ.
