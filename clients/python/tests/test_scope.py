@@ -125,3 +125,10 @@ def test_async_generator_keeps_its_session_in_any_task() -> None:
         return [await asyncio.ensure_future(anext(generator, None)) for _ in range(4)]
 
     assert asyncio.run(pull()) == [True, True, True, None]
+
+
+def test_a_session_that_is_entered_again_stays_current() -> None:
+    with Session(), Session() as session:
+        with session:
+            pass
+        assert Session.current() is session

@@ -7,7 +7,7 @@ method up just before it calls `__enter__`, and lets it go as it ends, which a w
 import threading
 import weakref
 from collections.abc import Callable
-from types import MethodType
+from functools import partial
 from typing import Any
 
 _last = threading.local()
@@ -22,7 +22,7 @@ class Watched:
     def __get__(self, manager: object, _: type | None = None) -> Callable[..., None]:
         if manager is None:
             return self._function
-        method = MethodType(self._function, manager)
+        method = partial(self._function, manager)  # Python 3.14 lets a bound method go before it runs
         _last.looked_up = weakref.ref(method)
         return method
 
@@ -30,4 +30,4 @@ class Watched:
 def at_end(manager: object, finish: Callable[[], None]) -> object:
     """Is for `__enter__`. If a `with` statement called that, its end calls `finish`, so long as the result is kept."""
     method: Any = vars(_last).pop("looked_up", lambda: None)()
-    return weakref.ref(method, lambda _: finish()) if method and method.__self__ is manager else None
+    return weakref.ref(method, lambda _: finish()) if method and method.args[0] is manager else None
