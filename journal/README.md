@@ -181,7 +181,9 @@ Each entry records one decision, with the problem, the options with their number
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
 | [refused-in-a-short-stall](refused-in-a-short-stall.md) | sound writes that were taken for abandoned ones | open |
 | [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | ten failures in about 300,000 schedules | open |
-| [gaps-in-the-stall-guard](gaps-in-the-stall-guard.md) | abandoned pipelines that undo a later change | open |
+| [gaps-in-the-stall-guard](gaps-in-the-stall-guard.md) | abandoned pipelines that undid a later change | fixed |
+| [dated-by-arrival](dated-by-arrival.md) | a late plain write loses, and is not refused | open: behind reads |
+| [a-bound-taken-for-a-write](a-bound-taken-for-a-write.md) | refusals once tombstones were on disk | fixed |
 | [a-yield-to-a-hidden-write](a-yield-to-a-hidden-write.md) | what may end a wait after a stall | fixed |
 | [behind-a-write-that-yields](behind-a-write-that-yields.md) | an unguarded wait, and changes of TTL | open |
 | [lasting-keys-that-gained-a-ttl](lasting-keys-that-gained-a-ttl.md) | a transaction that waited through a stall | fixed |

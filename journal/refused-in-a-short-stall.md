@@ -14,7 +14,7 @@ An ID may lead cluster time, which in that run lagged the wall clock by 21 ms. S
 
 ## The key really was written meanwhile
 
-This is open. The node sees the same as if the client had given up and made that write. These were weighed by reasoning, and not built:
+Most of this was [fixed later](dated-by-arrival.md). The node sees the same as if the client had given up and made that write. These were weighed by reasoning, and not built:
 
 | option | verdict |
 | --- | --- |
@@ -29,7 +29,7 @@ This is open. The node sees the same as if the client had given up and made that
 
 **Fewer refusals.** Such a write now waits 176 ms for its key's next write, in place of 40. A `DEL` waits too: it ends its reading, fixes its version above that, and from then on looks only at versions. The wait counts against the writes behind it on its connection, as a wait behind reads does.
 
-With eight times the fault suite's plain connections, 6,000 stops of 22 ms refused 35 single writes before, and 19 after. `TestAPatientClientsWriteOutlastsAShortStall` shows what is left, as an expected failure.
+With eight times the fault suite's plain connections, 6,000 stops of 22 ms refused 35 single writes before, and 19 after.
 
 At first a refusal after so long counted as a timeout, and so failed every write behind it. `TestAWriteThatIsRefusedAfterAStallSparesThoseBehindIt` shows that. Those writes also keep the date of their arrival for that much longer.
 

@@ -91,6 +91,7 @@ func (s *Server) Listen(l *net.TCPListener) {
 		_ = l.Close()
 		return
 	}
+	socket.StampArrivals(l)
 	b := &backlog{TCPListener: l, pauses: s.pauses, arrival: s.pauses()}
 	s.backlog = b
 	go socket.Accept(b, s.cfg.Log, func(raw net.Conn) { s.admit(raw, b.arrival) })

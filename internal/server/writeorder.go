@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type writeOrder struct {
 	// arrivedBy is as in a node.Op, and dated says that it is of the input in hand.
 	arrivedBy stamp.Time
 	dated     bool
+	// beats and line are as in a node.Op.
+	beats stamp.Time
+	line  node.Line
 }
 
 // describeWait tells the node how a plain write may have waited.
@@ -42,6 +46,7 @@ func (c *plainSession) describeWait(r *request) {
 	}
 	o := &c.order
 	r.Follows, r.Own, r.ArrivedBy = o.earlier, o.own, c.arrivedBy()
+	r.Beats, r.Line = cmp.Or(o.beats, c.session.Now), &o.line
 	if o.queued > maxStall || o.yielded {
 		r.Queued = stamp.Span(o.queued)
 	}
@@ -56,10 +61,22 @@ func (c *plainSession) arrivedBy() stamp.Time {
 	return o.arrivedBy
 }
 
+// beatenAfter returns what the write that follows a step must beat, or zero for all of its session's time.
+func beatenAfter(step []*request) (beats stamp.Time) {
+	for _, r := range step {
+		if r.onlyReads() || r.Kind == node.Expire || r.Yielded() {
+			return 0
+		}
+		beats = max(beats, r.Beats, r.Version().Time)
+	}
+	return beats
+}
+
 // noteStep takes one that has ended.
 func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	o, gap := &c.order, &c.arrival.gap
 	from := len(o.own)
+	o.beats = beatenAfter(step)
 	for _, r := range step {
 		if r.mayStand() && r.Version().Time != 0 { // an expiry that changed nothing has none
 			at := r.Version().Time

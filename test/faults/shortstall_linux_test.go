@@ -5,6 +5,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
 
 // sendInAStall returns the replies to commands that wait in a node for 45 ms. Meanwhile runs after 20.
@@ -26,14 +28,17 @@ func (r *rig) sendInAStall(n node, meanwhile func(), commands ...[]string) (repl
 	return replies
 }
 
+// undated brings a session to the present, so that the writes behind it cannot be dated by their arrival.
+var undated = []string{"EXPIRE", "seat", "900"}
+
 // A busy machine may stretch the stall into a pause, which refuses both writes. So it is tried again.
 func TestAWriteThatIsRefusedAfterAStallSparesThoseBehindIt(t *testing.T) {
 	r := start(t, 1, 3)
 	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
 	r.eventually("only the overtaken write is refused", func() bool {
 		replies := r.sendInAStall(stalled, func() { r.insist(other, []string{"SET", "fare", "455"}) },
-			[]string{"SET", "fare", "399"}, []string{"GET", "seat"}, []string{"SET", "tax", "20"})
-		return strings.Contains(replies[0], "a key was written while this write waited") && replies[2] == "OK"
+			undated, []string{"SET", "fare", "399"}, []string{"GET", "seat"}, []string{"SET", "tax", "20"})
+		return strings.Contains(replies[1], "a key was written while this write waited") && replies[3] == "OK"
 	})
 }
 
@@ -47,8 +52,70 @@ func TestAWriteBehindOneThatYieldsUndoesNothing(t *testing.T) {
 				r.insist(other, []string{"SET", "hold", "12A"})
 				time.Sleep(began + 60*time.Millisecond - r.now())
 				r.insist(other, []string{"MSET", "fare", "455", "hold", "12B"})
-			}, []string{"DEL", "hold"}, []string{"GET", "seat"}, late)
-			return r.now()-began < readLimit && strings.Contains(replies[2], "a key was written while this write waited")
+			}, undated, []string{"DEL", "hold"}, []string{"GET", "seat"}, late)
+			return r.now()-began < readLimit && strings.Contains(replies[3], "a key was written while this write waited")
 		})
 	}
+}
+
+// commandsOf splits a pipeline at its semicolons.
+func commandsOf(pipeline string) (commands [][]string) {
+	for command := range strings.SplitSeq(pipeline, ";") {
+		commands = append(commands, strings.Fields(command))
+	}
+	return commands
+}
+
+func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
+	r := start(t, 1, 3)
+	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	for _, c := range []struct {
+		sent, later, question, want string
+		mayBeRefused                bool
+	}{
+		{sent: "SET a 399", later: "SET a 455", question: "GET a", want: "$455"},
+		{sent: "DEL b;DEL a", later: "SET a 455", question: "GET a", want: "$455"},
+		{sent: "SET b 1;SET a 399;SET b 2", later: "SET a 455", question: "MGET a b", want: "*[$455 $2]"},
+		{sent: "MSET a 399 b 1", later: "SET a 455", question: "MGET a b", want: "*[$455 $1]"},
+		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1"},
+		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0"},
+		{sent: "SET b 1;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455"},
+		{sent: "EXPIRE b 900;DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", mayBeRefused: true},
+		{sent: "EXPIRE b 900;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
+		{sent: "WP.SET a 1 new EX 900 ID *", later: "PERSIST a", question: "TTL a", want: ":-1", mayBeRefused: true},
+		{sent: "SET a 1 EX 900", later: "MULTI;PERSIST a;PERSIST b;EXEC", question: "TTL a", want: ":-1", mayBeRefused: true},
+		{sent: "EXPIRE seat 900;SET a 1 EX 900", later: "MULTI;PERSIST a;PERSIST b;EXEC", question: "TTL a", want: ":-1", mayBeRefused: true},
+		{sent: "EXPIRE b 900;MSET a 1 b 1", later: "EXPIREAT a 9000000000", question: "EXPIRETIME a", want: ":9000000000", mayBeRefused: true},
+	} {
+		r.eventually(c.sent+" loses to "+c.later, func() bool {
+			r.insist(other, commandsOf("SET a 0 EX 5000;SET b 0 EX 5000")...)
+			var took time.Duration
+			replies := r.sendInAStall(stalled, func() {
+				began := r.now()
+				_, err := pipeline(other, commandsOf(c.later))
+				r.must(err)
+				took = r.now() - began
+			}, commandsOf(c.sent)...)
+			got, err := other.Do(patience, strings.Fields(c.question)...)
+			refused := strings.Contains(strings.Join(replies, " "), "TIMEOUT")
+			return took < 20*time.Millisecond && err == nil && resptest.Text(got) == c.want && (c.mayBeRefused || !refused)
+		})
+	}
+}
+
+func TestWritesSideBySideKeepTheirOrderBehindAYield(t *testing.T) {
+	r := start(t, 1, 3)
+	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	r.eventually("only the overtaken write is refused", func() bool {
+		replies := r.sendInAStall(stalled, func() { r.insist(other, []string{"SET", "fare", "455"}) },
+			commandsOf("EXPIRE seat 900;SET fare 399;WP.ATOMIC new ID * SET a 1 SET b 1 SET c 1 SET d 1;WP.SET a 2 new ID *;SET b 2")...)
+		got, err := other.Do(patience, "MGET", "a", "b")
+		if err != nil || got.Err() != nil || !strings.Contains(replies[1], "a key was written") || strings.Contains(strings.Join(replies[2:], " "), "TIMEOUT") {
+			return false
+		}
+		if resptest.Text(got) != "*[$2 $2]" {
+			t.Errorf("the keys hold %s", resptest.Text(got))
+		}
+		return true
+	})
 }

@@ -34,7 +34,7 @@ func (c *client) retime(key int) bool {
 		if late := slices.IndexFunc(w.writes, func(wr *write) bool { return wr.issuedAt > change.start+w.targetWithin(change) }); late >= 0 && change.m.disturbed <= change.start {
 			retiming.Writes = late
 		}
-		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) {
+		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) && !w.gaveWay(change) {
 			w.count("TTLs changed")
 			retiming.Target = change.got[0]
 			retiming.MayDelete = op.Deadline != 0 && op.Deadline <= w.moment().Clock
@@ -45,6 +45,16 @@ func (c *client) retime(key int) bool {
 	w.send(change, w.between(0, 100))
 	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)
 	return true
+}
+
+// gaveWay reports whether an Expire rightly changed nothing, since its key had been written or
+// given another TTL while it waited.
+func (w *world) gaveWay(c *call) bool {
+	if c.op.Version().Time != 0 || w.now-c.arrived < 10*ms {
+		return false
+	}
+	retimed, _ := w.history.CheckExpiry(c.got[0], c.op.Results[0].Expires, oracle.Set{})
+	return retimed || w.writes[c.got[0]].ackedAt > c.arrived
 }
 
 func (w *world) writeWait() stamp.Time {

@@ -8,51 +8,65 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
+// present returns cluster time, once the node has looked at its clocks.
+func (m *machine) present() stamp.Time {
+	m.enter()
+	defer m.leave()
+	return m.clock()
+}
+
 func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 	set := node.Op{Kind: node.Set, Plain: true}
 	for name, c := range map[string]struct {
 		op node.Op
 		// The other node writes 455 so long into the stall, and 456 so long after it.
 		arrives, other, again stamp.Time
-		err                   error
-		want                  string
+		// err is for a session that has read since the stall. No other is refused.
+		err  error
+		want string
 	}{
 		"abandoned":                {op: set, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
 		"a delete":                 {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
 		"an expiry":                {op: node.Op{Kind: node.Expire, Plain: true, Deadline: 1}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
-		"with no round":            {op: node.Op{Kind: node.Set}, other: 20 * ms, want: "455"},
+		"with no round":            {op: node.Op{Kind: node.Set, SideBySide: true}, other: 20 * ms, err: node.ErrTryAgain, want: "455"},
 		"sent after":               {op: set, arrives: 45 * ms, other: 5 * ms, want: "399"},
 		"of a key in use":          {op: set, other: 20 * ms, again: 15 * ms, want: "456"},
 		"of a key in less use":     {op: set, other: 20 * ms, again: 130 * ms, want: "456"},
 		"a delete of a key in use": {op: node.Op{Kind: node.Del, Plain: true}, other: 20 * ms, again: 30 * ms, want: "456"},
 		"with a short life":        {op: node.Op{Kind: node.Set, Plain: true, TTL: 20 * ms}, arrives: 10 * ms},
 	} {
-		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
-				stalled, other, op := w.machines[0], w.machines[1], c.op
-				write := func(value string) {
-					other.submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*node.Op) {}})
-				}
-				w.runFor(second)
-				stalled.pause()
-				op.Value, op.ArrivedBy = []byte("399"), stalled.mono()+c.arrives
-				w.after(c.other, func() { write("455") })
-				w.runFor(60 * ms)
-				stalled.resume()
-				if c.again != 0 {
-					w.after(c.again, func() { write("456") })
-				}
-				if done := w.do(stalled, "fare", op); !errors.Is(done.Err, c.err) {
-					w.failf("the write gave %v, not %v", done.Err, c.err)
-				} else if done.Err == nil && op.Kind == node.Del && !done.Results[0].Found {
-					w.failf("the delete did not count its key")
-				}
-				w.runFor(100 * ms)
-				if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != c.want {
-					w.failf("the fare is %q, not %q", got, c.want)
-				}
+		for session, hasRead := range map[string]bool{"": false, ", behind a read": true} {
+			t.Run(name+session, func(t *testing.T) {
+				direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+					stalled, other, op := w.machines[0], w.machines[1], c.op
+					write := func(value string) {
+						other.submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*node.Op) {}})
+					}
+					w.runFor(second)
+					stalled.pause()
+					op.Value, op.ArrivedBy = []byte("399"), stalled.mono()+c.arrives
+					w.after(c.other, func() { write("455") })
+					w.runFor(60 * ms)
+					stalled.resume()
+					var want error
+					if hasRead {
+						op.Token.Now, want = stalled.present(), c.err
+					}
+					if c.again != 0 {
+						w.after(c.again, func() { write("456") })
+					}
+					if done := w.do(stalled, "fare", op); !errors.Is(done.Err, want) {
+						w.failf("the write gave %v, not %v", done.Err, want)
+					} else if done.Err == nil && op.Kind == node.Del && !done.Results[0].Found {
+						w.failf("the delete did not count its key")
+					}
+					w.runFor(c.again + 100*ms)
+					if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != c.want {
+						w.failf("the fare is %q, not %q", got, c.want)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -90,7 +104,7 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 }
 
 func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
-	expectFailure(t, "a plain write in a stall", "while this write waited", Chaos, []int{3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true, Value: []byte("399")}
 		w.runFor(second)
 		stalled.pause()
@@ -148,6 +162,7 @@ func TestOnlyAWriteThatIsShownEndsAYield(t *testing.T) {
 				w.after(20*ms, func() { write(other, node.Op{Kind: node.Set, Value: []byte("455")}) })
 				w.runFor(60 * ms)
 				stalled.resume()
+				late.Token.Now = stalled.present() // or it would need no yield
 				write(stalled, late)
 				w.after(20*ms, func() { write(far, node.Op{Kind: node.Set, Value: []byte("456")}) })
 				for range 200 {

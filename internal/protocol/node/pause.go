@@ -19,8 +19,7 @@ type pauses struct {
 	// stalled is all the time that the node was overdue by more than stallAfter. It is for
 	// operators: many short stalls hold clients up as much as one long pause.
 	stalled stamp.Time
-	// ranAt is when it last ran, and stall the last of those times.
-	ranAt stamp.Time
+	// stall is the last of those times.
 	stall stall
 }
 
@@ -28,11 +27,10 @@ var errPaused = fmt.Errorf("%w this write has waited so long that it could undo 
 
 // note is told when the node should have run, and when it did.
 func (p *pauses) note(due, now stamp.Time) {
-	ranAt := p.ranAt
-	if p.ranAt = now; now-due <= stallAfter {
+	if now-due <= stallAfter {
 		return
 	}
-	p.stall = stall{from: ranAt, to: now}
+	p.stall = stall{to: now}
 	p.stalled += now - due
 	if now-due > pauseAfter {
 		p.count++

@@ -41,8 +41,10 @@ func (n *entry) readForRetiming(op *Op) {
 func (n *entry) retimeFound(op *Op) {
 	found := &op.Results[0]
 	switch {
+	case n.expiresTooLate(op):
+		n.finishRead(op)
 	case found.retained && op.retiming == nil:
-		n.startWrite(op, 0) // the value may be elsewhere, with its old deadline; see mvcc.Touch
+		n.startWrite(op) // the value may be elsewhere, with its old deadline; see mvcc.Touch
 	case !found.Found, op.retiming == nil && found.Expires == 0 && op.TTL == 0 && op.Deadline == 0:
 		n.finishRead(op)
 	case op.retiming == nil:
@@ -50,7 +52,7 @@ func (n *entry) retimeFound(op *Op) {
 		if size := len(found.Value) + found.Withheld; size > largeBytes {
 			op.Transfer = size
 		}
-		n.startWrite(op, 0)
+		n.startWrite(op)
 	case found.Version == op.retiming.target.Version:
 		*found = op.retiming.target
 		op.prepareToWrite()

@@ -9,27 +9,19 @@ import (
 )
 
 // Busy machines stall too often to refuse every write without an ID that has waited through a
-// stall, as after a pause. Yet its client may have given up, and written the key again. So such
-// a write is dated by its arrival, and loses to what it has not seen of that. If its first round
-// does find a write from the stall, it may neither beat that nor be acknowledged below it: only
-// clocks say which came first. It is refused, unless the key is soon written once more. That
-// write surely did not come first, so this one can lie just below it, and undoes nothing.
+// stall, as after a pause. Most are dated by their arrival; see late.go. If one cannot be, and its
+// first round finds a write from the stall, it may neither beat that nor be acknowledged below it.
+// It is refused, unless the key is soon written once more. That write surely did not come first,
+// so this one can lie just below it, and undoes nothing.
 
-const (
-	// arrivalSlack covers the tick of the system's clock, so that no write is dated before its sending.
-	arrivalSlack = 4 * ms
-	// leastPatience is less than any client waits before it gives up on a write.
-	leastPatience = 10 * ms
-	// yieldFor is how long after a stall a write may wait for its key to be written again.
-	// A plain write's two rounds may take as long.
-	yieldFor = 2 * replica.ReadWait
-)
+// yieldFor is how long after a stall a write may wait for its key to be written again.
+// A plain write's two rounds may take as long.
+const yieldFor = 2 * replica.ReadWait
 
-// stall is a time in which the node did not run, by its monotonic clock.
+// stall is a time in which the node did not run.
 type stall struct {
-	from, to stamp.Time
-	// toClock turns those into cluster time. It is fixed, so that dates keep the order of arrivals.
-	toClock stamp.Time
+	// to is its end by the monotonic clock, and toClock turns that into cluster time.
+	to, toClock stamp.Time
 }
 
 // stallOf returns the last stall if the Op had arrived before its end, and when it had.
@@ -44,14 +36,13 @@ func (n *entry) stallOf(op *Op) (_ *stall, arrived stamp.Time) {
 	return s, arrived
 }
 
-// dateOf returns the least time for the version of a write without an ID. It is above those
-// of all the writes that the node had dated before the stall.
-func (n *entry) dateOf(op *Op) stamp.Time {
-	s, arrived := n.stallOf(op)
-	if s == nil || op.Kind == Expire {
-		return n.env.Now
+// needsGuard reports whether a write that has no first round must have one, to find what it may undo.
+func (n *entry) needsGuard(op *Op) bool {
+	if !op.SideBySide {
+		return false
 	}
-	return min(max(max(arrived, s.from)+arrivalSlack+s.toClock, n.env.Now-readLimit-yieldFor), n.env.Now)
+	s, _ := n.stallOf(op)
+	return s != nil || op.Queued != 0 || op.Gap.Ago != 0
 }
 
 // mayUndo reports whether a round has found a write that the Op's client may have made
@@ -63,8 +54,8 @@ func (n *entry) mayUndo(op *Op) bool {
 		})
 	}
 	s, arrived := n.stallOf(op)
-	return s != nil && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return (r.Found || op.Kind != Del) && op.anothersSince(&r, arrived+leastPatience+s.toClock) && r.Version.Time <= s.to+s.toClock
+	return s != nil && !n.datedByArrival(op) && !n.expiresTooLate(op) && slices.ContainsFunc(op.Results, func(r Result) bool {
+		return op.anothersSince(&r, arrived+leastPatience+s.toClock) && r.Version.Time <= s.to+s.toClock
 	})
 }
 
@@ -78,17 +69,16 @@ func (n *entry) hides(op *Op, shown *mvcc.Record) bool {
 // endYield makes a write depend on what hides it, so that no view has it without that.
 func (n *entry) endYield(op *Op) {
 	op.Token.Saw(&op.past, op.now)
-	op.sentNow = max(op.sentNow, min(op.now, n.env.Now))
 	op.Results[0].Found = op.yielding.found
 }
 
-// mayUndoRetiming is mayUndo for a change of TTL. A write of one key that has yielded is never seen.
+// mayUndoRetiming is mayUndo for a change of TTL. A write of one key that is hidden undoes none.
 func (n *entry) mayUndoRetiming(op *Op) bool {
 	if y := op.yielding; y != nil {
-		return len(op.Keys) > 1 && op.retimedSince(y.after)
+		return (len(op.Keys) > 1 || !n.hides(op, op.Results[0].outline)) && op.retimedIn(y.after, stamp.Never)
 	}
 	s, arrived := n.stallOf(op)
-	return s != nil && op.retimedSince(arrived+leastPatience+s.toClock) && op.retimedAt <= s.to+s.toClock
+	return s != nil && !n.expiresTooLate(op) && op.retimedIn(arrived+leastPatience+s.toClock, s.to+s.toClock)
 }
 
 // yielding is what a write keeps from a first round that found one which it may undo.
@@ -110,7 +100,7 @@ func (n *entry) yield(op *Op) {
 	}
 	if op.yielding == nil {
 		s, arrived := n.stallOf(op)
-		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: n.timeAbove(op, op.top), until: s.to + yieldFor, found: op.Results[0].Found}
+		op.yielding = &yielding{after: arrived + leastPatience + s.toClock, at: n.timeOf(op), until: s.to + yieldFor, found: op.Results[0].Found}
 		op.deadline, op.Outlines = max(op.deadline, op.yielding.until+n.writeWait(op)), true
 	}
 	if n.env.Mono > op.yielding.until {
@@ -122,11 +112,3 @@ func (n *entry) yield(op *Op) {
 
 // Yielded reports whether a write has waited for its key to be written again.
 func (op *Op) Yielded() bool { return op.writes() && op.yielding != nil }
-
-// timeAbove returns the time for the version of a write without an ID, which must beat floor.
-func (n *entry) timeAbove(op *Op, floor stamp.Time) stamp.Time {
-	if op.yielding != nil {
-		return op.yielding.at
-	}
-	return max(op.Token.Now+aboveToken, floor+1, n.dateOf(op))
-}

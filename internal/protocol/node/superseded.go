@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -25,24 +26,35 @@ func (n *entry) overtaken(op *Op) bool {
 	if op.Queued != 0 && slices.ContainsFunc(op.Results, func(r Result) bool { return op.anothersSince(&r, came-op.Queued+toClock) }) {
 		return true
 	}
-	if op.Queued != 0 && op.retimedSince(came-op.Queued+toClock) {
+	if op.Queued != 0 && op.retimedIn(came-op.Queued+toClock, stamp.Never) {
 		return true
 	}
 	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return r.Version.Time > max(op.Gap.After, n.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before
+		return r.Version.Time > max(op.Gap.After, n.pauses.before(came-op.Gap.Ago)+toClock) && r.Version.Time < op.Gap.Before && !op.owns(r.Version.Time)
 	})
 }
 
-// anothersSince reports whether a key was written after a time, and not by the Op's connection.
-func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
-	_, own := slices.BinarySearch(op.Own, r.Version.Time)
-	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !own
+// guardedSince returns a time before all those from which another's write may count against the Op.
+func (n *entry) guardedSince(op *Op) stamp.Time {
+	came := op.since + op.Waited
+	since := min(came-op.Queued, n.pauses.before(came-op.Gap.Ago), n.env.Mono-n.waited(op))
+	return since + n.env.Now - n.env.Mono - leastPatience
 }
 
-// retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
+// Overtaken reports whether a write was refused since its key was written while it waited.
+func (op *Op) Overtaken() bool { return errors.Is(op.Err, errOvertaken) }
+
+// anothersSince reports whether a key was written after a time, and not by the Op's connection.
+func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
+	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !op.owns(r.Version.Time)
+}
+
+// retimedIn is anothersSince for a change of TTL, which keeps its value's version. A delete
 // undoes none: the key is gone in either order.
-func (op *Op) retimedSince(since stamp.Time) bool {
-	return op.Kind != Del && op.anothersSince(&Result{Version: stamp.Version{Time: op.retimedAt}}, since)
+func (op *Op) retimedIn(since, until stamp.Time) bool {
+	return op.Kind != Del && slices.ContainsFunc(op.Results, func(r Result) bool {
+		return r.retimed <= until && op.anothersSince(&Result{Version: stamp.Version{Time: r.retimed}}, since)
+	})
 }
 
 // standing is how a write compares with what its keys hold. That of several is the highest.

@@ -29,8 +29,8 @@ func (op *Op) versionByID(now stamp.Time) stamp.Version {
 	return version
 }
 
-// startWrite sends a write's first copy. One without an ID gets its version now, above floor.
-func (n *entry) startWrite(op *Op, floor stamp.Time) {
+// startWrite sends a write's first copy. One without an ID gets its version now.
+func (n *entry) startWrite(op *Op) {
 	if n.pauses.overtook(op) {
 		n.env.Counters.Refusals++
 		n.finish(op, errPaused)
@@ -38,8 +38,9 @@ func (n *entry) startWrite(op *Op, floor stamp.Time) {
 	}
 	version := op.version
 	if op.ID == (stamp.Version{}) {
-		version = n.chosenIDs.next(n.timeAbove(op, floor))
-		op.version, op.ttlFrom = version, max(version.Time, n.env.Now)
+		n.chooseVersion(op)
+		version, op.ttlFrom = op.version, max(op.version.Time, n.env.Now)
+		op.sentNow = max(op.sentNow, min(op.Token.Now, n.env.Present()))
 	} else if err := cmp.Or(n.checkAge("ID", op.ID.Time), n.checkAge("ID", op.ID.Time-op.stampLead)); err != nil {
 		n.finish(op, err)
 		return

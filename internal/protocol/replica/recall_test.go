@@ -36,7 +36,7 @@ func TestWritesThatNoViewShowsStayOnDisk(t *testing.T) {
 	for name, call := range map[string]func(*Replica){
 		"a load":        func(s *Replica) { readThrough(s, start+1, &wire.LoadOptions{}) },
 		"a fill":        func(s *Replica) { s.fillHasLost(key, new(mvcc.NewFill(mvcc.Miss{}, start, nil, 0, 0))) },
-		"a plain write": func(s *Replica) { s.highestVersion(keyspace.Hash(key), key) },
+		"a plain write": func(s *Replica) { s.highestVersion(keyspace.Hash(key), key, start) },
 	} {
 		s := nearlyFull()
 		for i := range stamp.Time(writes) {

@@ -2,7 +2,10 @@
 
 package socket
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // inputQueue is FIONREAD, which asks how many bytes a socket has to be read.
 const inputQueue = 0x4004667f
@@ -15,6 +18,9 @@ func (c *Conn) Acknowledged(time.Duration) bool { return false }
 
 // Progress is zero there too.
 func (c *Conn) Progress() Progress { return Progress{} }
+
+// StampArrivals does nothing there.
+func StampArrivals(*net.TCPListener) {}
 
 // InputAge is zero there too.
 func (c *Conn) InputAge() time.Duration { return 0 }

@@ -1,0 +1,142 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// The client of a write without an ID may give up on it, and write its key again elsewhere. So a
+// write that is late, having waited on this machine, gets the version that it could have had on
+// arrival. It beats all that had been acknowledged by then, for which its replicas give a ceiling,
+// and its connection's earlier writes. Any other write may beat it, as one that was concurrent.
+//
+// That is not always early enough: its session may have read since, or a version may have led the
+// clock. The guards in stall.go and superseded.go are for those.
+
+const (
+	// leastPatience is less than any client waits before it gives up on a write.
+	leastPatience = 10 * ms
+	// maxSideBySide bounds the memory of a Line that never catches up.
+	maxSideBySide = 1 << 12
+)
+
+// Line is what a node keeps of one connection's writes. Only the node touches it.
+type Line struct {
+	// dated is the latest date that one was given, and written covers their versions.
+	dated, written stamp.Time
+	// sideBySide has the times of the versions of those that were, while later ones may have waited.
+	sideBySide []stamp.Time
+}
+
+// lineOf returns the Op's Line, or one of its own.
+func lineOf(op *Op) *Line {
+	if op.Line == nil {
+		return new(Line)
+	}
+	return op.Line
+}
+
+// waited returns how long the Op has surely been on this machine.
+func (n *entry) waited(op *Op) stamp.Time {
+	if op.ArrivedBy == 0 {
+		return 0
+	}
+	return max(n.env.Mono-monoOrigin-op.ArrivedBy, 0)
+}
+
+func (n *entry) late(op *Op) bool { return n.waited(op) > leastPatience }
+
+// arrival returns a time that no stamp of this region had passed when the Op arrived.
+func (n *entry) arrival(op *Op) stamp.Time {
+	return n.clock.LatestAgo(min(n.waited(op), replica.MaxLateness)) + n.env.Tuning.Heartbeat
+}
+
+// ceiling returns a time that covers the writes of the Op's keys which came before it. Another
+// region's clocks give none, and nor do those that have leapt since it asked.
+func (n *entry) ceiling(op *Op) stamp.Time {
+	if !n.late(op) || op.Far || n.arrival(op) > op.request.Arrived+leastPatience {
+		return stamp.Never
+	}
+	return max(op.ceiling, lineOf(op).written)
+}
+
+// pastOf returns a time that covers the versions in the Op's past.
+func (n *entry) pastOf(op *Op) stamp.Time {
+	seen := op.Token.Now
+	if op.heedsMarks() {
+		seen = max(seen, op.now)
+	}
+	if !n.late(op) || op.Kind == Expire || seen > n.env.Present() {
+		return seen
+	}
+	return op.Beats // its stamp lifts its readers above the rest
+}
+
+// dateOf returns the least time for the version of a write without an ID. A loss would hide an earlier one.
+func (n *entry) dateOf(op *Op) stamp.Time {
+	if !n.late(op) || op.Kind == Expire {
+		return n.env.Now
+	}
+	return min(max(n.arrival(op), lineOf(op).dated, n.env.Era+1), n.env.Now)
+}
+
+// timeOf returns the time for that version.
+func (n *entry) timeOf(op *Op) stamp.Time {
+	switch {
+	case op.version.Time != 0:
+		return op.version.Time
+	case op.yielding != nil:
+		return op.yielding.at
+	}
+	return max(n.pastOf(op)+aboveToken, min(op.top, n.ceiling(op))+1, n.dateOf(op))
+}
+
+// datedByArrival reports whether a write is late, and loses to all that its client can have made since.
+func (n *entry) datedByArrival(op *Op) bool {
+	return n.late(op) && op.Kind != Expire && n.timeOf(op) <= n.arrival(op)+leastPatience
+}
+
+// expiresTooLate reports whether an Expire has found a value or a TTL that came after it. It
+// then counts as made just before that. One that would have ended the value cannot, for a TTL.
+func (n *entry) expiresTooLate(op *Op) bool {
+	if op.Kind != Expire || op.retiming != nil {
+		return false
+	}
+	found, before := &op.Results[0], max(n.ceiling(op), op.Beats)
+	ended := op.TTL != 0 && op.TTL <= n.waited(op) || op.Deadline != 0 && op.Deadline <= n.env.Now
+	return found.Version.Time > before || found.retimed > before && !ended
+}
+
+// chooseVersion gives a write without an ID its version, unless it has one.
+func (n *entry) chooseVersion(op *Op) {
+	if op.version.Time != 0 {
+		return
+	}
+	op.version = n.chosenIDs.next(n.timeOf(op))
+	line := lineOf(op)
+	line.dated = n.dateOf(op)
+	if op.Queued == 0 && op.Gap.Ago == 0 && n.env.Now-n.waited(op) > line.written {
+		line.sideBySide = nil
+	} else if len(line.sideBySide) == maxSideBySide {
+		line.sideBySide = slices.Delete(line.sideBySide, 0, maxSideBySide/2)
+	}
+	if last := len(line.sideBySide) - 1; op.SideBySide && (last < 0 || line.sideBySide[last] != op.version.Time) {
+		line.sideBySide = append(line.sideBySide, op.version.Time)
+	}
+	op.joinLine()
+}
+
+// joinLine has the later writes of a connection count this one among the earlier.
+func (op *Op) joinLine() {
+	if op.Line != nil {
+		op.Line.written = max(op.Line.written, op.version.Time)
+	}
+}
+
+// owns reports whether a version of that time is one that the Op's connection has lately been given.
+func (op *Op) owns(at stamp.Time) bool {
+	_, own := slices.BinarySearch(op.Own, at)
+	return own || at == lineOf(op).written || slices.Contains(lineOf(op).sideBySide, at)
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+)
+
+// MaxLateness is how far back a write without an ID may be dated.
+const MaxLateness = 2 * stamp.Second
+
+// leads knows how far the versions that a replica holds were ahead of their stamps, as an ID
+// from a fast clock is. So it can bound those that had been written by some time.
+type leads struct {
+	// recent began at since, and earlier is the span before.
+	recent, earlier lead
+	since           stamp.Time
+	// rest covers the versions that led before those.
+	rest stamp.Time
+}
+
+// lead is the greatest of a span of time, and the highest version that had any.
+type lead struct{ by, upTo stamp.Time }
+
+func (l *leads) add(version, madeAt stamp.Time) {
+	if version > madeAt {
+		l.recent = lead{max(l.recent.by, version-madeAt), max(l.recent.upTo, version)}
+	}
+}
+
+// addEntry also goes by the replica's own clock, in case the stamp's is fast.
+func (l *leads) addEntry(e *mvcc.Entry, now stamp.Time) {
+	l.add(max(e.Rank().Time, mvcc.RetimedAt(&e.Record)), min(e.From, now))
+}
+
+// addSettled allows for records that come without their stamps.
+func (l *leads) addSettled(now stamp.Time) { l.rest = max(l.rest, now+MaxLead) }
+
+func (l *leads) tick(now stamp.Time) {
+	if l.since == 0 {
+		l.addSettled(now) // those of a checkpoint
+	}
+	if now-l.since > MaxLateness/2 {
+		*l = leads{earlier: l.recent, since: now, rest: max(l.rest, l.earlier.upTo)}
+	}
+}
+
+// ceiling returns a time that covers the versions of the writes which had been stamped by another.
+func (l *leads) ceiling(at stamp.Time) stamp.Time {
+	return max(at, l.rest, min(at+l.recent.by, l.recent.upTo), min(at+l.earlier.by, l.earlier.upTo))
+}

@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/mvcc"
+	"github.com/waypoint-cache/waypoint/internal/storage/scratch"
+)
+
+func TestACeilingCoversEveryEarlierWrite(t *testing.T) {
+	var l leads
+	l.tick(start - stamp.Second)
+	l.add(start+200*ms, start)
+	l.add(start+210*ms, start+205*ms)
+	for now := start + 205*ms; now < start+3*MaxLateness; now += 50 * ms {
+		l.tick(now)
+		if got := l.ceiling(start); got < start+200*ms {
+			t.Errorf("after %v, the ceiling leads by %v", (now - start).Duration(), (got - start).Duration())
+		}
+		if got := l.ceiling(start + 300*ms); got != start+300*ms {
+			t.Errorf("once every lead has passed, the ceiling is %v after the start", (got - start).Duration())
+		}
+	}
+}
+
+func TestATombstoneOnDiskPassesForNoWriteOfAnotherKey(t *testing.T) {
+	s := nearlyFull()
+	s.admit(remoteEntry(start+1, mvcc.Dead, 0))
+	settleAll(s)
+	s.store.Limits.Expired = start + 10*stamp.Second
+	mvcc.NewReclaimer(scratch.InMemory(), false).Reclaim([]*mvcc.Store{s.store}, mvcc.Goal{})
+	if s.store.ArchivedUpTo() == 0 {
+		t.Fatal("nothing moved to disk")
+	}
+	for key, want := range map[string]stamp.Time{"seat": start - ms, "fare": start + 1} {
+		if got, _ := s.highestVersion(keyspace.Hash([]byte(key)), []byte(key), start-ms); got.Time != want {
+			t.Errorf("a write of the %s must beat %d, not %d", key, got.Time, want)
+		}
+	}
+}
