@@ -48,20 +48,38 @@ func (n *entry) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error)
 	return n.env.WaitsInVain(r, past[r], n.env.Mono-op.since, hearing), err
 }
 
-// checkStranding turns away a visitor whose past has arrived, but is beyond a floor that stays held
-// until a cut heals. It could read, and then write nowhere. One that has called here before may live
-// here, and one that has a late time of this region cannot go back in any case.
+// checkStranding turns away the read of a session that left a region just before that fell silent,
+// with a past beyond the floor. Its shard may have that past, but it would take on a time of this
+// region, and could then write nowhere. One that has a late time already cannot go back in any case.
 func (n *admission) checkStranding(t *token.Token) error {
-	if !n.env.Hold.Stuck || t.Visited&(1<<n.home) != 0 {
+	if n.unheard&t.Visited == 0 {
 		return nil
 	}
-	past := t.Past()
-	r, awaits := n.env.Awaits(&past, n.horizon)
-	if awaits && n.withinCut(&past) && past[n.home] <= n.env.Floor()[r] {
-		return n.cutOffFrom(r)
+	past, floor := t.Past(), n.env.Floor()
+	for r := range stamp.Region(stamp.MaxRegions) {
+		if n.unheard&t.Visited&(1<<r) == 0 || past[r] <= floor[r] || past[n.home] > n.env.Cut[r] {
+			continue
+		}
+		if past[r] <= floor[r]+replica.MaxHold && past[r] > n.horizon(r) {
+			return n.cutOffFrom(r)
+		}
 	}
 	return nil
 }
+
+// strandedAfter is how long a session's past stays beyond the floor, before a cut or an outage is to blame.
+const strandedAfter = stamp.Second
+
+// isStranded reports whether that is so.
+func (n *core) isStranded(t *token.Token) bool {
+	past := t.Past()
+	r, awaits := n.env.Awaits(&past, n.horizon)
+	return awaits && n.env.Now-past[r] > strandedAfter
+}
+
+// Stranded reports whether an Op without a token or an ID was Refused, and its session can
+// write nothing here until a cut or an outage ends.
+func (op *Op) Stranded() bool { return op.stranded }
 
 // isFar reports whether a write's keys are kept in other regions.
 func (n *admission) isFar(op *Op) bool {

@@ -10,8 +10,6 @@ type Hold struct {
 	// Regions has a bit for each such region, and At is how far the floor may go for it.
 	Regions uint8
 	At      stamp.Vector
-	// Stuck says that none of them is heard.
-	Stuck bool
 }
 
 // Floor returns how far other regions' writes are shown to a session that does not need them.

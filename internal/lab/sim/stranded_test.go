@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Stories of sessions that have a late time of a scope's region as a cut begins.
+
+// Some of the calls are answered well before the cut, and some by the scope just before it.
+func TestAFarCallerWritesOnWhereverACutBegins(t *testing.T) {
+	for cutOff := range 3 {
+		for name, kind := range map[string]node.Kind{"get": node.Get, "set": node.Set, "atomic": node.Atomic} {
+			t.Run(fmt.Sprint(name, ", region ", cutOff), func(t *testing.T) {
+				direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) { w.callFarUntilCut(kind, cutOff) })
+			})
+		}
+	}
+}
+
+func (w *world) callFarUntilCut(kind node.Kind, cutOff int) {
+	outsider := w.regions[0][0]
+	w.scopeBeyondOutsider()
+	var served []session
+	for i := range 24 {
+		op := node.Op{Kind: kind, Plain: i%2 == 0}
+		if !op.Plain && kind != node.Get {
+			op.ID = w.idAt(0)
+		}
+		c := &call{m: outsider, keys: []int{0}, session: newSession(), op: op}
+		switch kind {
+		case node.Set:
+			c = w.issue(op, 0, outsider, newSession(), nil)
+		case node.Atomic:
+			c = w.issueAtomic(op, []int{0}, outsider, newSession())
+		default:
+			w.set(w.regions[1+i%2][0], 0, newSession())
+		}
+		c.then = func(*call) {
+			if c.op.Err == nil {
+				served = append(served, c.session)
+			}
+		}
+		w.send(c, 0)
+		w.runFor(20 * ms)
+	}
+	defer w.isolateRegion(cutOff)()
+	w.runFor(2 * second)
+	if len(served) < 8 {
+		w.failf("only %d calls were served", len(served))
+	}
+	for _, s := range served {
+		w.set(outsider, 2, s)
+	}
+}
+
+func TestAFarWriteToADyingRegionIsMadeAgainInTheScopesOther(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		w.scopeBeyondOutsider()
+		op := node.Op{Kind: node.Set, ID: w.idAt(0)}
+		w.after(20*ms, w.severLastRegion)
+		first := w.ask(w.issue(op, 0, outsider, newSession(), nil))
+		w.expect(node.ErrTryAgain, first)
+		again := w.ask(&call{m: outsider, keys: first.keys, session: newSession(), op: op, write: first.write})
+		w.expect(nil, again)
+		w.set(outsider, 2, again.session)
+		w.outliveLastRegion([]*call{again})
+	})
+}
+
+// Each has called in the outsider before, as a booking that comes back has.
+func TestASessionThatLeftAScopesRegionJustBeforeACutCanGoBack(t *testing.T) {
+	for _, cutOff := range []int{0, 2} {
+		t.Run(fmt.Sprint("region ", cutOff), func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+				outsider, left := w.regions[0][0], w.regions[2][0]
+				w.scopeBeyondOutsider()
+				before := w.get(outsider, 1, newSession()).session
+				w.runFor(200 * ms)
+				var visitors []session
+				for range 10 {
+					visitors = append(visitors, w.set(left, 0, before))
+					w.runFor(20 * ms)
+				}
+				defer w.isolateRegion(cutOff)()
+				w.runFor(second)
+				w.set(outsider, 2, newSession())
+				w.runFor(100 * ms)
+				for _, s := range visitors {
+					if read := w.get(outsider, 2, s); read.op.Err == nil {
+						w.set(outsider, 3, read.session)
+					} else {
+						w.set(left, 3, s)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The scope's regions are parted, so the floor will not reach the time that the far write gave.
+func TestAConnectionThatCanWriteNothingIsToldFromOneThatMustWait(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		w.scopeBeyondOutsider()
+		defer w.cutBetween(w.regions[1], w.regions[2])()
+		w.set(w.regions[1][0], 0, newSession())
+		w.runFor(second)
+		caller := w.set(outsider, 0, newSession())
+		for _, after := range []stamp.Time{0, second} {
+			w.runFor(after)
+			c := w.ask(w.issue(node.Op{Kind: node.Set, Plain: true}, 2, outsider, caller, nil))
+			if w.expect(node.ErrTryAgain, c); c.op.Stranded() != (after != 0) {
+				w.failf("after %v, it is stranded: %t", after.Duration(), c.op.Stranded())
+			}
+		}
+	})
+}
