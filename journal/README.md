@@ -394,14 +394,18 @@ Each entry records one decision, with the problem, the options with their number
 | [failing-over-from-a-scopes-region](failing-over-from-a-scopes-region.md) | writes that were hidden after a failover | open |
 | [failing-over-within-a-scope](failing-over-within-a-scope.md) | writes that were dropped after a failover to the scope's other region | fixed |
 | [an-outsiders-own-silence](an-outsiders-own-silence.md) | a node that heard nobody, and took a scope for out | open |
-| [the-last-visitors-of-an-outsider](the-last-visitors-of-an-outsider.md) | visitors that could write nowhere during a cut | open |
+| [the-last-visitors-of-an-outsider](the-last-visitors-of-an-outsider.md) | visitors that could write nowhere during a cut | fixed |
 | [two-of-a-scopes-three-regions](two-of-a-scopes-three-regions.md) | a scope emptied when two of its regions went together | fixed |
-| [floors-that-stopped-apart](floors-that-stopped-apart.md) | sessions that could not move between healthy regions | open |
+| [floors-that-stopped-apart](floors-that-stopped-apart.md) | sessions that could not move between healthy regions | fixed |
 | [a-ttl-shorter-than-the-way-round](a-ttl-shorter-than-the-way-round.md) | a needless `BADID` after a move | fixed |
 | [a-held-floor-in-status](a-held-floor-in-status.md) | a lag that status did not show | fixed |
 | [founded-twice](founded-twice.md) | a new group that never served after a loss of power | fixed |
 | [a-retirement-amid-a-change-of-scope](a-retirement-amid-a-change-of-scope.md) | a key that a change of scope left behind | fixed |
 | [far-reads-of-a-parted-scope](far-reads-of-a-parted-scope.md) | snapshots that were refused while a scope's regions were parted | fixed |
+| [a-floor-that-spread](a-floor-that-spread.md) | one outsider that stalled a scope's survivor for all | open |
+| [far-callers-that-could-write-nothing](far-callers-that-could-write-nothing.md) | sessions stranded by a cut just after a far call | open |
+| [a-change-of-scope-on-a-full-node](a-change-of-scope-on-a-full-node.md) | a search for keys that never began | fixed |
+| [a-far-write-ahead-of-its-past](a-far-write-ahead-of-its-past.md) | a token that came a quicker way than the stream | fixed |
 | [the-node-that-links-two](the-node-that-links-two.md) | a stop that was not safe | fixed |
 | [a-replacement-that-was-ready](a-replacement-that-was-ready.md) | `/readyz` on a node that held nothing | fixed |
 | [tools-that-said-all-was-well](tools-that-said-all-was-well.md) | a closed region, a skipped node and colliding ports | fixed |
