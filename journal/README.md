@@ -413,6 +413,7 @@ Each entry records one decision, with the problem, the options with their number
 | [arguments-that-are-not-text](arguments-that-are-not-text.md) | a prefix that was changed into another | fixed |
 | [a-very-long-dead-after](a-very-long-dead-after.md) | a wait that overflowed | fixed |
 | [a-roll-that-kept-a-broken-pod](a-roll-that-kept-a-broken-pod.md) | Kubernetes with a spare, after a bad change | fixed |
+| [a-drain-that-blamed-the-dead-node](a-drain-that-blamed-the-dead-node.md) | a rebuild in a nearly full region | fixed |
 
 ## Measurements
 

@@ -188,9 +188,6 @@ func (r region) obstacle() string {
 			return fmt.Sprintf("; %q does not answer, and no node can take its place: start it, or another in zone %q or a new one", n.Name, n.Zone)
 		}
 	}
-	if silent := r.silentHolder(); silent != "" {
-		return "; " + silent
-	}
 	for _, n := range r.Nodes {
 		if slices.Contains(r.Draining, n.ID) && r.Target.Load()[n.ID] > 0 && r.nodes.Irreplaceable(n.ID, r.Groups) {
 			return fmt.Sprintf("; no node can take the place of %q: start one in zone %q or a new one", n.Name, n.Zone)
@@ -200,6 +197,9 @@ func (r region) obstacle() string {
 				return fmt.Sprintf("; %q has no memory for more replicas", n.Name)
 			}
 		}
+	}
+	if silent := r.silentHolder(); silent != "" {
+		return "; " + silent
 	}
 	return ""
 }
