@@ -43,4 +43,4 @@ It also closed [a hole after restores](asking-before-hiding.md#which-restores-ca
 
 ## Since
 
-Writes now [wait for the floor](failing-over-from-a-scopes-region.md), the third option above, since the last 2 ms could also lose an acknowledged write. Reads still go by their own shard, so a hop that begins with a read can be stranded. Holding those for the cut would take up to half of a read's 100 ms on idle machines, and all of it on busy ones, so it would refuse reads with no partition. `openregions_test.go` shows that, and the refusal of writes that follow a region with a group down. Such a write could not be shown.
+Writes now [wait for the floor](failing-over-from-a-scopes-region.md), the third option above, since the last 2 ms could also lose an acknowledged write. Reads still go by their own shard, so a hop that begins with a read can be stranded, [until the cut is noticed](far-callers-that-could-write-nothing.md). Holding those for the cut would take up to half of a read's 100 ms on idle machines, and all of it on busy ones, so it would refuse reads with no partition. `openregions_test.go` shows that, and the refusal of writes that follow a region with a group down. Such a write could not be shown.

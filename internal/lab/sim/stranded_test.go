@@ -120,3 +120,19 @@ func TestAConnectionThatCanWriteNothingIsToldFromOneThatMustWait(t *testing.T) {
 		}
 	})
 }
+
+// With no scope, one shard's stream gets through for a little longer than the other's.
+func TestASessionWhosePastOnlyOneShardHasIsTurnedAwayInACut(t *testing.T) {
+	direct(t, Chaos, []int{6, 6}, twoShards, func(w *world) {
+		east, west := w.regions[0], w.regions[1]
+		w.runFor(second)
+		defer w.cutBetween(east[:3], west)()
+		left := w.set(east[3], 3, w.set(east[0], 0, newSession()))
+		w.runFor(40 * ms)
+		defer w.isolateRegion(0)()
+		w.set(west[3], 1, newSession())
+		w.runFor(second)
+		w.expect(node.ErrTryAgain, w.get(west[3], 1, left))
+		w.set(east[0], 0, left)
+	})
+}
