@@ -63,6 +63,11 @@ func (s *Replica) Start(whole bool) {
 		s.env.replayedSlack = max(s.env.replayedSlack, s.ceiling)
 	}
 	s.recoverStaged(whole && s.id.Complete)
+	if s.exact { // otherwise these will be dropped
+		for _, e := range s.own().after(s.own().firm) {
+			s.env.Restarts.Depended.Merge(&e.Deps)
+		}
+	}
 	index, claim, _ := s.env.Map.Group(s.home, s.shard).Find(s.env.Self)
 	if whole && !s.id.Complete && index == s.id.Replica && s.inc()>>grantShift == uint64(claim.Grant) {
 		// It has promised nothing, and a founder may have named it.
