@@ -36,7 +36,7 @@ func (s *Replica) hearRefusals(r stamp.Region, times stamp.Intervals) {
 func (s *Replica) copyRefusals(source stamp.Region, m *wire.History) {
 	theirs := m.Refused
 	theirs[source] = m.Doubts.Outages
-	if source != s.home && s.stuckSince != 0 {
+	if source != s.home && s.stuckSince != 0 && s.gatheredFar() == nil {
 		s.refusedBefore = slices.Clone(theirs[s.home])
 	}
 	for r := range s.remotes {

@@ -1,0 +1,15 @@
+# A new region copied one that evicts
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** The first region had `evict`, and a second kept 3,000 values. A third was added with room for all, and got 1,400. The second was then retired as planned, and the rest were gone.
+
+**Cause.** A founder copies one replica of another region: the one with the most of its own region's writes. For a new region all are equal, so it took the first that answered. A recovery had the same fault.
+
+**Fix.** An answer says whether its node evicts. Among equals, the founder takes one that does not. If only an evicting one has the most, it copies one that does not evict as well (`nextFar`).
+
+**What stays.** If no such replica answers while the group is founded, it has the evicting one's misses, like any replica that copies from one.
+
+**Tests.** `sim/evictingsource_test.go`.
+
+**Cost.** One flag between nodes. A recovery in such a cluster may copy each shard across regions twice.
