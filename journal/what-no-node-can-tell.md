@@ -21,9 +21,8 @@ Each has a twin, in which every disk, clock, message and request is the same, an
 | --- | --- |
 | A loss of power to a whole group takes its last writes, and may empty its shard. | A sync before each acknowledgement, which is `sync = "always"`. It [makes a write several times slower](holes-in-recovery.md#a-region-loses-power), and is not the default. |
 | A region that is rebuilt behind a cut, on slow clocks, has its writes hidden. | Records would have to name their epoch, since their versions are older than the values that the loss must hide. |
-| The old holder of a replica is cut off from the newcomer, and a peer loses its disk within the round trip of the fence. A busy region then empties the shard. | The old holder's copy could count, but only on the newcomer's word that it never acted. A refounding does not ask newcomers. |
 
-**Wrong guesses.** The last, and [a source that dies in mid-copy](a-broken-copy.md#a-founder-with-data-of-its-own), were harder to show than their descriptions said. A holder that was only paused bequeathed its place on waking, an inquest cleared a quiet group, and streams brought the founder's peers level with the dying source.
+**Wrong guesses.** [A takeover that breaks off](a-takeover-that-broke-off.md) and [a source that dies in mid-copy](a-broken-copy.md#a-founder-with-data-of-its-own), since fixed, were harder to show than their descriptions said. A holder that was only paused bequeathed its place on waking, an inquest cleared a quiet group, and streams brought the founder's peers level with the dying source.
 
 ## The simulator's relaxed checks
 

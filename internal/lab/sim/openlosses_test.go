@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
-	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
@@ -113,29 +111,5 @@ func TestWallClocksThatAreAllFastEndNoTTL(t *testing.T) {
 		stepClocks(w.machines, hour)
 		w.runFor(2 * second)
 		w.expectTime(0)
-	})
-}
-
-// One peer fences the old holder, and the other loses its disk before it can.
-func TestTwoFaultsAmidATakeoverCostOnlyTime(t *testing.T) {
-	expectFailure(t, "two faults amid a move", "LOST", Disaster, []int{7}, twoShards, func(w *world) {
-		holder, peer, newcomer := w.machines[0], w.machines[2], w.machines[6]
-		resident, wrote := w.writeAll(holder)
-		w.runFor(second)
-		mend := w.cutBetween(w.machines[:1], w.machines[6:])
-		w.edit(0, func(region *topology.Region) { region.Groups[0][0].Next = topology.Claim{Node: newcomer.id, Grant: 2} })
-		taking := func(s replica.Status) bool { return s.State == replica.Taking }
-		for end := w.now + recoverWithin; w.now < end && !slices.ContainsFunc(newcomer.node.Status().Replicas, taking); {
-			w.runFor(50)
-		}
-		restore([]*machine{peer})
-		w.rebuiltFrom = w.now
-		w.destroyed(0, w.groups(0)[0])
-		w.set(w.machines[3], hold, w.set(w.machines[3], hold, newSession()))
-		w.runFor(second)
-		mend()
-		peer.start()
-		w.awaitReady()
-		w.shows(w.get(holder, fare, resident), wrote[fare])
 	})
 }

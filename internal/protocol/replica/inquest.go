@@ -26,7 +26,7 @@ func (s *Replica) needsInquest(a, b *answer) bool {
 	if s.dating.wrong { // it only dates anew a loss that already hides
 		return false
 	}
-	return s.local().forked || !s.witnessedTheEnd(a, b) && !s.servedByRelease(a, b)
+	return s.local().forked || !s.witnessedTheEnd(a, b) && !s.servedByRelease(a, b) && !s.keptThroughTakeover(a, b)
 }
 
 // mayHide reports whether the group needs nobody's word to give up its older values.
