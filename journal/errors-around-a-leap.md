@@ -10,9 +10,11 @@
 
 **Test.** `TestANodeThatHasYetToFollowALeapBlamesNoTicket`.
 
-**Taken back.** Tokens were treated so too. One node with a wrong wall clock then answered a far-future token with `TRYAGAIN` for good, and `TestWrongClocks` failed. So a good token still gets `BADTOKEN` there; `TestANodeThatHasYetToFollowALeapBlamesNoToken` shows it, as an expected failure. Asking the peers for their time before answering would tell the two apart.
+**Taken back.** Tokens were treated so too. One node with a wrong wall clock then answered a far-future token with `TRYAGAIN` for good, and `TestWrongClocks` failed.
 
-**Left.** A node whose wall clock took no part in the leap can still give the final errors until it hears.
+**The fix for tokens.** Such a call is held, and the node pings its neighbours. An answer either brings the leap, and the call is served, or shows that there was none, and it gets its final error. With no answer it gets `TRYAGAIN`. That costs a bad token one round trip in the region, at a node whose wall clock is fast. `TestANodeThatHasYetToFollowALeapBlamesNoToken` fails without it, and `TestOneFastWallClockExcusesNoTokenFromTheFuture` guards against the first attempt.
+
+**Left.** A node whose wall clock took no part in the leap can still give the final errors until it hears. By reading, so can one whose answering neighbour has not heard either, and a merge of tokens, which is never held.
 
 ## A late fill that was rightly stale
 

@@ -1,18 +1,20 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
 // missAfterUnheardLeap has two wall clocks long ahead. Cluster time leaps once the third joins them.
 // It returns a node that has yet to hear of that, and a miss at one that has.
-func (w *world) missAfterUnheardLeap() (late *machine, miss *call, mend func()) {
-	late, others := w.machines[0], w.machines[1:]
-	stepClocks(w.machines[:2], 8*hour)
+func (w *world) missAfterUnheardLeap(alsoLate ...*machine) (late *machine, miss *call, mend func()) {
+	late, others := w.machines[0], w.machines[1:3]
+	stepClocks(slices.Concat(w.machines[:2], alsoLate), 8*hour)
 	w.runFor(30 * second)
-	mend = w.cutBetween([]*machine{late}, others)
+	mend = w.cutBetween(append(alsoLate, late), others)
 	stepClocks(w.machines[2:], 8*hour)
 	if !w.runUntil(w.now+5*second, func() bool { return others[0].clock() > late.clock()+hour }) {
 		w.failf("cluster time did not leap")
@@ -33,9 +35,39 @@ func TestANodeThatHasYetToFollowALeapBlamesNoTicket(t *testing.T) {
 }
 
 func TestANodeThatHasYetToFollowALeapBlamesNoToken(t *testing.T) {
-	expectFailure(t, "a needless BADTOKEN", "from the far future", Chaos, []int{3}, asItIs, func(w *world) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		late, miss, mend := w.missAfterUnheardLeap()
 		defer mend()
 		w.expect(node.ErrTryAgain, w.get(late, 0, miss.session))
+	})
+}
+
+func TestATokenThatOutrunsTheNewsOfALeapIsServed(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		late, miss, mend := w.missAfterUnheardLeap()
+		w.after(ms, mend)
+		w.expect(nil, w.get(late, 0, miss.session))
+	})
+}
+
+func TestOneFastWallClockExcusesNoTokenFromTheFuture(t *testing.T) {
+	direct(t, Chaos, []int{4}, asItIs, func(w *world) {
+		fast := pick(w.dice, w.machines...)
+		stepClocks([]*machine{fast}, 8*hour)
+		w.runFor(10 * second)
+		for range 20 {
+			forged := token.Token{Cluster: fast.view.Cluster, Now: fast.wall()}
+			w.expect(node.ErrBadToken, &call{m: fast, op: node.Op{Err: w.do(fast, "fare", node.Op{Kind: pick(w.dice, node.Get, node.Set), Token: forged}).Err}})
+		}
+	})
+}
+
+// The two late nodes confirm each other's time.
+func TestTwoNodesThatHaveYetToFollowALeapBlameNoToken(t *testing.T) {
+	expectFailure(t, "a needless BADTOKEN", "from the far future", Chaos, []int{4}, asItIs, func(w *world) {
+		late, miss, mend := w.missAfterUnheardLeap(w.machines[3])
+		defer mend()
+		w.expect(node.ErrTryAgain, w.get(late, 0, miss.session))
+		w.expect(node.ErrTryAgain, w.get(w.machines[3], 0, miss.session))
 	})
 }
