@@ -42,3 +42,14 @@ func TestAnExpireOfAnAbsentKeyCancelsNoLaterFill(t *testing.T) {
 		w.shows(w.get(near, 0, fill.session), fill.write.number)
 	})
 }
+
+// Three nodes are drained. They refuse the call, and do not say who holds their replicas now.
+func TestANodeWhoseMapIsLateServesWhileItsRegionShrinks(t *testing.T) {
+	expectFailure(t, "TRYAGAIN while a cluster shrinks", "gave TRYAGAIN", Chaos, []int{7}, asItIs, func(w *world) {
+		entry := w.machines[6]
+		w.runFor(second)
+		entry.mapsFrom = w.now + 3*second
+		w.moveGroup(w.machines[3:6])
+		w.expect(nil, w.get(entry, fare, newSession()))
+	})
+}
