@@ -15,3 +15,12 @@ A server has no codec for one call. It sends a wrapper, but only if it holds gRP
 **Tests.** `TestRepliesThatMarshalThemselvesCarryTheTokenWithNoRoomForIt` and `TestAReplyIsRefusedRatherThanGivenAnotherTypeWhereThatShows`.
 
 **Cost.** The caller copies each such reply twice; not measured. A server's stats handlers see the wrapper. For such a method, a content subtype that a later interceptor adds no longer chooses the codec.
+
+**Afterwards.** An independent test of this fix, by a model, found two bugs in it.
+
+| showed | cause | fix and test |
+| --- | --- | --- |
+| A type that keeps its bytes got the token in its payload, in 20 of 20 replies. | The caller merged the token, and left it there. | It is cut out, and a server adds none to bytes that are no protocol buffer, where it could not be found for sure. `TestAReplyThatKeepsItsBytesHasNoTokenAmongThem` |
+| Reads were stale, 30 of 30, if a later interceptor of the caller's forced a codec. | gRPC takes the last codec, so the wrapper was dropped. | Such a reply gets `ErrNoToken`. `TestAReplyIsRefusedIfALaterInterceptorsCodecWouldDropItsToken` |
+
+That caller cannot tell whether a reply had a token, so all its streams of such messages fail until the interceptor is chained before `DialOptions`.

@@ -2,9 +2,11 @@ package wpgrpc
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/protobuf/protoadapt"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/waypoint-cache/waypoint/client"
 )
@@ -41,8 +44,11 @@ func encodedWithToken(stream grpc.ServerStream, message any, token string) (stan
 	}
 	defer func() { _ = recover() }() // a codec may assert the type
 	fields, err := reply.Marshal()
+	if err != nil || proto.Unmarshal(fields, new(emptypb.Empty)) != nil {
+		return nil // no field can follow bytes that are no protocol buffer
+	}
 	with := &encoded{MessageV1: reply, fields: appendToken(slices.Clip(fields), token)}
-	if err != nil || new(grpc.PreparedMsg).Encode(stream, with) != nil || !with.taken {
+	if new(grpc.PreparedMsg).Encode(stream, with) != nil || !with.taken {
 		return nil
 	}
 	return with
@@ -75,19 +81,50 @@ func (m *encoded) MarshalToSizedBuffer(into []byte) (int, error) {
 	return m.MarshalTo(into[len(into)-m.Size():])
 }
 
-// takingTokens wraps the codec that a call would use, if its replies may be roomless.
-func takingTokens(opts []grpc.CallOption, method string, session *client.Session) []grpc.CallOption {
+// taker moves the tokens in the bytes of a stream's replies into its session.
+type taker struct {
+	session *client.Session
+	awaited atomic.Bool // the codec has been wrapped, and no reply has yet come through it
+}
+
+var errCodecReplaced = fmt.Errorf("a later interceptor has replaced the codec that takes this reply's token; "+
+	"chain it before DialOptions: %w", client.ErrNoToken)
+
+// wrapCodec wraps the codec that a call would use, if its replies may be roomless.
+func (t *taker) wrapCodec(opts []grpc.CallOption, method string) []grpc.CallOption {
 	if repliesHaveRoom(method) {
 		return opts
 	}
 	codec, name := codecOf(opts)
+	t.awaited.Store(codec != nil)
 	switch codec := codec.(type) {
 	case encoding.Codec:
-		return append(slices.Clip(opts), grpc.ForceCodec(takingCodec{codec, name, session}))
+		return append(slices.Clip(opts), grpc.ForceCodec(takingCodec{codec, name, t}))
 	case encoding.CodecV2:
-		return append(slices.Clip(opts), grpc.ForceCodecV2(takingCodecV2{codec, name, session}))
+		return append(slices.Clip(opts), grpc.ForceCodecV2(takingCodecV2{codec, name, t}))
 	}
 	return opts
+}
+
+// missed reports whether a reply that has just come may have had a token that nothing took.
+func (t *taker) missed(stream grpc.ClientStream, message any) bool {
+	if !t.awaited.Load() {
+		return false
+	}
+	if _, ok := asRoomless(message); !ok {
+		return false
+	}
+	header, _ := stream.Header()
+	return isProtobuf(header.Get("content-type"))
+}
+
+// take returns a reply's bytes without its tokens. It leaves it to the codec to judge those that are no fields.
+func (t *taker) take(fields []byte) ([]byte, error) {
+	others, err := withoutTokens(fields, t.session)
+	if err != nil && !errors.Is(err, client.ErrBadToken) {
+		return fields, nil
+	}
+	return others, err
 }
 
 func repliesHaveRoom(method string) bool {
@@ -144,42 +181,40 @@ func (unnamed) Name() string { return "" }
 
 type takingCodec struct {
 	encoding.Codec
-	name    string
-	session *client.Session
+	name  string
+	taker *taker
 }
 
 func (c takingCodec) Name() string { return c.name }
 
 func (c takingCodec) Unmarshal(fields []byte, message any) error {
+	c.taker.awaited.Store(false)
 	if _, ok := asRoomless(message); ok {
-		if err := mergeTokensIn(fields, c.session); err != nil {
+		others, err := c.taker.take(fields)
+		if err != nil {
 			return err
 		}
+		fields = others
 	}
 	return c.Codec.Unmarshal(fields, message)
 }
 
 type takingCodecV2 struct {
 	encoding.CodecV2
-	name    string
-	session *client.Session
+	name  string
+	taker *taker
 }
 
 func (c takingCodecV2) Name() string { return c.name }
 
 func (c takingCodecV2) Unmarshal(fields mem.BufferSlice, message any) error {
+	c.taker.awaited.Store(false)
 	if _, ok := asRoomless(message); ok {
-		if err := mergeTokensIn(fields.Materialize(), c.session); err != nil {
+		others, err := c.taker.take(fields.Materialize())
+		if err != nil {
 			return err
 		}
+		fields = mem.BufferSlice{mem.SliceBuffer(others)}
 	}
 	return c.CodecV2.Unmarshal(fields, message)
-}
-
-// mergeTokensIn leaves it to the codec to judge bytes that are no fields.
-func mergeTokensIn(fields []byte, session *client.Session) error {
-	if _, err := withoutTokens(fields, session); errors.Is(err, client.ErrBadToken) {
-		return err
-	}
-	return nil
 }

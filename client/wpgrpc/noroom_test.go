@@ -2,6 +2,7 @@ package wpgrpc_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/client/internal/sessiontest"
 	"github.com/waypoint-cache/waypoint/client/wpgrpc"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
@@ -42,11 +44,15 @@ func (fasterCodec) Unmarshal(fields []byte, m any) error { return m.(*faster).Un
 
 // watchPrices opens a stream whose server sends its header, and then writes before each of three replies.
 func watchPrices(ctx context.Context, t *testing.T, serverOpt grpc.ServerOption, callOpts ...grpc.CallOption) grpc.ClientStream {
+	return watchReplies(ctx, t, func(n int) any { return &faster{fmt.Sprint(n)} }, serverOpt, grpc.EmptyDialOption{}, callOpts...)
+}
+
+func watchReplies(ctx context.Context, t *testing.T, reply func(n int) any, serverOpt grpc.ServerOption, dialOpt grpc.DialOption, callOpts ...grpc.CallOption) grpc.ClientStream {
 	desc := grpc.StreamDesc{StreamName: "Watch", ServerStreams: true, Handler: func(_ any, stream grpc.ServerStream) error {
 		err := stream.SendHeader(nil)
 		for n := 1; n <= 3 && err == nil; n++ {
 			sessiontest.Write(stream.Context(), t, n)
-			err = stream.SendMsg(&faster{fmt.Sprint(n)})
+			err = stream.SendMsg(reply(n))
 		}
 		if err == nil {
 			<-stream.Context().Done()
@@ -58,7 +64,7 @@ func watchPrices(ctx context.Context, t *testing.T, serverOpt grpc.ServerOption,
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "Fares", Streams: []grpc.StreamDesc{desc}}, nil)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	conn := testutil.Must(grpc.NewClient(listener.Addr().String(), append(wpgrpc.DialOptions(), grpc.WithTransportCredentials(insecure.NewCredentials()))...))
+	conn := testutil.Must(grpc.NewClient(listener.Addr().String(), append(wpgrpc.DialOptions(), dialOpt, grpc.WithTransportCredentials(insecure.NewCredentials()))...))
 	t.Cleanup(func() { _ = conn.Close() })
 	return testutil.Must(conn.NewStream(ctx, &desc, "/Fares/Watch", callOpts...))
 }
@@ -90,6 +96,53 @@ func TestAReplyIsRefusedRatherThanGivenAnotherTypeWhereThatShows(t *testing.T) {
 	for _, opt := range []grpc.ServerOption{grpc.StreamInterceptor(mask), grpc.ForceServerCodec(fasterCodec{})} {
 		if err := watchPrices(sessiontest.Begin(t), t, opt).RecvMsg(new(faster)); status.Code(err) != codes.FailedPrecondition {
 			t.Errorf("got %v", err)
+		}
+	}
+}
+
+// verbatim passes its bytes through the default codec.
+type verbatim struct{ bytes string }
+
+func (m *verbatim) Reset()                   { *m = verbatim{} }
+func (m *verbatim) String() string           { return m.bytes }
+func (*verbatim) ProtoMessage()              {}
+func (m *verbatim) Marshal() ([]byte, error) { return []byte(m.bytes), nil }
+
+func (m *verbatim) Unmarshal(bytes []byte) error {
+	m.bytes = string(bytes)
+	return nil
+}
+
+func TestAReplyThatKeepsItsBytesHasNoTokenAmongThem(t *testing.T) {
+	for _, opt := range []grpc.CallOption{grpc.EmptyCallOption{}, grpc.ForceCodec(verbatimCodec{})} {
+		for _, sent := range []string{"", "no fields", string(testutil.Must(proto.Marshal(wrapperspb.String("480"))))} {
+			reply := func(int) any { return &verbatim{sent} }
+			stream := watchReplies(sessiontest.Begin(t), t, reply, grpc.EmptyServerOption{}, grpc.EmptyDialOption{}, opt)
+			var got verbatim
+			err := stream.RecvMsg(&got)
+			if sent == "no fields" && status.Code(err) == codes.FailedPrecondition {
+				continue // nothing can carry its token
+			}
+			if err != nil || got.bytes != sent {
+				t.Errorf("with %T, got %q, %v; want %q", opt, got.bytes, err, sent)
+			}
+		}
+	}
+}
+
+type verbatimCodec struct{ fasterCodec }
+
+func (verbatimCodec) Unmarshal(bytes []byte, m any) error { return m.(*verbatim).Unmarshal(bytes) }
+
+func TestAReplyIsRefusedIfALaterInterceptorsCodecWouldDropItsToken(t *testing.T) {
+	force := func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+		return open(ctx, desc, conn, method, append(opts, grpc.ForceCodec(fasterCodec{}))...)
+	}
+	earlier, later := grpc.WithStreamInterceptor(force), grpc.WithChainStreamInterceptor(force)
+	for opt, want := range map[grpc.DialOption]error{earlier: nil, later: client.ErrNoToken} {
+		stream := watchReplies(sessiontest.Begin(t), t, func(int) any { return &faster{"480"} }, grpc.EmptyServerOption{}, opt)
+		if err := stream.RecvMsg(new(faster)); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
 		}
 	}
 }
