@@ -10,6 +10,8 @@
 
 **Test.** `TestLastByteOfAKnownLengthBringsTheTokenInHTTP2`.
 
-**Cost.** In HTTP/2, the last byte of a streamed body with a length comes only when the callee's handler has returned. A second independent test, by a model, had callers time out for that. So in HTTP/2 the middleware holds a document of up to 4 MiB for a caller that takes trailers, and one that is flushed whole needs none: `TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2`. That takes as much memory.
+**Cost.** In HTTP/2, the last byte of a streamed body with a length comes only when the callee's handler has returned. A second independent test, by a model, had callers time out for that.
 
-A longer one, or one that was flushed before its end, still waits. Between the header and the handler's return, net/http can send only the body's bytes or a reset. So the caller cannot learn that the session has not moved, and a time limit on its wait would turn a delayed trailer into a stale read. `TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2` is expected to fail.
+Between the header and the handler's return, net/http can send only the body's bytes or a reset. So the caller cannot learn that the session has not moved, and a time limit on its wait would turn a delayed trailer into a stale read. `TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2` is expected to fail.
+
+**Tried and undone:** holding a document of up to 4 MiB, since one that is flushed whole needs no trailer. In another independent test, by a model, a slow download then sent no header until it was all written, and 100 callers that did not read pinned 400 MiB. `TestASlowDownloadBeginsBeforeItsEndInHTTP2` shows that, and `TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2` is expected to fail.

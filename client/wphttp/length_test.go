@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
+	"strconv"
 	"testing"
 	"time"
 
@@ -86,11 +86,10 @@ func TestLastByteOfAKnownLengthBringsTheTokenInHTTP2(t *testing.T) {
 	}
 }
 
-func TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2(t *testing.T) {
+func TestASlowDownloadBeginsBeforeItsEndInHTTP2(t *testing.T) {
 	server := httptest.NewUnstartedServer(carry(func(w http.ResponseWriter, r *http.Request) {
-		http.ServeContent(w, r, "ticket.pdf", time.Time{}, strings.NewReader(long))
-		sessiontest.Write(r.Context(), t, 1)
-		_ = http.NewResponseController(w).Flush()
+		w.Header().Set("Content-Length", strconv.Itoa(2*len(long)))
+		_, _ = io.WriteString(w, long)
 		<-r.Context().Done()
 	}))
 	server.EnableHTTP2 = true
@@ -101,8 +100,5 @@ func TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2(t *testi
 	request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil))
 	response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
 	testutil.NoError(t, err)
-	defer response.Body.Close()
-	_, err = io.ReadFull(response.Body, make([]byte, len(long)))
-	testutil.NoError(t, err)
-	sessiontest.Want(ctx, t, 0, 1)
+	_ = response.Body.Close()
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -91,9 +92,18 @@ func TestCallerHasAStreamsTokenWithItsDocument(t *testing.T) {
 }
 
 func TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2(t *testing.T) {
+	expectAWaitForTheHandler(t, "o", "k")
+}
+
+func TestALongDocumentThatIsFlushedWholeDoesNotWaitForItsHandlerInHTTP2(t *testing.T) {
+	expectAWaitForTheHandler(t, long)
+}
+
+func expectAWaitForTheHandler(t *testing.T, parts ...string) {
+	length := len(strings.Join(parts, ""))
 	server := httptest.NewUnstartedServer(carry(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Length", "2")
-		for _, part := range []string{"o", "k"} {
+		w.Header().Set("Content-Length", strconv.Itoa(length))
+		for _, part := range parts {
 			_, _ = io.WriteString(w, part)
 			_ = http.NewResponseController(w).Flush()
 		}
@@ -106,7 +116,7 @@ func TestAWholeStreamedAnswerDoesNotWaitForItsHandlerInHTTP2(t *testing.T) {
 	response, err := wphttp.Transport{Base: server.Client().Transport}.RoundTrip(request)
 	testutil.NoError(t, err)
 	time.AfterFunc(200*time.Millisecond, server.CloseClientConnections)
-	_, err = io.ReadFull(response.Body, make([]byte, 2))
+	_, err = io.ReadFull(response.Body, make([]byte, length))
 	_ = response.Body.Close()
 	expectFailure(t, err != nil, "net/http sends a trailer only when the handler returns")
 }

@@ -43,7 +43,7 @@ func (w writer) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // ReadFrom passes on only what need not be held, so that files still go by sendfile.
 func (w writer) ReadFrom(src io.Reader) (n int64, err error) {
 	if !w.released() {
-		n, err = io.CopyN(w.reply, src, int64(w.room())+1)
+		n, err = io.CopyN(w.reply, src, maxHeldBytes+1)
 	}
 	if err == nil && w.bytesLeft < 0 {
 		rest, err := io.Copy(w.w, src)
