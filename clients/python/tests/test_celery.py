@@ -1,4 +1,5 @@
 from collections.abc import Iterator
+from queue import Queue
 from typing import Any
 
 import pytest
@@ -60,6 +61,19 @@ def poll(task: Any) -> str:
     return arrived_with
 
 
+@app.task
+def decline() -> None:
+    raise ValueError("declined")
+
+
+seen_by_handlers: Queue[str] = Queue()
+
+
+@app.task
+def undo(_request: object, _error: object, _traceback: object, key: str) -> None:
+    seen_by_handlers.put(read(key))
+
+
 @pytest.fixture(autouse=True, scope="module")
 def worker() -> Iterator[None]:
     with start_worker(app, perform_ping_check=False):
@@ -101,6 +115,14 @@ def test_chord_callback_must_join_its_branches() -> None:
     with Session():
         assert outcome(chord([write.si("a"), write.si("b")])(read.si("a"))) == "NOSESSION"
         assert outcome(chord([write.si("c"), write.si("d")])(join_and_read.s(["c", "d"])))
+
+
+def test_error_handler_has_its_tasks_session_but_none_of_a_chords_branch() -> None:
+    with Session():
+        (write.si("own") | decline.si().on_error(undo.s(key="own"))).delay()
+        assert seen_by_handlers.get(timeout=60) == "v"
+        chord([write.si("held"), decline.si()])(read.si("held").on_error(undo.s(key="held")))
+        assert seen_by_handlers.get(timeout=60) == "NOSESSION"
 
 
 @pytest.mark.parametrize("send", [read.apply_async, read.apply])

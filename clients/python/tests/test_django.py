@@ -118,6 +118,25 @@ def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) 
     assert SessionStore(key).load() == {}
 
 
+LENGTHENED = pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="the logout cannot know of the longer life"))
+
+
+@pytest.mark.parametrize("age_at_logout", [10_000_000, LENGTHENED])
+def test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it(age_at_logout: int) -> None:
+    fake = Fake()
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}):
+        store = logged_in()
+        store.set_expiry(age_at_logout)
+        store.save()
+        key = store.session_key
+        store.delete()
+        fake.advance(10)
+        with Session():
+            fake.client.set(store._keys(key)[0], store.encode({"user": "ada"}), 10_000_000)
+        fake.advance(10_000_000 - 5)
+        assert SessionStore(key).load() == {}
+
+
 def test_late_copy_of_a_save_undoes_nothing(cache: Any, monkeypatch: pytest.MonkeyPatch) -> None:
     if not isinstance(cache.client._commands.backend, Region):
         pytest.skip("the fake sends no copies")
@@ -201,6 +220,19 @@ def test_callable_default_replaces_no_write(cache: Any) -> None:
     assert (cache.get_or_set("cart", load), cache.get_or_set("cart", list)) == ([], ["12A"])
     Session.current().merge("db-" + "f" * 16)  # as after many fallbacks
     assert cache.get_or_set("cart", list) == cache.get("cart") == ["12A"]
+
+
+@pytest.mark.parametrize("default", [[], list])
+def test_default_stands_in_for_no_value_that_is_out_of_reach(
+    cache: Any, default: object, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def refuse(*_: object, **__: object) -> None:
+        raise WaypointError("TRYAGAIN", "this region lacks the session's past")
+
+    cache.set("cart", ["12A"])
+    monkeypatch.setattr(cache.client._commands.backend, "run", refuse)
+    with fails("TRYAGAIN"):
+        cache.get_or_set("cart", default)
 
 
 class Tripwire:

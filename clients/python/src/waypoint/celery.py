@@ -1,12 +1,15 @@
 """Carries the token to Celery tasks, and on through chains, links and retries.
 
 A task whose message has no token runs without a session, so its cache calls fail with NOSESSION rather than read
-stale data. That includes a chord's callback: Celery sends it from one branch, whose token lacks the others' writes.
+stale data. That includes a chord's callback and its error handlers: Celery starts them from one branch, whose token
+lacks the others' writes.
 """
 
+import functools
 from typing import Any
 
 from celery import current_task, signals
+from celery.backends.base import Backend
 
 from . import _scope
 from ._message import MESSAGE_HEADER, message_headers
@@ -18,6 +21,24 @@ def install() -> None:
     signals.before_task_publish.connect(_inject)
     signals.task_prerun.connect(_enter)
     signals.task_postrun.connect(_leave)
+    _hide_session_from_chord_errors()
+
+
+@functools.cache
+def _hide_session_from_chord_errors() -> None:
+    """Celery calls a chord's error handlers inside the task that finds it failed, and no signal tells of that."""
+    handle = Backend.chord_error_from_stack
+
+    @functools.wraps(handle)
+    def without_session(*args: Any, **kwargs: Any) -> Any:
+        scope = _scope.prepare(None)
+        try:
+            _scope.enter(scope)
+            return handle(*args, **kwargs)
+        finally:
+            _scope.leave(scope)
+
+    Backend.chord_error_from_stack = without_session
 
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:

@@ -11,7 +11,6 @@ from django.core.cache.backends.base import DEFAULT_TIMEOUT, BaseCache
 
 from .._io import finish
 from .._lease import in_thread
-from .._words import key_word
 from ..client import Client
 from ..errors import WaypointError
 from . import _signed
@@ -80,7 +79,8 @@ class WaypointCache(BaseCache):
         """A safe fill that, as in Django, gives any stored value and replaces none.
 
         Pass a callable, so that the database is read after the miss. `client.get_or_load` promises more of a database's
-        rows, by loading again over a value that may be older than one which the session was given.
+        rows, by loading again over a value that may be older than one which the session was given. Only that falls
+        back when the cache is out of reach. This fails as `get` does, since a default cannot stand in for a value.
         """
         name, commands, prefix = self.make_key(key, version), self.client._commands, _signed.prefix()
 
@@ -88,14 +88,7 @@ class WaypointCache(BaseCache):
             return pickle.dumps(default() if callable(default) else default)
 
         def check() -> None:
-            try:
-                pickled = self._pickle_in(name, finish(commands.call_quickly(["WP.GET", key_word(name)]))[0])
-            except WaypointError as error:
-                if not error.retryable:
-                    raise
-                pickled = make()
-                commands.fallbacks.note(key_word(name), error)
-            if pickled is not None:
+            if (pickled := self._get_pickle(name)) is not None:
                 raise _Answered(pickled)
 
         async def load() -> bytes:

@@ -24,6 +24,7 @@ from ..errors import WaypointError
 from .cache import WaypointCache
 
 _FIRST_PAUSE = 0.002
+_LATE_SAVE = 3600  # how long after a logout a region that is cut off may still save the session, in seconds
 
 
 class SessionStore(SessionBase):
@@ -74,10 +75,10 @@ class SessionStore(SessionBase):
 
     def delete(self, session_key: str | None = None) -> None:
         session_key = session_key or self.session_key
-        if session_key and self.exists(session_key):
+        if session_key and (data := self._read(session_key)) is not None:
             key, mark = self._keys(session_key)
             try:
-                self._write(partial(self._cache.client.set, mark, b"", settings.SESSION_COOKIE_AGE))
+                self._write(partial(self._cache.client.set, mark, b"", self._life_of_mark(data)))
             except WaypointError as error:
                 if error.code != "OOM":  # a full cache still takes deletes, and refuses the saves that the mark is for
                     raise
@@ -91,6 +92,12 @@ class SessionStore(SessionBase):
     def _validate_session_key(self, key: str | None) -> bool:
         """The key comes from a cookie, and a long one must not become an error from the cache."""
         return bool(super()._validate_session_key(key) and key and len(key) <= 40 and key.isalnum())
+
+    def _life_of_mark(self, data: bytes) -> int:
+        """It must outlive a save that races the logout, which gives the session its whole age anew."""
+        own: int = self.get_expiry_age(expiry=self.decode(data.decode()).get("_session_expiry"))
+        usual: int = self.get_session_cookie_age()
+        return max(own, usual) + _LATE_SAVE
 
     def _read(self, session_key: str) -> bytes | None:
         data, mark = self._latest(*self._keys(session_key))
