@@ -6,10 +6,6 @@
 
 **Cause.** The header left with the first chunk, and there is no body to break off. It cannot wait for a stream that may never end.
 
-**Fix.** Nobody gets that body, so the stream is closed after its first chunk, and the header [waits for the dependency](a-dependency-that-ends-late.md).
+**Tried and undone:** closing the stream after its first chunk, since nobody gets that body, so that the header could [wait for the dependency](a-dependency-that-ends-late.md). Another independent test, by a model, showed harm to routes that never use the cache. A generator's code after its first `yield` never ran, so it leaked what it held, and a response with no `body_iterator` got 500. To run the whole stream instead would hang an endless one.
 
-**What stays.** An event stream's header still leaves at once, since its first event may never come, and a generator that never began would not clean up.
-
-**Test.** `test_dependency_comes_back_with_the_head_of_a_stream`, where the event stream is expected to fail.
-
-**Cost.** Middleware sees only that chunk of such a body.
+**Open.** `test_dependency_comes_back_with_the_head_of_a_stream` is expected to fail. `Depends(..., scope="function")` avoids it.

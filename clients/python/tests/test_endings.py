@@ -1,7 +1,6 @@
 """How responses end in real servers, and behind other middleware."""
 
 import asyncio
-import itertools
 import os
 import socket
 import subprocess
@@ -68,18 +67,14 @@ def test_dependency_comes_back_with_a_whole_response(fake: Fake, how: str, tmp_p
     assert fake.client.get("k") == b"v"
 
 
-EVENTS = pytest.param(0, "text/event-stream", marks=pytest.mark.xfail(strict=True, reason="its header leaves at once"))
-
-
-@pytest.mark.parametrize(("layers", "kind"), [(0, "text/csv"), (2, "text/csv"), EVENTS])
-def test_dependency_comes_back_with_the_head_of_a_stream(layers: int, kind: str) -> None:
+@pytest.mark.xfail(strict=True, reason="the header is the whole response, and cannot wait for a stream's end")
+def test_dependency_comes_back_with_the_head_of_a_stream() -> None:
     async def unit_of_work() -> AsyncIterator[None]:
         yield
         Session.current().merge("later")
 
     app = fastapi.FastAPI(dependencies=[fastapi.Depends(unit_of_work)])
-    app.head("/")(lambda: StreamingResponse(itertools.repeat("begun"), media_type=kind))
-    add_layers(app, layers)
+    app.head("/")(lambda: StreamingResponse(iter(["begun"])))
 
     async def call() -> httpx.Response:
         async with httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(app))) as caller:
@@ -123,14 +118,15 @@ def test_wsgi_header_is_given_before_the_application_returns() -> None:
 
 @wsgi.Middleware
 def wsgi_stream(environ: Any, start_response: Any) -> Iterator[bytes]:
-    start_response("200 OK", [])
+    start_response("200 OK", [("Content-Length", length)] if (length := environ["QUERY_STRING"]) else [])
     yield b"begun"
     Session.current().merge(environ["PATH_INFO"][1:])
 
 
 @asgi.Middleware
 async def asgi_stream(scope: asgi.Message, _: asgi.Receive, send: asgi.Send) -> None:
-    await send({"type": "http.response.start", "status": 200})
+    headers = [(b"content-length", length)] if (length := scope["query_string"]) else []
+    await send({"type": "http.response.start", "status": 200, "headers": headers})
     await send({"type": "http.response.body", "body": b"begun", "more_body": True})
     Session.current().merge(scope["path"][1:])
     await send({"type": "http.response.body"})
@@ -191,6 +187,8 @@ def test_stream_over_http_1_0_is_reset_once_its_session_has_moved(server: str, f
                 assert get("/new").endswith(b"begun")
                 with pytest.raises(ConnectionResetError if family == "tcp" else TimeoutError):
                     get("/later")
+                if family == "unix":  # a body that falls short of its length keeps nobody waiting
+                    assert get("/later?9").endswith(b"begun")
                 assert get("/new").endswith(b"begun")
             finally:
                 process.terminate()

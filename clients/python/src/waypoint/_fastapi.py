@@ -9,7 +9,7 @@ asyncio task, so the `__call__` of Starlette's responses is wrapped. That does n
 
 import functools
 import sys
-from collections.abc import AsyncIterable, AsyncIterator, Mapping, MutableMapping
+from collections.abc import Mapping, MutableMapping
 from contextlib import AsyncExitStack
 from typing import Any
 
@@ -24,7 +24,6 @@ class Route:
 
     def __init__(self, scope: MutableMapping[str, Any]) -> None:
         self._scope, self._has_dependency, self._has_tasks = scope, False, False
-        self._head = scope.get("method") == "HEAD"
         self.whole_bytes = 0
         """How much of the body to hold for the dependency. Middleware may send in parts one that is no stream."""
         scope[_WATCHERS] = (*scope.get(_WATCHERS, ()), self)
@@ -49,18 +48,6 @@ class Route:
         self._look_in(scope)
         self._has_tasks |= _background.has_work(getattr(response, "background", None))
         self.whole_bytes = len(getattr(response, "body", b"")) + _SPARE_BYTES if whole else 0
-        if self._head and not whole and self._has_dependency and not self._has_tasks:
-            # The header is the whole response, and so must wait for the dependency. The stream might never end.
-            response.body_iterator, self.whole_bytes = _first_of(response.body_iterator), sys.maxsize
-
-
-async def _first_of(chunks: AsyncIterable[object]) -> AsyncIterator[object]:
-    """A generator that never began would not clean up."""
-    async for chunk in chunks:
-        yield chunk
-        break
-    if close := getattr(chunks, "aclose", None):
-        await close()
 
 
 @functools.cache
