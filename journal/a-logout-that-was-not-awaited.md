@@ -11,3 +11,5 @@
 **Tests.** "A login's ... is not missed, though its handler does not wait".
 
 **Cost.** Such a response waits for the store, and is chunked unless it has a `Content-Length`.
+
+**Afterwards.** `writableEnded` stayed false during that wait. In an independent test of this fix, by a model, a last handler that went by it sent a second answer, whose length hung the caller. It is now true: "A response whose end waits for a logout says that it has ended".

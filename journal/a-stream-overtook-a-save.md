@@ -10,4 +10,4 @@
 
 **Test.** "A login that is still being saved before a stream is saved once at most, and in its turn".
 
-**Afterwards.** An independent test of this fix, by a model, ended the process with a write that was guarded by `writableEnded`, which stays false while `end` waits. Such a write is now dropped. It also found that a whole answer waits for no `save` or `destroy` that its handler does not, which has [a fix of its own](a-logout-that-was-not-awaited.md).
+**Afterwards.** An independent test of this fix, by a model, ended the process with a write that was guarded by `writableEnded`, which stayed false while `end` waited. Such a write is now dropped. It also found that a whole answer waits for no `save` or `destroy` that its handler does not, which has [a fix of its own](a-logout-that-was-not-awaited.md).

@@ -100,6 +100,9 @@ export class Login {
       }
       if (length >= MAX_WAITING_LENGTH && takesMore) response.emit("drain");
     };
+    const prototype = Object.getPrototypeOf(response) as object;
+    const hasEnded = () => (endWaits && this.#waiting !== undefined) || Reflect.get(prototype, "writableEnded", response);
+    Object.defineProperty(response, "writableEnded", { configurable: true, get: hasEnded });
     let failure: Error | undefined;
     const fixHeader = () => response.headersSent || response.writeHead(response.statusCode);
     const wait = () => {
@@ -129,7 +132,7 @@ export class Login {
       begin();
       if (!this.#waiting) return write();
       if (endWaits) {
-        // The writer could not tell from `writableEnded`, so it gets no error.
+        // The writer could not tell from `finished`, so it gets no error.
         const done = rest.at(-1);
         if (typeof done === "function") process.nextTick(done);
         return true;

@@ -6,7 +6,7 @@ import { WaypointError } from "./errors.js";
 import { type Field, type Fields, isFields, pairsOf, valuesOf } from "./fields.js";
 import { Login } from "./login.js";
 import { nameOf, PROMISE_HEADER, SENDER_HEADER, watchRequests } from "./outgoing.js";
-import { ambientSession, isOfRequest, lenderTo, noteAnswered, noteRequest, watchLines } from "./scope.js";
+import { ambientSession, isOfRequest, lenderTo, noteAnswered, noteRequest, wasUsed, watchLines } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
@@ -229,7 +229,7 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         if (ending) return ending.write(write, args) as never;
       } else if (method === "end") {
         const ambient = ambientSession();
-        if (promised && isOfRequest(ambient)) lenders.add(ambient);
+        if (promised && isOfRequest(ambient) && wasUsed(ambient)) lenders.add(ambient);
         for (const lender of lenders) session.merge(lender.export());
         const token = session.exportToCaller();
         if (promised || (sentToken !== undefined && sentToken !== token)) addTrailers({ ...trailers, [HEADER]: token });

@@ -51,6 +51,7 @@ const scopes = new AsyncLocalStorage<Scope>();
 const ofRequests = new WeakMap<Session, number>();
 let requests = 0;
 const answered = new WeakSet<Session>();
+const used = new WeakSet<Session>();
 
 const here = (): Resource => executionAsyncResource();
 
@@ -123,6 +124,9 @@ export const isOfRequest = (session: Session | undefined): session is Session =>
 /** Takes note that the session's request is over. */
 export const noteAnswered = (session: Session): void => void answered.add(session);
 
+/** Whether anything in this process has used the session as the current one. */
+export const wasUsed = (session: Session): boolean => used.has(session);
+
 /** Comes as a request is answered. Returns the other session in which this code may have used the cache for it. */
 export function lenderTo(session: Session): Session | undefined {
   const from = sourceHere();
@@ -144,5 +148,6 @@ export function currentSession(): Session {
   }
   const from = sourceHere();
   if (from) from.usedAt = requests;
+  used.add(scope.session);
   return scope.session;
 }

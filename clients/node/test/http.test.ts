@@ -648,6 +648,33 @@ for (const [when, [want, answer]] of Object.entries(hasty)) {
   }
 }
 
+test("a response whose end waits for a logout says that it has ended", async (t) => {
+  const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
+  const ended: boolean[] = [];
+  const url = await serve(t, (request, response) =>
+    layer(request, response, () => login(request, response, () => {
+      Reflect.get(request, "session").destroy();
+      ended.push(response.writableEnded, response.end("bye").writableEnded);
+    })),
+  );
+  assert.deepEqual([await (await fetch(url)).text(), ended], ["bye", [false, true]]);
+});
+
+for (const [writes, want] of [[false, ""], [true, "other w1"]] as const) {
+  inSession(`a stream that another request ends takes ${writes ? "its past, if it has used the cache" : "nothing from its unused session"}`, async (t) => {
+    let stream: ServerResponse;
+    const url = await serve(t, carry(async (request, response) => {
+      if (request.url === "/stream") return (stream = response).write("o");
+      if (writes) await write("w1");
+      stream.end("k");
+      return response.end();
+    }));
+    const reply = await call(`${url}/stream`);
+    await Session.import(tokenOf("other")).run(() => call(url));
+    assert.deepEqual([await reply.text(), seen()], ["ok", want]);
+  });
+}
+
 type Done = () => void;
 type Stream = ServerResponse & { flush: Done };
 
