@@ -365,7 +365,9 @@ Each entry records one decision, with the problem, the options with their number
 | [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed |
 | [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed |
 | [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
-| [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | fixed in part |
+| [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | open |
+| [a-logouts-mark-expired](a-logouts-mark-expired.md) | a Django session that outlived its logout | fixed in part |
+| [a-chords-error-handler](a-chords-error-handler.md) | a Celery handler in one branch's session | fixed |
 | [trailers-by-host-and-port](trailers-by-host-and-port.md) | a dropped trailer, and the host's other ports | fixed in part |
 | [uvicorn-behind-other-middleware](uvicorn-behind-other-middleware.md) | a stream that was not broken off | fixed |
 | [power-under-the-first-release](power-under-the-first-release.md) | an exception that covered a loss of power | fixed |
