@@ -133,3 +133,27 @@ func TestALostHistoryStaysLostOnceItsRegionIsRetired(t *testing.T) {
 		w.expectOnlyRefused(w.machines[0], lost)
 	})
 }
+
+// The other region holds all that the restored one wrote, and writes that depend on its times.
+func TestARestoreFromBeforeARestartDestroysNothing(t *testing.T) {
+	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+		east, west := w.machines[0], w.regions[1]
+		_, wrote := w.writeAll(east)
+		w.runFor(second)
+		backUp(west)
+		w.runFor(2 * second)
+		reader := w.must(east, "price", node.Op{Kind: node.Get}).Token
+		w.must(east, "price", node.Op{Kind: node.Set, Value: []byte("455"), Token: reader})
+		w.runFor(second)
+		stopAll(west)
+		startAll(west)
+		w.runFor(3 * second)
+		w.restoreWhole(west)
+		w.after(3*second, w.isolateRegion(1))
+		startAll(west)
+		w.runFor(8 * second)
+		w.awaitReady()
+		w.runFor(verdictWithin)
+		w.expectValues(w.machines, wrote)
+	})
+}
