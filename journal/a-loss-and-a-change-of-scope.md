@@ -10,6 +10,10 @@
 
 **Not chosen:** to have each node journal it as the fence passes. A node that is rebuilt would forget.
 
+**A wrong guess:** that every request says which regions its session has called. Only writes did, so a forwarded read still got a miss. An independent test of the fix, by a model, found that. Reads now carry that byte too.
+
+**What stays.** A session that never called an abandoned scope's regions, and only read a write that depended on one of its keys, gets a miss. A retirement begins no era, so its token is the same as that of a session which began afterwards.
+
 **Tests.** `sim/leftloss_test.go` and, on real processes, `TestALostWriteIsReportedOnceItsScopeIsRemoved`.
 
 **Cost.** An optional list in the table, in the map and the journal. Every session from before the loss gets `LOST` for that prefix, whether or not it lost anything. After 64 such prefixes, that holds for all keys.

@@ -125,12 +125,12 @@ func (w *world) expectOnlyRefused(m *machine, lost token.Token) {
 }
 
 func TestALostHistoryStaysLostOnceItsRegionIsRetired(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+	direct(t, Disaster, []int{4, 3}, syncingAlways, func(w *world) {
 		lost := w.loseToRestore(30*ms, 0)
 		w.expectLostEverywhere("after the restore", lost)
 		w.retire()
 		w.runFor(sealWithin)
-		w.expectOnlyRefused(w.machines[0], lost)
+		w.expectOnlyRefused(w.machines[3], lost) // it holds no replica
 	})
 }
 

@@ -28,8 +28,8 @@ func TestALostWriteIsReportedAfterAChangeOfScope(t *testing.T) {
 }
 
 func TestAWriteToAnAbandonedScopeIsReportedOnceThatIsRemoved(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
-		entry, key := w.machines[0], w.keys[0].prefix()+"cart"
+	direct(t, Chaos, []int{4, 3}, asItIs, func(w *world) {
+		entry, key := w.machines[3], w.keys[0].prefix()+"cart" // it holds no replica
 		w.propose(0, 1<<1)
 		w.awaitScopes()
 		lost := w.must(entry, key, node.Op{Kind: node.Set, Value: []byte("455")}).Token
