@@ -22,6 +22,16 @@ Each has a twin, in which every disk, clock, message and request is the same, an
 | A loss of power to a whole group takes its last writes, and may empty its shard. | A sync before each acknowledgement, which is `sync = "always"`. It [makes a write several times slower](holes-in-recovery.md#a-region-loses-power), and is not the default. |
 | A region that is rebuilt behind a cut, on slow clocks, has its writes hidden. | Records would have to name their epoch, since their versions are older than the values that the loss must hide. |
 
+### Why a loss of power cannot hide less
+
+Take two runs in which a group acknowledges a write, another shard takes one that depends on it, and the group loses power. In one the lost write had key A, and in the other key B. Unless something that names the key had reached a disk, or a machine outside the group, before the acknowledgement, all that survives is the same in both. The dependent has only times, and no bounded token could give it the keys of its whole past. So either every older value of the shard is hidden, or the dependent is, which loses a sound group's acknowledged writes.
+
+Any fix therefore makes each write wait for a disk, or for a machine that keeps its power. A group spans three zones, so that machine is in another region. The disk is the cheaper, and was measured as the default: the median write took 2.6 to 3.4 ms in place of 0.4. The same holds for the record that decides an atomic write.
+
+### Waiting for the cut to end
+
+We tried having a group with no disk wait until another region answers, since only that can date its loss. The story on slow clocks then loses no write, because the region takes none. But the runbook lets a region be recovered during a cut, and its only way back would be to retire all the others. A group with old disks and slow clocks would have to wait too. The same wait would keep another region from taking a write with an old ID behind the cut. We kept recovery during a cut.
+
 **Wrong guesses.** [A takeover that breaks off](a-takeover-that-broke-off.md) and [a source that dies in mid-copy](a-broken-copy.md#a-founder-with-data-of-its-own), since fixed, were harder to show than their descriptions said. A holder that was only paused bequeathed its place on waking, an inquest cleared a quiet group, and streams brought the founder's peers level with the dying source.
 
 ## The simulator's relaxed checks
