@@ -381,6 +381,10 @@ Each entry records one decision, with the problem, the options with their number
 | [many-restarts](many-restarts.md) | two lists of 16 | fixed |
 | [times-in-an-outage](times-in-an-outage.md) | honest times that a restarted group refused | open |
 | [recovering-under-a-restored-map](recovering-under-a-restored-map.md) | groups that waited for good | fixed |
+| [a-loss-and-a-change-of-scope](a-loss-and-a-change-of-scope.md) | a miss in place of `LOST` | open |
+| [a-dependent-that-was-not-yet-committed](a-dependent-that-was-not-yet-committed.md) | a write that an inquest missed | fixed |
+| [a-region-copied-from-one-that-evicts](a-region-copied-from-one-that-evicts.md) | values that a new region lacked | fixed |
+| [a-takeover-that-broke-off](a-takeover-that-broke-off.md) | a lost disk amid a fence | fixed |
 | [a-broken-copy](a-broken-copy.md) | a new region that lacked older keys | fixed |
 | [handing-a-replica-over](handing-a-replica-over.md) | one crash at the end of a move | fixed |
 | [a-death-during-a-move](a-death-during-a-move.md) | repairs that never began | fixed |
