@@ -9,11 +9,12 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 // clientOptions says how to reach the client ports of region r of the cluster m. With no name,
 // that is the region of the node that the flags name, or if they name none, the first that takes clients.
-func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts client.Options, m *topology.Map, r stamp.Region, err error) {
+func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts transfer.Region, m *topology.Map, r stamp.Region, err error) {
 	asker, m, err := f.connect(ctx)
 	if err == nil && name == "" && f.Addr != "" {
 		name, err = asker.RegionAt(ctx, f.nodeAddr(), m)
@@ -27,7 +28,7 @@ func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts clie
 	if i < 0 {
 		return opts, m, r, fmt.Errorf("the cluster has no open region %q", name)
 	}
-	opts.Routing = client.Direct
+	opts.Routing, opts.Cluster, opts.Number = client.Direct, m.Cluster, stamp.Region(i)
 	for _, node := range m.Regions[i].Nodes {
 		opts.Addrs = append(opts.Addrs, node.Addr)
 	}

@@ -120,5 +120,5 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 	if err != nil {
 		return err
 	}
-	return transfer.FromWaypoint(ctx, opts, m, r, c.Match, sink)
+	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
 }

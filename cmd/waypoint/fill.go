@@ -34,7 +34,7 @@ func (c *fillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.load(ctx, c.Region, func(cache *client.Client, _ client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+	return c.load(ctx, c.Region, func(cache *client.Client, _ transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
 		opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: progress}
 		if c.Age == nil && opts.Age < time.Minute { // older rows are refused
 			opts.Age, opts.From = 0, client.AnyCopy
@@ -44,13 +44,13 @@ func (c *fillCmd) Run(ctx context.Context) error {
 }
 
 // load runs a bulk fill of a region, while the cluster retains deletes, and shows its progress.
-func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, client.Options, func(client.Warmed)) (client.Warmed, error)) error {
+func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, transfer.Region, func(client.Warmed)) (client.Warmed, error)) error {
 	progress := newProgress(time.Now())
 	opts, _, _, err := f.clientOptions(ctx, region)
 	if err != nil {
 		return err
 	}
-	cache, err := client.Dial(ctx, opts)
+	cache, err := client.Dial(ctx, opts.Options)
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.load(ctx, region, func(cache *client.Client, opts client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+	return c.load(ctx, region, func(cache *client.Client, opts transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
 		if err := c.awaitRegions(ctx, opts, region); err != nil {
 			return client.Warmed{}, err
 		}

@@ -16,7 +16,7 @@ import (
 
 // admitted yields the rows of the input's exports, up to one that could undo a forgotten delete.
 // A cluster with no keys takes any: that is a restore, and is meant to bring them all back.
-func (c *importCmd) admitted(ctx context.Context, opts client.Options, input io.Reader) iter.Seq2[client.Row, error] {
+func (c *importCmd) admitted(ctx context.Context, opts transfer.Region, input io.Reader) iter.Seq2[client.Row, error] {
 	if c.UndoDeletes {
 		return jsonrows.ReadExport(input)
 	}

@@ -106,7 +106,7 @@ func TestAnImportLeavesOutTheKeysThatAnotherRegionHas(t *testing.T) {
 	west := s.dial("us-west-1")
 	testutil.Eventually(t, "the fare is set", func() bool { return west.Do("SET", "fare", "455").Err() == nil })
 	rows := transfer.Rows(func(sink transfer.Sink) error { return sink([]client.Row{{Key: "fare"}, {Key: "hold"}}) })
-	others := []client.Options{{Addrs: []string{s.cluster.Node("us-west-1").Addr}}}
+	others := []transfer.Region{regionOf(t, s.cluster, "us-west")}
 	if done, err := transfer.Import(t.Context(), s.cluster.Client("us-east-1"), rows, others, nil); err != nil || done.Cached != 2 {
 		t.Fatalf("the import gave %+v, %v", done, err)
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
@@ -20,7 +19,7 @@ const leaseTrip, leasePatience = 250 * time.Millisecond, 4 * time.Second
 
 // awaitRegions returns once every region has been in touch since the import took its lease.
 // One that lacks the lease keeps no record of a TTL that is given to a key whose row is yet to come.
-func (c *importCmd) awaitRegions(ctx context.Context, opts client.Options, writing string) error {
+func (c *importCmd) awaitRegions(ctx context.Context, opts transfer.Region, writing string) error {
 	if c.UndoDeletes {
 		return nil
 	}

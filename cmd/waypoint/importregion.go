@@ -6,9 +6,9 @@ import (
 	"os"
 	"slices"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 // region returns the one to write in. A row is cached if that region has no value for its key,
@@ -60,7 +60,7 @@ func keepers(s *survey.Survey) (all []*topology.Region) {
 
 // otherKeepers returns the regions that may have values which the writing one cannot show. It may have
 // copied its shards from a region that evicts, or leave a scope's keys to one.
-func (c *importCmd) otherKeepers(ctx context.Context, s *survey.Survey, writing string) (others []client.Options, err error) {
+func (c *importCmd) otherKeepers(ctx context.Context, s *survey.Survey, writing string) (others []transfer.Region, err error) {
 	if !slices.ContainsFunc(s.Map.Regions[:], func(r *topology.Region) bool { return evicts(s, r) }) {
 		return nil, nil
 	}

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"github.com/waypoint-cache/waypoint/client"
 )
 
 // Clock tells the time by which deadlines are judged.
@@ -15,7 +13,7 @@ type Clock func() time.Time
 const maxClockError = 250 * time.Millisecond
 
 // ClusterClock returns the time of the cluster at opts.Addrs. It is slow, if anything, by one reply's trip.
-func ClusterClock(ctx context.Context, opts client.Options) (Clock, error) {
+func ClusterClock(ctx context.Context, opts Region) (Clock, error) {
 	r := &region{opts: opts}
 	defer r.hangUp()
 	reply, err := r.do(ctx, "TIME")

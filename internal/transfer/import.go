@@ -18,7 +18,7 @@ const importAge = 45 * time.Second
 // Import caches rows, and tells progress the totals. No row replaces a value, or undoes a
 // delete from importAge before the call onwards. The caller must RetainDeletes meanwhile.
 // A row is left out if one of the other regions has a value, and counts as cached.
-func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], others []client.Options, progress func(client.Warmed)) (client.Warmed, error) {
+func Import(ctx context.Context, cache *client.Client, rows iter.Seq2[client.Row, error], others []Region, progress func(client.Warmed)) (client.Warmed, error) {
 	rows, kept := thatFit(rows), 0
 	for _, opts := range others {
 		rows = lackingIn(ctx, opts, rows, &kept)
@@ -46,7 +46,7 @@ func Remembered(now Clock) func(began time.Time) error {
 }
 
 // HasKeys reports whether the region at opts.Addrs has any.
-func HasKeys(ctx context.Context, opts client.Options) (bool, error) {
+func HasKeys(ctx context.Context, opts Region) (bool, error) {
 	r := &region{opts: opts}
 	defer r.hangUp()
 	reply, err := r.do(ctx, "DBSIZE")

@@ -9,7 +9,7 @@ import (
 )
 
 // lackingIn yields the rows whose keys have no value in the region at opts.Addrs, and counts the others.
-func lackingIn(ctx context.Context, opts client.Options, rows iter.Seq2[client.Row, error], others *int) iter.Seq2[client.Row, error] {
+func lackingIn(ctx context.Context, opts Region, rows iter.Seq2[client.Row, error], others *int) iter.Seq2[client.Row, error] {
 	return Rows(func(sink Sink) error {
 		r := &region{opts: opts}
 		defer r.hangUp()

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/shared/ctxtime"
 )
 
@@ -15,7 +14,7 @@ const renewEvery, renewTimeout = time.Second, 2 * time.Second
 // RetainDeletes has the cluster at opts.Addrs remember deletes until stop is called,
 // so that rows may take any time to load. It reports no error: should the lease lapse,
 // servers refuse the rows that they can no longer judge, with client.ErrBadID.
-func RetainDeletes(ctx context.Context, opts client.Options) (stop func()) {
+func RetainDeletes(ctx context.Context, opts Region) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
@@ -33,7 +32,7 @@ func RetainDeletes(ctx context.Context, opts client.Options) (stop func()) {
 }
 
 // RetainOnce renews the lease, and returns a time by which the region at opts.Addrs had it.
-func RetainOnce(ctx context.Context, opts client.Options) (time.Time, error) {
+func RetainOnce(ctx context.Context, opts Region) (time.Time, error) {
 	r := &region{opts: opts}
 	defer r.hangUp()
 	if _, err := r.do(ctx, "WP.RETAIN"); err != nil {

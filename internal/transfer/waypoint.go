@@ -31,14 +31,14 @@ const (
 	retryPause            = 100 * time.Millisecond
 )
 
-// FromWaypoint reads the keys that match a glob, and those of their groups, from the region
-// at opts.Addrs, which is number r in the cluster m. Each key that exists throughout comes at least
+// FromWaypoint reads the keys that match a glob, and those of their groups, from a region
+// of the cluster m. Each key that exists throughout comes at least
 // once. It outlasts the failure of a node, and calls sink from one goroutine at a time.
-func FromWaypoint(ctx context.Context, opts client.Options, m *topology.Map, r stamp.Region, match string, sink Sink) error {
-	return withGroups(func(match string, sink Sink) error { return scanRegion(ctx, opts, m, r, match, sink) }, match, sink)
+func FromWaypoint(ctx context.Context, opts Region, m *topology.Map, match string, sink Sink) error {
+	return withGroups(func(match string, sink Sink) error { return scanRegion(ctx, opts, m, match, sink) }, match, sink)
 }
 
-func scanRegion(ctx context.Context, opts client.Options, m *topology.Map, r stamp.Region, match string, sink Sink) error {
+func scanRegion(ctx context.Context, opts Region, m *topology.Map, match string, sink Sink) error {
 	var mu sync.Mutex
 	inTurn := func(page []client.Row) error {
 		mu.Lock()
@@ -53,7 +53,7 @@ func scanRegion(ctx context.Context, opts client.Options, m *topology.Map, r sta
 			defer nodes.hangUp()
 			first, last := keyspace.Shard(i*m.Shards/count), keyspace.Shard((i+1)*m.Shards/count-1)
 			for _, set := range m.Scopes.InUse() {
-				if !set.Has(r) {
+				if !set.Has(opts.Number) {
 					continue
 				}
 				if err := nodes.scan(ctx, shardRange{m.ShardIn(set, first), m.ShardIn(set, last), m}, match, inTurn); err != nil {
@@ -95,9 +95,32 @@ func (r *region) scan(ctx context.Context, shards shardRange, match string, sink
 	}
 }
 
+// Region says how to reach a region, and which one it is.
+type Region struct {
+	client.Options
+	Cluster uint32
+	Number  stamp.Region
+}
+
+var errStranger = errors.New("the node at that address is of another region or cluster")
+
+// owns checks a connection. A dead node's address may have gone to any other, which has other keys.
+func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
+	text, err := conn.Do(ctx, conn.B().ClusterMyid().Build()).ToString()
+	if err != nil {
+		return err
+	}
+	var cluster uint32
+	var id topology.NodeID
+	if _, err := fmt.Sscanf(text, "%8x%32x", &cluster, &id); err != nil || cluster != r.Cluster || id.Region() != r.Number {
+		return errStranger
+	}
+	return nil
+}
+
 // region asks one node of a region for as long as that answers.
 type region struct {
-	opts client.Options
+	opts Region
 	turn int
 	conn valkey.Client // nil between nodes
 }
@@ -154,6 +177,8 @@ func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage,
 }
 
 func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	if r.conn == nil {
 		conn, err := valkey.NewClient(valkey.ClientOption{
 			InitAddress: []string{r.addr()}, TLSConfig: r.opts.TLS, Password: r.opts.Password,
@@ -162,10 +187,12 @@ func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage,
 		if err != nil {
 			return valkey.ValkeyMessage{}, err
 		}
+		if err := r.opts.owns(ctx, conn); err != nil {
+			conn.Close()
+			return valkey.ValkeyMessage{}, err
+		}
 		r.conn = conn
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	return r.conn.Do(ctx, r.conn.B().Arbitrary(words[0]).Args(words[1:]...).Build()).ToMessage()
 }
 

@@ -1,0 +1,15 @@
+# An export read another region's node
+
+**Found by** an independent test of the operator's tools, by a model, as an `invalid cursor` in a cluster with scopes.
+
+**How it showed.** A node died, and a node of another region got its address while the map still listed it. With the two regions cut apart, `export` wrote 1,985 of 3,000 keys, and succeeded.
+
+**Cause.** The scanners take the map's addresses in turn, and trusted whoever answered. So did an import's questions: the time, whether a region has any keys or a certain one, and its lease.
+
+**Fix.** Each of those connections first asks `CLUSTER MYID`, which names the cluster and the region. A stranger is left for the next address, as a dead node is. The run above now exports all 3,000.
+
+**Left.** The rows of `import` and `fill` go through the Go client, which takes the cluster at its addresses for the right one. By reading, another cluster with the same keys, or none, could get them at such an address. One try did not show it.
+
+**Test.** `TestAnExportLeavesAnAddressThatHasGoneToAStranger`.
+
+**Cost.** One round trip for each connection.
