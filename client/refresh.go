@@ -57,21 +57,29 @@ func (c *Client) refresh(ctx context.Context) error {
 	return nil
 }
 
+func (c *Client) askTime(ctx context.Context) (stamp.Time, error) {
+	r, err := c.ask(ctx, "TIME")
+	if err != nil {
+		return 0, err
+	}
+	seconds, ok := resp.ParseInt(r.head)
+	if !ok || len(r.rest) != 1 {
+		return 0, fmt.Errorf("waypoint: %s sent a malformed reply to TIME", r.from.addr)
+	}
+	micros, _ := resp.ParseInt(r.rest[0].Text)
+	return stamp.Time(seconds)*stamp.Second + stamp.Time(micros), nil
+}
+
 // readTime sets the clock by a server's, and asks again if the answer was slow.
 func (c *Client) readTime(ctx context.Context) error {
 	lead := c.clock.leadAt(time.Now())
 	for range timeTries {
 		sent := c.clock.now()
-		r, err := c.ask(ctx, "TIME")
+		now, err := c.askTime(ctx)
 		if err != nil {
 			return err
 		}
-		seconds, ok := resp.ParseInt(r.head)
-		if !ok || len(r.rest) != 1 {
-			return fmt.Errorf("waypoint: %s sent a malformed reply to TIME", r.from.addr)
-		}
-		micros, _ := resp.ParseInt(r.rest[0].Text)
-		c.clock.follow(stamp.Time(seconds)*stamp.Second+stamp.Time(micros), sent)
+		c.clock.follow(now, sent)
 		if c.clock.now()-sent <= maxDoubt {
 			break
 		}

@@ -8,6 +8,8 @@
 
 **Fix.** The rows are dated 250 ms after the call, or after the token's time if that is later, so servers look back to the call and no further. Dating them at the call itself would skip every row of a group that was invalidated just before, which the manual says to do.
 
+An independent test of that, by a model, reopened the gap with a token that had met a fast clock's ID. So a token that is ahead of the client now counts only as far as a server's `TIME`.
+
 **What is left.** Rows that were read before the call have no allowance for a deleter's slow clock, and are older than zero by their query's time. An age above zero gives both.
 
 **Test.** The story "warming dates rows by its call". Its first form sent a delete with an old ID, and passed without the fix.

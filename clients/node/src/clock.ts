@@ -9,6 +9,12 @@ const MAX_LEAD_MS = 100;
 
 const wallLead = () => Date.now() - performance.now();
 
+/** The milliseconds of a reply to TIME. */
+export function timeIn(reply: unknown): number {
+  const [seconds, micros] = reply as Buffer[];
+  return Number(String(seconds)) * 1000 + Number(String(micros)) / 1000;
+}
+
 /** A timer's delay until a monotonic time. Node.js warns of one that is negative or too long. */
 export const delayUntil = (time: number) => Math.min(Math.max(Math.ceil(time - performance.now()), 1), 2 ** 30);
 

@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { Clock } from "./clock.js";
+import { Clock, timeIn } from "./clock.js";
 import { type Answer, Delivery, type Request, type Stats, type Write } from "./delivery.js";
 import { Detours } from "./detours.js";
 import { hasCode, WaypointError } from "./errors.js";
@@ -118,10 +118,7 @@ export class Region implements Backend {
   }
 
   #readTime(deadline?: number): Promise<void> {
-    return this.#clock.read(async () => {
-      const [seconds, micros] = (await this.run("TIME", [], undefined, false, undefined, deadline)) as Buffer[];
-      return Number(String(seconds)) * 1000 + Number(String(micros)) / 1000;
-    });
+    return this.#clock.read(() => this.run("TIME", [], undefined, false, undefined, deadline).then(timeIn));
   }
 
   async #readMap(): Promise<void> {

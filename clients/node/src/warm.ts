@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { timeIn } from "./clock.js";
 import { hasCode, WaypointError } from "./errors.js";
 import { groupKey, newGeneration } from "./group.js";
 import { type Revision, revisionOption, STANDBY_LAG_MS } from "./load.js";
@@ -65,6 +66,7 @@ export class Warmer {
     const { ageMs } = this.options;
     if (ageMs !== undefined && !(Number.isFinite(ageMs) && ageMs >= 0)) throw new WaypointError("INVALID", `ageMs is ${ageMs}; it must be a number, and not negative`);
     const called = performance.now();
+    const pastMs = ageMs === 0 ? await this.#endOfPast() : 0;
     // A shard that misses this refuses the rows that it cannot judge.
     if (ageMs === undefined) await this.target.region.run("WP.RETAIN", ["STANDBY"]).catch(() => {});
     // The pause keeps what was written or forgotten before the call from counting against it.
@@ -72,7 +74,7 @@ export class Warmer {
     this.#readAtMs = this.target.region.now - (ageMs ?? 0);
     if (ageMs === 0) {
       // The rows may have been read before the pause, so every change since the call must count.
-      const since = Math.max(this.#readAtMs - (performance.now() - called), (latestIn(this.target.token) + 2) / 1000);
+      const since = Math.max(this.#readAtMs - (performance.now() - called), pastMs + 0.002);
       this.#readAtMs = Math.min(this.#readAtMs, since + LOOK_BACK_MS);
     }
     this.#ticket = `${ageMs === undefined ? "~" : "@"}${Math.floor(1000 * this.#readAtMs)}`;
@@ -94,6 +96,15 @@ export class Warmer {
       await Promise.allSettled(sending.map(({ sent }) => sent));
     }
     return this.#totals;
+  }
+
+  /**
+   * The time of the session's latest version, which this client's clock may be short of. A fast clock's version counts
+   * only up to a server's present. With no answer, more rows are skipped.
+   */
+  async #endOfPast(): Promise<number> {
+    const latest = latestIn(this.target.token) / 1000;
+    return latest > this.target.region.now ? Math.min(latest, await this.target.region.run("TIME", []).then(timeIn, () => 0)) : latest;
   }
 
   async #commands(batch: Iterable<Row>): Promise<Argument[][]> {

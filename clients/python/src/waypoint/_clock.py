@@ -20,6 +20,11 @@ def _wall_lead() -> float:
     return time.time() - time.monotonic()
 
 
+def time_in(reply: list[bytes]) -> float:
+    """The seconds of a reply to TIME."""
+    return int(reply[0]) + int(reply[1]) / 1e6
+
+
 class Clock:
     """Follows cluster time on the monotonic clock. The wall clock only tells it when to ask again."""
 

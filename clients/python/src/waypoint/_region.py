@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, Protocol
 
-from ._clock import MAX_DOUBT, Clock
+from ._clock import MAX_DOUBT, Clock, time_in
 from ._delivery import Delivery, Request
 from ._delivery import Write as Write
 from ._detours import Detours
@@ -193,8 +193,8 @@ class Region:
     async def _read_time(self, deadline: float) -> None:
         for _ in range(3):
             sent, route = time.monotonic(), Route(self._servers, may_travel=True)
-            (seconds, micros), _server = await self._deliver(Request(["TIME"], deadline), route)
-            self._clock.follow(int(seconds) + int(micros) / 1e6, sent)
+            reply, _server = await self._deliver(Request(["TIME"], deadline), route)
+            self._clock.follow(time_in(reply), sent)
             if time.monotonic() - sent <= MAX_DOUBT:
                 break
         self._clock.mark_read()

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from ._clock import time_in
 from ._group import group_key, new_generation, prefix_option
 from ._io import Word
 from ._load import STANDBY_LAG
@@ -56,6 +57,7 @@ class Warmer:
         if age is not None and not 0 <= age < math.inf:
             raise WaypointError("INVALID", f"the age is {age}; it must be zero or more seconds")
         called = time.monotonic()
+        past = await self._end_of_past() if age == 0 else 0
         if age is None:
             with suppress(WaypointError):  # a shard that missed it refuses the rows that it cannot judge
                 await self._backend.run(["WP.RETAIN", "STANDBY"])
@@ -63,7 +65,7 @@ class Warmer:
             await self._backend.sleep(_CLOCK_DOUBT)
         self._read_at = await self._backend.now() - (age or 0)
         if age == 0:  # the rows may have been read before the pause, so every change since the call must count
-            since = max(self._read_at - (time.monotonic() - called), (latest_in(self._start) + 2) / 1e6)
+            since = max(self._read_at - (time.monotonic() - called), past + 2e-6)
             self._read_at = min(self._read_at, since + _LOOK_BACK)
         self._ticket = f"{'~' if age is None else '@'}{math.floor(self._read_at * 1e6)}"
         if age is None:
@@ -88,6 +90,18 @@ class Warmer:
             return await self._flush(batch)
         finally:
             self._session.merge(self._end)
+
+    async def _end_of_past(self) -> float:
+        """The time of the session's latest version, which this client's clock may be short of.
+
+        A fast clock's version counts only up to a server's present. With no answer, more rows are skipped.
+        """
+        latest = latest_in(self._start) / 1e6
+        if latest <= await self._backend.now():
+            return latest
+        with suppress(WaypointError):
+            return min(latest, time_in(await self._backend.run(["TIME"])))
+        return 0
 
     def _fill(self, key: bytes, value: bytes, token: str) -> list[Word]:
         return ["WP.FILL", key, value, token, self._ticket]
