@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,7 +24,9 @@ type cache struct {
 	dir string
 	// owner is the node's region and name.
 	owner string
-	saved versions
+	// saving guards saved.
+	saving sync.Mutex
+	saved  versions
 	// lock is the directory, once this process has taken it over.
 	lock atomic.Pointer[dirLock]
 }
@@ -101,6 +104,8 @@ func (a *Agent) keepCached() {
 }
 
 func (c *cache) save(all states) error {
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	for _, s := range all {
 		if s == nil || s.Version <= c.saved[s.Index] {
 			continue

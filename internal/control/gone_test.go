@@ -1,7 +1,9 @@
 package control_test
 
 import (
+	"os"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
@@ -93,4 +95,27 @@ func (c *cluster) expectRunning(list []*member) {
 	for _, m := range list {
 		c.expect(m.cfg.Self.Name+" runs", m.running(), true)
 	}
+}
+
+func TestARetirementOutlastsAKillOfEveryNode(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(3, "a", "b")
+		for _, m := range list[3:] {
+			m.kill()
+		}
+		time.Sleep(5 * time.Second)
+		_, err := list[0].snapshot().agent.Do(c.Context(), control.Command{Do: control.DoRetire, Region: "b"})
+		c.must(err)
+		synctest.Wait()              // for files that are being written
+		for _, m := range list[:3] { // a stop here saves what a kill would not
+			c.must(os.CopyFS(m.cfg.Dir+"-killed", os.DirFS(m.cfg.Dir)))
+		}
+		for _, m := range list[:3] {
+			m.kill()
+			m.cfg.Dir += "-killed"
+		}
+		start(list[:3]...)
+		time.Sleep(10 * time.Second)
+		c.expect("b is retired", list[1].snapshot().view.Regions[1].Retired, true)
+	})
 }

@@ -71,5 +71,6 @@ func (a *Agent) retire(ctx context.Context, s *State, c Command) error {
 	})
 	a.cfg.Log.Warn("retired a region", "retired", s.Name)
 	a.tell(ctx, s.addresses())
-	return nil
+	all, _ := a.watch()
+	return a.cache.save(all) // no Raft group has it
 }
