@@ -6,6 +6,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestAnExpiredRowOutranksItsKeysOthers(t *testing.T) {
@@ -34,5 +35,22 @@ func TestAnExpiredRowOutranksItsKeysOthers(t *testing.T) {
 		if _, found, err := cache.Get(ctx, key); found != want || err != nil {
 			t.Errorf("%s: found is %v, with error %v", key, found, err)
 		}
+	}
+}
+
+func TestTheHighestRevisionIsKeptAfterARowWithNone(t *testing.T) {
+	cache := devtest.Start(t, devtest.Options{Regions: 1, Nodes: 3, NoRace: true}).Client("us-east-1")
+	ctx := client.WithSession(t.Context(), client.NewSession())
+	_, err := cache.Warm(ctx, func(yield func(client.Row, error) bool) {
+		for _, revision := range []byte{0, 2, 3} {
+			row := client.Row{Key: "fare", Value: []byte{revision}, Revision: int64(revision)}
+			if !yield(row, nil) || !yield(client.Row{Key: "fills the page", Value: make([]byte, 1<<20)}, nil) {
+				return
+			}
+		}
+	}, client.WarmOptions{From: client.Primary})
+	testutil.NoError(t, err)
+	if got, _, err := cache.Get(ctx, "fare"); string(got) != "\x03" {
+		t.Errorf("got %v, %v", got, err)
 	}
 }
