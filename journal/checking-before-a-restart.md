@@ -13,7 +13,7 @@ An exit status is not enough. An empty script exits with 0, and a misspelt `dir`
 
 At first it tried neither the directory, `join` nor the advertised addresses, as the project's records admitted, so a wrong one left a node down. Now the new binary reads the journal's manifest and headers, and writes a trial file. The running node calls each advertised address that would change, and a `join` list that would, and refuses an address of another member. Calling unchanged ones would refuse every restart behind a NAT that does not loop back; a change there now takes a stop and a start. `TestTheCheckTriesTheJournal` and `TestARestartCallsTheAddressesThatWouldChange` show it.
 
-An independent test of the operator's tools, by a model, then gave `advertise-peer` the node's own port for clients. The call succeeded, since something listened, and so the restart went ahead. A changed address may now not be one that another of the node's ports listens on or advertises. The second test has that case. It cost nothing.
+An independent test of the operator's tools, by a model, then gave `advertise-peer` the node's own port for clients. The call succeeded, since something listened, and so the restart went ahead. A changed address may now not be one that another of the node's ports listens on or advertises. The second test has that case. Nor may an address for peers or HTTP be another node's for clients: `TestOnlyAnAddressForClientsMayBeAnothersForClients`. It cost nothing.
 
 The check does not replay the journal, which would take the node's memory twice, and damage in it does not stop a start. Nor can it tell what other machines reach. If a node still fails, the command ends after a minute of silence and names it.
 

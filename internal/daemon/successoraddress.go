@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 )
 
 // Only addresses that would change are called, so that a restart is not refused for one which has
@@ -40,7 +42,7 @@ func (d *daemon) checkPorts(ctx context.Context, next *Summary) error {
 			return fmt.Errorf("--%s: %w", p.flag, err)
 		}
 		if moves := next.Listen[i] != p.addr; target != "" && (moves || target != advertised[i]) {
-			err = cmp.Or(d.checkNotAnotherPort(next, i), d.checkAdvertised(ctx, target, port, l, moves))
+			err = cmp.Or(d.checkNotAnotherPort(next, i), d.checkNotAMembers(target, i == 0), d.checkAdvertised(ctx, target, port, l, moves))
 		}
 		l.Close()
 		if err != nil {
@@ -69,9 +71,6 @@ func sameAddress(a, b string) bool {
 
 // checkAdvertised is given the port to be listened on, and a trial listener on its host.
 func (d *daemon) checkAdvertised(ctx context.Context, target, port string, trial net.Listener, moves bool) error {
-	if name := d.memberAt(target); name != "" {
-		return fmt.Errorf("that is an address of %q", name)
-	}
 	_, trialPort, _ := net.SplitHostPort(trial.Addr().String())
 	if host, targetPort, _ := net.SplitHostPort(target); moves && targetPort == port {
 		target = net.JoinHostPort(host, trialPort)
@@ -84,18 +83,25 @@ func (d *daemon) checkAdvertised(ctx context.Context, target, port string, trial
 	return nil
 }
 
-// memberAt returns the name of another node whose address for peers or HTTP this is, if any.
-// Clients' addresses may be shared, behind a load balancer.
-func (d *daemon) memberAt(addr string) string {
+func (d *daemon) checkNotAMembers(addr string, forClients bool) error {
 	if h := d.host.Load(); h != nil {
-		for _, region := range h.Map().Regions {
-			if region == nil || region.Retired {
-				continue
-			}
-			for _, n := range region.Nodes {
-				if n.Name != d.cfg.Name && (n.PeerAddr == addr || n.HTTPAddr == addr) {
-					return n.Name
-				}
+		if name := d.memberAt(h.Map(), addr, forClients); name != "" {
+			return fmt.Errorf("that is an address of %q", name)
+		}
+	}
+	return nil
+}
+
+// memberAt returns the name of another node that has an address, if any.
+// Only addresses for clients may be shared, behind a load balancer.
+func (d *daemon) memberAt(m *topology.Map, addr string, forClients bool) string {
+	for _, region := range m.Regions {
+		if region == nil || region.Retired {
+			continue
+		}
+		for _, n := range region.Nodes {
+			if n.Name != d.cfg.Name && (n.PeerAddr == addr || n.HTTPAddr == addr || n.Addr == addr && !forClients) {
+				return n.Name
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -51,5 +52,14 @@ func TestARestartCallsTheAddressesThatWouldChange(t *testing.T) {
 		if !strings.Contains(fmt.Sprint(err), c.want) {
 			t.Errorf("case %d: got %v; want %s", i, err, c.want)
 		}
+	}
+}
+
+func TestOnlyAnAddressForClientsMayBeAnothersForClients(t *testing.T) {
+	const addr = "10.0.0.7:7379"
+	d, m := &daemon{cfg: baseConfig(t)}, new(topology.Map)
+	m.Regions[0] = &topology.Region{Nodes: []topology.Node{{Name: "other", Addr: addr}}}
+	if d.memberAt(m, addr, true) != "" || d.memberAt(m, addr, false) != "other" {
+		t.Error("the address was misjudged")
 	}
 }
