@@ -105,8 +105,7 @@ func (h *History) CheckExpiry(n int, expires stamp.Time, known Set) (retimed boo
 			return true, nil
 		}
 	}
-	// Each copy of a fill may have a version of its own, with the TTL that it was sent with.
-	if changed && h.Writes[n].Fill == nil {
+	if changed {
 		return false, fmt.Errorf("old TTL: w%d has an expiry that was changed in the session's past", n)
 	}
 	return false, nil

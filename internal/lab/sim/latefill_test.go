@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+func TestALateCopyOfAFillUndoesNoChangeOfTTL(t *testing.T) {
+	for name, ttl := range map[string]stamp.Time{"made to persist": 0, "ended": 10 * ms} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, func(p *plan) { p.tuning.Grace = 4 * second }, func(w *world) {
+				first, late := w.machines[0], w.machines[1]
+				w.runFor(second)
+				miss := w.do(first, "fare", node.Op{Kind: node.Get, Load: new(wire.LoadOptions)})
+				fill := node.Op{Kind: node.Fill, Value: []byte("455"), TTL: 60 * second, Ticket: miss.Results[0].Ticket}
+				w.do(first, "fare", fill)
+				if change := w.do(first, "fare", node.Op{Kind: node.Expire, Plain: true, TTL: ttl}); change.Err != nil || !change.Results[0].Found {
+					w.failf("the expiry gave %v", change.Err)
+				}
+				for range 10 {
+					w.runFor(100 * ms)
+					w.do(late, "fare", fill)
+					if got := w.do(first, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0]; got.Found != (ttl == 0) || got.Expires != 0 {
+						w.failf("after another copy, the fare is %q until %d", got.Value, got.Expires)
+					}
+				}
+			})
+		})
+	}
+}
