@@ -1,13 +1,19 @@
 package faults
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 )
+
+const shortStall = 45 * time.Millisecond
 
 // sendInAStall returns the replies to commands that wait in a node for 45 ms. Meanwhile runs after 20.
 func (r *rig) sendInAStall(n node, meanwhile func(), commands ...[]string) (replies []string) {
@@ -17,7 +23,7 @@ func (r *rig) sendInAStall(n node, meanwhile func(), commands ...[]string) (repl
 	r.must(syscall.Kill(n.PID, syscall.SIGSTOP))
 	time.Sleep(3 * time.Millisecond)
 	r.must(c.Send(patience, commands...))
-	time.AfterFunc(45*time.Millisecond, func() { _ = syscall.Kill(n.PID, syscall.SIGCONT) })
+	time.AfterFunc(shortStall, func() { _ = syscall.Kill(n.PID, syscall.SIGCONT) })
 	time.Sleep(20 * time.Millisecond)
 	meanwhile()
 	for range commands {
@@ -69,6 +75,7 @@ func commandsOf(pipeline string) (commands [][]string) {
 func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 	r := start(t, 1, 3)
 	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	clock := r.connect(stalled)
 	for _, c := range []struct {
 		sent, later, question, want string
 		mayBeRefused                bool
@@ -80,6 +87,7 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1"},
 		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0"},
 		{sent: "SET b 1;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455"},
+		{sent: "GET a;SET a 399", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
 		{sent: "EXPIRE b 900;DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", mayBeRefused: true},
 		{sent: "EXPIRE b 900;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
 		{sent: "WP.SET a 1 new EX 900 ID *", later: "PERSIST a", question: "TTL a", want: ":-1", mayBeRefused: true},
@@ -87,20 +95,90 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 		{sent: "EXPIRE seat 900;SET a 1 EX 900", later: "MULTI;PERSIST a;PERSIST b;EXEC", question: "TTL a", want: ":-1", mayBeRefused: true},
 		{sent: "EXPIRE b 900;MSET a 1 b 1", later: "EXPIREAT a 9000000000", question: "EXPIRETIME a", want: ":9000000000", mayBeRefused: true},
 	} {
+		// A try counts if the later write ended in the stall. A busy machine may make that a pause, which refuses.
 		r.eventually(c.sent+" loses to "+c.later, func() bool {
 			r.insist(other, commandsOf("SET a 0 EX 5000;SET b 0 EX 5000")...)
-			var took time.Duration
+			if !r.clocksAgree(clock, other) {
+				return false
+			}
+			inTime, began := false, r.now()
 			replies := r.sendInAStall(stalled, func() {
-				began := r.now()
-				_, err := pipeline(other, commandsOf(c.later))
+				later, err := pipeline(other, commandsOf(c.later))
 				r.must(err)
-				took = r.now() - began
+				inTime = later[len(later)-1].Err() == nil && r.now()-began < shortStall
 			}, commandsOf(c.sent)...)
-			got, err := other.Do(patience, strings.Fields(c.question)...)
-			refused := strings.Contains(strings.Join(replies, " "), "TIMEOUT")
-			return took < 20*time.Millisecond && err == nil && resptest.Text(got) == c.want && (c.mayBeRefused || !refused)
+			if got := r.say(other, c.question); inTime && got != c.want {
+				t.Errorf("after %q and then %q, %s gave %s", c.sent, c.later, c.question, got)
+			}
+			return inTime && (c.mayBeRefused || !anyRefused(replies))
 		})
 	}
+}
+
+// clocksAgree reports whether two nodes' are within 3 ms, as they may not be just after a start on a busy machine.
+func (r *rig) clocksAgree(a, b *rawresp.Conn) bool {
+	var times []time.Time
+	for _, c := range []*rawresp.Conn{a, b, a} {
+		var seconds, micros int64
+		_, err := fmt.Sscanf(r.say(c, "TIME"), "*[$%d $%d]", &seconds, &micros)
+		r.must(err)
+		times = append(times, time.Unix(seconds, micros*1000))
+	}
+	return max(times[1].Sub(times[0]), times[2].Sub(times[1])) < 3*time.Millisecond
+}
+
+func anyRefused(replies []string) bool {
+	return strings.Contains(strings.Join(replies, " "), "TIMEOUT")
+}
+
+func TestAWriteInAStallBeatsThoseThatWereAcknowledgedBeforeIt(t *testing.T) {
+	r := start(t, 1, 3)
+	stalled := r.file.Nodes[0]
+	c, other := r.connect(stalled), r.connect(r.file.Nodes[1])
+	for try := range 20 {
+		key, lead := fmt.Sprint("fare:", try), time.Duration(try/15)*100*time.Millisecond
+		r.eventually("both writes are acknowledged", func() bool {
+			r.must(syscall.Kill(stalled.PID, syscall.SIGSTOP))
+			resumed := make(chan error, 1)
+			time.AfterFunc(shortStall, func() { resumed <- syscall.Kill(stalled.PID, syscall.SIGCONT) })
+			first, err := other.Do(patience, "WP.SET", key, "455", "new", "ID", fmt.Sprintf("%d-%016x", time.Now().Add(lead).UnixMicro(), try))
+			r.must(err)
+			second, err := c.Do(patience, "SET", key, "399")
+			r.must(errors.Join(err, <-resumed))
+			return first.Err() == nil && second.Err() == nil
+		})
+		if got := r.say(other, "GET "+key); got != "$399" {
+			t.Errorf("after an ID that led by %v, the fare is %s", lead, got)
+		}
+	}
+}
+
+// A busy machine may make the stall a pause, so it is tried again.
+func TestManyConnectionsWriteTheSameKeysInAStall(t *testing.T) {
+	r := start(t, 1, 3)
+	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	write := strings.Fields("MSET fare 399 hold 12A tax 20 zone 3")
+	var conns []*rawresp.Conn
+	for range 100 {
+		conns = append(conns, r.connect(stalled))
+	}
+	r.eventually("none is refused", func() bool {
+		began, inTime := r.now(), false
+		replies := r.sendInAStall(stalled, func() {
+			for _, c := range conns {
+				r.must(c.Send(patience, write))
+			}
+			time.Sleep(11 * time.Millisecond)
+			inTime = r.now()-began < shortStall
+			r.insist(other, write)
+		}, write)
+		for _, c := range conns {
+			reply, err := c.Replies.Read()
+			r.must(err)
+			replies = append(replies, string(reply.Text))
+		}
+		return inTime && !slices.ContainsFunc(replies, func(reply string) bool { return reply != "OK" })
+	})
 }
 
 func TestWritesSideBySideKeepTheirOrderBehindAYield(t *testing.T) {
@@ -110,7 +188,7 @@ func TestWritesSideBySideKeepTheirOrderBehindAYield(t *testing.T) {
 		replies := r.sendInAStall(stalled, func() { r.insist(other, []string{"SET", "fare", "455"}) },
 			commandsOf("EXPIRE seat 900;SET fare 399;WP.ATOMIC new ID * SET a 1 SET b 1 SET c 1 SET d 1;WP.SET a 2 new ID *;SET b 2")...)
 		got, err := other.Do(patience, "MGET", "a", "b")
-		if err != nil || got.Err() != nil || !strings.Contains(replies[1], "a key was written") || strings.Contains(strings.Join(replies[2:], " "), "TIMEOUT") {
+		if err != nil || got.Err() != nil || !strings.Contains(replies[1], "a key was written") || anyRefused(replies[2:]) {
 			return false
 		}
 		if resptest.Text(got) != "*[$2 $2]" {

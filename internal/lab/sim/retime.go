@@ -34,11 +34,14 @@ func (c *client) retime(key int) bool {
 		if late := slices.IndexFunc(w.writes, func(wr *write) bool { return wr.issuedAt > change.start+w.targetWithin(change) }); late >= 0 && change.m.disturbed <= change.start {
 			retiming.Writes = late
 		}
-		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) && !w.gaveWay(change) {
+		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) && !w.gaveWay(change, retiming) {
 			w.count("TTLs changed")
 			retiming.Target = change.got[0]
 			retiming.MayDelete = op.Deadline != 0 && op.Deadline <= w.moment().Clock
 			change.session.past.Retimed.Add(number)
+		}
+		if change.op.Err == nil {
+			retiming.AckedAt = w.now
 		}
 		adopt(change)
 	}
@@ -49,12 +52,13 @@ func (c *client) retime(key int) bool {
 
 // gaveWay reports whether an Expire rightly changed nothing, since its key had been written or
 // given another TTL while it waited.
-func (w *world) gaveWay(c *call) bool {
+func (w *world) gaveWay(c *call, own *oracle.Retiming) bool {
 	if c.op.Version().Time != 0 || w.now-c.arrived < 10*ms {
 		return false
 	}
-	retimed, _ := w.history.CheckExpiry(c.got[0], c.op.Results[0].Expires, oracle.Set{})
-	return retimed || w.writes[c.got[0]].ackedAt > c.arrived
+	return slices.ContainsFunc(w.history.Retimings, func(r *oracle.Retiming) bool {
+		return r != own && r.Key == own.Key && r.Deadline == c.op.Results[0].Expires && (r.AckedAt == 0 || r.AckedAt > c.arrived)
+	}) || w.writes[c.got[0]].ackedAt > c.arrived
 }
 
 func (w *world) writeWait() stamp.Time {

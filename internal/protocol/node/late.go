@@ -18,6 +18,9 @@ import (
 const (
 	// leastPatience is less than any client waits before it gives up on a write.
 	leastPatience = 10 * ms
+	// maxMargin is how long after its arrival a write may be dated, for the sake of clocks, and need
+	// no guard. After a long wait, a fifth of that is allowed.
+	maxMargin = 16 * ms
 	// maxSideBySide bounds the memory of a Line that never catches up.
 	maxSideBySide = 1 << 12
 )
@@ -95,7 +98,9 @@ func (n *entry) timeOf(op *Op) stamp.Time {
 
 // datedByArrival reports whether a write is late, and loses to all that its client can have made since.
 func (n *entry) datedByArrival(op *Op) bool {
-	return n.late(op) && op.Kind != Expire && n.timeOf(op) <= n.arrival(op)+leastPatience
+	waited := n.waited(op)
+	margin := n.timeOf(op) - (n.env.Now - min(waited, replica.MaxLateness))
+	return n.late(op) && op.Kind != Expire && margin <= max(maxMargin, waited/5)
 }
 
 // expiresTooLate reports whether an Expire has found a value or a TTL that came after it. It
