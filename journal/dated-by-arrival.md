@@ -13,7 +13,9 @@ This [had been turned down](refused-in-a-short-stall.md#the-key-really-was-writt
 | The kernel's ticks are coarse, or fall behind. | The socket's stamp of arrival is taken too, and the later of the two counts. |
 | An earlier write's version led the clock. | Each replica knows the greatest recent lead over a stamp, and gives a ceiling. The write goes above that. |
 | Another node's clock is ahead, or this one has slewed. | The neighbours' measured lead is added, with a heartbeat and a sixteenth of the wait. |
-| The clock has leapt, or the key is in another region. | No ceiling is used. |
+| The node's clock leapt or was agreed in the last 1.5 s, or has no later reading from its region. Or the replica's has just leapt, or is behind its peers'. Or the key is in another region. | No ceiling is used, and the write has only the guards. |
+
+**A wrong guess.** At first only a leap during the first round counted. An independent test of this fix, by a model, lost an acknowledged write in 5 of 60 leaps that fell in a stall. The node had adopted a time that waited in its socket, and so was behind by the rest of the stall. `TestAClockThatFollowedALeapLateBoundsNoOther` shows it, and the finder's script then lost none in 120 leaps.
 
 **Tests.** `TestPipelinesInAStallLoseToLaterWrites`, `TestAPatientClientsWriteOutlastsAShortStall` and `TestACeilingCoversEveryEarlierWrite`. The simulator now dates every write without an ID, and still requires a plain one to beat all that was acknowledged before it.
 

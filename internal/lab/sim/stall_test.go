@@ -42,7 +42,7 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 					write := func(value string) {
 						other.submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*node.Op) {}})
 					}
-					w.runFor(second)
+					w.runFor(4 * second)
 					stalled.pause()
 					op.Value, op.ArrivedBy = []byte("399"), stalled.mono()+c.arrives
 					w.after(c.other, func() { write("455") })
@@ -80,7 +80,7 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 			t.Run(name+", "+when, func(t *testing.T) {
 				direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 					stalled, other, op := w.machines[0], w.machines[1], op
-					w.runFor(second)
+					w.runFor(4 * second)
 					now, _ := other.node.Now()
 					if err := w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), ID: stamp.Version{Time: now + ago + 40*ms, Rand: 1}}).Err; err != nil {
 						w.failf("the first write gave %v", err)
@@ -106,7 +106,7 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true, Value: []byte("399")}
-		w.runFor(second)
+		w.runFor(4 * second)
 		stalled.pause()
 		set.ArrivedBy = stalled.mono()
 		w.after(20*ms, func() {
@@ -129,7 +129,7 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
 			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
 				stalled, other, op := w.machines[0], w.machines[1], op
 				w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), TTL: 60 * second})
-				w.runFor(second)
+				w.runFor(4 * second)
 				stalled.pause()
 				op.ArrivedBy = stalled.mono()
 				w.after(20*ms, func() {
@@ -156,7 +156,7 @@ func TestOnlyAWriteThatIsShownEndsAYield(t *testing.T) {
 					op.Plain, op.Keys, op.Done = true, [][]byte{[]byte("fare")}, func(*node.Op) {}
 					m.submit(&op)
 				}
-				w.runFor(second)
+				w.runFor(4 * second)
 				stalled.pause()
 				late := node.Op{Kind: kind, Value: []byte("399"), ArrivedBy: stalled.mono()}
 				w.after(20*ms, func() { write(other, node.Op{Kind: node.Set, Value: []byte("455")}) })

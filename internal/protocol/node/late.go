@@ -51,9 +51,10 @@ func (n *entry) waited(op *Op) stamp.Time {
 
 func (n *entry) late(op *Op) bool { return n.waited(op) > leastPatience }
 
-// arrival returns a time that no stamp of this region had passed when the Op arrived.
+// arrival returns a time that no stamp of this region had passed when the Op arrived. It is
+// stamp.Never if the clocks are in doubt.
 func (n *entry) arrival(op *Op) stamp.Time {
-	return n.clock.LatestAgo(min(n.waited(op), replica.MaxLateness)) + n.env.Tuning.Heartbeat
+	return min(n.clock.LatestAgo(min(n.waited(op), replica.MaxLateness))+n.env.Tuning.Heartbeat, stamp.Never)
 }
 
 // ceiling returns a time that covers the writes of the Op's keys which came before it. Another

@@ -16,6 +16,8 @@ type leads struct {
 	since           stamp.Time
 	// rest covers the versions that led before those.
 	rest stamp.Time
+	// offset turned monotonic time into cluster time at the last tick.
+	offset stamp.Time
 }
 
 // lead is the greatest of a span of time, and the highest version that had any.
@@ -35,16 +37,28 @@ func (l *leads) addEntry(e *mvcc.Entry, now stamp.Time) {
 // addSettled allows for records that come without their stamps.
 func (l *leads) addSettled(now stamp.Time) { l.rest = max(l.rest, now+MaxLead) }
 
-func (l *leads) tick(now stamp.Time) {
-	if l.since == 0 {
-		l.addSettled(now) // those of a checkpoint
+// leapt reports whether the clock has jumped since the last tick, by more than it is steered.
+func (l *leads) leapt(now, mono stamp.Time) bool { return now-mono > l.offset+10*ms }
+
+func (l *leads) tick(now, mono stamp.Time) {
+	if l.since == 0 || l.leapt(now, mono) {
+		l.addSettled(now) // for a checkpoint, or an entry server that has yet to follow
 	}
 	if now-l.since > MaxLateness/2 {
 		*l = leads{earlier: l.recent, since: now, rest: max(l.rest, l.earlier.upTo)}
 	}
+	l.offset = now - mono
 }
 
 // ceiling returns a time that covers the versions of the writes which had been stamped by another.
 func (l *leads) ceiling(at stamp.Time) stamp.Time {
 	return max(at, l.rest, min(at+l.recent.by, l.recent.upTo), min(at+l.earlier.by, l.earlier.upTo))
+}
+
+// versionCeiling is that of its leads, unless its clock has just leapt or is behind its peers'.
+func (s *Replica) versionCeiling(at stamp.Time) stamp.Time {
+	if s.leads.leapt(s.env.Now, s.env.Mono) || s.closed > s.env.Present() {
+		return stamp.Never
+	}
+	return s.leads.ceiling(at)
 }

@@ -11,11 +11,11 @@ import (
 
 func TestACeilingCoversEveryEarlierWrite(t *testing.T) {
 	var l leads
-	l.tick(start - stamp.Second)
+	l.tick(start-stamp.Second, start-stamp.Second)
 	l.add(start+200*ms, start)
 	l.add(start+210*ms, start+205*ms)
 	for now := start + 205*ms; now < start+3*MaxLateness; now += 50 * ms {
-		l.tick(now)
+		l.tick(now, now)
 		if got := l.ceiling(start); got < start+200*ms {
 			t.Errorf("after %v, the ceiling leads by %v", (now - start).Duration(), (got - start).Duration())
 		}
@@ -37,6 +37,19 @@ func TestATombstoneOnDiskPassesForNoWriteOfAnotherKey(t *testing.T) {
 	for key, want := range map[string]stamp.Time{"seat": start - ms, "fare": start + 1} {
 		if got, _ := s.highestVersion(keyspace.Hash([]byte(key)), []byte(key), start-ms); got.Time != want {
 			t.Errorf("a write of the %s must beat %d, not %d", key, got.Time, want)
+		}
+	}
+}
+
+func TestAReplicaWhoseClockIsInDoubtGivesNoCeiling(t *testing.T) {
+	for name, change := range map[string]func(*Replica){
+		"has leapt":           func(s *Replica) { s.env.Now += 30 * ms },
+		"is behind its peers": func(s *Replica) { s.closed = s.env.Now + 30*ms },
+	} {
+		s, _ := activeReplica()
+		s.leads.tick(s.env.Now, s.env.Mono)
+		if change(s); s.versionCeiling(start) != stamp.Never {
+			t.Errorf("one that %s gives a ceiling", name)
 		}
 	}
 }
