@@ -10,7 +10,7 @@ Both seeds let writes begin before their past has arrived, as earlier releases d
 
 ## Fix
 
-Such a snapshot waits for the floor, if the write is of the replica's own region and the token does not cover that time. `TestAClaimedTimeHarmsNoFarSnapshot` fails without that, and both seeds pass with it.
+Such a snapshot waits for the floor, if the write is of the replica's own region and the token does not cover that time. `TestAClaimedTimeHarmsNoFarSnapshot` fails without that, and both seeds pass with it. So does 131003170 at 4afd8797.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A sweep of the simulator after the fixes
 
-Ten of 299,660 new schedules of the promised faults failed. None gave a stale value or lost an acknowledged write. All are **open**, and none has a story yet. A seed replays only at its commit.
+Ten of 299,660 new schedules of the promised faults failed. None gave a stale value or lost an acknowledged write. A seed replays only at its commit.
 
 | commit | first seed | flags | schedules |
 | --- | --- | --- | --- |
@@ -8,12 +8,39 @@ Ten of 299,660 new schedules of the promised faults failed. None gave a stale va
 | e35964b4 | 96000000 | `-promised` | 53,622 |
 | 6289d933 | 97000000 | `-promised` | 196,113 |
 
+| failure | seeds | outcome |
+| --- | --- | --- |
+| A value was called secure, though two machines could lose it with their power. | 97139984 | [fixed](settled-while-out-of-office.md) |
+| A change of scope had not ended after 10 s. | 95045894 | [fixed](a-change-of-scope-on-a-full-node.md) |
+| needless `LOST` | 95000600, 95026390 | [fixed](a-claim-in-a-far-snapshot.md) |
+| `STALE` for a message, with no later write | 96023306, 97138599, 97201213 | [fixed](a-redelivery-after-two-fills.md) |
+| needless `STALE` for a bulk fill | 95037089 | [open](needless-stale-for-bulk-fills.md) |
+| a needless miss of a filled row | 96014241 | open; see below |
+| needless `TRYAGAIN` in an outage | 95009395 | [fixed](a-far-write-ahead-of-its-past.md) |
+
+## Sweeps with disasters too
+
+| commit | first seed | flags | schedules | failed |
+| --- | --- | --- | --- | --- |
+| 4afd8797 | 110000000 | | 50,000 | 4 |
+| 33418624 | 115000000 | | 25,000 | 0 |
+| 33418624 | 116000000 | `-scopes` | 8,000 | 0 |
+| 33418624 | 117000000 | `-only disaster` | 15,003 | 2 |
+
+One was a wrong answer, which is [fixed](dependents-that-came-with-a-copy.md). These are **open**, with some from other sweeps:
+
 | failure | seeds | what is known |
 | --- | --- | --- |
-| A value was called secure, though two machines could lose it with their power. | 97139984 | untraced |
-| A change of scope had not ended after 10 s. | 95045894 | untraced |
-| needless `LOST` | 95000600, 95026390 | untraced |
-| `STALE` for a message, with no later write that the oracle knows | 96023306, 97138599, 97201213 | The first is a redelivery that only fills had followed. |
-| needless `STALE` for a bulk fill | 95037089 | An earlier seed of this kind had a TTL that ended after the row was read, which the oracle does not allow for. |
-| a needless miss of a filled row | 96014241 | It seems that another region's expiry of the absent key cancelled the fill. |
-| needless `TRYAGAIN` in an outage | 95009395 | untraced |
+| a needless miss of a filled row | 113600956 at 4afd8797, and 96014241 | With `evict`, an `EXPIRE` of an absent key is logged, since other replicas may have the value. It is the record that an import needs, and so cancels a fill whose miss had not seen it. Telling the two apart would change stored records. `TestAnExpireOfAnAbsentKeyCancelsNoLaterFill` shows it. |
+| `TRYAGAIN` for a token of an unknown history | 110013648 at 4afd8797 | Its session had been in a region that was then retired as gone, and all other nodes restarted. By reading it gets `LOST` once all have spoken, which a second later they had not. It has no story. |
+| a refusal, or replicas that differ, a second after healing | 114058068 at 0e156836; 117049974 and 117109669 at 33418624 | A restored group served, and only later found a write that depends on its lost history. It began again less than a second before the check. The last two agree if the check comes 2 s later. All three let writes begin before their past has arrived, as only earlier releases did. They have no story. |
+
+## The relaxed checks
+
+The sweeps at 33418624 ran without the excuses `backdated`, `passesForPower`, `revivedByRestore` and `refilled`. That failed one more schedule, 117101119, for a replaced value. The first three stand for known issues, and the last for documented behaviour, so they stay.
+
+## Refusals that were never traced
+
+- **After another region's loss of power**, one plain `MGET` was refused. `TestPlainReadsOutlastAnotherRegionsLossOfPower` tells that story, and had no refusal in 60 timings.
+- **While a cluster shrank**, a few calls were. Six runs of `TestGrowAndShrink` at 0e156836 had none, on four cores with 100,000 keys, at 12,000 and 26,000 calls a second. A node does refuse if its map is late by three moves, which `TestANodeWhoseMapIsLateServesWhileItsRegionShrinks` shows as an expected failure. We do not know that this was the cause.
+- **As a compaction ended** among 600 nodes, 9,000 were. That was not tried again, and has no test.
