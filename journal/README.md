@@ -180,7 +180,12 @@ Each entry records one decision, with the problem, the options with their number
 | [a-plain-write-behind-slow-reads](a-plain-write-behind-slow-reads.md) | an abandoned write that lands late, and why no fix is complete | open |
 | [a-plain-write-in-a-short-stall](a-plain-write-in-a-short-stall.md) | dating a write by its arrival | open |
 | [refused-in-a-short-stall](refused-in-a-short-stall.md) | sound writes that were taken for abandoned ones | open |
-| [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | ten failures in about 300,000 schedules | open |
+| [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | what the last sweeps of the simulator found | open |
+| [settled-while-out-of-office](settled-while-out-of-office.md) | a resumed replica showed a write that was not secure | current |
+| [dependents-that-came-with-a-copy](dependents-that-came-with-a-copy.md) | an inquest overlooked the writes of rebuilt nodes | current |
+| [a-redelivery-after-two-fills](a-redelivery-after-two-fills.md) | a needless `STALE` for a message | current |
+| [a-claim-in-a-far-snapshot](a-claim-in-a-far-snapshot.md) | a forged time that reached honest sessions through a scope | current |
+| [needless-stale-for-bulk-fills](needless-stale-for-bulk-fills.md) | two causes, of which one is fixed | open |
 | [gaps-in-the-stall-guard](gaps-in-the-stall-guard.md) | abandoned pipelines that undid a later change | fixed |
 | [dated-by-arrival](dated-by-arrival.md) | a late plain write loses, and is not refused | open: behind reads |
 | [a-bound-taken-for-a-write](a-bound-taken-for-a-write.md) | refusals once tombstones were on disk | fixed |

@@ -79,3 +79,5 @@ It then read others' edits up to 9fd12c12. These had lost something:
 | The rewritten test of expiries of evicted keys lacked the values that were written or retimed meanwhile. | They pass, as `TestAnExpiryOfAnAbsentKeyLeavesWhatChangedMeanwhile`. |
 | Its `PERSIST` now starts from a value with no TTL. | Such an expiry [prolongs no life](an-expiry-of-an-evicted-key.md), and a new case requires that. |
 | Node's proxy that drops a trailer now hides the sender's name, as if in another process. | A proxy in the caller's own process is no longer tested. |
+
+The simulator dated a recovery by when a restored group first served. If that group later finds a dependent write, and the operator accepts the loss, the recovery now counts from then. The old date took a rightful `LOST` for needless (seed 113104189 at 4afd8797).
