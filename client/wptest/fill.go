@@ -38,7 +38,8 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	}
 	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
 	at, value := m.shown(key, seen)
-	if value != nil && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
+	disputed := value != nil && !m.isTrusted(m.writes[at], seen)
+	if value != nil && !disputed && bytes.HasPrefix(value, []byte(option(options, "PREFIX"))) {
 		return resp.V2.AppendNull(resp.AppendBulk(out, value)), nil
 	}
 	// Its row is newer than the absences that have followed that write.
@@ -48,7 +49,27 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 		}
 		at = i
 	}
-	return resp.AppendBulk(resp.V2.AppendNull(out), strconv.Itoa(at)), nil
+	ticket := strconv.Itoa(at)
+	if disputed || slices.Contains(m.revisions(key, seen, m.now), -1) {
+		ticket = "!" + ticket
+	}
+	return resp.AppendBulk(resp.V2.AppendNull(out), ticket), nil
+}
+
+// isTrusted is false for a write with a revision that follows a higher one, or none. A read-through call misses on it.
+func (m *model) isTrusted(w write, seen past) bool {
+	disputes := func(other int64) bool { return other < 0 || other > w.revision }
+	return w.madeAt == 0 || w.revision < 0 || !slices.ContainsFunc(m.revisions(w.key, seen, w.at), disputes)
+}
+
+// revisions returns those of a key's visible writes from the minute before a time, and since.
+func (m *model) revisions(key string, seen past, at time.Duration) (revisions []int64) {
+	for i, w := range m.writes {
+		if w.key == key && (i < m.settled || seen.Bit(i) == 1) && w.at > at-time.Minute {
+			revisions = append(revisions, w.revision)
+		}
+	}
+	return revisions
 }
 
 // placesAfter returns the places of the writes of key that follow one.
@@ -85,7 +106,11 @@ func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) 
 	if lag, dated := map[byte]time.Duration{'@': 0, '~': time.Minute}[ticket[0]]; dated {
 		readAt, _ := strconv.ParseInt(ticket[1:], 10, 64)
 		readAt -= lag.Microseconds()
-		if slices.ContainsFunc(m.writes, func(w write) bool { return w.key == fill.key && w.madeAt >= readAt }) {
+		seen, err := m.pastOf(tokens)
+		if err != nil {
+			return nil, err
+		}
+		if m.changedSince(fill.key, readAt, seen) {
 			return nil, errors.New("STALE the key was written after the row was read")
 		}
 		lost = last >= 0 && m.writes[last].liveAt(m.now) && bytes.HasPrefix(m.writes[last].value, []byte(prefix))
@@ -95,4 +120,14 @@ func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) 
 	}
 	fill.madeAt = 0
 	return m.write(tokens, fill)
+}
+
+// lookBack is a little less than a server looks back from a row's date, so that no change just before Warm counts by chance.
+const lookBack = 240 * time.Millisecond
+
+func (m *model) changedSince(key string, readAt int64, seen past) bool {
+	return slices.ContainsFunc(m.placesAfter(key, -1), func(i int) bool {
+		early := readAt - m.writes[i].madeAt
+		return early <= 0 || (early <= lookBack.Microseconds() && seen.Bit(i) == 0)
+	})
 }

@@ -121,3 +121,47 @@ func TestMissingRowCancelsASlowerLoadAndNoWriteOrLaterLoad(t *testing.T) {
 		want(begin(t), t, cache, key, value)
 	}
 }
+
+func TestThePrimaryIsAskedWhenRevisionsLeaveARowInDoubt(t *testing.T) {
+	cache, ctx := wptest.New(t), begin(t)
+	err := cache.Del(ctx, "long ago")
+	cache.Advance(61 * time.Second)
+	err = errors.Join(err, cache.DelRow(ctx, "overtaken", 2), cache.Del(ctx, "deleted"), cache.Del(ctx, "set late"))
+	for _, key := range []string{"overtaken", "set late", "trusted"} {
+		err = errors.Join(err, cache.SetRow(ctx, key, []byte("set"), time.Hour, 1))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	load := func(_ context.Context, from client.Source) ([]byte, int64, error) {
+		if from == client.Primary {
+			return []byte("new"), 2, nil
+		}
+		return []byte("old"), 1, nil
+	}
+	for key, value := range map[string]string{"overtaken": "new", "deleted": "new", "set late": "new", "trusted": "set", "long ago": "old"} {
+		if got, err := cache.GetOrLoadRow(ctx, key, client.RowOptions{}, load); err != nil || string(got) != value {
+			t.Errorf("%s is %q (%v), want %q", key, got, err, value)
+		}
+		want(ctx, t, cache, key, value)
+	}
+}
+
+func TestNoRowIsWarmedOverADeleteInThePause(t *testing.T) {
+	cache, ctx, other, deleted := wptest.New(t), begin(t), begin(t), make(chan error, 1)
+	rows := func(yield func(client.Row, error) bool) {
+		_ = yield(client.Row{Key: "before", Value: []byte("row")}, nil) && yield(client.Row{Key: "during", Value: []byte("row")}, <-deleted)
+	}
+	errBefore := cache.Del(ctx, "before")
+	called := time.Now()
+	time.AfterFunc(100*time.Millisecond, func() { deleted <- cache.Del(other, "during") })
+	if _, err := cache.Warm(ctx, rows, client.WarmOptions{From: client.Primary}); err != nil || errBefore != nil {
+		t.Fatal(err, errBefore)
+	}
+	if time.Since(called) > 380*time.Millisecond {
+		t.Skip("the machine stalled, so the delete may have come before the call")
+	}
+	cache.Settle()
+	want(ctx, t, cache, "before", "row")
+	want(ctx, t, cache, "during", "")
+}

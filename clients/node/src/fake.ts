@@ -42,6 +42,8 @@ interface Write {
   madeAt: number;
   /** In microseconds, by the clock of messages' stamps. */
   dated: number;
+  /** By the time that `advance` moves. */
+  at: number;
   /** The time and token of the message whose ID it has. */
   message?: string;
   step?: number;
@@ -110,14 +112,16 @@ class Model implements Backend {
       case "WP.ROWS":
       case "WP.MGET": {
         const past = this.#pastOf(args.at(-1));
-        return [this.#tokenOf(past), ...args.slice(0, -1).map((key) => this.#value(this.#newest(String(key), past)))];
+        const places = args.slice(0, -1).map((key) => this.#newest(String(key), past));
+        return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? this.#row(place, past) : this.#value(place)))];
       }
       case "WP.LOAD": {
         const past = this.#pastOf(args[1]);
         const seen = this.#newest(key, past);
-        const value = this.#value(seen);
+        const value = this.#row(seen, past);
+        const needsPrimary = (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
         const hit = value !== null && String(value).startsWith(String(option(args.slice(2), "PREFIX") ?? ""));
-        return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from(this.#ticket(key, seen))];
+        return hit ? [this.#tokenOf(past), value, null] : [this.#tokenOf(past), null, Buffer.from((needsPrimary ? "!" : "") + this.#ticket(key, seen))];
       }
       case "WP.SET":
         return this.#write(args[2], this.#newWrite(key, args[1], args.slice(3)));
@@ -125,14 +129,28 @@ class Model implements Backend {
         return this.#write(args[1], this.#newWrite(key, undefined, args.slice(2)));
       case "WP.ATOMIC":
         return this.#writeAll(args[0], args.slice(1));
-      case "WP.FILL":
-        if (args[4] === "ABSENT") return this.#fillAbsent(key, args[2], Number(String(args[3])));
-        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], String(args[3]), String(option(args.slice(4), "PREFIX") ?? ""));
+      case "WP.FILL": {
+        const ticket = String(args[3]).replace(/^!/, "");
+        if (args[4] === "ABSENT") return this.#fillAbsent(key, args[2], Number(ticket));
+        return this.#fill(this.#newWrite(key, args[1], args.slice(4)), args[2], ticket, String(option(args.slice(4), "PREFIX") ?? ""));
+      }
       case "WP.MERGE":
         return this.#tokenOf(this.#pastOf(args[0]));
       default:
         throw new WaypointError("ERR", `the fake has no ${name}`);
     }
+  }
+
+  /** A read-through call trusts no write with a revision that follows a higher one, or none. */
+  #row(place: number, past: bigint): Buffer | null {
+    const w = this.writes[place];
+    const disputed = w?.madeAt && w.revision >= 0 && this.#revisions(w.key, past, w.at).some((other) => other < 0 || other > w.revision);
+    return disputed ? null : this.#value(place);
+  }
+
+  /** Those of a key's visible writes from the minute before a time, and since. */
+  #revisions(key: string, past: bigint, at: number): bigint[] {
+    return this.writes.filter((w, i) => w.key === key && (i < this.settled || has(past, i)) && w.at > at - STANDBY_LAG_MS).map((w) => w.revision);
   }
 
   #writeAll(token: Argument | undefined, ops: Argument[]): string {
@@ -150,6 +168,7 @@ class Model implements Backend {
       revision: BigInt(String(option(options, "REV") ?? -1)),
       madeAt: this.now,
       dated: nextStamp(),
+      at: this.elapsed,
     };
   }
 
@@ -159,7 +178,9 @@ class Model implements Backend {
     if (fill.revision >= 0 && fill.revision < known) throw new WaypointError("STALE", `load the row again from the primary; known revision ${known}`);
     const dated = /^[@~]/.test(ticket);
     const readAt = Number(ticket.slice(1)) / 1000 - (ticket.startsWith("~") ? STANDBY_LAG_MS : 0);
-    if (dated && earlier.some((w) => w.madeAt >= readAt)) throw new WaypointError("STALE", "the key was written after the row was read");
+    const past = this.#pastOf(token);
+    const isLater = (w: Write, place: number) => w.key === fill.key && w.madeAt >= readAt - (has(past, place) ? 0 : LOOK_BACK_MS);
+    if (dated && this.writes.some(isLater)) throw new WaypointError("STALE", "the key was written after the row was read");
     const last = this.#newest(fill.key, EVERY_WRITE);
     const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
     return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
@@ -223,6 +244,9 @@ const option = (options: Argument[], name: string) => options.find((_, i) => i %
 const has = (past: bigint, place: number) => ((past >> BigInt(place)) & 1n) === 1n;
 
 const EVERY_WRITE = -1n;
+
+/** A little less than a server looks back from a row's date, so that no change just before `warm` counts by chance. */
+const LOOK_BACK_MS = 240;
 
 /** Begins a token in a format that no release will use. The fake's name follows. */
 const FAKE = Buffer.of(0xff, 0, 0, 0);

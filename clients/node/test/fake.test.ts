@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
 import { FakeClient, HEADER, MessageId, middleware, Session } from "../src/index.js";
 import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
@@ -110,4 +111,26 @@ inSession("two fakes keep their pasts apart", async () => {
     await fares.set("seat", "12A");
     assert.equal(await profiles.get("last seen"), null);
   });
+});
+
+inSession("the fake asks the primary when revisions leave a row in doubt", async () => {
+  const cache = new FakeClient();
+  await cache.del("long ago");
+  cache.advance(61_000);
+  await cache.set("overtaken", "new", { revision: 2 });
+  for (const key of ["deleted", "set late"]) await cache.del(key);
+  for (const key of ["overtaken", "set late", "trusted"]) await cache.set(key, "set", { revision: 1 });
+  for (const [key, want] of Object.entries({ overtaken: "new", deleted: "new", "set late": "new", trusted: "set", "long ago": "old" })) {
+    const row = await cache.getOrLoadRow(key, async (from) => (from === "primary" ? { value: "new", revision: 2 } : { value: "old", revision: 1 }));
+    assert.deepEqual([row, await cache.get(key)].map(String), [want, want]);
+  }
+});
+
+inSession("the fake warms no row over a delete from just before the row's date", async () => {
+  const cache = new FakeClient();
+  await cache.del("before");
+  const warming = cache.warm(["before", "during"].map((key) => ({ key, value: "row" })), { ageMs: 0 });
+  await sleep(100);
+  await Promise.all([cache.del("during"), warming]);
+  assert.deepEqual((await cache.mget(["before", "during"])).map(String), ["row", "null"]);
 });

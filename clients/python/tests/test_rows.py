@@ -95,3 +95,18 @@ def test_two_fakes_keep_their_pasts_apart() -> None:
     with Session():
         fares.set("fare", "480")
         assert profiles.get("last seen") is None
+
+
+def test_the_fake_asks_the_primary_when_revisions_leave_a_row_in_doubt(fake: Fake) -> None:
+    cache = fake.client
+    with Session():
+        cache.delete("long ago")
+        fake.advance(61)
+        cache.set("overtaken", "new", revision=2)
+        cache.delete("deleted")
+        cache.delete("set late")
+        for key in ("overtaken", "set late", "trusted"):
+            cache.set(key, "set", revision=1)
+        for key in ("overtaken", "deleted", "set late"):
+            assert cache.get_or_load_row(key, load) == cache.get(key) == b"new"
+        assert [cache.get_or_load_row(key, load) for key in ("trusted", "long ago")] == [b"set", b"old"]

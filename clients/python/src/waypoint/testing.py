@@ -53,6 +53,7 @@ class _Write(NamedTuple):
     revision: int  # -1 for none
     made_at: float  # zero for a fill
     dated: int  # in microseconds, by the clock of messages' stamps; zero for a fill
+    at: float  # by the time that `advance` moves
     message: _Message | None = None
     step: int = 0
     loses_to: int = 0  # the writes that came before a message's, and were made after it
@@ -146,17 +147,22 @@ class _Model:
 
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
-            case ["WP.GET" | "WP.MGET" | "WP.ROWS", *keys, token]:
+            case ["WP.ROWS", *keys, token]:
+                past = self._past(token)
+                return [self._token(past), *(self._row(self._newest(key, past), past) for key in keys)]
+            case ["WP.GET" | "WP.MGET", *keys, token]:
                 return [
                     self._token(self._past(token)),
                     *(self._value(self._newest(key, self._past(token))) for key in keys),
                 ]
             case ["WP.LOAD", key, token, *options]:
-                seen = self._newest(key, self._past(token))
-                cached: Any = self._value(seen)
+                past = self._past(token)
+                seen = self._newest(key, past)
+                cached: Any = self._row(seen, past)
                 if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
-                    return [self._token(self._past(token)), cached, None]
-                return [self._token(self._past(token)), None, self._ticket(key, seen)]
+                    return [self._token(past), cached, None]
+                needs_primary = cached != self._value(seen) or -1 in self._revisions(key, past, self.elapsed)
+                return [self._token(past), None, b"!" * needs_primary + self._ticket(key, seen)]
             case ["WP.SET", key, value, token, *options]:
                 return self._token(self._past(token) | self._store(key, value, options))
             case ["WP.DEL", key, token, *options]:
@@ -167,12 +173,26 @@ class _Model:
                     past |= self._store(key, rest[0] if rest else None, rest[1:])
                 return self._token(past)
             case ["WP.FILL", key, value, token, ticket, *options]:
+                ticket = ticket.removeprefix(b"!") if isinstance(ticket, bytes) else ticket
                 return self._token(self._past(token) | self._fill(key, value, ticket, options))
             case ["WP.MERGE", token]:
                 return self._token(self._past(token))
             case ["MGET", *keys]:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
+
+    def _row(self, place: int, past: int) -> Word | None:
+        """A read-through call trusts no write with a revision that follows a higher one, or none."""
+        if place >= 0 and (write := self.writes[place]).made_at and write.revision >= 0:
+            revisions = self._revisions(write.key, past, write.at)
+            if not all(0 <= revision <= write.revision for revision in revisions):
+                return None
+        return self._value(place)
+
+    def _revisions(self, key: Word, past: int, at: float) -> list[int]:
+        """Those of a key's visible writes from the minute before a time, and since."""
+        visible, since = past | self.settled, at - STANDBY_LAG
+        return [w.revision for i, w in enumerate(self.writes) if w.key == key and visible >> i & 1 and w.at > since]
 
     def _ticket(self, key: Word, seen: int) -> bytes:
         """The write that a miss saw, or the last of the absences that have followed it, which its row is newer than."""
@@ -208,7 +228,7 @@ class _Model:
         """Returns the write's bit."""
         expires = self.elapsed + _option(options, "PX", math.inf) / 1000
         made_at, dated = (0, 0) if fill else (time.time() + self._slept, int(cluster_now() * 1e6))
-        self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at, dated))
+        self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at, dated, self.elapsed))
         return 1 << (len(self.writes) - 1)
 
     def _newest(self, key: Word, past: int) -> int:
