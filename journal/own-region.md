@@ -33,3 +33,7 @@ Now nothing is guessed: until the first server's region is known, only that serv
 - In a cluster of one region, `WP.REGION` gives that region for any address.
 
 Letting two listed servers of one region outvote the first was rejected: `[near, far, far]` would be as wrong as before.
+
+## Open: a first server that was drained
+
+An independent test of the clients, by a model, killed and drained the first listed server in a cluster of two regions. The cluster forgets its address, so no new process has sessions until its list is changed. To the client that looks just like `[near, far]` behind a balancer that is down, where the second server's answer would be stale. A fix needs the cluster to keep the regions of forgotten addresses, or a setting that names the region; neither was built. `test/known/scripts/sessions_after_the_first_server_is_drained.py` shows it.

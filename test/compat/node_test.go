@@ -56,3 +56,21 @@ func TestIORedisUndoesNoLaterWrite(t *testing.T) {
 		})
 	}
 }
+
+// By default, it gives up for good after a timeout.
+func TestNodeRedisWithTheManualsSettingsOutlivesAPause(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{NoRace: true})
+	round := scriptRounds(t, "node", "clients/dist/cut-off.js", "node-redis-alone", cluster.Node("us-east-1").Addr)
+	untilItWorks := func(when string) {
+		for began := time.Now(); !round(); time.Sleep(50 * time.Millisecond) {
+			if time.Since(began) > 40*time.Second {
+				t.Fatalf("it fails %s the pause", when)
+			}
+		}
+	}
+	untilItWorks("before")
+	cluster.Fault("pause us-east-1")
+	time.Sleep(time.Second)
+	cluster.Fault("resume us-east-1")
+	untilItWorks("after")
+}
