@@ -8,7 +8,7 @@
 
 **Fix.** A dated fill of revision 0 also counts as one with no revision. For a minute, its key's loads go to the primary, and a `SetRow` is not trusted. That is done in the server, so it covers every client. Leaving `REV` out would have let such a row pass a known revision, and Go's rows cannot tell 0 from none.
 
-A bulk row of a higher revision still replaces it, but as a disputed value, which read-through calls load again. At first only the very next row could. An independent test of that, by a model, filled revisions 0, 2 and 3, and 2 stayed: `TestTheHighestRevisionIsKeptAfterARowWithNone`.
+A row of the same bulk fill with a higher revision still replaces it, but as a disputed value, which read-through calls load again. At first only the very next row could. An independent test of that, by a model, filled revisions 0, 2 and 3, and 2 stayed: `TestTheHighestRevisionIsKeptAfterARowWithNone`. Letting any bulk row do so showed a plain read a row that may have been older than a load's (seed 111000691 at ebcbac79). So the item's time is rounded to the fill's own steps of 66 ms. One load in 65,536 passes for such a row, and then only the dispute guards it.
 
 **Test.** The story "a warmed row with no revision is followed by no older one".
 
