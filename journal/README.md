@@ -369,6 +369,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-stamp-by-the-slowest-clock](a-stamp-by-the-slowest-clock.md) | messages in a process with two clusters | fixed in part |
 | [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed |
 | [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed |
+| [fakes-staler-than-the-cache](fakes-staler-than-the-cache.md) | old rows that only the fakes gave | fixed in part |
 | [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
 | [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | open |
 | [a-logouts-mark-expired](a-logouts-mark-expired.md) | a Django session that outlived its logout | fixed in part |
