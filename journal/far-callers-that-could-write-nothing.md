@@ -9,19 +9,20 @@
 ## The fix
 
 - A far call is answered only once the held floor covers the time that it gives. If its region falls silent first, it gets `TRYAGAIN`, and the session is as it was. The retry goes to another of the scope's regions. A floor that is over 500 ms behind is not waited for, so this refuses nothing while the region is heard.
-- A read is turned away if its past is just beyond the floor for a region that is unheard, and its session can still go back. It no longer matters whether it has called here before, or whether a scope's other regions are heard.
-- A plain connection whose past has been beyond the floor for a second is closed after its next refusal, once all its commands are answered. A pool then replaces it.
+- A read is turned away if its past is just beyond the floor for a region that is unheard, and its session can still go back. It no longer matters whether a scope's other regions are heard. A session that has called here before is served.
 
 | other option | why not |
 | --- | --- |
 | Take the write, and show it later | It would go with a retirement. A plain read has to show it, and that would empty the scope. |
 | Let the floor go when all of a scope's regions fall silent at once | They may have failed together. If only one comes back, the scope is emptied. |
 | Hold every far answer until the cut covers it | Where no floor is held, a cut strands only a session whose answer outran the stream, as it always did. That would add half a round trip between near regions. |
+| Close a plain connection that can write nothing | Tried and undone: [its client's reads went back](reads-that-went-back-on-a-new-connection.md). |
+| Turn away those that have called here before too | Tried and undone: [sessions that never left lost their reads](far-readers-taken-for-visitors.md). |
 | Hold a visitor's read in the same way | A cut is known after 120 ms, and a read must end within 100. To refuse sooner would refuse visitors of a sound cluster whose way round is longer. |
 
 ## Tests
 
-`internal/lab/sim/stranded_test.go` has the stories, which fail without the fix, and `TestAPlainConnectionThatCanWriteNothingIsClosed` runs on real processes. In the tests that found it, no session was refused a local key any more.
+`internal/lab/sim/stranded_test.go` has the stories, which fail without the fix.
 
 ## Cost
 
@@ -36,8 +37,10 @@ A far write to a region of any scope that has several takes the way round longer
 
 The session's next local write used to pay that wait. In the pipeline, no reply came over 0.25 s after the one before.
 
-A session that left a region in the moment before it died now gets `TRYAGAIN` for reads as well as writes. No format or message changes.
+A session that left a region in the moment before it died now gets `TRYAGAIN` for reads as well as writes, where it has not called before. No format or message changes.
 
 ## What is left
 
-A visitor that reads before the cut is noticed can still write nowhere until it heals: `TestAVisitorThatReadsAsAScopesRegionIsCutOffWritesSomewhere` is expected to fail. While a scope's regions are parted, far calls are answered, and their sessions cannot write afterwards.
+A visitor that reads before the cut is noticed can still write nowhere until it heals: `TestAVisitorThatReadsAsAScopesRegionIsCutOffWritesSomewhere` is expected to fail. So is `TestASessionThatReturnsToAnOutsiderJustAfterACutCanGoBack`, for one that has called here before and reads later.
+
+While a scope's regions are parted, far calls are answered, and their sessions cannot write afterwards. A plain connection gets `TIMEOUT` until it is replaced: `TestAPlainConnectionWritesOnAfterAFarWriteToAPartedScope` is expected to fail.

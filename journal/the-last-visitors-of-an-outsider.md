@@ -14,4 +14,4 @@
 
 **The cost.** Such a visitor that cannot go back gets `TRYAGAIN` for its reads too.
 
-**Since.** One that had called here before went on reading, and could write nowhere. [A later fix](far-callers-that-could-write-nothing.md) turns it away too.
+**What is left.** One that has called here before goes on reading, and can write nowhere until the cut heals. Turning it away too was [tried and undone](far-readers-taken-for-visitors.md).

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Stories of sessions that have a late time of a scope's region as a cut begins.
@@ -72,52 +71,66 @@ func TestAFarWriteToADyingRegionIsMadeAgainInTheScopesOther(t *testing.T) {
 	})
 }
 
-// Each has called in the outsider before, as a booking that comes back has.
 func TestASessionThatLeftAScopesRegionJustBeforeACutCanGoBack(t *testing.T) {
 	for _, cutOff := range []int{0, 2} {
 		t.Run(fmt.Sprint("region ", cutOff), func(t *testing.T) {
 			direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
-				outsider, left := w.regions[0][0], w.regions[2][0]
 				w.scopeBeyondOutsider()
-				before := w.get(outsider, 1, newSession()).session
-				w.runFor(200 * ms)
-				var visitors []session
-				for range 10 {
-					visitors = append(visitors, w.set(left, 0, before))
-					w.runFor(20 * ms)
-				}
-				defer w.isolateRegion(cutOff)()
-				w.runFor(second)
-				w.set(outsider, 2, newSession())
-				w.runFor(100 * ms)
-				for _, s := range visitors {
-					if read := w.get(outsider, 2, s); read.op.Err == nil {
-						w.set(outsider, 3, read.session)
-					} else {
-						w.set(left, 3, s)
-					}
-				}
+				w.leaveBeforeCut(newSession(), cutOff)
 			})
 		})
 	}
 }
 
-// The scope's regions are parted, so the floor will not reach the time that the far write gave.
-func TestAConnectionThatCanWriteNothingIsToldFromOneThatMustWait(t *testing.T) {
+// Each has called in the outsider before, as a booking that comes back has.
+func TestASessionThatReturnsToAnOutsiderJustAfterACutCanGoBack(t *testing.T) {
+	for _, cutOff := range []int{0, 2} {
+		t.Run(fmt.Sprint("region ", cutOff), func(t *testing.T) {
+			expectFailure(t, "a change of region as a cut begins", "refused", Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+				w.scopeBeyondOutsider()
+				w.leaveBeforeCut(w.get(w.regions[0][0], 1, newSession()).session, cutOff)
+			})
+		})
+	}
+}
+
+func (w *world) leaveBeforeCut(before session, cutOff int) {
+	outsider, left := w.regions[0][0], w.regions[2][0]
+	w.runFor(200 * ms)
+	var visitors []session
+	for range 10 {
+		visitors = append(visitors, w.set(left, 0, before))
+		w.runFor(20 * ms)
+	}
+	defer w.isolateRegion(cutOff)()
+	w.runFor(second)
+	w.set(outsider, 2, newSession())
+	w.runFor(100 * ms)
+	for _, s := range visitors {
+		if read := w.get(outsider, 2, s); read.op.Err == nil {
+			w.set(outsider, 3, read.session)
+		} else {
+			w.set(left, 3, s)
+		}
+	}
+}
+
+// The scope's regions are parted, so the far read gives a time just beyond the floor.
+func TestAFarReaderThatIsBeyondTheFloorReadsOnInACut(t *testing.T) {
 	direct(t, Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
 		outsider := w.regions[0][0]
-		w.scopeBeyondOutsider()
+		_, wrote := w.scopeBeyondOutsider()
 		defer w.cutBetween(w.regions[1], w.regions[2])()
 		w.set(w.regions[1][0], 0, newSession())
+		w.set(w.regions[2][0], 0, newSession())
 		w.runFor(second)
-		caller := w.set(outsider, 0, newSession())
-		for _, after := range []stamp.Time{0, second} {
-			w.runFor(after)
-			c := w.ask(w.issue(node.Op{Kind: node.Set, Plain: true}, 2, outsider, caller, nil))
-			if w.expect(node.ErrTryAgain, c); c.op.Stranded() != (after != 0) {
-				w.failf("after %v, it is stranded: %t", after.Duration(), c.op.Stranded())
-			}
-		}
+		far := w.get(outsider, 0, newSession())
+		w.expect(nil, far)
+		defer w.isolateRegion(0)()
+		w.runFor(second)
+		read := w.get(outsider, 2, far.session)
+		w.expect(nil, read)
+		w.shows(read, wrote[2])
 	})
 }
 

@@ -51,8 +51,9 @@ func (n *entry) awaitArrival(op *Op, past *stamp.Vector) (final bool, err error)
 // checkStranding turns away the read of a session that left a region just before that fell silent,
 // with a past beyond the floor. Its shard may have that past, but it would take on a time of this
 // region, and could then write nowhere. One that has a late time already cannot go back in any case.
+// One that has called here before may live here, and have that past from a far call.
 func (n *admission) checkStranding(t *token.Token) error {
-	if n.unheard&t.Visited == 0 {
+	if n.unheard&t.Visited == 0 || t.Visited&(1<<n.home) != 0 {
 		return nil
 	}
 	past, floor := t.Past(), n.env.Floor()
@@ -66,20 +67,6 @@ func (n *admission) checkStranding(t *token.Token) error {
 	}
 	return nil
 }
-
-// strandedAfter is how long a session's past stays beyond the floor, before a cut or an outage is to blame.
-const strandedAfter = stamp.Second
-
-// isStranded reports whether that is so.
-func (n *core) isStranded(t *token.Token) bool {
-	past := t.Past()
-	r, awaits := n.env.Awaits(&past, n.horizon)
-	return awaits && n.env.Now-past[r] > strandedAfter
-}
-
-// Stranded reports whether an Op without a token or an ID was Refused, and its session can
-// write nothing here until a cut or an outage ends.
-func (op *Op) Stranded() bool { return op.stranded }
 
 // isFar reports whether a write's keys are kept in other regions.
 func (n *admission) isFar(op *Op) bool {
