@@ -12,7 +12,9 @@
 
 **A wrong guess:** that every request says which regions its session has called. Only writes did, so a forwarded read still got a miss. An independent test of the fix, by a model, found that. Reads now carry that byte too.
 
-**What stays.** A session that never called an abandoned scope's regions, and only read a write that depended on one of its keys, gets a miss. A retirement begins no era, so its token is the same as that of a session which began afterwards. So does one whose write came within the ceiling's lead of a backup of every disk, if the prefix then gets new groups: that restore leaves no loss on record, and those groups have had no outage. Both have an expected failure.
+**Another:** that every destroyed write leaves a loss on record. A restore of every disk leaves only an outage, as that test showed too. So the table also keeps the times that the old shards refused.
+
+**What stays.** A session that never called an abandoned scope's regions, and only read a write that depended on one of its keys, gets a miss. A retirement begins no era, so its token is the same as that of a session which began afterwards. That has an expected failure. Only the last 16 outages of each region are taken along.
 
 **Tests.** `sim/leftloss_test.go` and, on real processes, `TestALostWriteIsReportedOnceItsScopeIsRemoved`.
 

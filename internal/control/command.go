@@ -10,7 +10,6 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/control/plan"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // Verb says what a Command does. Doing it twice does no more than once.
@@ -60,8 +59,8 @@ type Command struct {
 
 	Scope topology.Scope         `json:"scope,omitzero"`
 	Seen  topology.ScopesVersion `json:"seen,omitzero"`
-	// LostAt is the latest loss of any shard that the prefix leaves.
-	LostAt stamp.Time `json:"lost_at,omitempty"`
+	// Left is what the shards that the prefix leaves have lost.
+	Left topology.LeftLoss `json:"left,omitzero"`
 	// WoundDown says that the other regions have all the writes of the one to retire, since
 	// the closing that ClosedBy names. AbandonScopes lets it be the last of a scope.
 	WoundDown     bool   `json:"wound_down,omitempty"`

@@ -51,7 +51,7 @@ func (t *tenure) stepScopes(all states, next *State, c Command) (err error) {
 	case !table.Changing():
 		return RefusedError("no scope is being changed")
 	case c.Do == DoAdvanceScope && m.Open(table.Change.Regions):
-		table = table.Advance(m, c.LostAt)
+		table = table.Advance(m, c.Left)
 	default:
 		table = table.Withdraw()
 	}

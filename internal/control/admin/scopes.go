@@ -9,7 +9,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/control"
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 func (a *Admin) cluster(ctx context.Context) (*topology.Map, error) {
@@ -111,7 +110,7 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 			}
 			step.Do = control.DoWithdrawScope
 		case table.Change == change:
-			found, region, lostAt, err := a.vacancy(ctx, m)
+			found, region, left, err := a.vacancy(ctx, m)
 			switch {
 			case err != nil || found == replica.Looking || found == replica.Vacated:
 				return false, err
@@ -119,7 +118,7 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 				step.Do = control.DoWithdrawScope
 				refusal = fmt.Errorf("region %s has keys that begin with %q, and keys do not move between regions; nothing was changed. Delete them or let them expire, or use another prefix", region, change.Prefix)
 			default:
-				step.Do, step.LostAt = control.DoAdvanceScope, lostAt
+				step.Do, step.Left = control.DoAdvanceScope, left
 			}
 		}
 		if _, err := a.do(ctx, step); err != nil {
@@ -151,21 +150,21 @@ func (a *Admin) mayWithdraw(ctx context.Context, m *topology.Map) (bool, error) 
 	return true, nil
 }
 
-// vacancy returns what the holders of all replicas have found, in which region, and their
-// latest loss. It says what it is waiting for.
-func (a *Admin) vacancy(ctx context.Context, m *topology.Map) (found replica.Vacancy, in string, lostAt stamp.Time, err error) {
+// vacancy returns what the holders of all replicas have found, in which region, and what they
+// have lost. It says what it is waiting for.
+func (a *Admin) vacancy(ctx context.Context, m *topology.Map) (found replica.Vacancy, in string, left topology.LeftLoss, err error) {
 	why := ""
 	for index := range m.LiveIn(topology.Everywhere) {
 		r, err := a.survey(ctx, m.Regions[index].Name)
 		if err != nil {
-			return 0, "", 0, err
+			return 0, "", left, err
 		}
 		for _, n := range r.Nodes {
 			if own, reason := r.vacancyAt(n, m); own > found {
 				found, in, why = own, r.Name, reason
 			}
 			if report := r.present[n.Name]; report != nil {
-				lostAt = max(lostAt, report.Vitals.Scopes.LostAt)
+				left.Merge(&report.Vitals.Scopes.Left)
 			}
 		}
 	}
@@ -176,7 +175,7 @@ func (a *Admin) vacancy(ctx context.Context, m *topology.Map) (found replica.Vac
 	default:
 		a.say("%q: %s", m.Scopes.Change.Prefix, why)
 	}
-	return found, in, lostAt, nil
+	return found, in, left, nil
 }
 
 func (r region) vacancyAt(n topology.Node, m *topology.Map) (_ replica.Vacancy, reason string) {

@@ -67,7 +67,7 @@ func TestAReaderOfADependentIsToldOfAnAbandonedScopesWrite(t *testing.T) {
 
 // A restore of every disk leaves no loss on record, and the new groups have had no outage.
 func TestAWriteJustAfterABackupIsReportedAfterAChangeOfScope(t *testing.T) {
-	expectFailure(t, "a change of scope after a loss", "gave a miss", Disaster, []int{3, 3}, syncingAlways, func(w *world) {
+	direct(t, Disaster, []int{3, 3}, syncingAlways, func(w *world) {
 		key := w.keys[0].prefix() + "cart"
 		w.runFor(second)
 		backUp(w.machines)

@@ -10,7 +10,6 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
-	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // The node's part in scopes: which shards there are, and which one has a key. The table
@@ -165,8 +164,8 @@ type ScopesStatus struct {
 	Version topology.ScopesVersion `json:"version"`
 	// Vacancy is zero unless a change is under way.
 	Vacancy replica.Vacancy `json:"vacancy,omitempty"`
-	// LostAt is the latest loss of any replica that the prefix leaves.
-	LostAt stamp.Time `json:"lost_at,omitempty"`
+	// Left is what the replicas that the prefix leaves have lost.
+	Left topology.LeftLoss `json:"left,omitzero"`
 	// Live has a bit for each region that Vacancy leaves to speak for its own writes.
 	Live uint8 `json:"live,omitempty"`
 }
@@ -198,7 +197,7 @@ func (n *core) scopesStatus() ScopesStatus {
 			status.Vacancy = max(status.Vacancy, s.Vacancy())
 		}
 		if s.Regions() == table.Regions(table.Change.Prefix) {
-			status.LostAt = max(status.LostAt, s.LostAt())
+			status.Left.Merge(s.LeftLoss())
 		}
 	}
 	return status

@@ -116,10 +116,12 @@ func (s *Replica) namesUnheardTime(cut *stamp.Vector) bool {
 	return false
 }
 
-// tokenTime returns the token's own time for region r, which no floor has raised.
-func tokenTime(req *wire.Request, r stamp.Region) stamp.Time {
+// tokenCut returns the token's own times, which no floor has raised.
+func tokenCut(req *wire.Request) *stamp.Vector {
 	if req.Verb == wire.Snapshot {
-		return req.TokenCut[r]
+		return &req.TokenCut
 	}
-	return req.Cut[r]
+	return &req.Cut
 }
+
+func tokenTime(req *wire.Request, r stamp.Region) stamp.Time { return tokenCut(req)[r] }

@@ -191,9 +191,9 @@ func (m *Map) DescribeChange() string {
 // maxShardsAtOnce is how many shards one call can ask.
 const maxShardsAtOnce = 1 << 15
 
-// Advance takes the next step of the change in the cluster m. LostAt is the latest loss of
-// any shard that the prefix leaves, or zero.
-func (s *Scopes) Advance(m *Map, lostAt stamp.Time) *Scopes {
+// Advance takes the next step of the change in the cluster m. Left is what the shards that
+// the prefix leaves have lost.
+func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 	next, set := s.next(), s.Change.Regions
 	next.Version.Step = (s.Version.Step/stride + 1) * stride
 	if !s.Fenced {
@@ -203,7 +203,7 @@ func (s *Scopes) Advance(m *Map, lostAt stamp.Time) *Scopes {
 		}
 		return next
 	}
-	left := LeftLoss{Prefix: s.Change.Prefix, At: lostAt}
+	left.Prefix = s.Change.Prefix
 	if old := s.Regions(left.Prefix); old != Everywhere && m.Abandoned(old) {
 		left.Gone = old
 	}

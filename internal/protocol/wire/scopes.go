@@ -44,6 +44,9 @@ func (m *Scopes) walk(c *codec) {
 			loss.Prefix, loss.Gone = left.Prefix, left.Regions
 		}
 		c.time(&loss.At)
+		for r := range loss.Outages {
+			c.intervals(&loss.Outages[r])
+		}
 	}
 }
 
