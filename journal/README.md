@@ -416,6 +416,8 @@ Each entry records one decision, with the problem, the options with their number
 | [far-reads-of-a-parted-scope](far-reads-of-a-parted-scope.md) | snapshots that were refused while a scope's regions were parted | fixed |
 | [a-floor-that-spread](a-floor-that-spread.md) | one outsider that stalled a scope's survivor for all | open |
 | [far-callers-that-could-write-nothing](far-callers-that-could-write-nothing.md) | sessions stranded by a cut just after a far call | open |
+| [reads-that-went-back-on-a-new-connection](reads-that-went-back-on-a-new-connection.md) | why a connection that cannot write stays open | fixed |
+| [far-readers-taken-for-visitors](far-readers-taken-for-visitors.md) | reads refused to sessions that never left their region | open |
 | [a-change-of-scope-on-a-full-node](a-change-of-scope-on-a-full-node.md) | a search for keys that never began | fixed |
 | [a-far-write-ahead-of-its-past](a-far-write-ahead-of-its-past.md) | a token that came a quicker way than the stream | fixed |
 | [the-node-that-links-two](the-node-that-links-two.md) | a stop that was not safe | fixed |
