@@ -31,6 +31,9 @@ type writeOrder struct {
 	// arrivedBy is as in a node.Op, and dated says that it is of the input in hand.
 	arrivedBy stamp.Time
 	dated     bool
+	// readAt is when its last read ended, by the same clock. Reading says that one with a token has begun since.
+	readAt  stamp.Time
+	reading bool
 	// beats and line are as in a node.Op.
 	beats stamp.Time
 	line  node.Line
@@ -46,7 +49,7 @@ func (c *plainSession) describeWait(r *request) {
 	}
 	o := &c.order
 	r.Follows, r.Own, r.ArrivedBy = o.earlier, o.own, c.arrivedBy()
-	r.Beats, r.Line = cmp.Or(o.beats, c.session.Now), &o.line
+	r.Beats, r.Line, r.BehindRead = cmp.Or(o.beats, c.session.Now), &o.line, o.readAt > r.ArrivedBy
 	if o.queued > maxStall || o.yielded {
 		r.Queued = stamp.Span(o.queued)
 	}
@@ -72,11 +75,19 @@ func beatenAfter(step []*request) (beats stamp.Time) {
 	return beats
 }
 
+// noteReads is for when all the connection's commands have ended.
+func (c *plainSession) noteReads() {
+	if o := &c.order; o.reading {
+		o.readAt, o.reading = c.host.MonoAgo(0), false
+	}
+}
+
 // noteStep takes one that has ended.
 func (c *plainSession) noteStep(step []*request, took time.Duration) {
 	o, gap := &c.order, &c.arrival.gap
 	from := len(o.own)
 	o.beats = beatenAfter(step)
+	o.reading = o.reading || o.beats == 0
 	for _, r := range step {
 		if r.mayStand() && r.Version().Time != 0 { // an expiry that changed nothing has none
 			at := r.Version().Time

@@ -3,6 +3,8 @@ package faults
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -15,13 +17,26 @@ import (
 
 const shortStall = 45 * time.Millisecond
 
+// awaitStop returns once every thread of a node has stopped.
+func (r *rig) awaitStop(n node) {
+	r.eventually(n.Name+" has stopped", func() bool {
+		time.Sleep(3 * time.Millisecond)
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.PID))
+		r.must(err)
+		return !slices.ContainsFunc(threads, func(path string) bool {
+			stat, err := os.ReadFile(path)
+			return err == nil && !strings.Contains(string(stat), ") T ")
+		})
+	})
+}
+
 // sendInAStall returns the replies to commands that wait in a node for 45 ms. Meanwhile runs after 20.
 func (r *rig) sendInAStall(n node, meanwhile func(), commands ...[]string) (replies []string) {
 	c := r.connect(n)
 	defer c.Close()
 	r.insist(c, []string{"SET", "seat", "12A"})
 	r.must(syscall.Kill(n.PID, syscall.SIGSTOP))
-	time.Sleep(3 * time.Millisecond)
+	r.awaitStop(n)
 	r.must(c.Send(patience, commands...))
 	time.AfterFunc(shortStall, func() { _ = syscall.Kill(n.PID, syscall.SIGCONT) })
 	time.Sleep(20 * time.Millisecond)
@@ -81,10 +96,10 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 		mayBeRefused                bool
 	}{
 		{sent: "SET a 399", later: "SET a 455", question: "GET a", want: "$455"},
-		{sent: "DEL b;DEL a", later: "SET a 455", question: "GET a", want: "$455"},
+		{sent: "DEL b;DEL a", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
 		{sent: "SET b 1;SET a 399;SET b 2", later: "SET a 455", question: "MGET a b", want: "*[$455 $2]"},
 		{sent: "MSET a 399 b 1", later: "SET a 455", question: "MGET a b", want: "*[$455 $1]"},
-		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1"},
+		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1", mayBeRefused: true},
 		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0"},
 		{sent: "SET b 1;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455"},
 		{sent: "GET a;SET a 399", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
@@ -196,4 +211,31 @@ func TestWritesSideBySideKeepTheirOrderBehindAYield(t *testing.T) {
 		}
 		return true
 	})
+}
+
+func TestAWriteInAStallLosesToNothingThatItsConnectionIsShown(t *testing.T) {
+	r := start(t, 1, 3)
+	stalled, other := r.file.Nodes[0], r.connect(r.file.Nodes[1])
+	create := func() { r.say(other, "SET a 455") }
+	r.eventually("late writes are dated", func() bool { return r.sendInAStall(stalled, create, commandsOf("SET a 1")...)[0] == "OK" })
+	for sent, wrong := range map[string][2]string{
+		"KEYS a*;DEL a":        {"GET a", "$455"},
+		"DBSIZE;SET a 1":       {"GET a", "$455"},
+		"WP.GET a new;SET a 1": {"GET a", "$455"},
+		"DEL a":                {"GET a", "$455"},
+		"EXPIRE a 900":         {"TTL a", ":-1"},
+	} {
+		r.eventually(sent+" meets a write from its stall", func() bool {
+			r.say(other, "DEL a")
+			inTime, began := false, r.now()
+			replies := r.sendInAStall(stalled, func() {
+				create()
+				inTime = r.now()-began < shortStall
+			}, commandsOf(sent)...)
+			if inTime && !anyRefused(replies) && r.say(other, wrong[0]) == wrong[1] {
+				t.Errorf("%q was acknowledged, and %s gives %s", sent, wrong[0], wrong[1])
+			}
+			return inTime
+		})
+	}
 }

@@ -32,7 +32,6 @@ func (c *client) retimeAtomically(key int, deadline stamp.Time) {
 			if write.op.Err == nil {
 				w.count("TTLs changed atomically")
 				retiming.Target, retiming.MayDelete = read.got[0], deadline != 0 && deadline <= w.moment().Clock
-				retiming.AckedAt = w.now
 				write.session.past.Retimed.Add(number)
 			}
 			adopt(write)

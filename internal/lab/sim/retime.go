@@ -34,31 +34,17 @@ func (c *client) retime(key int) bool {
 		if late := slices.IndexFunc(w.writes, func(wr *write) bool { return wr.issuedAt > change.start+w.targetWithin(change) }); late >= 0 && change.m.disturbed <= change.start {
 			retiming.Writes = late
 		}
-		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) && !w.gaveWay(change, retiming) {
+		if change.op.Err == nil && change.got[0] != oracle.Miss && (op.Deadline != 0 || change.op.Results[0].Expires != 0) {
 			w.count("TTLs changed")
 			retiming.Target = change.got[0]
 			retiming.MayDelete = op.Deadline != 0 && op.Deadline <= w.moment().Clock
 			change.session.past.Retimed.Add(number)
-		}
-		if change.op.Err == nil {
-			retiming.AckedAt = w.now
 		}
 		adopt(change)
 	}
 	w.send(change, w.between(0, 100))
 	c.unlessAnswered(w.spread(10*ms, 120*ms), c.rest)
 	return true
-}
-
-// gaveWay reports whether an Expire rightly changed nothing, since its key had been written or
-// given another TTL while it waited.
-func (w *world) gaveWay(c *call, own *oracle.Retiming) bool {
-	if c.op.Version().Time != 0 || w.now-c.arrived < 10*ms {
-		return false
-	}
-	return slices.ContainsFunc(w.history.Retimings, func(r *oracle.Retiming) bool {
-		return r != own && r.Key == own.Key && r.Deadline == c.op.Results[0].Expires && (r.AckedAt == 0 || r.AckedAt > c.arrived)
-	}) || w.writes[c.got[0]].ackedAt > c.arrived
 }
 
 func (w *world) writeWait() stamp.Time {

@@ -21,7 +21,7 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 		op node.Op
 		// The other node writes 455 so long into the stall, and 456 so long after it.
 		arrives, other, again stamp.Time
-		// err is for a session that has read since the stall. No other is refused.
+		// A set gets err only if its session has read since the stall.
 		err  error
 		want string
 	}{
@@ -49,8 +49,11 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 					w.runFor(60 * ms)
 					stalled.resume()
 					var want error
+					if hasRead || op.Kind != node.Set {
+						want = c.err
+					}
 					if hasRead {
-						op.Token.Now, want = stalled.present(), c.err
+						op.Token.Now, op.BehindRead = stalled.present(), true
 					}
 					if c.again != 0 {
 						w.after(c.again, func() { write("456") })

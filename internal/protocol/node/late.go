@@ -49,7 +49,10 @@ func (n *entry) waited(op *Op) stamp.Time {
 	return max(n.env.Mono-monoOrigin-op.ArrivedBy, 0)
 }
 
-func (n *entry) late(op *Op) bool { return n.waited(op) > leastPatience }
+// late reports whether a write is to be dated by its arrival. An expiry applies to the value that it finds.
+func (n *entry) late(op *Op) bool {
+	return n.waited(op) > leastPatience && !op.BehindRead && op.Kind != Expire
+}
 
 // arrival returns a time that no stamp of this region had passed when the Op arrived. It is
 // stamp.Never if the clocks are in doubt.
@@ -63,7 +66,12 @@ func (n *entry) ceiling(op *Op) stamp.Time {
 	if !n.late(op) || op.Far || n.arrival(op) > op.request.Arrived+leastPatience {
 		return stamp.Never
 	}
-	return max(op.ceiling, lineOf(op).written)
+	ceiling := max(op.ceiling, lineOf(op).written)
+	counted := func(r Result) bool { return r.Found && r.Version.Time > ceiling }
+	if op.heedsMarks() && (len(op.marks)+len(op.commits) > 0 || slices.ContainsFunc(op.Results, counted)) {
+		return stamp.Never // a delete must beat each value that it counts
+	}
+	return ceiling
 }
 
 // pastOf returns a time that covers the versions in the Op's past.
@@ -72,7 +80,7 @@ func (n *entry) pastOf(op *Op) stamp.Time {
 	if op.heedsMarks() {
 		seen = max(seen, op.now)
 	}
-	if !n.late(op) || op.Kind == Expire || seen > n.env.Present() {
+	if !n.late(op) || seen > n.env.Present() {
 		return seen
 	}
 	return op.Beats // its stamp lifts its readers above the rest
@@ -80,7 +88,7 @@ func (n *entry) pastOf(op *Op) stamp.Time {
 
 // dateOf returns the least time for the version of a write without an ID. A loss would hide an earlier one.
 func (n *entry) dateOf(op *Op) stamp.Time {
-	if !n.late(op) || op.Kind == Expire {
+	if !n.late(op) {
 		return n.env.Now
 	}
 	return min(max(n.arrival(op), lineOf(op).dated, n.env.Era+1), n.env.Now)
@@ -101,18 +109,7 @@ func (n *entry) timeOf(op *Op) stamp.Time {
 func (n *entry) datedByArrival(op *Op) bool {
 	waited := n.waited(op)
 	margin := n.timeOf(op) - (n.env.Now - min(waited, replica.MaxLateness))
-	return n.late(op) && op.Kind != Expire && margin <= max(maxMargin, waited/5)
-}
-
-// expiresTooLate reports whether an Expire has found a value or a TTL that came after it. It
-// then counts as made just before that. One that would have ended the value cannot, for a TTL.
-func (n *entry) expiresTooLate(op *Op) bool {
-	if op.Kind != Expire || op.retiming != nil {
-		return false
-	}
-	found, before := &op.Results[0], max(n.ceiling(op), op.Beats)
-	ended := op.TTL != 0 && op.TTL <= n.waited(op) || op.Deadline != 0 && op.Deadline <= n.env.Now
-	return found.Version.Time > before || found.retimed > before && !ended
+	return n.late(op) && margin <= max(maxMargin, waited/5)
 }
 
 // chooseVersion gives a write without an ID its version, unless it has one.

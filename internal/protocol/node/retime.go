@@ -41,8 +41,6 @@ func (n *entry) readForRetiming(op *Op) {
 func (n *entry) retimeFound(op *Op) {
 	found := &op.Results[0]
 	switch {
-	case n.expiresTooLate(op):
-		n.finishRead(op)
 	case found.retained && op.retiming == nil:
 		n.startWrite(op) // the value may be elsewhere, with its old deadline; see mvcc.Touch
 	case !found.Found, op.retiming == nil && found.Expires == 0 && op.TTL == 0 && op.Deadline == 0:

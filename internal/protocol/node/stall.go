@@ -54,7 +54,7 @@ func (n *entry) mayUndo(op *Op) bool {
 		})
 	}
 	s, arrived := n.stallOf(op)
-	return s != nil && !n.datedByArrival(op) && !n.expiresTooLate(op) && slices.ContainsFunc(op.Results, func(r Result) bool {
+	return s != nil && !n.datedByArrival(op) && slices.ContainsFunc(op.Results, func(r Result) bool {
 		return op.anothersSince(&r, arrived+leastPatience+s.toClock) && r.Version.Time <= s.to+s.toClock
 	})
 }
@@ -78,7 +78,7 @@ func (n *entry) mayUndoRetiming(op *Op) bool {
 		return (len(op.Keys) > 1 || !n.hides(op, op.Results[0].outline)) && op.retimedIn(y.after, stamp.Never)
 	}
 	s, arrived := n.stallOf(op)
-	return s != nil && !n.expiresTooLate(op) && op.retimedIn(arrived+leastPatience+s.toClock, s.to+s.toClock)
+	return s != nil && op.retimedIn(arrived+leastPatience+s.toClock, s.to+s.toClock)
 }
 
 // yielding is what a write keeps from a first round that found one which it may undo.

@@ -15,8 +15,6 @@ type Retiming struct {
 	Writes int
 	// Target is the write that it was acknowledged for, or Miss.
 	Target int
-	// AckedAt is when it was acknowledged, or zero.
-	AckedAt stamp.Time
 	// MayDelete says that the deadline had passed by then, which makes it a delete.
 	MayDelete bool
 	// Follows has the retimings in its session's past.
