@@ -81,3 +81,18 @@ It then read others' edits up to 9fd12c12. These had lost something:
 | Node's proxy that drops a trailer now hides the sender's name, as if in another process. | A proxy in the caller's own process is no longer tested. |
 
 The simulator dated a recovery by when a restored group first served. If that group later finds a dependent write, and the operator accepts the loss, the recovery now counts from then. The old date took a rightful `LOST` for needless (seed 113104189 at 4afd8797).
+Another model replayed that seed, agreed, and had the change limited to restored disks.
+
+## With the dating of late writes
+
+A model that had not written the change found the old tests wrong for it: they required a refusal where a write now rightly [loses](dated-by-arrival.md). Two fault tests now reach the guard behind an `EXPIRE`, and the simulator's story has both kinds of session. Three replacements had lost strictness, and got it back:
+
+| what was weaker | now |
+| --- | --- |
+| The simulator excused an expiry that did nothing. | It does not, since no expiry is dated so. |
+| The fault test that replaced a script tried again after a wrong value. | A wrong value fails it. |
+| The script of a burst of `MSET`s had no successor. | `TestManyConnectionsWriteTheSameKeysInAStall` |
+
+The stories of stalls begin after 4 s in place of 1, since nothing is dated so just after a start.
+
+The tests of a write after a message now connect after the stamp. Another model found them as strict, and that each fails without its fix.
