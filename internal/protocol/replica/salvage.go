@@ -112,6 +112,8 @@ func (s *Replica) lostSince(strays wire.Epochs) (since stamp.Time) {
 	return since
 }
 
+func (s *Replica) owesSalvage() bool { return s.lossy != 0 && s.lostSince(s.allStrays()) != 0 }
+
 // mayBeLost reports whether a record may have been written since then. A fill's
 // version does not tell.
 func mayBeLost(r *mvcc.Record, since stamp.Time) bool {
@@ -131,7 +133,7 @@ func (s *Replica) salvageStep(source, step *wire.State) {
 	if since != 0 && s.phase == wire.Active {
 		// A search fills the logs and so causes copies. If each copy began another
 		// search, two replicas could keep each other at it for ever.
-		if s.lostSince(s.allStrays()) == 0 {
+		if !s.owesSalvage() {
 			s.search = search{inc: s.inc(), scanned: true}
 		}
 		s.commitLost(s.news(step), since)
@@ -196,7 +198,7 @@ func (s *Replica) commitAgain(e *mvcc.Entry) {
 func (s *Replica) salvageMustWait() bool {
 	const clientReserve = firstRate / 2
 	crowded := s.unconfirmedBytes > s.env.Tuning.CopyBytes || s.windowEnd != 0 && s.own().last+clientReserve >= s.windowEnd
-	return crowded && s.phase == wire.Active && s.lostSince(s.allStrays()) != 0
+	return crowded && s.phase == wire.Active && s.owesSalvage()
 }
 
 // tickSalvage takes a step of the search, if one is owed.
@@ -208,6 +210,8 @@ func (s *Replica) tickSalvage() {
 	since := s.lostSince(strays)
 	switch {
 	case since == 0 || s.salvageMustWait():
+	case s.env.crammed() && s.env.Headroom <= 0:
+		// Repeats cannot wait on disk, and do not settle while the cut waits for a copy. So that goes on.
 	case search.inc != s.inc():
 		s.beginSearch()
 	case !search.scanned:
