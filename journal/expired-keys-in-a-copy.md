@@ -49,3 +49,5 @@ A store now remembers how much the last pass had to leave, until its horizon has
 | 400,000 | 2.3 s | 0.5 s |
 
 A step with nothing to do took 6 ms beside 40,000 of them, and 79 ms beside 400,000. At that rate a merge of half a million takes 40 s. One such pass still comes every 250 ms, in one piece.
+
+No expected failure shows the 44 s. They were seen once, with no dump, and the only cause known to fit has been mended.

@@ -13,3 +13,5 @@
 **Test.** `TestOnlyShortLivedKeysCountAsRecentTombstones`.
 
 **Cost.** None but the above.
+
+**Keys that live just over a minute.** `TestLongKeysThatLiveOverAMinuteKeepWithinTheDisk` shows that case as an expected failure: its state would take 5.6 times the memory limit as a checkpoint ends. Counting their tombstones three times, in place of six, was rejected on paper. A cache of such keys would again refuse writes for a minute after they had expired together, now at about a third of its limit.
