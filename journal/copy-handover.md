@@ -27,3 +27,5 @@ The directed schedule passes on 30 timings of 30. Over seeds 1 to 8,000, state c
 ## What it does not do
 
 The link must carry more than is written. A region that was cut off copies for one other region at a time. What a far copy brings stays on the heap until the regional cut has passed it.
+
+**Pacing writers by the copy was tried.** A source held its log to 16 entries past the last step that it had given to another region. In `TestACopyEndsThoughWritesExceedItsLink`, run for a minute, that held 10,000 writes, and the region still did not catch up. Why was not traced. It would also let one copying replica slow all writers, so it was left out.
