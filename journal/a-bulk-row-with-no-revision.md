@@ -10,6 +10,8 @@
 
 A row of the same bulk fill with a higher revision still replaces it, but as a disputed value, which read-through calls load again. At first only the very next row could. An independent test of that, by a model, filled revisions 0, 2 and 3, and 2 stayed: `TestTheHighestRevisionIsKeptAfterARowWithNone`. Letting any bulk row do so showed a plain read a row that may have been older than a load's (seed 111000691 at ebcbac79). So the item's time is rounded to the fill's own steps of 66 ms. One load in 65,536 passes for such a row, and then only the dispute guards it.
 
+A third test found two faults in that. Rounding down put the time before an overlapping fill's window, so it is rounded up: `TestAnOverlappingWarmReplacesNoRowWithoutARevision`. And a key's earlier load kept a fill from knowing its own row.
+
 **Test.** The story "a warmed row with no revision is followed by no older one".
 
 **Cost.** Such a row's history has one more item, of an existing kind.

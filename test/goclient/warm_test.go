@@ -1,6 +1,7 @@
 package goclient
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -41,7 +42,10 @@ func TestAnExpiredRowOutranksItsKeysOthers(t *testing.T) {
 func TestTheHighestRevisionIsKeptAfterARowWithNone(t *testing.T) {
 	cache := devtest.Start(t, devtest.Options{Regions: 1, Nodes: 3, NoRace: true}).Client("us-east-1")
 	ctx := client.WithSession(t.Context(), client.NewSession())
-	_, err := cache.Warm(ctx, func(yield func(client.Row, error) bool) {
+	_, err := cache.GetOrLoad(ctx, "fare", 200*time.Millisecond, func(context.Context) ([]byte, error) { return []byte("loaded"), nil })
+	testutil.NoError(t, err)
+	time.Sleep(3 * time.Second) // it expires, and is freed
+	_, err = cache.Warm(ctx, func(yield func(client.Row, error) bool) {
 		for _, revision := range []byte{0, 2, 3} {
 			row := client.Row{Key: "fare", Value: []byte{revision}, Revision: int64(revision)}
 			if !yield(row, nil) || !yield(client.Row{Key: "fills the page", Value: make([]byte, 1<<20)}, nil) {
@@ -52,5 +56,24 @@ func TestTheHighestRevisionIsKeptAfterARowWithNone(t *testing.T) {
 	testutil.NoError(t, err)
 	if got, _, err := cache.Get(ctx, "fare"); string(got) != "\x03" {
 		t.Errorf("got %v, %v", got, err)
+	}
+}
+
+// The first warm's window opens just before the second's row is cached.
+func TestAnOverlappingWarmReplacesNoRowWithoutARevision(t *testing.T) {
+	cache := devtest.Start(t, devtest.Options{Regions: 1, Nodes: 3, NoRace: true}).Client("us-east-1")
+	ctx := client.WithSession(t.Context(), client.NewSession())
+	warm := func(row client.Row, age time.Duration) {
+		_, err := cache.Warm(ctx, func(yield func(client.Row, error) bool) { yield(row, nil) }, client.WarmOptions{Age: age})
+		testutil.NoError(t, err)
+	}
+	for i := range time.Duration(5) {
+		key, began := i.String(), time.Now()
+		warm(client.Row{Key: key, Value: []byte("455")}, (1+13*i)*time.Millisecond)
+		time.Sleep(300 * time.Millisecond)
+		warm(client.Row{Key: key, Value: []byte("399"), Revision: 5}, time.Since(began)-230*time.Millisecond)
+		if got, _, err := cache.Get(ctx, key); string(got) != "455" {
+			t.Errorf("got %q, %v", got, err)
+		}
 	}
 }
