@@ -225,6 +225,7 @@ Each entry records one decision, with the problem, the options with their number
 | entry | about | state |
 | --- | --- | --- |
 | [revisions-on-disk](revisions-on-disk.md) | a late write that beat an archived revision | fixed |
+| [disputes-after-an-upgrade](disputes-after-an-upgrade.md) | replicas that differ on an old record's dispute | current |
 | [disputes-on-disk](disputes-on-disk.md) | older rows while writes waited on disk | fixed |
 | [rows-with-no-revision](rows-with-no-revision.md) | a late `SetRow` beside calls that give none | fixed |
 | [leading-ids-and-disputes](leading-ids-and-disputes.md) | a write whose ID led, and took a row back | open |
@@ -243,6 +244,7 @@ Each entry records one decision, with the problem, the options with their number
 | [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
 | [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
 | [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | open |
+| [an-export-from-a-stranger](an-export-from-a-stranger.md) | keys missing after an address was reused | fixed |
 | [an-old-export](an-old-export.md) | an import that undid forgotten deletes | open |
 | [an-import-that-met-its-own-rows](an-import-that-met-its-own-rows.md) | a restore of several files that stopped half way | fixed |
 | [an-export-from-behind-a-cut](an-export-from-behind-a-cut.md) | a fresh export with old rows | fixed |
@@ -335,6 +337,9 @@ Each entry records one decision, with the problem, the options with their number
 | [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | open: heavy loss |
 | [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
 | [a-scratch-page-that-cannot-be-read](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |
+| [a-salvage-and-memory](a-salvage-and-memory.md) | five times the limit after a restore | open: about twice |
+| [a-purge-overtook-a-salvage](a-purge-overtook-a-salvage.md) | lost deletes that were never repeated | fixed |
+| [a-small-backlog-on-full-nodes](a-small-backlog-on-full-nodes.md) | logs with no room to borrow | open |
 | [checkpoints-that-were-cut-short](checkpoints-that-were-cut-short.md) | a copy on disk for each crash | open: one replica's size for each |
 | [owner-ids](owner-ids.md) | more stores than an arena could name | fixed |
 | [a-transaction-revived-a-deleted-key](a-transaction-revived-a-deleted-key.md) | a late change of TTL after a purge | fixed |
