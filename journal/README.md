@@ -257,7 +257,7 @@ Each entry records one decision, with the problem, the options with their number
 | [migration-of-one-shard](migration-of-one-shard.md) | a cluster that passed for one server | fixed |
 | [migration-by-the-wrong-clock](migration-by-the-wrong-clock.md) | TTLs by the importer's clock | fixed |
 | [rows-that-are-not-utf-8](rows-that-are-not-utf-8.md) | text that `fill` changed | fixed |
-| [rows-read-before-the-pause](rows-read-before-the-pause.md) | warming rows that were already in hand | fixed |
+| [rows-read-before-the-pause](rows-read-before-the-pause.md) | warming rows that were already in hand | fixed in part |
 | [a-bulk-row-with-no-revision](a-bulk-row-with-no-revision.md) | an older row after a warmed or imported one | fixed |
 
 ## Bugs in clients and middleware
