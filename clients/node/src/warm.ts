@@ -99,12 +99,12 @@ export class Warmer {
   }
 
   /**
-   * The time of the session's latest version, which this client's clock may be short of. A fast clock's version counts
-   * only up to a server's present. With no answer, more rows are skipped.
+   * The time of the session's latest version, which this client's clock may be short of. It is zero if that is a fast
+   * clock's, and so ahead of a server's too. With no answer, more rows are skipped.
    */
   async #endOfPast(): Promise<number> {
     const latest = latestIn(this.target.token) / 1000;
-    return latest > this.target.region.now ? Math.min(latest, await this.target.region.run("TIME", []).then(timeIn, () => 0)) : latest;
+    return latest > this.target.region.now && latest > (await this.target.region.run("TIME", []).then(timeIn, () => 0)) ? 0 : latest;
   }
 
   async #commands(batch: Iterable<Row>): Promise<Argument[][]> {

@@ -1,4 +1,4 @@
-"""A warm of age zero undoes a delete just after its call, if its token has met a fast clock and its node stalls.
+"""A warm of age zero undoes a delete just after its call, if its node stalls for longer than its token leads.
 
 CONTROL=1 leaves the stall out.
 """
@@ -29,7 +29,7 @@ with wp.dev(1) as cluster:
     cache, other = waypoint.Client(cluster.addrs()[:1]), wp.Conn(cluster.addrs()[1])
     keys, pid = [f"fare:{n}" for n in range(6)], cluster.node["us-east-1"]["pid"]
     for key in keys:
-        write(other, "WP.SET", "config", key, lead=100_000)
+        write(other, "WP.SET", "config", key, lead=25_000)
         with waypoint.Session():
             end = time.monotonic() + 1
             while cache.get("config") != key.encode() and time.monotonic() < end:

@@ -94,13 +94,14 @@ class Warmer:
     async def _end_of_past(self) -> float:
         """The time of the session's latest version, which this client's clock may be short of.
 
-        A fast clock's version counts only up to a server's present. With no answer, more rows are skipped.
+        It is zero if that is a fast clock's, and so ahead of a server's too. With no answer, more rows are skipped.
         """
         latest = latest_in(self._start) / 1e6
         if latest <= await self._backend.now():
             return latest
         with suppress(WaypointError):
-            return min(latest, time_in(await self._backend.run(["TIME"])))
+            if latest <= time_in(await self._backend.run(["TIME"])):
+                return latest
         return 0
 
     def _fill(self, key: bytes, value: bytes, token: str) -> list[Word]:
