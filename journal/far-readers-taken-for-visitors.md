@@ -12,9 +12,9 @@
 
 | other option | why not |
 | --- | --- |
-| Hold a far answer for every region's time in it, not just the answering one's | An answer is not held while a scope's regions are parted, so those readers would still lose their reads. And a healthy region's answers would be withdrawn when another fell silent. |
+| Hold a far answer for every region's time in it, not just the answering one's | Not tried. An answer is not held while a scope's regions are parted, so those readers would still lose their reads. And a healthy region's answers would be withdrawn when another fell silent. |
 | Mark no visit for a far call | Replicas use that mark to tell whose writes a loss may have taken. |
 
 **The cost.** A visitor that returns just after a cut began, and reads, can again write nowhere until it heals. `TestASessionThatReturnsToAnOutsiderJustAfterACutCanGoBack` is expected to fail. No format changes.
 
-**What is left.** A far answer waits only for the time of the region that gave it. A session that is shown another region's newest write just before a cut reads on, but cannot write until it heals.
+**What is left.** A far answer waits only for the time of the region that gave it. A session that is shown another region's newest write just before a cut reads on, but cannot write until it heals. `test/known/scripts/far_read_just_before_a_cut.py` shows it.
