@@ -15,7 +15,7 @@ The same test found that Granian reads a WSGI header as soon as the application 
 
 ## What is left
 
-A Unix socket cannot be reset. So a copy of it is kept open, and the caller fails at its own timeout. Those whose callers have gone are closed when the next is kept, and so is the oldest of 256, whose body then looks whole. A body with a `Content-Length` is plainly short, so its socket is closed at once; an independent test, by a model, found its caller kept waiting too.
+A Unix socket cannot be reset. So a copy of it is kept open, and the caller fails at its own timeout. Those whose callers have gone are closed when the next is kept, and so is the oldest of 256, whose body then looks whole.
 
 Other servers do not show their sockets. Refusing the late read there would cut the body short, and that would look whole too, which is worse than an old token. Holding the whole body would hang an endless stream. So a proxy must speak HTTP/1.1 to such a server. Daphne and Granian's ASGI never end a response whose application has raised, so the caller fails only at its own timeout.
 

@@ -174,7 +174,7 @@ def test_stream_over_http_1_0_is_reset_once_its_session_has_moved(server: str, f
             got = b""
             while part := connection.recv(4096):
                 got += part
-                if family == "unix" and path == "/later":
+                if family == "unix" and path.startswith("/later"):
                     connection.settimeout(1)
             return got
 
@@ -187,8 +187,9 @@ def test_stream_over_http_1_0_is_reset_once_its_session_has_moved(server: str, f
                 assert get("/new").endswith(b"begun")
                 with pytest.raises(ConnectionResetError if family == "tcp" else TimeoutError):
                     get("/later")
-                if family == "unix":  # a body that falls short of its length keeps nobody waiting
-                    assert get("/later?9").endswith(b"begun")
+                if family == "unix":  # middleware further out, such as gzip, may have dropped the length
+                    with pytest.raises(TimeoutError):
+                        get("/later?9000000")  # too long to be held whole
                 assert get("/new").endswith(b"begun")
             finally:
                 process.terminate()

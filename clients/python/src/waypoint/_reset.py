@@ -1,7 +1,7 @@
 """Resets a connection whose closing would end a body as if that were whole, as in HTTP/1.0 and under uWSGI.
 
 Neither WSGI nor ASGI has a way, so this knows the servers that show their sockets. Only TCP can be reset, so a Unix
-socket is kept open until its caller gives up, unless the body has a length, by which the caller can tell.
+socket is kept open until its caller gives up.
 """
 
 import asyncio
@@ -21,19 +21,19 @@ _MAX_KEPT = 256  # a quarter of a process's usual limit of files
 _kept: deque[socket.socket] = deque()
 
 
-def reset_wsgi(environ: Mapping[str, Any], has_length: bool) -> None:
+def reset_wsgi(environ: Mapping[str, Any]) -> None:
     connection = environ.get("gunicorn.socket") or environ.get("werkzeug.socket")
     if "uwsgi.version" in environ:
-        _reset(sys.modules["uwsgi"].connection_fd(), has_length)
+        _reset(sys.modules["uwsgi"].connection_fd())
     elif connection and environ.get("SERVER_PROTOCOL") == "HTTP/1.0":
-        _reset(connection.fileno(), has_length)
+        _reset(connection.fileno())
 
 
-def reset_asgi(scope: Mapping[str, Any], *channels: object, has_length: bool) -> None:
+def reset_asgi(scope: Mapping[str, Any], *channels: object) -> None:
     transport = _transport_of(scope, channels) if scope.get("http_version") == "1.0" else None
     if transport and (connection := transport.get_extra_info("socket")):
         with suppress(OSError), socket.socket(fileno=os.dup(connection.fileno())) as own:  # the caller may have left
-            _deny_an_end(own, has_length)
+            _deny_an_end(own)
         transport.abort()
 
 
@@ -78,14 +78,10 @@ def _request_in(frame: FrameType) -> Iterator[tuple[object, Mapping[str, Any]]]:
         yield owner, scope
 
 
-def _deny_an_end(connection: socket.socket, has_length: bool) -> None:
+def _deny_an_end(connection: socket.socket) -> None:
     if connection.family in (socket.AF_INET, socket.AF_INET6):
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    elif not has_length:
-        _keep_open(connection)
-
-
-def _keep_open(connection: socket.socket) -> None:
+        return
     with suppress(IndexError):  # another thread has the rest
         for _ in range(len(_kept)):
             earlier = _kept.popleft()
@@ -102,8 +98,8 @@ def _has_hung_up(connection: socket.socket) -> bool:
     return bool(poll.poll(0))
 
 
-def _reset(fd: int, has_length: bool) -> None:
+def _reset(fd: int) -> None:
     """The server would shut the socket down before it closed it. So it is left an unconnected one in its place."""
     with suppress(OSError), socket.socket(fileno=os.dup(fd)) as connection, socket.socket() as unconnected:
-        _deny_an_end(connection, has_length)
+        _deny_an_end(connection)
         os.dup2(unconnected.fileno(), fd, inheritable=False)

@@ -136,7 +136,7 @@ class _Response:
         try:
             self._exchange.check_end()
         except WaypointError:
-            reset_asgi(self._scope, self._receive, self._send, has_length=self._bytes_left < math.inf)
+            reset_asgi(self._scope, self._receive, self._send)
             if self._inside_starlette:
                 # An HTTP middleware further out ends the body when we raise, unless its last message was of this kind.
                 with suppress(Exception):  # the server refuses it

@@ -86,13 +86,13 @@ class _Response:
                     held.append(chunk)
         except Exception as error:
             if self._released and isinstance(error, WaypointError) and error.code == "LATEWRITE":
-                reset_wsgi(self._environ, has_length=self._bytes_left < math.inf)
+                reset_wsgi(self._environ)
             yield from self.fail(error)
         if self._released and self._bytes_left > 0:
             try:
                 self._exchange.check_end()
             except WaypointError:
-                reset_wsgi(self._environ, has_length=self._bytes_left < math.inf)
+                reset_wsgi(self._environ)
                 raise
         self._release()
         if any(held):
