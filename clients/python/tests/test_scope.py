@@ -132,3 +132,41 @@ def test_a_session_that_is_entered_again_stays_current() -> None:
         with session:
             pass
         assert Session.current() is session
+
+
+@pytest.mark.parametrize("spans_a_yield", [False, True])
+def test_generators_inner_with_leaves_a_later_caller_its_session(spans_a_yield: bool) -> None:
+    def steps() -> Iterator[bool]:
+        with Session() as own:
+            for _ in range(3):
+                with own.fork() as fork:
+                    if spans_a_yield:
+                        yield Session.current() is fork
+                yield Session.current() is own
+
+    generator = steps()
+    for _ in range(3 if spans_a_yield else 2):
+        with Session() as caller:
+            assert next(generator) and Session.current() is caller
+    assert all(generator)
+    assert _scope.current() is None
+
+
+def test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers(fake: Fake) -> None:
+    async def steps() -> AsyncIterator[object]:
+        with Session() as own:
+            yield None
+            with own.fork():
+                pass
+            fake.client.set("own", "1")
+            yield await asyncio.to_thread(lambda: [fake.client.get(key) for key in ("own", "callers")])
+
+    async def pull() -> list[object]:
+        generator = steps()
+        with Session():
+            await anext(generator)
+        with Session():
+            fake.client.set("callers", "2")
+            return [step async for step in generator]
+
+    assert asyncio.run(pull()) == [[b"1", b"2"]]

@@ -39,6 +39,8 @@ class _Scope:
     """The session of the tasks that inherit a generator's scope."""
     guard: object = None
     """Has it left at the end of its `with` statement, if nothing else does."""
+    original: "_Scope | None" = None
+    """The generator's scope that this one stands for, on a later caller's stack."""
 
 
 _top: ContextVar[_Scope | None] = ContextVar("waypoint.session", default=None)
@@ -61,8 +63,17 @@ def _inherited(scope: _Scope) -> "Session | None":
 
 def prepare(session: "Session | None") -> _Scope:
     """None hides the session that was current."""
-    generator = _entering_generator()
-    return _Scope(session, _innermost(), generator, _running_generators_scope(), _runner() if generator else 0)
+    generator, outer, running = _entering_generator(), _innermost(), _running_generators_scope()
+    if running and outer is running and (caller := _callers(_top.get())) is not _callers(running):
+        # The generator began on another stack, which must not take the place of its present caller's.
+        outer = _Scope(running.session, caller, running.generator, running.within, _runner(), original=running)
+    return _Scope(session, outer, generator, running, _runner() if generator else 0)
+
+
+def _callers(top: _Scope | None) -> _Scope | None:
+    """The first scope that is not of a generator in this task or thread."""
+    runner = _runner()
+    return next((scope for scope in _outwards(top) if scope.runner != runner), None)
 
 
 def enter(scope: _Scope) -> None:
@@ -87,6 +98,7 @@ def leave(scope: _Scope | None) -> None:
             scopes.remove(scope)
         if not scopes:
             _in_generators.pop(scope.generator, None)
+        leave(next((other for other in _outwards(_top.get()) if other.original is scope), None))
     if scope.generator is None or _top.get() is scope:
         _top.set(scope.outer)
     else:

@@ -1,0 +1,13 @@
+# A generator took its caller's session
+
+**Found by** an independent test of the clients, by a model.
+
+**How it showed.** A Python generator had one `with session:` inside another, and was resumed in another session than the one that started it. Its caller was then in the generator's session, and missed its own write, 10 times of 10.
+
+**Cause.** The inner scope was put on [the generator's](sessions-in-generators.md), whose stack is from when the generator began. That stack took the place of the present caller's.
+
+**Fix.** If the caller has changed, the inner scope goes on a copy of the generator's, on the present stack. The copy ends with its original. Without it, a task that the generator starts next would lose the generator's session. Of 8,000 random programs, 1,861 lost a session before, and none does now, on Python 3.12 and 3.14.
+
+**Tests.** `test_generators_inner_with_leaves_a_later_caller_its_session`, and the one after it.
+
+**Cost.** A `with` inside a generator's walks the two stacks.
