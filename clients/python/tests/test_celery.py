@@ -139,3 +139,14 @@ def test_each_message_has_a_stamp_of_its_own() -> None:
         given = waypoint.message_headers()
         seen = outcome(stamps.delay([])) + outcome(stamps.apply_async([[]], headers=dict(given)))
     assert len(set(seen)) == 4 and seen[2] == given["waypoint-message"]
+
+
+@pytest.mark.parametrize("in_chain", [False, True])
+def test_error_handler_that_is_linked_to_a_chords_branches_has_no_session(
+    in_chain: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(app.conf, "task_allow_error_cb_on_chord_header", True)
+    failing = decline.si() | read.si("linked") if in_chain else decline.si()
+    with Session():
+        chord([write.si("linked"), failing], read.si("linked")).on_error(undo.s(key="linked")).delay()
+    assert [seen_by_handlers.get(timeout=60) for _ in range(2)] == ["NOSESSION"] * 2

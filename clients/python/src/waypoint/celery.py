@@ -6,6 +6,7 @@ lacks the others' writes.
 """
 
 import functools
+from collections.abc import Callable
 from typing import Any
 
 from celery import current_task, signals
@@ -27,8 +28,24 @@ def install() -> None:
 @functools.cache
 def _hide_session_from_chord_errors() -> None:
     """Celery calls a chord's error handlers inside the task that finds it failed, and no signal tells of that."""
-    handle = Backend.chord_error_from_stack
+    Backend.chord_error_from_stack = _with_no_session(Backend.chord_error_from_stack)
+    call = Backend._call_task_errbacks
 
+    @functools.wraps(call)
+    def call_handlers(backend: Any, request: Any, *args: Any, **kwargs: Any) -> Any:
+        # This setting links the chord's handlers to each branch, where nothing tells them from the branch's own.
+        linked = backend.app.conf.get("task_allow_error_cb_on_chord_header") and _is_in_a_branch(request)
+        return (_with_no_session(call) if linked else call)(backend, request, *args, **kwargs)
+
+    Backend._call_task_errbacks = call_handlers
+
+
+def _is_in_a_branch(request: Any) -> bool:
+    later = getattr(request, "chain", None) or ()
+    return bool(getattr(request, "chord", None)) or any(step.get("options", {}).get("chord") for step in later)
+
+
+def _with_no_session(handle: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(handle)
     def without_session(*args: Any, **kwargs: Any) -> Any:
         scope = _scope.prepare(None)
@@ -38,7 +55,7 @@ def _hide_session_from_chord_errors() -> None:
         finally:
             _scope.leave(scope)
 
-    Backend.chord_error_from_stack = without_session
+    return without_session
 
 
 def _inject(headers: dict[str, Any], **_: Any) -> None:
