@@ -30,9 +30,15 @@ type roomless interface {
 }
 
 func asRoomless(message any) (roomless, bool) {
-	_, current := message.(proto.Message)
 	reply, ok := message.(roomless)
-	return reply, ok && !current && unknownFieldsOf(message) == nil
+	return reply, ok && lacksRoom(message)
+}
+
+// lacksRoom asks for no Marshal, which a message that is only received may lack.
+func lacksRoom(message any) bool {
+	_, current := message.(proto.Message)
+	_, first := message.(protoadapt.MessageV1)
+	return first && !current && unknownFieldsOf(message) == nil
 }
 
 // encodedWithToken returns what to send in a reply's place. It returns nil if an interceptor
@@ -189,7 +195,7 @@ func (c takingCodec) Name() string { return c.name }
 
 func (c takingCodec) Unmarshal(fields []byte, message any) error {
 	c.taker.awaited.Store(false)
-	if _, ok := asRoomless(message); ok {
+	if lacksRoom(message) {
 		others, err := c.taker.take(fields)
 		if err != nil {
 			return err
@@ -209,7 +215,7 @@ func (c takingCodecV2) Name() string { return c.name }
 
 func (c takingCodecV2) Unmarshal(fields mem.BufferSlice, message any) error {
 	c.taker.awaited.Store(false)
-	if _, ok := asRoomless(message); ok {
+	if lacksRoom(message) {
 		others, err := c.taker.take(fields.Materialize())
 		if err != nil {
 			return err

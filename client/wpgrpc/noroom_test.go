@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -145,4 +146,35 @@ func TestAReplyIsRefusedIfALaterInterceptorsCodecWouldDropItsToken(t *testing.T)
 			t.Errorf("got %v, want %v", err, want)
 		}
 	}
+}
+
+// sink only receives, and so has no Marshal.
+type sink struct{ bytes string }
+
+func (m *sink) Reset()         { *m = sink{} }
+func (m *sink) String() string { return m.bytes }
+func (*sink) ProtoMessage()    {}
+
+func (m *sink) Unmarshal(bytes []byte) error { return (*verbatim)(m).Unmarshal(bytes) }
+
+func TestAReplyThatCannotMarshalItselfHasItsTokenTaken(t *testing.T) {
+	ctx, sent := sessiontest.Begin(t), &faster{"480"}
+	stream := watchReplies(ctx, t, func(int) any { return sent }, grpc.EmptyServerOption{}, grpc.EmptyDialOption{})
+	var got sink
+	if err := stream.RecvMsg(&got); err != nil || got.bytes != string(testutil.Must(sent.Marshal())) {
+		t.Errorf("got %q, %v", got.bytes, err)
+	}
+	sessiontest.Want(ctx, t, 0, 1)
+}
+
+// This shows a bug that is still open.
+func TestRepliesCarryTheTokenThroughAProtobufCodecOfAnotherName(t *testing.T) {
+	codec, reply := encoding.GetCodecV2("proto"), func(int) any { return wrapperspb.String("480") }
+	stream := watchReplies(sessiontest.Begin(t), t, reply, grpc.ForceServerCodecV2(codec), grpc.EmptyDialOption{},
+		grpc.ForceCodecV2(codec), grpc.CallContentSubtype("vtproto"))
+	err := stream.RecvMsg(new(wrapperspb.StringValue))
+	if status.Code(err) == codes.FailedPrecondition {
+		t.Skip("expected to fail: no reply can bring a token")
+	}
+	t.Errorf("got %v; if this passes now, make it an ordinary test", err)
 }
