@@ -13,3 +13,5 @@
 **Cost.** Such a response waits for the store, and is chunked unless it has a `Content-Length`.
 
 **Afterwards.** `writableEnded` stayed false during that wait. In an independent test of this fix, by a model, a last handler that went by it sent a second answer, whose length hung the caller. It is now true: "A response whose end waits for a logout says that it has ended".
+
+**Open.** A further such test hung the caller with a guard on the deprecated `finished`. Node.js's own `write` and `end` go by that field, so it is left alone. That case of the test is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** A new session's stream that takes no trailer, and gets news from another request's worker, is broken off, as those of other sessions were.
 
 **Afterwards.** In an independent test of this fix, by a model, a request from another cluster's caller ended ten streams, and all their sessions got `BADTOKEN`. A session that this process never used can hold nothing of theirs, so its token is left out: "A stream that another request ends takes ...". One that it has used still goes along, as in a header, since a job from a queue looks the same.
+
+**Open.** So another cluster's request that uses the cache, and then ends a stream, still gets that stream's caller `BADTOKEN`. "A stream takes no token from another cluster's request ..." is expected to fail.

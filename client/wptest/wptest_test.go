@@ -165,3 +165,38 @@ func TestNoRowIsWarmedOverADeleteInThePause(t *testing.T) {
 	want(ctx, t, cache, "before", "row")
 	want(ctx, t, cache, "during", "")
 }
+
+// wantOnceFixed is for a bug that is still open.
+func wantOnceFixed(t *testing.T, got []byte, err error, value string) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if string(got) != value {
+		t.Skipf("expected to fail: got %q, want %q", got, value)
+	}
+}
+
+func TestASetThatRacesAFillIsDisputed(t *testing.T) {
+	cache, ctx := wptest.New(t), begin(t)
+	race := sync.OnceFunc(func() { set(begin(t), t, cache, "fare", "old") })
+	load := func(context.Context, client.Source) ([]byte, int64, error) {
+		race()
+		return []byte("new"), 2, nil
+	}
+	_, errFirst := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{}, load)
+	cache.Settle()
+	got, err := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{}, load)
+	wantOnceFixed(t, got, errors.Join(errFirst, err), "new")
+}
+
+func TestNoRowIsWarmedOverItsOwnSessionsDeleteInThePause(t *testing.T) {
+	cache, ctx, deleted := wptest.New(t), begin(t), make(chan error, 1)
+	rows := func(yield func(client.Row, error) bool) {
+		yield(client.Row{Key: "fare", Value: []byte("row")}, <-deleted)
+	}
+	time.AfterFunc(100*time.Millisecond, func() { deleted <- cache.Del(ctx, "fare") })
+	_, errWarm := cache.Warm(ctx, rows, client.WarmOptions{From: client.Primary})
+	got, _, err := cache.Get(ctx, "fare")
+	wantOnceFixed(t, got, errors.Join(errWarm, err), "")
+}

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FakeClient, HEADER, MessageId, middleware, Session } from "../src/index.js";
 import { rowStory } from "./rows.js";
@@ -134,3 +135,9 @@ inSession("the fake warms no row over a delete from just before the row's date",
   await Promise.all([cache.del("during"), warming]);
   assert.deepEqual((await cache.mget(["before", "during"])).map(String), ["row", "null"]);
 });
+
+test("the fake disputes a set that races a fill", { todo: "it keeps no fill that lost" }, () => new Session().run(async () => {
+  const cache = new FakeClient();
+  await cache.getOrLoad("fare", () => cache.set("fare", "old").then(() => "new"));
+  assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
+}));

@@ -648,17 +648,20 @@ for (const [when, [want, answer]] of Object.entries(hasty)) {
   }
 }
 
-test("a response whose end waits for a logout says that it has ended", async (t) => {
-  const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
-  const ended: boolean[] = [];
-  const url = await serve(t, (request, response) =>
-    layer(request, response, () => login(request, response, () => {
-      Reflect.get(request, "session").destroy();
-      ended.push(response.writableEnded, response.end("bye").writableEnded);
-    })),
-  );
-  assert.deepEqual([await (await fetch(url)).text(), ended], ["bye", [false, true]]);
-});
+for (const flag of ["writableEnded", "finished"] as const) {
+  const todo = flag === "finished" && "Node.js itself goes by that";
+  test(`a response whose end waits for a logout says that it has ended, in ${flag}`, { todo }, async (t) => {
+    const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
+    const ended: boolean[] = [];
+    const url = await serve(t, (request, response) =>
+      layer(request, response, () => login(request, response, () => {
+        Reflect.get(request, "session").destroy();
+        ended.push(response[flag], response.end("bye")[flag]);
+      })),
+    );
+    assert.deepEqual([await (await fetch(url)).text(), ended], ["bye", [false, true]]);
+  });
+}
 
 for (const [writes, want] of [[false, ""], [true, "other w1"]] as const) {
   inSession(`a stream that another request ends takes ${writes ? "its past, if it has used the cache" : "nothing from its unused session"}`, async (t) => {
@@ -674,6 +677,19 @@ for (const [writes, want] of [[false, ""], [true, "other w1"]] as const) {
     assert.deepEqual([await reply.text(), seen()], ["ok", want]);
   });
 }
+
+test("a stream takes no token from another cluster's request that used the cache and ends it", { todo: "it looks like a job from a queue" }, (t) => new Session().run(async () => {
+  let stream: ServerResponse;
+  const url = await serve(t, carry(async (request, response) => {
+    if (request.url === "/stream") return (stream = response).write("o");
+    await write("its own");
+    stream.end("k");
+    return response.end();
+  }));
+  const reply = await call(`${url}/stream`);
+  await Session.import(tokenOf("foreign")).run(() => call(url));
+  assert.deepEqual([await reply.text(), seen()], ["ok", ""]);
+}));
 
 type Done = () => void;
 type Stream = ServerResponse & { flush: Done };
