@@ -333,7 +333,9 @@ Each entry records one decision, with the problem, the options with their number
 | [one-connection-shut-the-gate](one-connection-shut-the-gate.md) | one backlog that passed for overload | fixed |
 | [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
 | [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
-| [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | open: values written and evicted in a cut |
+| [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | fixed |
+| [expiries-that-evictions-hid](expiries-that-evictions-hid.md) | in a cut, across a pause, and after a copy | open: once nothing evicts |
+| [a-late-copy-of-a-fill](a-late-copy-of-a-fill.md) | a resend that undid a change of TTL | fixed |
 | [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | open: heavy loss |
 | [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
 | [a-scratch-page-that-cannot-be-read](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |

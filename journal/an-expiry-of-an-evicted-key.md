@@ -31,4 +31,4 @@ The second finder's script then had 50 sliding keys absent early, which we did n
 
 ## Cost, and what is left
 
-With `evict`, an expiry of a key that has no record is a write, and leaves one for a minute. Touches are a few bytes longer; none has been released. Other replicas learn the deadline only when the touch settles, so a very short one ends late there. A value still escapes if it was written since its replica last heard from every region, as in a cut: `TestAnExpiryReachesAValueThatWasEvictedInACut`, which is expected to fail. If one touch shortens a life and another restores it, a replica that is paused or replays its journal across the first deadline still frees the value. It then has a miss, as both expiries were told: `TestASecondExpiryOfAnEvictedValueMayComeLate`. To mend that, every holder would have to log the value again, and so send it back to the replicas that had no room for it.
+With `evict`, an expiry of a key that has no record is a write, and leaves one for a minute. Touches are a few bytes longer; none has been released. Other replicas learn the deadline only when the touch settles, so a very short one ends late there. Three more cases were [fixed later](expiries-that-evictions-hid.md).

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -20,6 +21,9 @@ func TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere(t *testing.T)
 		"evicted before its copy":  {want: true, prepare: func(s *Replica) { s.admit(remoteEntry(start, 0, 3)); evictAll(t, s) }},
 		"perhaps evicted long ago": {evicts: true, want: true, prepare: func(*Replica) {}},
 		"never written":            {prepare: func(*Replica) {}},
+		"perhaps copied from a region that evicts": {want: true, prepare: func(s *Replica) {
+			s.env.Map.Regions[1], s.origins[1].far.Evicts = &topology.Region{}, true
+		}},
 		"deleted": {evicts: true, prepare: func(s *Replica) {
 			e := remoteEntry(start, 0, 0)
 			e.Flags = mvcc.Dead
@@ -90,30 +94,63 @@ func TestAnEvictedFillSlidesWhereItIsStillHeld(t *testing.T) {
 	}
 }
 
-// This is expected to fail, for the known issue of expiries in a cut.
 func TestAnExpiryReachesAValueThatWasEvictedInACut(t *testing.T) {
-	const cut = start - 9*stamp.Second
-	if got := settledFrom(remoteEntry(cut+stamp.Second, 0, 3), touchEntry(start, start, cut, start+stamp.Second)); got.Expires == 0 {
-		t.Log("expected to fail, for a known issue: an expiry missed a value that its own region had written 8 s before")
+	const cut, written, deadline = start - 9*stamp.Second, start - 8*stamp.Second, start + stamp.Second
+	for name, c := range map[string]struct {
+		onDisk           bool
+		made, held, want stamp.Time
+	}{
+		"the same value":         {made: start, held: written, want: deadline},
+		"its tombstone on disk":  {onDisk: true, made: start, held: written, want: deadline},
+		"another value":          {made: start, held: written + 1},
+		"one that came after it": {made: written - 1, held: written},
+	} {
+		s, _ := activeReplica()
+		settleEach(s, remoteEntry(written, 0, 3))
+		evictAll(t, s)
+		if c.onDisk {
+			s.store.Limits.Expired = deadline
+			mvcc.NewReclaimer(scratch.InMemory(), false).Reclaim([]*mvcc.Store{s.store}, mvcc.Goal{})
+		}
+		if onDisk := s.store.ArchivedBytes() > 0; onDisk != c.onDisk {
+			t.Fatalf("%s: the tombstone is on disk: %v", name, onDisk)
+		}
+		if got := settledFrom(remoteEntry(c.held, 0, 3), touchAt(s, start, c.made, cut, deadline)); got.Flags != 0 || got.Expires != c.want {
+			t.Errorf("%s: it is %+v; want it to end at %d", name, got, c.want)
+		}
 	}
 }
 
-// So is this.
 func TestASecondExpiryOfAnEvictedValueMayComeLate(t *testing.T) {
 	const made, deadline = start - 3*stamp.Second, start - 2*stamp.Second
-	s, _ := activeReplica()
-	settleEach(s, remoteEntry(made-stamp.Second, 0, 3), touchEntry(made, made, made, deadline))
-	s.store.Limits.Expired = start
-	mvcc.NewReclaimer(scratch.InMemory(), false).Expire([]*mvcc.Store{s.Store()})
-	if got := settleEach(s, touchEntry(made+ms, made+ms, made, 0)); !mvcc.Live(&got, start) {
-		t.Log("expected to fail, for a known issue: a value ended at a deadline that had been taken back")
+	for _, comes := range []bool{true, false} {
+		s, _ := activeReplica()
+		sweep := func(limits mvcc.Limits) {
+			s.store.Limits = limits
+			mvcc.NewReclaimer(scratch.InMemory(), false).Reclaim([]*mvcc.Store{s.store}, mvcc.Goal{TombstoneBytes: 1 << 20})
+		}
+		settleEach(s, remoteEntry(made-stamp.Second, 0, 3), touchEntry(made, made, made, deadline))
+		sweep(mvcc.Limits{Expired: start})
+		if comes {
+			settleEach(s, touchEntry(made+ms, made+ms, made, 0))
+		}
+		sweep(mvcc.Limits{Expired: start + 60*stamp.Second, Purge: start})
+		sweep(mvcc.Limits{Expired: start + 80*stamp.Second, Purge: start})
+		if got := settleEach(s); (got.Flags == 0) != comes || mvcc.Live(&got, start) != comes {
+			t.Errorf("with a second expiry (%v), the value is %+v", comes, got)
+		}
 	}
 }
 
 func touchEntry(logged, made, stable, deadline stamp.Time) *mvcc.Entry {
+	s, _ := activeReplica()
+	return touchAt(s, logged, made, stable, deadline)
+}
+
+func touchAt(s *Replica, logged, made, stable, deadline stamp.Time) *mvcc.Entry {
 	e := remoteEntry(logged, 0, 0)
 	e.Record = mvcc.Touch(stamp.Version{Time: made}, deadline)
-	mvcc.DateTouch(&e.Record, stable)
+	s.store.DateTouch(e.Key, &e.Record, stable)
 	return e
 }
 

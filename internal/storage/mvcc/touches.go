@@ -3,9 +3,12 @@ package mvcc
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+	"github.com/waypoint-cache/waypoint/internal/storage/archive"
 )
 
 // While an import runs, a change of TTL that finds no value may be meant for one that is on its
@@ -26,7 +29,12 @@ type touch struct {
 	// made is the time of its ID, which may be long before it was logged. Its replica had every
 	// write up to had, which is no later.
 	made, had stamp.Time
+	// evicted names a version from after had, if its replica had had that too, and evicted it.
+	evicted uint64
 }
+
+// nameOf is short, and tells a key's versions apart.
+func nameOf(v stamp.Version) uint64 { return max(uint64(v.Time)^bits.Reverse64(v.Rand), 1) }
 
 // touches has the last maxTouches, latest first, and then each log's last before those, with no known deadline.
 type touches []touch
@@ -53,7 +61,8 @@ func (ts touches) union(others touches) touches {
 	}
 	ts = append(ts, others...)
 	slices.SortFunc(ts, func(a, b touch) int {
-		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.made, b.made), cmp.Compare(a.had, b.had))
+		return cmp.Or(cmp.Compare(b.at, a.at), cmp.Compare(a.log, b.log), cmp.Compare(a.deadline, b.deadline),
+			cmp.Compare(a.made, b.made), cmp.Compare(a.had, b.had), cmp.Compare(a.evicted, b.evicted))
 	})
 	ts = slices.CompactFunc(ts, func(a, b touch) bool { return a.log == b.log && a.at == b.at })
 	kept := ts[:min(len(ts), maxTouches)]
@@ -119,27 +128,49 @@ func (h *history) logged() stamp.Time {
 	return max(dots.Max(), h.miss.Through)
 }
 
-// DateTouch tells a record, if it is a touch, up to when its replica has had every write.
-func DateTouch(r *Record, stable stamp.Time) {
+// DateTouch tells a record, if it is a touch, up to when its replica has had every write,
+// and which later one of its key it has evicted. No tombstone from after then has been purged.
+func (s *Store) DateTouch(key []byte, r *Record, stable stamp.Time) {
 	if r.Version != (stamp.Version{}) {
 		return
 	}
 	if h := historyOf(r); len(h.touches) == 1 {
-		h.touches[0].had = min(stable, h.touches[0].made)
+		t := &h.touches[0]
+		t.had = min(stable, t.made)
+		t.evicted = s.evictedSince(key, t.had)
 		r.History = h.appendTo(nil, r)
 	}
+}
+
+// evictedSince returns the name of the key's version, if that is from after a time and was evicted.
+func (s *Store) evictedSince(key []byte, since stamp.Time) uint64 {
+	hash := keyspace.Hash(key)
+	r, inTable := s.settled.Get(hash, key)
+	if !inTable || r.Version == (stamp.Version{}) {
+		r = s.archived(hash, key, func(b *archive.Bounds) bool { return b.Settled >= since })
+	}
+	if !Evicted(&r) || historyOf(&r).written(&r) < since {
+		return 0
+	}
+	return nameOf(r.Version)
+}
+
+// written returns a time by which the value whose history is h had been written and given its TTL.
+func (h *history) written(value *Record) stamp.Time {
+	return max(value.Version.Time, h.logged(), h.retiming.at)
 }
 
 // cutShort applies the touches to a value whose history is h. Until it ends, it takes in turn the
 // deadline of each whose replica had had it, and so must have evicted it. None prolongs the life
 // that it was given, since a touch cannot bring it back to a replica which has freed it.
 func (h *history) cutShort(value *Record) {
-	ends, written := min(cmp.Or(value.Expires, maxTime), maxTime), max(value.Version.Time, h.logged(), h.retiming.at)
+	ends, written := min(cmp.Or(value.Expires, maxTime), maxTime), h.written(value)
 	before, uncut := ends, cmp.Or(h.uncut, ends)
 	inTurn := slices.Clone(h.touches)
 	slices.SortFunc(inTurn, func(a, b touch) int { return cmp.Compare(a.made, b.made) })
 	for _, t := range inTurn {
-		if t.had > written && t.deadline > 0 && t.made < ends {
+		had := t.had > written || t.evicted == nameOf(value.Version) && t.made > written
+		if had && t.deadline > 0 && t.made < ends {
 			ends = min(t.deadline, uncut)
 		}
 	}
@@ -153,6 +184,12 @@ func (h *history) cutShort(value *Record) {
 	if ends == maxTime {
 		value.Expires = 0
 	}
+}
+
+// mayBeRestored reports whether a value has ended by a touch, and one that was made in time
+// to undo that may yet settle. A replica that freed the value could then not agree with the rest.
+func (s *Store) mayBeRestored(value *Record) bool {
+	return value.Expires >= s.joiner.forgotten && historyOf(value).uncut >= s.Limits.Expired
 }
 
 // lastRetimed returns the stamp of the record's retiming, unless that is a touch.
@@ -187,4 +224,8 @@ func (w *historyWriter) touch(t touch) {
 	w.time(itemTouch, t.at)
 	w.data = append(binary.AppendVarint(w.data, int64(t.deadline)), byte(t.log))
 	w.data = binary.AppendVarint(binary.AppendVarint(w.data, int64(t.made-t.at)), int64(t.had-t.made))
+	if t.evicted != 0 {
+		w.number(itemTouched, 0)
+		w.data = binary.LittleEndian.AppendUint64(w.data, t.evicted)
+	}
 }

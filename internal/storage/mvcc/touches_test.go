@@ -13,7 +13,7 @@ func TestTouchesJoinInAnyOrderAndKeepEveryRival(t *testing.T) {
 	for range 200 {
 		var all touches
 		for i := range stamp.Time(rng.IntN(3 * maxTouches)) {
-			all = append(all, touch{stamp.Log(rng.IntN(stamp.MaxLogs)), i + 1, stamp.Time(1+rng.IntN(99)) * stamp.Second, i, i})
+			all = append(all, touch{stamp.Log(rng.IntN(stamp.MaxLogs)), i + 1, stamp.Time(1+rng.IntN(99)) * stamp.Second, i, i, rng.Uint64N(3)})
 		}
 		want := touches(nil).union(all)
 		var got touches
