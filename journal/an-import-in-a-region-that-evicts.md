@@ -12,7 +12,7 @@
 | --- | --- |
 | give the fill a version below every value | It would lose to tombstones that other replicas have yet to purge, so they would disagree. |
 | refuse bulk fills at a shard that has evicted | No evicting cache could be warmed or restored. |
-| ask every replica of every region first | Not built. It would spare values that any replica holds, but not those that all have evicted. |
+| ask every replica of every region first | Built later; see below. It spares values that any replica holds, but not those that all have evicted. |
 
 **What is left.** If every region that answers evicts, a row could take the place of a value that its replica evicted over 45 s before the import. [So old an export is now refused](an-old-export.md). A region that does not evict can lack a value too, if it copied from one that does.
 
@@ -26,4 +26,10 @@ An independent test of the operator's tools, by a model, found two more ways for
 
 So if any region evicts, the import first asks every other one that does not, and leaves out the keys that it has. A first fix left out whole scopes and named a region for a second run, but no choice of region helps a copy. `TestAnImportLeavesOutTheKeysThatAnotherRegionHas` shows the rule.
 
-Such an import takes a trip to each of those regions for 1,024 rows, and fetches the values that they have. Still exposed, with `--undo-deletes` alone: a value that only some evicting replicas have, and holes left by a region that has since stopped evicting.
+Such an import takes a trip to each of those regions for 1,024 rows, and fetches the values that they have.
+
+## Values that only some evicting replicas have
+
+With `--undo-deletes`, a row still replaced a value that its own replica had evicted and another had kept. Such an import now asks each of the key's replicas in every region that evicts. `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas` shows the rule. That costs three trips to each such region for 1,024 rows, and the import fails if one of those nodes is then silent for a minute.
+
+Still exposed, with that flag alone: a value that only a node has which was not ready as the import began, and holes left by a region that has since stopped evicting.

@@ -13,7 +13,7 @@
 | Date the rows by the export, and let replicas refuse them | A new cluster vouches for only a minute too, so no restore would work. |
 | Have each replica keep the time of the last tombstone that it purged | Any cache in use has just purged one. It would spare only a cluster that has never deleted, for new state in journals and copies. |
 
-**What is left.** A cluster with no keys is taken for one to restore, even if its clients deleted them all. An `EXPIRE` of an absent key before the import begins [leaves nothing](imports-and-their-window.md), so a row of another cluster's export keeps its own deadline. That `EXPIRE` was answered with 0.
+**What is left.** A cluster with no keys is taken for one to restore, even if its clients deleted them all. Refusing that would protect nothing: each row is then of a key that is gone, so bringing those back is all that the operator can have asked for. An `EXPIRE` of an absent key before the import begins [leaves nothing](imports-and-their-window.md), so a row of another cluster's export keeps its own deadline. That `EXPIRE` was answered with 0, and to heed it a cache would have to keep every expiry of an absent key for ever.
 
 **Test.** `TestAnOldExportLoadsOnlyIntoAnEmptyClusterOrOnRequest`.
 

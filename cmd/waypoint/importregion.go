@@ -8,6 +8,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
@@ -74,5 +75,30 @@ func (c *importCmd) otherKeepers(ctx context.Context, s *survey.Survey, writing 
 		}
 		others = append(others, opts)
 	}
+	// Without the flag, the writing region remembers each eviction since the export.
+	for _, r := range s.Map.Regions {
+		if !c.UndoDeletes || !evicts(s, r) || r.Closed || r.Retired {
+			continue
+		}
+		opts, _, number, err := c.clientOptions(ctx, r.Name)
+		if err != nil {
+			return nil, err
+		}
+		for replica := range topology.Replicas {
+			opts.HolderOf = holderIn(s, number, replica)
+			others = append(others, opts)
+		}
+	}
 	return others, nil
+}
+
+// holderIn returns the HolderOf for one of a region's replicas, since each evicts by itself.
+func holderIn(s *survey.Survey, r stamp.Region, replica int) func(key string) string {
+	return func(key string) string {
+		id := s.Map.Group(r, s.Map.ShardOf([]byte(key)))[replica].Holder.Node
+		if n, known := s.Map.Node(id); known && s.Reports[id] != nil && s.Reports[id].Ready {
+			return n.Addr
+		}
+		return ""
+	}
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/waypoint-cache/waypoint/client"
 )
@@ -11,7 +14,7 @@ import (
 // lackingIn yields the rows whose keys have no value in the region at opts.Addrs, and counts the others.
 func lackingIn(ctx context.Context, opts Region, rows iter.Seq2[client.Row, error], others *int) iter.Seq2[client.Row, error] {
 	return Rows(func(sink Sink) error {
-		r := &region{opts: opts}
+		r := holders{opts, map[string]*region{}}
 		defer r.hangUp()
 		var page []client.Row
 		size := 0
@@ -37,20 +40,56 @@ func lackingIn(ctx context.Context, opts Region, rows iter.Seq2[client.Row, erro
 	})
 }
 
-func (r *region) lacking(ctx context.Context, page []client.Row) (lacking []client.Row, err error) {
-	if len(page) == 0 {
-		return nil, nil
-	}
-	keys, has := make([]string, len(page)), map[string]bool{}
-	for i := range page {
-		keys[i] = page[i].Key
-	}
-	err = r.dump(ctx, keys, func(found []client.Row) error {
-		for i := range found {
-			has[found[i].Key] = true
+// holders has a connection for each address that a Region's HolderOf has given.
+type holders struct {
+	opts  Region
+	nodes map[string]*region
+}
+
+func (h holders) of(key string) *region {
+	opts, addr := h.opts, ""
+	if opts.HolderOf != nil {
+		addr = opts.HolderOf(key)
+		if addr == "" {
+			return nil
 		}
-		return nil
-	})
+		opts.Addrs = []string{addr}
+	}
+	if h.nodes[addr] == nil {
+		h.nodes[addr] = &region{opts: opts}
+	}
+	return h.nodes[addr]
+}
+
+func (h holders) hangUp() {
+	for _, r := range h.nodes {
+		r.hangUp()
+	}
+}
+
+func (h holders) lacking(ctx context.Context, page []client.Row) (lacking []client.Row, err error) {
+	asked := map[*region][]string{}
+	for i := range page {
+		if r := h.of(page[i].Key); r != nil {
+			asked[r] = append(asked[r], page[i].Key)
+		}
+	}
+	var mu sync.Mutex
+	has := map[string]bool{}
+	group, ctx := errgroup.WithContext(ctx)
+	for r, keys := range asked {
+		group.Go(func() error {
+			return r.dump(ctx, keys, func(found []client.Row) error {
+				mu.Lock()
+				defer mu.Unlock()
+				for i := range found {
+					has[found[i].Key] = true
+				}
+				return nil
+			})
+		})
+	}
+	err = group.Wait()
 	for _, row := range page {
 		if !has[row.Key] {
 			lacking = append(lacking, row)

@@ -100,6 +100,8 @@ type Region struct {
 	client.Options
 	Cluster uint32
 	Number  stamp.Region
+	// HolderOf, unless nil, gives the address at which an import must look for a key, or none.
+	HolderOf func(key string) string
 }
 
 var errStranger = errors.New("the node at that address is of another region or cluster")
