@@ -13,3 +13,9 @@
 **Test.** `TestAnAtomicWriteThatIsFinishedLateErasesNoLaterFill`, which was expected to fail.
 
 **Cost.** One more lookup for each value that is applied.
+
+## A resend did the same
+
+An independent test of the core, by a model, sent an atomic delete again after one of its keys had been filled, and the fill was gone. The copy's mark had a new dot. A mark now repeats the dot of its own write's value, if the replica has had that. `TestACopyOfAnAtomicWriteErasesNoLaterFill` shows it. That costs one more lookup for each mark.
+
+From reading, a third copy can still cost a miss if the second went to the first one's log, since a history keeps only each log's last dot.

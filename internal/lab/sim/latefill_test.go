@@ -31,3 +31,26 @@ func TestALateCopyOfAFillUndoesNoChangeOfTTL(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyOfAnAtomicWriteErasesNoLaterFill(t *testing.T) {
+	for name, between := range map[string]stamp.Time{"at once": 20 * ms, "once it has settled": second} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				m := w.machines[0]
+				w.runFor(second)
+				changes := []node.Change{{Key: []byte("fare"), Delete: true}, {Key: []byte("hold"), Delete: true}}
+				write := node.Op{Kind: node.Atomic, Changes: changes, ID: stamp.Version{Time: m.clock(), Rand: 1}}
+				w.must(m, "", write)
+				w.runFor(between)
+				miss := w.must(m, "fare", node.Op{Kind: node.Get, Plain: true})
+				miss = w.must(m, "fare", node.Op{Kind: node.Get, Load: new(wire.LoadOptions), Token: miss.Token})
+				w.must(m, "fare", node.Op{Kind: node.Fill, Value: []byte("455"), Ticket: miss.Results[0].Ticket, Token: miss.Token})
+				w.must(w.machines[1], "", write)
+				w.runFor(second)
+				if !w.must(m, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Found {
+					w.failf("the fill is gone")
+				}
+			})
+		})
+	}
+}
