@@ -13,3 +13,5 @@ The project's own records admitted it. A run on real processes, by a model, show
 **Test.** `TestASalvageWaitsForMemory`.
 
 **Cost.** On full nodes, replicas agree on lost writes later.
+
+With values of 100 B, and all six nodes on four cores, copies were still going on a minute after the healing, with the fix and without. Without it the other region's nodes had reached 217 MiB and were growing, but stayed ready. With it they counted 112, with 213 resident, and were at times not ready and refused `DBSIZE`. That was not traced.

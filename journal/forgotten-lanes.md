@@ -90,3 +90,5 @@ Ordinary healings pay nothing that showed. None of 30 ends moved lanes in error.
 The wrong guess was that two flights would do. On paper they land by 797 ms, but BBR paces the second, and a record is of no use until its last byte has come.
 
 With a firewall that restarts and then answers with resets, 8 MB took 1.33 s in one run, which was not traced. A firewall that forgets with no cut leaves no backlog, and is still met with handshakes. `TestFirewallRestartsOnABacklog` has too little slack for every machine, and runs with `-long`.
+
+One guess about the resets was that a lane already in doubt began a second doubt as it broke. Ignoring such lanes gave 1.17 to 1.48 s, against 1.15 to 1.36, in three runs each on four cores. It was left out.
