@@ -16,4 +16,4 @@ A view in place of the row's time would be exact, but needs a new ticket in the 
 
 The spans are in memory, so a node that had restarted since the reading went by clocks alone, as `TestABulkFillThroughARestartedNodeLosesToADeleteOnASlowClock` showed. For a row from before its start, it now counts other regions' writes of the minute before as later, if the key has no value. That skips some rows which were good.
 
-**What is left.** Such a node is still wrong if the clocks were over a minute apart. One in another region than that whose `TIME` dated the row goes by clocks alone. A change of TTL in the slow region is still judged by its stamp.
+**What is left.** Such a node is still wrong if the clocks were over a minute apart. Such a delete's tombstone is purged as it arrives, so the node would have to refuse every row from before its start. That was not built: an import's rows claim to be 45 s old, so none would load into a new cluster of several regions. One in another region than that whose `TIME` dated the row goes by clocks alone. A change of TTL in the slow region is still judged by its stamp.
