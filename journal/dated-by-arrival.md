@@ -17,7 +17,7 @@ This [had been turned down](refused-in-a-short-stall.md#the-key-really-was-writt
 
 **A wrong guess.** At first only a leap during the first round counted. An independent test of this fix, by a model, lost an acknowledged write in 5 of 60 leaps that fell in a stall. The node had adopted a time that waited in its socket, and so was behind by the rest of the stall. `TestAClockThatFollowedALeapLateBoundsNoOther` shows it, and the finder's script then lost none in 120 leaps.
 
-**Another.** A late expiry or delete at first counted as made just before a later value that it found. The same test showed replies that no order explains: `EXPIRE` gave 1 and left no TTL, and a `SET` lost to a key that `KEYS` had just listed. Now no expiry is dated, nor any write behind a read of any kind, and a delete beats each value that it counts. `TestAWriteInAStallLosesToNothingThatItsConnectionIsShown` shows it.
+**Another.** A late expiry or delete at first counted as made just before a later value that it found. The same test showed replies that no order explains: `EXPIRE` gave 1 and left no TTL, and a `SET` lost to a key that `KEYS` had just listed. Now no expiry is dated, nor any write behind a read of any kind, even a delete's count, and a delete beats each value that it counts. `TestAWriteInAStallLosesToNothingThatItsConnectionIsShown` shows it.
 
 **Tests.** `TestPipelinesInAStallLoseToLaterWrites`, `TestAPatientClientsWriteOutlastsAShortStall` and `TestACeilingCoversEveryEarlierWrite`. The simulator now dates every write without an ID, and still requires a plain one to beat all that was acknowledged before it.
 

@@ -67,7 +67,7 @@ func (c *plainSession) arrivedBy() stamp.Time {
 // beatenAfter returns what the write that follows a step must beat, or zero for all of its session's time.
 func beatenAfter(step []*request) (beats stamp.Time) {
 	for _, r := range step {
-		if r.onlyReads() || r.Kind == node.Expire || r.Yielded() {
+		if r.onlyReads() || r.ReadsToo() {
 			return 0
 		}
 		beats = max(beats, r.Beats, r.Version().Time)

@@ -100,7 +100,7 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 		{sent: "SET b 1;SET a 399;SET b 2", later: "SET a 455", question: "MGET a b", want: "*[$455 $2]"},
 		{sent: "MSET a 399 b 1", later: "SET a 455", question: "MGET a b", want: "*[$455 $1]"},
 		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1", mayBeRefused: true},
-		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0"},
+		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", mayBeRefused: true},
 		{sent: "SET b 1;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455"},
 		{sent: "GET a;SET a 399", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
 		{sent: "EXPIRE b 900;DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", mayBeRefused: true},
@@ -222,6 +222,7 @@ func TestAWriteInAStallLosesToNothingThatItsConnectionIsShown(t *testing.T) {
 		"KEYS a*;DEL a":        {"GET a", "$455"},
 		"DBSIZE;SET a 1":       {"GET a", "$455"},
 		"WP.GET a new;SET a 1": {"GET a", "$455"},
+		"DEL b;SET a 1":        {"GET a", "$455"},
 		"DEL a":                {"GET a", "$455"},
 		"EXPIRE a 900":         {"TTL a", ":-1"},
 	} {

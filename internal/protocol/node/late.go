@@ -54,6 +54,9 @@ func (n *entry) late(op *Op) bool {
 	return n.waited(op) > leastPatience && !op.BehindRead && op.Kind != Expire
 }
 
+// ReadsToo reports whether a plain write has told its session what a key held, as a delete does by its count.
+func (op *Op) ReadsToo() bool { return op.heedsMarks() || op.Yielded() }
+
 // arrival returns a time that no stamp of this region had passed when the Op arrived. It is
 // stamp.Never if the clocks are in doubt.
 func (n *entry) arrival(op *Op) stamp.Time {
