@@ -11,3 +11,5 @@
 **Test.** `TestALateCopyOfAFillUndoesNoChangeOfTTL`. The simulator's excuse is gone.
 
 **Cost.** A fill has 22 to 30 s to get from its node to a replica, where it had 30. No format changes.
+
+**What is left.** A bulk fill takes its miss and its deadline from its own probe, so each copy still has a version of its own. An independent test of this fix, by a model, paused a node between a probe and its write, and expired keys came back. `copy_of_a_bulk_fill_undoes_an_expiry.py` shows it, as an expected failure. No fix has been tried. A change of TTL that the probe did not see would have to be the fill's rival, as a touch is.
