@@ -374,8 +374,13 @@ Each entry records one decision, with the problem, the options with their number
 | [a-gateways-token-grew](a-gateways-token-grew.md) | remnants that nothing removed | fixed in part |
 | [replies-with-no-room](replies-with-no-room.md) | gogofaster's messages | fixed in part |
 | [a-stamp-by-the-slowest-clock](a-stamp-by-the-slowest-clock.md) | messages in a process with two clusters | fixed in part |
-| [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed |
-| [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed |
+| [a-logout-that-was-not-awaited](a-logout-that-was-not-awaited.md) | express-session's calls with no callback | fixed, but for `finished` |
+| [a-write-in-a-lenders-session](a-write-in-a-lenders-session.md) | a pool's callback in a new session's stream | fixed in part |
+| [a-length-that-gzip-dropped](a-length-that-gzip-dropped.md) | a short body that looked whole on a Unix socket | fixed |
+| [a-generator-took-its-callers-session](a-generator-took-its-callers-session.md) | a nested `with` in a Python generator | fixed |
+| [a-handler-linked-to-a-chords-branches](a-handler-linked-to-a-chords-branches.md) | a Celery error handler with one branch's session | fixed |
+| [a-token-in-a-reply-with-no-marshal](a-token-in-a-reply-with-no-marshal.md) | a token among a gRPC reply's bytes | fixed |
+| [a-protobuf-codec-of-another-name](a-protobuf-codec-of-another-name.md) | gRPC replies that bring no token | open |
 | [fakes-staler-than-the-cache](fakes-staler-than-the-cache.md) | old rows that only the fakes gave | fixed in part |
 | [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
 | [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | open |
