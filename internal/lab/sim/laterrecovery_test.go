@@ -131,6 +131,9 @@ func TestALostHistoryStaysLostOnceItsRegionIsRetired(t *testing.T) {
 		w.retire()
 		w.runFor(sealWithin)
 		w.expectOnlyRefused(w.machines[3], lost) // it holds no replica
+		reader := token.Token{Cluster: lost.Cluster, Now: lost.Now, Cut: lost.Past()}
+		w.expectOnlyRefused(w.machines[3], reader)
+		w.expectNoMissInScope(1<<0, w.keys[1].prefix()+"cart", reader)
 	})
 }
 

@@ -83,9 +83,8 @@ func (s *Replica) doubted(req *wire.Request) bool {
 
 // doubtedForGood reports whether nobody is left who could vouch for a refused time.
 func (s *Replica) doubtedForGood(req *wire.Request) bool {
-	// A retired region may not have finished its audit. Only a session that was there saw what it lacked.
-	for r := range regionsIn(s.refusing & s.env.Retired & req.Visited) {
-		if s.refuses(req, r) {
+	for r := range regionsIn(s.refusing & s.env.Retired) {
+		if s.refuses(req, r) && (req.Visited&(1<<r) != 0 || s.outlivedOutages(r)) {
 			return true
 		}
 	}
@@ -97,6 +96,13 @@ func (s *Replica) doubtedForGood(req *wire.Request) bool {
 		}
 	}
 	return false
+}
+
+// outlivedOutages reports whether the floor has passed all that region r refuses. If it was
+// retired before that, every session takes on such a time.
+func (s *Replica) outlivedOutages(r stamp.Region) bool {
+	times := s.refused[r]
+	return s.store.Horizon[r] > times[len(times)-1].To
 }
 
 // mayBeRefused reports whether some group of this region may refuse a time. One that kept
