@@ -28,4 +28,4 @@ A write that no replica will take gives its share back, or a group that is down 
 
 The budget is each entry server's own, and ends with the reply. What bounds the entries that replicas then hold is [their headroom](headroom.md).
 
-After a region is restored from a backup, the writes that it gets back from other regions are committed again as its own, and those cannot wait on disk. If they do not fit, the node passes its limit: 158% in schedule 40169 at a90a5c2. They now [wait once they settle](settling-into-full-memory.md), and [are paced](a-salvage-and-memory.md).
+After a region is restored from a backup, the writes that it gets back from other regions are committed again as its own, and those cannot wait on disk. If they do not fit, the node passes its limit: 158% in schedule 40169 at a90a5c2. They now [wait once they settle](settling-into-full-memory.md), but [not before](a-salvage-and-memory.md).

@@ -37,16 +37,7 @@ func (w *world) restoreFullRegion() (peak int64) {
 	return peak
 }
 
-// It used to reach ten times the limit.
-func TestASalvageWaitsForMemory(t *testing.T) {
-	direct(t, Disaster, []int{3, 3}, smallSalvage, func(w *world) {
-		if peak := w.restoreFullRegion(); peak > 3*salvageLimit {
-			w.failf("a node used %d%% of its limit", 100*peak/salvageLimit)
-		}
-	})
-}
-
-// What a copy brings is repeated at once.
+// Repeats cannot wait on disk, and do not settle while the cut waits for a copy.
 func TestANodeKeepsItsMemoryLimitAfterARestore(t *testing.T) {
 	expectFailure(t, "memory after a restore", "of its limit", Disaster, []int{3, 3}, smallSalvage, func(w *world) {
 		if peak := w.restoreFullRegion(); peak > salvageLimit {

@@ -210,8 +210,6 @@ func (s *Replica) tickSalvage() {
 	since := s.lostSince(strays)
 	switch {
 	case since == 0 || s.salvageMustWait():
-	case s.env.crammed() && s.env.Headroom <= 0:
-		// Repeats cannot wait on disk, and do not settle while the cut waits for a copy. So that goes on.
 	case search.inc != s.inc():
 		s.beginSearch()
 	case !search.scanned:
