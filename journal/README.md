@@ -259,6 +259,7 @@ Each entry records one decision, with the problem, the options with their number
 | [rows-that-are-not-utf-8](rows-that-are-not-utf-8.md) | text that `fill` changed | fixed |
 | [rows-read-before-the-pause](rows-read-before-the-pause.md) | warming rows that were already in hand | fixed in part |
 | [a-bulk-row-with-no-revision](a-bulk-row-with-no-revision.md) | an older row after a warmed or imported one | fixed |
+| [transfers-with-plain-clients](transfers-with-plain-clients.md) | no backup of a cluster with `plain-clients` | fixed |
 
 ## Bugs in clients and middleware
 

@@ -96,3 +96,5 @@ A model that had not written the change found the old tests wrong for it: they r
 The stories of stalls begin after 4 s in place of 1, since nothing is dated so just after a start.
 
 The tests of a write after a message now connect after the stamp. Another model found them as strict, and that each fails without its fix.
+
+A Python test briefly required a quick error for a broken-off body with a length on a Unix socket. That change let a stale read through and was undone, so the test requires a timeout again.

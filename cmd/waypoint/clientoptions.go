@@ -7,6 +7,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/transfer"
@@ -35,5 +36,21 @@ func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts tran
 	if opts.TLS, opts.Password, err = secure.Credentials(f.Keys, secure.ClientPasswordFile); err != nil {
 		err = fmt.Errorf("--keys: %w", err)
 	}
+	if opts.TLS != nil && takesPlainClients(ctx, asker, m, i) {
+		opts.TLS = nil
+	}
 	return opts, m, stamp.Region(i), err
+}
+
+// takesPlainClients reports whether every node of region i that answers says so, as it does over TLS.
+func takesPlainClients(ctx context.Context, asker survey.Asker, m *topology.Map, i int) bool {
+	alone := topology.Map{Cluster: m.Cluster, Shards: m.Shards}
+	alone.Regions[i] = m.Regions[i]
+	reports := asker.Collect(ctx, &alone).Reports
+	for _, report := range reports {
+		if !report.PlainClients {
+			return false
+		}
+	}
+	return len(reports) > 0
 }

@@ -47,6 +47,9 @@ func (c *fillCmd) Run(ctx context.Context) error {
 func (f clusterFlags) load(ctx context.Context, region string, fill func(*client.Client, transfer.Region, func(client.Warmed)) (client.Warmed, error)) error {
 	progress := newProgress(time.Now())
 	opts, _, _, err := f.clientOptions(ctx, region)
+	if err == nil {
+		err = opts.NoStrangers(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -63,7 +66,10 @@ func (f clusterFlags) load(ctx context.Context, region string, fill func(*client
 		return fmt.Errorf("the remaining rows could undo deletes that servers have forgotten, since they were a minute old "+
 			"at the start, a shard lost writes under a minute before, or this command was out of touch for a minute; run it again: %w", err)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return opts.NoStrangers(ctx) // one may have come meanwhile
 }
 
 func (c *fillCmd) age() (time.Duration, error) {

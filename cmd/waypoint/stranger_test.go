@@ -36,6 +36,7 @@ func TestAnExportLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
 	testutil.Eventually(t, "the fares are set", func() bool { return conn.Do(set...).Err() == nil })
 	for _, stranger := range []string{s.cluster.Node("us-west-1").Addr, other.Node("us-east-1").Addr, other.Node("us-west-1").Addr} {
 		east.Addrs[0] = stranger
+		testutil.Eventually(t, "a load is refused beside "+stranger, func() bool { return east.NoStrangers(t.Context()) != nil })
 		got := map[string]bool{}
 		err := transfer.FromWaypoint(t.Context(), east, m, "*", func(page []client.Row) error {
 			for _, row := range page {

@@ -28,6 +28,7 @@ func (d *daemon) attach(h *host.Host) *observe.Observer {
 	source := observe.Source{
 		Name: d.cfg.Name, ID: h.ID(), Status: status, Map: h.Map, Links: h.Links, Judge: h.Judge, MemoryLimit: h.MemoryLimit(), WallClock: d.hooks.WallClock,
 		HotKeyLabels: d.cfg.HotKeyLabels,
+		PlainClients: d.cfg.PlainClients,
 		StandsIn:     followStandIn(h),
 	}
 	if d.keys != nil {

@@ -31,7 +31,9 @@ type Source struct {
 	Name        string
 	ID          topology.NodeID
 	MemoryLimit int64
-	Status      func() node.Status
+	// PlainClients is as in a survey.Report.
+	PlainClients bool
+	Status       func() node.Status
 	// Map returns nil until the node has joined a cluster.
 	Map   func() *topology.Map
 	Links func() []link.Status
@@ -151,6 +153,7 @@ func (o *Observer) report() *survey.Report {
 	return &survey.Report{
 		Name: o.source.Name, Version: version.String(), Status: o.source.Status(), Wall: o.source.WallClock(),
 		Started: o.started, MemoryLimit: o.source.MemoryLimit, Links: o.source.Links(), Recent: *o.recent.Load(),
-		Clients: clients, Traffic: o.Traffic(), HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
+		PlainClients: o.source.PlainClients,
+		Clients:      clients, Traffic: o.Traffic(), HotKeys: o.hot.top(time.Now()), LargestToken: int(sizes.largest.Load()),
 	}
 }

@@ -120,6 +120,31 @@ func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
 	return nil
 }
 
+// NoStrangers fails if a stranger answers at one of the addresses, since a client would send it rows.
+func (r *Region) NoStrangers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	found := make(chan error, len(r.Addrs))
+	for turn := range r.Addrs {
+		node := &region{opts: *r, turn: turn}
+		go func() {
+			defer node.hangUp()
+			_, err := node.ask(ctx, []string{"PING"})
+			found <- fmt.Errorf("%s: %w; drain the node that had it, and run this again", node.addr(), err)
+		}()
+	}
+	for range r.Addrs {
+		select {
+		case err := <-found:
+			if errors.Is(err, errStranger) {
+				return err
+			}
+		case <-ctx.Done(): // dialling does not heed it
+		}
+	}
+	return nil
+}
+
 // region asks one node of a region for as long as that answers.
 type region struct {
 	opts Region

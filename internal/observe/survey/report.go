@@ -38,6 +38,8 @@ type Report struct {
 	Traffic     Traffic       `json:"traffic"`
 	Recent      Recent        `json:"recent"`
 	Verdict     node.Verdict  `json:"verdict,omitzero"`
+	// PlainClients says that the node has keys, but takes clients without TLS.
+	PlainClients bool `json:"plain_clients,omitempty"`
 	// LargestToken is in bytes, before text encoding.
 	LargestToken int `json:"largest_token_bytes"`
 }
