@@ -30,6 +30,6 @@ Such an import takes a trip to each of those regions for 1,024 rows, and fetches
 
 ## Values that only some evicting replicas have
 
-With `--undo-deletes`, a row still replaced a value that its own replica had evicted and another had kept. Such an import now asks each of the key's replicas in every region that evicts. `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas` shows the rule. That costs three trips to each such region for 1,024 rows, and the import fails if one of those nodes is then silent for a minute.
+With `--undo-deletes`, a row still replaced a value that its own replica had evicted and another had kept. Such an import now asks each of the key's replicas in every region that evicts. `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas` shows the rule. That costs three trips to each such region for 1,024 rows, and the import fails if one of those nodes is then silent for a minute. At first a crash failed it too, as an independent test of this, by a model, found. A node that refuses connections is now passed over: `TestAnImportPassesOverAHolderThatHasCrashed`.
 
 Still exposed, with that flag alone: a value that only a node has which was not ready as the import began, and holes left by a region that has since stopped evicting.

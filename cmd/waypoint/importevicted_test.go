@@ -5,9 +5,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
+	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
 // A cut stands in for an eviction: either way, the region that is written in lacks the value.
@@ -23,4 +25,16 @@ func TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas(t *testing.T) {
 	testutil.Eventually(t, "the fare is set", func() bool { return west.Do("SET", "fare", "455").Err() == nil })
 	wantOutput(t, "2 cached", "import", "--dir", s.cluster.Dir(), "--region", "us-east", "--undo-deletes", file)
 	testutil.Eventually(t, "only the hold is imported", func() bool { return resptest.Text(east.Do("MGET", "fare", "hold")) == "*[_ $12A]" })
+}
+
+func TestAnImportPassesOverAHolderThatHasCrashed(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 1, NoRace: true})
+	east := regionOf(t, cluster, "us-east")
+	east.HolderOf = func(string) string { return cluster.Node("us-east-3").Addr }
+	cluster.Fault("kill us-east-3")
+	rows := transfer.Rows(func(sink transfer.Sink) error { return sink([]client.Row{{Key: "fare"}}) })
+	if done, err := transfer.Import(t.Context(), cluster.Client("us-east-1"), rows, []transfer.Region{east}, nil); err != nil || done.Cached != 1 {
+		t.Fatalf("the import gave %+v, %v", done, err)
+	}
 }

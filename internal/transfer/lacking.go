@@ -3,8 +3,10 @@ package transfer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,6 +63,11 @@ func (h holders) of(key string) *region {
 	return h.nodes[addr]
 }
 
+// holderIsDown reports whether a key's holder has stopped. It is passed over, like one that was down at the start.
+func (r *Region) holderIsDown(err error) bool {
+	return r.HolderOf != nil && errors.Is(err, syscall.ECONNREFUSED)
+}
+
 func (h holders) hangUp() {
 	for _, r := range h.nodes {
 		r.hangUp()
@@ -79,7 +86,7 @@ func (h holders) lacking(ctx context.Context, page []client.Row) (lacking []clie
 	group, ctx := errgroup.WithContext(ctx)
 	for r, keys := range asked {
 		group.Go(func() error {
-			return r.dump(ctx, keys, func(found []client.Row) error {
+			err := r.dump(ctx, keys, func(found []client.Row) error {
 				mu.Lock()
 				defer mu.Unlock()
 				for i := range found {
@@ -87,6 +94,10 @@ func (h holders) lacking(ctx context.Context, page []client.Row) (lacking []clie
 				}
 				return nil
 			})
+			if h.opts.holderIsDown(err) {
+				return nil
+			}
+			return err
 		})
 	}
 	err = group.Wait()

@@ -197,7 +197,7 @@ func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage,
 		if err == nil {
 			return reply, nil
 		}
-		if final(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
+		if final(err) || r.opts.holderIsDown(err) || time.Now().After(giveUp) || !ctxtime.Sleep(ctx, retryPause) {
 			return reply, fmt.Errorf("%s at %s: %w", words[0], r.addr(), err)
 		}
 	}
