@@ -340,7 +340,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | open: heavy loss |
 | [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
 | [a-scratch-page-that-cannot-be-read](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |
-| [a-salvage-and-memory](a-salvage-and-memory.md) | five times the limit after a restore | open: about twice |
+| [a-salvage-and-memory](a-salvage-and-memory.md) | five times the limit after a restore | open |
 | [a-purge-overtook-a-salvage](a-purge-overtook-a-salvage.md) | lost deletes that were never repeated | fixed |
 | [a-small-backlog-on-full-nodes](a-small-backlog-on-full-nodes.md) | logs with no room to borrow | open |
 | [checkpoints-that-were-cut-short](checkpoints-that-were-cut-short.md) | a copy on disk for each crash | open: one replica's size for each |
