@@ -405,6 +405,7 @@ Each entry records one decision, with the problem, the options with their number
 | [a-region-copied-from-one-that-evicts](a-region-copied-from-one-that-evicts.md) | values that a new region lacked | fixed |
 | [a-takeover-that-broke-off](a-takeover-that-broke-off.md) | a lost disk amid a fence | fixed |
 | [a-retirement-that-was-not-saved](a-retirement-that-was-not-saved.md) | a retired region that came back | fixed |
+| [a-restored-region-that-waits](a-restored-region-that-waits.md) | refusals in a sound region | open |
 | [a-broken-copy](a-broken-copy.md) | a new region that lacked older keys | fixed |
 | [handing-a-replica-over](handing-a-replica-over.md) | one crash at the end of a move | fixed |
 | [a-death-during-a-move](a-death-during-a-move.md) | repairs that never began | fixed |
