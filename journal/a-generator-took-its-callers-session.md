@@ -8,6 +8,8 @@
 
 **Fix.** If the caller has changed, the inner scope goes on a copy of the generator's, on the present stack. The copy ends with its original. Without it, a task that the generator starts next would lose the generator's session. Of 8,000 random programs, 1,861 lost a session before, and none does now, on Python 3.12 and 3.14.
 
-**Tests.** `test_generators_inner_with_leaves_a_later_caller_its_session`, and the one after it.
+An independent test of that, by a model, found that a generator which read such a one then got its caller's session: the search for its own scope met only the copy. A running generator's scope now yields only to one that was entered within it.
+
+**Tests.** `test_generators_inner_with_leaves_a_later_caller_its_session`, and the two after it.
 
 **Cost.** A `with` inside a generator's walks the two stacks.

@@ -28,3 +28,5 @@ Before that narrowing, on real processes, 24 clients wrote their own keys and 30
 **What is left.** A write must lie above what its session has read, so one behind a read or an expiry still has only the guards, and their refusals. So does one whose shard has just had an ID that led by over 10 ms: with leads of up to 150 ms, that load had 30 refusals in 46,000 pipelines. A set is still refused if its key's TTL was changed in the stall. No write is dated back by over 2 s. One that is not dated has no guard for its time behind other writes.
 
 A delay before the machine [has no fix](a-plain-write-behind-slow-reads.md#no-complete-fix-exists). Nor has a client that goes on sending, or resends. The kernel merges a socket's segments and keeps the last one's stamp, so an abandoned `SET` and a later `PING` look like a `SET` whose last byte came with that `PING`, which must win. And ioredis's resent `SET` is, byte for byte, what a caller that still waits would send on that new connection.
+
+Taking a delete's count for a read gave up the dating of the sets behind it. An independent test, by a model, then had an abandoned `DEL b; SET a` undo a write that was sent just as the stall ended, 76 times of 80. It stays, since the alternative makes an acknowledged write lose to its own past.

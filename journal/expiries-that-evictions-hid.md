@@ -12,6 +12,6 @@ The first two were left by [the fix before](an-expiry-of-an-evicted-key.md), and
 
 **Tests.** `TestAnExpiryReachesAValueThatWasEvictedInACut` and `TestASecondExpiryOfAnEvictedValueMayComeLate`, which were expected to fail, and `TestAnExpiryThatFindsNothingIsWrittenIfTheValueMayBeElsewhere`.
 
-**Cost.** Such a value keeps its memory, and counts in `DBSIZE`, for about 70 s after it ends, or until a cut heals. If any replica of a shard evicts, an expiry of an absent key is a write in every region. Stored histories have a new item, and a peer message a new flag.
+**Cost.** Such a value keeps its memory, and counts in `DBSIZE`, for about 70 s after it ends, or until a cut heals. An independent test, by a model, got 3,734 of 10,000 writes `OOM` for that, with no key left. It stays, since replicas that disagree for good are worse: `TestAValueThatAnExpiryOfItsEvictedCopyEndsIsFreedAtOnce` is expected to fail. If any replica of a shard evicts, an expiry of an absent key is a write in every region. Stored histories have a new item, and a peer message a new flag.
 
 **What is left,** from reading. Holes outlast the last replica that evicts, and nothing then records that there are any. A fill that was made and evicted in a cut becomes a miss elsewhere, in place of getting a sooner deadline.

@@ -170,3 +170,22 @@ def test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers(fak
             return [step async for step in generator]
 
     assert asyncio.run(pull()) == [[b"1", b"2"]]
+
+
+def test_generator_keeps_its_session_while_it_reads_another_with_an_inner_with() -> None:
+    def pages() -> Iterator[None]:
+        with Session():
+            for _ in range(3):
+                with Session():
+                    pass
+                yield None
+
+    def body() -> Iterator[bool]:
+        with Session() as own:
+            for _ in pages():
+                yield Session.current() is own
+
+    generator = body()
+    for _ in range(4):
+        with Session():
+            assert next(generator, True)

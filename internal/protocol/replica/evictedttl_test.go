@@ -142,6 +142,20 @@ func TestASecondExpiryOfAnEvictedValueMayComeLate(t *testing.T) {
 	}
 }
 
+// This is expected to fail, for the known issue of their memory.
+func TestAValueThatAnExpiryOfItsEvictedCopyEndsIsFreedAtOnce(t *testing.T) {
+	const made = start - 3*stamp.Second
+	s, _ := activeReplica()
+	settleEach(s, remoteEntry(made-stamp.Second, 0, 3), touchEntry(made, made, made, made+stamp.Second))
+	s.store.Limits.Expired = start
+	mvcc.NewReclaimer(scratch.InMemory(), false).Expire([]*mvcc.Store{s.store})
+	if got := settleEach(s); got.Flags == 0 {
+		t.Log("expected to fail, for a known issue: a value is held 2 s after its end")
+	} else {
+		t.Error("the value was freed, so the known issue is gone")
+	}
+}
+
 func touchEntry(logged, made, stable, deadline stamp.Time) *mvcc.Entry {
 	s, _ := activeReplica()
 	return touchAt(s, logged, made, stable, deadline)

@@ -121,10 +121,12 @@ def _innermost() -> _Scope | None:
         return running
     if top is None or top.generator is None:
         return top
+    caller = _callers(top)
+    if running:  # only a scope that was entered within the generator's comes before that
+        return caller if caller and caller.within is running else running
     # A suspended generator's scope stays for the tasks that it started, and for a caller that has no other, as with
     # a test's fixture.
-    runner = _runner()
-    return next((scope for scope in _outwards(top) if scope is running or scope.runner != runner), top)
+    return caller or top
 
 
 def _runner() -> int:
