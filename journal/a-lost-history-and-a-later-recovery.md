@@ -18,7 +18,7 @@
 
 **Cause.** Only the restored group's own disks recorded which times it refuses. Other regions held them in memory, and ignored those of a retired region.
 
-**Fix.** Every replica journals what the other regions refuse, and copies carry that. A founder takes its group's outages back from the region that it recovers from (`recallOutages`). A retired region's stay in force, and go with a prefix that changes its scope. We first kept them only for sessions that had been there, and a further independent test showed a reader in another restored region the replaced value. That limit now holds only if the region died before the floor had passed its last outage.
+**Fix.** Every replica journals what the other regions refuse, and copies carry that. A founder takes its group's outages back from the region that it recovers from (`recallOutages`). A retired region's stay in force, and go with a prefix that changes its scope. We first kept them only for sessions that had been there, and a further independent test showed a reader in another restored region the replaced value. That limit now holds only for an outage that the floor had not passed when the region died. One more test found that such a one lifted the earlier ones too: `TestARetiredRegionsLastOutageLiftsNoEarlierOne`.
 
 | tried first | outcome |
 | --- | --- |

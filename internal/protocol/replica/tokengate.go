@@ -59,7 +59,10 @@ func (s *Replica) recallOutages() {
 
 // refuses reports whether any of a token's own times for region r is refused.
 func (g *tokenGate) refuses(req *wire.Request, r stamp.Region) bool {
-	times := g.refused[r]
+	return hasTimeIn(req, r, g.refused[r])
+}
+
+func hasTimeIn(req *wire.Request, r stamp.Region, times stamp.Intervals) bool {
 	for i := range req.Dropped {
 		if times.Has(req.Dropped[i][r]) {
 			return true
@@ -84,7 +87,7 @@ func (s *Replica) doubted(req *wire.Request) bool {
 // doubtedForGood reports whether nobody is left who could vouch for a refused time.
 func (s *Replica) doubtedForGood(req *wire.Request) bool {
 	for r := range regionsIn(s.refusing & s.env.Retired) {
-		if s.refuses(req, r) && (req.Visited&(1<<r) != 0 || s.outlivedOutages(r)) {
+		if req.Visited&(1<<r) != 0 && s.refuses(req, r) || hasTimeIn(req, r, s.outlivedOutages(r)) {
 			return true
 		}
 	}
@@ -98,11 +101,14 @@ func (s *Replica) doubtedForGood(req *wire.Request) bool {
 	return false
 }
 
-// outlivedOutages reports whether the floor has passed all that region r refuses. If it was
-// retired before that, every session takes on such a time.
-func (s *Replica) outlivedOutages(r stamp.Region) bool {
+// outlivedOutages returns those of region r that the floor has passed. If r was retired
+// before that, every session takes on a time of the next.
+func (s *Replica) outlivedOutages(r stamp.Region) stamp.Intervals {
 	times := s.refused[r]
-	return s.store.Horizon[r] > times[len(times)-1].To
+	for len(times) > 0 && times[len(times)-1].To >= s.store.Horizon[r] {
+		times = times[:len(times)-1]
+	}
+	return slices.Clip(times)
 }
 
 // mayBeRefused reports whether some group of this region may refuse a time. One that kept
