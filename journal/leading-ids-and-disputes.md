@@ -10,9 +10,9 @@
 
 Stamps of two regions are compared by cluster time. After a leap that a cut-off region had missed, a `Set` passed for later than a row which that region loaded after it, and the loader's session went from 399 to 480. So from a leap, or from its own start, until it has heard every region again, a node dates each set by its cut for the regions that it has not. The history already had a place for that time. Meanwhile a set of a key that was loaded since the cut began is loaded once more. Doing so in every cut would take all its writes off the store's quick path. `TestASetIsDisputedByALaterRowOfARegionThatMissedALeap` shows it.
 
-Clocks also drift apart in a cut, with no bound. So sets are dated that way too once a region has been unheard for 30 s, at the same cost, until it is heard or retired. `TestLateInACutNoClockPutsASetAfterAnotherRegionsRow` shows it.
+Clocks also drift apart in a cut, with no bound. We tried dating sets that way too once a region had been unheard for 30 s. An independent test, by a model, found that a session's load then replaced its own set in every such cut, 20 times of 20, with sound clocks. That was worse, and was undone. `TestLateInACutNoClockPutsASetAfterAnotherRegionsRow` is expected to fail.
 
-**What is left.** Clocks that differ before then, by more than a commit and a load take. Closing that needs each write to record which fills its replica had seen.
+**What is left.** Clocks that merely drift apart in a long cut, by more than a commit and a load take. Closing that needs each write to record which fills its replica had seen.
 
 **Tests.** `TestAWriteIsDisputedOnlyIfARowMayBeNewer` and `TestAnEarlierCopyOrMarkTellsWhenAWriteBegan`.
 

@@ -8,7 +8,7 @@ import (
 
 // The row's stamp is just before the set's, as a later row's is if its region's clock has fallen behind.
 func TestLateInACutNoClockPutsASetAfterAnotherRegionsRow(t *testing.T) {
-	direct(t, Chaos, []int{3, 3}, func(p *plan) { p.tuning.Grace = 8 * second }, func(w *world) {
+	expectFailure(t, "clocks that drift in a cut", "the set is trusted", Chaos, []int{3, 3}, func(p *plan) { p.tuning.Grace = 8 * second }, func(w *world) {
 		near, far := w.regions[0][0], w.regions[1][0]
 		w.runFor(2 * second)
 		mend := w.isolateRegion(1)

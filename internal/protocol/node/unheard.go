@@ -15,8 +15,7 @@ import (
 // A node cannot tell of the time before it started, so for a row from then all their writes of the last Grace do.
 //
 // A set is dated by this region's clock too, and that region's later rows may seem to be earlier. So from a leap
-// until that region is heard again, a set counts as begun where its cut stands. Clocks drift apart too, so the
-// same holds once a cut has lasted half of Grace.
+// until that region is heard again, a set counts as begun where its cut stands.
 
 // maxUnheard bounds the spans of one region. Beyond it the oldest two become one.
 const maxUnheard = 64
@@ -34,7 +33,7 @@ type hearing struct {
 	// now and mono are those of the last tick.
 	now, mono stamp.Time
 	// began is when it first had cluster time, and parted has a bit for each region that it has not
-	// heard since that or a leap, or for long.
+	// heard since that or a leap.
 	began  stamp.Time
 	parted uint8
 }
@@ -56,9 +55,6 @@ func (h *hearing) tick(env *replica.Env, home stamp.Region, agreed bool) {
 		}
 		if cut == 0 {
 			continue
-		}
-		if cut < env.Now-env.Tuning.Grace/2 {
-			h.parted |= 1 << r
 		}
 		if len(spans) == 0 || spans[len(spans)-1].to != last || cut > spans[len(spans)-1].cut+stamp.Second {
 			spans = append(spans, unheard{from: last, cut: cut})
