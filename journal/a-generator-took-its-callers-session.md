@@ -10,6 +10,8 @@
 
 An independent test of that, by a model, found that a generator which read such a one then got its caller's session: the search for its own scope met only the copy. A running generator's scope now yields only to one that was entered within it.
 
-**Tests.** `test_generators_inner_with_leaves_a_later_caller_its_session`, and the two after it.
+The same test found that each change of thread made another copy, of which only one ended. All do now. It also mended a plain function that lost its session while it read such a generator. Of 500 random programs with nested generators that several threads resume in one context, 3 still get a wrong session; none did before the first fix. They have not been reduced to a test.
+
+**Tests.** `test_generators_inner_with_leaves_a_later_caller_its_session`, and the three after it.
 
 **Cost.** A `with` inside a generator's walks the two stacks.

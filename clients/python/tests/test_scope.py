@@ -2,8 +2,10 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from contextvars import copy_context
+from itertools import product
 from wsgiref.types import StartResponse, WSGIEnvironment
 
 import httpx
@@ -189,3 +191,24 @@ def test_generator_keeps_its_session_while_it_reads_another_with_an_inner_with()
     for _ in range(4):
         with Session():
             assert next(generator, True)
+
+
+def test_generator_that_two_threads_resume_leaves_all_its_sessions() -> None:
+    def steps() -> Iterator[Session | None]:
+        with Session():
+            with Session():
+                yield None
+                for _ in range(2):
+                    with Session():
+                        yield None
+                with Session():
+                    pass
+            yield None
+        yield Session.current()
+
+    with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other:
+        for threads in product((one, other), repeat=4):
+            with Session() as request:
+                generator, context = steps(), copy_context()
+                next(generator)
+                assert [thread.submit(context.run, generator.__next__).result() for thread in threads][-1] is request

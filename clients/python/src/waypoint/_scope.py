@@ -98,7 +98,8 @@ def leave(scope: _Scope | None) -> None:
             scopes.remove(scope)
         if not scopes:
             _in_generators.pop(scope.generator, None)
-        leave(next((other for other in _outwards(_top.get()) if other.original is scope), None))
+        for copy in [other for other in _outwards(_top.get()) if other.original is scope]:
+            leave(copy)
     if scope.generator is None or _top.get() is scope:
         _top.set(scope.outer)
     else:
@@ -117,9 +118,7 @@ def leave_if_open(scope: _Scope) -> None:
 
 def _innermost() -> _Scope | None:
     top, running = _top.get(), _running_generators_scope()
-    if running and not (top and top.within is running):
-        return running
-    if top is None or top.generator is None:
+    if not running and (top is None or top.generator is None):
         return top
     caller = _callers(top)
     if running:  # only a scope that was entered within the generator's comes before that
