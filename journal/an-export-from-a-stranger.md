@@ -8,7 +8,7 @@
 
 **Fix.** Each of those connections first asks `CLUSTER MYID`, which names the cluster and the region. A stranger is left for the next address, as a dead node is. The run above now exports all 3,000.
 
-**Rows.** The rows of `import` and `fill` go through the Go client, which takes the cluster at its addresses for the right one. An independent test of that fix, by a model, had an import succeed with all its rows in another cluster. Both commands now ask each address before they begin and as they end, and fail if a stranger answers. One that comes and goes meanwhile, or takes over a second to answer, is missed.
+**Rows.** The rows of `import` and `fill` go through the Go client, which takes the cluster at its addresses for the right one. An independent test of that fix, by a model, had an import succeed with all its rows in another cluster. Both commands now ask each address before they begin and as they end, and fail if another cluster answers. At first another region failed them too, which the next test met behind a balancer. One that comes and goes meanwhile, or takes over a second to answer, is missed.
 
 **Test.** `TestAnExportLeavesAnAddressThatHasGoneToAStranger`.
 

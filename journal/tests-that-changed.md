@@ -98,3 +98,10 @@ The stories of stalls begin after 4 s in place of 1, since nothing is dated so j
 The tests of a write after a message now connect after the stamp. Another model found them as strict, and that each fails without its fix.
 
 A Python test briefly required a quick error for a broken-off body with a length on a Unix socket. That change let a stale read through and was undone, so the test requires a timeout again.
+
+Another model read the later changes, and found these weaker. They stay so:
+
+| test | what it lost |
+| --- | --- |
+| `TestPipelinesInAStallLoseToLaterWrites` | Its cases with a delete or an expiry may be refused, since those are no longer dated by their arrival. |
+| `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas`, in place of a script | A cut stands for the evictions, so it would pass if only one replica of a region were asked. |

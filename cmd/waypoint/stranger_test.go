@@ -34,9 +34,9 @@ func TestAnExportLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
 		set = append(set, fmt.Sprint("fare:", i), "399")
 	}
 	testutil.Eventually(t, "the fares are set", func() bool { return conn.Do(set...).Err() == nil })
-	for _, stranger := range []string{s.cluster.Node("us-west-1").Addr, other.Node("us-east-1").Addr, other.Node("us-west-1").Addr} {
+	for i, stranger := range []string{s.cluster.Node("us-west-1").Addr, other.Node("us-east-1").Addr, other.Node("us-west-1").Addr} {
 		east.Addrs[0] = stranger
-		testutil.Eventually(t, "a load is refused beside "+stranger, func() bool { return east.NoStrangers(t.Context()) != nil })
+		testutil.Eventually(t, "only another cluster refuses a load", func() bool { return (east.NoStrangers(t.Context()) == nil) == (i == 0) })
 		got := map[string]bool{}
 		err := transfer.FromWaypoint(t.Context(), east, m, "*", func(page []client.Row) error {
 			for _, row := range page {

@@ -104,7 +104,10 @@ type Region struct {
 	HolderOf func(key string) string
 }
 
-var errStranger = errors.New("the node at that address is of another region or cluster")
+var (
+	errStranger  = errors.New("the node at that address is of another cluster")
+	errElsewhere = errors.New("the node at that address is of another region")
+)
 
 // owns checks a connection. A dead node's address may have gone to any other, which has other keys.
 func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
@@ -114,13 +117,16 @@ func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
 	}
 	var cluster uint32
 	var id topology.NodeID
-	if _, err := fmt.Sscanf(text, "%8x%32x", &cluster, &id); err != nil || cluster != r.Cluster || id.Region() != r.Number {
+	if _, err := fmt.Sscanf(text, "%8x%32x", &cluster, &id); err != nil || cluster != r.Cluster {
 		return errStranger
+	}
+	if id.Region() != r.Number {
+		return errElsewhere
 	}
 	return nil
 }
 
-// NoStrangers fails if a stranger answers at one of the addresses, since a client would send it rows.
+// NoStrangers fails if another cluster answers at one of the addresses, since a client would send it rows.
 func (r *Region) NoStrangers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
