@@ -44,3 +44,13 @@ The sweeps at 33418624 ran without the excuses `backdated`, `passesForPower`, `r
 - **After another region's loss of power**, one plain `MGET` was refused. `TestPlainReadsOutlastAnotherRegionsLossOfPower` tells that story, and had no refusal in 60 timings.
 - **While a cluster shrank**, a few calls were. Six runs of `TestGrowAndShrink` at 0e156836 had none, on four cores with 100,000 keys, at 12,000 and 26,000 calls a second. A node does refuse if its map is late by three moves, which `TestANodeWhoseMapIsLateServesWhileItsRegionShrinks` shows as an expected failure. We do not know that this was the cause.
 - **As a compaction ended** among 600 nodes, 9,000 were. That was not tried again, and has no test.
+
+## At 75ff4fe5
+
+| first seed | flags | schedules | failed |
+| --- | --- | --- | --- |
+| 150000000 | `-promised` | 62,404 | 0 |
+| 151000000 | `-promised -scopes` | 18,280 | 1 |
+| 152000000 | | 40,000 | 0 |
+
+In 151018392 a bulk fill got a needless `STALE`, as it does for a tombstone that is dated late. It was not traced.

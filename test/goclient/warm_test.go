@@ -67,9 +67,9 @@ func TestAnOverlappingWarmReplacesNoRowWithoutARevision(t *testing.T) {
 		_, err := cache.Warm(ctx, func(yield func(client.Row, error) bool) { yield(row, nil) }, client.WarmOptions{Age: age})
 		testutil.NoError(t, err)
 	}
-	for i := range time.Duration(5) {
-		key, began := i.String(), time.Now()
-		warm(client.Row{Key: key, Value: []byte("455")}, (1+13*i)*time.Millisecond)
+	for age := time.Millisecond; age < 60*time.Millisecond; age += 13 * time.Millisecond {
+		key, began := age.String(), time.Now()
+		warm(client.Row{Key: key, Value: []byte("455")}, age)
 		time.Sleep(300 * time.Millisecond)
 		warm(client.Row{Key: key, Value: []byte("399"), Revision: 5}, time.Since(began)-230*time.Millisecond)
 		if got, _, err := cache.Get(ctx, key); string(got) != "455" {
