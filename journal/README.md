@@ -483,3 +483,4 @@ Each entry records one decision, with the problem, the options with their number
 | [checking-scopes](checking-scopes.md) | scoped keys in the independent record, and the faults that it catches | open |
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
 | [final-check](final-check.md) | independent checks of the promises | current |
+| [gaps-beside-the-late-fixes](gaps-beside-the-late-fixes.md) | a resumed generator, a nested chord, and three misdated plain writes | open |

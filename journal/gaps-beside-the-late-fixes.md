@@ -4,7 +4,7 @@
 
 **What a resumed generator starts.** A Python generator that is resumed in another context has its scope only in `_in_generators`. A task or thread that it starts inherits the caller's session, and misses the generator's writes. `test_what_a_resumed_generator_starts_has_its_session` is expected to fail.
 
-**A branch that ends in a chord.** With `task_allow_error_cb_on_chord_header`, Celery's handler keeps that branch's session, and misses the others' writes. `_is_in_a_branch` does not look in a later chord's body.
+**A branch that ends in a chord.** With `task_allow_error_cb_on_chord_header`, Celery's handler keeps that branch's session, and misses the others' writes. `_is_in_a_branch` does not look in a later chord's body. `test_error_handler_of_a_branch_that_ends_in_a_chord_has_no_session` is expected to fail.
 
 **A set behind a delete.** An abandoned `DEL b; SET a` lands over a write that is sent just as a short stall ends. It is not [dated by arrival](dated-by-arrival.md), and `mayUndo` passes over versions from after the stall.
 

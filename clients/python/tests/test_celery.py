@@ -150,3 +150,13 @@ def test_error_handler_that_is_linked_to_a_chords_branches_has_no_session(
     with Session():
         chord([write.si("linked"), failing], read.si("linked")).on_error(undo.s(key="linked")).delay()
     assert [seen_by_handlers.get(timeout=60) for _ in range(2)] == ["NOSESSION"] * 2
+
+
+@pytest.mark.xfail(reason="the outer chord is named only in the body of the inner one")
+def test_error_handler_of_a_branch_that_ends_in_a_chord_has_no_session(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(app.conf, "task_allow_error_cb_on_chord_header", True)
+    monkeypatch.setitem(globals(), "seen_by_handlers", Queue())
+    failing = decline.si() | chord([read.si("nested"), read.si("nested")], read.si("nested"))
+    with Session():
+        chord([write.si("nested"), failing], read.si("nested")).on_error(undo.s(key="nested")).delay()
+    assert seen_by_handlers.get(timeout=10) == "NOSESSION"
