@@ -54,3 +54,5 @@ The sweeps at 33418624 ran without the excuses `backdated`, `passesForPower`, `r
 | 152000000 | | 40,000 | 0 |
 
 In 151018392 a bulk fill got a needless `STALE`, as it does for a tombstone that is dated late. It was not traced.
+
+At 2e0d7718, 2 of 50,000 from 153000000 failed, with no flags. Both fail at 4afd8797 too. In 153010302 an expiry that found nothing cancelled a fill. In 153025017 a read missed an acknowledged write.

@@ -13,3 +13,9 @@
 **A needless `TIMEOUT`.** Once a record with a leading ID has settled, `madeBy` rises to that ID's time. A plain write that waits behind reads takes it for one made meanwhile.
 
 **Scripts.** `abandoned_set_behind_a_delete.py` and `plain_writes_beside_leading_ids.py`, in `test/known/scripts`, show the last three.
+
+## With no test yet
+
+- A stalled `SET k; DEL k` and another client's `DEL k` can both count nothing, though the key was set and is gone. That came with [dating by arrival](dated-by-arrival.md).
+- A resent atomic write's third and fourth copies erased 86 fills of 300.
+- A gRPC reply type that only receives, and keeps its bytes, still has the token in them if a later interceptor forces the codec.
