@@ -182,6 +182,9 @@ Each entry records one decision, with the problem, the options with their number
 | [refused-in-a-short-stall](refused-in-a-short-stall.md) | sound writes that were taken for abandoned ones | open |
 | [a-sweep-after-the-fixes](a-sweep-after-the-fixes.md) | what the last sweeps of the simulator found | open |
 | [settled-while-out-of-office](settled-while-out-of-office.md) | a resumed replica showed a write that was not secure | current |
+| [acknowledged-by-a-redelivery](acknowledged-by-a-redelivery.md) | a plain read missed a write that only a peer had confirmed | current |
+| [a-gap-that-newcomers-copied](a-gap-that-newcomers-copied.md) | moves and rebuilds before a retirement emptied a survivor's shard | current |
+| [an-aggregator-that-heard-only-itself](an-aggregator-that-heard-only-itself.md) | the cut passed sound groups, which a retirement then emptied | open |
 | [dependents-that-came-with-a-copy](dependents-that-came-with-a-copy.md) | an inquest overlooked the writes of rebuilt nodes | current |
 | [a-redelivery-after-two-fills](a-redelivery-after-two-fills.md) | a needless `STALE` for a message | current |
 | [a-claim-in-a-far-snapshot](a-claim-in-a-far-snapshot.md) | a forged time that reached honest sessions through a scope | current |
@@ -211,6 +214,10 @@ Each entry records one decision, with the problem, the options with their number
 | [transactions-that-were-refused](transactions-that-were-refused.md) | expiries that do not fit in one atomic write | fixed |
 | [a-delete-that-was-refused-in-part](a-delete-that-was-refused-in-part.md) | `ERR` with some keys deleted | fixed |
 | [a-late-value-that-erased-a-fill](a-late-value-that-erased-a-fill.md) | an atomic write that was finished late | open |
+| [a-copy-of-a-replaced-write](a-copy-of-a-replaced-write.md) | a retried set that erases a later fill | open |
+| [a-dispute-that-an-extension-skipped](a-dispute-that-an-extension-skipped.md) | an old row from a commit record | fixed |
+| [an-atomic-write-that-inherited-a-dispute](an-atomic-write-that-inherited-a-dispute.md) | a load that replaced an atomic write | fixed; two related cases open |
+| [an-extension-that-disputed-a-sound-value](an-extension-that-disputed-a-sound-value.md) | a load that replaced a value with a sliding TTL | fixed |
 | [listings-and-atomic-writes](listings-and-atomic-writes.md) | counts that missed a write, and listings of a failed one | fixed |
 | [a-burst-of-atomic-writes](a-burst-of-atomic-writes.md) | taking turns on a key | fixed |
 | [marks-of-refused-writes](marks-of-refused-writes.md) | marks that stalled nodes with room | fixed |
@@ -241,6 +248,10 @@ Each entry records one decision, with the problem, the options with their number
 | [what-no-cache-can-tell](what-no-cache-can-tell.md) | far standbys, unstamped messages, and keys that share a fallback's bit | open |
 | [two-rows-for-a-key](two-rows-for-a-key.md) | rows that cancelled each other, and counted as cached | fixed |
 | [fills-after-the-first-upgrade](fills-after-the-first-upgrade.md) | replicas that disagreed after 4eca8de | fixed |
+| [a-fill-above-an-old-mark](a-fill-above-an-old-mark.md) | a bulk fill that erased a late atomic write's key | fixed |
+| [a-row-forgotten-beside-a-mark](a-row-forgotten-beside-a-mark.md) | an older row from a late atomic write | fixed |
+| [disputes-and-the-purge-line](disputes-and-the-purge-line.md) | replicas that disagreed on a dispute after a long cut | fixed |
+| [a-lost-fill-below-a-purged-tombstone](a-lost-fill-below-a-purged-tombstone.md) | replicas that disagreed after a long cut | fixed |
 | [imports-and-their-window](imports-and-their-window.md) | an import that undid expiries and evictions | open |
 | [a-migration-and-sliding-expiries](a-migration-and-sliding-expiries.md) | sessions in use that a migration left out | open |
 | [an-import-in-a-region-that-evicts](an-import-in-a-region-that-evicts.md) | values that only the importing region had evicted | open |
@@ -251,6 +262,10 @@ Each entry records one decision, with the problem, the options with their number
 | [an-expired-row-let-an-older-one-in](an-expired-row-let-an-older-one-in.md) | joined backups that restored a replaced value | fixed |
 | [an-import-and-expiries-that-it-missed](an-import-and-expiries-that-it-missed.md) | TTLs that had ended, or were given behind a cut | fixed |
 | [an-import-after-a-recovery](an-import-after-a-recovery.md) | an import that restored nothing | fixed |
+| [an-export-beside-evictions](an-export-beside-evictions.md) | a backup without keys that one replica had evicted | fixed |
+| [a-lease-at-old-addresses](a-lease-at-old-addresses.md) | a fill that outlasted its first nodes | fixed |
+| [a-restore-needs-more-memory](a-restore-needs-more-memory.md) | a backup that does not fit where it came from | open |
+| [an-export-through-a-node-that-lags](an-export-through-a-node-that-lags.md) | a backup without another region's last writes | fixed, but for forwarded reads |
 | [disputes-in-an-export](disputes-in-an-export.md) | an outdated row that a backup made good | fixed |
 | [export-of-another-region](export-of-another-region.md) | which region a transfer uses | fixed |
 | [export-by-an-old-map](export-by-an-old-map.md) | a scope that was left out | fixed |
@@ -260,6 +275,10 @@ Each entry records one decision, with the problem, the options with their number
 | [rows-read-before-the-pause](rows-read-before-the-pause.md) | warming rows that were already in hand | fixed in part |
 | [a-bulk-row-with-no-revision](a-bulk-row-with-no-revision.md) | an older row after a warmed or imported one | fixed |
 | [transfers-with-plain-clients](transfers-with-plain-clients.md) | no backup of a cluster with `plain-clients` | fixed |
+| [a-fill-in-a-region-that-evicts](a-fill-in-a-region-that-evicts.md) | rows over values that other replicas had kept | fixed in part |
+| [a-fresh-import-over-evicted-values](a-fresh-import-over-evicted-values.md) | the same, by an import with no flag | fixed |
+| [an-import-beside-a-parted-scope](an-import-beside-a-parted-scope.md) | expired keys that came back | fixed |
+| [an-export-through-a-stalling-node](an-export-through-a-stalling-node.md) | evicted keys left out, and silent HTTP ports | open |
 
 ## Bugs in clients and middleware
 
@@ -276,6 +295,9 @@ Each entry records one decision, with the problem, the options with their number
 | [callers-who-leave](callers-who-leave.md) | short deadlines that never left a paused node | fixed |
 | [keys-in-spans](keys-in-spans.md) | errors that quoted keys | fixed |
 | [two-fakes](two-fakes.md) | fakes that took each other's tokens | fixed |
+| [fakes-and-late-messages](fakes-and-late-messages.md) | messages' writes that only the fakes accepted | fixed in part |
+| [a-freed-generators-session](a-freed-generators-session.md) | a Python generator at a freed one's address | fixed, but for two cases on 3.11 |
+| [a-resumed-generators-call-through-asgiref](a-resumed-generators-call-through-asgiref.md) | `sync_to_async` behind a keep-alive wrapper | fixed, but for 3.11 |
 | [unchecked-loads](unchecked-loads.md) | what Node.js cached unchecked | fixed |
 | [half-a-surrogate-pair](half-a-surrogate-pair.md) | keys that collided in Node.js | fixed |
 | [interrupted-python-calls](interrupted-python-calls.md) | signals that shifted replies | fixed |
@@ -312,6 +334,10 @@ Each entry records one decision, with the problem, the options with their number
 | [cookies-in-what-a-cdn-keeps](cookies-in-what-a-cdn-keeps.md) | responses that only a CDN shares | fixed |
 | [a-cookie-for-each-response](a-cookie-for-each-response.md) | a proxy that could not merge tokens | fixed |
 | [node-middleware-and-writehead](node-middleware-and-writehead.md) | a bad header that ended the process | fixed |
+| [a-task-that-outlived-its-with](a-task-that-outlived-its-with.md) | the request's session in a task under asgiref | fixed in part |
+| [a-stream-that-runs-an-event-loop](a-stream-that-runs-an-event-loop.md) | a task lost its session at the next chunk | fixed in part |
+| [nil-and-prepared-replies](nil-and-prepared-replies.md) | gRPC replies that silently lacked the token | fixed, with a hang left |
+| [a-generator-closed-in-a-loop](a-generator-closed-in-a-loop.md) | a `finally` in its closer's session | open |
 
 ## Bugs in storage and connections
 
@@ -320,6 +346,7 @@ Each entry records one decision, with the problem, the options with their number
 | [evictions-that-travelled](evictions-that-travelled.md) | one replica's evictions that erased another's values | fixed |
 | [evictions-and-a-change-of-scope](evictions-and-a-change-of-scope.md) | an evicted value that came back | fixed |
 | [read-through-and-memory](read-through-and-memory.md) | loads that pulled waiting writes off the disk | fixed |
+| [a-lease-and-the-disk](a-lease-and-the-disk.md) | records that a slow fill keeps | fixed for short-lived keys |
 | [tombstones-and-the-disk](tombstones-and-the-disk.md) | short-lived keys beyond the documented disk | open |
 | [old-keys-that-expired-together](old-keys-that-expired-together.md) | an empty cache that refused writes | open |
 | [missing-rows-that-refused-writes](missing-rows-that-refused-writes.md) | absences that counted as short-lived keys | fixed |
@@ -335,8 +362,8 @@ Each entry records one decision, with the problem, the options with their number
 | [tokens-that-nobody-can-cover](tokens-that-nobody-can-cover.md) | made-up tokens that held up sound calls | fixed |
 | [one-get-failed-its-neighbours](one-get-failed-its-neighbours.md) | an `ERR` for a whole run of reads | fixed |
 | [an-expiry-of-an-evicted-key](an-expiry-of-an-evicted-key.md) | a TTL that other replicas never got | fixed |
-| [expiries-that-evictions-hid](expiries-that-evictions-hid.md) | in a cut, across a pause, and after a copy | open: once nothing evicts |
-| [a-late-copy-of-a-fill](a-late-copy-of-a-fill.md) | a resend that undid a change of TTL | fixed |
+| [expiries-that-evictions-hid](expiries-that-evictions-hid.md) | in a cut, across a pause, after a copy, and once nothing evicts | fixed |
+| [a-late-copy-of-a-fill](a-late-copy-of-a-fill.md) | a resend that undid a change of TTL | open: a bulk fill's extension |
 | [a-relay-that-cannot-send](a-relay-that-cannot-send.md) | a relay that stalled its machine | open: heavy loss |
 | [a-round-by-the-wall-clock](a-round-by-the-wall-clock.md) | a node with a relay, and a clock that stepped back | fixed |
 | [a-scratch-page-that-cannot-be-read](a-scratch-page-that-cannot-be-read.md) | a read error that ended a node | fixed |
@@ -354,6 +381,9 @@ Each entry records one decision, with the problem, the options with their number
 | [a-quicker-detour](a-quicker-detour.md) | a sound region that looked late | fixed |
 | [a-route-that-changed-under-a-call](a-route-that-changed-under-a-call.md) | a call that asked no sound replica after a new map | fixed |
 | [late-reads-in-a-healing](late-reads-in-a-healing.md) | where a healing node's time goes, and what a link allows in a second | open |
+| [tombstones-counted-out-twice](tombstones-counted-out-twice.md) | `DBSIZE` counted keys that were gone | fixed |
+| [leases-in-a-row](leases-in-a-row.md) | the disk's bound between brief fills | open |
+| [a-late-healing-through-a-short-queue](a-late-healing-through-a-short-queue.md) | convergence in 1.15 s, now and then | open |
 
 ## Bugs in recovery and membership
 
@@ -381,7 +411,13 @@ Each entry records one decision, with the problem, the options with their number
 | [a-generator-took-its-callers-session](a-generator-took-its-callers-session.md) | a nested `with` in a Python generator | fixed |
 | [a-handler-linked-to-a-chords-branches](a-handler-linked-to-a-chords-branches.md) | a Celery error handler with one branch's session | fixed |
 | [a-token-in-a-reply-with-no-marshal](a-token-in-a-reply-with-no-marshal.md) | a token among a gRPC reply's bytes | fixed |
-| [a-protobuf-codec-of-another-name](a-protobuf-codec-of-another-name.md) | gRPC replies that bring no token | open |
+| [a-protobuf-codec-of-another-name](a-protobuf-codec-of-another-name.md) | gRPC replies that bring no token | fixed, but for JSON |
+| [a-branch-that-ends-in-a-chord](a-branch-that-ends-in-a-chord.md) | Celery's error handlers in nested chords | fixed |
+| [what-a-generator-starts](what-a-generator-starts.md) | the sessions of a Python generator's tasks | fixed, but for 3.11 and `close` |
+| [a-trailer-that-repeats-its-header](a-trailer-that-repeats-its-header.md) | a gateway's stream that was broken off | fixed |
+| [an-openers-token-in-later-responses](an-openers-token-in-later-responses.md) | a Node.js pool that spread one request's token | fixed |
+| [requests-that-inherit-a-context](requests-that-inherit-a-context.md) | a leak in the ASGI middleware | fixed |
+| [a-header-before-the-first-chunk](a-header-before-the-first-chunk.md) | Python's event streams, and Django's gzip | open |
 | [fakes-staler-than-the-cache](fakes-staler-than-the-cache.md) | old rows that only the fakes gave | fixed in part |
 | [an-exit-that-never-began](an-exit-that-never-began.md) | a signal as a Python session ends | fixed |
 | [the-head-of-a-stream](the-head-of-a-stream.md) | a dependency's write after an answer to HEAD | open |
@@ -400,12 +436,15 @@ Each entry records one decision, with the problem, the options with their number
 | [many-restarts](many-restarts.md) | two lists of 16 | fixed |
 | [times-in-an-outage](times-in-an-outage.md) | honest times that a restarted group refused | open |
 | [recovering-under-a-restored-map](recovering-under-a-restored-map.md) | groups that waited for good | fixed |
-| [a-loss-and-a-change-of-scope](a-loss-and-a-change-of-scope.md) | a miss in place of `LOST` | open |
+| [a-loss-and-a-change-of-scope](a-loss-and-a-change-of-scope.md) | a miss in place of `LOST` | fixed; a needless `LOST` is open |
 | [a-dependent-that-was-not-yet-committed](a-dependent-that-was-not-yet-committed.md) | a write that an inquest missed | fixed |
 | [a-region-copied-from-one-that-evicts](a-region-copied-from-one-that-evicts.md) | values that a new region lacked | fixed |
 | [a-takeover-that-broke-off](a-takeover-that-broke-off.md) | a lost disk amid a fence | fixed |
 | [a-retirement-that-was-not-saved](a-retirement-that-was-not-saved.md) | a retired region that came back | fixed |
-| [a-restored-region-that-waits](a-restored-region-that-waits.md) | refusals in a sound region | open |
+| [a-restored-region-that-waits](a-restored-region-that-waits.md) | refusals in a sound region | fixed |
+| [a-watermark-without-its-refusals](a-watermark-without-its-refusals.md) | stale reads at a node that was away | fixed |
+| [a-region-that-returns-in-parts](a-region-that-returns-in-parts.md) | a cut that rested in an outage | fixed |
+| [a-gap-that-hid-a-third-region](a-gap-that-hid-a-third-region.md) | hidden writes beside a group that is down | open |
 | [a-broken-copy](a-broken-copy.md) | a new region that lacked older keys | fixed |
 | [handing-a-replica-over](handing-a-replica-over.md) | one crash at the end of a move | fixed |
 | [a-death-during-a-move](a-death-during-a-move.md) | repairs that never began | fixed |
@@ -474,6 +513,7 @@ Each entry records one decision, with the problem, the options with their number
 | [fault-suite](fault-suite.md) | checking the promises on real processes | current |
 | [parts-and-tunables](parts-and-tunables.md) | splitting large types, and where the constants are | open |
 | [a-first-reading](a-first-reading.md) | where a newcomer to the code stumbled | current |
+| [known-issues-without-a-test](known-issues-without-a-test.md) | which have no expected failure, and why | current |
 | [tests-that-changed](tests-that-changed.md) | which tests became looser after cd69611, and whether they had to | current |
 | [shorter-ci](shorter-ci.md) | what made CI long, and lanes for the fault suite | open |
 | [partial-faults](partial-faults.md) | stutter, slowness and silent connections, and what they still cost | open |
@@ -483,4 +523,8 @@ Each entry records one decision, with the problem, the options with their number
 | [checking-scopes](checking-scopes.md) | scoped keys in the independent record, and the faults that it catches | open |
 | [second-reading](second-reading.md) | a review of the fast paths | current, but [the ring in shared memory](journal-on-disk.md#one-path) is replaced |
 | [final-check](final-check.md) | independent checks of the promises | current |
-| [gaps-beside-the-late-fixes](gaps-beside-the-late-fixes.md) | a resumed generator, a nested chord, and three misdated plain writes | open |
+| [checks-after-the-last-fix](checks-after-the-last-fix.md) | the record, sweeps, upgrades and soak on the last code | current |
+| [memory-in-the-soak](memory-in-the-soak.md) | the soak's memory follows its rate; six needless refusals traced | current |
+| [gaps-beside-the-late-fixes](gaps-beside-the-late-fixes.md) | misdated plain writes | open: through the stalled node, and two deletes' counts |
+| [a-story-that-bound-a-stranger](a-story-that-bound-a-stranger.md) | tests that held one session to what another had done | fixed |
+| [tests-on-starved-cores](tests-on-starved-cores.md) | checks that needed a quick machine | fixed, but for one untraced failure |

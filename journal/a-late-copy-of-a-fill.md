@@ -12,4 +12,20 @@
 
 **Cost.** A fill has 22 to 30 s to get from its node to a replica, where it had 30. No format changes.
 
-**What is left.** A bulk fill takes its miss and its deadline from its own probe, so each copy still has a version of its own. An independent test of this fix, by a model, paused a node between a probe and its write, and expired keys came back. `copy_of_a_bulk_fill_undoes_an_expiry.py` shows it, as an expected failure. No fix has been tried. A change of TTL that the probe did not see would have to be the fill's rival, as a touch is.
+## Bulk fills
+
+A bulk fill takes its miss and its deadline from its own probe, so each copy still has a version of its own. An independent test of the fix above, by a model, paused a node between a probe and its write, and expired keys came back.
+
+**Fix.** A change of TTL that shortens a bulk fill's life is the rival of any other bulk fill in whose window it falls, as a touch is. A probe that had seen it would have refused that fill.
+
+**Tests.** `TestASecondCopyOfABulkFillUndoesNoExpiry` and `TestABulkFillLosesToAShorteningInItsWindowInAnyOrder`. On real processes, with the pause aimed at that gap, 700 of 2,250 expired keys came back before, and none after.
+
+**Cost.** A key that such a copy lands on is a miss at once, even if its new deadline is far off: 500 of 2,250 in that run. An independent test of this fix, by a model, got that with no fault from two regions' warms with a `GETEX` between them, for 122 of 200 keys; `two_warms_and_a_sliding_ttl.py` shows it. We kept the fix, since a miss does less harm than a key that comes back. A bulk fill's history has one more item, and another for a while after it is shortened.
+
+**What is left.** A copy still undoes an extension or a `PERSIST`, so the value ends at the fill's own deadline. `copy_of_a_bulk_fill_undoes_an_extension.py` shows it, as an expected failure.
+
+| option | verdict |
+| --- | --- |
+| A replica refuses the copy if it holds a later change of TTL | Built, and no better: 714 of 2,250 were undone, against 700. Probably the paused node's own replica logs the copy before it has caught up. |
+| Make an extension a rival too | The value would end at once, which is sooner still. |
+| Give all copies one version, from the row's time | A fill must lie above every purged tombstone and below every write that can still come. Only its probe knows such a time. |

@@ -18,4 +18,10 @@
 
 An independent test of the core, by a model, sent an atomic delete again after one of its keys had been filled, and the fill was gone. The copy's mark had a new dot. A mark now repeats the dot of its own write's value, if the replica has had that. `TestACopyOfAnAtomicWriteErasesNoLaterFill` shows it. That costs one more lookup for each mark.
 
-From reading, a third copy can still cost a miss if the second went to the first one's log, since a history keeps only each log's last dot.
+## So did a third copy
+
+Another such test found that. A history keeps only each log's last dot. If the second copy's value went to the first one's log, the third copy's mark repeated a dot that the miss had not seen.
+
+If a fill has followed the original, a copy's value now repeats its dots too. The same test sends six copies. On real processes, the third and fourth had erased 93 fills of 300, and now erase none. That costs one more lookup for each value.
+
+A set that is backdated still takes a new dot, so its later copies erase a fill. `TestCopiesOfAnAtomicSetEraseNoFillWhileClocksAreParted` shows that as an expected failure, with a region that is cut off while cluster time leaps. The copies go through three nodes in turn, and the fifth erased the fill in 20 of 20 timings. A cut of 5 s with no leap erased none.

@@ -14,4 +14,6 @@
 
 **Afterwards.** `writableEnded` stayed false during that wait. In an independent test of this fix, by a model, a last handler that went by it sent a second answer, whose length hung the caller. It is now true: "A response whose end waits for a logout says that it has ended".
 
-**Open.** A further such test hung the caller with a guard on the deprecated `finished`. Node.js's own `write` and `end` go by that field, so it is left alone. That case of the test is expected to fail.
+A further such test hung the caller with a guard on the deprecated `finished`. Node.js's own `write` and `end` go by that field, so it is left alone, and that case of the test is expected to fail.
+
+We tried dropping changes of headers while the end waits, which ended the hang. The next such test found that it also dropped the middleware's own, after `res.json(x).end()`, and the browser then read stale, 20 times of 20. That was worse, and was undone. "A response that is ended twice beside a login has its token" guards against it.

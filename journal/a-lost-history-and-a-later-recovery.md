@@ -25,7 +25,9 @@
 | `inLoss` refuses `Request.Before` from before a restart that the recovered watermark has passed | It changed nothing, since that is empty until a token has crossed. |
 | A founder refuses all times before that restart, but those at which its region remembers serving | It cured the stories, and gave `LOST` after restores that had destroyed nothing (`TestARestoreThatDestroysNothingLosesNoSession`). |
 
-**What is left.** The same backup is restored a second time, behind a cut. The new outage then takes in the old one, and the other region's watermark vouches for all of it. `TestALostHistoryStaysLostAfterASecondRestoreBehindACut` is expected to fail. We tried letting a watermark vouch for no time before the last restart that it had passed. That cured all 20 timings. But one restore that destroyed nothing then gave `LOST` to a session from before a plain restart (`TestARestoreFromBeforeARestartDestroysNothing`), which is far more common.
+**A second restore.** The same backup is restored a second time, behind a cut. The new outage then takes in the old one, and the other region's watermark vouches for all of it. We tried letting a watermark vouch for no time before the last restart that it had passed. That cured all 20 timings. But one restore that destroyed nothing then gave `LOST` to a session from before a plain restart (`TestARestoreFromBeforeARestartDestroysNothing`), which is far more common.
+
+[Another fix](a-restored-region-that-waits.md) cured the story: the other region now keeps the old outage apart from the new. `TestALostHistoryStaysLostAfterASecondRestoreBehindACut` passes 40 timings, and so did 72 more with three regions or a healing of one way first. One try on real processes gave `LOST` both before and after. By reading, a group that reports between an audit's vouching and finding the fork could still lift the old outage. No run has shown that.
 
 **Tests.** `sim/laterrecovery_test.go`.
 

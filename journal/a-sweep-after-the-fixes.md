@@ -1,6 +1,6 @@
 # A sweep of the simulator after the fixes
 
-Ten of 299,660 new schedules of the promised faults failed. None gave a stale value or lost an acknowledged write. A seed replays only at its commit.
+Ten of 299,660 new schedules of the promised faults failed. None of those gave a stale value or lost an acknowledged write, but [later sweeps](#the-last-sweeps) found both. A seed replays only at its commit.
 
 | commit | first seed | flags | schedules |
 | --- | --- | --- | --- |
@@ -32,12 +32,12 @@ One was a wrong answer, which is [fixed](dependents-that-came-with-a-copy.md). T
 | failure | seeds | what is known |
 | --- | --- | --- |
 | a needless miss of a filled row | 113600956 at 4afd8797, and 96014241 | With `evict`, an `EXPIRE` of an absent key is logged, since other replicas may have the value. It is the record that an import needs, and so cancels a fill whose miss had not seen it. Telling the two apart would change stored records. `TestAnExpireOfAnAbsentKeyCancelsNoLaterFill` shows it. |
-| `TRYAGAIN` for a token of an unknown history | 110013648 at 4afd8797 | Its session had been in a region that was then retired as gone, and all other nodes restarted. By reading it gets `LOST` once all have spoken, which a second later they had not. It has no story. |
-| a refusal, or replicas that differ, a second after healing | 114058068 at 0e156836; 117049974 and 117109669 at 33418624 | A restored group served, and only later found a write that depends on its lost history. It began again less than a second before the check. The last two agree if the check comes 2 s later. All three let writes begin before their past has arrived, as only earlier releases did. They have no story. |
+| `TRYAGAIN` for a token of an unknown history | 110013648 at 4afd8797 | Its session had been in a region that was then retired as gone, and all other nodes restarted. The token names a restart whose only record died there. It gets `LOST` once all have spoken, which took between 1.2 and 1.7 s from their restart. It has no story. |
+| a refusal, or replicas that differ, a second after healing | 114058068 at 0e156836; 117049974 and 117109669 at 33418624 | A restored group served, and only later found a write that depends on its lost history. It began again less than a second before the check. All pass at 60699963 if the check comes 2 s later, and fail otherwise. All three let writes begin before their past has arrived, as only earlier releases did. The group acts only once every node has spoken. `TestARestoredGroupThatHasServedForASecondGoesOn` shows it. |
 
 ## The relaxed checks
 
-The sweeps at 33418624 ran without the excuses `backdated`, `passesForPower`, `revivedByRestore` and `refilled`. That failed one more schedule, 117101119, for a replaced value. The first three stand for known issues, and the last for documented behaviour, so they stay.
+The sweeps at 33418624 ran without the excuses `backdated`, `passesForPower`, `revivedByRestore` and `refilled`. That failed one more schedule, 117101119, for a replaced value. It needs only `passesForPower`: two replicas lost synced batches 40 ms after the third had crashed, which is the known issue of restored disks. The first three stand for known issues, and the last for documented behaviour, so they stay.
 
 ## Refusals that were never traced
 
@@ -53,6 +53,44 @@ The sweeps at 33418624 ran without the excuses `backdated`, `passesForPower`, `r
 | 151000000 | `-promised -scopes` | 18,280 | 1 |
 | 152000000 | | 40,000 | 0 |
 
-In 151018392 a bulk fill got a needless `STALE`, as it does for a tombstone that is dated late. It was not traced.
+In 151018392 a bulk fill got a needless `STALE`, [for a tombstone that was dated late](needless-stale-for-bulk-fills.md): 123 ms after its fill's deadline.
 
-At 2e0d7718, 2 of 50,000 from 153000000 failed, with no flags. Both fail at 4afd8797 too. In 153010302 an expiry that found nothing cancelled a fill. In 153025017 a read missed an acknowledged write.
+At 2e0d7718, 2 of 50,000 from 153000000 failed, with no flags. Both fail at 4afd8797 too. In 153010302, with `evict`, an expiry that found nothing cancelled a fill, as above. In 153025017 a retirement emptied a survivor's shard, which is [fixed](a-gap-that-newcomers-copied.md).
+
+## The last sweeps
+
+| code | first seed | flags | schedules | failed |
+| --- | --- | --- | --- | --- |
+| 60699963 | 160000000 | `-promised` | 35,692 | 2 |
+| 60699963 | 161000000 | `-promised -scopes` | 6,634 | 0 |
+| ddc94f3c, with 18130c07 and e2e5d15d | 162000000 | | 10,000 | 0 |
+| the same | 163000000 | `-scopes` | 3,000 | 1 |
+| ffc2c100, with f8db568e | 165000000 | | 40,000 | 0 |
+| the same | 166000000 | `-scopes` | 9,000 | 0 |
+| the same | 167000000 | `-promised` | 26,732 | 1 |
+
+| failure | seeds | outcome |
+| --- | --- | --- |
+| A plain read was stale. | 160009144 | [fixed](acknowledged-by-a-redelivery.md) |
+| A retirement emptied a survivor's shard. | 163000862 | [fixed](a-gap-that-newcomers-copied.md#with-no-gap) |
+| A read-through gave a disputed row. | 163005619 at 60699963, with no flags | [fixed](a-dispute-that-an-extension-skipped.md) |
+| needless `STALE` for a bulk fill | 160023046, 167000895 | [open](needless-stale-for-bulk-fills.md); the tombstones were dated 19 and 220 ms late |
+
+The fixes have not had the million schedules that a change to recovery needs. No sweep found the [aggregators' losses](an-aggregator-that-heard-only-itself.md), which only stories show.
+
+The nine seeds that [older sweeps](a-million-schedules.md) left untraced are all refusals. Each still fails at its commit, and passes with the last code above, where its schedule may be another. Their causes remain untraced.
+
+## After those
+
+| commit | first seed | flags | schedules | failed |
+| --- | --- | --- | --- | --- |
+| 1b9f34ae, with f6b1dbda | 171000000 | | 4,000 | 2 |
+| 7cf5fa98 | 200000000 | `-promised` | 80,285 | 2 |
+
+All four fail in the same way at 60699963, and are **open**.
+
+| failure | seeds | what is known |
+| --- | --- | --- |
+| a needless miss of a filled row | 200058894 | With `evict`, an expiry that found nothing cancelled another region's fill, as above. |
+| needless `STALE` for a bulk fill | 200071774, 171003134 | In the first, [a tombstone was dated](needless-stale-for-bulk-fills.md) 18 ms after the key's last change. In the second, two regions had filled the key 300 ms before; that the cause is the same is only inferred. |
+| needless `LOST` after a restart from whole disks | 171000385 | A forged write claimed a time in a region's outage. A reader there was lifted past that to the watermark, and every node stopped 4 ms later, before any journal showed that time. `TestAReaderOfAClaimedTimeOutlivesARestart` shows it in 20 of 20 timings, with writes taken throughout a cut, which the seed does not need. The seed passes if the read journals the watermark. But reads that run side by side may change nothing, so that trial was taken out. |

@@ -32,4 +32,6 @@ Such an import takes a trip to each of those regions for 1,024 rows, and fetches
 
 With `--undo-deletes`, a row still replaced a value that its own replica had evicted and another had kept. Such an import now asks each of the key's replicas in every region that evicts. `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas` shows the rule. That costs three trips to each such region for 1,024 rows, and the import fails if one of those nodes is then silent for a minute. At first a crash failed it too, as an independent test of this, by a model, found. A node that refuses connections is now passed over: `TestAnImportPassesOverAHolderThatHasCrashed`.
 
-Still exposed, with that flag alone: a value that only a node has which was not ready as the import began, and holes left by a region that has since stopped evicting.
+Holes also outlast the setting. Nodes now [remember them](expiries-that-evictions-hid.md#once-nothing-evicts), and such an import asks every replica of every region if any has ever evicted: `TestAnImportLeavesOutTheKeysThatAnyReplicaHasOnceNothingEvicts`.
+
+Still exposed, with that flag alone, is a value that only a node has which is down. No living replica can tell that key from one that never had a value. So the import can only go on, and perhaps replace it, or fail until that node is back, and each cure is the other bug. It goes on beside a dead node, since the flag accepts the return of evicted keys, and fails for one that falls silent. `import_beside_a_dead_holder.py` and `import_beside_a_paused_holder.py` show both, as expected failures.

@@ -20,3 +20,12 @@ A checkpoint is named by its segment, in a record that follows every replica's b
 ## The cost
 
 One small record for each replica in each checkpoint. Released journals have no name, and begin again as before.
+
+## What is left
+
+`TestCrashesDuringACheckpointAddNothingToTheDisk` is expected to fail. These were weighed on paper, and not built.
+
+| option | why not |
+| --- | --- |
+| Skip the live values below the journalled cursor | A replay revives a value that was evicted. Its tombstone may have been in the archive, which is written last. The journal would then keep neither, and an older write could win. |
+| Drop the broken part | Its frames share batches with acknowledged writes, and each checksum covers all before it. |

@@ -29,4 +29,4 @@ Before that narrowing, on real processes, 24 clients wrote their own keys and 30
 
 A delay before the machine [has no fix](a-plain-write-behind-slow-reads.md#no-complete-fix-exists). Nor has a client that goes on sending, or resends. The kernel merges a socket's segments and keeps the last one's stamp, so an abandoned `SET` and a later `PING` look like a `SET` whose last byte came with that `PING`, which must win. And ioredis's resent `SET` is, byte for byte, what a caller that still waits would send on that new connection.
 
-Taking a delete's count for a read gave up the dating of the sets behind it. An independent test, by a model, then had an abandoned `DEL b; SET a` undo a write that was sent just as the stall ended, 76 times of 80. It stays, since the alternative makes an acknowledged write lose to its own past.
+Taking a delete's count for a read gave up the dating of the sets behind it. An independent test, by a model, then had an abandoned `DEL b; SET a` undo a write that was sent just as the stall ended, 76 times of 80. The alternative makes an acknowledged write lose to its own past, so [the guard was widened](gaps-beside-the-late-fixes.md).

@@ -51,3 +51,5 @@ A store now remembers how much the last pass had to leave, until its horizon has
 A step with nothing to do took 6 ms beside 40,000 of them, and 79 ms beside 400,000. At that rate a merge of half a million takes 40 s. One such pass still comes every 250 ms, in one piece.
 
 No expected failure shows the 44 s. They were seen once, with no dump, and the only cause known to fit has been mended.
+
+A later try had two regions and half a million keys that expired, a fifth of them during a cut. A node was killed three times as that healed. Its replays of 45 to 49 MB took 4.3 to 4.9 s, and it logged `serving` 3, 22 and 78 ms after them. It was ready within 9.5 s of each start.

@@ -8,7 +8,9 @@
 
 **Fix.** All three judge a key by the revisions of its last minute, as `advance` counts time. The two look back 240 ms, for writes that the warming's token lacks. With the whole 250 ms, a write just before the call would count by chance.
 
-**What stays.** Those 10 ms, and in Go the warming session's own writes during the pause, are not looked back at. A fake keeps no fill that lost, so it does not dispute a `Set` for racing one. A later independent test, by a model, found that those of Python and Node.js take a warmed row with no revision for one of revision 0, and so trust a late `Set` with an older one. Expected failures are in `wptest_test.go`, `fake.test.ts` and `test_open.py`.
+**Afterwards.** The fakes still trusted a `Set` that raced a fill, and one with a revision after a warmed row with none, which they took for revision 0. Go's did not look back at the warming session's own writes. A fill that loses now disputes the winner if their values differ, a warmed zero is no revision, and Go's looks back at every write. Of 600 random stories, Python's fake and a real server differed in 41, and now in none. The tests are in `wptest_test.go`, `fake.test.ts` and `test_fake.py`.
+
+**What stays.** Those 10 ms are not looked back at.
 
 **Tests.** `TestThePrimaryIsAskedWhenRevisionsLeaveARowInDoubt`, `TestNoRowIsWarmedOverADeleteInThePause`, and their like in `fake.test.ts` and `test_rows.py`.
 

@@ -289,3 +289,14 @@ Changes to tests since 4960107 were read, and not run:
 | `TestLargeReadsHoldUpNoSmallOne` | The same load and limit, and a fair comparison now. **Narrower:** its balancer hides the map, so no client routes directly or changes servers. That hop is also in both medians, so twice as long allows a little more. |
 | The simulator's deadline for converging; the test of a stuttering replica | Stricter. Only a late write moves the deadline, and both slowdowns are checked. |
 | `TestACopyKeepsToItsRate` | As strict: the same tolerance at half the rate, and a second case. It sets `Backlog` by hand, and no test asserts when a replica sets it. |
+
+## Refusals, tried again on three cores
+
+All processes of a run shared three cores of a busy machine, and one disk. No run had a wrong answer.
+
+| case | run | outcome |
+| --- | --- | --- |
+| `--sync=always` on 18 nodes | 3,000 bookings' operations a second for 20 s; 20,000 for 12 s | No refusal, and the slowest reads took 41 and 77 ms. The witness's pipelines over atomic writes were not run. `TestSlowSyncsRefuseNoRead` and `TestANodeThatIsShortOfProcessorsAnswersReadsInTime` are still expected to fail. |
+| A region grows and shrinks | twice, at 15,000 a second | 7 and 0 refusals while it grew, 0 and 16 while it shrank. They were not traced. `TestANodeWhoseMapIsLateServesWhileItsRegionShrinks` shows one way to them. |
+| A compaction ends | three nodes, 30,000 a second for 40 s | Each compacted 500 to 580 MB. Nothing was refused, and the slowest read took 11 ms, so no test shows it. |
+| A read after another region's restart | the simulator, then real processes | [Reproduced](a-region-that-returns-in-parts.md), with a cause that fits. |

@@ -12,6 +12,8 @@ Stamps of two regions are compared by cluster time. After a leap that a cut-off 
 
 Clocks also drift apart in a cut, with no bound. We tried dating sets that way too once a region had been unheard for 30 s. An independent test, by a model, found that a session's load then replaced its own set in every such cut, 20 times of 20, with sound clocks. That was worse, and was undone. `TestLateInACutNoClockPutsASetAfterAnotherRegionsRow` is expected to fail.
 
+An independent test of restarts, by a model, found the same reload at a node that starts while another region is out, with no leap: 20 keys of 20. We tried leaving the start out of the rule. The story's case "through a reboot" then took a session from 399 back to 480, which is worse than a load from the database, so the rule stays. `load_replaces_a_set_after_a_restart_in_a_cut.py`, in `test/known/scripts`, shows it.
+
 **What is left.** Clocks that merely drift apart in a long cut, by more than a commit and a load take. Closing that needs each write to record which fills its replica had seen.
 
 **Tests.** `TestAWriteIsDisputedOnlyIfARowMayBeNewer` and `TestAnEarlierCopyOrMarkTellsWhenAWriteBegan`.

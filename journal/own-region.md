@@ -36,4 +36,4 @@ Letting two listed servers of one region outvote the first was rejected: `[near,
 
 ## Open: a first server that was drained
 
-An independent test of the clients, by a model, killed and drained the first listed server in a cluster of two regions. The cluster forgets its address, so no new process has sessions until its list is changed. To the client that looks just like `[near, far]` behind a balancer that is down, where the second server's answer would be stale. A fix needs the cluster to keep the regions of forgotten addresses, or a setting that names the region; neither was built. `test/known/scripts/sessions_after_the_first_server_is_drained.py` shows it.
+An independent test of the clients, by a model, killed and drained the first listed server in a cluster of two regions. The cluster forgets its address, so no new process has sessions until its list is changed. To the client that looks just like `[near, far]` behind a balancer that is down, where the second server's answer would be stale. A fix needs the cluster to keep the regions of forgotten addresses, or a setting that names the region. The first was built: each region's map kept the addresses of its last 64 drained nodes, and `WP.REGION` went by those too. That ended the refusal. But the address may since have gone to another region's balancer, or to a node there that has yet to join. With nothing answering at it, and the regions cut, a client then read a session that this other region had deleted, where it now gets `UNAVAILABLE`. So that was not kept. `test/known/scripts/sessions_after_the_first_server_is_drained.py` shows it.

@@ -45,3 +45,15 @@ A node has a link to every node of its region, where one with only direct client
 "On demand" at first meant until the link came up, so one ping to a dead node had it called ten times a second for ever. The fault suite showed that when a kill fell within a founding's canvass. A wish for a link now lapses after 3 s. `CLUSTER SLOTS` had judged a node by its link, and so showed a dead one as up wherever nobody was calling it. It now takes any node without a working link for down, and calls it: to be wrongly down for one answer costs a client less than to be wrongly up.
 
 Cheaper handshakes were not tried. Dropping the post-quantum key exchange would save about a fifth, and a restarted node has no session to resume.
+
+## On three cores
+
+Three nodes and the test shared three cores of a busy machine. Sessions wrote while one node was down, and all read on it as soon as it was back, wiped, with 40 MB to copy. Each cell has two runs, and gives the time of the last answer.
+
+| sessions | wiped, ms | with no fault, ms |
+| --- | --- | --- |
+| 5,000 | 34, 23 | |
+| 10,000 | 49, 47 | 12, 20 |
+| 40,000 | 157, 162 | 63, 60 |
+
+Nothing was refused or wrong. The time grows with the crowd, by 4 to 5 µs a session, which fits the cost of forwarding and not a storm of repairs. No fix was tried: only more processors, or refusing the crowd, would bound it. `TestALargeCrowdOnAWipedNodeIsAnsweredInTime` is expected to fail, behind `-long`. The refusals on 60 machines were not reproduced.

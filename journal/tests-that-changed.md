@@ -93,15 +93,41 @@ A model that had not written the change found the old tests wrong for it: they r
 | The fault test that replaced a script tried again after a wrong value. | A wrong value fails it. |
 | The script of a burst of `MSET`s had no successor. | `TestManyConnectionsWriteTheSameKeysInAStall` |
 
-The stories of stalls begin after 4 s in place of 1, since nothing is dated so just after a start.
+The stories of stalls had been made to begin after 4 s in place of 1, since nothing is dated so for 1.5 s after the clocks agree. They were not wrong: that hid a needless refusal, which is a known issue. Each now plays at both times. Three cases are expected to fail at 1 s, for that refusal alone. The two that read their key back still fail on a wrong value. All behave so in 30 timings.
 
 The tests of a write after a message now connect after the stamp. Another model found them as strict, and that each fails without its fix.
 
 A Python test briefly required a quick error for a broken-off body with a length on a Unix socket. That change let a stale read through and was undone, so the test requires a timeout again.
 
-Another model read the later changes, and found these weaker. They stay so:
+Another model read the later changes, and found these weaker:
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| `TestPipelinesInAStallLoseToLaterWrites` | Three cases with a delete or an expiry took any refusal, since those are no longer dated by their arrival. | They are expected to fail for the guard's refusal, and take no other. |
+| `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas`, in place of a script | A cut stands for the evictions, so it passes if only one replica of a region is asked. | `TestAnImportReplacesNoValueThatOneReplicaHasKept` has real evictions, and fails if one or two are asked. |
+
+## Run without their fixes
+
+These tests had only been seen to pass. A model that had written none of them took each fix out, and each then failed.
+
+| fix | test |
+| --- | --- |
+| [`roll` deletes a pod that does not run](a-roll-that-kept-a-broken-pod.md) | `test/kubernetes/run` |
+| [A drain names the node that lacks memory](a-drain-that-blamed-the-dead-node.md) | `TestADeadNodesDrainSaysThatItsSuccessorLacksMemory` |
+| [A restart refuses a neighbour's port for clients](checking-before-a-restart.md) | `TestOnlyAnAddressForClientsMayBeAnothersForClients`. It calls only one function, so `TestRestartChecksTheBinaryAndSettings` has gained the case on real processes. |
+| [Backups with `plain-clients`](transfers-with-plain-clients.md), in the tool and in the node | `TestAClusterWithPlainClientsCanBeExported` |
+| [An import passes over a crashed holder](an-import-in-a-region-that-evicts.md) | `TestAnImportPassesOverAHolderThatHasCrashed` |
+| [No floor is followed past a scope's survivor](a-floor-that-spread.md) | `TestAnotherOutsiderTakesTheFloorNoFurtherThanTheSurvivor` |
+| [A leading token dates no warmed row](rows-read-before-the-pause.md) | Node.js's `warm.test.ts` |
+
+`TestHealingAfterMoreKeysExpiredThanMemoryCouldList`, which runs only with `-long`, wrote more short-lived keys in a minute than [the disk's bound](tombstones-and-the-disk.md) now allows, and failed for `OOM`. It makes as many keys at the same pace, and goes on through refusals. It fails if one comes before the manual's allowance is used, or after two minutes.
+
+Another model read that change, and two more. None is wholly as strict:
 
 | test | what it lost |
 | --- | --- |
-| `TestPipelinesInAStallLoseToLaterWrites` | Its cases with a delete or an expiry may be refused, since those are no longer dated by their arrival. |
-| `TestAnImportLeavesOutTheKeysThatAnEvictingReplicaHas`, in place of a script | A cut stands for the evictions, so it would pass if only one replica of a region were asked. |
+| That healing | Nothing about the healing. But it takes refusals that 7bc46f7 did not make. |
+| `TestAWriteToAnAbandonedScopeIsReportedOnceThatIsRemoved` | An older session that never used the scope could read its keys. Its token cannot be told from one that depends on a destroyed write, so it now gets `LOST`. |
+| `test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers` | The caller starts the task, not the generator. A generator's own task no longer has its caller's session too, which broke off streams that used a fork. |
+
+Ten more had [held one session to what another had done](a-story-that-bound-a-stranger.md), and two [needed a quick machine](tests-on-starved-cores.md).

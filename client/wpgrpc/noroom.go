@@ -1,6 +1,7 @@
 package wpgrpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -36,9 +37,21 @@ func asRoomless(message any) (roomless, bool) {
 
 // lacksRoom asks for no Marshal, which a message that is only received may lack.
 func lacksRoom(message any) bool {
-	_, current := message.(proto.Message)
 	_, first := message.(protoadapt.MessageV1)
-	return first && !current && unknownFieldsOf(message) == nil
+	return first && !hasRoom(message)
+}
+
+func hasRoom(message any) bool {
+	_, current := message.(proto.Message)
+	return current || unknownFieldsOf(message) != nil
+}
+
+// takesFromBytes leaves out the frames of a proxy that passes for protobuf, whose own caller takes their tokens.
+func takesFromBytes(codecName string, message any) bool {
+	if codecName == "" || codecName == "proto" {
+		return lacksRoom(message)
+	}
+	return !hasRoom(message)
 }
 
 // encodedWithToken returns what to send in a reply's place. It returns nil if an interceptor
@@ -97,11 +110,12 @@ var errCodecReplaced = fmt.Errorf("a later interceptor has replaced the codec th
 	"chain it before DialOptions: %w", client.ErrNoToken)
 
 // wrapCodec wraps the codec that a call would use, if its replies may be roomless.
+// One that is forced may decode into any type.
 func (t *taker) wrapCodec(opts []grpc.CallOption, method string) []grpc.CallOption {
-	if repliesHaveRoom(method) {
-		return opts
+	codec, name := forcedCodec(opts)
+	if codec == nil && !repliesHaveRoom(method) {
+		codec = registeredCodec(cmp.Or(name, "proto"))
 	}
-	codec, name := codecOf(opts)
 	t.awaited.Store(codec != nil)
 	switch codec := codec.(type) {
 	case encoding.Codec:
@@ -114,14 +128,11 @@ func (t *taker) wrapCodec(opts []grpc.CallOption, method string) []grpc.CallOpti
 
 // missed reports whether a reply that has just come may have had a token that nothing took.
 func (t *taker) missed(stream grpc.ClientStream, message any) bool {
-	if !t.awaited.Load() {
-		return false
-	}
-	if _, ok := asRoomless(message); !ok {
+	if !t.awaited.Load() || !lacksRoom(message) {
 		return false
 	}
 	header, _ := stream.Header()
-	return isProtobuf(header.Get("content-type"))
+	return !isJSON(header.Get("content-type"))
 }
 
 // take returns a reply's bytes without its tokens. It leaves it to the codec to judge those that are no fields.
@@ -148,9 +159,9 @@ func repliesHaveRoom(method string) bool {
 	return !lacks
 }
 
-// codecOf chooses as gRPC does, and returns nil unless that is for protocol buffers.
+// forcedCodec chooses as gRPC does, and returns nil if no option forces a codec.
 // The name is what the content type would have.
-func codecOf(opts []grpc.CallOption) (codec any, name string) {
+func forcedCodec(opts []grpc.CallOption) (codec any, name string) {
 	var subtype string
 	for _, opt := range opts {
 		switch opt := opt.(type) {
@@ -168,15 +179,14 @@ func codecOf(opts []grpc.CallOption) (codec any, name string) {
 	if named, ok := codec.(interface{ Name() string }); ok && name == "" {
 		name = strings.ToLower(named.Name())
 	}
-	switch {
-	case name != "" && name != "proto":
-		return nil, ""
-	case codec != nil:
-		return codec, name
-	case encoding.GetCodec("proto") != nil:
-		return encoding.GetCodec("proto"), name
+	return codec, name
+}
+
+func registeredCodec(name string) any {
+	if codec := encoding.GetCodec(name); codec != nil {
+		return codec
 	}
-	return encoding.GetCodecV2("proto"), name
+	return encoding.GetCodecV2(name)
 }
 
 type unnamed struct {
@@ -195,7 +205,7 @@ func (c takingCodec) Name() string { return c.name }
 
 func (c takingCodec) Unmarshal(fields []byte, message any) error {
 	c.taker.awaited.Store(false)
-	if lacksRoom(message) {
+	if takesFromBytes(c.name, message) {
 		others, err := c.taker.take(fields)
 		if err != nil {
 			return err
@@ -215,7 +225,7 @@ func (c takingCodecV2) Name() string { return c.name }
 
 func (c takingCodecV2) Unmarshal(fields mem.BufferSlice, message any) error {
 	c.taker.awaited.Store(false)
-	if lacksRoom(message) {
+	if takesFromBytes(c.name, message) {
 		others, err := c.taker.take(fields.Materialize())
 		if err != nil {
 			return err

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -165,16 +164,4 @@ func TestAReplyThatCannotMarshalItselfHasItsTokenTaken(t *testing.T) {
 		t.Errorf("got %q, %v", got.bytes, err)
 	}
 	sessiontest.Want(ctx, t, 0, 1)
-}
-
-// This shows a bug that is still open.
-func TestRepliesCarryTheTokenThroughAProtobufCodecOfAnotherName(t *testing.T) {
-	codec, reply := encoding.GetCodecV2("proto"), func(int) any { return wrapperspb.String("480") }
-	stream := watchReplies(sessiontest.Begin(t), t, reply, grpc.ForceServerCodecV2(codec), grpc.EmptyDialOption{},
-		grpc.ForceCodecV2(codec), grpc.CallContentSubtype("vtproto"))
-	err := stream.RecvMsg(new(wrapperspb.StringValue))
-	if status.Code(err) == codes.FailedPrecondition {
-		t.Skip("expected to fail: no reply can bring a token")
-	}
-	t.Errorf("got %v; if this passes now, make it an ordinary test", err)
 }

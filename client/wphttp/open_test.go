@@ -120,3 +120,16 @@ func expectAWaitForTheHandler(t *testing.T, parts ...string) {
 	_ = response.Body.Close()
 	expectFailure(t, err != nil, "net/http sends a trailer only when the handler returns")
 }
+
+func TestTokenStaysShortThoughACalleeDropsTheSender(t *testing.T) {
+	origin := restarting(t)
+	server := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Del("Waypoint-Sender")
+		origin.ServeHTTP(w, r)
+	}))
+	ctx := sessiontest.Begin(t)
+	for range 20 {
+		testutil.Must(read(ctx, wphttp.Transport{}, server.URL))
+	}
+	expectFailure(t, len(testutil.Must(client.SessionFrom(ctx)).Export()) > 171, "its response looks like a cache's copy")
+}

@@ -2,6 +2,7 @@ package wptest
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -36,6 +37,7 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.noteRead(seen, key)
 	out := resp.AppendBulk(resp.AppendArray(nil, 3), m.tokenOf(seen))
 	at, value := m.shown(key, seen)
 	disputed := value != nil && !m.isTrusted(m.writes[at], seen)
@@ -56,10 +58,11 @@ func (m *model) load(key, tokens string, options []string) ([]byte, error) {
 	return resp.AppendBulk(resp.V2.AppendNull(out), ticket), nil
 }
 
-// isTrusted is false for a write with a revision that follows a higher one, or none. A read-through call misses on it.
+// isTrusted is false for a write that raced a fill, or has a revision that follows a higher one, or none.
+// A read-through call misses on it.
 func (m *model) isTrusted(w write, seen past) bool {
 	disputes := func(other int64) bool { return other < 0 || other > w.revision }
-	return w.madeAt == 0 || w.revision < 0 || !slices.ContainsFunc(m.revisions(w.key, seen, w.at), disputes)
+	return w.madeAt == 0 || !w.disputed && (w.revision < 0 || !slices.ContainsFunc(m.revisions(w.key, seen, w.at), disputes))
 }
 
 // revisions returns those of a key's visible writes from the minute before a time, and since.
@@ -106,14 +109,13 @@ func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) 
 	if lag, dated := map[byte]time.Duration{'@': 0, '~': time.Minute}[ticket[0]]; dated {
 		readAt, _ := strconv.ParseInt(ticket[1:], 10, 64)
 		readAt -= lag.Microseconds()
-		seen, err := m.pastOf(tokens)
-		if err != nil {
-			return nil, err
-		}
-		if m.changedSince(fill.key, readAt, seen) {
+		if m.changedSince(fill.key, readAt-lookBack.Microseconds()) {
 			return nil, errors.New("STALE the key was written after the row was read")
 		}
 		lost = last >= 0 && m.writes[last].liveAt(m.now) && bytes.HasPrefix(m.writes[last].value, []byte(prefix))
+		fill.revision = cmp.Or(fill.revision, -1) // a warmed row's zero is none
+	} else if lost && last >= 0 && !bytes.Equal(m.writes[last].value, fill.value) {
+		m.writes[last].disputed = true
 	}
 	if lost {
 		return m.write(tokens)
@@ -125,9 +127,6 @@ func (m *model) fill(fill write, tokens, ticket, prefix string) ([]byte, error) 
 // lookBack is a little less than a server looks back from a row's date, so that no change just before Warm counts by chance.
 const lookBack = 240 * time.Millisecond
 
-func (m *model) changedSince(key string, readAt int64, seen past) bool {
-	return slices.ContainsFunc(m.placesAfter(key, -1), func(i int) bool {
-		early := readAt - m.writes[i].madeAt
-		return early <= 0 || (early <= lookBack.Microseconds() && seen.Bit(i) == 0)
-	})
+func (m *model) changedSince(key string, since int64) bool {
+	return slices.ContainsFunc(m.placesAfter(key, -1), func(i int) bool { return m.writes[i].madeAt >= since })
 }

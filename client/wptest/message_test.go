@@ -31,3 +31,30 @@ func TestLateMessageLosesToLaterWritesAndSteps(t *testing.T) {
 	want(worker, t, cache, "hold", "cancelled")
 	want(worker, t, cache, "steps", "1")
 }
+
+func TestMessageIsStaleOnceItsWorkerHasReadALaterWrite(t *testing.T) {
+	cache, sender, message := wptest.New(t), begin(t), client.MapCarrier{}
+	testutil.NoError(t, client.Inject(sender, message))
+	sent := time.Now()
+	worker := func() context.Context { return testutil.Must(client.WithMessageID(begin(t), message, sent, 0)) }
+	set(sender, t, cache, "hold", "cancelled")
+	cache.Settle()
+	informed, unaware := worker(), worker()
+	want(informed, t, cache, "hold", "cancelled")
+	if err := cache.Del(informed, "hold"); !errors.Is(err, client.ErrStale) {
+		t.Errorf("got %v", err)
+	}
+	testutil.NoError(t, cache.Del(unaware, "hold"))
+	want(unaware, t, cache, "hold", "cancelled")
+}
+
+func TestTTLCountsFromTheSending(t *testing.T) {
+	cache, message := wptest.New(t), client.MapCarrier{}
+	testutil.NoError(t, client.Inject(begin(t), message))
+	worker := testutil.Must(client.WithMessageID(begin(t), message, time.Now(), 0))
+	cache.Advance(30 * time.Second)
+	if err := cache.Set(worker, "hold", []byte("held"), 20*time.Second); err != nil {
+		t.Fatalf("got %v; if that is BADID, make this an ordinary test", err)
+	}
+	t.Skip("expected to fail: the fake counts the TTL from the write")
+}

@@ -158,22 +158,25 @@ func TestNoRowIsWarmedOverADeleteInThePause(t *testing.T) {
 	if _, err := cache.Warm(ctx, rows, client.WarmOptions{From: client.Primary}); err != nil || errBefore != nil {
 		t.Fatal(err, errBefore)
 	}
-	if time.Since(called) > 380*time.Millisecond {
-		t.Skip("the machine stalled, so the delete may have come before the call")
-	}
+	skipIfStalled(t, called)
 	cache.Settle()
 	want(ctx, t, cache, "before", "row")
 	want(ctx, t, cache, "during", "")
 }
 
-// wantOnceFixed is for a bug that is still open.
-func wantOnceFixed(t *testing.T, got []byte, err error, value string) {
+func skipIfStalled(t *testing.T, called time.Time) {
+	if time.Since(called) > 380*time.Millisecond {
+		t.Skip("the machine stalled, so the delete may have come before the call")
+	}
+}
+
+func wantRow(t *testing.T, got []byte, err error, value string) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 	if string(got) != value {
-		t.Skipf("expected to fail: got %q, want %q", got, value)
+		t.Errorf("got %q, want %q", got, value)
 	}
 }
 
@@ -187,7 +190,7 @@ func TestASetThatRacesAFillIsDisputed(t *testing.T) {
 	_, errFirst := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{}, load)
 	cache.Settle()
 	got, err := cache.GetOrLoadRow(ctx, "fare", client.RowOptions{}, load)
-	wantOnceFixed(t, got, errors.Join(errFirst, err), "new")
+	wantRow(t, got, errors.Join(errFirst, err), "new")
 }
 
 func TestNoRowIsWarmedOverItsOwnSessionsDeleteInThePause(t *testing.T) {
@@ -195,8 +198,19 @@ func TestNoRowIsWarmedOverItsOwnSessionsDeleteInThePause(t *testing.T) {
 	rows := func(yield func(client.Row, error) bool) {
 		yield(client.Row{Key: "fare", Value: []byte("row")}, <-deleted)
 	}
+	called := time.Now()
 	time.AfterFunc(100*time.Millisecond, func() { deleted <- cache.Del(ctx, "fare") })
 	_, errWarm := cache.Warm(ctx, rows, client.WarmOptions{From: client.Primary})
+	skipIfStalled(t, called)
 	got, _, err := cache.Get(ctx, "fare")
-	wantOnceFixed(t, got, errors.Join(errWarm, err), "")
+	wantRow(t, got, errors.Join(errWarm, err), "")
+}
+
+func TestARevisionAfterAWarmedRowWithNoneIsDisputed(t *testing.T) {
+	cache, ctx := wptest.New(t), begin(t)
+	rows := func(yield func(client.Row, error) bool) { yield(client.Row{Key: "fare", Value: []byte("new")}, nil) }
+	_, errWarm := cache.Warm(ctx, rows, client.WarmOptions{Age: time.Second})
+	errSet := cache.SetRow(ctx, "fare", []byte("old"), 0, 4)
+	got, err := cache.GetOrLoad(ctx, "fare", 0, func(context.Context) ([]byte, error) { return []byte("new"), nil })
+	wantRow(t, got, errors.Join(errWarm, errSet, err), "new")
 }

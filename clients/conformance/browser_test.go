@@ -85,6 +85,12 @@ func (b browser) send(method, results string, cache []string, steps ...step) (ar
 	if got.body != results {
 		b.Fatalf("got %d %.300q, want %.300q", got.status, got.body, results)
 	}
+	return b.receive(got)
+}
+
+// receive checks a response's cookies, and gives them to the browser when arrive is called.
+func (b browser) receive(got answer) (arrive func()) {
+	b.Helper()
 	for _, cookie := range got.cookies {
 		if cookie.MaxAge >= 0 && (!cookie.HttpOnly || cookie.SameSite != http.SameSiteLaxMode || cookie.MaxAge == 0 || cookie.MaxAge > 60) {
 			b.Errorf("got the cookie %s", cookie)
@@ -185,10 +191,12 @@ func overlappingScripts(s *stage) {
 	b := s.browser()
 	slow := b.send(http.MethodGet, "nil", s.east, s.get("never"))
 	set("fare", "399")
+	var shown answer
 	testutil.Eventually(s.T, "a new session sees the fare", func() bool {
-		return b.ask(http.MethodGet, s.east, s.get("fare")).body == "399"
+		shown = b.ask(http.MethodGet, s.east, s.get("fare"))
+		return shown.body == "399"
 	})
-	b.send(http.MethodGet, "399", s.east, s.get("fare"))()
+	b.receive(shown)()
 	slow()
 	b.requirePast()
 	b.send(http.MethodGet, "399", s.west, s.get("fare"))()

@@ -14,6 +14,10 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/observe/survey"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
@@ -260,23 +264,45 @@ func writeComesLate(s *stage) {
 	s.want("410", s.west, s.row("k", "", "loaded 3", "loaded 3"))
 	s.want("ok 420", s.east, s.set("k", "420"), s.row("k", "", "loaded 3", "loaded 3"))
 	// The row of that Set may have had any revision.
-	setRow("455", 5)
+	setRowAfter(s.token, "455", 5) // or only clocks would order the two
 	s.want("455 primary", s.west, s.get("k"), s.row("k", "", "standby 5", "primary 5"))
 	setRow("440", 4)
 	s.want("455", s.east, s.row("k", "", "440 4", "455 5"))
 }
 
+const eastRegion = 0 // it founded the cluster
+
+func timeInEast(text string) stamp.Time {
+	t := testutil.Must(token.Parse([]byte(text)))
+	return t.Past()[eastRegion]
+}
+
+// awaitTheWest waits until every node there shows the task's writes in the east to new sessions.
+// One session's read cannot tell that, since a client may take the next to a node that is behind.
+func (s *stage) awaitTheWest() {
+	written := timeInEast(s.token)
+	lags := func(held node.ReplicaStatus) bool { return held.Watermark[eastRegion] < written }
+	for _, name := range []string{"us-west-1", "us-west-2", "us-west-3"} {
+		testutil.Eventually(s.T, name+" has the east's writes", func() bool {
+			report, err := survey.Plain().Report(s.Context(), s.cluster.Node(name).HTTP)
+			return err == nil && report.Floor[eastRegion] >= written && !slices.ContainsFunc(report.Replicas, lags)
+		})
+	}
+}
+
 // A delete cannot reach a region that is cut off, and no standby there has heard of it.
 func deleteBehindACut(s *stage) {
-	inNewSession := func(read step) string {
-		_, body, _ := s.post("/run", []string{token.New}, encode(s.west, read))
+	bystander := *s
+	inNewSession := func(read step) (body string) {
+		_, body, bystander.token = s.post("/run", []string{token.New}, encode(s.west, read))
 		return body
 	}
-	s.want("400", s.east, s.row("fare", "", "400 1", "400 1"))
-	testutil.Eventually(s.T, "the west has the row", func() bool { return inNewSession(s.get("fare")) == "400" })
+	s.want("30 400", s.east, s.row("tax", "", "30 1", "30 1"), s.row("fare", "", "400 1", "400 1"))
+	filled := timeInEast(s.token)
+	s.awaitTheWest()
 	s.cluster.Fault("cut us-east")
 	defer s.cluster.Fault("heal")
-	s.want("ok", s.east, step{Op: "del", Key: s.key("fare"), Revision: 2})
+	s.want("ok ok", s.east, step{Op: "del", Key: s.key("tax"), Revision: 2}, step{Op: "del", Key: s.key("fare"), Revision: 2})
 	read := s.row("fare", "", "400 1", "455 2")
 	s.want("455", s.west, read)
 	if got := inNewSession(s.get("fare")); got != "400" {
@@ -284,6 +310,15 @@ func deleteBehindACut(s *stage) {
 	}
 	s.cluster.Fault("heal")
 	testutil.Eventually(s.T, "the delete arrives", func() bool { return inNewSession(s.get("fare")) == "nil" })
+	bystander.want("35", s.west, s.row("tax", "", "30 1", "35 2"))
+	s.awaitTheWest()
+	// A miss's token is what protects the load that follows, at a node that is behind.
+	for _, command := range []string{"WP.GET", "WP.ROWS"} {
+		miss := resptest.Dial(s.T, s.west[0]).Do(command, s.key("fare"), token.New)
+		if len(miss.Elems) == 0 || timeInEast(string(miss.Elems[0].Text)) <= filled {
+			s.Errorf("%s gave %s, and no token that has the delete", command, resptest.Text(miss))
+		}
+	}
 	if got := inNewSession(read); got != "455" {
 		s.Errorf("after the healing, a new session got %s", got)
 	}

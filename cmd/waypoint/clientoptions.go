@@ -24,7 +24,7 @@ func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts tran
 		return opts, m, r, err
 	}
 	i := slices.IndexFunc(m.Regions[:], func(r *topology.Region) bool {
-		return r != nil && !r.Closed && !r.Retired && len(r.Nodes) > 0 && (name == "" || name == r.Name)
+		return r.TakesClients() && len(r.Nodes) > 0 && (name == "" || name == r.Name)
 	})
 	if i < 0 {
 		return opts, m, r, fmt.Errorf("the cluster has no open region %q", name)
@@ -36,17 +36,14 @@ func (f clusterFlags) clientOptions(ctx context.Context, name string) (opts tran
 	if opts.TLS, opts.Password, err = secure.Credentials(f.Keys, secure.ClientPasswordFile); err != nil {
 		err = fmt.Errorf("--keys: %w", err)
 	}
-	if opts.TLS != nil && takesPlainClients(ctx, asker, m, i) {
+	if opts.TLS != nil && takesPlainClients(asker.ReportsIn(ctx, m, stamp.Region(i))) {
 		opts.TLS = nil
 	}
 	return opts, m, stamp.Region(i), err
 }
 
-// takesPlainClients reports whether every node of region i that answers says so, as it does over TLS.
-func takesPlainClients(ctx context.Context, asker survey.Asker, m *topology.Map, i int) bool {
-	alone := topology.Map{Cluster: m.Cluster, Shards: m.Shards}
-	alone.Regions[i] = m.Regions[i]
-	reports := asker.Collect(ctx, &alone).Reports
+// takesPlainClients reports whether every node that answered says so, as it does over TLS.
+func takesPlainClients(reports map[topology.NodeID]*survey.Report) bool {
 	for _, report := range reports {
 		if !report.PlainClients {
 			return false

@@ -25,10 +25,10 @@ type sourceFlags struct {
 }
 
 func (f sourceFlags) fromRedis(ctx context.Context, now transfer.Clock, sink transfer.Sink) error {
-	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, now, sink, func(warning string) {
-		fmt.Fprintln(os.Stderr, "warning:", warning)
-	})
+	return transfer.FromRedis(ctx, f.From, os.Getenv("REDISCLI_AUTH"), f.Match, now, sink, printWarning)
 }
+
+func printWarning(warning string) { fmt.Fprintln(os.Stderr, "warning:", warning) }
 
 type exportCmd struct {
 	File string `arg:"" optional:"" help:"The file to write, which is replaced only by a whole export (default: the standard output)."`
@@ -112,13 +112,17 @@ func (c *exportCmd) read(ctx context.Context, begin func(time.Time) error, sink 
 		}
 	}
 	now, err := transfer.ClusterClock(ctx, opts)
-	if err == nil {
-		var own topology.Map
-		own.Regions[r] = m.Regions[r]
-		err = begin(exportDate(m, r, asker.Collect(ctx, &own).Reports, now()))
-	}
 	if err != nil {
 		return err
+	}
+	reports := caughtUp(ctx, m, r, func() nodeReports { return asker.ReportsIn(ctx, m, r) })
+	date := exportDate(m, r, reports, now())
+	if err := begin(date); err != nil {
+		return err
+	}
+	opts.Check = func(ctx context.Context, id topology.NodeID) error { return showsDate(ctx, asker, m, id, date) }
+	if hasHoles(&survey.Survey{Map: m, Reports: reports}, m.Regions[r]) {
+		opts.Uneven, opts.Warn = m.Regions[r].Nodes, printWarning
 	}
 	return transfer.FromWaypoint(ctx, opts, m, c.Match, sink)
 }

@@ -2,11 +2,9 @@ package main
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/observe/survey"
-	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -16,7 +14,7 @@ import (
 func exportDate(m *topology.Map, r stamp.Region, reports map[topology.NodeID]*survey.Report, now time.Time) time.Time {
 	var cuts []stamp.Vector
 	for _, n := range m.Regions[r].Nodes {
-		if report := reports[n.ID]; report != nil && slices.ContainsFunc(report.Replicas, func(held node.ReplicaStatus) bool { return held.Serving }) {
+		if report := reports[n.ID]; report.ServesAny() {
 			cuts = append(cuts, *cmp.Or(report.Floor, &report.Cut))
 		}
 	}

@@ -14,9 +14,11 @@ import (
 
 type fillCmd struct {
 	clusterFlags
-	Region string         `help:"The region to write in (default: that of --addr, or else the first). The others get every row too."`
+	Region string         `help:"The region to write in (default: that of --addr, or else the first; one that does not evict comes before those). The others get every row too."`
 	TTL    time.Duration  `help:"How long each value lives (default: for ever)."`
 	Age    *time.Duration `help:"How far the rows may be behind the primary database as this starts (default: as far as a standby may be, so that rows which changed in the last minute are skipped)."`
+
+	ReplaceEvicted bool `help:"Write in a region that evicts, as when it is cut off, although rows may then replace values that only other regions still have."`
 }
 
 func (*fillCmd) Help() string {
@@ -34,7 +36,15 @@ func (c *fillCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.load(ctx, c.Region, func(cache *client.Client, _ transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
+	region := c.Region
+	if !c.ReplaceEvicted {
+		if region, _, err = c.regionToLoad(ctx, region); errors.Is(err, errEvicts) {
+			return fmt.Errorf("%w, or accept that with --replace-evicted", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return c.load(ctx, region, func(cache *client.Client, _ transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
 		opts := client.WarmOptions{TTL: c.TTL, Age: age + time.Since(started), Progress: progress}
 		if c.Age == nil && opts.Age < time.Minute { // older rows are refused
 			opts.Age, opts.From = 0, client.AnyCopy

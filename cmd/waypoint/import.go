@@ -43,16 +43,16 @@ func (c *importCmd) Run(ctx context.Context) error {
 		defer file.Close()
 		input = file
 	}
-	region, s, err := c.region(ctx)
+	region, s, err := c.regionToLoad(ctx, c.Region)
 	if err != nil {
 		return err
 	}
-	others, err := c.otherKeepers(ctx, s, region)
+	others, err := c.regionsToAsk(ctx, s, region)
 	if err != nil {
 		return err
 	}
 	return c.load(ctx, region, func(cache *client.Client, opts transfer.Region, progress func(client.Warmed)) (client.Warmed, error) {
-		if err := c.awaitRegions(ctx, opts, region); err != nil {
+		if err := c.awaitRegions(ctx, opts); err != nil {
 			return client.Warmed{}, err
 		}
 		rows := c.admitted(ctx, opts, input)

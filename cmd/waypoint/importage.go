@@ -51,8 +51,7 @@ func (c *importCmd) hasKeys(ctx context.Context) (bool, error) {
 	asked := []stamp.Region{home}
 	for _, scope := range m.Scopes.Current().List {
 		for r, region := range m.Regions {
-			open := region != nil && !region.Closed && !region.Retired
-			if open && scope.Regions.Has(stamp.Region(r)) && !slices.ContainsFunc(asked, scope.Regions.Has) {
+			if region.TakesClients() && scope.Regions.Has(stamp.Region(r)) && !slices.ContainsFunc(asked, scope.Regions.Has) {
 				asked = append(asked, stamp.Region(r))
 			}
 		}

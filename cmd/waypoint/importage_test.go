@@ -98,6 +98,17 @@ func TestAnImportDoesNotBeginWhileARegionIsCutOff(t *testing.T) {
 	wantOutput(t, "1 cached", "import", "--dir", cluster.Dir(), "--region", "us-east", "--undo-deletes", file)
 }
 
+func TestAnImportDoesNotBeginWhileAScopesRegionsAreParted(t *testing.T) {
+	t.Parallel()
+	cluster, file := devtest.Start(t, devtest.Options{Regions: 3, NoDelay: true, NoRace: true}), filepath.Join(t.TempDir(), "backup")
+	testutil.NoError(t, os.WriteFile(file, []byte(`{"key":"far:hold","value":"12A"}`+"\n"+`{"exported":1}`), 0o600))
+	wantOutput(t, "far:", "scope", "add", "far:", "us-west,eu-west", "--dir", cluster.Dir())
+	command := []string{"import", "--dir", cluster.Dir(), "--region", "us-east", file}
+	wantOutput(t, "1 cached", command...)
+	cluster.Fault("cut us-west eu-west")
+	wantFailure(t, "west is out of touch with", command...)
+}
+
 // A cut stands in for evictions: either way, the region that is written in lacks the value.
 func TestAnImportLeavesOutTheKeysThatAnotherRegionHas(t *testing.T) {
 	t.Parallel()

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,14 +13,16 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/transfer"
 )
 
-// region returns the one to write in. A row is cached if that region has no value for its key,
+var errEvicts = errors.New("evicts, so rows that are loaded there could replace values")
+
+// regionToLoad returns the one to write in. A row is cached if that region has no value for its key,
 // and then replaces the older values of every region. So one that evicts is a last resort.
-func (c *importCmd) region(ctx context.Context) (string, *survey.Survey, error) {
-	_, m, r, err := c.clientOptions(ctx, c.Region)
+func (f clusterFlags) regionToLoad(ctx context.Context, named string) (string, *survey.Survey, error) {
+	_, m, r, err := f.clientOptions(ctx, named)
 	if err != nil {
 		return "", nil, err
 	}
-	s, err := c.survey(ctx)
+	s, err := f.survey(ctx)
 	if err != nil {
 		return "", nil, err
 	}
@@ -28,9 +31,9 @@ func (c *importCmd) region(ctx context.Context) (string, *survey.Survey, error) 
 	if chosen == asked {
 		return asked.Name, s, nil
 	}
-	why := fmt.Sprintf("%s evicts, so an import there could replace values that %s still has", asked.Name, chosen.Name)
-	if c.Region != "" {
-		return "", nil, fmt.Errorf("%s; use --region %s", why, chosen.Name)
+	why := fmt.Errorf("%s %w that %s still has", asked.Name, errEvicts, chosen.Name)
+	if named != "" {
+		return "", nil, fmt.Errorf("%w; use --region %s", why, chosen.Name)
 	}
 	fmt.Fprintf(os.Stderr, "%s; writing in %s\n", why, chosen.Name)
 	return chosen.Name, s, nil
@@ -48,36 +51,40 @@ func evicts(s *survey.Survey, r *topology.Region) bool {
 	return r != nil && slices.ContainsFunc(r.Nodes, func(n topology.Node) bool { return s.Reports[n.ID] != nil && s.Reports[n.ID].Evicts })
 }
 
+func hasHoles(s *survey.Survey, r *topology.Region) bool {
+	return evicts(s, r) || r != nil && slices.ContainsFunc(r.Nodes, func(n topology.Node) bool { return s.Reports[n.ID] != nil && s.Reports[n.ID].Holes })
+}
+
 // keepers returns the regions that answer, and do not evict.
 func keepers(s *survey.Survey) (all []*topology.Region) {
 	ready := func(n topology.Node) bool { return s.Reports[n.ID] != nil && s.Reports[n.ID].Ready }
 	for _, r := range s.Map.Regions {
-		if r != nil && !r.Closed && !r.Retired && slices.ContainsFunc(r.Nodes, ready) && !evicts(s, r) {
+		if r.TakesClients() && slices.ContainsFunc(r.Nodes, ready) && !evicts(s, r) {
 			all = append(all, r)
 		}
 	}
 	return all
 }
 
-// otherKeepers returns the regions that may have values which the writing one cannot show. It may have
-// copied its shards from a region that evicts, or leave a scope's keys to one.
-func (c *importCmd) otherKeepers(ctx context.Context, s *survey.Survey, writing string) (others []transfer.Region, err error) {
-	if !slices.ContainsFunc(s.Map.Regions[:], func(r *topology.Region) bool { return evicts(s, r) }) {
+// regionsToAsk returns those that may have values which the node that gets a row cannot show. Its region may
+// have copied its shards from one that evicts, or leave a scope's keys to one. It may even be of such a
+// region, if it has a dead node's address, so the writing region is asked too, about the keys that it keeps.
+func (c *importCmd) regionsToAsk(ctx context.Context, s *survey.Survey, writing string) (others []transfer.Region, err error) {
+	if !slices.ContainsFunc(s.Map.Regions[:], func(r *topology.Region) bool { return hasHoles(s, r) }) {
 		return nil, nil
 	}
 	for _, r := range keepers(s) {
-		if r.Name == writing {
-			continue
-		}
 		opts, _, _, err := c.clientOptions(ctx, r.Name)
 		if err != nil {
 			return nil, err
 		}
+		if r.Name == writing {
+			opts.Skips = func(key string) bool { return !s.Map.Scopes.Of([]byte(key)).Has(opts.Number) }
+		}
 		others = append(others, opts)
 	}
-	// Without the flag, the writing region remembers each eviction since the export.
 	for _, r := range s.Map.Regions {
-		if !c.UndoDeletes || !evicts(s, r) || r.Closed || r.Retired {
+		if !hasHoles(s, r) || !r.TakesClients() {
 			continue
 		}
 		opts, _, number, err := c.clientOptions(ctx, r.Name)

@@ -49,3 +49,23 @@ func TestAnExportLeavesAnAddressThatHasGoneToAStranger(t *testing.T) {
 		}
 	}
 }
+
+// Rows may land in a region that evicts, if one of its nodes has taken over a dead node's address.
+func TestAnImportAsksEvenTheWritingRegionIfAnotherEvicts(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Regions: 2, NoDelay: true, NoRace: true})
+	wantOutput(t, "west:", "scope", "add", "west:", "us-west", "--dir", cluster.Dir())
+	c := &importCmd{clusterFlags: clusterFlags{Dir: cluster.Dir()}, Region: "us-east"}
+	east := regionOf(t, cluster, "us-east")
+	testutil.Eventually(t, "us-east is asked about the keys that it keeps, and then only us-west's three replicas", func() bool {
+		_, s, err := c.regionToLoad(t.Context(), c.Region)
+		if err != nil {
+			return false
+		}
+		for id, report := range s.Reports {
+			report.Evicts = id.Region() != east.Number
+		}
+		asked, err := c.regionsToAsk(t.Context(), s, c.Region)
+		return err == nil && len(asked) == 4 && asked[0].Number == east.Number && !asked[0].Skips("fare") && asked[0].Skips("west:fare")
+	})
+}

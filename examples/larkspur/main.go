@@ -54,7 +54,7 @@ func run(ctx context.Context, out io.Writer) error {
 		fmt.Fprintf(out, "\nToken %s at the queue:\n", mode)
 		larkspur, wrong := stage.deploy(ctx, carry), 0
 		for n := 1; n <= bookings; n++ {
-			right, err := book(ctx, out, larkspur, fmt.Sprintf("%s-%d", mode, n))
+			right, err := book(ctx, out, &stage, larkspur, fmt.Sprintf("%s-%d", mode, n))
 			if err != nil {
 				return err
 			}
@@ -71,10 +71,10 @@ func run(ctx context.Context, out io.Writer) error {
 }
 
 // book plays a customer, and reports whether the charge matched the quote.
-func book(ctx context.Context, out io.Writer, l *larkspur, id string) (right bool, err error) {
+func book(ctx context.Context, out io.Writer, s *stage, l *larkspur, id string) (right bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
 	defer cancel()
-	if err := listFlight(ctx, l, id); err != nil {
+	if err := listFlight(ctx, s, l, id); err != nil {
 		return false, err
 	}
 	// A customer's browser knows nothing of tokens, but keeps cookies.
@@ -112,13 +112,13 @@ func book(ctx context.Context, out io.Writer, l *larkspur, id string) (right boo
 
 // listFlight begins a booking at the list fare, and waits until the standby has that
 // and even a new session in the west reads it, like a fare that has been on sale for a while.
-func listFlight(ctx context.Context, l *larkspur, id string) error {
+func listFlight(ctx context.Context, s *stage, l *larkspur, id string) error {
 	l.flights.update(id, listFare)
 	time.Sleep(standbyLag)
 	err := l.pricingCache.Set(client.WithSession(ctx, client.NewSession()), "fare:"+id, []byte(listFare), time.Hour)
 	for found := false; err == nil && !found; {
 		time.Sleep(100 * time.Millisecond)
-		_, found, err = l.billingCache.Get(client.WithSession(ctx, client.NewSession()), "fare:"+id)
+		found, err = s.westShows(ctx, "fare:"+id)
 	}
 	return err
 }

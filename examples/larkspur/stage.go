@@ -19,12 +19,14 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 )
 
 // stage is what the services run on: the cluster, its clients, and the Node.js and
 // Python processes. In a real system, deployment provides all this.
 type stage struct {
 	caches     []*client.Client // of the three servers in the east, and one in the west
+	west       []string         // the addresses of its three servers
 	paymentURL string
 	seatsURL   string        // empty without Python
 	oneWay     time.Duration // from east to west
@@ -63,8 +65,8 @@ func (s *stage) open(ctx context.Context) error {
 		return err
 	}
 	s.oneWay = cluster.RTT("us-east", "us-west") / 2
-	west := cluster.Addrs("us-west")
-	for _, addr := range append(cluster.Addrs("us-east"), west[0]) {
+	s.west = cluster.Addrs("us-west")
+	for _, addr := range append(cluster.Addrs("us-east"), s.west[0]) {
 		cache, err := client.Dial(ctx, client.Options{Addrs: []string{addr}})
 		if err != nil {
 			return err
@@ -73,7 +75,7 @@ func (s *stage) open(ctx context.Context) error {
 		s.caches = append(s.caches, cache)
 	}
 	here := filepath.Join(root, "examples", "larkspur")
-	if s.paymentURL, err = s.start(exec.CommandContext(ctx, "node", filepath.Join(here, "payment", "payment.mjs"), west[1])); err != nil {
+	if s.paymentURL, err = s.start(exec.CommandContext(ctx, "node", filepath.Join(here, "payment", "payment.mjs"), s.west[1])); err != nil {
 		return err
 	}
 	python := cmp.Or(os.Getenv("PYTHON"), "python3")
@@ -146,6 +148,23 @@ func (s *stage) deploy(ctx context.Context, carry bool) *larkspur {
 	l.receiptsURL = serve(l.receipts())
 	l.storefrontURL = serve(l.storefront())
 	return l
+}
+
+// westShows reports whether a new session finds the key on every server in the west.
+// It uses bare connections, since a client may have another server answer.
+func (s *stage) westShows(ctx context.Context, key string) (bool, error) {
+	const wait = 20 * time.Second
+	for _, addr := range s.west {
+		conn, err := new(rawresp.Pool).Dial(addr, wait)
+		if err != nil {
+			return false, err
+		}
+		reply, err := conn.Do(wait, "WP.GET", key, "new")
+		if err = errors.Join(err, conn.Close(), ctx.Err()); err != nil || len(reply.Elems) != 2 || reply.Elems[1].Text == nil {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // output runs a command in dir and returns what it printed.

@@ -61,6 +61,8 @@ type Command struct {
 	Seen  topology.ScopesVersion `json:"seen,omitzero"`
 	// Left is what the shards that the prefix leaves have lost.
 	Left topology.LeftLoss `json:"left,omitzero"`
+	// LeftFormat is the sender's topology.LeftLossFormat.
+	LeftFormat int `json:"left_format,omitempty"`
 	// WoundDown says that the other regions have all the writes of the one to retire, since
 	// the closing that ClosedBy names. AbandonScopes lets it be the last of a scope.
 	WoundDown     bool   `json:"wound_down,omitempty"`

@@ -41,6 +41,8 @@ func (t *tenure) stepScopes(all states, next *State, c Command) (err error) {
 	switch {
 	case all.registrar().Index != next.Index:
 		return fmt.Errorf("region %q is not the registrar", next.Name)
+	case c.LeftFormat < topology.LeftLossFormat:
+		return RefusedError("this waypoint is older than the nodes'; change scopes with theirs")
 	case table.Current().Version != c.Seen:
 		next.Scopes = table
 		return nil

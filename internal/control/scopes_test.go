@@ -15,8 +15,17 @@ func (m *member) scopes() topology.Scopes { return m.snapshot().table.Current() 
 func (m *member) step(verb control.Verb) error {
 	change := topology.Scope{Prefix: "eu:", Regions: 1}
 	out, _ := m.do(m.Context(), control.Command{Do: control.DoList})
-	_, err := m.do(m.Context(), control.Command{Do: verb, Scope: change, Seen: out.Map().Scopes.Current().Version})
+	_, err := m.do(m.Context(), control.Command{Do: verb, Scope: change, Seen: out.Map().Scopes.Current().Version, LeftFormat: topology.LeftLossFormat})
 	return err
+}
+
+// It would not pass on what the prefix's shards have lost.
+func TestAnOlderProgramChangesNoScope(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		older := control.Command{Do: control.DoProposeScope, Scope: topology.Scope{Prefix: "eu:", Regions: 1}}
+		_, err := c.launch(3, "a")[0].do(c.Context(), older)
+		c.refused(err, "older than the nodes")
+	})
 }
 
 func TestAMinorityTakesBackNoScope(t *testing.T) {

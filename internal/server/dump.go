@@ -35,7 +35,7 @@ func (c *plainSession) dump(keys [][]byte, withDisputes bool) error {
 		}
 		for i := 0; withDisputes && i < len(results); i++ {
 			var disputed int64
-			if results[i].Disputed() {
+			if results[i].Found && results[i].Disputed() {
 				disputed = 1
 			}
 			dst = resp.AppendInt(dst, disputed)

@@ -406,10 +406,16 @@ func TestOneReadCannotFillMemory(t *testing.T) {
 			t.Fatal(v.Err())
 		}
 	}
+	var session string
+	hosttest.Eventually(t, "a session has seen the last write, and so both", func() bool {
+		seen := c.Do("WP.GET", "b", "new").Elems
+		session = string(seen[0].Text)
+		return seen[1].Kind != resp.Null
+	})
 	// Each shard's part of the second is within the limit.
 	for _, keys := range []string{strings.Repeat(" a", 2*over), strings.Repeat(" a b", over/2+1)} {
 		c.Expect("MGET"+keys, "-ERR the values add up to over")
-		c.Expect("WP.MGET"+keys+" new", "-ERR the values add up to over")
+		c.Expect("WP.MGET"+keys+" "+session, "-ERR the values add up to over")
 	}
 	// These need no snapshot, so they know no such limit.
 	c.Expect("EXISTS"+strings.Repeat(" a", over), fmt.Sprint(":", over))

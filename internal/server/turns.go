@@ -6,7 +6,7 @@ import (
 )
 
 // A connection whose socket never empties would keep its thread for a whole time slice, and stay
-// ready to run. Behind 200 of those, a lone read waited for seconds. So they queue among
+// ready to run. Behind 200 of those, a lone read would wait for seconds. So they queue among
 // themselves between inputs, and the scheduler sees only one or two.
 
 // streamingCommands in one input, with more behind it, make a connection one of those.

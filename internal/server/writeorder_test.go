@@ -24,6 +24,16 @@ func TestAWriteWithAnIDDoesNotLoseInSilenceToAPlainOneAheadOfIt(t *testing.T) {
 	c.Expect("MGET fare tax seat", "*[$399 _ $12A]")
 }
 
+func TestAWriteWithoutAnIDFollowsAPlainDeleteAheadOfIt(t *testing.T) {
+	r := start(t)
+	c := r.dial()
+	// A fast clock lifts the delete above the clock of the node.
+	c.Expect(fmt.Sprintf("WP.SET fare 399 new ID %d-00112233445566ff", r.replicaSet.Hosts[0].Now()+200*stamp.Millisecond), "$A")
+	c.Expect("DEL fare", ":")
+	c.Expect("WP.SET fare 455 new ID *", "$A")
+	c.Expect("GET fare", "$455")
+}
+
 func TestAPlainWriteBehindSlowReadsUndoesNoLaterOne(t *testing.T) {
 	r := start(t)
 	for name, writes := range map[string]string{"alone": "SET fare 399\n", "in a run": "SET fare 399\nSET tax 20\n", "behind a write": "SET tax 20\nGET k\nSET fare 399\n"} {

@@ -50,6 +50,9 @@ type holders struct {
 
 func (h holders) of(key string) *region {
 	opts, addr := h.opts, ""
+	if opts.Skips != nil && opts.Skips(key) {
+		return nil
+	}
 	if opts.HolderOf != nil {
 		addr = opts.HolderOf(key)
 		if addr == "" {

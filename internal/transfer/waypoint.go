@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
@@ -45,11 +44,20 @@ func scanRegion(ctx context.Context, opts Region, m *topology.Map, match string,
 		defer mu.Unlock()
 		return sink(page)
 	}
+	failed := map[topology.NodeID]bool{}
+	passOver := func(holder topology.NodeID, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !failed[holder] {
+			failed[holder] = true
+			opts.Warn(err.Error())
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	count := min(scanners, m.Shards)
 	for i := range count {
 		group.Go(func() error {
-			nodes := &region{opts: opts, turn: i}
+			nodes := newScanner(opts, passOver, i)
 			defer nodes.hangUp()
 			first, last := keyspace.Shard(i*m.Shards/count), keyspace.Shard((i+1)*m.Shards/count-1)
 			for _, set := range m.Scopes.InUse() {
@@ -66,35 +74,6 @@ func scanRegion(ctx context.Context, opts Region, m *topology.Map, match string,
 	return group.Wait()
 }
 
-// shardRange is the shards from first to last.
-type shardRange struct {
-	first, last keyspace.Shard
-	cluster     *topology.Map
-}
-
-func (r *region) scan(ctx context.Context, shards shardRange, match string, sink Sink) error {
-	beyond := func(key string) bool { return shards.cluster.ShardOf([]byte(key)) > shards.last }
-	for cursor := node.ScanCursor(shards.first, 0); ; {
-		reply, err := r.do(ctx, "SCAN", strconv.FormatUint(cursor, 10), "MATCH", match, "COUNT", strconv.Itoa(pageRows))
-		if err != nil {
-			return err
-		}
-		step, err := reply.AsScanEntry()
-		if err != nil {
-			return err
-		}
-		for keys := range slices.Chunk(slices.DeleteFunc(step.Elements, beyond), dumpKeys) {
-			if err := r.dump(ctx, keys, sink); err != nil {
-				return err
-			}
-		}
-		cursor = step.Cursor
-		if cursor == 0 || node.ScanShard(cursor) > shards.last {
-			return nil
-		}
-	}
-}
-
 // Region says how to reach a region, and which one it is.
 type Region struct {
 	client.Options
@@ -102,6 +81,14 @@ type Region struct {
 	Number  stamp.Region
 	// HolderOf, unless nil, gives the address at which an import must look for a key, or none.
 	HolderOf func(key string) string
+	// Skips, unless nil, tells the keys that an import does not look for here.
+	Skips func(key string) bool
+	// Check, unless nil, may refuse the node that a new connection has reached.
+	Check func(context.Context, topology.NodeID) error
+	// Uneven are the nodes that may have values which their peers lack. An export reads each
+	// of them, and calls Warn about any that fails.
+	Uneven []topology.Node
+	Warn   func(string)
 }
 
 var (
@@ -122,6 +109,9 @@ func (r *Region) owns(ctx context.Context, conn valkey.Client) error {
 	}
 	if id.Region() != r.Number {
 		return errElsewhere
+	}
+	if r.Check != nil {
+		return r.Check(ctx, id)
 	}
 	return nil
 }
@@ -156,6 +146,9 @@ type region struct {
 	opts Region
 	turn int
 	conn valkey.Client // nil between nodes
+	// alone says that no other node will do, so that one which fails is soon given up.
+	alone    bool
+	followed time.Time
 }
 
 func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
@@ -198,7 +191,11 @@ func (r *region) dump(ctx context.Context, keys []string, sink Sink) error {
 
 // do runs a read at one node after another, until one answers it or refuses it for good.
 func (r *region) do(ctx context.Context, words ...string) (valkey.ValkeyMessage, error) {
-	for giveUp := time.Now().Add(patience); ; r.moveOn() {
+	wait := patience
+	if r.alone {
+		wait = nodeTimeout
+	}
+	for giveUp := time.Now().Add(wait); ; r.moveOn() {
 		reply, err := r.ask(ctx, words)
 		if err == nil {
 			return reply, nil
@@ -225,6 +222,8 @@ func (r *region) ask(ctx context.Context, words []string) (valkey.ValkeyMessage,
 			return valkey.ValkeyMessage{}, err
 		}
 		r.conn = conn
+	} else if err := r.follow(ctx); err != nil {
+		return valkey.ValkeyMessage{}, err
 	}
 	return r.conn.Do(ctx, r.conn.B().Arbitrary(words[0]).Args(words[1:]...).Build()).ToMessage()
 }

@@ -78,12 +78,13 @@ func goRedis(t *testing.T, addr string) {
 		want(1)(deleted.Result())
 		want(true)(errors.Is(err, redis.Nil) && errors.Is(missing.Err(), redis.Nil), nil)
 
-		token, err := c.Do(ctx, "WP.SET", keys[1], "held", "new", "ID", "*").Text()
+		hold := keys[1] + ":hold" // a new session's write would be concurrent with the plain one
+		token, err := c.Do(ctx, "WP.SET", hold, "held", "new", "ID", "*").Text()
 		want(true)(token != "", err)
 		// The plain delete above is in no token's past, so the session makes its own.
 		token, err = c.Do(ctx, "WP.DEL", keys[2], token, "ID", "*").Text()
 		want(true)(token != "", err)
-		reply, err := c.Do(ctx, "WP.MGET", keys[1], keys[2], token).Slice()
+		reply, err := c.Do(ctx, "WP.MGET", hold, keys[2], token).Slice()
 		want(3)(len(reply), err)
 		want("[held <nil>]")(reply[1:], nil)
 	}
@@ -109,6 +110,7 @@ func rueidisClient(t *testing.T, addr string) {
 			t.Errorf("DoCache gave %q", value)
 		}
 		want(1)(c.Do(ctx, c.B().Del().Key(key).Build()).AsInt64())
+		key += ":hold" // a new session's write would be concurrent with that delete
 		token, err := c.Do(ctx, c.B().Arbitrary("WP.SET").Keys(key).Args("held", "new", "ID", "*").Build()).ToString()
 		want(true)(token != "", err)
 		reply, err := c.Do(ctx, c.B().Arbitrary("WP.GET").Keys(key).Args(token).Build()).AsStrSlice()

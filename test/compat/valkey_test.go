@@ -75,6 +75,14 @@ func sortDeep(v resp.Value) {
 	slices.SortFunc(v.Elems, func(a, b resp.Value) int { return strings.Compare(resptest.Text(a), resptest.Text(b)) })
 }
 
+// differByAge reports whether two TTLs of this age may have been the same. Each server counts from
+// its own copy of the command, and rounds to a second. So those under 450 ms old must be equal.
+func differByAge(a, b resp.Value, age time.Duration) bool {
+	const clockError = 50 * time.Millisecond
+	apart := time.Duration(a.Int-b.Int) * time.Second
+	return a.Int > 0 && b.Int > 0 && apart.Abs() <= (age+clockError).Round(time.Second)
+}
+
 func TestRepliesMatchValkeys(t *testing.T) {
 	const tries = 4
 	for range tries {
@@ -91,6 +99,7 @@ func compareReplies(t *testing.T) (finished bool) {
 	valkey := startValkey(t)
 	// The fourth node holds no replica, so everything is forwarded.
 	waypoint := resptest.Dial(t, devtest.Start(t, devtest.Options{Nodes: 4}).Node("us-east-4").Addr)
+	timed := map[string]time.Time{} // when the command that gave each key its TTL began
 	for _, protocol := range []string{"2", "3"} {
 		if ours, theirs := waypoint.Do("HELLO", protocol), valkey.Do("HELLO", protocol); ours.Kind != theirs.Kind || len(ours.Elems) > len(theirs.Elems) {
 			t.Errorf("HELLO %s gave %s; Valkey gave %s", protocol, resptest.Text(ours), resptest.Text(theirs))
@@ -105,6 +114,7 @@ func compareReplies(t *testing.T) (finished bool) {
 			for _, arg := range args {
 				words = append(words, string(arg))
 			}
+			began := time.Now()
 			ours, err := waypoint.Conn.Do(time.Minute, words...)
 			if err != nil {
 				t.Fatal(err)
@@ -114,6 +124,16 @@ func compareReplies(t *testing.T) (finished bool) {
 				ours = waypoint.Do(words...)
 			}
 			theirs := valkey.Do(words...)
+			switch words[0] {
+			case "EXPIRE", "PEXPIRE", "SETEX", "GETEX":
+				if theirs.Kind != resp.Error {
+					timed[words[1]] = began
+				}
+			case "TTL":
+				if differByAge(ours, theirs, time.Since(timed[words[1]])) {
+					continue
+				}
+			}
 			if line[0] == '~' {
 				sortDeep(ours)
 				sortDeep(theirs)

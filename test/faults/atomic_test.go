@@ -86,11 +86,9 @@ func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
 	writer := r.session(others...)
 	writer.mustWrite(history.Set, keys...)
 	want := writer.read(keys...)
-	expectValues := func(when string) {
-		for _, s := range []*session{writer, r.session(others...)} {
-			if got := s.read(keys...); got == nil || !slices.Equal(got, want) {
-				t.Errorf("%s: got %q, want %q: %v", when, got, want, s.last)
-			}
+	expect := func(when string, s *session) {
+		if got := s.read(keys...); got == nil || !slices.Equal(got, want) {
+			t.Errorf("%s: got %q, want %q: %v", when, got, want, s.last)
 		}
 	}
 
@@ -104,7 +102,19 @@ func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
 			t.Fatalf("want TIMEOUT: %v", s.last)
 		}
 	}
-	expectValues("while the group is out")
+	expect("while the group is out", writer)
+	// A new session is not owed the values at once, but may get nothing else than a miss.
+	for _, n := range others {
+		r.eventually(n.Name+" shows the values to a new session", func() bool {
+			got := r.session(n).mustRead(keys...)
+			for i, value := range got {
+				if value != want[i] && value != history.Miss {
+					t.Fatalf("while the group is out: got %q on %s, want %q", got, n.Name, want)
+				}
+			}
+			return slices.Equal(got, want)
+		})
+	}
 
 	r.fault("kill", group[0])
 	for _, victim := range group {
@@ -113,5 +123,6 @@ func TestARefusedAtomicWriteHarmsNoOtherGroup(t *testing.T) {
 	r.waypoint("recover", "--dir", r.dir, "us-east", "--accept-loss")
 	r.ready(group...)
 	r.eventually("the group serves", func() bool { return r.session(others...).read(doomed) != nil })
-	expectValues("after the recovery")
+	expect("after the recovery", writer)
+	expect("after the recovery", r.session(others...))
 }

@@ -70,6 +70,10 @@ func TestFillLosesToWritesThatItsMissDidNotSee(t *testing.T) {
 	}
 	r.fault("heal")
 	l.finish()
+	// The audit waits only for the load's writes, of which the last may be older than a race.
+	east, west := r.nodesIn("us-east"), r.nodesIn("us-west")
+	r.outlast(slices.Concat(east, west))
+	r.outlast(slices.Concat(west, east))
 	keys := slices.Collect(maps.Keys(want))
 	for _, n := range r.file.Nodes {
 		for i, got := range r.session(n).mustRead(keys...) {

@@ -31,11 +31,19 @@ func startLarge(t *testing.T, nodes int) (r *rig, keys []string) {
 	for _, key := range keys {
 		r.insist(c, []string{"SET", key, largeValue(key)})
 	}
-	// A new session sees the last write, and so all, only after a moment.
-	r.eventually("the values are visible", func() bool {
-		return r.insist(c, []string{"WP.GET", keys[largeKeys-1], "new"})[0].Elems[1].Kind != resp.Null
-	})
+	r.awaitSeen(c, keys[largeKeys-1])
 	return r, keys
+}
+
+// awaitSeen waits until a new session finds the key, and returns that session's token.
+func (r *rig) awaitSeen(c *rawresp.Conn, key string) (token string) {
+	r.t.Helper()
+	r.eventually(key+" is visible", func() bool {
+		seen := r.insist(c, []string{"WP.GET", key, "new"})[0].Elems
+		token = string(seen[0].Text)
+		return seen[1].Kind != resp.Null
+	})
+	return token
 }
 
 func largeValue(text string) string { return strings.Repeat(text, largeBytes/len(text)) }
@@ -82,12 +90,24 @@ func (r *rig) beside(n node, work func()) {
 func TestLargeReadsAreAnswered(t *testing.T) {
 	r, keys := startLarge(t, 6) // so that some are local, and some forwarded
 	c := r.connect(r.file.Nodes[0])
+	token := r.awaitSeen(c, keys[largeKeys-1]) // that write depends on all the others
+	// A new session reads at the floor of whichever replica answers.
+	for _, n := range r.file.Nodes {
+		other := r.connect(n)
+		for _, key := range keys {
+			r.awaitSeen(other, key)
+		}
+	}
+	r.outlast(r.file.Nodes)
 	for _, commands := range [][][]string{
 		{slices.Concat([]string{"WP.MGET"}, keys, []string{"new"})},
 		{slices.Concat([]string{"WP.VIEW"}, keys, []string{"new"})},
+		forEach(keys, "WP.GET", "KEY", "new"),
+		{slices.Concat([]string{"WP.MGET"}, keys, []string{token})},
+		{slices.Concat([]string{"WP.VIEW"}, keys, []string{token})},
 		{slices.Concat([]string{"MGET"}, keys)},
 		forEach(keys, "GET", "KEY"),
-		forEach(keys, "WP.GET", "KEY", "new"),
+		forEach(keys, "WP.GET", "KEY", token),
 		forEach(keys, "GETRANGE", "KEY", "0", "-1"),
 	} {
 		for range 3 {

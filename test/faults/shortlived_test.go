@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/shared/resp"
+	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
 	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
@@ -11,6 +13,8 @@ import (
 func TestHealingAfterMoreKeysExpiredThanMemoryCouldList(t *testing.T) {
 	needLong(t)
 	const keys = memoryLimit / 48
+	// Past so many, writes are refused for the disk's sake; see docs/deploying.md#disk.
+	const aMinute = (memoryLimit/2 + 25<<20 - memoryLimit*55/100/3) / (len("hold:999::999") + 40)
 	r := start(t, 2, 3, limitFlag)
 	east, west := r.flooder(r.node("us-east-1").Addr), r.flooder(r.node("us-west-1").Addr)
 	spread := func(key string) span {
@@ -24,9 +28,17 @@ func TestHealingAfterMoreKeysExpiredThanMemoryCouldList(t *testing.T) {
 	}
 	r.watchMemory(memoryLimit)
 	r.fault("cut", "us-west")
-	for range keys / 1000 {
-		pace := time.After(30 * time.Millisecond)
-		east.set(names(r.unique("hold:")+":", 1000), "h", "PX", "500")
+	for made, began := 0, r.now(); made < keys; {
+		pace, holds := time.After(30*time.Millisecond), names(r.unique("hold:")+":", 1000)
+		for _, reply := range east.send(len(holds), func(i int) []string {
+			return []string{"WP.SET", holds[i], "h", "new", "ID", rawresp.NewID(0), "PX", "500"}
+		}, "OOM") {
+			if reply.Kind != resp.Error {
+				made++
+			} else if made < aMinute || r.now()-began > 2*time.Minute {
+				t.Fatalf("after %d keys, a write got %s", made, reply.Text)
+			}
+		}
 		<-pace
 	}
 	r.fault("heal")

@@ -93,14 +93,15 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 	clock := r.connect(stalled)
 	for _, c := range []struct {
 		sent, later, question, want string
-		mayBeRefused                bool
+		// A case with a knownRefusal should not be refused, and is expected to fail for that alone.
+		mayBeRefused, knownRefusal bool
 	}{
 		{sent: "SET a 399", later: "SET a 455", question: "GET a", want: "$455"},
-		{sent: "DEL b;DEL a", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
+		{sent: "DEL b;DEL a", later: "SET a 455", question: "GET a", want: "$455", knownRefusal: true},
 		{sent: "SET b 1;SET a 399;SET b 2", later: "SET a 455", question: "MGET a b", want: "*[$455 $2]"},
 		{sent: "MSET a 399 b 1", later: "SET a 455", question: "MGET a b", want: "*[$455 $1]"},
-		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1", mayBeRefused: true},
-		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", mayBeRefused: true},
+		{sent: "EXPIRE a 900", later: "SET a 455", question: "TTL a", want: ":-1", knownRefusal: true},
+		{sent: "DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", knownRefusal: true},
 		{sent: "SET b 1;WP.SET a 399 new ID *", later: "SET a 455", question: "GET a", want: "$455"},
 		{sent: "GET a;SET a 399", later: "SET a 455", question: "GET a", want: "$455", mayBeRefused: true},
 		{sent: "EXPIRE b 900;DEL a;SET a 399", later: "DEL a", question: "EXISTS a", want: ":0", mayBeRefused: true},
@@ -124,6 +125,10 @@ func TestPipelinesInAStallLoseToLaterWrites(t *testing.T) {
 			}, commandsOf(c.sent)...)
 			if got := r.say(other, c.question); inTime && got != c.want {
 				t.Errorf("after %q and then %q, %s gave %s", c.sent, c.later, c.question, got)
+			}
+			if inTime && c.knownRefusal && strings.Contains(strings.Join(replies, " "), "a key was written while this write waited") {
+				t.Logf("expected to fail, for a known issue: %q gave %q", c.sent, replies)
+				return true
 			}
 			return inTime && (c.mayBeRefused || !anyRefused(replies))
 		})

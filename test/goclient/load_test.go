@@ -137,8 +137,9 @@ func TestLoadsOnRealServers(t *testing.T) {
 			{Key: "kept"}, {Key: "deleted before"}, {Key: "revised", Revision: 1}, {Key: "deleted during"},
 			{Key: "a", Group: "before"}, {Key: "b", Group: "during"}, {Key: "c", Group: "after"},
 		}
+		deleter := client.NewSession()
 		done, err := east.Warm(ctx, func(yield func(client.Row, error) bool) {
-			testutil.NoError(t, errors.Join(west.Del(begin(), "deleted during"), west.Invalidate(ctx, "during")))
+			testutil.NoError(t, errors.Join(west.Del(client.WithSession(ctx, deleter), "deleted during"), west.Invalidate(ctx, "during")))
 			for _, row := range rows {
 				row.Value = []byte("warm")
 				yield(row, nil)
@@ -148,6 +149,7 @@ func TestLoadsOnRealServers(t *testing.T) {
 			t.Fatalf("got %+v, %v", done, err)
 		}
 		testutil.NoError(t, east.Invalidate(ctx, "after"))
+		testutil.NoError(t, testutil.Must(client.SessionFrom(ctx)).Merge(deleter.Export()))
 		for i, want := range []string{"kept", "warm", "9", "9", "warm", "9", "9"} {
 			got, err := west.GetOrLoadRow(ctx, rows[i].Key, client.RowOptions{Group: rows[i].Group}, copies(9, 9, new([]client.Source)))
 			if string(got) != want || err != nil {

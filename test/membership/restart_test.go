@@ -53,6 +53,7 @@ func TestRestartChecksTheBinaryAndSettings(t *testing.T) {
 		"this node's data":      strings.Replace(good, "/data", "/dtaa", 1),
 		"beyond loopback":       strings.Replace(good, anyPort, "0.0.0.0:0", 1),
 		"already in use":        strings.Replace(good, anyPort, taken.Addr().String(), 1),
+		"that is an address of": good + fmt.Sprintf("advertise-peer = %q", r.Node(r.asked).Addr),
 	} {
 		write(config, text)
 		r.refuses(want, "restart")

@@ -29,6 +29,7 @@ export class FakeClient extends Client {
   /** Lets time pass for TTLs. Nothing expires otherwise. */
   advance(ms: number): void {
     this.#model.elapsed += ms;
+    this.#model.advances.push({ dated: nextStamp(), ms });
   }
 }
 
@@ -49,6 +50,8 @@ interface Write {
   step?: number;
   /** The places of writes that came before a message's, and were made after it. */
   losesTo?: number[];
+  /** Whether it has beaten a fill of another value, whose row may be newer. */
+  disputed?: boolean;
 }
 
 /** Answers a client's commands. A token is the set of writes in its past, with a bit for each. */
@@ -59,6 +62,7 @@ class Model implements Backend {
   /** So many of the first writes are visible to all. */
   settled = 0;
   elapsed = 0;
+  readonly advances: { dated: number; ms: number }[] = [];
   /** The replies to writes with a message's ID. */
   readonly #delivered = new Map<string, string>();
 
@@ -89,13 +93,22 @@ class Model implements Backend {
       throw new WaypointError("STALE", "a key has a write from after the message was sent");
     }
     if (!this.#delivered.has(write)) {
-      const first = this.writes.length;
+      const [first, age] = [this.writes.length, this.#age(message)];
+      if (name === "WP.SET" && Number(option(words.slice(3), "PX") ?? Infinity) <= age) {
+        throw new WaypointError("BADID", "the ID is so old that the write has already expired");
+      }
       this.#delivered.set(write, String(this.#answer(name, words)));
       const made = this.writes.slice(first);
-      for (const each of made) Object.assign(each, { message, step, dated: dateOf(message) });
+      for (const each of made) Object.assign(each, { message, step, dated: dateOf(message), expires: each.expires - age });
       for (const each of made) each.losesTo = later(each.key);
     }
     return this.#tokenOf(known | this.#pastOf(this.#delivered.get(write)));
+  }
+
+  /** Only a stamp tells surely which advances followed the sending. */
+  #age(message: string): number {
+    const stamp = Number(/^\d+:(\d+)/.exec(message)?.[1] ?? Infinity);
+    return this.advances.reduce((age, { dated, ms }) => (dated > stamp ? age + ms : age), 0);
   }
 
   /** The places of the writes of a key that a message's loses to. */
@@ -111,12 +124,12 @@ class Model implements Backend {
       case "WP.GET":
       case "WP.ROWS":
       case "WP.MGET": {
-        const past = this.#pastOf(args.at(-1));
+        const past = this.#afterReading(args.slice(0, -1), args.at(-1));
         const places = args.slice(0, -1).map((key) => this.#newest(String(key), past));
         return [this.#tokenOf(past), ...places.map((place) => (name === "WP.ROWS" ? this.#row(place, past) : this.#value(place)))];
       }
       case "WP.LOAD": {
-        const past = this.#pastOf(args[1]);
+        const past = this.#afterReading([key], args[1]);
         const seen = this.#newest(key, past);
         const value = this.#row(seen, past);
         const needsPrimary = (!value && this.#value(seen)) || this.#revisions(key, past, this.elapsed).includes(-1n);
@@ -141,11 +154,22 @@ class Model implements Backend {
     }
   }
 
-  /** A read-through call trusts no write with a revision that follows a higher one, or none. */
+  /** As in a cluster, a first read, or one that shows something new, brings its session up to date. */
+  #afterReading(keys: Argument[], token: Argument | undefined): bigint {
+    const past = this.#pastOf(token);
+    const shown = keys.map((key) => this.#newest(String(key), past));
+    return past && shown.every((place) => place < 0 || has(past, place)) ? past : this.#withSettled(past);
+  }
+
+  #withSettled(past: bigint): bigint {
+    return past | ((1n << BigInt(this.settled)) - 1n);
+  }
+
+  /** A read-through call trusts no write that raced a fill, or has a revision that follows a higher one, or none. */
   #row(place: number, past: bigint): Buffer | null {
     const w = this.writes[place];
-    const disputed = w?.madeAt && w.revision >= 0 && this.#revisions(w.key, past, w.at).some((other) => other < 0 || other > w.revision);
-    return disputed ? null : this.#value(place);
+    const outranked = w && w.revision >= 0 && this.#revisions(w.key, past, w.at).some((other) => other < 0 || other > w.revision);
+    return w?.madeAt && (w.disputed || outranked) ? null : this.#value(place);
   }
 
   /** Those of a key's visible writes from the minute before a time, and since. */
@@ -183,7 +207,10 @@ class Model implements Backend {
     if (dated && this.writes.some(isLater)) throw new WaypointError("STALE", "the key was written after the row was read");
     const last = this.#newest(fill.key, EVERY_WRITE);
     const lost = dated ? this.#value(last)?.toString().startsWith(prefix) : ticket !== String(last);
-    return lost ? this.#tokenOf(this.#pastOf(token)) : this.#write(token, { ...fill, madeAt: 0 });
+    const winner = this.writes[last];
+    if (lost && !dated && winner && !winner.value?.equals(fill.value!)) winner.disputed = true;
+    const revision = dated && fill.revision === 0n ? -1n : fill.revision;
+    return lost ? this.#tokenOf(past) : this.#write(token, { ...fill, revision, madeAt: 0 });
   }
 
   /** The write that a miss saw, or the last of the absences that have followed it, since its row is newer than those. */
@@ -204,7 +231,7 @@ class Model implements Backend {
 
   #write(token: Argument | undefined, write: Write): string {
     const past = this.#pastOf(token);
-    return this.#tokenOf(past | (1n << BigInt(this.writes.push(write) - 1)));
+    return this.#tokenOf(this.#withSettled(past) | (1n << BigInt(this.writes.push(write) - 1)));
   }
 
   /** The place of the last visible write of a key that loses to no other, or -1. */

@@ -6,7 +6,7 @@ import { WaypointError } from "./errors.js";
 import { type Field, type Fields, isFields, pairsOf, valuesOf } from "./fields.js";
 import { Login } from "./login.js";
 import { nameOf, PROMISE_HEADER, SENDER_HEADER, watchRequests } from "./outgoing.js";
-import { ambientSession, isOfRequest, lenderTo, noteAnswered, noteRequest, wasUsed, watchLines } from "./scope.js";
+import { answererOf, lenderTo, noteAnswered, noteRequest, wasUsed, watchLines } from "./scope.js";
 import { HEADER, Session } from "./session.js";
 import { isWhole } from "./token.js";
 
@@ -159,8 +159,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
     const relayed = response.getHeader(HEADER);
     if (relayed !== undefined) session.relay(String(relayed));
     // A callback from a pool may run in the session of the request that opened its connection, and have used the cache there.
-    const ambient = ambientSession();
-    if (isOfRequest(ambient)) session.merge(ambient.export());
+    const ambient = answererOf(session);
+    if (ambient) session.merge(ambient.export());
     const token = session.exportToCaller();
     owed &&= [];
     if (browser && token.length > MAX_HEADER_CHARS) response.removeHeader(HEADER);
@@ -228,8 +228,8 @@ function answerWithToken(request: IncomingMessage, response: ServerResponse, ses
         if (sentToken === undefined && isChunk(args[0])) response.writeHead(response.statusCode);
         if (ending) return ending.write(write, args) as never;
       } else if (method === "end") {
-        const ambient = ambientSession();
-        if (promised && isOfRequest(ambient) && wasUsed(ambient)) lenders.add(ambient);
+        const ambient = answererOf(session);
+        if (promised && ambient && wasUsed(ambient)) lenders.add(ambient);
         for (const lender of lenders) session.merge(lender.export());
         const token = session.exportToCaller();
         if (promised || (sentToken !== undefined && sentToken !== token)) addTrailers({ ...trailers, [HEADER]: token });

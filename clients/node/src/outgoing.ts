@@ -49,6 +49,8 @@ interface Sent {
   /** Whether the request may have asked for trailers. Otherwise a promise of one is in a cache's copy. */
   asked: boolean;
   promised?: boolean;
+  /** The tokens that the session took from the header. If it has replaced one, that would look like news in the trailer. */
+  taken?: string[];
 }
 
 /** A proxy has no client to merge tokens, so without replacing them it would give a browser one more with each response. */
@@ -58,15 +60,17 @@ function receive(from: Sent, fields: Fields): void {
   const reply = valuesIn(fields).flatMap((value) => value.split(SEPARATOR)).join(".");
   const replaces = session.inCookies && valuesIn(fields, SENDER_HEADER).includes(nameOf(session));
   const covered = replaces ? tokens.filter((token) => first.get(session)!.includes(token)) : [];
-  if (isWhole(reply)) session.advance(covered, reply); // whoever gets the response reports a bad one
+  if (!isWhole(reply)) return; // whoever gets the response reports that
+  session.advance(covered, reply);
+  from.taken = reply.split(".");
 }
 
 /** The hosts that a promised trailer has failed to come from. They are asked for no more, and so break a response off if they must. */
 const dropping = new Set<string>();
 
-function receiveTrailer({ session, host, asked, promised }: Sent, fields: Fields | null): void {
+function receiveTrailer({ session, host, asked, promised, taken }: Sent, fields: Fields | null): void {
   const tokens = valuesIn(fields);
-  for (const token of tokens) session.relay(token);
+  for (const token of tokens.flatMap((value) => value.split(SEPARATOR))) if (!taken?.includes(token)) session.relay(token);
   if (tokens.length > 0 || !asked || !promised) return;
   dropping.add(host);
   session.relay(DAMAGED);

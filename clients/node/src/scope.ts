@@ -51,7 +51,8 @@ const scopes = new AsyncLocalStorage<Scope>();
 const ofRequests = new WeakMap<Session, number>();
 let requests = 0;
 const answered = new WeakSet<Session>();
-const used = new WeakSet<Session>();
+/** How many requests had begun when each session was last used. */
+const used = new WeakMap<Session, number>();
 
 const here = (): Resource => executionAsyncResource();
 
@@ -119,7 +120,7 @@ export function watchLines(): void {
 /** Takes note that the session is a request's. */
 export const noteRequest = (session: Session): void => void ofRequests.set(session, ++requests);
 
-export const isOfRequest = (session: Session | undefined): session is Session => session !== undefined && ofRequests.has(session);
+const isOfRequest = (session: Session | undefined): session is Session => session !== undefined && ofRequests.has(session);
 
 /** Takes note that the session's request is over. */
 export const noteAnswered = (session: Session): void => void answered.add(session);
@@ -135,10 +136,17 @@ export function lenderTo(session: Session): Session | undefined {
   return (from.usedAt ?? 0) >= ofRequests.get(session)! ? from.opener.session : undefined;
 }
 
+/** The request's session in which this code answers another's, unless it is withheld here and has been idle since that began. */
+export function answererOf(session: Session): Session | undefined {
+  const scope = scopes.getStore();
+  if (!isOfRequest(scope?.session)) return undefined;
+  return scope === withheldHere() && (used.get(scope.session) ?? 0) < ofRequests.get(session)! ? undefined : scope.session;
+}
+
 export const runIn = <T>(session: Session, task: () => T): T => scopes.run({ session }, task);
 
 /** The session of the async context, even if that is withheld. */
-export const ambientSession = (): Session | undefined => scopes.getStore()?.session;
+const ambientSession = (): Session | undefined => scopes.getStore()?.session;
 
 export function currentSession(): Session {
   const scope = scopes.getStore();
@@ -148,6 +156,6 @@ export function currentSession(): Session {
   }
   const from = sourceHere();
   if (from) from.usedAt = requests;
-  used.add(scope.session);
+  used.set(scope.session, requests);
   return scope.session;
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { FakeClient, HEADER, MessageId, middleware, Session } from "../src/index.js";
+import { FakeClient, HEADER, messageHeaders, MessageId, middleware, Session } from "../src/index.js";
 import { rowStory } from "./rows.js";
 import { inSession, serve } from "./serve.js";
 
@@ -136,8 +136,41 @@ inSession("the fake warms no row over a delete from just before the row's date",
   assert.deepEqual((await cache.mget(["before", "during"])).map(String), ["row", "null"]);
 });
 
-test("the fake disputes a set that races a fill", { todo: "it keeps no fill that lost" }, () => new Session().run(async () => {
+test("the fake disputes a set that races a fill", () => new Session().run(async () => {
   const cache = new FakeClient();
   await cache.getOrLoad("fare", () => cache.set("fare", "old").then(() => "new"));
   assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
 }));
+
+test("the fake disputes a revision after a warmed row with none", () => new Session().run(async () => {
+  const cache = new FakeClient();
+  await cache.warm([{ key: "fare", value: "new" }], { ageMs: 1 });
+  await cache.set("fare", "old", { revision: 4 });
+  assert.equal(String(await cache.getOrLoad("fare", async () => "new")), "new");
+}));
+
+inSession("the fake refuses a message whose worker has read a later write", async () => {
+  const [cache, id] = [new FakeClient(), new MessageId(messageHeaders(), Date.now(), 0)];
+  await cache.set("hold", "cancelled");
+  cache.settle();
+  await new Session().run(async () => {
+    assert.equal(String(await cache.get("hold")), "cancelled");
+    await assert.rejects(cache.set("hold", "held", { id }), { code: "STALE" });
+  });
+  await new Session().run(async () => {
+    await cache.set("hold", "held", { id });
+    assert.equal(String(await cache.get("hold")), "cancelled");
+  });
+});
+
+inSession("the fake counts a TTL from the sending", async () => {
+  const cache = new FakeClient();
+  cache.advance(10_000);
+  const id = new MessageId(messageHeaders(), Date.now(), 0);
+  cache.advance(2000);
+  await assert.rejects(cache.set("hold", "held", { id, ttlMs: 2000 }), { code: "BADID" });
+  await cache.set("hold", "held", { id, ttlMs: 3000 });
+  assert.equal(String(await cache.get("hold")), "held");
+  cache.advance(1000);
+  assert.equal(await cache.get("hold"), null);
+});

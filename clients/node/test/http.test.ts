@@ -841,3 +841,74 @@ inSession("tokens are taken from undici's headers and trailers of HTTP/2", async
   channel("undici:request:trailers").publish({ request, trailers: { [HEADER]: tokenOf("w3") } });
   assert.equal(seen(), "w1 w2 w3");
 });
+
+inSession("a trailer that repeats the header does not move the session", async (t) => {
+  const rest = signal();
+  const reply = await call(await serve(t, carry(async (_, response) => {
+    await write("w1");
+    response.write("o");
+    await rest.promise;
+    response.end("k");
+  })));
+  Session.current().advance([tokenOf("w1")], tokenOf("w2"));
+  rest.resolve();
+  assert.deepEqual([await reply.text(), seen()], ["ok", "w2"]);
+});
+
+test("a pool's callback gives a later caller nothing of its idle opener's past", async (t) => {
+  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+  await once(database, "listening");
+  let pooled: Socket | undefined;
+  t.after(() => (pooled?.destroy(), database.close()));
+  const url = await serve(t, carry(async (_, response) => {
+    if (!pooled) await write("opener");
+    pooled ??= connect((database.address() as AddressInfo).port, "127.0.0.1");
+    pooled.once("data", () => (response.write("o"), response.end("k"))).write("query");
+  }));
+  const ask = () => new Session().run(async () => [await (await call(url)).text(), seen()]);
+  assert.deepEqual([await ask(), await ask()], [["ok", "opener"], ["ok", ""]]);
+});
+
+test("a second answer does not change the length of one that waits for a logout", { todo: "`finished` stays false" }, async (t) => {
+  const [layer, login] = [middleware({ isEntryPoint: () => true }), expressSession({ secret: "s", resave: false, saveUninitialized: false })];
+  const url = await serve(t, (request, response) =>
+    layer(request, response, () => login(request, response, () => {
+      Reflect.get(request, "session").destroy();
+      for (const body of ["bye", "no such page"]) if (!response.finished) response.setHeader("content-length", body.length).end(body);
+    })),
+  );
+  const reply = await fetch(url);
+  assert.equal(reply.headers.get("content-length"), "3");
+  assert.equal(await reply.text(), "bye");
+});
+
+inSession("a response that is ended twice beside a login has its token", async (t) => {
+  const login = expressSession({ secret: "s", resave: false, saveUninitialized: false });
+  const url = await serve(t, carry((request, response) => login(request, response, async () => {
+    await write("w1");
+    Reflect.get(request, "session").user = "ada";
+    response.end("hi");
+    response.end();
+  })));
+  assert.deepEqual([await (await call(url)).text(), seen()], ["hi", "w1"]);
+});
+
+test("a job's own callback gives its past to a later long poll", { todo: "it looks like a pool's idle opener" }, async (t) => {
+  const database = createServer((socket) => socket.pipe(socket)).listen(0, "127.0.0.1");
+  await once(database, "listening");
+  let own: Socket | undefined;
+  let answerPoll = () => {};
+  t.after(() => (own?.destroy(), database.close()));
+  const url = await serve(t, carry(async (_, response) => {
+    answerPoll = () => void response.end("done");
+    if (own) return void own.write("the query's result");
+    await write("job");
+    own = connect((database.address() as AddressInfo).port, "127.0.0.1");
+    own.write("handshake");
+    await once(own, "data");
+    own.once("data", () => answerPoll());
+    response.end("accepted");
+  }));
+  const ask = () => new Session().run(async () => [await (await call(url)).text(), seen()]);
+  assert.deepEqual([await ask(), await ask()], [["accepted", "job"], ["done", "job"]]);
+});

@@ -1,8 +1,11 @@
 """Starlette's background tasks are work after the response, however many layers the response has yet to pass."""
 
 import asyncio
+import gc
 from collections.abc import AsyncIterator, Iterator
+from contextvars import copy_context
 from typing import Any
+from weakref import WeakSet
 
 import fastapi
 import pytest
@@ -94,3 +97,22 @@ def test_task_may_write_while_the_body_is_on_its_way(fake: Fake, stream_reads: b
             site.get()
     else:
         assert site.get() == b"ab" and seen == [b"v"]
+
+
+def test_requests_that_inherit_each_others_contexts_do_not_pile_up() -> None:
+    """So they do on one of uvicorn's connections, if their bodies are large."""
+
+    async def app(*_: object) -> None:
+        sessions.add(Session.current())
+        contexts[:] = [copy_context()]
+
+    async def serve() -> None:
+        scope = {"type": "http", "method": "GET", "path": "/", "headers": [(HEADER.encode(), b"new")]}
+        messages = asyncio.Queue[asgi.Message]()
+        for _ in range(50):
+            await asyncio.create_task(asgi.Middleware(app)(scope, messages.get, messages.put), context=contexts[0])
+
+    sessions, contexts = WeakSet[Session](), [copy_context()]
+    asyncio.run(serve())
+    gc.collect()
+    assert len(sessions) <= 2

@@ -3,7 +3,7 @@ from queue import Queue
 from typing import Any
 
 import pytest
-from celery import Celery, chord
+from celery import Celery, chain, chord
 from celery.contrib.testing.worker import start_worker
 
 import waypoint.celery
@@ -152,11 +152,20 @@ def test_error_handler_that_is_linked_to_a_chords_branches_has_no_session(
     assert [seen_by_handlers.get(timeout=60) for _ in range(2)] == ["NOSESSION"] * 2
 
 
-@pytest.mark.xfail(reason="the outer chord is named only in the body of the inner one")
-def test_error_handler_of_a_branch_that_ends_in_a_chord_has_no_session(monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("end", ["chord", "chain in a chord"])
+@pytest.mark.parametrize("is_a_branch", [False, True])
+def test_error_handler_of_a_branch_that_ends_in_a_chord_has_no_session(
+    end: str, is_a_branch: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def steps() -> list[Any]:
+        return [read.si("nested"), read.si("nested")]
+
     monkeypatch.setattr(app.conf, "task_allow_error_cb_on_chord_header", True)
     monkeypatch.setitem(globals(), "seen_by_handlers", Queue())
-    failing = decline.si() | chord([read.si("nested"), read.si("nested")], read.si("nested"))
+    body = read.si("nested") if end == "chord" else chain(steps())
+    failing = decline.si() | chord(steps(), body)
+    whole = chord([write.si("nested"), failing], read.si("nested")) if is_a_branch else failing
     with Session():
-        chord([write.si("nested"), failing], read.si("nested")).on_error(undo.s(key="nested")).delay()
-    assert seen_by_handlers.get(timeout=10) == "NOSESSION"
+        cache.set("nested", "v")
+        whole.on_error(undo.s(key="nested")).delay()
+    assert seen_by_handlers.get(timeout=60) == ("NOSESSION" if is_a_branch else "v")

@@ -118,19 +118,22 @@ def test_save_cannot_undo_a_logout(cache: Any, monkeypatch: pytest.MonkeyPatch) 
     assert SessionStore(key).load() == {}
 
 
-LENGTHENED = pytest.param(60, marks=pytest.mark.xfail(strict=True, reason="the logout cannot know of the longer life"))
+OUTLIVED = pytest.mark.xfail(strict=True, reason="the logout cannot know of the longer life")
 
 
-@pytest.mark.parametrize("age_at_logout", [10_000_000, LENGTHENED])
-def test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it(age_at_logout: int) -> None:
+@pytest.mark.parametrize(
+    ("age", "delay"),
+    [(10_000_000, 10), pytest.param(60, 10, marks=OUTLIVED), pytest.param(10_000_000, 4000, marks=OUTLIVED)],
+)
+def test_logout_outlives_a_save_from_a_region_that_had_not_heard_of_it(age: int, delay: int) -> None:
     fake = Fake()
     with override_settings(CACHES={"default": {"BACKEND": BACKEND, "OPTIONS": {"client": fake.client}}}):
         store = logged_in()
-        store.set_expiry(age_at_logout)
+        store.set_expiry(age)
         store.save()
         key = store.session_key
         store.delete()
-        fake.advance(10)
+        fake.advance(delay)
         with Session():
             fake.client.set(store._keys(key)[0], store.encode({"user": "ada"}), 10_000_000)
         fake.advance(10_000_000 - 5)

@@ -273,6 +273,25 @@ def test_trailer_is_merged_but_not_its_likeness_in_the_body(fake: Fake, caller: 
     assert fake.client.get("k") == b"v"
 
 
+def test_trailer_that_repeats_the_header_does_not_move_the_session(fake: Fake, caller: Any) -> None:
+    with Session() as callee:
+        fake.client.set("k", "v")
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            field = b"Waypoint-Token: %s\r\n\r\n" % callee.export().encode()
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n%s1\r\nx\r\n0\r\n%s" % (field, field))
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.handle_request).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        with caller.stream("GET", url) if isinstance(caller, httpx.Client) else caller.get(url, stream=True) as reply:
+            fake.client.set("own", "v")
+            told = Session.current().export()
+            assert len(list(reply.iter_lines())) == 1
+    assert Session.current().export() == told and fake.client.get("k") == b"v"
+
+
 def test_retries_that_would_hide_a_token_are_refused(fake: Fake) -> None:
     with fails("UNSUPPORTED"):
         waypoint.requests.Adapter(fake.client, max_retries=urllib3.Retry(3, status_forcelist=[503]))

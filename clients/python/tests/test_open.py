@@ -9,9 +9,8 @@ from typing import Any
 import pytest
 from conftest import Cluster, fails
 
-from waypoint import Client, MessageId, Row, Session, message_headers, wsgi
+from waypoint import Client, MessageId, Session, message_headers, wsgi
 from waypoint._clock import Clock
-from waypoint.testing import Fake
 
 pytestmark = pytest.mark.usefixtures("session")
 
@@ -77,20 +76,16 @@ def test_forks_write_beats_a_message_from_before_the_first_call(
             cache.set("open:berth", "held", write_id=held)
 
 
-@pytest.mark.xfail(reason="the fake keeps no fill that lost")
-def test_fake_disputes_a_set_that_races_a_fill() -> None:
-    def load() -> str:
-        cache.set("fare", "old")
-        return "new"
-
-    cache = Fake().client
-    cache.get_or_load("fare", load)
-    assert cache.get_or_load("fare", lambda: "new") == b"new"
-
-
-@pytest.mark.xfail(reason="the fake takes such a row for one of revision 0")
-def test_fake_disputes_a_revision_after_a_warmed_row_with_none() -> None:
-    cache = Fake().client
-    cache.warm([Row("fare", "new")], age=0)
-    cache.set("fare", "old", revision=4)
-    assert cache.get_or_load_row("fare", lambda _: ("new", 5)) == b"new"
+@pytest.mark.xfail(reason="a clock that is so far behind the wall clock does not date messages")
+def test_write_after_a_message_is_prompt_though_its_cluster_is_over_10_s_slow(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    slow = time.time
+    monkeypatch.setattr(time, "time", lambda: slow() + 20)
+    monkeypatch.setattr(Clock, "latest", None)
+    monkeypatch.setattr(Clock, "followed", {})
+    with Client(cluster.addrs, timeout=1) as cache:
+        cache.set("open:cabin", "free")
+        Clock().follow(time.time(), time.monotonic())
+        message_headers()
+        cache.set("open:cabin", "held")

@@ -1,9 +1,9 @@
 """A `with session:` in a generator holds until it ends, whoever resumes the generator."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from contextvars import copy_context
 from itertools import product
 from wsgiref.types import StartResponse, WSGIEnvironment
@@ -161,7 +161,7 @@ def test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers(fak
             with own.fork():
                 pass
             fake.client.set("own", "1")
-            yield await asyncio.to_thread(lambda: [fake.client.get(key) for key in ("own", "callers")])
+            yield None
 
     async def pull() -> list[object]:
         generator = steps()
@@ -169,7 +169,7 @@ def test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers(fak
             await anext(generator)
         with Session():
             fake.client.set("callers", "2")
-            return [step async for step in generator]
+            return [await asyncio.to_thread(fake.client.mget, ["own", "callers"]) async for _ in generator]
 
     assert asyncio.run(pull()) == [[b"1", b"2"]]
 
@@ -212,3 +212,38 @@ def test_generator_that_two_threads_resume_leaves_all_its_sessions() -> None:
                 generator, context = steps(), copy_context()
                 next(generator)
                 assert [thread.submit(context.run, generator.__next__).result() for thread in threads][-1] is request
+
+
+def test_nested_generators_that_several_threads_resume_keep_their_sessions() -> None:
+    def pages() -> Iterator[None]:
+        with Session():
+            yield None
+            for _ in range(2):
+                with Session():
+                    yield None
+                    yield None
+
+    def body() -> Generator[bool, None, None]:
+        with Session() as own:
+            for _ in pages():
+                yield Session.current() is own
+            yield Session.current() is own
+
+    with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other:
+        for threads in product((one, other), repeat=5):
+            with Session(), closing(body()) as generator:
+                context = copy_context()
+                assert next(generator)
+                assert all(thread.submit(context.run, generator.__next__).result() for thread in threads)
+
+
+def test_function_in_a_stream_keeps_its_session_while_it_reads_a_generator_with_two() -> None:
+    def pages() -> Iterator[None]:
+        with Session(), Session():
+            yield None
+
+    def line() -> bytes:
+        with Session() as own:
+            return b"".join([b"own" if Session.current() is own else b"other" for _ in pages()])
+
+    assert by_wsgi(lambda: (line() for _ in range(2))) == "ownown"

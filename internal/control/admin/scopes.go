@@ -97,7 +97,7 @@ func (a *Admin) changeScope(ctx context.Context, change topology.Scope) error {
 			return false, err
 		}
 		table := m.Scopes.Current()
-		step := control.Command{Do: control.DoProposeScope, Scope: change, Seen: table.Version}
+		step := control.Command{Do: control.DoProposeScope, Scope: change, Seen: table.Version, LeftFormat: topology.LeftLossFormat}
 		reached := where(m, table.Regions(change.Prefix)) == where(m, change.Regions)
 		var refusal error
 		switch {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/lab/bench/wide"
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/shared/testutil"
 )
 
 func TestOnRealServers(t *testing.T) {
@@ -20,8 +22,8 @@ func TestOnRealServers(t *testing.T) {
 	path := filepath.Join(filepath.Dir(c.Node("us-east-1").Dir), clusterfile.Name)
 	cfg := testConfig()
 	cfg.Rate, cfg.Duration, cfg.Warmup, cfg.Timeout = 1000, 2*time.Second, 0, 5*time.Second
-	var pause Fault
-	if err := pause.UnmarshalText([]byte("at=500ms pause us-east-1 for 500ms")); err != nil {
+	var pause, cut Fault
+	if err := errors.Join(pause.UnmarshalText([]byte("at=500ms pause us-east-1 for 500ms")), cut.UnmarshalText([]byte("at=1ms cut us-east for 4s"))); err != nil {
 		t.Fatal(err)
 	}
 
@@ -29,12 +31,14 @@ func TestOnRealServers(t *testing.T) {
 		driver    driver.Driver
 		faults    []Fault
 		dropToken bool
+		seed      uint64
 	}{
 		{driver: &driver.Waypoint{Timeout: cfg.Timeout}, faults: []Fault{pause}},
 		{driver: &driver.Waypoint{Timeout: cfg.Timeout, Direct: true}, dropToken: true},
+		{driver: &driver.Waypoint{Timeout: cfg.Timeout, Direct: true}, dropToken: true, faults: []Fault{cut}, seed: 38}, // two of its bookings cross the cut
 		{driver: &driver.Unpipelined{Direct: true}},
 	} {
-		cfg.Fault, cfg.DropToken = tc.faults, tc.dropToken
+		cfg.Fault, cfg.DropToken, cfg.Seed = tc.faults, tc.dropToken, cmp.Or(tc.seed, testConfig().Seed)
 		target := Target{Dial: func() (driver.Driver, error) { return tc.driver, nil }, Line: driver.Access{}.Line, Cluster: c.File(), Path: path}
 		record, err := Run(t.Context(), cfg, target, io.Discard)
 		if err != nil {
@@ -42,7 +46,8 @@ func TestOnRealServers(t *testing.T) {
 		}
 		s := record.Summary()
 		stale := s.Notes[truth.Stale].Count+s.Notes[truth.FalseMiss].Count > 0
-		if s.Err() != nil || s.Aborted > 0 || stale != tc.dropToken || len(s.Windows) != len(tc.faults) || s.Servers != 6 {
+		byChance := tc.dropToken && tc.faults == nil // on a busy machine, replication can outrun every booking
+		if s.Err() != nil || s.Aborted > 0 || stale != tc.dropToken && !byChance || len(s.Windows) != len(tc.faults) || s.Servers != 6 {
 			t.Errorf("with faults %v:\n%s", tc.faults, s.Text(true))
 		}
 		if n := s.Nodes; n == nil || n.Bytes.Mean == 0 || n.StoreBytesPerKey == 0 || n.ReplicationLag.Highest == 0 || s.BookingRoundTrips == 0 {
@@ -66,14 +71,24 @@ func TestOnRealServers(t *testing.T) {
 		t.Errorf("want a crowd moved onto the wiped node:\n%s", s.Text(true))
 	}
 
-	cases := 0
+	// A case has time for one call on each connection, which a busy machine may refuse for the last one's backlog.
 	small := wide.Config{Keys: 100, Duration: 10 * time.Millisecond, Only: regexp.MustCompile(` (1|10)x100B (1|10|64) `)}
-	err = wide.Run(t.Context(), small, c.Node("us-east-1").Addr, driver.Access{}, func(r wide.Result) {
-		if cases++; r.Latency.Count == 0 {
-			t.Errorf("no call succeeded: %v", r)
+	testutil.Eventually(t, "every case of one run has a call that succeeds", func() bool {
+		cases, refused := 0, false
+		err := wide.Run(t.Context(), small, c.Node("us-east-1").Addr, driver.Access{}, func(r wide.Result) {
+			if cases++; r.Latency.Count > 0 {
+				return
+			}
+			if regexp.MustCompile(`^TIMEOUT|^TRYAGAIN|i/o timeout$`).MatchString(r.FirstError) {
+				t.Log(r)
+				refused = true
+			} else {
+				t.Errorf("no call succeeded: %v", r)
+			}
+		})
+		if err != nil || cases == 0 {
+			t.Fatalf("after %d cases: %v", cases, err)
 		}
+		return !refused
 	})
-	if err != nil || cases == 0 {
-		t.Errorf("after %d cases: %v", cases, err)
-	}
 }

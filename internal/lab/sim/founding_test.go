@@ -99,10 +99,14 @@ func (c *control) firstMap() *topology.Map {
 // moveGroup moves the replicas of the first shard to other machines, one at a time.
 func (w *world) moveGroup(to []*machine) {
 	for replica, m := range to {
-		claim := topology.Claim{Node: m.id, Grant: w.groups(m.region)[0][replica].Holder.Grant + 1}
-		w.edit(m.region, func(region *topology.Region) { region.Groups[0][replica].Next = claim })
-		if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(m.region)[0][replica].Holder.Node == m.id }) {
-			w.failf("seat %d has not moved", replica)
-		}
+		w.moveSeat(replica, m)
+	}
+}
+
+func (w *world) moveSeat(replica int, m *machine) {
+	claim := topology.Claim{Node: m.id, Grant: w.groups(m.region)[0][replica].Holder.Grant + 1}
+	w.edit(m.region, func(region *topology.Region) { region.Groups[0][replica].Next = claim })
+	if !w.runUntil(w.now+recoverWithin, func() bool { return w.groups(m.region)[0][replica].Holder.Node == m.id }) {
+		w.failf("seat %d has not moved", replica)
 	}
 }

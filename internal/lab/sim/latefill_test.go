@@ -45,10 +45,46 @@ func TestACopyOfAnAtomicWriteErasesNoLaterFill(t *testing.T) {
 				miss := w.must(m, "fare", node.Op{Kind: node.Get, Plain: true})
 				miss = w.must(m, "fare", node.Op{Kind: node.Get, Load: new(wire.LoadOptions), Token: miss.Token})
 				w.must(m, "fare", node.Op{Kind: node.Fill, Value: []byte("455"), Ticket: miss.Results[0].Ticket, Token: miss.Token})
-				w.must(w.machines[1], "", write)
+				for i := 1; i <= 6; i++ {
+					w.must(w.machines[i%3], "", write)
+					w.runFor(second)
+					if !w.must(m, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Found {
+						w.failf("the fill is gone after %d more copies", i)
+					}
+				}
+			})
+		})
+	}
+}
+
+// A cut keeps the first copy from the second one's probe, as a pause after that probe does.
+func TestASecondCopyOfABulkFillUndoesNoExpiry(t *testing.T) {
+	for name, ttl := range map[string]stamp.Time{"with a TTL": 60 * second, "with none": 0} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+				near, far := w.regions[0][0], w.regions[1][0]
 				w.runFor(second)
-				if !w.must(m, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Found {
-					w.failf("the fill is gone")
+				fill := node.Op{Kind: node.Fill, Value: []byte("399"), TTL: ttl, Ticket: node.Ticket{At: near.clock()}}
+				keys, mend := []string{"kept", "ended", "ended atomically"}, w.isolateRegion(1)
+				for _, key := range keys {
+					w.must(near, key, fill)
+				}
+				w.must(near, keys[1], node.Op{Kind: node.Expire, Plain: true, TTL: 10 * ms})
+				found := w.must(near, keys[2], node.Op{Kind: node.Get, Plain: true, Outlines: true})
+				change, _ := found.Results[0].Retimed(found.Keys[0], 10*ms, 0)
+				w.must(near, "", node.Op{Kind: node.Atomic, Plain: true, Token: found.Token, Changes: []node.Change{change}})
+				w.runFor(50 * ms)
+				for _, key := range keys {
+					w.must(far, key, fill)
+				}
+				mend()
+				w.runFor(2 * second)
+				for _, m := range w.machines {
+					for _, key := range keys {
+						if got := w.must(m, key, node.Op{Kind: node.Get, Plain: true}).Results[0]; got.Found != (key == "kept") {
+							w.failf("the key that was %s is %q", key, got.Value)
+						}
+					}
 				}
 			})
 		})

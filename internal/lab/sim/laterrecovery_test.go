@@ -24,10 +24,10 @@ func TestALostHistoryStaysLostAfterALaterRecovery(t *testing.T) {
 	}
 }
 
-// The other region's watermark vouches for all of the second outage, which takes in the first.
+// The second outage takes in the first, which only the other region can still tell apart.
 func TestALostHistoryStaysLostAfterASecondRestoreBehindACut(t *testing.T) {
 	story := laterRecovery{gap: 30 * ms, fromBackup: true, cutOff: true}
-	expectFailure(t, "a second restore", "after the recovery, the token gave <nil>", Disaster, []int{3, 3}, syncingAlways, story.play)
+	direct(t, Disaster, []int{3, 3}, syncingAlways, story.play)
 }
 
 // laterRecovery loses a write that comes a gap after the backup, and later all disks of its region.

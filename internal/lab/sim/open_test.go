@@ -54,26 +54,3 @@ func TestATimeThatOnlyALostDiskShowedIsServedFromMovedDirectories(t *testing.T) 
 		w.expect(nil, w.get(last, fare, read.session))
 	})
 }
-
-// The other region's cut rests at the last watermark of the group that is still down. That lies
-// in the outage of the one that has resumed.
-func TestASessionThatBeganAfterARestoreIsServed(t *testing.T) {
-	expectFailure(t, "needless LOST", "gave LOST", Disaster, []int{6, 3}, twoShards, func(w *world) {
-		home, far := w.regions[0], w.regions[1][0]
-		w.runFor(second)
-		backUp(home)
-		w.runFor(second)
-		stopAll(home[:3])
-		w.runFor(100 * ms)
-		w.restoreWhole(home)
-		w.runFor(100 * ms)
-		startAll(home[:3])
-		w.runFor(w.between(second, 2*second))
-		read := w.get(far, sparedKey, newSession())
-		w.expect(nil, read)
-		startAll(home)
-		w.awaitReady()
-		w.runFor(verdictWithin)
-		w.expect(nil, w.ask(&call{m: home[0], keys: []int{0, 1}, session: read.session}))
-	})
-}

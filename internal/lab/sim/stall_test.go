@@ -15,6 +15,21 @@ func (m *machine) present() stamp.Time {
 	return m.clock()
 }
 
+// earlyAndLate plays a story 1 s after a start, when the clocks are still in doubt, and 4 s after.
+// If it needs a write to be dated by its arrival, the first is expected to fail, for a refusal.
+func earlyAndLate(t *testing.T, nodes []int, needsDating bool, script func(w *world, warmUp stamp.Time)) {
+	t.Parallel()
+	t.Run("early", func(t *testing.T) {
+		early := func(w *world) { script(w, second) }
+		if needsDating {
+			expectFailure(t, "a stall just after a start", "the write gave TRYAGAIN a key was written", Chaos, nodes, asItIs, early)
+		} else {
+			direct(t, Chaos, nodes, asItIs, early)
+		}
+	})
+	t.Run("late", func(t *testing.T) { direct(t, Chaos, nodes, asItIs, func(w *world) { script(w, 4*second) }) })
+}
+
 func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 	set := node.Op{Kind: node.Set, Plain: true}
 	for name, c := range map[string]struct {
@@ -37,35 +52,36 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterOne(t *testing.T) {
 	} {
 		for session, hasRead := range map[string]bool{"": false, ", behind a read": true} {
 			t.Run(name+session, func(t *testing.T) {
-				direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				var want error
+				if hasRead || c.op.Kind != node.Set {
+					want = c.err
+				}
+				earlyAndLate(t, []int{3}, want == nil && c.err != nil, func(w *world, warmUp stamp.Time) {
 					stalled, other, op := w.machines[0], w.machines[1], c.op
 					write := func(value string) {
 						other.submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte(value), Done: func(*node.Op) {}})
 					}
-					w.runFor(4 * second)
+					w.runFor(warmUp)
 					stalled.pause()
 					op.Value, op.ArrivedBy = []byte("399"), stalled.mono()+c.arrives
 					w.after(c.other, func() { write("455") })
 					w.runFor(60 * ms)
 					stalled.resume()
-					var want error
-					if hasRead || op.Kind != node.Set {
-						want = c.err
-					}
 					if hasRead {
 						op.Token.Now, op.BehindRead = stalled.present(), true
 					}
 					if c.again != 0 {
 						w.after(c.again, func() { write("456") })
 					}
-					if done := w.do(stalled, "fare", op); !errors.Is(done.Err, want) {
-						w.failf("the write gave %v, not %v", done.Err, want)
-					} else if done.Err == nil && op.Kind == node.Del && !done.Results[0].Found {
-						w.failf("the delete did not count its key")
-					}
+					done := w.do(stalled, "fare", op)
 					w.runFor(c.again + 100*ms)
 					if got := w.do(other, "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value; string(got) != c.want {
 						w.failf("the fare is %q, not %q", got, c.want)
+					}
+					if !errors.Is(done.Err, want) {
+						w.failf("the write gave %v, not %v", done.Err, want)
+					} else if done.Err == nil && op.Kind == node.Del && !done.Results[0].Found {
+						w.failf("the delete did not count its key")
 					}
 				})
 			})
@@ -81,9 +97,9 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 	} {
 		for when, ago := range map[string]stamp.Time{"just before": 0, "settled": 200 * ms} {
 			t.Run(name+", "+when, func(t *testing.T) {
-				direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				earlyAndLate(t, []int{3}, false, func(w *world, warmUp stamp.Time) {
 					stalled, other, op := w.machines[0], w.machines[1], op
-					w.runFor(4 * second)
+					w.runFor(warmUp)
 					now, _ := other.node.Now()
 					if err := w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), ID: stamp.Version{Time: now + ago + 40*ms, Rand: 1}}).Err; err != nil {
 						w.failf("the first write gave %v", err)
@@ -107,9 +123,9 @@ func TestAStallRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
 }
 
 func TestAPatientClientsWriteOutlastsAShortStall(t *testing.T) {
-	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+	earlyAndLate(t, []int{3}, true, func(w *world, warmUp stamp.Time) {
 		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true, Value: []byte("399")}
-		w.runFor(4 * second)
+		w.runFor(warmUp)
 		stalled.pause()
 		set.ArrivedBy = stalled.mono()
 		w.after(20*ms, func() {
@@ -129,10 +145,10 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
 		"a set":     {Kind: node.Set, Plain: true, TTL: 50 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+			earlyAndLate(t, []int{3}, false, func(w *world, warmUp stamp.Time) {
 				stalled, other, op := w.machines[0], w.machines[1], op
 				w.do(other, "fare", node.Op{Kind: node.Set, Value: []byte("455"), TTL: 60 * second})
-				w.runFor(4 * second)
+				w.runFor(warmUp)
 				stalled.pause()
 				op.ArrivedBy = stalled.mono()
 				w.after(20*ms, func() {
@@ -153,13 +169,13 @@ func TestAWriteThatWaitedInAShortStallUndoesNoLaterChangeOfTTL(t *testing.T) {
 func TestOnlyAWriteThatIsShownEndsAYield(t *testing.T) {
 	for name, kind := range map[string]node.Kind{"a set": node.Set, "a delete": node.Del} {
 		t.Run(name, func(t *testing.T) {
-			direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+			earlyAndLate(t, []int{3, 3}, false, func(w *world, warmUp stamp.Time) {
 				stalled, other, far := w.machines[0], w.machines[1], w.machines[3]
 				write := func(m *machine, op node.Op) {
 					op.Plain, op.Keys, op.Done = true, [][]byte{[]byte("fare")}, func(*node.Op) {}
 					m.submit(&op)
 				}
-				w.runFor(4 * second)
+				w.runFor(warmUp)
 				stalled.pause()
 				late := node.Op{Kind: kind, Value: []byte("399"), ArrivedBy: stalled.mono()}
 				w.after(20*ms, func() { write(other, node.Op{Kind: node.Set, Value: []byte("455")}) })

@@ -13,8 +13,8 @@ import (
 // RegionAt returns the name of the region whose node answers at addr. The map
 // cannot tell, since a node may be reached by other addresses than the one it advertises.
 func (a Asker) RegionAt(ctx context.Context, addr string, m *topology.Map) (string, error) {
-	var report Report
-	if err := a.get(ctx, addr, ReportPath, &report); err != nil {
+	report, err := a.Report(ctx, addr)
+	if err != nil {
 		return "", fmt.Errorf("ask the node at %s for its region: %w", addr, err)
 	}
 	for _, region := range m.Regions {
@@ -25,12 +25,22 @@ func (a Asker) RegionAt(ctx context.Context, addr string, m *topology.Map) (stri
 	return "", fmt.Errorf("the node at %s is in no open region", addr)
 }
 
+// ReportsIn returns those of region r's nodes that answer.
+func (a Asker) ReportsIn(ctx context.Context, m *topology.Map, r stamp.Region) map[topology.NodeID]*Report {
+	var alone topology.Map
+	alone.Regions[r] = m.Regions[r]
+	return a.Collect(ctx, &alone).Reports
+}
+
+// ServesAny reports whether a node has answered, and serves some replica.
+func (r *Report) ServesAny() bool {
+	return r != nil && slices.ContainsFunc(r.Replicas, func(held replica.Status) bool { return held.Serving })
+}
+
 // MapInForce returns the map by which region r serves. The node that gave m may be cut off, with
 // an old table of scopes. One that serves a replica has heard of every finished change.
 func (a Asker) MapInForce(ctx context.Context, m *topology.Map, r stamp.Region) (*topology.Map, error) {
-	region := topology.Map{}
-	region.Regions[r] = m.Regions[r]
-	reports := a.Collect(ctx, &region).Reports
+	reports := a.ReportsIn(ctx, m, r)
 	var newest topology.ScopesVersion
 	for _, report := range reports {
 		if report.Scopes.Version.After(newest) {
@@ -38,7 +48,7 @@ func (a Asker) MapInForce(ctx context.Context, m *topology.Map, r stamp.Region) 
 		}
 	}
 	for _, n := range m.Regions[r].Nodes {
-		if report := reports[n.ID]; report == nil || !slices.ContainsFunc(report.Replicas, func(held replica.Status) bool { return held.Serving }) {
+		if !reports[n.ID].ServesAny() {
 			continue
 		}
 		if theirs, err := a.FindMap(ctx, []string{n.HTTPAddr}); err == nil && !newest.After(theirs.Scopes.Current().Version) {

@@ -6,6 +6,8 @@
 package cut
 
 import (
+	"slices"
+
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
@@ -17,12 +19,19 @@ const (
 	// maxStep is the most that the wait for one report counts for. An aggregator that
 	// was paused or cut off must not take everyone else for silent.
 	maxStep = 100 * stamp.Millisecond
+	// DeafAfter is how long an aggregator that hears no neighbour is given its own node's reports.
+	DeafAfter = outAfter / 4
+	// lately is how old a report may be for HearsAll. Another aggregator takes it to be
+	// hearsayAge old, which is more, so that it does not pass the word back.
+	lately     = outAfter * 2 / 5
+	hearsayAge = outAfter / 2
 )
 
 // Aggregator gathers the shards' reports. A shard not yet heard counts as zero.
 type Aggregator struct {
-	shards []shard
-	gap    wire.Gap
+	shards  []shard
+	gap     wire.Gap
+	outages outages
 	// stepped is the end of the gaps that the cut has stepped over.
 	stepped stamp.Vector
 	// listened is for how long reports have been coming, and lastAt is the
@@ -65,6 +74,27 @@ func (a *Aggregator) Add(m *wire.Reach, mono stamp.Time) {
 		}
 	}
 	a.gap.Merge(&m.Gap)
+	a.outages.add(&m.Refused, a.listened)
+}
+
+// HearsAll reports whether every group has lately been reported, as of a monotonic time.
+func (a *Aggregator) HearsAll(mono stamp.Time) bool {
+	since := max(a.listened+mono-a.lastAt-lately, 0)
+	return !slices.ContainsFunc(a.shards, func(s shard) bool { return s.heard <= since })
+}
+
+// HeardElsewhere takes another aggregator's word that it HearsAll. A group that is silent
+// here is then neither out nor left behind, and the cut is left to that one.
+func (a *Aggregator) HeardElsewhere() {
+	at := a.listened - hearsayAge
+	for i := range a.shards {
+		if s := &a.shards[i]; s.heard < at {
+			s.heard = at
+			for r := range s.keptUp {
+				s.keptUp[r] = a.listened
+			}
+		}
+	}
 }
 
 // slowest returns, for each region, how far the slowest group has come.
@@ -117,6 +147,7 @@ func (a *Aggregator) slowest(retired uint8, last *stamp.Vector, now stamp.Time) 
 func (a *Aggregator) Cut(home stamp.Region, retired, sealed uint8, last *stamp.Vector, now stamp.Time) stamp.Vector {
 	cut := a.slowest(retired, last, now)
 	cut[home] = 0
+	a.outages.stopBefore(&cut)
 	for r := range a.gap.High {
 		if stamp.Region(r) == home || sealed&(1<<r) != 0 {
 			a.gap.High[r] = 0

@@ -101,6 +101,23 @@ func TestNoGroupIsLeftOutForARetiredRegion(t *testing.T) {
 	r.expect(t, start)
 }
 
+func TestAGroupIsLeftOutOnlyOnceNoAggregatorHearsIt(t *testing.T) {
+	r := newRegion()
+	if !r.HearsAll(r.now) || r.HearsAll(r.now+lately) || NewAggregator(2).HearsAll(0) {
+		t.Fatal("only an aggregator with recent reports may vouch for the groups")
+	}
+	r.run(func() {
+		r.report(0, r.now, wire.Reach{})
+		r.HeardElsewhere()
+	})
+	r.expect(t, start)
+	if r.HearsAll(r.now) {
+		t.Fatal("it passes on another's word")
+	}
+	r.run(func() { r.report(0, r.now, wire.Reach{}) })
+	r.expect(t, r.now)
+}
+
 func TestAPausedAggregatorLeavesNobodyOut(t *testing.T) {
 	r := newRegion()
 	r.now += 10 * second

@@ -32,3 +32,9 @@ func (c *chosenIDs) next(at stamp.Time) stamp.Version {
 	c.highest = max(c.highest, at)
 	return stamp.Version{Time: at, Rand: c.count}
 }
+
+// gave reports whether a version is one of the last 2^32 that next has returned.
+func (c *chosenIDs) gave(v stamp.Version) bool {
+	since := c.count - v.Rand
+	return uint64(uint32(since))*idStride == since // a stride adds one to the low bits
+}

@@ -45,7 +45,7 @@ func (n *regionalCut) reportReach() {
 	}
 	n.cutMessage = n.describeCut()
 	if n.aggregator != nil {
-		n.cutMessage.Risen = n.aggregator.TakeRisen()
+		n.cutMessage.Risen, n.cutMessage.HearsAll = n.aggregator.TakeRisen(), n.aggregator.HearsAll(n.env.Mono)
 	}
 	for _, p := range n.partners {
 		n.send(p, 0, &n.cutMessage)
@@ -92,6 +92,7 @@ func (n *regionalCut) gatherReach(i int, starved uint8) {
 		m.Shards = append(m.Shards, s.Shard())
 		m.Watermark.Limit(&reach)
 		m.Gap.Merge(&gap)
+		s.AddRefusedBeyondCut(&m.Refused)
 	}
 }
 
@@ -108,6 +109,10 @@ func (n *regionalCut) tell(aggregator topology.Replica, listen bool) {
 
 func (n *regionalCut) onReach(from *peer, m *wire.Reach) {
 	if from.id.Region() != n.home {
+		return
+	}
+	// Its own reports would count as time in which every other group was silent.
+	if from == n.self && n.cutOffFor(cut.DeafAfter) {
 		return
 	}
 	if n.aggregator == nil {

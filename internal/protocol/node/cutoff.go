@@ -1,16 +1,20 @@
 package node
 
+import "github.com/waypoint-cache/waypoint/internal/shared/stamp"
+
 // CutOff reports whether the node has lately heard from no other zone of its
 // region. Two replicas in different zones stand behind every answer, so it has none.
-func (n *routing) CutOff() bool {
+func (n *routing) CutOff() bool { return n.cutOffFor(cutOffAfter) }
+
+func (n *routing) cutOffFor(span stamp.Time) bool {
 	region := n.env.Map.Regions[n.home]
-	if region == nil || n.env.Mono-n.pauses.endedAt < cutOffAfter {
+	if region == nil || n.env.Mono-n.pauses.endedAt < span {
 		return false
 	}
 	self, _ := n.env.Map.Node(n.env.Self)
 	for i := range region.Nodes {
 		other := &region.Nodes[i]
-		if p := n.peers[other.ID]; p != nil && other.Zone != self.Zone && n.env.Mono-p.heardAt < cutOffAfter {
+		if p := n.peers[other.ID]; p != nil && other.Zone != self.Zone && n.env.Mono-p.heardAt < span {
 			return false
 		}
 	}

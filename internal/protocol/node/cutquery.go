@@ -48,6 +48,9 @@ func (n *regionalCut) onCut(from topology.NodeID, m *wire.Cut) {
 	if m.Query && (!m.Cut.Covers(&n.env.Cut) || !m.Hold.Covers(&n.env.Hold.At)) {
 		n.sendCut(from, false)
 	}
+	if m.HearsAll && n.aggregator != nil {
+		n.aggregator.HeardElsewhere()
+	}
 	n.env.Cut.Merge(&m.Cut)
 	n.hearHold(m)
 }

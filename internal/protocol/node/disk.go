@@ -11,20 +11,30 @@ import (
 // limit and diskSlackBytes, and as many times what waits for another node or region.
 //
 // A compaction has the state in the journal twice, and tombstones are in the scratch file too.
-// So writes are refused while a minute's tombstones would not fit, and they are paced during
-// a compaction that they would otherwise outrun.
+// So writes are refused while a minute's tombstones would not fit, or those that a retention lease keeps,
+// and they are paced during a compaction that they would otherwise outrun.
 
-// tombstonesFillDisk reports whether those of the last minute have used up their part. A node
+// tombstonesFillDisk reports whether those of short-lived keys have used up their part. A node
 // that evicts refuses no write, so its tombstones count as waiting.
 func (n *memory) tombstonesFillDisk() bool {
 	return 2*n.env.Arenas.Bytes()+tombstoneCopies*n.boundedTombstones() > diskLimits*n.limit+diskSlackBytes*3/4
 }
 
+// boundedTombstones returns a minute's bytes of them, or as many as would take the disk that they do under a lease.
 func (n *memory) boundedTombstones() int64 {
 	if n.evicts {
 		return 0
 	}
-	return n.env.Reclaimer.RecentlyArchived(n.env.Now)
+	recent := n.env.Reclaimer.RecentlyArchived(n.env.Now)
+	return max(recent, (recent+n.retained)/archivedMinutes)
+}
+
+func (n *memory) countRetained() {
+	aged := n.env.Reclaimer.EverArchived() - n.env.Reclaimer.RecentlyArchived(n.env.Now)
+	n.aged, n.retained = aged, n.retained+aged-n.aged
+	if n.retained != 0 && !slices.ContainsFunc(n.replicas, (*replica.Replica).Retaining) {
+		n.retained = 0
+	}
 }
 
 // JournalBudget returns the disk that the journal may take at the end of a compaction.

@@ -24,8 +24,8 @@
 //
 //	a read of its own shards  localread
 //	any other call            op, entry, progress; view for a read, write for a write
-//	whether a call may begin  admission, uncoverable, arrival, cutquery, pause, stall
-//	reaching a replica        forward, brief, route, hedge, trips, backlog, deadline, outage, far
+//	whether a call may begin  admission, uncoverable, arrival, cutquery, pause, stall, late, leapcheck
+//	reaching a replica        forward, brief, route, hedge, trips, backlog, deadline, outage, far, faranswers
 //	atomic writes             atomic, atomicretime, marks, trials, turns, finisher
 //	other commands            count, fill, lease, retime, retain, unheard, messageid, superseded
 //	other nodes' frames       node, intake, outbox, linking

@@ -192,6 +192,9 @@ func (n *core) scopesStatus() ScopesStatus {
 	if !n.env.ScopesDurable() {
 		status.Vacancy = replica.Looking
 	}
+	if table.Abandons(n.env.Map) != 0 && n.serving() {
+		status.Left.At = max(n.env.Now, n.env.Era+1)
+	}
 	for _, s := range n.replicas {
 		if !table.Founds(s.Regions()) || s.Regions() == table.Change.Regions {
 			status.Vacancy = max(status.Vacancy, s.Vacancy())

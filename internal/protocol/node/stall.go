@@ -10,7 +10,7 @@ import (
 
 // Busy machines stall too often to refuse every write without an ID that has waited through a
 // stall, as after a pause. Most are dated by their arrival; see late.go. If one cannot be, and its
-// first round finds a write from the stall, it may neither beat that nor be acknowledged below it.
+// first round finds a write from its wait, it may neither beat that nor be acknowledged below it.
 // It is refused, unless the key is soon written once more. That write surely did not come first,
 // so this one can lie just below it, and undoes nothing.
 
@@ -55,8 +55,15 @@ func (n *entry) mayUndo(op *Op) bool {
 	}
 	s, arrived := n.stallOf(op)
 	return s != nil && !n.datedByArrival(op) && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return op.anothersSince(&r, arrived+leastPatience+s.toClock) && r.Version.Time <= s.to+s.toClock
+		return op.anothersSince(&r, arrived+leastPatience+s.toClock) && !n.gaveSinceStall(r.Version)
 	})
+}
+
+// gaveSinceStall reports whether this node chose a version after its last stall. Such writes do
+// not count against those that waited in it, or only the first of each key would be made.
+func (n *entry) gaveSinceStall(v stamp.Version) bool {
+	s := &n.pauses.stall
+	return v.Time > s.to+s.toClock && n.chosenIDs.gave(v)
 }
 
 // hides reports whether the record that a key shows would hide a write that yields. The key's
@@ -75,10 +82,10 @@ func (n *entry) endYield(op *Op) {
 // mayUndoRetiming is mayUndo for a change of TTL. A write of one key that is hidden undoes none.
 func (n *entry) mayUndoRetiming(op *Op) bool {
 	if y := op.yielding; y != nil {
-		return (len(op.Keys) > 1 || !n.hides(op, op.Results[0].outline)) && op.retimedIn(y.after, stamp.Never)
+		return (len(op.Keys) > 1 || !n.hides(op, op.Results[0].outline)) && op.retimedSince(y.after, nil)
 	}
 	s, arrived := n.stallOf(op)
-	return s != nil && op.retimedIn(arrived+leastPatience+s.toClock, s.to+s.toClock)
+	return s != nil && op.retimedSince(arrived+leastPatience+s.toClock, n.gaveSinceStall)
 }
 
 // yielding is what a write keeps from a first round that found one which it may undo.

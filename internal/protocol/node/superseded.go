@@ -26,7 +26,7 @@ func (n *entry) overtaken(op *Op) bool {
 	if op.Queued != 0 && slices.ContainsFunc(op.Results, func(r Result) bool { return op.anothersSince(&r, came-op.Queued+toClock) }) {
 		return true
 	}
-	if op.Queued != 0 && op.retimedIn(came-op.Queued+toClock, stamp.Never) {
+	if op.Queued != 0 && op.retimedSince(came-op.Queued+toClock, nil) {
 		return true
 	}
 	return op.Gap.Ago != 0 && slices.ContainsFunc(op.Results, func(r Result) bool {
@@ -49,11 +49,11 @@ func (op *Op) anothersSince(r *Result, since stamp.Time) bool {
 	return r.Version.Time > max(op.Follows, since) && (r.madeBy == 0 || r.madeBy > since) && !op.owns(r.Version.Time)
 }
 
-// retimedIn is anothersSince for a change of TTL, which keeps its value's version. A delete
-// undoes none: the key is gone in either order.
-func (op *Op) retimedIn(since, until stamp.Time) bool {
+// retimedSince is anothersSince for a change of TTL, which keeps its value's version. A delete
+// undoes none: the key is gone in either order. Excused, unless nil, tells which do not count.
+func (op *Op) retimedSince(since stamp.Time, excused func(stamp.Version) bool) bool {
 	return op.Kind != Del && slices.ContainsFunc(op.Results, func(r Result) bool {
-		return r.retimed <= until && op.anothersSince(&Result{Version: stamp.Version{Time: r.retimed}}, since)
+		return op.anothersSince(&Result{Version: r.retimed}, since) && (excused == nil || !excused(r.retimed))
 	})
 }
 
@@ -76,6 +76,7 @@ func (op *Op) readsVersions() bool {
 func (n *entry) readVersions(op *Op) {
 	req := &op.request
 	req.Versions, req.Against, req.MaxValue = true, op.version, 1
+	req.OfMessage = op.FixedVersion
 	if op.ambiguous && op.Kind == Del { // it ends the fills that followed its other copies
 		req.Against.Rand &^= contentMask
 	}

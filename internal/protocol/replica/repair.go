@@ -57,6 +57,16 @@ func (s *Replica) silent(r stamp.Region) bool {
 	return s.env.TickDueAt-f.directAt > max(2*f.patience, silentAfter)
 }
 
+// silentRegions has a bit for each of those.
+func (s *Replica) silentRegions() (regions uint8) {
+	for r := range s.remotes {
+		if s.silent(r) {
+			regions |= 1 << r
+		}
+	}
+	return regions
+}
+
 // failing reports whether region r's direct stream has stopped, or soon will: a counterpart
 // that hears nothing from here is on a link that is about to time out. One that
 // is delivering an old backlog has only just come back.

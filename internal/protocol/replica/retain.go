@@ -31,6 +31,9 @@ func (s *Replica) leased(key []byte, at stamp.Time) bool {
 // retains reports whether the retention lease may run until a time. Its last renewals may be behind a cut.
 func (s *Replica) retains(at stamp.Time) bool { return s.leased(LeaseKey, min(at, s.stable)) }
 
+// Retaining reports whether the retention lease runs now.
+func (s *Replica) Retaining() bool { return s.leased(LeaseKey, s.env.Now) }
+
 // purgeable returns how far the leases let the purge go towards a time.
 func (s *Replica) purgeable(to stamp.Time) stamp.Time {
 	switch {
@@ -48,7 +51,7 @@ func (s *Replica) remembersSince() stamp.Time { return max(s.purgeLine(), s.last
 // vouchesSince returns how long ago a bulk fill's row may have been read. Without the
 // retention lease that is Grace ago, even if the purge happens to lag.
 func (s *Replica) vouchesSince() stamp.Time {
-	if s.leased(LeaseKey, s.env.Now) {
+	if s.Retaining() {
 		return s.purgeLine()
 	}
 	return max(s.purgeLine(), s.env.Now-s.env.Tuning.Grace)

@@ -10,27 +10,22 @@ import (
 // mayHaveEvicted reports whether other replicas may have a value in place of the record that
 // a read has found. An eviction's tombstone is purged like any other, and a copy passes the hole on.
 func (s *Replica) mayHaveEvicted(found *mvcc.Record) bool {
-	return mvcc.Evicted(found) || mvcc.Blank(found.Version) && s.shardEvicts()
+	return mvcc.Evicted(found) || mvcc.Blank(found.Version) && s.hasHoles()
 }
 
-// shardEvicts reports whether any replica of the shard does, by its last word.
-func (s *Replica) shardEvicts() bool {
+// hasHoles reports whether any replica of the shard evicts, or is known to have.
+func (s *Replica) hasHoles() bool {
 	for r := range s.remotes {
 		if s.origins[r].far.Evicts {
 			return true
 		}
 	}
-	return s.groupEvicts()
-}
-
-// groupEvicts is shardEvicts for this region alone.
-func (s *Replica) groupEvicts() bool {
 	for _, j := range s.others() {
 		if s.peers[j].progress.Evicts {
 			return true
 		}
 	}
-	return s.env.Reclaimer.Evicts()
+	return s.id.Holes || s.env.Reclaimer.Evicts()
 }
 
 // mayRepeat reports whether an atomic write may change the TTL of a version, as it may unless some

@@ -32,7 +32,53 @@ func (s *Replica) hearRefusals(r stamp.Region, times stamp.Intervals) {
 	}
 }
 
-// copyRefusals takes on those of a copy's source, until each region has spoken for itself.
+// withoutHeld shortens the outage of region r in which the replica's watermark rests. It holds
+// what that group's disks lack up to there, and this region's sessions take those times on. The
+// group's audit would vouch for them, unless it finds a fork and falls silent.
+// Times that were refused before may be of an earlier lost history, and stay so.
+func (s *Replica) withoutHeld(r stamp.Region, times stamp.Intervals) stamp.Intervals {
+	for _, in := range times {
+		if t := s.watermark[r]; in.From < t && t < in.To {
+			held := stamp.Intervals{{From: in.From, To: t}}
+			return times.Without(held.Without(s.refused[r]...)...)
+		}
+	}
+	return times
+}
+
+// addRefusals takes on another replica's for region r, but for those that the counterpart
+// there has spoken of since.
+func (s *Replica) addRefusals(r stamp.Region, times stamp.Intervals) {
+	for len(times) > 0 && times[0].To <= s.origins[r].far.Watermark[r] {
+		times = times[1:]
+	}
+	if r != s.home && len(times) > 0 {
+		s.hearRefusals(r, s.refused[r].Union(times...))
+	}
+}
+
+// AddRefusedBeyondCut adds the outages of other regions that no cut has entered. Once that of
+// a third region has, its writes would not show here unless this one followed.
+func (s *Replica) AddRefusedBeyondCut(all *[stamp.MaxRegions]stamp.Intervals) {
+	for r := range regionsIn(s.refusing &^ s.env.Retired &^ (1 << s.home)) {
+		times, first := s.refused[r], len(s.refused[r])
+		for first > 0 && times[first-1].From >= max(s.env.Cut[r], s.env.stalledAbroad[r]) {
+			first--
+		}
+		all[r] = all[r].Union(times[first:]...)
+	}
+}
+
+func (e *Env) stalledCut() (stalled stamp.Vector) {
+	for r, t := range e.Cut {
+		if t < e.Now-staleAfter && e.Retired&(1<<r) == 0 {
+			stalled[r] = t
+		}
+	}
+	return stalled
+}
+
+// copyRefusals takes on those of a copy's source.
 func (s *Replica) copyRefusals(source stamp.Region, m *wire.History) {
 	theirs := m.Refused
 	theirs[source] = m.Doubts.Outages
@@ -40,9 +86,7 @@ func (s *Replica) copyRefusals(source stamp.Region, m *wire.History) {
 		s.refusedBefore = slices.Clone(theirs[s.home])
 	}
 	for r := range s.remotes {
-		if s.origins[r].farAt == 0 {
-			s.hearRefusals(r, s.refused[r].Union(theirs[r]...))
-		}
+		s.addRefusals(r, theirs[r])
 	}
 }
 

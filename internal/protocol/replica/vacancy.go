@@ -70,6 +70,8 @@ func (s *Replica) Vacancy() Vacancy {
 	switch {
 	case !s.Serving():
 		return Looking
+	case s.awaitsRetired() && table.Abandons(s.env.Map) != 0:
+		return Looking // the era that this begins must not outrank a loss that is yet to be found
 	case table.Of([]byte(table.Change.Prefix)) != s.regions:
 		return Vacant
 	case v.of != s.occasion() || !v.ended:

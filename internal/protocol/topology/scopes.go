@@ -196,6 +196,14 @@ const maxShardsAtOnce = 1 << 15
 func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 	next, set := s.next(), s.Change.Regions
 	next.Version.Step = (s.Version.Step/stride + 1) * stride
+	left.Prefix, left.Gone = s.Change.Prefix, s.Abandons(m)
+	if left.Gone != 0 { // one era does for all of their scopes
+		left.At = cmp.Or(s.AbandonedAt(left.Gone), left.At)
+	}
+	// An era begins with the fence, so that it has spread by the time that the prefix is served.
+	if s.Fenced || left.Gone != 0 {
+		next.Losses = withLoss(s.Losses, left)
+	}
 	if !s.Fenced {
 		next.Fenced = true
 		if set != Everywhere && !slices.Contains(s.Sets, set) {
@@ -203,11 +211,6 @@ func (s *Scopes) Advance(m *Map, left LeftLoss) *Scopes {
 		}
 		return next
 	}
-	left.Prefix = s.Change.Prefix
-	if old := s.Regions(left.Prefix); old != Everywhere && m.Abandoned(old) {
-		left.Gone = old
-	}
-	next.Losses = withLoss(s.Losses, left)
 	next.List = slices.DeleteFunc(next.List, func(o Scope) bool { return o.Prefix == s.Change.Prefix })
 	if set != Everywhere {
 		next.List = append(next.List, s.Change)

@@ -33,7 +33,8 @@ func (m *Scopes) walk(c *codec) {
 	}
 	c.scope(&t.Change)
 	lossy := len(t.Losses) > 0
-	if c.flags(&t.Fenced, &lossy); !lossy {
+	hasNarrow := lossy
+	if c.flags(&t.Fenced, &lossy, &hasNarrow); !lossy {
 		return
 	}
 	sized(c, &t.Losses)
@@ -46,6 +47,11 @@ func (m *Scopes) walk(c *codec) {
 		c.time(&loss.At)
 		for r := range loss.Outages {
 			c.intervals(&loss.Outages[r])
+			if narrow := &loss.Narrow[r]; hasNarrow {
+				c.time(&narrow.At)
+				c.time(&narrow.Recovered)
+				c.time(&narrow.End)
+			}
 		}
 	}
 }

@@ -19,13 +19,13 @@ func Absence(fill *Record) Record {
 // IsAbsence reports whether Absence made a record.
 func IsAbsence(r *Record) bool { return r.Flags == Dead|Filled && historyOf(r).digest == absentDigest }
 
-// unranked is the version of an absence that replaces nothing.
+// unranked is the version of an absence or a lost fill that replaces nothing.
 var unranked = stamp.Version{}.Plus(1)
 
-// Unrank returns an absence that lies below every value. It still cancels each fill whose miss did
-// not see it, but a written value stays, and is disputed.
-func Unrank(absence *Record) Record {
-	h, r := historyOf(absence), Record{Version: unranked, Flags: absence.Flags}
+// Unrank puts an absence or a lost fill below every value. It still cancels each fill of another row
+// whose miss did not see it, but a written value stays, and is disputed.
+func Unrank(tombstone *Record) Record {
+	h, r := historyOf(tombstone), Record{Version: unranked, Flags: tombstone.Flags}
 	h.miss.Version = stamp.Version{}
 	r.History = h.appendTo(nil, &r)
 	return r

@@ -9,9 +9,12 @@ import (
 
 // recentBytes sums the archived tombstones of short-lived keys by the second of their Lapse. Those of the last
 // minute are on disk because of the rate of writes, and older ones because a purge waits.
-type recentBytes [recentSeconds]struct {
-	second stamp.Time
-	bytes  int64
+type recentBytes struct {
+	slots [recentSeconds]struct {
+		second stamp.Time
+		bytes  int64
+	}
+	ever int64
 }
 
 // add leaves out an Absence, the delete of a key that was absent, and the end of one that was old.
@@ -23,18 +26,19 @@ func (r *recentBytes) add(key []byte, tombstone *Record) {
 	if h.digest == absentDigest || lived > recentSeconds*stamp.Second || tombstone.Expires <= h.own.Max() && h.beaten.Empty() && !hadRow {
 		return
 	}
-	second := Lapse(tombstone) / stamp.Second
-	slot := &r[second%recentSeconds]
+	second, size := Lapse(tombstone)/stamp.Second, int64(table.Size(key, tombstone))
+	r.ever += size
+	slot := &r.slots[second%recentSeconds]
 	if slot.second < second {
 		slot.second, slot.bytes = second, 0
 	}
 	if slot.second == second {
-		slot.bytes += int64(table.Size(key, tombstone))
+		slot.bytes += size
 	}
 }
 
 func (r *recentBytes) sum(now stamp.Time) (bytes int64) {
-	for _, slot := range r {
+	for _, slot := range r.slots {
 		if slot.second > now/stamp.Second-recentSeconds {
 			bytes += slot.bytes
 		}
@@ -44,3 +48,6 @@ func (r *recentBytes) sum(now stamp.Time) (bytes int64) {
 
 // RecentlyArchived returns the bytes of the tombstones of short-lived keys that are on disk, and about a minute old or less.
 func (r *Reclaimer) RecentlyArchived(now stamp.Time) int64 { return r.recent.sum(now) }
+
+// EverArchived is RecentlyArchived for all time, whether or not they have been purged.
+func (r *Reclaimer) EverArchived() int64 { return r.recent.ever }

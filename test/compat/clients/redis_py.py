@@ -17,8 +17,9 @@ def check(client: "redis.Redis | redis.cluster.RedisCluster", prefix: str) -> No
     assert client.exists(keys[0], keys[1]) == 2
     pipe = client.pipeline(transaction=False)
     assert pipe.delete(keys[0]).get(keys[0]).execute() == [1, None]
-    token = client.execute_command("WP.SET", keys[1], "held", "new", "ID", "*")
-    assert client.execute_command("WP.GET", keys[1], token)[1] == b"held"
+    hold = f"{prefix}:hold"  # a new session's write would be concurrent with a plain one
+    token = client.execute_command("WP.SET", hold, "held", "new", "ID", "*")
+    assert client.execute_command("WP.GET", hold, token)[1] == b"held"
     try:
         client.incr(keys[2])
     except redis.ResponseError as error:

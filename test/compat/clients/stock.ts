@@ -18,8 +18,10 @@ async function check(prefix: string, client: Stock, send: (command: string, key:
   assert.equal(await client.ttl(key), -1);
   assert.equal(await client.unlink(key), 1);
   assert.equal(await client.get(key), null);
-  const token = String(await send("WP.SET", key, "held", "new", "ID", "*"));
-  assert.equal(((await send("WP.GET", key, token)) as unknown[])[1], "held");
+  // A new session's write is concurrent with that delete, so it takes another key.
+  const hold = `${prefix}:hold`;
+  const token = String(await send("WP.SET", hold, "held", "new", "ID", "*"));
+  assert.equal(((await send("WP.GET", hold, token)) as unknown[])[1], "held");
 }
 
 const [library, addr = ""] = process.argv.slice(2);

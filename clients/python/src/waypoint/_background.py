@@ -10,11 +10,13 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import AbstractAsyncContextManager, AsyncExitStack, contextmanager
 from contextvars import ContextVar
+from itertools import chain
 from typing import Any
 
 Around = Callable[[], AbstractAsyncContextManager[None]]
 
-_arounds: ContextVar[tuple[Around, ...]] = ContextVar("waypoint.background", default=())
+_arounds: ContextVar[tuple[list[Around], ...]] = ContextVar("waypoint.background", default=())
+"""A request's list is emptied at its end, since the connection's next request may inherit its context."""
 
 
 @contextmanager
@@ -23,10 +25,12 @@ def run_inside(around: Around) -> Iterator[None]:
     if module := sys.modules.get("starlette.background"):
         _wrap(module.BackgroundTask)
         _wrap(module.BackgroundTasks)
-    before = _arounds.set((around, *_arounds.get()))
+    own = [around]
+    before = _arounds.set((own, *filter(None, _arounds.get())))
     try:
         yield
     finally:
+        own.clear()
         _arounds.reset(before)
 
 
@@ -55,7 +59,7 @@ def _wrap(kind: Any) -> None:
         async with AsyncExitStack() as stack:
             # One that is no response's is run by a handler, as part of its work.
             if has_work(task) and any(task is background for background in of_callers()):
-                for around in _arounds.get():
+                for around in chain(*_arounds.get()):
                     await stack.enter_async_context(around())
             await call(task)
 

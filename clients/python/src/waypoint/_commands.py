@@ -231,6 +231,6 @@ def _writing_session() -> Session:
         raise WaypointError(
             "LATEWRITE",
             "the response has begun, so the caller would never learn of this write; "
-            "write before the first chunk, or inside `with Session.current().fork():`",
+            "write before the view returns, or inside `with Session.current().fork():`",
         )
     return session

@@ -9,7 +9,7 @@ from weakref import WeakKeyDictionary
 
 from . import _scope
 from ._cookie import MAX_HEADER_CHARS, Browser
-from ._token import NEW, is_whole
+from ._token import NEW, SEPARATOR, is_whole
 from .errors import WaypointError
 from .session import HEADER, Session, token_in
 
@@ -126,7 +126,7 @@ class Exchange:
             raise WaypointError(
                 "LATEWRITE",
                 "the session moved on after the response had begun, so the caller would never learn of it; use the "
-                "cache and other services before the first chunk, or inside `with Session.current().fork():`",
+                "cache and other services before the view returns, or inside `with Session.current().fork():`",
             )
 
     def owes_token(self) -> bool:
@@ -155,6 +155,7 @@ class Call:
         self._session, self._host = session, urlsplit(url).netloc.rpartition("@")[2]
         self._asked = self._host not in _dropping
         self._owed = False  # a trailer was promised, and has yet to come
+        self._in_header: list[str] = []
 
     @contextmanager
     def carrying(self, headers: MutableMapping[str, Any]) -> Iterator[None]:
@@ -177,14 +178,17 @@ class Call:
         """A successful response must have a token. Others may come from a proxy, and pass."""
         if HEADER in headers or 200 <= status < 300:
             self._session.merge(headers.get(HEADER))
+            self._in_header = SEPARATOR.split(headers[HEADER])
         self._owed = self._asked and PROMISE_HEADER in headers
         if not chunked:
             self.end()
 
     def take_trailer(self, line: bytes) -> None:
+        """It passes over the header's tokens. If the session has replaced one, that would look like news."""
         name, _, value = line.decode("latin-1").partition(":")
         if name.lower() == HEADER:
-            self._session._relay(value.strip())
+            news = [token for token in SEPARATOR.split(value.strip()) if token not in self._in_header]
+            self._session._relay(".".join([NEW, *news]))
             self._owed = False
 
     def end(self) -> None:

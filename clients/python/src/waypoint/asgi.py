@@ -24,8 +24,9 @@ class Middleware:
     "POST /search" or "/shop/*", may come without. Its caller is taken for a browser, which carries the token in
     cookies for a minute, unless `cookies` is false. With none of those either, it starts a new session.
 
-    The token leaves with the first chunk. A cache write after that fails with LATEWRITE. After a read, or a call to
-    another service, the response is broken off at its end with that error, unless it is a browser's event stream.
+    The token leaves with the first chunk, or as an event stream starts. A cache write after that fails with LATEWRITE.
+    After a read, or a call to another service, the response is broken off at its end with that error, unless it is a
+    browser's event stream.
     """
 
     def __init__(self, app: Application, entry_points: Iterable[str] = (), *, cookies: bool = True) -> None:

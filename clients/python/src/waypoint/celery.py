@@ -6,7 +6,7 @@ lacks the others' writes.
 """
 
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from celery import current_task, signals
@@ -42,7 +42,15 @@ def _hide_session_from_chord_errors() -> None:
 
 def _is_in_a_branch(request: Any) -> bool:
     later = getattr(request, "chain", None) or ()
-    return bool(getattr(request, "chord", None)) or any(step.get("options", {}).get("chord") for step in later)
+    return bool(getattr(request, "chord", None)) or _names_a_chord(later)
+
+
+def _names_a_chord(steps: Any) -> bool:
+    """Only a branch's last task names its chord, and that may lie in a chain, a group or another chord's body."""
+    if not isinstance(steps, Mapping):
+        return any(map(_names_a_chord, steps or ()))
+    parts = steps["kwargs"] if steps.get("subtask_type") else {}
+    return bool(steps.get("options", {}).get("chord")) or _names_a_chord(parts.get("body") or parts.get("tasks"))
 
 
 def _with_no_session(handle: Callable[..., Any]) -> Callable[..., Any]:

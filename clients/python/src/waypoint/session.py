@@ -58,7 +58,8 @@ class Session:
     def __enter__(self) -> Self:
         scope = _scope.prepare(self)
         try:
-            scope.guard = _exit.at_end(self, lambda: _scope.leave_if_open(scope))
+            freed = (lambda: _scope.forget(scope)) if scope.generator else None
+            scope.guard = _exit.at_end(self, lambda: _scope.leave_if_open(scope), freed)
             _scope.enter(scope)
             return self
         except BaseException:  # a signal's handler has raised, and no __exit__ will follow

@@ -38,6 +38,7 @@ class Fake:
     def advance(self, seconds: float) -> None:
         """Lets time pass for TTLs. Nothing expires otherwise."""
         self._model.elapsed += seconds
+        self._model.advances.append((int(cluster_now() * 1e6), seconds))
 
 
 class _Message(NamedTuple):
@@ -57,6 +58,7 @@ class _Write(NamedTuple):
     message: _Message | None = None
     step: int = 0
     loses_to: int = 0  # the writes that came before a message's, and were made after it
+    disputed: bool = False  # it has beaten a fill of another value, whose row may be newer
 
 
 _EVERY_WRITE = -1
@@ -73,6 +75,7 @@ class _Model:
         self.writes: list[_Write] = []
         self.settled = 0  # the past of every session
         self.elapsed = 0.0
+        self.advances: list[tuple[int, float]] = []  # when each came, by the clock of messages' stamps, and its seconds
         self._slept = 0.0
         self._delivered: dict[tuple[Word, ...], bytes] = {}  # the replies to writes with a message's ID
         self._lock = threading.Lock()
@@ -129,13 +132,21 @@ class _Model:
             if (later.get(other.key, 0) & known) >> place & 1 and other.message != message:
                 raise WaypointError("STALE", "a key has a write from after the message was sent")
         if write not in self._delivered:
-            first = len(self.writes)
+            first, age = len(self.writes), self._age(message)
+            if words[0] == "WP.SET" and _option(words[4:], "PX", math.inf) / 1000 <= age:
+                raise WaypointError("BADID", "the ID is so old that the write has already expired")
             self._delivered[write] = self._answer(words)
             self.writes[first:] = [
-                made._replace(dated=message.date, message=message, step=step, loses_to=later[made.key])
+                made._replace(
+                    expires=made.expires - age, dated=message.date, message=message, step=step, loses_to=later[made.key]
+                )
                 for made in self.writes[first:]
             ]
         return self._token(known | self._past(self._delivered[write].decode()))
+
+    def _age(self, message: _Message) -> float:
+        """Only a stamp tells surely which advances followed the sending."""
+        return sum(seconds for at, seconds in self.advances if message.stamp and at > int(message.stamp.split("-")[0]))
 
     def _later_than(self, message: _Message, step: int, key: Word) -> int:
         """The writes of a key that a message's loses to."""
@@ -148,15 +159,13 @@ class _Model:
     def _answer(self, words: Sequence[Word]) -> Any:
         match words:
             case ["WP.ROWS", *keys, token]:
-                past = self._past(token)
+                past = self._after_reading(keys, token)
                 return [self._token(past), *(self._row(self._newest(key, past), past) for key in keys)]
             case ["WP.GET" | "WP.MGET", *keys, token]:
-                return [
-                    self._token(self._past(token)),
-                    *(self._value(self._newest(key, self._past(token))) for key in keys),
-                ]
+                past = self._after_reading(keys, token)
+                return [self._token(past), *(self._value(self._newest(key, past)) for key in keys)]
             case ["WP.LOAD", key, token, *options]:
-                past = self._past(token)
+                past = self._after_reading([key], token)
                 seen = self._newest(key, past)
                 cached: Any = self._row(seen, past)
                 if cached is not None and cached.startswith(_option(options, "PREFIX", b"")):
@@ -181,11 +190,17 @@ class _Model:
                 return [self._value(self._newest(key, _EVERY_WRITE)) for key in keys]
         raise WaypointError("ERR", f"the fake has no {words[0]!r}")
 
+    def _after_reading(self, keys: Sequence[Word], token: Word) -> int:
+        """As in a cluster, a first read, or one that shows something new, brings its session up to date."""
+        past = self._past(token)
+        shown = (self._newest(key, past) for key in keys)
+        return past if past and all(place < 0 or past >> place & 1 for place in shown) else past | self.settled
+
     def _row(self, place: int, past: int) -> Word | None:
-        """A read-through call trusts no write with a revision that follows a higher one, or none."""
-        if place >= 0 and (write := self.writes[place]).made_at and write.revision >= 0:
-            revisions = self._revisions(write.key, past, write.at)
-            if not all(0 <= revision <= write.revision for revision in revisions):
+        """A read-through call trusts no write that raced a fill, or whose revision follows a higher one, or none."""
+        if place >= 0 and (write := self.writes[place]).made_at:
+            revisions = self._revisions(write.key, past, write.at) if write.revision >= 0 else []
+            if write.disputed or not all(0 <= revision <= write.revision for revision in revisions):
                 return None
         return self._value(place)
 
@@ -204,12 +219,20 @@ class _Model:
         return b"%d" % seen
 
     def _fill(self, key: Word, value: Word, ticket: Word, options: Sequence[Word]) -> int:
-        """Returns the fill's bit, unless it has lost. An absence cancels the fills that raced its miss."""
+        """Returns what the fill adds to its session's past. An absence cancels the fills that raced its miss."""
         if absent := list(options) == ["ABSENT"]:
             lost = any(write.key == key and write.made_at for write in self.writes[int(ticket) + 1 :])
         else:
             lost = self._has_lost(key, ticket, _option(options, "REV", -1), _option(options, "PREFIX", b""))
+            if isinstance(ticket, str) and _option(options, "REV", -1) == 0:  # a warmed row with no revision
+                options = [*options, "REV", -1]
+            elif isinstance(ticket, bytes) and lost:
+                self._dispute(self._newest(key, _EVERY_WRITE), value)
         return 0 if lost else self._store(key, None if absent else value, options, fill=True)
+
+    def _dispute(self, place: int, row: Word) -> None:
+        if self.writes[place].value != row:
+            self.writes[place] = self.writes[place]._replace(disputed=True)
 
     def _has_lost(self, key: Word, ticket: Word, revision: int, prefix: bytes) -> bool:
         earlier, last = [write for write in self.writes if write.key == key], self._newest(key, _EVERY_WRITE)
@@ -225,11 +248,11 @@ class _Model:
         return cached is not None and cached.startswith(prefix)
 
     def _store(self, key: Word, value: Word | None, options: Sequence[Word], fill: bool = False) -> int:
-        """Returns the write's bit."""
+        """Returns what the write adds to its session's past."""
         expires = self.elapsed + _option(options, "PX", math.inf) / 1000
         made_at, dated = (0, 0) if fill else (time.time() + self._slept, int(cluster_now() * 1e6))
         self.writes.append(_Write(key, value, expires, _option(options, "REV", -1), made_at, dated, self.elapsed))
-        return 1 << (len(self.writes) - 1)
+        return self.settled | 1 << (len(self.writes) - 1)
 
     def _newest(self, key: Word, past: int) -> int:
         """The place of the last visible write of a key that loses to no other, or -1."""

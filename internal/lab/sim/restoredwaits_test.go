@@ -7,9 +7,9 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 )
 
-// The sound region's cut rests in the outage of which the restored one has told it; see open_test.go.
+// The sound region's cut rests in the outage of which the restored one has told it.
 func TestARegionServesWhileARestoredOneAwaitsNodes(t *testing.T) {
-	expectFailure(t, "a restored region that waits", "TRYAGAIN", Disaster, []int{3, 3, 3}, syncingAlways, func(w *world) {
+	direct(t, Disaster, []int{3, 3, 3}, syncingAlways, func(w *world) {
 		sound, restored := w.machines[0], w.regions[1]
 		w.runFor(second)
 		backUp(restored)

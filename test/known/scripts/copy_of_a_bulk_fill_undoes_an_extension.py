@@ -1,4 +1,4 @@
-"""A second copy of a bulk fill undoes an acknowledged PEXPIRE.
+"""A second copy of a bulk fill undoes an acknowledged PERSIST.
 
 A batch goes to two nodes, as in a hedge, and the second pauses between its probes and its writes. CONTROL=1 sends no
 second copy.
@@ -24,13 +24,13 @@ with wp.dev(1, "--", "--memory-limit=256MiB") as cluster:
         os.kill(pid, signal.SIGSTOP)
         for _ in keys:
             first.reply()
-        changed = first.many([["PEXPIRE", key, 100] for key in keys])
+        changed = first.many([["PERSIST", key] for key in keys])
         time.sleep(0.3)
         os.kill(pid, signal.SIGCONT)
         for _ in keys * (len(takers) - 1):
             second.reply()
         time.sleep(0.3)
-        ended = [key for key, reply in zip(keys, changed, strict=True) if reply == 1]
-        if back := first.insist([["GET", key] for key in ended]).count("399"):
+        extended = [key for key, reply in zip(keys, changed, strict=True) if reply == 1]
+        if back := sum(ttl != -1 for ttl in first.insist([["TTL", key] for key in extended])):
             break
-wp.verdict(back == 0, "no expired key comes back", f"{back} did")
+wp.verdict(back == 0, "no key gets its TTL back", f"{back} did")

@@ -1,0 +1,55 @@
+"""The fake gives no older rows than servers would, and refuses the messages that they do."""
+
+import time
+
+import pytest
+
+from waypoint import MessageId, Row, Session, WaypointError, message_headers
+from waypoint.testing import Fake
+
+pytestmark = pytest.mark.usefixtures("session")
+
+
+def test_fake_disputes_a_set_that_races_a_fill() -> None:
+    def load() -> str:
+        cache.set("fare", "old")
+        return "new"
+
+    cache = Fake().client
+    cache.get_or_load("fare", load)
+    assert cache.get_or_load("fare", lambda: "new") == b"new"
+
+
+def test_fake_disputes_a_revision_after_a_warmed_row_with_none() -> None:
+    cache = Fake().client
+    cache.warm([Row("fare", "new")], age=0)
+    cache.set("fare", "old", revision=4)
+    assert cache.get_or_load_row("fare", lambda _: ("new", 5)) == b"new"
+
+
+def test_fake_refuses_a_message_whose_worker_has_read_a_later_write() -> None:
+    fake, write_id = Fake(), MessageId(message_headers(), time.time(), 0)
+    time.sleep(0.001)
+    fake.client.set("hold", "cancelled")
+    fake.settle()
+    with Session():
+        assert fake.client.get("hold") == b"cancelled"
+        with pytest.raises(WaypointError, match="after the message was sent"):
+            fake.client.set("hold", "held", write_id=write_id)
+    with Session():
+        fake.client.set("hold", "held", write_id=write_id)
+        assert fake.client.get("hold") == b"cancelled"
+
+
+def test_fake_counts_a_ttl_from_the_sending() -> None:
+    fake = Fake()
+    fake.advance(10)
+    write_id = MessageId(message_headers(), time.time(), 0)
+    time.sleep(0.001)
+    fake.advance(2)
+    with pytest.raises(WaypointError, match="already expired"):
+        fake.client.set("hold", "held", 2, write_id=write_id)
+    fake.client.set("hold", "held", 3, write_id=write_id)
+    assert fake.client.get("hold") == b"held"
+    fake.advance(1)
+    assert fake.client.get("hold") is None

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// afterAStall has a write of 399 wait 60 ms in a stall, behind a read. It begins once lateIn and then
+// justAfter have run, and the fare is returned with its error.
+func (w *world) afterAStall(op node.Op, lateIn, justAfter func()) (fare string, err error) {
+	stalled := w.machines[0]
+	w.runFor(4 * second)
+	stalled.pause()
+	op.Value, op.ArrivedBy = []byte("399"), stalled.mono()
+	w.after(40*ms, lateIn)
+	w.runFor(60 * ms)
+	stalled.resume()
+	w.runFor(2 * ms)
+	justAfter()
+	op.Token.Now, op.BehindRead = stalled.present(), true
+	err = w.do(stalled, "fare", op).Err
+	w.runFor(100 * ms)
+	return string(w.must(w.machines[1], "fare", node.Op{Kind: node.Get, Plain: true}).Results[0].Value), err
+}
+
+func TestAWriteThatWaitedInAStallUndoesNoneWithAVersionFromAfterIt(t *testing.T) {
+	later := node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{[]byte("fare")}, Value: []byte("455"), Done: func(*node.Op) {}}
+	for name, op := range map[string]node.Op{
+		"a set":         {Kind: node.Set, Plain: true},
+		"a delete":      {Kind: node.Del, Plain: true},
+		"an expiry":     {Kind: node.Expire, Plain: true, Deadline: 1},
+		"with no round": {Kind: node.Set, SideBySide: true},
+	} {
+		t.Run(name+", and one sent as it ends", func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				if fare, err := w.afterAStall(op, func() {}, func() { w.must(w.machines[1], "", later) }); fare != "455" {
+					w.failf("the fare is %q, and the late write gave %v", fare, err)
+				}
+			})
+		})
+		t.Run(name+", and one whose session leads", func(t *testing.T) {
+			direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+				lead := func() {
+					leading := later
+					leading.Token.Now = w.machines[1].present() + 100*ms
+					w.machines[1].submit(&leading)
+				}
+				if fare, err := w.afterAStall(op, lead, func() {}); fare != "455" {
+					w.failf("the fare is %q, and the late write gave %v", fare, err)
+				}
+			})
+		})
+	}
+}
+
+func TestWritesThatWaitedInOneStallDoNotRefuseEachOther(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		stalled, set := w.machines[0], node.Op{Kind: node.Set, Plain: true}
+		fare, err := w.afterAStall(set, func() {}, func() {
+			first := set
+			first.ArrivedBy, first.BehindRead = stalled.mono()-50*ms, true
+			w.must(stalled, "fare", first)
+		})
+		if err != nil || fare != "399" {
+			w.failf("the fare is %q, and the second write gave %v", fare, err)
+		}
+	})
+}
+
+func TestAWaitBehindReadsRefusesNoWriteForAnEarlierOneWhoseIDLed(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		m := w.machines[0]
+		w.runFor(4 * second)
+		w.must(m, "fare", node.Op{Kind: node.Set, ID: stamp.Version{Time: m.present() + 200*ms, Rand: 1}})
+		w.runFor(second)
+		w.must(m, "fare", node.Op{Kind: node.Set, Plain: true, Queued: 900 * ms})
+	})
+}
+
+func TestAWriteThatWaitedInAStallUndoesNoChangeOfTTLFromJustAfterIt(t *testing.T) {
+	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
+		w.must(w.machines[1], "fare", node.Op{Kind: node.Set, Value: []byte("455"), TTL: 60 * second})
+		persist := func() { w.must(w.machines[1], "fare", node.Op{Kind: node.Expire, Plain: true}) }
+		if fare, _ := w.afterAStall(node.Op{Kind: node.Expire, Plain: true, TTL: 50 * ms}, func() {}, persist); fare != "455" {
+			w.failf("the fare is %q", fare)
+		}
+	})
+}

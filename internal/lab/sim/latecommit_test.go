@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// Writes are at every step as a node loses its peers, so that it alone has some commit records.
+func TestASessionKeepsItsRowThoughAnOlderAtomicWriteCommitsAfterThePurge(t *testing.T) {
+	direct(t, Chaos, []int{6}, func(p *plan) { p.shards, p.tuning.Grace = 2, second }, func(w *world) {
+		deciders := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.holds(0) })
+		entry, reader := deciders[0], w.machine(w.groups(0)[1][0].Holder.Node)
+		w.must(entry, string(w.keyIn(1, "opens a link:")), node.Op{Kind: node.Get})
+		w.runFor(second)
+		var keys []string
+		for i := range uint64(40) {
+			changes := []node.Change{{Key: w.keyIn(0, fmt.Sprint("a", i, ":"))}, {Key: w.keyIn(1, fmt.Sprint("b", i, ":")), Value: []byte("480")}}
+			keys = append(keys, string(changes[1].Key))
+			entry.submit(&node.Op{Kind: node.Atomic, Changes: changes, ID: stamp.Version{Time: entry.clock(), Rand: i + 1}, Done: func(*node.Op) {}})
+			w.runFor(ms / 10)
+		}
+		mend := w.cutBetween(deciders[:1], deciders[1:])
+		w.runFor(500 * ms)
+		var fills []*node.Op
+		for _, key := range keys {
+			if read := w.do(reader, key, node.Op{Kind: node.Get}); read.Err == nil && !read.Results[0].Found {
+				fills = append(fills, w.loadRow(reader, key, "399"))
+			}
+		}
+		w.runFor(8 * second)
+		mend()
+		w.runFor(5 * second)
+		for _, fill := range fills {
+			if read := w.must(reader, string(fill.Keys[0]), node.Op{Kind: node.Get, ReadsThrough: true, Token: fill.Token}); string(read.Results[0].Value) == "480" {
+				w.failf("a session was given 399, and then the older 480")
+			}
+		}
+	})
+}

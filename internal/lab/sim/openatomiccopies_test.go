@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// A backdated value has a history already, so it repeats no dots; see open_test.go.
+func TestCopiesOfAnAtomicSetEraseNoFillWhileClocksAreParted(t *testing.T) {
+	expectFailure(t, "a fill erased by an older atomic write", "the fill is gone", Chaos, []int{3, 3, 3}, slowHeartbeat, func(w *world) {
+		m, _, mend := w.partClocks()
+		changes := []node.Change{{Key: fareKey, Value: []byte("399"), TTL: 200 * ms}, {Key: holdKey, Value: []byte("12A")}}
+		write := node.Op{Kind: node.Atomic, Changes: changes, ID: stamp.Version{Time: m.clock(), Rand: 1}}
+		w.must(m, "", write)
+		w.runFor(second)
+		fill := w.loadRow(m, "fare", "455")
+		filled := func() bool { return w.must(m, "fare", node.Op{Kind: node.Get, Token: fill.Token}).Results[0].Found }
+		if w.runFor(second); !filled() {
+			w.failf("the fill was not taken")
+		}
+		for i := 1; i <= 6; i++ {
+			w.must(w.machines[i%3], "", write)
+			if w.runFor(second); !filled() {
+				w.failf("the fill is gone after %d more copies", i)
+			}
+		}
+		mend()
+		w.runFor(8 * second)
+	})
+}

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+)
+
+// These stories of a region that dies or is cut off show bugs that are still open; see open_test.go.
+
+func TestAGroupThatWasDownAsARegionDiedKeepsItsValues(t *testing.T) {
+	expectFailure(t, "a shard that the cut has passed", "LOST", Chaos, []int{6, 3}, retiring, func(w *world) {
+		down := w.regions[0][3:]
+		w.runFor(second)
+		resident, wrote := w.writeAll(down[0])
+		w.runFor(second)
+		stopAll(down)
+		w.runFor(4 * second)
+		w.stopLastRegion()
+		w.runFor(second)
+		startAll(down)
+		w.keepsItsOwn(resident, wrote)
+	})
+}
+
+// The outsider's writes depend on a time of the dead region, which the scope's shard cannot reach.
+func TestAScopesSurvivorThatWasOutShowsAnOutsidersNewWrites(t *testing.T) {
+	expectFailure(t, "a scope whose regions all fail", "is hidden", Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		outsider := w.regions[0][0]
+		w.scopeBeyondOutsider()
+		mend := w.isolateRegion(1)
+		w.set(w.regions[2][0], 0, newSession())
+		w.runFor(second)
+		defer w.isolateRegion(2)()
+		mend()
+		w.must(outsider, "price", node.Op{Kind: node.Set, Token: w.must(outsider, "price", node.Op{Kind: node.Get}).Token})
+		w.runFor(4 * second)
+		if !w.must(w.regions[1][0], "price", node.Op{Kind: node.Get}).Results[0].Found {
+			w.failf("the outsider's write is hidden")
+		}
+	})
+}
+
+// The outsider holds its floor until the silent region counts as out.
+func TestASessionLeavesAScopesRegionJustAfterItsOtherFallsSilent(t *testing.T) {
+	expectFailure(t, "a parted scope", "refused", Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
+		w.scopeBeyondOutsider()
+		defer w.isolateRegion(1)()
+		w.runFor(50 * ms)
+		w.set(w.regions[0][0], 1, w.set(w.regions[2][0], 0, newSession()))
+	})
+}
+
+// Only an era tells a reader of the scope's dependents from a later session, and this one is as old.
+func TestTheRemovalOfAnAbandonedScopeEndsNoSessionThatNeverTouchedIt(t *testing.T) {
+	expectFailure(t, "needless LOST", "after the removal, LOST", Chaos, []int{4, 3}, asItIs, func(w *world) {
+		entry, key := w.machines[3], w.keys[0].prefix()+"cart"
+		w.propose(0, 1<<1)
+		w.awaitScopes()
+		w.must(entry, key, node.Op{Kind: node.Set, Value: []byte("455")})
+		resident := w.must(entry, "price", node.Op{Kind: node.Get}).Token
+		w.runFor(second)
+		w.retire()
+		w.runFor(sealWithin)
+		w.propose(0, topology.Everywhere)
+		w.awaitScopes()
+		w.runFor(second)
+		if err := w.do(entry, key, node.Op{Kind: node.Get, Token: resident}).Err; err != nil {
+			w.failf("after the removal, %v", err)
+		}
+	})
+}
+
+// The scope's shard is heard for a little longer than another.
+func TestAFarCallerWhoseAnswerOutranTheStreamIsServedAtHome(t *testing.T) {
+	expectFailure(t, "a far call as a cut begins", "refused", Chaos, []int{3, 6}, twoShards, func(w *world) {
+		outsider, far := w.machines[0], w.regions[1]
+		w.propose(0, 1<<1)
+		w.awaitScopes()
+		w.set(far[0], 0, newSession())
+		w.runFor(second)
+		defer w.cutBetween(far[3:], w.regions[0])()
+		call := w.ask(w.issue(node.Op{Kind: node.Set}, 0, outsider, newSession(), nil))
+		w.expect(nil, call)
+		defer w.isolateRegion(1)()
+		w.runFor(second)
+		w.set(outsider, 1, call.session)
+	})
+}

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// These stories of writes that arrive late show bugs that are still open; see open_test.go.
+
+func TestAnExtensionJustBeforeTheDeadlineRevivesNoKeyInAnotherRegion(t *testing.T) {
+	expectFailure(t, "an expired key", "came back", Chaos, []int{3, 3}, farApart, func(w *world) {
+		near, far := w.regions[0][0], w.regions[1][0]
+		w.runFor(2 * second)
+		w.must(near, "hold", node.Op{Kind: node.Set, TTL: second})
+		w.runFor(second - 25*ms)
+		w.must(near, "hold", node.Op{Kind: node.Expire, Plain: true, TTL: hour})
+		read := w.must(far, "hold", node.Op{Kind: node.Get})
+		for range 100 {
+			w.runFor(5 * ms)
+			had := read.Results[0].Found
+			if read = w.must(far, "hold", node.Op{Kind: node.Get, Token: read.Token}); read.Results[0].Found && !had {
+				w.failf("the hold came back")
+			}
+		}
+	})
+}
+
+// The later write has yet to reach the stalled node when that looks for one.
+func TestAWriteThatWaitedInAStallUndoesNoLaterOneThatIsUnderWay(t *testing.T) {
+	expectFailure(t, "an abandoned write", `the fare is "399"`, Chaos, []int{3}, asItIs, func(w *world) {
+		later := func() {
+			w.machines[1].submit(&node.Op{Kind: node.Set, Plain: true, Keys: [][]byte{fareKey}, Value: []byte("455"), Done: func(*node.Op) {}})
+			w.runFor(ms / 10)
+		}
+		for range 40 {
+			if fare, _ := w.afterAStall(node.Op{Kind: node.Set, Plain: true}, func() {}, later); fare != "455" {
+				w.failf("the fare is %q", fare)
+			}
+		}
+	})
+}
+
+func TestASetThatWaitedInAStallIsNotRefused(t *testing.T) {
+	for name, c := range map[string]struct {
+		lead  stamp.Time
+		other node.Op
+	}{
+		"after an ID from a fast clock": {100 * ms, node.Op{Kind: node.Set, Plain: true}},
+		"for a change of TTL":           {0, node.Op{Kind: node.Expire, Plain: true, TTL: hour}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			expectFailure(t, "a plain write in a stall", "the set gave TRYAGAIN", Chaos, []int{3}, asItIs, func(w *world) {
+				stalled, m := w.machines[0], w.machines[1]
+				w.runFor(4 * second)
+				w.must(m, "fare", node.Op{Kind: node.Set, ID: stamp.Version{Time: m.present() + c.lead, Rand: 1}})
+				stalled.pause()
+				arrived := stalled.mono()
+				w.runFor(20 * ms)
+				w.must(m, "fare", c.other)
+				w.runFor(20 * ms)
+				stalled.resume()
+				if err := w.do(stalled, "fare", node.Op{Kind: node.Set, Plain: true, ArrivedBy: arrived}).Err; err != nil {
+					w.failf("the set gave %v", err)
+				}
+			})
+		})
+	}
+}

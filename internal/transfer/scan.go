@@ -1,0 +1,144 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/waypoint-cache/waypoint/client"
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
+)
+
+// A scanner lists a range of shards through any node of the region. Each replica evicts by itself,
+// so it may list them at each of their holders too. All listings are in one order, and the
+// hindmost moves next. So a key need be remembered only until all have passed it.
+
+// shardRange is the shards from first to last.
+type shardRange struct {
+	first, last keyspace.Shard
+	cluster     *topology.Map
+}
+
+// position is a place in the order of listing. It may be in a shard beyond the last.
+type position struct {
+	shard  int
+	cursor uint64
+}
+
+func startOf(shard int) position { return position{shard, node.ScanCursor(keyspace.Shard(shard), 0)} }
+
+func (p position) compare(o position) int {
+	return cmp.Or(cmp.Compare(p.shard, o.shard), cmp.Compare(p.cursor, o.cursor))
+}
+
+// listing is of one holder's shards if its region is alone, and otherwise of all.
+type listing struct {
+	region
+
+	holder topology.NodeID
+	at     position
+}
+
+func (l *listing) covers(m *topology.Map, shard keyspace.Shard) bool {
+	for _, replica := range m.Group(l.opts.Number, shard) {
+		if replica.Holder.Node == l.holder {
+			return true
+		}
+	}
+	return !l.alone
+}
+
+// moveTo goes to the first place from a position on that the listing covers.
+func (l *listing) moveTo(to position, shards shardRange) {
+	for to.shard <= int(shards.last) && !l.covers(shards.cluster, keyspace.Shard(to.shard)) {
+		to = startOf(to.shard + 1)
+	}
+	l.at = to
+}
+
+// step reads a page, but for the keys in given. It adds those that had a value, with where the page ended.
+func (l *listing) step(ctx context.Context, shards shardRange, match string, given map[string]position, sink Sink) error {
+	reply, err := l.do(ctx, "SCAN", strconv.FormatUint(l.at.cursor, 10), "MATCH", match, "COUNT", strconv.Itoa(pageRows))
+	if err != nil {
+		return err
+	}
+	page, err := reply.AsScanEntry()
+	if err != nil {
+		return err
+	}
+	end := position{int(node.ScanShard(page.Cursor)), page.Cursor}
+	if page.Cursor == 0 {
+		end.shard = int(shards.last) + 1
+	}
+	l.moveTo(end, shards)
+	needless := func(key string) bool {
+		_, had := given[key]
+		return had || shards.cluster.ShardOf([]byte(key)) > shards.last
+	}
+	for keys := range slices.Chunk(slices.DeleteFunc(page.Elements, needless), dumpKeys) {
+		err := l.dump(ctx, keys, func(rows []client.Row) error {
+			for i := range rows {
+				given[rows[i].Key] = end
+			}
+			return sink(rows)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type scanner struct {
+	listings []*listing
+	// passOver is told of a holder that has failed, and is asked no more.
+	passOver func(topology.NodeID, error)
+}
+
+func newScanner(opts Region, passOver func(topology.NodeID, error), turn int) *scanner {
+	s := &scanner{listings: []*listing{{region: region{opts: opts, turn: turn}}}, passOver: passOver}
+	for _, n := range opts.Uneven {
+		opts.Addrs = []string{n.Addr}
+		s.listings = append(s.listings, &listing{region: region{opts: opts, alone: true}, holder: n.ID})
+	}
+	return s
+}
+
+func (s *scanner) hangUp() {
+	for _, l := range s.listings {
+		l.hangUp()
+	}
+}
+
+func (s *scanner) scan(ctx context.Context, shards shardRange, match string, sink Sink) error {
+	for _, l := range s.listings {
+		l.moveTo(startOf(int(shards.first)), shards)
+	}
+	given := map[string]position{}
+	for {
+		l := slices.MinFunc(s.listings, func(a, b *listing) int { return a.at.compare(b.at) })
+		if l.at.shard > int(shards.last) {
+			return nil
+		}
+		maps.DeleteFunc(given, func(_ string, end position) bool { return end.compare(l.at) <= 0 })
+		var sinkErr error
+		err := l.step(ctx, shards, match, given, func(rows []client.Row) error {
+			sinkErr = sink(rows)
+			return sinkErr
+		})
+		if err == nil {
+			continue
+		}
+		if !l.alone || sinkErr != nil || ctx.Err() != nil {
+			return err
+		}
+		l.hangUp()
+		s.listings = slices.DeleteFunc(s.listings, func(o *listing) bool { return o == l })
+		s.passOver(l.holder, fmt.Errorf("keys that only one node has kept may be left out: %w", err))
+	}
+}
