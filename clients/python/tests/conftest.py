@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from waypoint import Session, WaypointError
+from waypoint import Session, WaypointError, _scope
 from waypoint._clock import Clock
 from waypoint.testing import Fake
 
@@ -38,6 +38,22 @@ def session() -> Iterator[Session]:
 @pytest.fixture(autouse=True)
 def no_clocks_of_other_tests() -> None:
     Clock.followed.clear()
+
+
+@pytest.fixture(autouse=True)
+def leaves_no_session_behind() -> Iterator[None]:
+    """The test that leaks one fails, and not a later test."""
+    before = _scope._top.set(None)
+    yield
+    left = _scope._top.get()
+    _scope._top.reset(before)
+    assert left is None
+
+
+@pytest.fixture
+def no_hedging(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A client sends no copy of a command, however late its answer is."""
+    monkeypatch.setattr("waypoint._connection._SILENT_AFTER", 3600)
 
 
 @pytest.fixture

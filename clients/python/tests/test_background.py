@@ -80,8 +80,7 @@ def test_task_may_write_while_the_body_is_on_its_way(fake: Fake, stream_reads: b
         yield "a"
         await site.begun.wait()
         if stream_reads:
-            with Session() as callee:
-                await fake.async_client.set("other", "v")
+            await fake.async_client.using(callee := Session()).set("other", "v")
             Session.current().merge(callee.export())
         yield "b"
 

@@ -38,13 +38,18 @@ def test_parallel_calls_share_their_merges(fake: Fake, monkeypatch: pytest.Monke
         assert fake.client.mget([str(i) for i in range(600)]) == [b"v"] * 600
 
 
-def test_merge_counts_against_the_calls_timeout() -> None:
-    branches = Session.from_token(".".join(f"branch{i}" for i in range(9)))
-    with socket.create_server(("127.0.0.1", 0)) as silent, branches:
-        cache, began = Client([f"127.0.0.1:{silent.getsockname()[1]}"], timeout=2), time.monotonic()
-        with fails("UNAVAILABLE"):
+def test_merge_counts_against_the_calls_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    def poll_in_vain(_: object, until: float) -> float:
+        now[0] = max(now[0], until)
+        return now[0]
+
+    now, branches = [1000.0], Session.from_token(".".join(f"branch{i}" for i in range(9)))
+    with socket.create_server(("127.0.0.1", 0)) as silent, branches, monkeypatch.context() as faked:
+        faked.setattr(time, "monotonic", lambda: now[0])
+        faked.setattr("waypoint._blocking._poll", poll_in_vain)
+        with Client([f"127.0.0.1:{silent.getsockname()[1]}"], timeout=2) as cache, fails("UNAVAILABLE"):
             cache.get("k")
-        assert time.monotonic() - began < 3.8
+    assert now == [1002]
 
 
 @pytest.mark.usefixtures("session")

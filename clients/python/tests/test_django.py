@@ -75,6 +75,12 @@ def test_what_cannot_be_right_raises_and_changes_nothing(cache: Any) -> None:
     assert cache.get("seats") == 1000
 
 
+def test_servers_may_be_listed_with_spaces() -> None:
+    with override_settings(CACHES={"default": {"BACKEND": BACKEND, "LOCATION": "127.0.0.1:1, 127.0.0.1:2"}}):
+        servers = caches["default"].client._commands.backend._servers.home
+    assert [server.addr for server in servers] == ["127.0.0.1:1", "127.0.0.1:2"]
+
+
 def logged_in() -> SessionStore:
     store = SessionStore()
     store["user"] = "ada"

@@ -75,8 +75,7 @@ def test_wsgi_stream_refuses_a_write_that_the_caller_would_miss(fake: Fake, serv
     def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterator[bytes]:
         start_response("200 OK", [])
         yield b"begun "
-        with Session.current().fork():
-            fake.client.set("on purpose", "v")
+        fake.client.using(Session.current().fork()).set("on purpose", "v")
         try:
             fake.client.set("k", "v")
             yield b"written"

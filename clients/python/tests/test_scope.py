@@ -1,18 +1,23 @@
-"""A `with session:` in a generator holds until it ends, whoever resumes the generator."""
+"""A call has the session that its code names, or fails. It never has another."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable, Generator, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, asynccontextmanager, contextmanager
 from contextvars import copy_context
 from itertools import product
+from typing import Any
 from wsgiref.types import StartResponse, WSGIEnvironment
 
+import fastapi
 import httpx
 import pytest
+from asgiref.sync import async_to_sync, sync_to_async
+from conftest import fails
 from fastapi.responses import StreamingResponse
 
-from waypoint import HEADER, Session, _scope, asgi, wsgi
+from waypoint import HEADER, Session, WaypointError, asgi, wsgi
+from waypoint.httpx import Transport
 from waypoint.testing import Fake
 
 Body = Callable[[], Iterator[bytes]]
@@ -27,9 +32,13 @@ def by_wsgi(body: Body) -> str:
     return caller.get("http://shop/", headers={HEADER: "new"}).text
 
 
-def by_starlette(body: Body) -> str:
-    caller = httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(StreamingResponse(body()))))
+def by_asgi(app: asgi.Application) -> str:
+    caller = httpx.AsyncClient(transport=httpx.ASGITransport(asgi.Middleware(app)))
     return asyncio.run(caller.get("http://shop/", headers={HEADER: "new"})).text
+
+
+def by_starlette(body: Body) -> str:
+    return by_asgi(StreamingResponse(body()))
 
 
 @contextmanager
@@ -38,212 +47,191 @@ def wrapped(session: Session) -> Iterator[None]:
         yield
 
 
+def refused() -> Any:
+    return pytest.raises(WaypointError, match=r"^UNSUPPORTED .*cache\.using\(session\)")
+
+
+def having_written(fake: Fake, key: str) -> Session:
+    with Session() as session:
+        fake.client.set(key, key)
+    return session
+
+
+@pytest.mark.parametrize("how", ["with", "context manager", "exit stack"])
+def test_generator_may_not_enter_a_session(how: str) -> None:
+    def steps() -> Iterator[None]:
+        if how == "exit stack":
+            ExitStack().enter_context(Session())
+            yield
+        with wrapped(Session()) if how == "context manager" else Session():
+            yield
+
+    with Session() as own:
+        with refused():
+            next(steps())
+        assert Session.current() is own
+
+
+@pytest.mark.parametrize("as_task", [False, True])
+def test_async_generator_may_not_enter_a_session(as_task: bool) -> None:
+    async def steps() -> AsyncIterator[None]:
+        with Session():
+            yield
+
+    async def pull() -> None:
+        step = anext(steps())
+        await (asyncio.ensure_future(step) if as_task else step)
+
+    with refused():
+        asyncio.run(pull())
+
+
+def test_context_managers_hand_their_session_on() -> None:
+    @asynccontextmanager
+    async def twice_wrapped(session: Session) -> AsyncIterator[None]:
+        with wrapped(session):
+            yield
+            assert Session.current() is session
+
+    async def run() -> None:
+        with Session() as outer:
+            async with twice_wrapped(inner := Session()):
+                assert Session.current() is inner
+            assert Session.current() is outer
+
+    asyncio.run(run())
+
+
+def test_fixture_hands_its_session_on(session: Session) -> None:
+    assert Session.current() is session
+
+
+def test_async_dependency_hands_its_session_on(fake: Fake) -> None:
+    async def job() -> AsyncIterator[None]:
+        with having_written(fake, "fare"):
+            yield
+            seen.append(fake.client.get("fare"))
+
+    seen: list[bytes | None] = []
+    app = fastapi.FastAPI(dependencies=[fastapi.Depends(job)])
+    app.get("/")(lambda: seen.append(fake.client.get("fare")))
+    by_asgi(app)
+    assert seen == [b"fare", b"fare"]
+
+
+def test_dependency_in_a_thread_may_not_enter_a_session() -> None:
+    def job() -> Iterator[None]:
+        with Session():
+            yield
+
+    app = fastapi.FastAPI(dependencies=[fastapi.Depends(job)])
+    app.get("/")(lambda: None)
+    with refused():
+        by_asgi(app)
+
+
 @pytest.mark.parametrize("serve", [by_wsgi, by_starlette])
-@pytest.mark.parametrize("wrap", [False, True])
-def test_streamed_body_keeps_its_session(fake: Fake, serve: Callable[[Body], str], wrap: bool) -> None:
-    with Session() as job:
-        fake.client.set("report", "new ")
+def test_streamed_body_keeps_its_session(fake: Fake, serve: Callable[[Body], str]) -> None:
+    job = having_written(fake, "new ")
 
     def body() -> Iterator[bytes]:
         request = Session.current()
-        with wrapped(job) if wrap else job:
-            for _ in range(2):
-                yield fake.client.get("report") or b"stale "
-                with Session.current().fork():
-                    yield b""
-                    fake.client.set("progress", "1 ")
-                    yield fake.client.get("progress") or b"stale "
-        yield b"left" if Session.current() is request else b"stuck"
+        for _ in range(2):
+            yield fake.client.using(job).get("new ") or b"stale "
+            fork = fake.client.using(job.fork())
+            fork.set("progress", "1 ")
+            yield b""
+            yield fork.get("progress") or b"stale "
+        yield b"own" if Session.current() is request else b"other"
 
-    assert serve(body) == "new 1 new 1 left"
-    assert _scope.current() is None and not _scope._in_generators
-
-
-def currents(session: Session) -> Iterator[bool]:
-    with session:
-        for _ in range(3):
-            yield Session.current() is session
+    assert serve(body) == "new 1 new 1 own"
+    with fails("NOSESSION"):
+        Session.current()
 
 
-def test_interleaved_generators_keep_their_own() -> None:
-    with Session() as outer:
-        first, second = currents(Session()), currents(Session())
-        assert list(zip(first, second, strict=True)) == [(True, True)] * 3
-        assert Session.current() is outer
+@pytest.mark.parametrize("serve", [by_wsgi, by_starlette])
+def test_function_that_a_generator_calls_may_enter_a_session(fake: Fake, serve: Callable[[Body], str]) -> None:
+    def line(key: str) -> bytes:
+        with having_written(fake, key):
+            return fake.client.get(key) or b"stale"
+
+    assert serve(lambda: (line(key) for key in "ab")) == "ab"
 
 
-def test_caller_has_its_own_session_between_yields() -> None:
+def test_generators_keep_their_handles_whoever_resumes_them(fake: Fake) -> None:
+    def reads(key: str) -> Iterator[list[bytes | None]]:
+        cache = fake.client.using(having_written(fake, key))
+        while True:
+            yield cache.mget(["a", "b"])
+
+    with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other, Session() as caller:
+        for threads in product((one, other), repeat=3):
+            both = zip(reads("a"), reads("b"), strict=True)
+            for thread in threads:
+                assert thread.submit(copy_context().run, both.__next__).result() == ([b"a", None], [None, b"b"])
+        assert caller.export() == "new"
+
+
+def test_handle_keeps_its_session_through_asgiref(fake: Fake) -> None:
+    def tasks() -> Iterator[asyncio.Task[bytes | None]]:
+        yield asyncio.create_task(sync_to_async(fake.client.using(having_written(fake, "fare")).get)("fare"))
+
+    async def gather() -> list[bytes | None]:
+        return await asyncio.gather(*tasks())
+
     with Session() as own:
-        assert [inside and Session.current() is own for inside in currents(Session())] == [True] * 3
+        assert async_to_sync(gather)() == [b"fare"]
+        assert Session.current() is own
 
 
-@pytest.mark.parametrize("by_caller", [False, True])
-@pytest.mark.parametrize("in_thread", [False, True])
-def test_task_beside_a_suspended_generator_shares_its_starters_past(
-    fake: Fake, by_caller: bool, in_thread: bool
-) -> None:
-    def copy() -> None:
-        fake.client.set("copy", fake.client.get("fare") or b"stale")
+def test_handles_loader_and_transport_have_its_session(fake: Fake) -> None:
+    def app(_: WSGIEnvironment, start_response: StartResponse) -> Iterable[bytes]:
+        start_response("200 OK", [])
+        return [fake.client.get("fare") or b"stale"]
+
+    cache = fake.client.using(Session()).using(having_written(fake, "fare"))
+    assert cache.get_or_load("copy", lambda: fake.client.get("fare") or b"stale") == b"fare"
+    caller = httpx.Client(transport=Transport(cache, httpx.WSGITransport(wsgi.Middleware(app))))
+    assert caller.get("http://shop/").text == "fare"
+
+
+def test_handle_is_neither_entered_nor_closed(fake: Fake) -> None:
+    with fails("INVALID"), fake.client.using(Session()):
+        pass
+    with fails("INVALID"):
+        fake.client.using(Session()).close()
+    with fails("INVALID"):
+        fake.client.using(None)  # type: ignore[arg-type]
+
+
+def test_worker_that_outlives_its_session_has_none(fake: Fake) -> None:
+    async def work(jobs: asyncio.Queue[Session]) -> bytes | None:
+        job = await jobs.get()
+        with pytest.raises(WaypointError, match=r"^NOSESSION .*has ended.*cache\.using\(session\)"):
+            await fake.async_client.get("fare")
+        return await fake.async_client.using(job).get("fare")
+
+    async def run() -> bytes | None:
+        jobs = asyncio.Queue[Session]()
+        with Session():  # nor does the worker fall back to this one
+            with Session():
+                worker = asyncio.create_task(work(jobs))
+            jobs.put_nowait(having_written(fake, "fare"))
+            return await worker
+
+    assert asyncio.run(run()) == b"fare"
+
+
+def test_task_has_the_session_that_started_it_while_that_is_open() -> None:
+    async def current() -> Session:
+        return Session.current()
 
     async def run() -> None:
-        await asyncio.to_thread(copy) if in_thread else copy()
-
-    def start() -> asyncio.Task[None]:
-        fake.client.set("fare", "455")
-        return asyncio.create_task(run())
-
-    async def steps() -> AsyncIterator[asyncio.Task[None] | None]:
-        with inner, inner.fork() if by_caller else inner:
-            yield None if by_caller else start()
-
-    async def pull() -> None:
-        with own:
-            async for task in steps():
-                await (task or start())
-                assert Session.current() is own
-
-    own, inner = Session(), Session()
-    asyncio.run(pull())
-    with own if by_caller else inner:
-        assert fake.client.get("copy") == b"455"
-
-
-def test_generator_that_ends_elsewhere_leaves_that_context_alone() -> None:
-    generator = currents(Session())
-    copy_context().run(next, generator)
-    with Session() as other:
-        assert list(generator) == [True, True]
-        assert Session.current() is other
-
-
-def test_async_generator_keeps_its_session_in_any_task() -> None:
-    async def steps() -> AsyncIterator[bool]:
-        with Session() as session:
-            for _ in range(3):
-                yield Session.current() is session
-
-    async def pull() -> list[bool | None]:
-        generator = steps()
-        return [await asyncio.ensure_future(anext(generator, None)) for _ in range(4)]
-
-    assert asyncio.run(pull()) == [True, True, True, None]
-
-
-def test_a_session_that_is_entered_again_stays_current() -> None:
-    with Session(), Session() as session:
-        with session:
-            pass
-        assert Session.current() is session
-
-
-@pytest.mark.parametrize("spans_a_yield", [False, True])
-def test_generators_inner_with_leaves_a_later_caller_its_session(spans_a_yield: bool) -> None:
-    def steps() -> Iterator[bool]:
-        with Session() as own:
-            for _ in range(3):
-                with own.fork() as fork:
-                    if spans_a_yield:
-                        yield Session.current() is fork
-                yield Session.current() is own
-
-    generator = steps()
-    for _ in range(3 if spans_a_yield else 2):
-        with Session() as caller:
-            assert next(generator) and Session.current() is caller
-    assert all(generator)
-    assert _scope.current() is None
-
-
-def test_task_after_a_generators_inner_with_has_its_past_and_a_later_callers(fake: Fake) -> None:
-    async def steps() -> AsyncIterator[object]:
-        with Session() as own:
-            yield None
-            with own.fork():
-                pass
-            fake.client.set("own", "1")
-            yield None
-
-    async def pull() -> list[object]:
-        generator = steps()
-        with Session():
-            await anext(generator)
-        with Session():
-            fake.client.set("callers", "2")
-            return [await asyncio.to_thread(fake.client.mget, ["own", "callers"]) async for _ in generator]
-
-    assert asyncio.run(pull()) == [[b"1", b"2"]]
-
-
-def test_generator_keeps_its_session_while_it_reads_another_with_an_inner_with() -> None:
-    def pages() -> Iterator[None]:
-        with Session():
-            for _ in range(3):
-                with Session():
-                    pass
-                yield None
-
-    def body() -> Iterator[bool]:
-        with Session() as own:
-            for _ in pages():
-                yield Session.current() is own
-
-    generator = body()
-    for _ in range(4):
-        with Session():
-            assert next(generator, True)
-
-
-def test_generator_that_two_threads_resume_leaves_all_its_sessions() -> None:
-    def steps() -> Iterator[Session | None]:
-        with Session():
+        with Session() as starter:
+            with starter:
+                task = asyncio.create_task(current())
+            assert Session.current() is starter
             with Session():
-                yield None
-                for _ in range(2):
-                    with Session():
-                        yield None
-                with Session():
-                    pass
-            yield None
-        yield Session.current()
+                assert await task is starter
 
-    with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other:
-        for threads in product((one, other), repeat=4):
-            with Session() as request:
-                generator, context = steps(), copy_context()
-                next(generator)
-                assert [thread.submit(context.run, generator.__next__).result() for thread in threads][-1] is request
-
-
-def test_nested_generators_that_several_threads_resume_keep_their_sessions() -> None:
-    def pages() -> Iterator[None]:
-        with Session():
-            yield None
-            for _ in range(2):
-                with Session():
-                    yield None
-                    yield None
-
-    def body() -> Generator[bool, None, None]:
-        with Session() as own:
-            for _ in pages():
-                yield Session.current() is own
-            yield Session.current() is own
-
-    with ThreadPoolExecutor(1) as one, ThreadPoolExecutor(1) as other:
-        for threads in product((one, other), repeat=5):
-            with Session(), closing(body()) as generator:
-                context = copy_context()
-                assert next(generator)
-                assert all(thread.submit(context.run, generator.__next__).result() for thread in threads)
-
-
-def test_function_in_a_stream_keeps_its_session_while_it_reads_a_generator_with_two() -> None:
-    def pages() -> Iterator[None]:
-        with Session(), Session():
-            yield None
-
-    def line() -> bytes:
-        with Session() as own:
-            return b"".join([b"own" if Session.current() is own else b"other" for _ in pages()])
-
-    assert by_wsgi(lambda: (line() for _ in range(2))) == "ownown"
+    asyncio.run(run())

@@ -10,8 +10,9 @@ from typing import Any
 
 import pytest
 from conftest import Cluster
+from scripted import node
 
-from waypoint import AsyncClient, Client, Session
+from waypoint import AsyncClient, Client, Session, WaypointError
 from waypoint._commands import Call, Commands
 from waypoint._io import finish
 from waypoint._resp import Decoder
@@ -92,6 +93,7 @@ def test_server_tells_the_wait(cluster: Cluster, form: Form) -> None:
 
 
 @both_forms
+@pytest.mark.usefixtures("no_hedging")
 def test_failed_attempts_shift_no_reply(form: Form) -> None:
     calls: list[Call] = []
     sent: list[bytes] = []
@@ -115,6 +117,7 @@ def test_failed_attempts_shift_no_reply(form: Form) -> None:
 
 
 @both_forms
+@pytest.mark.usefixtures("no_hedging")
 def test_no_trace_asks_for_no_waits(form: Form) -> None:
     sent: list[bytes] = []
 
@@ -127,17 +130,17 @@ def test_no_trace_asks_for_no_waits(form: Form) -> None:
 
 
 @both_forms
-def test_refused_pipeline_moves_to_a_server_that_answers(cluster: Cluster, form: Form) -> None:
-    keys = [f"piped:{i}" for i in range(20)]
-    with Client(cluster.addrs) as writer:
-        for key in keys:
-            writer.set(key, key)
-    sent: list[bytes] = []
-
+@pytest.mark.usefixtures("no_hedging")
+def test_refused_pipeline_moves_to_a_server_that_answers(form: Form, monkeypatch: pytest.MonkeyPatch) -> None:
     async def story(cache: Commands) -> None:
-        replies = await cache.backend.run_all([["WP.GET", key, Session.current().export()] for key in keys])
+        replies = await cache.backend.run_all([["WP.GET", key, "new"] for key in keys])
         assert [value.decode() for _, value in replies] == keys
 
-    with scripted([b"-TRYAGAIN cut off\r\n"] * 100, sent) as addr:
-        play(story, form([addr, *cluster.addrs]))
-    assert sent.count(b"WP.GET") < 2 * len(keys)
+    monkeypatch.setattr("waypoint._lags.Lags.in_doubt", lambda *_: False)
+    keys = [f"piped:{i}" for i in range(20)]
+    with (
+        node({"WP.GET": lambda *_: WaypointError("TRYAGAIN", "cut off")}) as cut_off,
+        node({"WP.GET": lambda key, token: [token, key]}) as sound,
+    ):
+        play(story, form([cut_off.addr, sound.addr], timeout=60))
+    assert len(keys) <= cut_off.count(b"WP.GET") < 2 * len(keys)

@@ -27,16 +27,7 @@ class Watched:
         return method
 
 
-def at_end(manager: object, finish: Callable[[], None], freed: Callable[[], None] | None = None) -> object:
-    """Is for `__enter__`. If a `with` statement called that, its end calls `finish`, so long as the result is kept.
-
-    The collector calls `finish` before it closes a generator. `freed` waits until the statement can run no more.
-    """
+def at_end(manager: object, finish: Callable[[], None]) -> object:
+    """Is for `__enter__`. If a `with` statement called that, its end calls `finish`, so long as the result is kept."""
     method: Any = vars(_last).pop("looked_up", lambda: None)()
-    if not method or method.args[0] is not manager:
-        return None
-    guard = weakref.ref(method, lambda _: finish())
-    if freed is None:
-        return guard
-    method.witness = (lambda: None).__code__.replace()  # the collector ignores code, so this lasts as long as its owner
-    return guard, weakref.ref(method.witness, lambda _: freed())
+    return weakref.ref(method, lambda _: finish()) if method and method.args[0] is manager else None

@@ -1,11 +1,13 @@
-"""Client and AsyncClient. Their calls use `Session.current()`."""
+"""Client and AsyncClient. Their calls use `Session.current()`, or the session that `using` was given."""
 
+import copy
 import ssl
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from typing import ClassVar, Self
 
 from ._asyncio import AsyncIO
 from ._blocking import BlockingIO
+from ._bound import bind
 from ._commands import Call, Change, Commands
 from ._io import IO, finish
 from ._lease import in_task, in_thread
@@ -15,10 +17,13 @@ from ._region import Region
 from ._server import Credentials
 from ._warm import Progress, Row, Warmed
 from ._words import TTL, Value
+from .errors import WaypointError
+from .session import Session
 
 
 class _Base:
     _io: ClassVar[Callable[[], IO]]
+    _bound: Session | None = None
 
     def __init__(
         self,
@@ -50,6 +55,22 @@ class _Base:
     def fallbacks(self) -> int:
         """How many rows read-through calls have given from the database without caching them."""
         return self._commands.fallbacks.count
+
+    def using(self, session: Session) -> Self:
+        """A handle whose calls use this session, whichever is current. It shares the client's connections."""
+        if not isinstance(session, Session):
+            raise WaypointError("INVALID", f"using takes a Session, not {type(session).__name__}")
+        handle = copy.copy(self)
+        handle._commands, handle._bound = bind(self._commands, session), session
+        return handle
+
+    def _session(self) -> Session:
+        return self._bound or Session.current()
+
+    def _owner(self) -> Self:
+        if self._bound:
+            raise WaypointError("INVALID", "a handle is not entered or closed; write cache.using(session).get(key)")
+        return self
 
 
 class Client(_Base):
@@ -149,10 +170,10 @@ class Client(_Base):
         return finish(self._commands.warm(pulled(), ttl, age, progress))
 
     def close(self) -> None:
-        finish(self._commands.backend.close())
+        finish(self._owner()._commands.backend.close())
 
     def __enter__(self) -> Self:
-        return self
+        return self._owner()
 
     def __exit__(self, *_: object) -> None:
         self.close()
@@ -215,10 +236,10 @@ class AsyncClient(_Base):
         return await self._commands.warm(aiter(rows), ttl, age, progress)
 
     async def close(self) -> None:
-        await self._commands.backend.close()
+        await self._owner()._commands.backend.close()
 
     async def __aenter__(self) -> Self:
-        return self
+        return self._owner()
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()

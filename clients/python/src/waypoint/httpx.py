@@ -15,7 +15,6 @@ from ._http import Call
 from ._io import finish
 from .client import AsyncClient, Client
 from .errors import WaypointError
-from .session import Session
 
 
 class Transport(httpx.BaseTransport):
@@ -23,7 +22,7 @@ class Transport(httpx.BaseTransport):
         self._cache, self._base = cache, base or httpx.HTTPTransport()
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
-        session = Session.current()
+        session = self._cache._session()
         finish(self._cache._commands.compact(session))
         request.extensions = {**request.extensions, "trace": _Tapper(request).trace}
         call = Call(session, str(request.url))
@@ -46,7 +45,7 @@ class AsyncTransport(httpx.AsyncBaseTransport):
         self._cache, self._base = cache, base or httpx.AsyncHTTPTransport()
 
     async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        session = Session.current()
+        session = self._cache._session()
         await self._cache._commands.compact(session)
         request.extensions = {**request.extensions, "trace": _Tapper(request).async_trace}
         call = Call(session, str(request.url))

@@ -9,7 +9,6 @@ from ._http import Call
 from ._io import finish
 from .client import Client
 from .errors import WaypointError
-from .session import Session
 
 
 def session(cache: Client) -> requests.Session:
@@ -37,7 +36,7 @@ class Adapter(HTTPAdapter):
         self.max_retries = self.max_retries.new(respect_retry_after_header=False)  # for the same reason
 
     def send(self, request: requests.PreparedRequest, *args: Any, **kwargs: Any) -> requests.Response:
-        current = Session.current()
+        current = self._cache._session()
         finish(self._cache._commands.compact(current))
         call = Call(current, request.url or "")
         with call.carrying(request.headers):

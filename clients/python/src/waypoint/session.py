@@ -1,6 +1,7 @@
 """A task's causal past, and which one is current."""
 
 import re
+import sys
 import threading
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Self
@@ -20,7 +21,8 @@ _TOKEN = re.compile(r"[A-Za-z0-9_-]+")
 class Session:
     """The causal past of one task, such as a booking. Threads and asyncio tasks may share it.
 
-    Cache calls inside `with session:` use it. An asyncio task inherits it, but a thread does not.
+    Cache calls inside `with session:` use it. An asyncio task inherits it until its last `with` has ended, and a thread
+    does not. A generator, or a worker that serves several sessions, calls `cache.using(session)` instead.
 
     Tokens are opaque here. The session keeps one for each branch that no later reply covers, and a server merges
     them at the next call. It may be used with up to four clusters, by clients with `several_clusters`.
@@ -29,6 +31,7 @@ class Session:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._tokens: dict[str, None] = {}  # an ordered set
+        self._scopes: set[_scope.Scope] = set()  # its open `with` statements
         self._stamp = (0, 0, NEW)  # the time, the count and the token of its last message
         self._stamped_at = 0.0  # by the monotonic clock
         self._broken = False  # a call in the task has failed with LOST or BADTOKEN, here or in a callee
@@ -52,14 +55,14 @@ class Session:
         """The session of the enclosing `with`."""
         session = _scope.current()
         if session is None:
-            raise WaypointError("NOSESSION", "there is no session here; call this inside `with session:` or middleware")
+            raise _scope.absence()
         return session
 
     def __enter__(self) -> Self:
+        _scope.check_statement(sys._getframe(1))
         scope = _scope.prepare(self)
         try:
-            freed = (lambda: _scope.forget(scope)) if scope.generator else None
-            scope.guard = _exit.at_end(self, lambda: _scope.leave_if_open(scope), freed)
+            scope.guard = _exit.at_end(self, lambda: _scope.leave(scope))
             _scope.enter(scope)
             return self
         except BaseException:  # a signal's handler has raised, and no __exit__ will follow
@@ -96,9 +99,6 @@ class Session:
             self._tokens.update(added)
             self._broken |= BROKEN in parts
 
-    def _joined_to(self, other: "Session") -> "Session":
-        return _Joined(self, other)
-
     def _export_to_caller(self) -> str:
         return f"{self.export()}.{BROKEN}" if self._broken else self.export()
 
@@ -131,32 +131,6 @@ class Session:
             for token in sent:
                 if token not in added:
                     self._tokens.pop(token, None)
-
-
-class _Joined(Session):
-    """Stands for two sessions: its calls see the past of both, and add to both."""
-
-    def __init__(self, *sessions: Session) -> None:
-        super().__init__()
-        self._sessions, self._streaming = sessions, sessions[0]._streaming
-
-    def merge(self, token: str | None) -> None:
-        for session in self._sessions:
-            session.merge(token)
-
-    def _note_failure(self, error: WaypointError) -> None:
-        for session in self._sessions:
-            session._note_failure(error)
-
-    def _branches(self) -> list[str]:
-        return list(dict.fromkeys(token for session in self._sessions for token in session._branches()))
-
-    def _count(self) -> int:
-        return len(self._branches())
-
-    def _advance(self, sent: Sequence[str], reply: str) -> None:
-        for session in self._sessions:
-            session._advance(sent, reply)
 
 
 def join(tokens: Sequence[str], among: bool = True) -> str:

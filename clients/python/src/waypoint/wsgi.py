@@ -120,14 +120,14 @@ class _Response:
 
     def _chunks(self) -> Iterator[bytes]:
         """The session is left between chunks, when the server's own code runs."""
+
+        def take() -> bytes | None:
+            with self._exchange.session:
+                return next(chunks, None)
+
         with self._exchange.session:
             chunks = iter(self.body)
-        while True:
-            with self._exchange.session:
-                chunk = next(chunks, None)
-            if chunk is None:
-                return
-            yield chunk
+        return iter(take, None)
 
     def _is_short(self) -> bool:
         length = content_length(self._head[1]) if self._head else None

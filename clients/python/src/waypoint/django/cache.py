@@ -48,7 +48,7 @@ class WaypointCache(BaseCache):
     def __init__(self, location: str | Iterable[str], params: dict[str, Any]) -> None:
         super().__init__(params)
         options = params.get("OPTIONS", {})
-        addrs = tuple(location.split(",") if isinstance(location, str) else location)
+        addrs = tuple(addr.strip() for addr in (location.split(",") if isinstance(location, str) else location))
         self.client: Client = options.get("client") or _shared_client(addrs, tuple(options.items()))
         self._trust_unsigned = params.get("TRUST_UNSIGNED") is True
 
