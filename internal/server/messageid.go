@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/node"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
@@ -45,4 +46,26 @@ func parseTimeAndNumber(text []byte, between byte) (at stamp.Time, number uint64
 	micros, okTime := resp.ParseInt(timeText)
 	n, okNumber := resp.ParseInt(numberText)
 	return stamp.Time(micros), uint64(n), okTime && micros > 0 && stamp.Time(micros) < stamp.Never/2 && okNumber && n >= 0
+}
+
+// wpStamp is WP.STAMP token.
+func (c *conn) wpStamp(args [][]byte) error {
+	return c.start(newRequest(tokenStamp), node.Stamp, nil, args[1])
+}
+
+var errStep = fmt.Errorf("ERR a message's ID is <stamp>+<step from 0 to %d>", node.MaxStep)
+
+// takeMessageID gives r the ID of a message's step.
+func (c *conn) takeMessageID(r *request, stamps, stepText []byte) error {
+	m, found := token.FindMessageStamp(c.host.Map().Cluster, stamps)
+	if !found {
+		return fmt.Errorf("%w the message has no stamp from this cluster; upgrade its sender to stamp it with WP.STAMP, "+
+			"and drain older messages first; server time %d", node.ErrBadID, c.host.Now())
+	}
+	step, ok := resp.ParseInt(stepText)
+	if !ok || step < 0 || step > node.MaxStep {
+		return errStep
+	}
+	r.SetStep(m, int(step))
+	return nil
 }

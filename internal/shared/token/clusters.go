@@ -97,17 +97,24 @@ func ParseFor(cluster uint32, text []byte) (own Token, others []byte, err error)
 	if bytes.Count(text, []byte{'.'}) >= MaxJoined {
 		return Token{}, nil, ErrTooMany
 	}
-	var all Set
+	all, err := parseSet(text)
+	if err != nil {
+		return Token{}, nil, err
+	}
+	return all.split(cluster)
+}
+
+func parseSet(text []byte) (all Set, _ error) {
 	for part := range bytes.SplitSeq(text, []byte{'.'}) {
 		t, err := Parse(part)
 		if err == nil {
 			err = all.Add(&t)
 		}
 		if err != nil {
-			return Token{}, nil, err
+			return Set{}, err
 		}
 	}
-	return all.split(cluster)
+	return all, nil
 }
 
 func (s *Set) split(cluster uint32) (own Token, others []byte, err error) {
