@@ -16,17 +16,16 @@ import (
 // IDs lead the clock by nearly as much as they may, and whose IDs are a message's.
 type idMix struct {
 	fallbacks, leading, messages int
-	// sent counts the messages so far.
-	sent uint64
+	// queue has the messages that no write has used.
+	queue []*message
 }
 
 // message is one that a session has sent to a queue.
 type message struct {
-	node.Message
+	stamp token.MessageStamp
 	// past is its sender's, and clock is at least every clock and ID when it was sent.
-	past    oracle.Set
-	clock   stamp.Time
-	handled bool
+	past  oracle.Set
+	clock stamp.Time
 }
 
 func newIDMix(d dice) idMix {
@@ -56,29 +55,56 @@ func (c *client) chooseID(op *node.Op) {
 	}
 }
 
-// handle gives a write the ID of the last message in the session's past, and sends another.
+// handle gives a write the ID of its session's last message, or else of the latest.
+// The oracle knows each write by one message, so none is handled twice.
 func (c *client) handle(op *node.Op) {
 	w := c.w
-	c.handling, c.sent = c.sent, w.newMessage(&c.session)
-	if c.handling == nil || c.handling.handled || w.percent(30) {
-		c.handling = w.newMessage(new(newSession()))
+	i := slices.Index(w.ids.queue, c.sent)
+	if i < 0 || w.percent(30) {
+		i = len(w.ids.queue) - 1
 	}
-	// Other sessions may have it in their pasts too, but the oracle knows each write by one.
-	c.handling.handled = true
+	if i < 0 {
+		return
+	}
+	c.handling = w.ids.queue[i]
+	w.ids.queue = slices.Delete(w.ids.queue, i, i+1)
 	w.count("writes with a message's ID")
-	op.SetMessage(c.handling.Message)
+	op.SetStep(c.handling.stamp, w.IntN(node.MaxStep+1))
 }
 
-// newMessage returns a message that a session sends now.
-func (w *world) newMessage(s *session) *message {
-	t, err := token.Parse([]byte(s.token))
-	if err != nil {
-		w.failf("bad token: %v", err)
+// sendMessage sometimes stamps one in place of the client's next call.
+func (c *client) sendMessage() bool {
+	if !c.w.sometimes(c.w.ids.messages / 2) {
+		return false
 	}
-	now := w.now + w.offset
-	w.highest, w.ids.sent = max(w.highest, now), w.ids.sent+1
-	sent := node.Message{Sent: now, Stamped: now, SenderNow: t.Now, Count: w.ids.sent % 100, Step: w.IntN(node.MaxStep + 1)}
-	return &message{Message: sent, past: s.past.Writes, clock: w.moment().Clock}
+	ask := c.w.stampFor(c.at, c.session)
+	ask.then = c.await(func(*call) { c.rest() })
+	c.w.send(ask, 0)
+	c.unlessAnswered(readWithin, c.rest)
+	return true
+}
+
+// stampFor returns a call that sends a message of a session.
+func (w *world) stampFor(m *machine, s session) *call {
+	c := &call{m: m, session: s, op: node.Op{Kind: node.Stamp}}
+	c.succeeded = func() {
+		w.count("stamps")
+		at := c.op.Stamp.Time
+		if at <= s.stamped {
+			w.failf("out of order: %v gave %d after a message of %d", c, at-epoch, s.stamped-epoch)
+		}
+		w.highest = max(w.highest, at)
+		c.session.stamped, c.session.sent = at, &message{c.op.Stamp, s.past.Writes, w.moment().Clock}
+		w.ids.queue = append(w.ids.queue, c.session.sent)
+	}
+	return c
+}
+
+// requireAfterMessages checks that no message in a write's past could undo it.
+func (w *world) requireAfterMessages(c *call) {
+	if at := c.op.Version().Time; !c.op.FixedVersion && at <= c.session.stamped {
+		w.failf("out of order: %v has the version %d after a message of %d", c, at-epoch, c.session.stamped-epoch)
+	}
 }
 
 // rightlySuperseded reports whether a message's write got STALE, and a later write of one of its keys

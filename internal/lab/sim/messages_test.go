@@ -11,11 +11,17 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/shared/token"
 )
 
+// newMessage returns a message that a session sends now.
+func (w *world) newMessage(s *session) *message {
+	*s = w.made(w.stampFor(w.machines[0], *s)).session
+	return s.sent
+}
+
 // deliveryOf is a call that writes key 0, or keys 0 and 1, with a step of a message.
 func (w *world) deliveryOf(kind node.Kind, m *message, step int, s session) *call {
-	op, sent := node.Op{Kind: kind}, m.Message
-	sent.Step, s.handling = step, m
-	op.SetMessage(sent)
+	op := node.Op{Kind: kind}
+	op.SetStep(m.stamp, step)
+	s.handling = m
 	return w.issueOf(op, w.machines[0], s)
 }
 
@@ -60,13 +66,12 @@ func (h *handler) do(op *node.Op, want error) *node.Op {
 }
 
 // write sets a value, or deletes if that is empty.
-func (h *handler) write(m node.Message, step int, value string, want error) {
+func (h *handler) write(m token.MessageStamp, step int, value string, want error) {
 	op := &node.Op{Kind: node.Del}
 	if value != "" {
 		op.Kind, op.Value = node.Set, []byte(value)
 	}
-	m.Step = step
-	op.SetMessage(m)
+	op.SetStep(m, step)
 	h.do(op, want)
 }
 
@@ -83,16 +88,7 @@ func (h *handler) fill(value string) {
 	h.reads(value)
 }
 
-func (h *handler) stamped(count uint64) node.Message {
-	now := h.now + h.offset
-	return node.Message{Sent: now - now%second, Stamped: now, Count: count, SenderNow: h.token.Now}
-}
-
-// unstamped returns a message that only its millisecond names.
-func (h *handler) unstamped() node.Message {
-	now := h.now + h.offset
-	return node.Message{Sent: now - now%ms}
-}
+func (h *handler) stamped() token.MessageStamp { return h.do(&node.Op{Kind: node.Stamp}, nil).Stamp }
 
 func handle(t *testing.T, script func(*handler)) {
 	direct(t, Chaos, []int{3}, asItIs, func(w *world) {
@@ -128,14 +124,14 @@ func TestAMessageLosesToItsSendersNextWrite(t *testing.T) {
 	}
 }
 
-func TestMessagesWithOneTimestampAndTokenKeepTheirOrder(t *testing.T) {
+func TestMessagesOfOneMomentKeepTheirOrder(t *testing.T) {
 	for _, lead := range []stamp.Time{0, 200 * ms} {
 		t.Run(fmt.Sprint("a lead of ", lead.Duration()), func(t *testing.T) {
 			handle(t, func(h *handler) {
 				h.do(&node.Op{Kind: node.Del, ID: h.idAt(lead)}, nil)
-				queue := slices.Repeat([]node.Message{h.stamped(0)}, 8)
+				queue := make([]token.MessageStamp, 8)
 				for i := range queue {
-					queue[i].Stamped, queue[i].Count = queue[i].Stamped+stamp.Time(i), uint64(i)
+					queue[i] = h.stamped()
 				}
 				for i, m := range queue {
 					h.write(m, 3-i/2, fmt.Sprint(i), nil)
@@ -148,60 +144,50 @@ func TestMessagesWithOneTimestampAndTokenKeepTheirOrder(t *testing.T) {
 	}
 }
 
-func TestUnstampedMessagesOfOneMillisecondNeverLoseInSilence(t *testing.T) {
+func TestMessagesOfOneTimeNeverLoseInSilence(t *testing.T) {
 	handle(t, func(h *handler) {
-		m, kept := h.unstamped(), ""
-		for i := range 8 {
+		h.do(&node.Op{Kind: node.Del, ID: h.idAt(200 * ms)}, nil)
+		queue, kept := make([]token.MessageStamp, 8), ""
+		for i := range queue { // by forks of one session
+			queue[i] = (&handler{h.world, h.token}).stamped()
+		}
+		for i, m := range queue {
 			op := &node.Op{Kind: node.Set, Value: fmt.Append(nil, i)}
-			op.SetMessage(m)
+			op.SetStep(m, len(queue)-i)
 			// Every other handler has seen nothing.
 			if h.unjudged(op, []token.Token{{}, h.token}[i%2]); op.Err == nil {
 				h.token, kept = op.Token, fmt.Sprint(i)
 			}
 			h.reads(kept)
 		}
-		h.write(m, 1, "paid", nil)
-		h.write(m, 0, "refunded", node.ErrStale)
 	})
 }
 
 func TestASecondDeleteMessageEndsTheFillAfterTheFirst(t *testing.T) {
-	for name, send := range map[string]func(*handler, uint64) node.Message{
-		"stamped": (*handler).stamped,
-		"unstamped": func(h *handler, _ uint64) node.Message {
-			return node.Message{Sent: h.stamped(0).Sent}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			handle(t, func(h *handler) {
-				h.runFor(second - (h.now+h.offset)%second + ms)
-				for i := range uint64(2) {
-					m := send(h, i)
-					m.SenderNow = 0
-					h.write(m, 0, "", nil)
-					h.reads("")
-					h.fill(fmt.Sprint(i))
-				}
-			})
-		})
-	}
+	handle(t, func(h *handler) {
+		for i, m := range []token.MessageStamp{h.stamped(), h.stamped()} {
+			h.write(m, 0, "", nil)
+			h.reads("")
+			h.fill(fmt.Sprint(i))
+		}
+	})
 }
 
 func TestARedeliveryLeavesALaterFill(t *testing.T) {
-	for name, deliver := range map[string]func(*handler, node.Message){
-		"steps": func(h *handler, m node.Message) {
+	for name, deliver := range map[string]func(*handler, token.MessageStamp){
+		"steps": func(h *handler, m token.MessageStamp) {
 			h.write(m, 0, "repricing", nil)
 			h.write(m, 1, "", nil)
 		},
-		"atomic": func(h *handler, m node.Message) {
+		"atomic": func(h *handler, m token.MessageStamp) {
 			op := &node.Op{Kind: node.Atomic, Changes: []node.Change{{Key: []byte("unjudged"), Delete: true}, {Key: []byte("tax"), Delete: true}}}
-			op.SetMessage(m)
+			op.SetStep(m, 0)
 			h.do(op, nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			handle(t, func(h *handler) {
-				m := h.stamped(0)
+				m := h.stamped()
 				deliver(h, m)
 				h.runFor(200 * ms)
 				h.fill("399")
@@ -217,7 +203,7 @@ func TestARedeliveryLeavesALaterFill(t *testing.T) {
 func TestAStaleDeleteStillGivesItsRevision(t *testing.T) {
 	handle(t, func(h *handler) {
 		del := &node.Op{Kind: node.Del, Revision: 6}
-		del.SetMessage(h.stamped(0))
+		del.SetStep(h.stamped(), 0)
 		h.runFor(20 * ms)
 		h.do(&node.Op{Kind: node.Set, Value: []byte("old"), Revision: 5}, nil)
 		h.do(del, node.ErrStale)
@@ -233,7 +219,7 @@ func TestOnlyItsOwnKeysTombstoneOnDiskMakesAMessageStale(t *testing.T) {
 	direct(t, Chaos, []int{3}, func(p *plan) { p.tuning.TombstoneBytes = 0 }, func(w *world) {
 		w.runFor(second)
 		h, m := &handler{world: w}, w.machines[0]
-		sent, unstarted := h.stamped(0), w.newMessage(new(newSession()))
+		sent, unstarted := h.stamped(), w.newMessage(new(newSession()))
 		w.runFor(20 * ms)
 		h.do(&node.Op{Kind: node.Del}, nil)
 		w.runFor(5 * second)
@@ -261,11 +247,13 @@ func TestAnAtomicWriteThatFailedMakesNoMessageStale(t *testing.T) {
 
 func TestAMessageFromAFastClockCanBeSentAgain(t *testing.T) {
 	handle(t, func(h *handler) {
-		m := node.Message{Sent: h.now + h.offset + second}
+		m := h.stamped()
+		m.Time += second
 		h.write(m, 0, "paid", node.ErrTryAgain)
 		h.runFor(second)
 		h.write(m, 0, "paid", nil)
-		h.write(node.Message{Sent: m.Sent + hour}, 0, "paid", node.ErrBadID)
+		m.Time += hour
+		h.write(m, 0, "paid", node.ErrBadID)
 	})
 }
 
@@ -308,43 +296,25 @@ func TestAnAtomicWriteIsMadeThoughOneOfItsTTLsHasEnded(t *testing.T) {
 }
 
 func TestMessagesKeepTheirOrderThroughAQueuesHiccup(t *testing.T) {
-	for name, apart := range map[string]stamp.Time{"taken in turn": 5 * ms, "taken together": 0} {
-		t.Run(name, func(t *testing.T) {
-			handle(t, func(h *handler) {
-				h.runFor(3 * second)
-				resumed := h.unstamped().Sent - 100*ms
-				for i := range stamp.Time(8) {
-					h.write(node.Message{Sent: resumed + i*apart, Stamped: resumed - 2*second + i*250*ms}, 0, fmt.Sprint(i), nil)
-					h.reads(fmt.Sprint(i))
-				}
-			})
-		})
-	}
+	handle(t, func(h *handler) {
+		queue := make([]token.MessageStamp, 8)
+		for i := range queue {
+			queue[i] = h.stamped()
+			h.runFor(250 * ms)
+		}
+		for i, m := range queue {
+			h.write(m, 0, fmt.Sprint(i), nil)
+			h.reads(fmt.Sprint(i))
+		}
+	})
 }
 
-func TestMessagesWithTheSameHeadersAreOrderedByTheirTimestamps(t *testing.T) {
-	for _, lead := range []stamp.Time{0, 200 * ms} {
-		t.Run(fmt.Sprint("a lead of ", lead.Duration()), func(t *testing.T) {
-			handle(t, func(h *handler) {
-				h.do(&node.Op{Kind: node.Del, ID: h.idAt(lead)}, nil)
-				m := h.stamped(0)
-				for i := range 30 {
-					m.Sent = h.unstamped().Sent
-					h.write(m, 0, fmt.Sprint(i), nil)
-					h.reads(fmt.Sprint(i))
-					h.runFor(50 * ms)
-				}
-			})
-		})
-	}
-}
-
-func TestAnUnstampedRedeliveryIsToldFromAnotherMessage(t *testing.T) {
+func TestARedeliveryIsToldFromAnotherMessage(t *testing.T) {
 	for _, wait := range []stamp.Time{0, 5 * second} {
 		for _, values := range [][]string{{"charging", "charged", "paid"}, {"", "paid"}, {"held", ""}} {
 			t.Run(fmt.Sprint(values, " after ", wait.Duration()), func(t *testing.T) {
 				handle(t, func(h *handler) {
-					m := h.unstamped()
+					earlier, m := h.stamped(), h.stamped()
 					for range 2 {
 						for step, value := range values {
 							h.write(m, step, value, nil)
@@ -352,9 +322,19 @@ func TestAnUnstampedRedeliveryIsToldFromAnotherMessage(t *testing.T) {
 						h.reads(values[len(values)-1])
 						h.runFor(wait)
 					}
-					h.write(m, 0, "refunded", node.ErrStale)
+					h.write(earlier, 0, "refunded", node.ErrStale)
 				})
 			})
 		}
 	}
+}
+
+func TestAMessageThatItsQueueTookLateUndoesNoLaterWrite(t *testing.T) {
+	handle(t, func(h *handler) {
+		m := h.stamped()
+		h.do(&node.Op{Kind: node.Set, Value: []byte("cancelled"), ID: h.idAt(-second)}, nil)
+		h.runFor(3 * second)
+		h.write(m, 0, "held", node.ErrStale)
+		h.reads("cancelled")
+	})
 }

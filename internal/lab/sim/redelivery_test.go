@@ -20,7 +20,7 @@ func TestARedeliveryThatOnlyFillsHaveFollowedIsNotStale(t *testing.T) {
 	for name, wait := range map[string]stamp.Time{"unsettled": 3 * ms, "settled": 200 * ms} {
 		t.Run(name, func(t *testing.T) {
 			handle(t, func(h *handler) {
-				sent := h.stamped(0)
+				sent := h.stamped()
 				h.write(sent, 0, "", nil)
 				for range 3 {
 					h.fillBriefly(wait)
@@ -36,7 +36,7 @@ func TestARedeliveryThatOnlyFillsHaveFollowedIsNotStale(t *testing.T) {
 
 func TestFillsHideNoLaterMessageOfTheSameTime(t *testing.T) {
 	handle(t, func(h *handler) {
-		first, next := h.stamped(0), h.stamped(1)
+		first, next := h.stamped(), h.stamped()
 		h.write(first, 0, "old", nil)
 		h.write(next, 0, "", nil)
 		for range 3 {

@@ -18,7 +18,7 @@ func TestAPlainReadSeesAWriteThatOnlyARedeliveryAcknowledged(t *testing.T) {
 		op := node.Op{Kind: node.Set}
 		handler := newSession()
 		handler.handling = w.newMessage(new(newSession()))
-		op.SetMessage(handler.handling.Message)
+		op.SetStep(handler.handling.stamp, 0)
 		first := w.issue(op, fare, logger[0], handler, nil)
 		again := *first
 		first.then, again.m = func(*call) {}, holder[0]

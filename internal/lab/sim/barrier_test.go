@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/waypoint-cache/waypoint/internal/protocol/node"
+	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
+	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
+)
+
+// synced returns a new session that has resolved a stream's mark at m.
+func (w *world) synced(m *machine, s *stream) session {
+	return w.made(w.sync(m, newSession(), s)).session
+}
+
+func TestASyncFindsAWriteThatItsOwnReplicaLacks(t *testing.T) {
+	direct(t, Chaos, []int{3}, twoShards, func(w *world) {
+		w.runFor(second)
+		sender, receiver := w.machines[0], w.machines[2]
+		out := w.openStream(sender)
+		for key := range w.keys {
+			sender.pipes[receiver.index].lag = 8 * ms
+			w.set(sender, key, newSession())
+			w.shows(w.get(receiver, key, w.synced(receiver, out)), len(w.writes)-1)
+		}
+		sender.pipes[receiver.index].lag = 0
+	})
+}
+
+func TestAFarSyncNeedsNoThirdRegionAndNoThirdReplica(t *testing.T) {
+	direct(t, Chaos, []int{3, 3, 3}, twoShards, func(w *world) {
+		w.runFor(second)
+		sender, receiver := w.regions[1][0], w.regions[0][0]
+		out := w.openStream(sender)
+		defer w.isolateRegion(2)()
+		w.regions[1][2].pause()
+		w.runFor(2 * second)
+		for key := range w.keys {
+			w.set(sender, key, newSession())
+			w.shows(w.get(receiver, key, w.synced(receiver, out)), len(w.writes)-1)
+		}
+		w.expect(node.ErrTryAgain, w.ask(w.syncAll(receiver, newSession())))
+		w.regions[1][2].resume()
+	})
+}
+
+func TestAReceiverWritesAboveAllThatWasPinned(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, twoShards, func(w *world) {
+		w.runFor(second)
+		home, abroad := w.regions[0][0], w.regions[1][0]
+		out := w.openStream(home)
+		sender := w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(240 * ms)}, 0, abroad, newSession(), nil)).session
+		w.runFor(30 * ms)
+		w.made(w.pin(home, sender, out))
+		later := w.made(w.issue(node.Op{Kind: node.Set, ID: w.idAt(0)}, 0, home, w.synced(home, out), nil))
+		w.shows(w.get(home, 0, later.session), later.write.number)
+	})
+}
+
+func TestAMarkWhoseWriteWasDestroyedIsLost(t *testing.T) {
+	for _, nodes := range [][]int{{3}, {3, 3}} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			direct(t, Disaster, nodes, asItIs, func(w *world) {
+				w.runFor(second)
+				sender, receiver := w.machines[0], w.machines[len(w.machines)-1]
+				out, mend := w.openStream(sender), w.isolateRegion(0)
+				w.set(sender, 0, newSession())
+				w.destroy(0, 0)
+				mend()
+				w.awaitReady()
+				w.runFor(2 * second)
+				w.expect(node.ErrLost, w.ask(w.sync(receiver, newSession(), out)))
+
+				out = w.openStream(sender)
+				w.set(sender, 0, newSession())
+				w.shows(w.get(receiver, 0, w.synced(receiver, out)), len(w.writes)-1)
+			})
+		})
+	}
+}
+
+func TestOnlyACookiesMarkLapsesAndOnlyInAMinutesSilence(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		out, cookie, m := w.openStream(w.regions[1][0]), w.openStream(w.regions[1][0]), w.regions[0][0]
+		cookie.mark.Cookie = true
+		mend := w.isolateRegion(1)
+		w.runFor(58 * second)
+		w.expect(node.ErrTryAgain, w.ask(w.sync(m, newSession(), cookie)))
+		w.runFor(3 * second)
+		w.synced(m, cookie)
+		w.expect(node.ErrTryAgain, w.ask(w.sync(m, newSession(), cookie, out)))
+
+		mend()
+		w.runFor(2 * second)
+		w.set(w.regions[1][0], 0, newSession())
+		w.shows(w.get(m, 0, w.synced(m, cookie)), 0)
+	})
+}
+
+func TestAMarkOfARetiredRegionIsLostAndASyncOfAllSkipsIt(t *testing.T) {
+	direct(t, Chaos, []int{3, 3}, asItIs, func(w *world) {
+		w.runFor(second)
+		out, m := w.openStream(w.regions[1][0]), w.regions[0][0]
+		w.set(w.regions[1][0], 0, newSession())
+		w.retireCleanly()
+		w.runFor(2 * second)
+		w.expect(node.ErrLost, w.ask(w.sync(m, newSession(), out)))
+		w.shows(w.get(m, 0, w.made(w.syncAll(m, newSession())).session), 0)
+	})
+}
+
+// syncCost is what some syncs took, in all.
+type syncCost struct {
+	tallies, messages, batches int
+	slowest                    stamp.Time
+}
+
+// costOfSyncs spreads so many over a span and over the nodes.
+func (w *world) costOfSyncs(out *stream, syncs int, span stamp.Time) (cost syncCost) {
+	w.tap = func(_ *pipe, batch []byte) {
+		var reader wire.Reader
+		for cost.batches++; len(batch) > 0; cost.messages++ {
+			var m wire.Message
+			_, m, batch, _ = reader.Next(batch)
+			if req, ok := m.(*wire.Request); ok && req.Verb == wire.Tally {
+				cost.tallies++
+			}
+		}
+	}
+	defer func() { w.tap = nil }()
+	var errs []error
+	for i := range syncs {
+		c := w.sync(w.machines[i%len(w.machines)], newSession(), out)
+		c.then = func(*call) { errs, cost.slowest = append(errs, c.op.Err), max(cost.slowest, w.now-c.start) }
+		w.send(c, span*stamp.Time(i)/stamp.Time(syncs))
+	}
+	if w.runFor(span + 50*ms); len(errs) != syncs || errors.Join(errs...) != nil {
+		w.failf("of %d syncs, %d were answered: %v", syncs, len(errs), slices.Compact(errs))
+	}
+	return cost
+}
+
+func TestSyncsSharePollsInARegionOfAHundredNodes(t *testing.T) {
+	const shards, span = 132, 100 * ms
+	t.Parallel()
+	err := playStory(0, Chaos, []int{100}, func(p *plan) { p.shards = shards }, func(w *world) {
+		w.runFor(second)
+		out := w.openStream(w.machines[0])
+		w.costOfSyncs(out, 100, span) // opens the links
+		for _, syncs := range []int{0, 1, 1000, 20_000} {
+			w.runFor(500 * ms)
+			cost := w.costOfSyncs(out, syncs, span)
+			t.Logf("%d syncs in %v: %+v", syncs, span.Duration(), cost)
+			// A poll takes two round trips, and an aggregator has one under way.
+			if polls := min(syncs, topology.Replicas*int(2+span/(2*w.lan))); cost.tallies > polls*shards {
+				w.failf("%d syncs took %d tallies, which is over %d polls", syncs, cost.tallies, polls)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
