@@ -156,8 +156,8 @@ func TestSyncsSharePollsInARegionOfAHundredNodes(t *testing.T) {
 			w.runFor(500 * ms)
 			cost := w.costOfSyncs(out, syncs, span)
 			t.Logf("%d syncs in %v: %+v", syncs, span.Duration(), cost)
-			// A poll takes two round trips, and an aggregator has one under way.
-			if polls := min(syncs, topology.Replicas*int(2+span/(2*w.lan))); cost.tallies > polls*shards {
+			const burst = 8 // after the rest, and at both ends of the span
+			if polls := min(syncs, topology.Replicas*int(burst+span/w.tuning.Heartbeat)); cost.tallies > polls*shards {
 				w.failf("%d syncs took %d tallies, which is over %d polls", syncs, cost.tallies, polls)
 			}
 		}

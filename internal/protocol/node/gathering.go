@@ -4,6 +4,7 @@ import (
 	"github.com/waypoint-cache/waypoint/internal/protocol/replica"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/protocol/wire"
+	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
 )
 
 // gathering is an aggregator's poll of its region, which asks one replica of each shard for its
@@ -15,7 +16,13 @@ type gathering struct {
 	done   bool
 	// scopes is the table by which its shards were chosen.
 	scopes *topology.Scopes
+	// notBefore is when the next may begin.
+	notBefore stamp.Time
 }
+
+// An aggregator asks for one tally in each tallyEvery, or polls once a heartbeat if that is sooner,
+// so that it has time for its other work. After a rest, it may use the share of the last tallyBurst at once.
+const tallyEvery, tallyBurst stamp.Time = 40, 20 * ms
 
 // gather answers those whose poll has ended, and begins one for those who have asked since.
 func (n *entry) gather() {
@@ -31,9 +38,9 @@ func (n *entry) gather() {
 			}
 			n.env.Out.Reply(asker.Node, &reply)
 		}
-		*g = gathering{}
+		*g = gathering{notBefore: g.notBefore}
 	}
-	if g.op != nil || len(n.env.Askers) == 0 {
+	if g.op != nil || len(n.env.Askers) == 0 || n.env.Mono < g.notBefore {
 		return
 	}
 	g.op = &Op{Kind: tallying, Done: func(*Op) { g.done = true }}
@@ -43,6 +50,8 @@ func (n *entry) gather() {
 			g.op.parts = append(g.op.parts, part{shard: shard})
 		}
 	}
+	g.notBefore = max(g.notBefore, n.env.Mono-tallyBurst) + min(tallyEvery*stamp.Time(len(g.op.parts)), n.env.Tuning.Heartbeat)
+	n.env.Counters.Polls++
 	n.startInBackground(g.op)
 	g.op.deadline, g.op.request.Era = n.env.Mono+n.readWait(g.op), n.env.Era
 	n.startRound(g.op, wire.Tally)
