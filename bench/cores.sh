@@ -17,7 +17,7 @@ source "$(dirname "$0")/clusters.sh"
 # serve INDEX CORES
 serve() {
 	local p=$((port + 3 * $1))
-	taskset -c "$2" "$waypoint" serve --name "n$1" --region local --zone "z$1" --dir "$data/n$1" --init --expect 3 --shards 48 \
+	taskset -c "$2" "$waypoint" serve --name "n$1" --region local --zone "z$1" --dir "$data/n$1" --expect 3 --shards 48 \
 		--join "127.0.0.1:$((port + 1))" --listen "127.0.0.1:$p" --peer-listen "127.0.0.1:$((p + 1))" \
 		--http-listen "127.0.0.1:$((p + 2))" >"$data/n$1.log" 2>&1 &
 	pids[$1]=$!
@@ -46,7 +46,8 @@ first=${client_cores%-*}
 serve 0 "$server_cores"
 serve 1 "$first"
 serve 2 $((first + 1))
-await "the nodes" grep -q "every group serves" "$data/n0.log"
+await "the first node" grep -q starting "$data/n0.log"
+"$waypoint" init --addr "127.0.0.1:$((port + 2))" >/dev/null
 pipeline -connections 8 -duration 0s
 for scenario in "${scenarios[@]}"; do
 	declare -F "scenario_$scenario" >/dev/null || die "no scenario is called $scenario; see --help"

@@ -37,8 +37,8 @@ type Config struct {
 	Seeds []string
 	// Lookup returns the addresses that a seed's host stands for.
 	Lookup func(ctx context.Context, host string) ([]string, error)
-	// Init lets this node found its region, and the cluster if there is none.
-	Init bool
+	// InitSetting says that the node has a setting by which earlier releases founded a region.
+	InitSetting bool
 	// Expect is the number of nodes that founding a region waits for, or zero.
 	Expect int
 	// Shards is used if this node founds the cluster.
@@ -90,8 +90,10 @@ type Agent struct {
 	mu      sync.Mutex // guards the rest
 	states  states
 	packed  [stamp.MaxRegions]packed
-	changed chan struct{} // closed and replaced when states changes
+	changed chan struct{} // closed and replaced when states or permitFrom changes
 	vetted  bool
+	// permitFrom is the Version of its region from which an operator lets this process found, or zero.
+	permitFrom uint64
 	// predecessor is the last process that had this one's directory, if any.
 	predecessor string
 	id          topology.NodeID
@@ -165,7 +167,7 @@ func (a *Agent) Join(ctx context.Context) (topology.NodeID, *topology.Map, error
 			err := a.cache.save(all)
 			a.tasks.Go(a.keepCached)
 			all, _ = a.watch()
-			return m.ID, all.toMap(), err
+			return m.ID, a.hostMap(all), err
 		}
 		if !a.sleep(time.Hour, changed) {
 			return 0, nil, context.Cause(a.ctx)
@@ -184,7 +186,7 @@ func (a *Agent) Run(ctx context.Context, host Host) error {
 		if err := a.checkStanding(all.named(a.cfg.Region)); err != nil {
 			return err
 		}
-		host.SetMap(all.toMap())
+		host.SetMap(a.hostMap(all))
 		select {
 		case <-changed:
 		case <-a.restart:
@@ -258,10 +260,16 @@ func (a *Agent) adopt(list ...*State) {
 		}
 	}
 	if a.states != before {
-		close(a.changed)
-		a.changed = make(chan struct{})
+		a.announceChange()
 		a.joinOrLeaveRaft()
 	}
+}
+
+// announceChange wakes all that watch. The caller holds mu.
+func (a *Agent) announceChange() {
+	a.expirePermit()
+	close(a.changed)
+	a.changed = make(chan struct{})
 }
 
 func (a *Agent) publish(s *State) {

@@ -96,6 +96,7 @@ func (a *Agent) bootstrap(ctx context.Context, force bool) error {
 		return errors.New("too few nodes agreed")
 	}
 	if next.term() > 0 {
+		next.Invited = nil // they may come from a restored disk, and "waypoint region add" repeats its own
 		next.Issued += skippedIDs
 		for _, g := range next.Groups {
 			for _, replica := range g {

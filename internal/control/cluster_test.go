@@ -93,8 +93,7 @@ func simulate(t *testing.T, story func(c *cluster)) {
 // Context ends procedures that would wait for ever.
 func (c *cluster) Context() context.Context { return c.ctx }
 
-// define adds nodes from..to of a region, without starting them. All have Init,
-// as if they shared one unit file.
+// define adds nodes from..to of a region, without starting them.
 func (c *cluster) define(region string, from, to, zones int) (list []*member) {
 	for i := from; i <= to; i++ {
 		name := fmt.Sprintf("%s%02d", region, i)
@@ -103,7 +102,7 @@ func (c *cluster) define(region string, from, to, zones int) (list []*member) {
 		}
 		m := &member{cluster: c, cfg: control.Config{
 			Self:   topology.Node{Name: name, Zone: fmt.Sprint((i - 1) % zones), PeerAddr: name + ":1"},
-			Region: region, Dir: filepath.Join(c.dir, name), Init: true, Shards: shards, DeadAfter: deadAfter,
+			Region: region, Dir: filepath.Join(c.dir, name), Shards: shards, DeadAfter: deadAfter,
 			Log: slog.New(slog.NewTextHandler(c.Output(), nil)).With("node", name),
 		}}
 		c.nodes[name], list = m, append(list, m)
@@ -117,8 +116,16 @@ func (c *cluster) launch(nodes int, regions ...string) (list []*member) {
 		list = append(list, c.define(region, 1, nodes, 3)...)
 	}
 	start(list...)
+	for i := range regions {
+		list[i*nodes].permit()
+	}
 	c.settle(10 * time.Second)
 	return list
+}
+
+// permit lets a node that has been started found its region.
+func (m *member) permit() {
+	m.eventually(time.Second, func() error { return m.admin().Permit(m.Context()) })
 }
 
 func start(list ...*member) {
@@ -196,6 +203,8 @@ func (m *member) SetMap(view *topology.Map) {
 			continue
 		}
 		key := fmt.Sprint(i, "/", r.Version)
+		r := new(*r)
+		r.Founding = false // only a node with the operator's permission is told so
 		if was := m.published[key]; was != nil && !reflect.DeepEqual(was, r) {
 			m.Errorf("region %s has two different values", key)
 		}

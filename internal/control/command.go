@@ -32,6 +32,9 @@ const (
 	// DoRecover gives up the absent holders of the groups that are down. Nodes count
 	// as absent, though the leader may have heard from them a moment ago.
 	DoRecover Verb = "recover"
+	// DoInit lets the node that is asked found its region, and the cluster if there is none.
+	// If that region, or Region, is being founded, it lets its nodes go on; see permit.go.
+	DoInit Verb = "init"
 	// DoInvite lets the nodes of a new Region found it.
 	DoInvite Verb = "invite"
 	// DoClose has a Region refuse all clients, so that it can be retired with no loss.
@@ -76,6 +79,8 @@ type Outcome struct {
 	Region  string   `json:"region"`
 	Regions []*State `json:"regions"`
 	Present Present  `json:"present,omitempty"`
+	// WaitsFor is what the node last said that it was waiting for.
+	WaitsFor string `json:"waits_for,omitempty"`
 }
 
 // AdminPath is where a node's HTTP address takes Commands.
@@ -90,14 +95,18 @@ func (a *Agent) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // Do carries out an operator's Command. Errors other than RefusedError may pass.
 func (a *Agent) Do(ctx context.Context, c Command) (Outcome, error) {
 	present, err := a.route(ctx, c)
-	all, _ := a.watch()
-	return Outcome{a.cfg.Region, all.newerThan(versions{}), present}, err
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return Outcome{a.cfg.Region, a.states.newerThan(versions{}), present, a.notice}, err
 }
 
 func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	all, _ := a.watch()
 	s := all.named(c.Region)
 	switch {
+	case c.Do == DoInit && c.Region == "":
+		a.initialize(ctx, all.named(a.cfg.Region))
+		return nil, nil
 	case all.named(a.cfg.Region) == nil:
 		return nil, errors.New("this node has not joined a cluster yet")
 	case c.Do == DoList || c.Do == DoRetire && s != nil && s.Retired:
@@ -120,6 +129,9 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		}
 	}
 	switch c.Do {
+	case DoInit:
+		a.initialize(ctx, s)
+		return nil, nil
 	case DoSurvey:
 		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
 	case DoDrain, DoUndrain, DoRecover, DoClose, DoOpen:
@@ -152,6 +164,11 @@ func (a *Agent) obey(ctx context.Context, c Command) error {
 			notify(a.restart)
 		}
 		return err
+	case DoInit:
+		if home := a.home(); home != nil {
+			a.permit(home.Version)
+		}
+		return nil
 	case DoBootstrap:
 		return a.bootstrap(a.ctx, true)
 	}
@@ -211,6 +228,9 @@ func (t *tenure) execute(c Command) (err error) {
 		err = next.register(all, c.Charter)
 	default:
 		err = RefusedError(fmt.Sprintf("the leader's release has no command %q", c.Do))
+	}
+	if err == nil && c.Do == DoRecover && next.Founding {
+		t.agent.permit(home.Version + 1)
 	}
 	if err != nil || next.sameAs(home) {
 		return err

@@ -14,7 +14,8 @@ import (
 type contact struct {
 	Region string        `json:"region"`
 	Node   topology.Node `json:"node"`
-	Init   bool          `json:"init,omitempty"`
+	// Permitted is that of its Report.
+	Permitted bool `json:"permitted,omitempty"`
 	// Age stands in for heard between nodes, whose clocks differ.
 	Age   time.Duration `json:"age"`
 	heard time.Time
@@ -39,7 +40,7 @@ func (a *Agent) remember(c contact) {
 
 // allContacts needs mu held. The list is in order, and includes this node.
 func (a *Agent) allContacts() []contact {
-	a.remember(contact{Region: a.cfg.Region, Node: a.cfg.Self, Init: a.cfg.Init})
+	a.remember(contact{Region: a.cfg.Region, Node: a.cfg.Self, Permitted: a.permitted()})
 	maps.DeleteFunc(a.contacts, func(_ address, c contact) bool { return time.Since(c.heard) > contactLife })
 	list := slices.SortedFunc(maps.Values(a.contacts), func(x, y contact) int { return x.address().compare(y.address()) })
 	for i := range list {
@@ -53,10 +54,10 @@ func (a *Agent) allContacts() []contact {
 func (a *Agent) contactsFor(region string) (list []contact) {
 	founder := false
 	for _, c := range a.allContacts() {
-		if c.Region == region || c.Init && !founder {
+		if c.Region == region || c.Permitted && !founder {
 			list = append(list, c)
 		}
-		founder = founder || c.Init
+		founder = founder || c.Permitted
 	}
 	return list
 }

@@ -158,7 +158,7 @@ func (a *Agent) receive(ask *message) error {
 	a.hear(ask)
 	if ask.Lost && ask.From.Process != a.process {
 		a.calledAt = time.Now()
-		a.remember(contact{Region: ask.From.Region, Node: ask.From.Node, Init: ask.From.Init, direct: true})
+		a.remember(contact{Region: ask.From.Region, Node: ask.From.Node, Permitted: ask.From.Permitted, direct: true})
 	}
 	if ask.Seal != 0 {
 		return a.seal(ask.Seal)
@@ -177,6 +177,7 @@ func (a *Agent) hear(m *message) {
 	if s == nil {
 		return
 	}
+	a.hearPermit(s, &from)
 	switch current := uint32(from.Versions[s.Index]>>termShift) == s.term(); {
 	case from.Leading && current:
 		a.leaders[from.Region] = from.Name

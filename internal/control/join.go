@@ -59,7 +59,7 @@ func (f *founder) poll(ctx context.Context, seed string) {
 		list, err := f.resolve(ctx, seed)
 		list = meetingPlaces(list)
 		answer, pause := seedAnswer{err: err}, tick
-		reports, err := f.exchangeAll(ctx, list, f.lostMessage(f.mayFound(all)))
+		reports, err := f.exchangeAll(ctx, list, f.lostMessage(f.mayFound(all) || f.cfg.InitSetting))
 		if i := slices.IndexFunc(reports, func(r *Report) bool { return r != nil }); i >= 0 {
 			answer.from = address{reports[i].Region, reports[i].Name, list[i].PeerAddr}
 			if reports[i].Sought {

@@ -41,6 +41,7 @@ func TestRegionsJoinAtOnce(t *testing.T) {
 		}
 		ninth := c.define("i", 1, 3, 3)
 		start(ninth...)
+		ninth[0].permit()
 		ninth[0].failsWith("8 regions")
 	})
 }
@@ -50,13 +51,14 @@ func TestNodesStartOneByOneThroughAChain(t *testing.T) {
 		list := c.define("a", 1, 6, 3)
 		for i := range list {
 			m := list[len(list)-1-i]
-			m.cfg.Init, c.seeds = m == list[0], nil
+			c.seeds = nil
 			if m != list[0] {
 				c.seeds = []string{list[len(list)-2-i].cfg.Self.PeerAddr}
 			}
 			start(m)
 			time.Sleep(3 * time.Second)
 		}
+		list[0].permit()
 		c.settle(10 * time.Second)
 		c.expect("replicas", list[5].replicas(), shards/2)
 	})
@@ -69,6 +71,7 @@ func TestFoundingWaitsForExpected(t *testing.T) {
 		for _, m := range list {
 			m.cfg.Expect = len(list)
 			start(m)
+			list[0].permit()
 			time.Sleep(5 * time.Second)
 		}
 		c.settle(time.Second)
@@ -96,13 +99,14 @@ func TestWipedRegionIsNotFoundedAgain(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b")
 		before := list[0].snapshot().view
-		// Every seed is among the wiped, and all have --init.
+		// Every seed is among the wiped, and an operator takes them for a new cluster.
 		for _, m := range list[:3] {
 			m.wipe()
 			m.cfg.Expect, m.empty = 3, true
 		}
 		c.net.sought.Store(list[1].cfg.Self.PeerAddr, true)
 		start(list[:3]...)
+		list[0].permit()
 		time.Sleep(time.Minute)
 		c.expect("cluster", list[0].snapshot().view.Cluster, before.Cluster)
 		c.expect("founding", list[0].state().Founding, false)
@@ -122,6 +126,7 @@ func TestCutOffWipedNodesFoundNothing(t *testing.T) {
 			c.net.part(1, m.cfg.Self.PeerAddr)
 		}
 		start(wiped...)
+		wiped[0].permit()
 		time.Sleep(time.Minute)
 		for _, m := range wiped {
 			c.expect("map", m.snapshot().view, (*topology.Map)(nil))
@@ -193,9 +198,6 @@ func TestAddAndRetireRegion(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		old := c.launch(3, "a", "b")
 		added := c.define("c", 1, 3, 3)
-		for _, m := range added {
-			m.cfg.Init = false
-		}
 		start(added...)
 		time.Sleep(10 * time.Second)
 		c.expect("map before the invitation", added[0].snapshot().view, (*topology.Map)(nil))

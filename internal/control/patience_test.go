@@ -13,6 +13,7 @@ func TestTheLongestDeadAfterRebuildsNothing(t *testing.T) {
 			m.cfg.DeadAfter = math.MaxInt64
 		}
 		start(list...)
+		list[0].permit()
 		c.settle(10 * time.Second)
 		before := list[0].state().Groups
 		for i := 3; i < len(list); i += 4 {

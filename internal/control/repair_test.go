@@ -36,6 +36,7 @@ func TestStarvationChangesNothing(t *testing.T) {
 			m.cfg.DeadAfter = 3 * time.Second
 		}
 		start(list...)
+		list[0].permit()
 		c.settle(10 * time.Second)
 		time.Sleep(5 * time.Second)
 		leader, before := list[0].leader(), list[0].state().Version
@@ -71,6 +72,7 @@ func TestLostZoneStartsNoStampede(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.define("a", 1, 12, 4)
 		start(list...)
+		list[0].permit()
 		c.settle(10 * time.Second)
 		before := list[0].state().Groups
 		for i := 3; i < len(list); i += 4 {
@@ -86,6 +88,7 @@ func TestLostMachineIsRebuilt(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.define("a", 1, 30, 10)
 		start(list...)
+		list[0].permit()
 		c.settle(15 * time.Second)
 		for i := 0; i < len(list); i += 10 {
 			list[i].kill()

@@ -18,8 +18,9 @@ type Report struct {
 	topology.Node
 	Region   string   `json:"region"`
 	Process  string   `json:"process"`
-	Init     bool     `json:"init,omitempty"`
 	Versions versions `json:"versions"`
+	// Permitted says that an operator lets the node found; see permit.go.
+	Permitted bool `json:"permitted,omitempty"`
 	// Vetted is set once the node has found no other process with its name.
 	Vetted bool `json:"vetted,omitempty"`
 	// Predecessor is the last process that had the node's directory; see move.go.
@@ -63,7 +64,7 @@ func (r *Report) address() address { return addressOf(r.Region, r.Node) }
 func (a *Agent) report(vitals bool) Report {
 	a.mu.Lock()
 	r := Report{
-		Node: a.cfg.Self, Region: a.cfg.Region, Process: a.process, Init: a.cfg.Init, Versions: a.states.versions(),
+		Node: a.cfg.Self, Region: a.cfg.Region, Process: a.process, Permitted: a.permitted(), Versions: a.states.versions(),
 		Vetted: a.vetted, Predecessor: a.predecessor, Voter: a.voter, Sitting: a.raftGroup != nil, Leading: a.tenure != nil,
 	}
 	r.ID, r.CaughtUp = a.id, r.Sitting && a.raftGroup.log.last.Load() != nil

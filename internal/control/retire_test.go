@@ -128,10 +128,7 @@ func TestAnInvitationOutlastsTheRegistrar(t *testing.T) {
 		addition.waits()
 		c.must(asked.retires(registrar.cfg.Region).result())
 		c.seeds = []string{asked.cfg.Self.PeerAddr}
-		for _, m := range c.define("c", 1, 3, 3) {
-			m.cfg.Init = false
-			start(m)
-		}
+		start(c.define("c", 1, 3, 3)...)
 		c.must(addition.result())
 	})
 }

@@ -20,6 +20,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/client"
 	"github.com/waypoint-cache/waypoint/internal/auth/secure"
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/runtime/host/hosttest"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/resptest"
@@ -30,7 +31,7 @@ func baseConfig(t *testing.T) Config {
 	const anyPort = "127.0.0.1:0"
 	return Config{
 		Name: "n0", Region: "r", Zone: "a", Dir: t.TempDir(), Shards: 4, MaxClients: 100,
-		Init: true, Expect: 3, DeadAfter: time.Hour,
+		Expect: 3, DeadAfter: time.Hour,
 		Listen: anyPort, PeerListen: anyPort, HTTPListen: anyPort,
 	}
 }
@@ -135,7 +136,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 		cfg := baseConfig(t)
 		cfg.Name, cfg.Zone, cfg.Dir, cfg.Keys = fmt.Sprint("n", i), fmt.Sprint(i), filepath.Join(dirs, fmt.Sprint(i)), keys
 		if i > 0 {
-			cfg.Init, cfg.Join = false, []string{nodes[0].PeerAddr}
+			cfg.Join = []string{nodes[0].PeerAddr}
 		}
 		nodes[i] = startNode(t, cfg)
 	}
@@ -152,6 +153,7 @@ func TestSecureClusterAndKeyRotation(t *testing.T) {
 	for i := range nodes {
 		start(i, keys)
 	}
+	testutil.Must(0, testutil.Must(admin.New([]string{nodes[0].HTTPAddr}, keys, io.Discard)).Init(t.Context()))
 	for i := range nodes {
 		ready(i)
 	}

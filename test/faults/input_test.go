@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/waypoint-cache/waypoint/internal/lab/launch"
 	"github.com/waypoint-cache/waypoint/internal/shared/keyspace"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp"
 	"github.com/waypoint-cache/waypoint/internal/shared/resp/rawresp"
@@ -99,11 +100,14 @@ func TestTooFewFailureDomainsAreRefused(t *testing.T) {
 	log, err := os.Create(r.logPath("alone"))
 	r.must(err)
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, r.binary, "serve", "--init", "--region", "r", "--zone", "a", "--dir", t.TempDir(),
+	cmd := exec.CommandContext(ctx, r.binary, "serve", "--region", "r", "--zone", "a", "--dir", t.TempDir(),
 		"--listen", "127.0.0.1:0", "--peer-listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0")
 	cmd.Stderr = log
 	r.must(cmd.Start())
 	defer cmd.Wait() //nolint:errcheck // it is killed
 	defer cancel()
+	r.eventually("the node asks for an operator", func() bool { return strings.Contains(r.log("alone"), "waypoint init") })
+	_, addr, _ := strings.Cut(r.log("alone"), "http_addr=")
+	r.must(launch.Permit(ctx, node{HTTP: strings.Fields(addr)[0]}, ""))
 	r.eventually("the node names what it lacks", func() bool { return strings.Contains(r.log("alone"), "3 different zones") })
 }

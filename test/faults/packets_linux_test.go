@@ -12,6 +12,7 @@ import (
 
 	"github.com/waypoint-cache/waypoint/internal/lab/clusterfile"
 	"github.com/waypoint-cache/waypoint/internal/lab/dev/devtest"
+	"github.com/waypoint-cache/waypoint/internal/lab/launch"
 )
 
 // newRouter returns a rig for "waypoint serve" with keys, whose own network
@@ -68,10 +69,20 @@ func startRouted(t *testing.T) *rig {
 	for _, n := range r.file.Nodes {
 		r.serve(n, n.Region, "--memory-limit", "512MiB")
 	}
+	r.found()
 	for _, n := range r.file.Nodes {
 		r.ready(n.Name)
 	}
 	return r
+}
+
+// found lets the first node of each region found it.
+func (r *rig) found() {
+	for _, n := range r.file.Nodes {
+		if r.file.Founds(n) {
+			r.eventually(n.Name+" may found its region", func() bool { return launch.Permit(r.t.Context(), n, r.keysDir) == nil })
+		}
+	}
 }
 
 // serve runs a node in a namespace, with few descriptors, until the test ends or kill is called.
@@ -82,9 +93,6 @@ func (r *rig) serve(n node, namespace string, flags ...string) (kill func()) {
 	}, flags...)
 	if n != r.file.Nodes[0] {
 		args = append(args, "--join", r.file.Nodes[0].Peer)
-	}
-	if n.Zone == "a" {
-		args = append(args, "--init")
 	}
 	log, err := os.OpenFile(r.logPath(n.Name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	r.must(err)

@@ -33,7 +33,6 @@ spec:
           image: waypoint
           args:
             - serve
-            - --init
             # A pod that comes back empty in another zone is a new node.
             - --name=$(WAYPOINT_REGION)-$(POD_NAME)-$(POD_ZONE)
             - --zone=$(POD_ZONE)

@@ -24,6 +24,9 @@ func (a *Admin) AddRegion(ctx context.Context, name string) error {
 		if opened, err := a.open(ctx, name); opened || err != nil {
 			return err
 		}
+		if _, err := a.do(ctx, control.Command{Do: control.DoInit, Region: name}); err != nil {
+			return err
+		}
 	}
 	err = poll(ctx, func() (bool, error) {
 		regions, err := a.live(ctx)

@@ -22,6 +22,11 @@ func CheckShards(shards int) error {
 	return nil
 }
 
+// Founds reports whether a node is the first of its region.
+func (f *File) Founds(n Node) bool {
+	return f.Nodes[slices.IndexFunc(f.Nodes, func(o Node) bool { return o.Region == n.Region })].Name == n.Name
+}
+
 // JoinArgs returns the flags of "waypoint serve" by which f's nodes form one
 // cluster. Each region's first node founds it, and calls the other founders.
 // Every node calls one node in each of three zones of its own region.
@@ -45,6 +50,6 @@ func (f *File) JoinArgs(n Node, shards int) []string {
 	}
 	return []string{
 		"--join", strings.Join(append(founders, near[1:]...), ","),
-		"--init", "--expect", strconv.Itoa(count), "--shards", strconv.Itoa(shards),
+		"--expect", strconv.Itoa(count), "--shards", strconv.Itoa(shards),
 	}
 }

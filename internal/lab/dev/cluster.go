@@ -126,6 +126,9 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := c.serveFaults(); err != nil {
 		return err
 	}
+	if err := c.found(ctx); err != nil {
+		return err
+	}
 	if err := c.WaitReady(ctx); err != nil {
 		return err
 	}

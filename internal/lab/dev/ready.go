@@ -33,6 +33,21 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 	if len(names) == 0 {
 		pending = slices.Clone(c.members)
 	}
+	return c.await(ctx, pending, len(names) == 0, c.probe)
+}
+
+// found does what "waypoint init" does, for each region.
+func (c *Cluster) found(ctx context.Context) error {
+	return c.await(ctx, c.members, true, func(ctx context.Context, node clusterfile.Node) error {
+		if !c.plan.Founds(node) {
+			return nil
+		}
+		return launch.Permit(ctx, node, c.options.Keys)
+	})
+}
+
+// await tries probe on each of the members, or only on those that run, until it passes.
+func (c *Cluster) await(ctx context.Context, pending []*member, onlyRunning bool, probe func(context.Context, clusterfile.Node) error) error {
 	report := time.NewTicker(5 * time.Second)
 	defer report.Stop()
 	probes, probing := errgroup.WithContext(ctx)
@@ -44,10 +59,10 @@ func (c *Cluster) WaitReady(ctx context.Context, names ...string) error {
 					return err
 				}
 				node, _ := m.state()
-				if len(names) == 0 && node.State != clusterfile.Running {
+				if onlyRunning && node.State != clusterfile.Running {
 					return nil
 				}
-				if err := c.probe(probing, node); err == nil {
+				if err := probe(probing, node); err == nil {
 					return nil
 				} else if probing.Err() == nil {
 					why = err

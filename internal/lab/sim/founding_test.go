@@ -39,6 +39,26 @@ func TestAStaleMapThatSaysFoundingStartsNoSecondGroup(t *testing.T) {
 	}
 }
 
+// Their map is from when the region had no other nodes. It lacks Founding, as every stored map
+// does; see TestRestoredFoundersAreNotToldToFound in package control.
+func TestRestoredFoundersStartNoSecondGroup(t *testing.T) {
+	direct(t, Chaos, []int{6}, asItIs, func(w *world) {
+		former, present := w.machines[:3], w.machines[3:]
+		stored, region := *w.control.firstMap(), *w.control.firstMap().Regions[0]
+		region.Nodes, region.Founding, stored.Regions[0] = region.Nodes[:3], false, &region
+		w.moveGroup(present)
+		w.runFor(100 * ms)
+		restore(former)
+		defer w.cutBetween(former, present)()
+		for _, m := range former {
+			m.view, m.mapsFrom = &stored, w.now+hour
+			m.start()
+		}
+		w.runFor(3 * second)
+		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, former[0], newSession(), nil)))
+	})
+}
+
 // The second scope reaches the former holders by their links, and the moves before it do not.
 // All nodes had agreed with the founder's map a moment ago, for the first.
 func TestFormerHoldersFoundNoGroupForANewScope(t *testing.T) {

@@ -56,25 +56,6 @@ func TestSnapshotsOfDifferentMomentsShowNoReplacedValue(t *testing.T) {
 	})
 }
 
-// Their map is from when the region had no other nodes.
-func TestRestoredFoundersStartNoSecondGroup(t *testing.T) {
-	expectFailure(t, "a second group", "gave <nil>", Chaos, []int{6}, asItIs, func(w *world) {
-		former, present := w.machines[:3], w.machines[3:]
-		stale, region := *w.control.firstMap(), *w.control.firstMap().Regions[0]
-		region.Nodes, stale.Regions[0] = region.Nodes[:3], &region
-		w.moveGroup(present)
-		w.runFor(100 * ms)
-		restore(former)
-		defer w.cutBetween(former, present)()
-		for _, m := range former {
-			m.view, m.mapsFrom = &stale, w.now+hour
-			m.start()
-		}
-		w.runFor(3 * second)
-		w.expect(node.ErrTryAgain, w.ask(w.issue(node.Op{Kind: node.Set}, 0, former[0], newSession(), nil)))
-	})
-}
-
 // It may be the retry of a write that a lost one replaced.
 func TestALossBehindACutHidesNoWriteWithAnOldID(t *testing.T) {
 	expectFailure(t, "a recovery behind a cut", "got w[-1], not", Disaster, []int{3, 3}, asItIs, func(w *world) {
