@@ -32,7 +32,7 @@ Two fields in the peer protocol. While one peer is behind, newcomers do not spre
 
 ## Open
 
-Both empty the shard, and each has a story that is expected to fail.
+Both emptied the shard. [A later rule](a-retirement-waits-for-the-operator.md) fixed the second, and makes the first wait for the operator.
 
 - **A newcomer chooses before its peer has noticed the silence**, which takes 120 ms. `TestDisksThatAreLostBeforeARegionsSilenceIsNoticedLoseNoValue` shows it in 16 of 20 timings. A like story passed in 6 of 6 with the first disk lost 50 ms later.
 - **A replica that is restored from a backup is sent a whole peer's compacted log**, and needs no copy. It opens its gap where its backup ends, which is before the cut. `TestReplicasThatCatchUpFromACompactedLogLoseNoValue` shows it in 20 of 20 timings. A third region is cut off there, which keeps the logs long, and all three replicas are restored in turn. It passed with two restored, and when the third region was itself whole at the cut.

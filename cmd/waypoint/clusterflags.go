@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/control/admin"
@@ -30,8 +31,8 @@ func (f clusterFlags) nodeAddr() string {
 	return strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(f.Addr, "https://"), "http://"), "/")
 }
 
-// addrs returns the HTTP addresses of nodes, those of one region last.
-func (f clusterFlags) addrs(last string) ([]string, error) {
+// addrs returns the HTTP addresses of nodes, those of some regions last.
+func (f clusterFlags) addrs(last ...string) ([]string, error) {
 	if f.Addr != "" {
 		return []string{f.nodeAddr()}, nil
 	}
@@ -41,7 +42,7 @@ func (f clusterFlags) addrs(last string) ([]string, error) {
 	}
 	var first, rest []string
 	for _, n := range file.Nodes {
-		if n.Region == last {
+		if slices.Contains(last, n.Region) {
 			rest = append(rest, n.HTTP)
 		} else {
 			first = append(first, n.HTTP)
@@ -74,7 +75,11 @@ func (f clusterFlags) survey(ctx context.Context) (*survey.Survey, error) {
 
 // administer runs a procedure against the cluster. It asks the nodes of the region to avoid last.
 func (f clusterFlags) administer(avoid string, procedure func(*admin.Admin) error) error {
-	addrs, err := f.addrs(avoid)
+	return f.administerAvoiding([]string{avoid}, procedure)
+}
+
+func (f clusterFlags) administerAvoiding(avoid []string, procedure func(*admin.Admin) error) error {
+	addrs, err := f.addrs(avoid...)
 	if err != nil {
 		return err
 	}

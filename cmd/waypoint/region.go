@@ -23,9 +23,10 @@ func (c *regionAddCmd) Run(ctx context.Context) error {
 
 type regionRetireCmd struct {
 	clusterFlags
-	Name          string `arg:"" help:"The region."`
-	Gone          bool   `help:"Do not wait for its last writes: it will not be back, and they may be lost."`
-	AbandonScopes bool   `help:"With --gone, also give up the keys of scopes that have no other region."`
+	Names         []string `arg:"" name:"name" help:"The region. With --gone, every region that is gone."`
+	Gone          bool     `help:"Do not wait for its last writes: it will not be back, and they may be lost."`
+	AbandonScopes bool     `help:"With --gone, also give up the keys of scopes that have no other region."`
+	AcceptLoss    bool     `help:"With --gone, let shards that lack its last writes drop all their older values. They wait until then."`
 }
 
 func (*regionRetireCmd) Help() string {
@@ -33,13 +34,19 @@ func (*regionRetireCmd) Help() string {
 }
 
 func (c *regionRetireCmd) Run(ctx context.Context) error {
-	if c.AbandonScopes && !c.Gone {
+	switch {
+	case c.Gone:
+	case c.AbandonScopes:
 		return errors.New("--abandon-scopes is only for a region that is --gone")
+	case c.AcceptLoss:
+		return errors.New("--accept-loss is only for a region that is --gone")
+	case len(c.Names) > 1:
+		return errors.New("retire regions one at a time, unless they are --gone")
 	}
-	return c.administer(c.Name, func(a *admin.Admin) error {
-		if c.AbandonScopes {
-			return a.AbandonRegion(ctx, c.Name)
+	return c.administerAvoiding(c.Names, func(a *admin.Admin) error {
+		if c.Gone {
+			return a.RetireGone(ctx, admin.Gone{Regions: c.Names, AbandonScopes: c.AbandonScopes, AcceptLoss: c.AcceptLoss})
 		}
-		return a.RetireRegion(ctx, c.Name, c.Gone)
+		return a.RetireRegion(ctx, c.Names[0])
 	})
 }

@@ -41,7 +41,7 @@ const (
 	// DoOpen takes that back.
 	DoClose Verb = "close"
 	DoOpen  Verb = "open"
-	// DoRetire ends a Region for good.
+	// DoRetire ends Regions for good.
 	DoRetire Verb = "retire"
 	// These take the steps of a change of Scope, if the table is still as Seen.
 	DoProposeScope  Verb = "propose-scope"
@@ -56,6 +56,7 @@ const (
 type Command struct {
 	Do      Verb     `json:"do"`
 	Region  string   `json:"region,omitempty"`
+	Regions []string `json:"regions,omitempty"`
 	Nodes   []string `json:"nodes,omitempty"`
 	Process string   `json:"process,omitempty"`
 	Charter *State   `json:"charter,omitempty"`
@@ -71,6 +72,8 @@ type Command struct {
 	WoundDown     bool   `json:"wound_down,omitempty"`
 	ClosedBy      uint64 `json:"closed_by,omitempty"`
 	AbandonScopes bool   `json:"abandon_scopes,omitempty"`
+	// AcceptLoss sets topology.Region.LossAccepted for the regions to retire.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
 }
 
 // Outcome is the answer to a Command.
@@ -109,8 +112,10 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return nil, nil
 	case all.named(a.cfg.Region) == nil:
 		return nil, errors.New("this node has not joined a cluster yet")
-	case c.Do == DoList || c.Do == DoRetire && s != nil && s.Retired:
+	case c.Do == DoList:
 		return nil, nil
+	case c.Do == DoRetire:
+		return nil, a.retire(ctx, all, c)
 	case s != nil && s.Retired:
 		return nil, RefusedError(retiredError(s.Name).Error())
 	case c.Do == DoInvite:
@@ -123,8 +128,8 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 	case s == nil:
 		return nil, RefusedError(fmt.Sprintf("there is no region %q", c.Region))
 	}
-	if c.Do == DoClose || c.Do == DoRetire {
-		if err := CheckRetirement(all.toMap(), s.Index, c.AbandonScopes); err != nil {
+	if c.Do == DoClose {
+		if err := CheckRetirement(all.toMap(), s.Index, false); err != nil {
 			return nil, err
 		}
 	}
@@ -136,8 +141,6 @@ func (a *Agent) route(ctx context.Context, c Command) (Present, error) {
 		return a.survey(ctx, s, callTimeout, message{WantVitals: true}), nil
 	case DoDrain, DoUndrain, DoRecover, DoClose, DoOpen:
 		return nil, a.toLeader(ctx, s, c)
-	case DoRetire:
-		return nil, a.retire(ctx, s, c)
 	case DoCheck, DoRestart, DoBootstrap:
 		for _, r := range a.survey(ctx, s, callTimeout, message{}) {
 			if slices.Contains(c.Nodes, r.Name) {

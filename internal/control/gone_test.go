@@ -7,13 +7,16 @@ import (
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
+	"github.com/waypoint-cache/waypoint/internal/control/admin"
 )
+
+func goneRegions(names ...string) admin.Gone { return admin.Gone{Regions: names} }
 
 // retireAcrossACut has each side of a cut retire a region of the other as gone.
 func (c *cluster) retireAcrossACut(here, there []*member) {
 	c.cut(1, there...)
-	c.must(here[0].admin().RetireRegion(c.Context(), there[0].cfg.Region, true))
-	c.must(there[0].admin().RetireRegion(c.Context(), here[0].cfg.Region, true))
+	c.must(here[0].admin().RetireGone(c.Context(), goneRegions(there[0].cfg.Region)))
+	c.must(there[0].admin().RetireGone(c.Context(), goneRegions(here[0].cfg.Region)))
 	time.Sleep(2 * time.Second)
 	c.cut(0, there...)
 }
@@ -31,15 +34,52 @@ func TestRegionsThatRetiredEachOtherBothGoOn(t *testing.T) {
 	})
 }
 
-// This shows a known issue. Neither side can tell the other from regions that are gone.
+// Neither side can tell the other from regions that are gone, so each must retire all of it.
 func TestAScopeOutlivesRetirementsOnBothSidesOfACut(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		list := c.launch(3, "a", "b", "c", "d")
-		c.must(list[0].admin().AddScope(c.Context(), "eu:", []string{"a", "c"}))
-		c.retireAcrossACut(list[:6], list[6:])
+		here, there := list[0].admin(), list[6].admin()
+		c.must(here.AddScope(c.Context(), "eu:", []string{"a", "c"}))
+		c.cut(1, list[6:]...)
+		c.refused(here.RetireGone(c.Context(), goneRegions("c")), `region "d" does not answer`)
+		c.refused(there.RetireGone(c.Context(), goneRegions("a")), `region "b" does not answer`)
+		c.must(here.RetireGone(c.Context(), goneRegions("c", "d")))
+		c.must(there.RetireGone(c.Context(), goneRegions("a", "b")))
+		c.cut(0, list[6:]...)
 		time.Sleep(30 * time.Second)
-		if !list[0].running() && !list[6].running() {
-			c.Log("expected to fail: both regions of the scope have stopped")
+		c.expectRunning(list)
+	})
+}
+
+func TestRegionsThatAreGoneTakeAScopeOnlyIfItIsAbandoned(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(3, "a", "b", "c")
+		a, gone := list[0].admin(), goneRegions("b", "c")
+		c.must(a.AddScope(c.Context(), "eu:", gone.Regions))
+		c.refused(a.RetireGone(c.Context(), gone), "--abandon-scopes")
+		c.refused(a.RetireGone(c.Context(), goneRegions("b", "z")), `no region "z"`)
+		time.Sleep(10 * time.Second)
+		c.expectRunning(list)
+		gone.AbandonScopes = true
+		c.must(a.RetireGone(c.Context(), gone))
+		list[3].failsWith("retired")
+		list[6].failsWith("retired")
+	})
+}
+
+func TestALossIsAcceptedAfterTheRetirement(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		list := c.launch(3, "a", "b", "c")
+		gone, index := goneRegions("c"), list[6].state().Index
+		for _, gone.AcceptLoss = range []bool{false, true} {
+			c.must(list[0].admin().RetireGone(c.Context(), gone))
+			c.must(list[3].admin().RetireGone(c.Context(), goneRegions("c"))) // this takes nothing back
+			list[4].kill()
+			start(list[4])
+			time.Sleep(5 * time.Second)
+			for _, m := range list[:6] {
+				c.expect("the loss is accepted", m.snapshot().view.Regions[index].LossAccepted, gone.AcceptLoss)
+			}
 		}
 	})
 }
@@ -104,7 +144,7 @@ func TestARetirementOutlastsAKillOfEveryNode(t *testing.T) {
 			m.kill()
 		}
 		time.Sleep(5 * time.Second)
-		_, err := list[0].snapshot().agent.Do(c.Context(), control.Command{Do: control.DoRetire, Region: "b"})
+		_, err := list[0].snapshot().agent.Do(c.Context(), control.Command{Do: control.DoRetire, Regions: []string{"b"}})
 		c.must(err)
 		synctest.Wait()              // for files that are being written
 		for _, m := range list[:3] { // a stop here saves what a kill would not

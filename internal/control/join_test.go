@@ -204,7 +204,7 @@ func TestAddAndRetireRegion(t *testing.T) {
 		c.must(old[3].admin().AddRegion(c.Context(), "c"))
 
 		// The registrar's work passes on with its region.
-		c.must(old[3].admin().RetireRegion(c.Context(), "a", false))
+		c.must(old[3].admin().RetireRegion(c.Context(), "a"))
 		old[2].failsWith("retired")
 		c.seeds = []string{added[0].cfg.Self.PeerAddr}
 		last := c.launch(3, "d")[0]
@@ -213,10 +213,10 @@ func TestAddAndRetireRegion(t *testing.T) {
 		for _, m := range old[3:] {
 			m.kill()
 		}
-		if err := last.admin().RetireRegion(c.Context(), "b", false); err == nil {
+		if err := last.admin().RetireRegion(c.Context(), "b"); err == nil {
 			c.Error("retired a silent region without the operator's word")
 		}
-		c.must(last.admin().RetireRegion(c.Context(), "b", true))
+		c.must(last.admin().RetireGone(c.Context(), goneRegions("b")))
 		start(old[3])
 		old[3].failsWith("retired")
 	})

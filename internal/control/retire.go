@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/waypoint-cache/waypoint/internal/protocol/topology"
 	"github.com/waypoint-cache/waypoint/internal/shared/stamp"
@@ -54,23 +55,59 @@ func (s *State) stepRetirement(c Command) error {
 	return nil
 }
 
-// retire needs no Raft group for a region that is gone: it may have none, and since nothing
-// follows a retirement there is nothing to disagree about.
-func (a *Agent) retire(ctx context.Context, s *State, c Command) error {
-	if s.Name == a.cfg.Region {
-		return RefusedError(fmt.Sprintf("this node is in region %q itself; ask a node of a region that stays", s.Name))
+// retire ends all of a Command's regions, or none. It needs no Raft group for a region that is gone:
+// it may have none, and since nothing undoes a retirement there is nothing to disagree about.
+func (a *Agent) retire(ctx context.Context, all states, c Command) error {
+	leaving, err := a.checkLeaving(all, c)
+	if err != nil {
+		return err
 	}
-	if c.WoundDown && !s.WoundDown {
-		if err := a.toLeader(ctx, s, Command{Do: doWindDown, ClosedBy: c.ClosedBy}); err != nil {
-			return err
+	var ends []*State
+	var nodes []address
+	for _, s := range leaving {
+		end := &State{
+			Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true, WoundDown: s.WoundDown},
+			Cluster: s.Cluster, Shards: s.Shards, Index: s.Index, Scopes: a.newestScopes(),
 		}
+		if c.WoundDown && !s.WoundDown && !s.Retired {
+			if err := a.toLeader(ctx, s, Command{Do: doWindDown, ClosedBy: c.ClosedBy}); err != nil {
+				return err
+			}
+			end.WoundDown, end.Scopes = true, a.newestScopes()
+		}
+		if c.AcceptLoss {
+			end.Version, end.LossAccepted = lossAcceptedVersion, true
+		}
+		ends, nodes = append(ends, end), append(nodes, s.addresses()...)
 	}
-	a.publish(&State{
-		Region:  topology.Region{Name: s.Name, Version: retiredVersion, Retired: true, WoundDown: c.WoundDown || s.WoundDown},
-		Cluster: s.Cluster, Shards: s.Shards, Index: s.Index, Scopes: a.newestScopes(),
-	})
-	a.cfg.Log.Warn("retired a region", "retired", s.Name)
-	a.tell(ctx, s.addresses())
-	all, _ := a.watch()
+	a.mu.Lock()
+	a.adopt(ends...)
+	a.mu.Unlock()
+	a.cfg.Log.Warn("retired a region", "retired", strings.Join(c.Regions, ","), "loss_accepted", c.AcceptLoss)
+	a.tell(ctx, nodes)
+	all, _ = a.watch()
 	return a.cache.save(all) // no Raft group has it
+}
+
+// checkLeaving returns the States of a Command's regions, if the cluster can do without them all.
+func (a *Agent) checkLeaving(all states, c Command) (leaving []*State, err error) {
+	if len(c.Regions) == 0 {
+		return nil, RefusedError("this waypoint is older than the nodes'; retire regions with theirs")
+	}
+	rest := all.toMap()
+	for _, name := range c.Regions {
+		s := all.named(name)
+		switch {
+		case s == nil:
+			return nil, RefusedError(fmt.Sprintf("there is no region %q", name))
+		case name == a.cfg.Region:
+			return nil, RefusedError(fmt.Sprintf("this node is in region %q itself; ask a node of a region that stays", name))
+		case rest.Live(s.Index):
+			if err := CheckRetirement(rest, s.Index, c.AbandonScopes); err != nil {
+				return nil, err
+			}
+		}
+		leaving, rest.Regions[s.Index] = append(leaving, s), &topology.Region{Name: name, Retired: true}
+	}
+	return leaving, nil
 }

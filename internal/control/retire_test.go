@@ -12,7 +12,7 @@ import (
 )
 
 func (m *member) retires(region string) procedure {
-	return m.begin(func(ctx context.Context) error { return m.admin().RetireRegion(ctx, region, false) })
+	return m.begin(func(ctx context.Context) error { return m.admin().RetireRegion(ctx, region) })
 }
 
 func (c *cluster) starve(regions uint8, list ...*member) {
@@ -61,7 +61,7 @@ func TestRetirementWaitsForAllThatItReliesOn(t *testing.T) {
 					} else {
 						hinder(c, b, heirs, 1)
 					}
-					retirement := c.begin(func(ctx context.Context) error { return a.RetireRegion(ctx, "b", false) })
+					retirement := c.begin(func(ctx context.Context) error { return a.RetireRegion(ctx, "b") })
 					retirement.waits()
 					c.expect("closed", b[0].state().Closed, late)
 					hinder(c, b, heirs, 0)
@@ -140,11 +140,11 @@ func TestAClosedRegionIsNoHeir(t *testing.T) {
 		c.must(asked.admin().AddScope(c.Context(), "eu:", []string{"b", "c"}))
 		asked.closes("b")
 		c.refused(asked.retires("c").result(), `other regions of the scope "eu:"`)
-		c.refused(asked.admin().RetireRegion(c.Context(), "c", true), `other regions of the scope "eu:"`)
+		c.refused(asked.admin().RetireGone(c.Context(), goneRegions("c")), `other regions of the scope "eu:"`)
 		c.must(asked.admin().RemoveScope(c.Context(), "eu:"))
 		asked.closes("c")
 		c.refused(list[3].retires("a").result(), `no region but "a"`)
-		c.refused(list[3].admin().AbandonRegion(c.Context(), "a"), `no region but "a"`)
+		c.refused(list[3].admin().RetireGone(c.Context(), admin.Gone{Regions: []string{"a"}, AbandonScopes: true}), `no region but "a"`)
 
 		c.must(asked.admin().AddRegion(c.Context(), "b"))
 		c.expect("closed", list[3].state().Closed, false)
@@ -184,9 +184,9 @@ func TestAClosedRegionOutlivesItsHeir(t *testing.T) {
 			m.kill()
 		}
 		a, gone := closed.admin(), registrar[0].cfg.Region
-		c.refused(a.RetireRegion(c.Context(), gone, true), "takes clients")
+		c.refused(a.RetireGone(c.Context(), goneRegions(gone)), "takes clients")
 		c.must(a.AddRegion(c.Context(), closed.cfg.Region))
-		c.must(a.RetireRegion(c.Context(), gone, true))
+		c.must(a.RetireGone(c.Context(), goneRegions(gone)))
 	})
 }
 
@@ -197,7 +197,7 @@ func TestARegionThatWasOpenMeanwhileIsNotRetired(t *testing.T) {
 			c.must(list[1].admin().AddRegion(c.Context(), "b"))
 			list[1].closes("b")
 		})
-		c.refused(a.RetireRegion(c.Context(), "b", false), "opened again")
+		c.refused(a.RetireRegion(c.Context(), "b"), "opened again")
 		c.must(list[0].retires("b").result())
 	})
 }

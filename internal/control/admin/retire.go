@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/waypoint-cache/waypoint/internal/control"
@@ -20,53 +22,55 @@ const (
 	lastStampWithin = 2 * stamp.Second
 )
 
-// RetireRegion ends a region for good. One that runs must first be out of use,
-// and all that it holds must have reached the others. Gone is the operator's word
-// that it will not be back, and that what only it holds may be lost.
-func (a *Admin) RetireRegion(ctx context.Context, name string, gone bool) error {
-	return a.retire(ctx, control.Command{Do: control.DoRetire, Region: name, WoundDown: !gone})
-}
-
-// AbandonRegion retires a region that is gone, though it was the last of some scope.
-func (a *Admin) AbandonRegion(ctx context.Context, name string) error {
-	return a.retire(ctx, control.Command{Do: control.DoRetire, Region: name, AbandonScopes: true})
-}
-
-func (a *Admin) retire(ctx context.Context, c control.Command) error {
-	name := c.Region
+// RetireRegion ends a region that runs. It must first be out of use, and all that it
+// holds must have reached the others.
+func (a *Admin) RetireRegion(ctx context.Context, name string) error {
 	out, err := a.do(ctx, control.Command{Do: control.DoList})
-	s := named(out.Regions, name)
-	switch {
-	case err != nil:
-		return err
-	case s == nil:
-		return fmt.Errorf("there is no region %q", name)
-	case out.Region == name:
-		return fmt.Errorf("the node asked is in region %q itself; ask a node of a region that stays", name)
-	case s.Retired || s.WoundDown:
-	case c.WoundDown:
-		c.ClosedBy, err = a.windDown(ctx, s)
-	default: // the node that is asked may not know yet that another region is closed
-		_, err = a.surveyOthers(ctx, name)
-	}
 	if err != nil {
 		return err
 	}
+	s, err := toRetire(out, name)
+	if err != nil {
+		return err
+	}
+	c := control.Command{Do: control.DoRetire, Regions: []string{name}, WoundDown: true}
+	if !s.Retired && !s.WoundDown {
+		if c.ClosedBy, err = a.windDown(ctx, s); err != nil {
+			return err
+		}
+	}
+	return a.retire(ctx, c)
+}
+
+// toRetire finds a region that the node which answered can retire.
+func toRetire(out control.Outcome, name string) (*control.State, error) {
+	s := named(out.Regions, name)
+	switch {
+	case s == nil:
+		return nil, fmt.Errorf("there is no region %q", name)
+	case out.Region == name:
+		return nil, fmt.Errorf("the node asked is in region %q itself; ask a node of a region that stays", name)
+	}
+	return s, nil
+}
+
+func (a *Admin) retire(ctx context.Context, c control.Command) error {
 	if _, err := a.do(ctx, c); err != nil {
 		return err
 	}
 	// A survey brings the news to each node that it calls. The rest get it when they are back.
-	if _, err = a.surveyOthers(ctx, name); err == nil {
-		a.say("%s: retired", name)
+	_, err := a.surveyOthers(ctx, c.Regions...)
+	if err == nil {
+		a.say("%s: retired", strings.Join(c.Regions, ", "))
 	}
 	return err
 }
 
-// surveyOthers surveys each live region but one.
-func (a *Admin) surveyOthers(ctx context.Context, name string) (others []region, err error) {
+// surveyOthers surveys each live region but those named.
+func (a *Admin) surveyOthers(ctx context.Context, names ...string) (others []region, err error) {
 	regions, err := a.live(ctx)
 	for _, s := range regions {
-		if err == nil && s.Name != name {
+		if err == nil && !slices.Contains(names, s.Name) {
 			var r region
 			r, err = a.survey(ctx, s.Name)
 			others = append(others, r)

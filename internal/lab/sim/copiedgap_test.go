@@ -64,7 +64,7 @@ func TestASurvivorKeepsItsValuesAfterABrokenHealing(t *testing.T) {
 }
 
 // loseDisksAsARegionDies leaves the second replica without a dead region's last moments, and gives it no time to fetch them.
-func (w *world) loseDisksAsARegionDies(lacked, firstAfter stamp.Time) {
+func (w *world) loseDisksAsARegionDies(lacked, firstAfter stamp.Time) (session, []int) {
 	home := w.regions[0]
 	resident, wrote := w.writeAll(home[0])
 	w.runFor(second)
@@ -80,13 +80,13 @@ func (w *world) loseDisksAsARegionDies(lacked, firstAfter stamp.Time) {
 	home[2].stop(ms)
 	w.after(20*ms, mendThird)
 	w.rebuildSeat(2)
-	w.keepsItsOwn(resident, wrote)
+	return resident, wrote
 }
 
 func TestDisksThatAreLostInTurnAsARegionDiesLoseNoValue(t *testing.T) {
 	shortLogs := func(p *plan) { retiring(p); p.tuning.LogBytes = 1 }
 	direct(t, Chaos, []int{3, 3}, shortLogs, func(w *world) {
-		w.loseDisksAsARegionDies(100*ms, 200*ms)
+		w.keepsItsOwn(w.loseDisksAsARegionDies(100*ms, 200*ms))
 	})
 }
 
@@ -109,7 +109,7 @@ func TestAnAggregatorThatWasCutOffPassesNoSoundGroup(t *testing.T) {
 }
 
 // loseRegionUnheardBy keeps a dying region's last moments from a group that the first aggregator is cut from.
-func (w *world) loseRegionUnheardBy(unfed []*machine) {
+func (w *world) loseRegionUnheardBy(unfed []*machine) (session, []int) {
 	w.runFor(second)
 	mend := w.cutBetween(w.regions[0][:1], unfed)
 	w.runFor(4 * second)
@@ -118,19 +118,40 @@ func (w *world) loseRegionUnheardBy(unfed []*machine) {
 	w.stopLastRegion()
 	mend()
 	w.runFor(second)
-	w.keepsItsOwn(w.writeAll(unfed[1]))
+	return w.writeAll(unfed[1])
 }
 
 // Only the other aggregators can tell it that the group is not down.
 func TestAnAggregatorThatIsCutFromOneGroupLosesNoneOfItsValues(t *testing.T) {
 	direct(t, Chaos, []int{6, 3}, retiring, func(w *world) {
-		w.loseRegionUnheardBy(w.regions[0][3:])
+		w.keepsItsOwn(w.loseRegionUnheardBy(w.regions[0][3:]))
 	})
 }
 
-// No other aggregator can tell it that its own group is not down; see open_test.go.
-func TestAnAggregatorThatIsCutFromTheOtherTwoLosesNoValue(t *testing.T) {
-	expectFailure(t, "a shard that the cut has passed", "needless LOST", Chaos, []int{6, 3}, retiring, func(w *world) {
-		w.loseRegionUnheardBy(w.regions[0][:3])
+// A third region that is cut off keeps the logs long, so no restored replica needs a copy.
+// Each opens the backlog's gap where its backup ends, which is before the cut.
+func TestReplicasThatCatchUpFromACompactedLogLoseNoValue(t *testing.T) {
+	direct(t, Chaos, []int{6, 3, 3}, retiring, func(w *world) {
+		home, dying := w.regions[0], w.regions[2]
+		resident, wrote := w.writeAll(home[3])
+		w.runFor(second)
+		backUp(home)
+		w.runFor(second)
+		mendThird := w.isolateRegion(1)
+		w.runFor(500 * ms)
+		mendHalf := w.cutBetween(dying, home[:3])
+		w.cutBetween(dying, home[3:])
+		w.load(dying[0], 8, 20*ms)
+		w.runFor(3 * second)
+		mendHalf()
+		w.runFor(second)
+		w.stopLastRegion()
+		w.runFor(second)
+		for replica := range 3 {
+			w.rebuildSeat(replica)
+			w.runFor(second)
+		}
+		mendThird()
+		w.keepsItsOwn(resident, wrote)
 	})
 }

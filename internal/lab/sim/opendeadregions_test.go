@@ -9,21 +9,6 @@ import (
 
 // These stories of a region that dies or is cut off show bugs that are still open; see open_test.go.
 
-func TestAGroupThatWasDownAsARegionDiedKeepsItsValues(t *testing.T) {
-	expectFailure(t, "a shard that the cut has passed", "LOST", Chaos, []int{6, 3}, retiring, func(w *world) {
-		down := w.regions[0][3:]
-		w.runFor(second)
-		resident, wrote := w.writeAll(down[0])
-		w.runFor(second)
-		stopAll(down)
-		w.runFor(4 * second)
-		w.stopLastRegion()
-		w.runFor(second)
-		startAll(down)
-		w.keepsItsOwn(resident, wrote)
-	})
-}
-
 // The outsider's writes depend on a time of the dead region, which the scope's shard cannot reach.
 func TestAScopesSurvivorThatWasOutShowsAnOutsidersNewWrites(t *testing.T) {
 	expectFailure(t, "a scope whose regions all fail", "is hidden", Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {

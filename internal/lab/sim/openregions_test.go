@@ -40,16 +40,3 @@ func TestASessionLeavesARegionThatHasAGroupDown(t *testing.T) {
 		w.set(w.regions[1][3], 3, w.set(east[3], 1, newSession()))
 	})
 }
-
-func TestAScopeThatWasOutWhenItsOtherRegionWasLostKeepsItsValues(t *testing.T) {
-	expectFailure(t, "a scope whose regions all fail", "gave LOST", Chaos, []int{3, 3, 3}, nearerOutsider, func(w *world) {
-		resident, _ := w.scopeBeyondOutsider()
-		mend := w.isolateRegion(1)
-		w.submitSet(w.regions[2][0], [][]byte{[]byte(w.keys[0].prefix() + "filler")})
-		w.runFor(second)
-		w.stopLastRegion()
-		mend()
-		w.outliveLastRegion(nil)
-		w.expect(nil, w.ask(&call{m: w.regions[1][0], keys: []int{0}, session: resident}))
-	})
-}

@@ -12,6 +12,9 @@ import (
 // sealWithin is how long sound survivors may take to end a retired region's history.
 const sealWithin = 5 * second
 
+// operatorLooksEvery is the longest that a shard waits for its loss to be accepted.
+const operatorLooksEvery = 500 * ms
+
 // stopLastRegion ends the region's nodes for good.
 func (w *world) stopLastRegion() {
 	for _, m := range w.regions[len(w.regions)-1] {
@@ -65,6 +68,25 @@ func (w *world) retire() {
 	w.stopLastRegion()
 	w.edit(len(w.regions)-1, func(region *topology.Region) { region.Retired, region.WoundDown = true, region.Closed })
 	w.retired = true
+	w.tendRetirement()
+}
+
+// tendRetirement is an operator who looks at the status now and then, and accepts a loss that it shows.
+func (w *world) tendRetirement() {
+	if w.control.away || !slices.ContainsFunc(w.machines, (*machine).awaitsAcceptance) {
+		w.after(operatorLooksEvery, w.tendRetirement)
+		return
+	}
+	w.count("losses accepted after a retirement")
+	for r, region := range w.control.current.Regions {
+		if region != nil && region.Retired && !region.LossAccepted {
+			w.edit(r, func(region *topology.Region) { region.LossAccepted = true })
+		}
+	}
+}
+
+func (m *machine) awaitsAcceptance() bool {
+	return m.running() && slices.ContainsFunc(m.node.Status().Replicas, func(s node.ReplicaStatus) bool { return s.UnacceptedLosses != 0 })
 }
 
 // retireCleanly is the operator's command for a region that runs. Its clients read
